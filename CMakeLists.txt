@@ -1,0 +1,30 @@
+cmake_minimum_required(VERSION 3.24)
+project(crpc VERSION 0.1.0 DESCRIPTION "At-most-once RPC over UDP for datacenters" LANGUAGES CXX)
+
+option(CRPC_BUILD_PROGRAMS "Build crpc-ledger, the crpc tool, examples and benchmarks" ${PROJECT_IS_TOP_LEVEL})
+option(CRPC_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+# Options structs are meant for designated initializers that omit fields.
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+
+add_subdirectory(src)
+
+if(CRPC_BUILD_TESTS)
+  enable_testing()
+endif()
+if(CRPC_BUILD_PROGRAMS)
+  find_package(CLI11 REQUIRED)
+  find_package(nlohmann_json REQUIRED)
+  add_subdirectory(apps/ledger)
+  add_subdirectory(tools/crpc)
+  add_subdirectory(examples)
+  add_subdirectory(bench)
+endif()
+if(CRPC_BUILD_TESTS)
+  add_subdirectory(tests)
+endif()

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace crpc {
+
+/// An IPv4 or IPv6 address and a UDP port.
+struct Address {
+  /// Network byte order. IPv4 is stored in mapped form, ::ffff:a.b.c.d.
+  std::array<std::uint8_t, 16> ip{};
+  std::uint32_t scope_id = 0;
+  std::uint16_t port = 0;
+
+  /// Parses "10.0.0.1:7400", "[::1]:7400" or "host:7400". A host name blocks on the resolver and
+  /// prefers IPv4. Throws Error.
+  static Address resolve(std::string_view text);
+
+  bool is_ipv4() const;
+  std::string to_string() const;
+
+  friend auto operator<=>(const Address&, const Address&) = default;
+};
+
+}  // namespace crpc

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "crpc/buffer.h"
+#include "crpc/status.h"
+#include "crpc/types.h"
+
+namespace crpc {
+
+/// Where a call spent its time. Filled only with CallOptions::record_timing.
+struct CallTiming {
+  Duration queued{};   ///< Waiting for a connection, a slot or the congestion window.
+  Duration paced{};    ///< Waiting for the datagram's departure time.
+  Duration network{};  ///< First transmission to completion, less `handler`.
+  Duration handler{};  ///< Handler start to its reply, as measured by the server.
+  std::uint32_t retransmission_count = 0;
+};
+
+namespace detail {
+
+/// An error message that is formatted only when it is read. `format` is a string literal that may use
+/// {value} and {limit}.
+struct ErrorText {
+  const char* format = nullptr;
+  std::uint64_t value = 0;
+  std::uint64_t limit = 0;
+};
+
+/// The outcome of a call. Its pointers are borrowed for the duration of the callback.
+struct Completion {
+  Status status = Status::kOk;
+  Execution execution = Execution::kExecuted;
+  ByteView payload;                 ///< The response, or the server's error message.
+  const Buffer* storage = nullptr;  ///< If set, holds exactly `payload`.
+  const CallTiming* timing = nullptr;
+  ErrorText error;
+};
+
+}  // namespace detail
+
+/// The outcome of a call. As a callback's parameter it refers to the received datagram without a copy.
+/// Moving or copying it makes it own its bytes, so it can be kept and passed between threads.
+class CallResult {
+ public:
+  explicit CallResult(const detail::Completion& completion)
+      : status(completion.status), execution(completion.execution), completion_(completion) {}
+  CallResult(const CallResult& other);
+  CallResult& operator=(const CallResult& other);
+  ~CallResult() = default;
+
+  Status status;
+  Execution execution;
+
+  bool is_ok() const { return status == Status::kOk; }
+  /// Returns the response, or no bytes after an error. The view lives as long as this object.
+  ByteView response() const { return is_ok() ? completion_.payload : ByteView{}; }
+  /// Returns the response as a Buffer. A response of more than one datagram is not copied.
+  Buffer share_response() const;
+  /// Returns the cause of the failure with the value and limit concerned, or "" after success.
+  std::string get_error_message() const;
+  CallTiming get_timing() const { return completion_.timing != nullptr ? *completion_.timing : CallTiming{}; }
+
+  /// For adapters that forward a result to a CallCallback.
+  const detail::Completion& get_completion() const { return completion_; }
+
+ private:
+  detail::Completion completion_;
+  Buffer payload_storage_;
+  Buffer timing_storage_;
+};
+
+}  // namespace crpc

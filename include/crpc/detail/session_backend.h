@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+
+#include "crpc/call_callback.h"
+#include "crpc/call_options.h"
+
+namespace crpc::detail {
+
+/// A call as it is passed to a backend. Its pointers are borrowed until the backend returns.
+struct Submission {
+  MethodId method = 0;
+  ByteView request;
+  const Buffer* storage = nullptr;  ///< If set, holds exactly `request`.
+  CallId id = 0;                    ///< Zero lets the backend assign the id.
+  TimePoint submit_time{};          ///< The start of the timeout. The default is the current time.
+};
+
+/// The implementation behind Session: an endpoint's own session, or a Client's proxy for one.
+class SessionBackend {
+ public:
+  virtual ~SessionBackend() = default;
+  virtual CallId submit_call(const Submission& submission, const CallOptions& options,
+                             CallCallback&& callback) = 0;
+  virtual CallResult call_blocking(const Submission& submission, const CallOptions& options) = 0;
+  virtual void cancel_call(CallId id) = 0;
+  virtual void notify_on_capacity(std::size_t request_bytes, std::function<void()> callback) = 0;
+  virtual void close_session() = 0;
+};
+
+}  // namespace crpc::detail

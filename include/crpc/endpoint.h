@@ -1,0 +1,91 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "crpc/address.h"
+#include "crpc/connection_info.h"
+#include "crpc/options.h"
+#include "crpc/server_call.h"
+#include "crpc/session.h"
+#include "crpc/statistics.h"
+
+namespace crpc {
+namespace detail {
+struct Environment;
+class EventLoop;
+}  // namespace detail
+
+/// One socket and its event loop: a client, a server or both. One thread at a time may use an endpoint
+/// and its sessions, except for the members marked thread-safe. Handlers and callbacks run inside poll;
+/// they may use every member except those that poll and the destructor.
+class Endpoint {
+ public:
+  /// Opens the socket. Throws Error.
+  explicit Endpoint(const EndpointOptions& options);
+  /// For Server and crpc::testing.
+  Endpoint(const EndpointOptions& options, detail::Environment&& environment);
+  Endpoint(const Endpoint&) = delete;
+  Endpoint& operator=(const Endpoint&) = delete;
+  /// Completes every call with Status::kClosed. Sessions and deferred calls may outlive the endpoint.
+  ~Endpoint();
+
+  /// Returns the endpoint whose handler, callback or task is running on this thread, or null.
+  static Endpoint* get_current();
+
+  /// Throws Error if `method` is already registered.
+  void register_method(MethodId method, Handler handler);
+
+  /// Sessions to the same address share one connection, which the first call establishes. Throws Error.
+  Session open_session(const Address& server, const SessionOptions& options = {});
+  Session open_session(std::string_view server, const SessionOptions& options = {}) {
+    return open_session(Address::resolve(server), options);
+  }
+
+  /// Runs one bounded iteration without blocking: receives, runs timers and transmits. Calls leave only
+  /// here. Returns whether it did any work.
+  bool poll();
+  /// Polls once. If the endpoint is idle, it then blocks until a datagram, a timer, wake or `max_wait`.
+  /// It may return earlier, so call it in a loop.
+  void run_once(Duration max_wait = Duration::max());
+  /// Runs the event loop until stop.
+  void run();
+  /// Makes the current or next run return. Thread-safe and async-signal-safe.
+  void stop();
+  /// Keeps the current or next run_once from blocking. Thread-safe; a system call only if it is blocked.
+  void wake();
+  /// Runs `task` inside a later poll. Thread-safe. The destructor discards tasks that have not run.
+  void post_task(std::function<void()> task);
+  /// Runs `task` inside the first poll after `delay`.
+  void schedule_task(Duration delay, std::function<void()> task);
+
+  /// For a foreign event loop: call poll when this descriptor is readable or at get_next_deadline.
+  int get_file_descriptor();
+  /// Returns when poll next has work: a past time if it has work now, TimePoint::max() for never.
+  /// Submitting a call changes it.
+  TimePoint get_next_deadline() const;
+
+  /// Refuses new calls and connections as not executed, and asks clients to close their connections.
+  void start_drain();
+  /// True after start_drain once every handler has answered and every client has closed its connection.
+  bool is_drained() const;
+
+  /// Replaces the keys. Connections under a key that is no longer listed drain, and clients reconnect
+  /// with their first key. Throws Error on a change between keys and insecure.
+  void set_credentials(const Credentials& credentials);
+
+  /// Thread-safe.
+  Address get_local_address() const;
+  /// Returns the endpoint's clock: steady_clock, or virtual time under crpc::testing. Thread-safe.
+  TimePoint get_time() const;
+  /// Returns the live numbers. Thread-safe.
+  const Statistics& get_statistics() const;
+  std::vector<ConnectionInfo> list_connections() const;
+
+ private:
+  std::unique_ptr<detail::EventLoop> loop_;
+};
+
+}  // namespace crpc

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "crpc/credentials.h"
+#include "crpc/fault_options.h"
+#include "crpc/types.h"
+
+namespace crpc {
+
+enum class LogLevel : std::uint8_t { kInfo, kWarning, kError };
+
+/// Runs on endpoint threads, possibly on several at once.
+using LogCallback = std::function<void(LogLevel level, std::string_view message)>;
+
+/// kTimely and kNone exist for comparison in benchmarks (journal/congestion-control.md). kNone has no
+/// window and a fixed retransmission timer, and collapses under incast.
+enum class CongestionControl : std::uint8_t { kSwift, kTimely, kNone };
+
+/// Resource limits of one endpoint, that is, of one thread of a Server or Client.
+struct Limits {
+  /// Largest request or response: at most 1 GiB. The lower value of the two peers applies.
+  std::size_t max_message_bytes = std::size_t{16} << 20;
+
+  /// Client: calls that wait for transmission, over all sessions.
+  std::size_t max_queued_calls = std::size_t{1} << 18;
+  /// Client: request bytes that wait for transmission, over all sessions.
+  std::size_t max_queued_bytes = std::size_t{256} << 20;
+
+  /// Server: reassembly buffers, requests of deferred calls and cached responses.
+  std::size_t max_server_memory_bytes = std::size_t{512} << 20;
+  /// Server: calls whose handler has returned without answering.
+  std::size_t max_deferred_calls = std::size_t{1} << 16;
+  /// Server: connections, at most 2^24.
+  std::size_t max_connections = std::size_t{1} << 20;
+  /// Server: connections that have sent nothing since their handshake. The oldest is replaced.
+  std::size_t max_unconfirmed_connections = std::size_t{1} << 14;
+  /// Server: sessions, over all connections.
+  std::size_t max_sessions = std::size_t{1} << 22;
+  std::uint32_t max_slots_per_session = 4096;
+  std::uint32_t max_credits_per_session = 16384;
+};
+
+/// Transport and timing settings of one endpoint.
+struct Tuning {
+  /// Largest IP packet: 576 to 9,000. The lower value of the two peers applies.
+  std::uint32_t mtu = 1500;
+  /// Never blocks in the kernel, which removes the wake-up latency. Off by default because it occupies
+  /// a core while idle; turn it on for threads with a core of their own (journal/core-design.md).
+  bool busy_poll = false;
+  /// Uses UDP segmentation and receive offload (GSO and GRO).
+  bool offload = true;
+  /// Requested size of each socket buffer. The kernel caps it at net.core.rmem_max and wmem_max.
+  std::size_t socket_buffer_bytes = std::size_t{4} << 20;
+  CongestionControl congestion_control = CongestionControl::kSwift;
+  /// Longest interval that a busy server asks for, and that a client accepts, between the datagrams of
+  /// a connection. Zero disables batching by delay.
+  Duration max_batch_delay = std::chrono::microseconds(700);
+  /// Server: forgets a connection that was silent for this long.
+  Duration idle_timeout = std::chrono::seconds(60);
+  /// Client: abandons a connection whose probes were unanswered for this long.
+  Duration give_up_timeout = std::chrono::seconds(30);
+};
+
+struct EndpointOptions {
+  /// The address to serve, such as "0.0.0.0:7400"; port 0 selects a free port. If empty, the endpoint
+  /// is a client only.
+  std::string listen;
+  Credentials credentials;
+  Limits limits;
+  Tuning tuning;
+  FaultOptions faults;
+  /// If empty, warnings and errors go to standard error.
+  LogCallback log;
+};
+
+/// Throws Error if a value is out of range or the credentials are missing.
+void validate_options(const EndpointOptions& options);
+
+}  // namespace crpc

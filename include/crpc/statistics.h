@@ -1,0 +1,129 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <bit>
+#include <cstdint>
+#include <string>
+
+#include "crpc/types.h"
+
+namespace crpc {
+
+/// A number that one thread writes and any thread reads.
+class Counter {
+ public:
+  Counter() = default;
+  Counter(const Counter& other) : value_(other.get_value()) {}
+  Counter& operator=(const Counter& other) {
+    set_value(other.get_value());
+    return *this;
+  }
+  ~Counter() = default;
+
+  std::uint64_t get_value() const { return value_.load(std::memory_order_relaxed); }
+  void set_value(std::uint64_t value) { value_.store(value, std::memory_order_relaxed); }
+  operator std::uint64_t() const { return get_value(); }  // NOLINT(google-explicit-constructor)
+  void operator+=(std::uint64_t amount) { set_value(get_value() + amount); }
+  void operator-=(std::uint64_t amount) { set_value(get_value() - amount); }
+  void operator++() { *this += 1; }
+  void operator--() { *this -= 1; }
+
+ private:
+  std::atomic<std::uint64_t> value_{0};
+};
+
+/// A log-linear histogram of durations up to 137 s, with a relative error of at most 1/64. One thread
+/// writes it and any thread reads it.
+class LatencyHistogram {
+ public:
+  void record_duration(Duration duration) {
+    const auto value = static_cast<std::uint64_t>(std::clamp<std::int64_t>(duration.count(), 0, kMaxValue));
+    const auto shift = static_cast<std::uint64_t>(std::bit_width(value >> (kPrecisionBits + 1)));
+    ++buckets_[(shift << kPrecisionBits) + (value >> shift)];
+    sum_ns_ += value;
+  }
+
+  LatencyHistogram& operator+=(const LatencyHistogram& other);
+  /// Subtracts an earlier copy, which leaves the samples recorded since.
+  LatencyHistogram& operator-=(const LatencyHistogram& other);
+
+  std::uint64_t get_count() const;
+  /// Counts the samples in buckets that end at or below `limit`.
+  std::uint64_t count_at_most(Duration limit) const;
+  Duration get_sum() const { return Duration(sum_ns_.get_value()); }
+  /// Returns the upper bound of the bucket that holds `quantile` (0 to 1), or zero without samples.
+  Duration get_quantile(double quantile) const;
+
+ private:
+  static constexpr unsigned kPrecisionBits = 6;
+  static constexpr unsigned kValueBits = 37;
+  static constexpr std::int64_t kMaxValue = (std::int64_t{1} << kValueBits) - 1;
+
+  static Duration get_upper_bound(std::size_t bucket_index);
+
+  std::array<Counter, (kValueBits - kPrecisionBits + 1) << kPrecisionBits> buckets_;
+  Counter sum_ns_;
+};
+
+/// Calls X(name, Prometheus type, description) for each number in Statistics.
+#define CRPC_FOR_EACH_METRIC(X)                                                                           \
+  X(datagrams_sent, counter, "Datagrams passed to the transport")                                         \
+  X(datagrams_received, counter, "Datagrams received from the transport")                                 \
+  X(bytes_sent, counter, "UDP payload bytes passed to the transport")                                     \
+  X(bytes_received, counter, "UDP payload bytes received from the transport")                             \
+  X(datagrams_malformed, counter, "Datagrams dropped because they did not parse or broke a limit")        \
+  X(datagrams_unauthenticated, counter, "Datagrams dropped because of a wrong tag or an unknown key")     \
+  X(datagrams_stale, counter, "Datagrams dropped as duplicates or because their connection is unknown")   \
+  X(kernel_receive_drops, counter, "Receive buffer overflows reported by the kernel")                     \
+  X(send_errors, counter, "Datagrams that the kernel refused to send")                                    \
+  X(injected_drops, counter, "Datagrams dropped by fault injection")                                      \
+  X(calls_submitted, counter, "Calls submitted by the application")                                       \
+  X(calls_succeeded, counter, "Calls completed with a response")                                          \
+  X(calls_failed, counter, "Calls completed with an error")                                               \
+  X(calls_unknown, counter, "Calls completed with unknown execution")                                     \
+  X(calls_transmitted, counter, "Calls transmitted at least once")                                        \
+  X(call_datagrams_sent, counter, "Datagrams that carried the first transmission of a small request")     \
+  X(retransmissions, counter, "Copies of small requests after the first, probes included")                \
+  X(fragments_transferred, counter, "Fragments pushed or pulled, retransmissions included")               \
+  X(fragment_retransmissions, counter, "Fragments pushed or pulled again")                                \
+  X(probes_sent, counter, "Datagrams sent because the probe timer expired")                               \
+  X(handshakes_completed, counter, "Outgoing connections established")                                    \
+  X(connections_lost, counter, "Outgoing connections ended by a reset, a restart or the give-up timeout") \
+  X(queued_calls, gauge, "Calls that wait for transmission")                                              \
+  X(queued_bytes, gauge, "Request bytes that wait for transmission")                                      \
+  X(slots_in_use, gauge, "Client slots held by calls; each includes one credit")                          \
+  X(shared_credits_in_use, gauge, "Credits held by fragments beyond the one credit of each slot")         \
+  X(client_connections, gauge, "Outgoing connections")                                                    \
+  X(client_sessions, gauge, "Sessions opened by this endpoint and not yet freed")                         \
+  X(handlers_run, counter, "Handler invocations")                                                         \
+  X(calls_refused, counter, "Calls that the server recorded as not executed")                             \
+  X(duplicate_requests, counter, "Requests recognized as duplicates")                                     \
+  X(resets_sent, counter, "RESET datagrams sent")                                                         \
+  X(connections_expired, counter, "Incoming connections forgotten after the idle timeout")                \
+  X(server_connections, gauge, "Incoming connections, unconfirmed ones included")                         \
+  X(server_sessions, gauge, "Sessions of incoming connections")                                           \
+  X(server_memory_bytes, gauge, "Bytes counted against max_server_memory_bytes")                          \
+  X(deferred_calls, gauge, "Calls whose handler has not answered yet")
+
+/// The numbers of one endpoint, or the sum over several. A copy is a snapshot.
+struct Statistics {
+#define CRPC_DECLARE_METRIC(name, type, description) Counter name;
+  CRPC_FOR_EACH_METRIC(CRPC_DECLARE_METRIC)
+#undef CRPC_DECLARE_METRIC
+
+  /// Client: submission to completion, for successful calls.
+  LatencyHistogram call_latency;
+  /// Client: one sample per answered datagram train.
+  LatencyHistogram round_trip_time;
+  /// Server: arrival in the socket to departure of the answer, inline handlers included.
+  LatencyHistogram server_delay;
+
+  Statistics& operator+=(const Statistics& other);
+};
+
+/// Returns `statistics` in the Prometheus text exposition format, with the prefix "crpc_".
+std::string format_prometheus(const Statistics& statistics);
+
+}  // namespace crpc

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace crpc {
+
+/// How a call completed. The numeric values appear on the wire.
+enum class Status : std::uint8_t {
+  kOk = 0,
+  kTimeout = 1,
+  kCancelled = 2,
+  kQueueFull = 3,         ///< The client's queue is at its limit.
+  kServerOverloaded = 4,  ///< The server is at a memory, table or queue limit.
+  kServerDraining = 5,
+  kUnavailable = 6,  ///< The service refused the call; see ServerCall::refuse.
+  kUnknownMethod = 7,
+  kRequestTooLarge = 8,
+  kResponseTooLarge = 9,
+  kHandlerError = 10,  ///< The handler called ServerCall::fail, threw, or dropped the call.
+  kSessionReset = 11,  ///< The connection was lost.
+  kServerRestarted = 12,
+  kClosed = 13,  ///< The session was closed, or its Endpoint or Client destroyed.
+  kAuthenticationFailed = 14,
+  kIncompatiblePeer = 15,
+  kWouldDeadlock = 16,   ///< A blocking call was made on an endpoint thread.
+  kInvalidMessage = 17,  ///< A typed request or response did not parse.
+};
+
+/// What the client knows about the handler, independently of Status.
+enum class Execution : std::uint8_t {
+  kExecuted = 0,     ///< The handler ran, once.
+  kNotExecuted = 1,  ///< The handler did not run and never will. The call is safe to issue again.
+  kUnknown = 2,      ///< The handler may have run or may still run, at most once.
+};
+
+/// Returns the snake_case name, such as "ok" or "server_restarted".
+std::string_view to_string(Status status);
+/// Returns "executed", "not_executed" or "unknown".
+std::string_view to_string(Execution execution);
+
+}  // namespace crpc

@@ -1,0 +1,15 @@
+find_package(Threads REQUIRED GLOBAL)
+find_package(fmt REQUIRED GLOBAL)
+
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS
+     api/*.cc core/*.cc endpoint/*.cc runtime/*.cc transport/*.cc util/*.cc wire/*.cc)
+add_library(crpc STATIC ${sources})
+add_library(crpc::crpc ALIAS crpc)
+target_compile_features(crpc PUBLIC cxx_std_20)
+target_include_directories(crpc
+  PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>
+  PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(crpc PUBLIC Threads::Threads PRIVATE fmt::fmt)
+
+add_subdirectory(crypto)
+add_subdirectory(testing)

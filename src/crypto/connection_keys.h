@@ -1,0 +1,26 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+namespace crpc::detail {
+
+using Nonce = std::array<std::byte, 16>;
+using TrafficKey = std::array<std::byte, 16>;
+
+/// A public identifier derived from a cluster key. Only insecure mode uses kInsecureKeyId.
+using KeyId = std::uint32_t;
+inline constexpr KeyId kInsecureKeyId = 0;
+
+enum class Role : std::uint8_t { kClient, kServer };
+
+/// The secrets of one side of a connection. A server keeps one per connection, so it stays small.
+struct ConnectionKeys {
+  TrafficKey send_key{};
+  TrafficKey receive_key{};
+  /// Private to PacketProtector: where it last cached the expanded keys. Initially zero.
+  std::uint64_t cache_handle = 0;
+};
+
+}  // namespace crpc::detail

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "crpc/credentials.h"
+#include "crpc/types.h"
+#include "crypto/connection_keys.h"
+
+namespace crpc::detail {
+
+inline constexpr std::size_t kControlTagBytes = 16;
+using ControlTag = std::array<std::byte, kControlTagBytes>;
+
+/// An endpoint's cluster keys: authenticates handshake and RESET datagrams and derives connection keys.
+/// With insecure credentials it holds the single id kInsecureKeyId.
+class KeyRing {
+ public:
+  explicit KeyRing(const Credentials& credentials);
+  KeyRing(KeyRing&&) noexcept;
+  KeyRing& operator=(KeyRing&&) noexcept;
+  ~KeyRing();
+
+  /// Returns the ids in the order of the credentials. New outgoing connections use the first.
+  std::span<const KeyId> get_key_ids() const;
+  bool has_key(KeyId id) const;
+
+  /// Returns the truncated HMAC-SHA256 of `message`. `id` is in the ring or is kInsecureKeyId, which
+  /// gives a zero-padded CRC32C in any ring.
+  ControlTag compute_tag(KeyId id, ByteView message) const;
+  /// Compares in constant time. `id` is as in compute_tag.
+  bool verify_tag(KeyId id, ByteView message, ByteView tag) const;
+
+  /// `id` is in the ring.
+  ConnectionKeys derive_keys(KeyId id, const Nonce& client_nonce, const Nonce& server_nonce, Role role) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace crpc::detail

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "crpc/types.h"
+#include "crypto/connection_keys.h"
+
+namespace crpc::detail {
+
+/// Seals and opens the data datagrams of one endpoint: AES-128-GCM with the packet number as nonce or,
+/// in insecure mode, a CRC32C that depends on the traffic key. It caches a bounded number of expanded
+/// keys. Input and output never overlap.
+class PacketProtector {
+ public:
+  explicit PacketProtector(bool is_insecure);
+  ~PacketProtector();
+
+  std::size_t get_tag_bytes() const { return is_insecure_ ? 4 : 16; }
+
+  /// Writes the protected `plaintext` and then the tag to `output`. The tag also covers `header`.
+  void seal_packet(ConnectionKeys& keys, std::uint64_t packet_number, ByteView header, ByteView plaintext,
+                   std::byte* output);
+  /// Verifies `sealed`, which has at least get_tag_bytes() bytes, and writes its plaintext to `output`.
+  [[nodiscard]] bool open_packet(ConnectionKeys& keys, std::uint64_t packet_number, ByteView header,
+                                 ByteView sealed, std::byte* output);
+  /// Erases `keys` and frees their cache entry.
+  void erase_keys(ConnectionKeys& keys);
+
+ private:
+  struct State;
+  bool is_insecure_;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace crpc::detail
