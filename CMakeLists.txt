@@ -4,6 +4,7 @@ project(crpc VERSION 0.1.0 DESCRIPTION "At-most-once RPC over UDP for datacenter
 option(CRPC_BUILD_PROGRAMS "Build crpc-ledger, the crpc tool, examples and benchmarks" ${PROJECT_IS_TOP_LEVEL})
 option(CRPC_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
 
+list(APPEND CMAKE_MODULE_PATH ${PROJECT_SOURCE_DIR}/cmake)
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)

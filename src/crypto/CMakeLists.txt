@@ -1,0 +1,18 @@
+find_package(OpenSSL 3 REQUIRED COMPONENTS Crypto GLOBAL)
+find_package(ISAL REQUIRED GLOBAL)
+find_package(IPSecMB QUIET GLOBAL)
+
+option(CRPC_USE_IPSEC_MB "Use intel-ipsec-mb (x86-64 only) for AES-GCM instead of OpenSSL" ${IPSecMB_FOUND})
+
+target_sources(crpc PRIVATE credentials.cc key_cache.cc key_ring.cc openssl.cc packet_protector.cc)
+target_link_libraries(crpc PRIVATE OpenSSL::Crypto ISAL::ISAL)
+target_compile_definitions(crpc PRIVATE CRPC_USE_IPSEC_MB=$<BOOL:${CRPC_USE_IPSEC_MB}>)
+if(CRPC_USE_IPSEC_MB)
+  find_package(IPSecMB REQUIRED GLOBAL)
+  target_sources(crpc PRIVATE aes_gcm_key_ipsec_mb.cc)
+  target_link_libraries(crpc PRIVATE IPSecMB::IPSecMB)
+  message(STATUS "crpc: AES-GCM from intel-ipsec-mb")
+else()
+  target_sources(crpc PRIVATE aes_gcm_key_openssl.cc)
+  message(STATUS "crpc: AES-GCM from OpenSSL")
+endif()

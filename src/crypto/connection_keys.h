@@ -19,8 +19,9 @@ enum class Role : std::uint8_t { kClient, kServer };
 struct ConnectionKeys {
   TrafficKey send_key{};
   TrafficKey receive_key{};
-  /// Private to PacketProtector: where it last cached the expanded keys. Initially zero.
-  std::uint64_t cache_handle = 0;
+  /// Private to PacketProtector: where it last cached the expanded keys. Any value is safe.
+  std::uint32_t send_cache_hint = 0;
+  std::uint32_t receive_cache_hint = 0;
 };
 
 }  // namespace crpc::detail

@@ -13,9 +13,11 @@ inline constexpr std::size_t kControlTagBytes = 16;
 using ControlTag = std::array<std::byte, kControlTagBytes>;
 
 /// An endpoint's cluster keys: authenticates handshake and RESET datagrams and derives connection keys.
-/// With insecure credentials it holds the single id kInsecureKeyId.
+/// With insecure credentials it holds the single id kInsecureKeyId. The const members reuse HMAC contexts,
+/// so only one thread at a time may use a ring.
 class KeyRing {
  public:
+  /// A repeated key counts once. Throws Error if `credentials` is empty or two keys have the same id.
   explicit KeyRing(const Credentials& credentials);
   KeyRing(KeyRing&&) noexcept;
   KeyRing& operator=(KeyRing&&) noexcept;
@@ -28,7 +30,7 @@ class KeyRing {
   /// Returns the truncated HMAC-SHA256 of `message`. `id` is in the ring or is kInsecureKeyId, which
   /// gives a zero-padded CRC32C in any ring.
   ControlTag compute_tag(KeyId id, ByteView message) const;
-  /// Compares in constant time. `id` is as in compute_tag.
+  /// Compares in constant time. Returns false for an `id` that compute_tag does not accept.
   bool verify_tag(KeyId id, ByteView message, ByteView tag) const;
 
   /// `id` is in the ring.

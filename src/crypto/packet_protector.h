@@ -21,7 +21,7 @@ class PacketProtector {
   /// Writes the protected `plaintext` and then the tag to `output`. The tag also covers `header`.
   void seal_packet(ConnectionKeys& keys, std::uint64_t packet_number, ByteView header, ByteView plaintext,
                    std::byte* output);
-  /// Verifies `sealed`, which has at least get_tag_bytes() bytes, and writes its plaintext to `output`.
+  /// Verifies `sealed` and writes its plaintext to `output`, whose contents are unspecified on failure.
   [[nodiscard]] bool open_packet(ConnectionKeys& keys, std::uint64_t packet_number, ByteView header,
                                  ByteView sealed, std::byte* output);
   /// Erases `keys` and frees their cache entry.

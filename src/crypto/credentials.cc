@@ -1,0 +1,118 @@
+#include "crpc/credentials.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <charconv>
+#include <cstdio>
+#include <memory>
+#include <sstream>
+#include <system_error>
+
+#include "crpc/types.h"
+#include "util/entropy.h"
+#include "util/file_descriptor.h"
+
+namespace crpc {
+namespace {
+
+constexpr std::size_t kKeyDigits = 2 * sizeof(ClusterKey::bytes);
+constexpr std::size_t kMaxKeyFileBytes = 65536;
+constexpr mode_t kKeyFileMode = 0600;
+
+[[noreturn]] void throw_file_error(std::string_view action, const std::string& path, int error_number) {
+  throw Error(fmt::format("cannot {} key file '{}': {}", action, path,
+                          std::generic_category().message(error_number)));
+}
+
+std::string_view trim_whitespace(std::string_view text) {
+  constexpr std::string_view kWhitespace = " \t\r\n";
+  const std::size_t first = text.find_first_not_of(kWhitespace);
+  if (first == std::string_view::npos) return {};
+  return text.substr(first, text.find_last_not_of(kWhitespace) - first + 1);
+}
+
+/// Returns the text of a key file without its byte order mark. `path` may name a pipe, which has no size.
+std::string read_key_file(const std::string& path) {
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), "re"), std::fclose);
+  if (!file) throw_file_error("open", path, errno);
+  std::string text(kMaxKeyFileBytes + 1, '\0');
+  text.resize(std::fread(text.data(), 1, text.size(), file.get()));
+  if (std::ferror(file.get()) != 0) throw_file_error("read", path, errno);
+  if (text.size() > kMaxKeyFileBytes) {
+    throw Error(fmt::format("key file '{}' is larger than the limit of {} bytes", path, kMaxKeyFileBytes));
+  }
+  if (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF")) {
+    throw Error(fmt::format("key file '{}' is encoded as UTF-16; save it as ASCII or UTF-8", path));
+  }
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
+  return text;
+}
+
+}  // namespace
+
+ClusterKey ClusterKey::generate() {
+  ClusterKey key;
+  detail::fill_from_system_entropy(key.bytes);
+  return key;
+}
+
+ClusterKey ClusterKey::parse_hex(std::string_view text) {
+  const std::string_view digits = trim_whitespace(text);
+  const std::size_t invalid_index = digits.find_first_not_of("0123456789abcdefABCDEF");
+  if (invalid_index != std::string_view::npos) {
+    throw Error(fmt::format("the cluster key has a character that is not a hexadecimal digit at column {}",
+                            &digits[invalid_index] - text.data() + 1));
+  }
+  if (digits.size() != kKeyDigits) {
+    throw Error(
+        fmt::format("the cluster key has {} hexadecimal digits; expected {}", digits.size(), kKeyDigits));
+  }
+  ClusterKey key;
+  for (std::size_t index = 0; index < key.bytes.size(); ++index) {
+    const char* pair = &digits[2 * index];
+    unsigned char value = 0;
+    std::from_chars(pair, pair + 2, value, 16);
+    key.bytes[index] = std::byte{value};
+  }
+  return key;
+}
+
+void ClusterKey::save_file(const std::string& path) const {
+  const std::string line = fmt::format("{:02x}\n", fmt::join(bytes, ""));
+  const detail::FileDescriptor file(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, kKeyFileMode));
+  if (!file.is_open()) throw_file_error("create", path, errno);
+  // fchmod restores the bits that the umask removed.
+  if (fchmod(file.get(), kKeyFileMode) != 0 || dprintf(file.get(), "%s", line.c_str()) < 0 ||
+      fsync(file.get()) != 0) {
+    const int error_number = errno;
+    unlink(path.c_str());
+    throw_file_error("write", path, error_number);
+  }
+}
+
+Credentials Credentials::load_file(const std::string& path) {
+  std::istringstream lines(read_key_file(path));
+  std::vector<ClusterKey> keys;
+  std::string line;
+  for (std::size_t line_number = 1; std::getline(lines, line); ++line_number) {
+    if (trim_whitespace(line).empty()) continue;
+    try {
+      keys.push_back(ClusterKey::parse_hex(line));
+    } catch (const Error& error) {
+      throw Error(fmt::format("key file '{}', line {}: {}", path, line_number, error.what()));
+    }
+  }
+  if (keys.empty()) {
+    throw Error(fmt::format("key file '{}' contains no key; expected {} hexadecimal digits per line", path,
+                            kKeyDigits));
+  }
+  return Credentials(std::move(keys));
+}
+
+}  // namespace crpc

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "crypto/aes_gcm_key.h"
+
+namespace crpc::detail {
+
+/// A bounded cache of expanded keys that grows on demand (journal/packet-protection.md). The owner of a
+/// key stores a hint, initially zero. Each use compares the entry with the key, so a stale hint costs an
+/// expansion and never selects a wrong key.
+class KeyCache {
+ public:
+  /// Two keys per connection, about 1 KiB each.
+  static constexpr std::uint32_t kMaxEntries = 8192;
+
+  /// Returns the expansion of `key`, valid until the next call, and updates `hint`.
+  AesGcmKey& get_expanded_key(const TrafficKey& key, std::uint32_t& hint) {
+    return is_cached(key, hint) ? *entries_[hint] : expand_key(key, hint);
+  }
+  /// Overwrites the expansion of `key`, if it is cached, and frees its entry.
+  void erase_key(const TrafficKey& key, std::uint32_t hint);
+
+  std::size_t get_entry_count() const { return entries_.size(); }
+
+ private:
+  bool is_cached(const TrafficKey& key, std::uint32_t hint) const {
+    return hint < entries_.size() && entries_[hint]->has_key(key);
+  }
+  AesGcmKey& expand_key(const TrafficKey& key, std::uint32_t& hint);
+
+  std::vector<std::unique_ptr<AesGcmKey>> entries_;
+  std::vector<std::uint32_t> free_indices_;
+  std::uint32_t eviction_count_ = 0;
+};
+
+}  // namespace crpc::detail

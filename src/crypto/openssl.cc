@@ -1,0 +1,61 @@
+#include "crypto/openssl.h"
+
+#include <fmt/core.h>
+#include <openssl/core_names.h>
+#include <openssl/err.h>
+#include <openssl/kdf.h>
+
+namespace crpc::detail {
+namespace {
+
+// OSSL_PARAM has mutable pointers because it also carries results; OpenSSL only reads these.
+OSSL_PARAM make_digest_parameter() {
+  return OSSL_PARAM_construct_utf8_string(OSSL_ALG_PARAM_DIGEST, const_cast<char*>("SHA256"), 0);
+}
+
+OSSL_PARAM make_bytes_parameter(const char* name, ByteView value) {
+  return OSSL_PARAM_construct_octet_string(name, const_cast<std::byte*>(value.data()), value.size());
+}
+
+}  // namespace
+
+void check_openssl(bool succeeded, const char* operation) {
+  if (succeeded) return;
+  std::array<char, 256> reason{};
+  ERR_error_string_n(ERR_get_error(), reason.data(), reason.size());
+  throw Error(fmt::format("OpenSSL failed in {}: {}", operation, reason.data()));
+}
+
+void derive_hkdf(ByteView key, ByteView info, std::span<std::byte> output) {
+  const OpensslPointer<EVP_KDF, EVP_KDF_free> hkdf(EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_HKDF, nullptr));
+  const OpensslPointer<EVP_KDF_CTX, EVP_KDF_CTX_free> context(EVP_KDF_CTX_new(hkdf.get()));
+  const std::array parameters = {make_digest_parameter(), make_bytes_parameter(OSSL_KDF_PARAM_KEY, key),
+                                 make_bytes_parameter(OSSL_KDF_PARAM_INFO, info), OSSL_PARAM_construct_end()};
+  check_openssl(context != nullptr && EVP_KDF_derive(context.get(), as_unsigned(output.data()), output.size(),
+                                                     parameters.data()) == 1,
+                "HKDF-SHA256");
+}
+
+Hmac::Hmac(ByteView key) {
+  const OpensslPointer<EVP_MAC, EVP_MAC_free> hmac(EVP_MAC_fetch(nullptr, OSSL_MAC_NAME_HMAC, nullptr));
+  check_openssl(hmac != nullptr, "HMAC lookup");
+  context_.reset(EVP_MAC_CTX_new(hmac.get()));
+  const std::array parameters = {make_digest_parameter(), OSSL_PARAM_construct_end()};
+  check_openssl(context_ != nullptr &&
+                    EVP_MAC_init(context_.get(), as_unsigned(key.data()), key.size(), parameters.data()) == 1,
+                "HMAC-SHA256 key setup");
+}
+
+Hmac::Digest Hmac::compute_digest(ByteView message) {
+  Digest digest;
+  std::size_t digest_bytes = 0;
+  // A null key restarts from the precomputed state.
+  check_openssl(
+      EVP_MAC_init(context_.get(), nullptr, 0, nullptr) == 1 &&
+          EVP_MAC_update(context_.get(), as_unsigned(message.data()), message.size()) == 1 &&
+          EVP_MAC_final(context_.get(), as_unsigned(digest.data()), &digest_bytes, digest.size()) == 1,
+      "HMAC-SHA256");
+  return digest;
+}
+
+}  // namespace crpc::detail

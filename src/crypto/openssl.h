@@ -1,0 +1,45 @@
+#pragma once
+
+#include <openssl/evp.h>
+
+#include <array>
+#include <cstddef>
+#include <memory>
+#include <span>
+
+#include "crpc/types.h"
+
+namespace crpc::detail {
+
+template <auto kFree>
+struct OpensslDeleter {
+  void operator()(auto* object) const { kFree(object); }
+};
+
+template <class Object, auto kFree>
+using OpensslPointer = std::unique_ptr<Object, OpensslDeleter<kFree>>;
+
+inline unsigned char* as_unsigned(std::byte* bytes) { return reinterpret_cast<unsigned char*>(bytes); }
+inline const unsigned char* as_unsigned(const std::byte* bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes);
+}
+
+/// Throws Error with `operation` and OpenSSL's reason unless `succeeded`.
+void check_openssl(bool succeeded, const char* operation);
+
+/// Fills `output` with HKDF-SHA256 (RFC 5869) of `key` and `info`, with no salt.
+void derive_hkdf(ByteView key, ByteView info, std::span<std::byte> output);
+
+/// HMAC-SHA256 under one key, whose two padded blocks are hashed only once.
+class Hmac {
+ public:
+  using Digest = std::array<std::byte, 32>;
+
+  explicit Hmac(ByteView key);
+  Digest compute_digest(ByteView message);
+
+ private:
+  OpensslPointer<EVP_MAC_CTX, EVP_MAC_CTX_free> context_;
+};
+
+}  // namespace crpc::detail
