@@ -1,0 +1,142 @@
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "crpc/types.h"
+#include "workload/distributions.h"
+
+// Every message is 24 bytes of fields, a checksum of the fields and the message size, and padding that
+// depends on the first field. The receiver can therefore verify every byte.
+namespace ledger {
+
+static_assert(std::endian::native == std::endian::little, "messages are little-endian structs");
+
+inline constexpr std::uint32_t kHeaderBytes = 32;
+inline constexpr std::uint32_t kMaxMessageBytes = 64U << 20;
+
+inline constexpr crpc::MethodId kAccountMethod = 1;      ///< Request to Response.
+inline constexpr crpc::MethodId kSlowAccountMethod = 2;  ///< The same, after sleeping on the worker pool.
+inline constexpr crpc::MethodId kBulkMethod = 3;         ///< See bulk.h.
+inline constexpr crpc::MethodId kPingMethod = 4;         ///< Empty request and response.
+
+enum class Operation : std::uint8_t { kDebit, kLookup, kCredit };
+enum class Outcome : std::uint32_t { kApplied, kInsufficientFunds, kUnknownAccount };
+
+struct Request {
+  std::uint64_t call_id = 0;
+  std::uint32_t account = 0;
+  std::uint16_t amount = 0;
+  Operation operation = Operation::kLookup;
+  std::uint8_t is_slow = 0;  ///< Nonzero selects kSlowAccountMethod.
+  std::uint32_t response_bytes = kHeaderBytes;
+  std::uint32_t handler_ns = 0;  ///< Simulated handler time.
+
+  /// Returns the change of the balance if the request is applied.
+  std::int64_t get_delta() const { return (static_cast<std::int64_t>(operation) - 1) * amount; }
+  crpc::MethodId get_method() const { return is_slow != 0 ? kSlowAccountMethod : kAccountMethod; }
+};
+
+struct Response {
+  std::uint64_t call_id = 0;
+  std::uint32_t account = 0;
+  Outcome outcome = Outcome::kApplied;
+  std::int64_t balance = 0;  ///< After the operation.
+};
+
+/// Padding is a section of one periodic pseudorandom byte sequence, starting at `position`.
+void fill_padding(std::span<std::byte> padding, std::uint64_t position);
+bool verify_padding(crpc::ByteView padding, std::uint64_t position);
+
+using FieldWords = std::array<std::uint64_t, 3>;
+
+inline std::uint64_t compute_checksum(const FieldWords& words, std::size_t message_bytes) {
+  // Odd multipliers: a change of any one term always changes the sum.
+  return words[0] * 0x9e3779b97f4a7c15 + words[1] * 0xbf58476d1ce4e5b9 + words[2] * 0x94d049bb133111eb +
+         message_bytes;
+}
+
+/// Depends on the first field alone, so that writing a response's padding does not wait for the balance.
+inline std::uint64_t get_padding_position(std::uint64_t first_word) {
+  return (first_word * 0x9e3779b97f4a7c15) >> 32;
+}
+
+/// Fills `message`, which has at least kHeaderBytes.
+template <class Fields>
+inline void encode_message(const Fields& fields, std::span<std::byte> message) {
+  const auto words = std::bit_cast<FieldWords>(fields);
+  const std::uint64_t checksum = compute_checksum(words, message.size());
+  std::memcpy(message.data(), &words, sizeof words);
+  std::memcpy(message.data() + sizeof words, &checksum, sizeof checksum);
+  if (message.size() > kHeaderBytes)
+    fill_padding(message.subspan(kHeaderBytes), get_padding_position(words[0]));
+}
+
+/// Verifies the size and the checksum of `message`, but not its padding.
+inline bool verify_header(crpc::ByteView message) {
+  if (message.size() < kHeaderBytes) return false;
+  std::array<std::uint64_t, 4> words{};
+  std::memcpy(&words, message.data(), sizeof words);
+  return words[3] == compute_checksum({words[0], words[1], words[2]}, message.size());
+}
+
+/// Copies a value from the start of `bytes`, which has at least its size.
+template <class Value>
+inline Value load_value(crpc::ByteView bytes) {
+  Value value;
+  std::memcpy(&value, bytes.data(), sizeof value);
+  return value;
+}
+
+/// Verifies every byte of `message`.
+inline bool verify_message(crpc::ByteView message) {
+  return verify_header(message) && (message.size() == kHeaderBytes ||
+                                    verify_padding(message.subspan(kHeaderBytes),
+                                                   get_padding_position(load_value<std::uint64_t>(message))));
+}
+
+/// Returns the request, or nothing if any byte of `message` is wrong.
+inline std::optional<Request> decode_request(crpc::ByteView message) {
+  if (!verify_message(message)) return std::nullopt;
+  const auto request = load_value<Request>(message);
+  if (request.operation > Operation::kCredit || request.response_bytes < kHeaderBytes ||
+      request.response_bytes > kMaxMessageBytes) {
+    return std::nullopt;
+  }
+  return request;
+}
+
+/// Returns the response, or nothing unless `message` is an intact response to `request`.
+inline std::optional<Response> decode_response(const Request& request, crpc::ByteView message) {
+  if (message.size() != request.response_bytes || !verify_message(message)) return std::nullopt;
+  const auto response = load_value<Response>(message);
+  if (response.call_id != request.call_id || response.account != request.account || response.balance < 0) {
+    return std::nullopt;
+  }
+  return response;
+}
+
+/// Reusable storage for one outgoing message.
+class MessageEncoder {
+ public:
+  /// The result is valid until the next call.
+  template <class Fields>
+  crpc::ByteView encode_fields(const Fields& fields, std::size_t message_bytes) {
+    if (storage_.size() < message_bytes) [[unlikely]] {
+      storage_.resize(message_bytes);
+    }
+    const std::span message(storage_.data(), message_bytes);
+    encode_message(fields, message);
+    return message;
+  }
+
+ private:
+  std::vector<std::byte> storage_;
+};
+
+}  // namespace ledger
