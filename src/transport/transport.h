@@ -13,7 +13,8 @@ namespace crpc::detail {
 class Transport : public DatagramSink {
  public:
   /// Returns a bounded batch, valid until the next receive_trains. An empty batch means that nothing is
-  /// left to read. `now` is the time just before the call.
+  /// left to read. A train may have no bytes, but its `segment_size` is never zero. `now` is the time just
+  /// before the call, so an `arrival_time` may be later.
   virtual std::span<const ReceivedTrain> receive_trains(TimePoint now) = 0;
 
   virtual Address get_local_address() const = 0;

@@ -1,0 +1,90 @@
+#include "transport/fault_injecting_transport.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace crpc::detail {
+namespace {
+
+constexpr std::size_t kMaxReleasedPerBatch = 256;
+/// Approximates the map node and the allocator's headers.
+constexpr std::size_t kDelayedOverheadBytes = 128;
+
+}  // namespace
+
+FaultInjectingTransport::FaultInjectingTransport(std::unique_ptr<Transport> inner,
+                                                 const FaultOptions& options, Statistics& statistics)
+    : inner_(std::move(inner)), model_(options), statistics_(statistics) {}
+
+std::span<const ReceivedTrain> FaultInjectingTransport::receive_trains(TimePoint now) {
+  batch_.clear();
+  released_.clear();
+  const std::span<const ReceivedTrain> trains = inner_->receive_trains(now);
+  for (const ReceivedTrain& train : trains) {
+    apply_faults(train);
+    now = std::max(now, train.arrival_time);
+  }
+  release_datagrams(now);
+  // An empty batch would claim that `inner_` is drained, and reading until it is would be unbounded.
+  if (batch_.empty() && !trains.empty())
+    batch_.emplace_back(trains.back()).bytes = trains.back().bytes.first(0);
+  return batch_;
+}
+
+TimePoint FaultInjectingTransport::get_next_deadline() const {
+  return std::min(inner_->get_next_deadline(), delayed_.empty() ? TimePoint::max() : delayed_.begin()->first);
+}
+
+void FaultInjectingTransport::apply_faults(const ReceivedTrain& train) {
+  std::size_t intact_offset = 0;
+  for (std::size_t offset = 0; offset < train.bytes.size(); offset += train.segment_size) {
+    const FaultDecision decision = model_.decide_faults();
+    const ByteView datagram =
+        train.bytes.subspan(offset, std::min(train.segment_size, train.bytes.size() - offset));
+    if (decision.drop || decision.corrupt || decision.delay > Duration{}) {
+      forward_range(train, intact_offset, offset);
+      intact_offset = offset + datagram.size();
+      if (decision.drop) {
+        ++statistics_.injected_drops;
+      } else {
+        delay_datagram(train.source, datagram, train.arrival_time + decision.delay, decision.corrupt);
+      }
+    }
+    if (decision.duplicate) {
+      delay_datagram(train.source, datagram, train.arrival_time + decision.duplicate_delay,
+                     /*corrupt=*/false);
+    }
+  }
+  forward_range(train, intact_offset, train.bytes.size());
+}
+
+void FaultInjectingTransport::forward_range(const ReceivedTrain& train, std::size_t begin_offset,
+                                            std::size_t end_offset) {
+  if (begin_offset == end_offset) return;
+  batch_.emplace_back(train).bytes = train.bytes.subspan(begin_offset, end_offset - begin_offset);
+}
+
+void FaultInjectingTransport::delay_datagram(const Address& source, ByteView datagram, TimePoint release_time,
+                                             bool corrupt) {
+  const std::size_t charged_bytes = datagram.size() + kDelayedOverheadBytes;
+  if (delayed_bytes_ + charged_bytes > kMaxDelayedBytes) {
+    ++statistics_.injected_drops;
+    return;
+  }
+  DelayedDatagram copy{source, {datagram.begin(), datagram.end()}};
+  if (corrupt) model_.corrupt_datagram(copy.bytes);
+  delayed_.emplace_hint(delayed_.end(), release_time, std::move(copy));
+  delayed_bytes_ += charged_bytes;
+}
+
+void FaultInjectingTransport::release_datagrams(TimePoint now) {
+  while (!delayed_.empty() && delayed_.begin()->first <= now && released_.size() < kMaxReleasedPerBatch) {
+    auto& [release_time, datagram] = *delayed_.begin();
+    const ByteView bytes = released_.emplace_back(std::move(datagram.bytes));
+    batch_.push_back({datagram.source, bytes, bytes.size(), release_time});
+    delayed_bytes_ -= bytes.size() + kDelayedOverheadBytes;
+    delayed_.erase(delayed_.begin());
+  }
+}
+
+}  // namespace crpc::detail

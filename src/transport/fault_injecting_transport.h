@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "crpc/statistics.h"
+#include "transport/fault_model.h"
+#include "transport/transport.h"
+
+namespace crpc::detail {
+
+/// Applies a FaultModel to each datagram that another transport receives. Unaffected datagrams are not
+/// copied: a train is split around the affected ones.
+class FaultInjectingTransport final : public Transport {
+ public:
+  /// Delayed datagrams beyond this much memory are dropped, as by a full queue.
+  static constexpr std::size_t kMaxDelayedBytes = std::size_t{64} << 20;
+
+  /// `statistics` outlives the transport. Throws Error if `options` is invalid.
+  FaultInjectingTransport(std::unique_ptr<Transport> inner, const FaultOptions& options,
+                          Statistics& statistics);
+
+  std::span<const ReceivedTrain> receive_trains(TimePoint now) override;
+  TimePoint get_next_deadline() const override;
+
+  void send_trains(std::span<const OutgoingTrain> trains) override { inner_->send_trains(trains); }
+  Address get_local_address() const override { return inner_->get_local_address(); }
+  void validate_destination(const Address& destination) const override {
+    inner_->validate_destination(destination);
+  }
+  int get_file_descriptor() const override { return inner_->get_file_descriptor(); }
+  std::size_t get_receive_capacity() const override { return inner_->get_receive_capacity(); }
+
+ private:
+  struct DelayedDatagram {
+    Address source;
+    std::vector<std::byte> bytes;
+  };
+
+  void apply_faults(const ReceivedTrain& train);
+  void forward_range(const ReceivedTrain& train, std::size_t begin_offset, std::size_t end_offset);
+  void delay_datagram(const Address& source, ByteView datagram, TimePoint release_time, bool corrupt);
+  void release_datagrams(TimePoint now);
+
+  std::unique_ptr<Transport> inner_;
+  FaultModel model_;
+  Statistics& statistics_;
+  std::vector<ReceivedTrain> batch_;
+  /// Keyed by release time. Equal keys keep their insertion order.
+  std::multimap<TimePoint, DelayedDatagram> delayed_;
+  std::size_t delayed_bytes_ = 0;
+  /// Owns the bytes of the released datagrams in `batch_`.
+  std::vector<std::vector<std::byte>> released_;
+};
+
+}  // namespace crpc::detail

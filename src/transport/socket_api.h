@@ -1,0 +1,33 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <atomic>
+#include <span>
+
+namespace crpc::detail {
+
+/// The system calls whose outcome depends on the kernel and its configuration. Tests override them.
+/// Each returns a negated errno value on failure.
+class SocketApi {
+ public:
+  virtual ~SocketApi() = default;
+
+  /// Returns the instance that the process's transports share.
+  static SocketApi& get_default();
+
+  virtual int open_socket(int family);
+  virtual int set_option(int descriptor, int level, int name, int value);
+  /// Returns how many leading messages were sent, or the error of the first.
+  virtual int send_messages(int descriptor, std::span<mmsghdr> messages);
+  /// Returns how many messages were received.
+  virtual int receive_messages(int descriptor, std::span<mmsghdr> messages);
+
+  /// Returns true once. The buffer size limits are the same for all sockets, so one warning suffices.
+  bool claim_buffer_warning() { return !has_buffer_warning_.exchange(true); }
+
+ private:
+  std::atomic<bool> has_buffer_warning_{false};
+};
+
+}  // namespace crpc::detail

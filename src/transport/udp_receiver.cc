@@ -1,0 +1,127 @@
+#include "transport/udp_receiver.h"
+
+#include <fmt/format.h>
+#include <netinet/udp.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+#include <system_error>
+
+namespace crpc::detail {
+namespace {
+
+/// Holds any UDP payload, coalesced or not.
+constexpr std::size_t kBufferBytes = 65536;
+/// An odd number of extra cache lines maps the start of each buffer to different cache sets.
+constexpr std::size_t kBufferStride = kBufferBytes + std::size_t{23} * 64;
+constexpr std::size_t kMappingBytes = kBufferStride * UdpReceiver::kMaxBatchMessages;
+
+/// Only the pages that the kernel copies a datagram into become resident.
+std::byte* map_buffers() {
+  void* mapping = mmap(nullptr, kMappingBytes, PROT_READ | PROT_WRITE,
+                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (mapping == MAP_FAILED) {
+    throw Error(fmt::format("cannot map {} bytes of receive buffers: {}", kMappingBytes,
+                            std::generic_category().message(errno)));
+  }
+  madvise(mapping, kMappingBytes, MADV_NOHUGEPAGE);
+  return static_cast<std::byte*>(mapping);
+}
+
+template <class Value>
+Value read_control_value(const cmsghdr* control) {
+  Value value{};
+  std::memcpy(&value, CMSG_DATA(control), sizeof(value));
+  return value;
+}
+
+}  // namespace
+
+UdpReceiver::UdpReceiver(const UdpSocket& socket, Statistics& statistics)
+    : socket_(socket), statistics_(statistics), buffers_(map_buffers()) {
+  for (std::size_t index = 0; index < kMaxBatchMessages; ++index) {
+    storage_[index].payload = {buffers_ + index * kBufferStride, kBufferBytes};
+    reset_header(index);
+  }
+  read_clocks(std::chrono::steady_clock::now());
+}
+
+UdpReceiver::~UdpReceiver() { munmap(buffers_, kMappingBytes); }
+
+std::span<const ReceivedTrain> UdpReceiver::receive_trains(TimePoint now) {
+  const int result = socket_.receive_messages({headers_.data(), batch_limit_});
+  if (result <= 0) {
+    timestamps_.record_drain(now);
+    return {};
+  }
+
+  const TimePoint receive_time = read_clocks(now);
+  const auto message_count = static_cast<std::size_t>(result);
+  std::size_t batch_bytes = 0;
+  for (std::size_t index = 0; index < message_count; ++index) {
+    decode_message(index, receive_time);
+    batch_bytes += trains_[index].bytes.size();
+    reset_header(index);
+  }
+  if (message_count < batch_limit_) timestamps_.record_drain(now);
+
+  // Sizes are unknown before the call, so the limit grows only while a backlog of small messages lasts.
+  const std::size_t fitting_count =
+      kTargetBatchBytes * message_count / std::max(batch_bytes, kTargetBatchBytes / 2);
+  batch_limit_ = std::clamp(fitting_count, kMinBatchMessages, kMaxBatchMessages);
+  return {trains_.data(), message_count};
+}
+
+/// Returns the steady time. `earlier_time` is a previous reading of it.
+TimePoint UdpReceiver::read_clocks(TimePoint earlier_time) {
+  const Duration realtime = std::chrono::system_clock::now().time_since_epoch();
+  const TimePoint steady_time = std::chrono::steady_clock::now();
+  timestamps_.record_clocks(earlier_time, realtime, steady_time);
+  return steady_time;
+}
+
+void UdpReceiver::reset_header(std::size_t index) {
+  MessageStorage& storage = storage_[index];
+  headers_[index].msg_hdr = {.msg_name = &storage.source,
+                             .msg_namelen = sizeof(storage.source),
+                             .msg_iov = &storage.payload,
+                             .msg_iovlen = 1,
+                             .msg_control = storage.control.data(),
+                             .msg_controllen = kControlBytes};
+}
+
+void UdpReceiver::decode_message(std::size_t index, TimePoint receive_time) {
+  const std::size_t size = headers_[index].msg_len;
+  ReceivedTrain& train = trains_[index];
+  train = {.source = decode_socket_address(storage_[index].source),
+           .bytes = {buffers_ + index * kBufferStride, size},
+           .segment_size = std::max<std::size_t>(size, 1),
+           .arrival_time = receive_time};
+  // A train cannot represent a datagram of zero bytes, so the endpoint would not count it.
+  if (size == 0) ++statistics_.datagrams_malformed;
+
+  msghdr* header = &headers_[index].msg_hdr;
+  for (cmsghdr* control = CMSG_FIRSTHDR(header); control != nullptr; control = CMSG_NXTHDR(header, control)) {
+    if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
+      train.segment_size = static_cast<std::size_t>(std::max(read_control_value<int>(control), 1));
+    } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
+      const auto timestamp = read_control_value<timespec>(control);
+      train.arrival_time =
+          timestamps_.convert_timestamp(std::chrono::seconds(timestamp.tv_sec) + Duration(timestamp.tv_nsec));
+    } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SO_RXQ_OVFL) {
+      record_drop_count(read_control_value<std::uint32_t>(control));
+    }
+  }
+}
+
+/// `drop_count` is cumulative and wraps. Datagrams queued by different cores may report it out of order.
+void UdpReceiver::record_drop_count(std::uint32_t drop_count) {
+  const auto increase = static_cast<std::int32_t>(drop_count - last_drop_count_);
+  if (increase <= 0) return;
+  statistics_.kernel_receive_drops += static_cast<std::uint64_t>(increase);
+  last_drop_count_ = drop_count;
+}
+
+}  // namespace crpc::detail

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <string_view>
+
+#include "crpc/address.h"
+#include "crpc/options.h"
+#include "transport/socket_api.h"
+#include "util/file_descriptor.h"
+
+namespace crpc::detail {
+
+/// Returns the size of the IP and UDP headers of a datagram to or from `address`.
+inline std::size_t get_ip_udp_header_bytes(const Address& address) { return address.is_ipv4() ? 28 : 48; }
+
+/// A configured, bound, non-blocking UDP socket.
+class UdpSocket {
+ public:
+  /// `api` outlives the socket. Throws Error.
+  UdpSocket(const EndpointOptions& options, SocketApi& api);
+
+  /// See SocketApi.
+  int send_messages(std::span<mmsghdr> messages) const {
+    return api_.send_messages(descriptor_.get(), messages);
+  }
+  int receive_messages(std::span<mmsghdr> messages) const {
+    return api_.receive_messages(descriptor_.get(), messages);
+  }
+
+  /// See Transport.
+  void validate_destination(const Address& destination) const;
+  const Address& get_local_address() const { return local_address_; }
+  int get_file_descriptor() const { return descriptor_.get(); }
+  std::size_t get_receive_capacity() const { return receive_capacity_; }
+
+  bool has_send_offload() const { return has_send_offload_; }
+
+ private:
+  void open_descriptor(bool is_client_only);
+  void set_required_option(int level, int name, std::string_view label, int value);
+  std::size_t resize_buffer(int name, std::string_view label, std::size_t requested_bytes);
+  void configure_buffers(const EndpointOptions& options);
+  void bind_address();
+
+  SocketApi& api_;
+  FileDescriptor descriptor_;
+  Address local_address_;
+  std::size_t receive_capacity_ = 0;
+  bool has_send_offload_ = false;
+};
+
+}  // namespace crpc::detail
