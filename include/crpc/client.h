@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "crpc/endpoint.h"
+
+namespace crpc {
+
+struct ClientOptions {
+  /// Endpoint threads: 1 to 256. Each server address is assigned to one of them, round-robin.
+  std::size_t thread_count = 1;
+  Credentials credentials;
+  /// Endpoint thread `i` is pinned to `cpus[i % cpus.size()]`. If empty, no thread is pinned.
+  std::vector<int> cpus;
+  /// Size of each thread's submission ring: a power of two from 16 KiB to 1 GiB. A call occupies about
+  /// 160 bytes plus a small request. With the ring full, a call is refused with Status::kQueueFull.
+  std::size_t ring_bytes = std::size_t{4} << 20;
+  /// Applies to each endpoint thread.
+  Limits limits;
+  Tuning tuning;
+  /// Each endpoint thread derives its own seed from `faults.seed`.
+  FaultOptions faults;
+  /// If empty, warnings and errors go to standard error.
+  LogCallback log;
+};
+
+/// A client with its own endpoint threads and one connection per server. The client and its sessions
+/// are thread-safe. Members marked as blocking throw Error on an endpoint thread.
+class Client {
+ public:
+  /// Opens the sockets and starts the threads. Throws Error.
+  explicit Client(const ClientOptions& options);
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+  /// Completes every call with Status::kClosed and ends the threads, so a callback of this client must
+  /// not destroy it. Sessions may outlive the client; their calls complete with Status::kClosed.
+  ~Client();
+
+  /// Does not wait for the server: the first call establishes the connection. Throws Error.
+  Session open_session(const Address& server, const SessionOptions& options = {});
+  Session open_session(std::string_view server, const SessionOptions& options = {}) {
+    return open_session(Address::resolve(server), options);
+  }
+
+  /// Calls Endpoint::set_credentials on every thread. Blocking.
+  void set_credentials(const Credentials& credentials);
+
+  /// Runs `task` on each endpoint thread in turn and rethrows its exception. Blocking.
+  void run_on_endpoints(const std::function<void(Endpoint& endpoint, std::size_t thread_index)>& task);
+
+  /// Returns the sum over all threads. A call is counted when it leaves the submission ring.
+  Statistics get_statistics() const;
+  /// Returns the connections of all threads. Blocking.
+  std::vector<ConnectionInfo> list_connections() const;
+
+ private:
+  struct State;
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace crpc

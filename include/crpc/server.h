@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "crpc/endpoint.h"
+
+namespace crpc {
+
+struct ServerOptions {
+  /// The address to serve, such as "0.0.0.0:7400"; port 0 selects a free port.
+  std::string listen;
+  /// Endpoint threads: 1 to 256. Each thread after the first binds a free port of the same IP address.
+  std::size_t thread_count = 1;
+  Credentials credentials;
+  /// Endpoint thread `i` is pinned to `cpus[i % cpus.size()]`. If empty, no thread is pinned.
+  std::vector<int> cpus;
+  /// Threads for Dispatch::kWorkerPool: 1 to 4,096. They start only if a method uses the pool.
+  std::size_t worker_thread_count = 4;
+  /// Calls that wait for a worker. Beyond this a call is refused with Status::kServerOverloaded.
+  std::size_t max_queued_worker_calls = 4096;
+  /// Applies to each endpoint thread.
+  Limits limits;
+  Tuning tuning;
+  /// Each endpoint thread derives its own seed from `faults.seed`.
+  FaultOptions faults;
+  /// If empty, warnings and errors go to standard error.
+  LogCallback log;
+};
+
+/// Where a handler runs.
+enum class Dispatch : std::uint8_t {
+  kInline,      ///< On the endpoint thread that received the call. The handler must not block.
+  kWorkerPool,  ///< On a worker thread. The handler may block.
+};
+
+/// A server with one address, several endpoint threads and a worker pool. Members are thread-safe,
+/// except register_method. Those marked as blocking throw Error on an endpoint thread.
+class Server {
+ public:
+  /// Binds the sockets. Throws Error.
+  explicit Server(const ServerOptions& options);
+  Server(const Server&) = delete;
+  Server& operator=(const Server&) = delete;
+  /// Calls stop. Deferred calls may outlive the server.
+  ~Server();
+
+  /// Each thread gets its own copy of `handler`, and the copies run concurrently. Throws Error after
+  /// start, if `method` is already registered, or if it is reserved (0xFF00 and above).
+  void register_method(MethodId method, Handler handler, Dispatch dispatch = Dispatch::kInline);
+
+  /// Starts the threads and returns. Throws Error if the server was started or stopped before.
+  void start();
+  /// Refuses the calls that wait for a worker, waits for running handlers, ends the threads and closes
+  /// the sockets. Blocking; a handler of this server must not call it.
+  void stop();
+  /// Refuses new calls as not executed, and waits until every handler has answered and every client has
+  /// closed its connection. Returns false if `timeout` expires first. Call stop next. Blocking.
+  bool drain(Duration timeout);
+
+  /// Calls Endpoint::set_credentials on every thread. Blocking.
+  void set_credentials(const Credentials& credentials);
+
+  /// Runs `task` on each endpoint thread in turn and rethrows its exception. Before start it runs on the
+  /// calling thread; after stop it does not run. Blocking.
+  void run_on_endpoints(const std::function<void(Endpoint& endpoint, std::size_t thread_index)>& task);
+  /// Runs `task` later on one endpoint thread. Returns false, and discards `task`, after stop.
+  bool post_task(std::size_t thread_index, std::function<void(Endpoint& endpoint)> task);
+
+  std::size_t get_thread_count() const;
+  /// Returns the address that clients connect to, with the port that was bound.
+  Address get_local_address() const;
+  /// Returns the sum over all threads; after stop, the final numbers.
+  Statistics get_statistics() const;
+  /// Returns the connections of all threads. Blocking.
+  std::vector<ConnectionInfo> list_connections() const;
+
+ private:
+  struct State;
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace crpc
