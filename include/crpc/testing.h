@@ -1,0 +1,168 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "crpc/endpoint.h"
+
+/// Runs real endpoints on a virtual network and clock, on one thread and without sockets. The same seed
+/// and program give the same run. Link with crpc::testing.
+namespace crpc::testing {
+
+/// The properties of one direction between two nodes.
+struct LinkOptions {
+  Duration latency = std::chrono::microseconds(10);
+  /// `faults.seed` is combined with the seed of the simulation.
+  FaultOptions faults;
+  /// Larger IP packets are dropped without notice.
+  std::uint32_t mtu = 9000;
+};
+
+/// How a node receives: a switch port with a drop-tail queue, then a socket and a CPU per thread.
+struct HardwareOptions {
+  /// The rate of the port that leads to the node. Zero is unlimited.
+  double ingress_bits_per_second = 0;
+  std::size_t ingress_queue_bytes = std::size_t{64} << 10;
+  std::size_t receive_queue_bytes = std::size_t{4} << 20;
+  /// Virtual time that one Endpoint::poll takes. Must be positive.
+  Duration cpu_per_poll = std::chrono::nanoseconds(100);
+  /// Virtual time added for each received train, that is, datagrams that were sent and arrive together.
+  Duration cpu_per_train{};
+  Duration cpu_per_datagram{};
+};
+
+struct NodeOptions {
+  /// If empty, the node uses a key that all nodes of the simulation share.
+  std::optional<Credentials> credentials;
+  Limits limits;
+  Tuning tuning;
+  /// If empty, warnings and errors go to standard error.
+  LogCallback log;
+  /// Endpoints of the node, each with its own port, as in a multi-threaded Server: 1 to 256.
+  std::size_t thread_count = 1;
+  HardwareOptions hardware;
+};
+
+/// Runs for each endpoint of a node at every start, to register methods or open sessions.
+using StartCallback = std::function<void(Endpoint&)>;
+
+/// A machine with one process. Every member may also be called from a handler, callback or filter.
+class Node {
+ public:
+  virtual ~Node() = default;
+
+  /// Returns the address of endpoint 0, which stays the same across restarts.
+  virtual Address get_address() const = 0;
+  /// The reference is valid until the node crashes or stops. Throws Error if it is not running.
+  virtual Endpoint& get_endpoint(std::size_t thread_index) = 0;
+  Endpoint& get_endpoint() { return get_endpoint(0); }
+  Session open_session(const Node& server, const SessionOptions& options = {}) {
+    return get_endpoint().open_session(server.get_address(), options);
+  }
+
+  /// True from start to crash or stop, also while paused.
+  virtual bool is_running() const = 0;
+  /// From this moment the process sends nothing. Its endpoints are destroyed, which completes their calls
+  /// with Status::kClosed: at once or, if called inside a poll, after that poll has finished its batch.
+  virtual void crash() = 0;
+  /// As crash, but the destructors can send, as in a normal exit.
+  virtual void stop() = 0;
+  /// Creates new endpoints. Throws Error if the node is running.
+  virtual void start() = 0;
+  void restart() {
+    crash();
+    start();
+  }
+
+  /// As SIGSTOP: the endpoints are not polled, while their clock and receive queues continue.
+  virtual void pause() = 0;
+  virtual void resume() = 0;
+  virtual bool is_paused() const = 0;
+
+  /// Moves this node's monotonic clock forward. Throws Error if `jump` is negative.
+  virtual void advance_clock(Duration jump) = 0;
+  /// Replaces the keys of the running endpoints and of later starts.
+  virtual void set_credentials(const Credentials& credentials) = 0;
+  /// Drops what the node sends in the next poll that runs a handler, which includes an inline reply.
+  virtual void drop_next_reply() = 0;
+};
+
+/// A UDP datagram. `bytes` is valid during the call that it is passed to.
+struct Datagram {
+  Address source;
+  Address destination;
+  ByteView bytes;
+};
+
+enum class Verdict : std::uint8_t { kForward, kDrop };
+using DatagramFilter = std::function<Verdict(const Datagram&)>;
+using DatagramObserver = std::function<void(const Datagram&)>;
+
+struct NetworkStatistics {
+  std::uint64_t datagrams_sent = 0;
+  std::uint64_t bytes_sent = 0;
+  std::uint64_t datagrams_received = 0;
+  /// Dropped by the filter, a partition, the MTU or LinkOptions::faults.
+  std::uint64_t link_drops = 0;
+  std::uint64_t ingress_queue_drops = 0;
+  std::uint64_t receive_queue_drops = 0;
+  std::uint64_t poll_count = 0;
+};
+
+struct SimulationOptions {
+  /// Seeds faults, incarnations, nonces and the shared key.
+  std::uint64_t seed = 1;
+  /// Promises that a handler or callback uses only its own endpoint, which makes a step independent of
+  /// the number of nodes. Off by default because work given to another endpoint would be noticed late;
+  /// turn it on above about 50 nodes (journal/simulation.md).
+  bool isolated_endpoints = false;
+};
+
+class Simulation {
+ public:
+  explicit Simulation(const SimulationOptions& options = {});
+  Simulation(const Simulation&) = delete;
+  Simulation& operator=(const Simulation&) = delete;
+  /// Crashes every node, so what the callbacks of unfinished calls refer to must still exist.
+  ~Simulation();
+
+  /// Adds and starts a node, which lives as long as the simulation. Throws Error on an invalid option.
+  Node& add_server(StartCallback on_start, const NodeOptions& options = {});
+  Node& add_client(const NodeOptions& options = {}, StartCallback on_start = {});
+
+  /// Sets every link that set_link has not set. Throws Error on an invalid option.
+  void set_default_link(const LinkOptions& options);
+  void set_link(const Node& source, const Node& destination, const LinkOptions& options);
+  /// Drops everything that `source` sends to `destination`, until heal_partitions.
+  void partition_one_way(const Node& source, const Node& destination);
+  void partition_nodes(const Node& first, const Node& second);
+  void heal_partitions();
+
+  /// `filter` sees each datagram as it is sent, before any fault. An empty filter forwards everything.
+  void set_send_filter(DatagramFilter filter);
+  /// `observer` sees each datagram as an endpoint reads it.
+  void set_receive_observer(DatagramObserver observer);
+  /// Delivers a copy of `datagram` after `delay`, bypassing the filter, partitions and the link.
+  void inject_datagram(const Datagram& datagram, Duration delay = {});
+
+  /// Runs `task` after `delay`, outside any poll.
+  void schedule_task(Duration delay, std::function<void()> task);
+  /// These two, and Session::call_blocking, advance virtual time. They throw Error inside a poll.
+  void run_for(Duration duration);
+  /// Runs until `condition`, checked after every step, holds. Returns false if `timeout` passes first.
+  [[nodiscard]] bool run_until(const std::function<bool()>& condition,
+                               Duration timeout = std::chrono::seconds(10));
+
+  /// Returns the virtual time, without the clock jumps of any node.
+  TimePoint get_time() const;
+  const NetworkStatistics& get_statistics() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace crpc::testing

@@ -1,0 +1,102 @@
+#include <tuple>
+#include <utility>
+
+#include "crpc/testing.h"
+#include "testing/virtual_node.h"
+
+namespace crpc::testing {
+
+struct Simulation::State {
+  explicit State(const SimulationOptions& options)
+      : scheduler(options.isolated_endpoints), network(scheduler, options.seed) {
+    network.fill_random(shared_key.bytes);
+  }
+
+  Node& add_node(NodeOptions options, bool is_server, StartCallback on_start) {
+    if (!options.credentials) options.credentials = shared_key;
+    Node& node = *nodes.emplace_back(
+        std::make_unique<detail::VirtualNode>(network, options, is_server, std::move(on_start)));
+    node.start();
+    return node;
+  }
+
+  detail::Scheduler scheduler;
+  detail::VirtualNetwork network;
+  ClusterKey shared_key;
+  std::vector<std::unique_ptr<Node>> nodes;
+};
+
+Simulation::Simulation(const SimulationOptions& options) : state_(std::make_unique<State>(options)) {}
+
+Simulation::~Simulation() {
+  for (const auto& node : state_->nodes) node->crash();
+  state_->scheduler.discard_tasks();
+}
+
+Node& Simulation::add_server(StartCallback on_start, const NodeOptions& options) {
+  return state_->add_node(options, true, std::move(on_start));
+}
+
+Node& Simulation::add_client(const NodeOptions& options, StartCallback on_start) {
+  return state_->add_node(options, false, std::move(on_start));
+}
+
+void Simulation::set_default_link(const LinkOptions& options) { state_->network.set_default_link(options); }
+
+void Simulation::set_link(const Node& source, const Node& destination, const LinkOptions& options) {
+  state_->network.set_link(source.get_address(), destination.get_address(), options);
+}
+
+void Simulation::partition_one_way(const Node& source, const Node& destination) {
+  state_->network.add_partition(source.get_address(), destination.get_address());
+}
+
+void Simulation::partition_nodes(const Node& first, const Node& second) {
+  partition_one_way(first, second);
+  partition_one_way(second, first);
+}
+
+void Simulation::heal_partitions() { state_->network.heal_partitions(); }
+
+void Simulation::set_send_filter(DatagramFilter filter) {
+  state_->network.send_filter = filter ? std::make_shared<DatagramFilter>(std::move(filter)) : nullptr;
+}
+
+void Simulation::set_receive_observer(DatagramObserver observer) {
+  state_->network.receive_observer =
+      observer ? std::make_shared<DatagramObserver>(std::move(observer)) : nullptr;
+}
+
+void Simulation::inject_datagram(const Datagram& datagram, Duration delay) {
+  state_->network.inject_datagram(datagram, delay);
+}
+
+void Simulation::schedule_task(Duration delay, std::function<void()> task) {
+  detail::Scheduler& scheduler = state_->scheduler;
+  scheduler.schedule_task(detail::add_saturating(get_time(), delay), [&scheduler, task = std::move(task)] {
+    task();
+    scheduler.invalidate_due_times();
+  });
+}
+
+void Simulation::run_for(Duration duration) {
+  std::ignore = run_until([] { return false; }, duration);
+}
+
+bool Simulation::run_until(const std::function<bool()>& condition, Duration timeout) {
+  if (state_->network.is_inside_poll()) {
+    throw Error("Simulation::run_for and run_until cannot be called inside a handler, callback or filter");
+  }
+  const TimePoint limit = detail::add_saturating(get_time(), timeout);
+  state_->scheduler.invalidate_due_times();
+  while (!condition()) {
+    if (!state_->scheduler.run_step(limit)) return condition();
+  }
+  return true;
+}
+
+TimePoint Simulation::get_time() const { return state_->scheduler.get_time(); }
+
+const NetworkStatistics& Simulation::get_statistics() const { return state_->network.statistics; }
+
+}  // namespace crpc::testing

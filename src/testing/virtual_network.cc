@@ -1,0 +1,193 @@
+#include "testing/virtual_network.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "util/clock.h"
+
+namespace crpc::detail {
+namespace {
+
+/// The IPv4 and UDP headers.
+constexpr std::size_t kPacketOverheadBytes = 28;
+constexpr std::size_t kMaxHostCount = 65534;
+/// Host `index` has the address 10.0.0.0 + index + 1.
+constexpr std::array<std::uint8_t, 14> kNetworkPrefix{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 10, 0};
+
+/// Returns a value of at least kMaxHostCount for an address outside the virtual network.
+std::size_t get_host_index(const Address& address) {
+  if (!std::equal(kNetworkPrefix.begin(), kNetworkPrefix.end(), address.ip.begin())) return kMaxHostCount;
+  return (std::size_t{address.ip[14]} << 8 | address.ip[15]) - 1;
+}
+
+template <class Visitor>
+void visit_segments(ByteView bytes, std::size_t segment_size, const Visitor& visitor) {
+  do {
+    const std::size_t size = std::min(segment_size, bytes.size());
+    visitor(bytes.first(size));
+    bytes = bytes.subspan(size);
+  } while (!bytes.empty());
+}
+
+}  // namespace
+
+void VirtualNetwork::fill_random(std::span<std::byte> output) {
+  for (std::byte& byte : output) byte = static_cast<std::byte>(random_());
+}
+
+Address VirtualNetwork::add_host(const testing::HardwareOptions& hardware) {
+  if (hosts_.size() == kMaxHostCount)
+    throw Error(fmt::format("a simulation has at most {} nodes", kMaxHostCount));
+  hosts_.push_back({.hardware = hardware, .default_link = create_link(default_link_options_)});
+  Address address;
+  std::copy(kNetworkPrefix.begin(), kNetworkPrefix.end(), address.ip.begin());
+  address.ip[14] = static_cast<std::uint8_t>(hosts_.size() >> 8);
+  address.ip[15] = static_cast<std::uint8_t>(hosts_.size());
+  return address;
+}
+
+void VirtualNetwork::bind_socket(const Address& address, VirtualSocket& socket) {
+  hosts_[get_host_index(address)].sockets[address.port] = &socket;
+}
+
+void VirtualNetwork::unbind_socket(const Address& address) {
+  hosts_[get_host_index(address)].sockets.erase(address.port);
+}
+
+VirtualNetwork::Link VirtualNetwork::create_link(const testing::LinkOptions& options) {
+  if (options.latency < Duration::zero() || options.latency > std::chrono::hours(24)) {
+    throw Error(fmt::format("latency is {} ns; the range is 0 to 24 hours", options.latency.count()));
+  }
+  FaultOptions faults = options.faults;
+  faults.seed ^= random_();
+  return {options.latency, options.mtu, FaultModel(faults)};
+}
+
+void VirtualNetwork::set_default_link(const testing::LinkOptions& options) {
+  create_link(options);  // Validates `options` even if there is no host yet.
+  default_link_options_ = options;
+  for (Host& host : hosts_) host.default_link = create_link(options);
+}
+
+void VirtualNetwork::set_link(const Address& source, const Address& destination,
+                              const testing::LinkOptions& options) {
+  links_.insert_or_assign({get_host_index(source), get_host_index(destination)}, create_link(options));
+}
+
+void VirtualNetwork::add_partition(const Address& source, const Address& destination) {
+  partitions_.emplace(get_host_index(source), get_host_index(destination));
+}
+
+VirtualNetwork::Link* VirtualNetwork::find_link(const Address& source, const Address& destination) {
+  const HostPair pair{get_host_index(source), get_host_index(destination)};
+  if (pair.second >= hosts_.size() || partitions_.contains(pair)) return nullptr;
+  const auto entry = links_.find(pair);
+  return entry != links_.end() ? &entry->second : &hosts_[pair.second].default_link;
+}
+
+void VirtualNetwork::send_train(const Address& source, const OutgoingTrain& train, TimePoint departure_time,
+                                const bool& is_muted) {
+  // Consecutive datagrams with the same arrival time stay one train, as with receive offload.
+  VirtualTrain* open_train = nullptr;
+  visit_segments(train.bytes, train.segment_size, [&](ByteView bytes) {
+    if (is_muted) return;
+    ++statistics.datagrams_sent;
+    statistics.bytes_sent += bytes.size();
+    const testing::Datagram datagram{source, train.destination, bytes};
+    bool is_dropped = false;
+    if (const auto filter = send_filter) {
+      const ScopedFlag inside(is_inside_filter_);
+      is_dropped = (*filter)(datagram) == testing::Verdict::kDrop;
+    }
+    Link* link = is_dropped ? nullptr : find_link(source, train.destination);
+    FaultDecision decision{.drop = true};
+    if (link != nullptr && bytes.size() + kPacketOverheadBytes <= link->mtu)
+      decision = link->faults.decide_faults();
+    if (decision.drop) {
+      ++statistics.link_drops;
+      return;
+    }
+    const TimePoint base_time = departure_time + link->latency;
+    if (open_train != nullptr && open_train->arrival_time == base_time + decision.delay) {
+      open_train->bytes.insert(open_train->bytes.end(), bytes.begin(), bytes.end());
+    } else {
+      open_train = &launch_train(datagram, base_time + decision.delay);
+    }
+    if (decision.corrupt) link->faults.corrupt_datagram(std::span(open_train->bytes).last(bytes.size()));
+    if (decision.duplicate) launch_train(datagram, base_time + decision.duplicate_delay);
+  });
+}
+
+void VirtualNetwork::inject_datagram(const testing::Datagram& datagram, Duration delay) {
+  if (get_host_index(datagram.destination) >= hosts_.size()) {
+    throw Error(
+        fmt::format("destination {} is not a node of the simulation", datagram.destination.to_string()));
+  }
+  launch_train(datagram, add_saturating(scheduler_.get_time(), delay));
+}
+
+VirtualTrain& VirtualNetwork::allocate_train(const testing::Datagram& datagram, TimePoint arrival_time) {
+  if (free_trains_.empty()) free_trains_.push_back(&trains_.emplace_back());
+  VirtualTrain& train = *free_trains_.back();
+  free_trains_.pop_back();
+  train.source = datagram.source;
+  train.destination = datagram.destination;
+  train.bytes.assign(datagram.bytes.begin(), datagram.bytes.end());
+  train.segment_size = std::max<std::size_t>(datagram.bytes.size(), 1);
+  train.arrival_time = arrival_time;
+  return train;
+}
+
+VirtualTrain& VirtualNetwork::launch_train(const testing::Datagram& datagram, TimePoint arrival_time) {
+  VirtualTrain& train = allocate_train(datagram, arrival_time);
+  scheduler_.schedule_task(arrival_time, [this, &train] { pass_ingress(train); });
+  return train;
+}
+
+void VirtualNetwork::pass_ingress(VirtualTrain& train) {
+  Host& host = hosts_[get_host_index(train.destination)];
+  if (host.hardware.ingress_bits_per_second == 0) {
+    deliver_train(train);
+    return;
+  }
+  const double bytes_per_ns = host.hardware.ingress_bits_per_second / 8e9;
+  const TimePoint now = scheduler_.get_time();
+  host.ingress_idle_time = std::max(host.ingress_idle_time, now);
+  visit_segments(train.bytes, train.segment_size, [&](ByteView bytes) {
+    const auto packet_bytes = static_cast<double>(bytes.size() + kPacketOverheadBytes);
+    const double queued_bytes = static_cast<double>((host.ingress_idle_time - now).count()) * bytes_per_ns;
+    if (queued_bytes > 0 &&
+        queued_bytes + packet_bytes > static_cast<double>(host.hardware.ingress_queue_bytes)) {
+      ++statistics.ingress_queue_drops;
+      return;
+    }
+    host.ingress_idle_time += Duration(static_cast<Duration::rep>(packet_bytes / bytes_per_ns));
+    VirtualTrain& single = allocate_train({train.source, train.destination, bytes}, host.ingress_idle_time);
+    scheduler_.schedule_task(single.arrival_time, [this, &single] { deliver_train(single); });
+  });
+  release_train(train);
+}
+
+void VirtualNetwork::deliver_train(VirtualTrain& train) {
+  train.arrival_time = scheduler_.get_time();
+  const auto& sockets = hosts_[get_host_index(train.destination)].sockets;
+  if (const auto entry = sockets.find(train.destination.port); entry != sockets.end()) {
+    if (entry->second->enqueue_train(train)) return;
+    visit_segments(train.bytes, train.segment_size, [&](ByteView) { ++statistics.receive_queue_drops; });
+  }
+  release_train(train);
+}
+
+std::size_t VirtualNetwork::record_reception(const VirtualTrain& train) {
+  std::size_t datagram_count = 0;
+  const ScopedFlag inside(is_inside_filter_);
+  visit_segments(train.bytes, train.segment_size, [&](ByteView bytes) {
+    ++datagram_count;
+    if (const auto observer = receive_observer) (*observer)({train.source, train.destination, bytes});
+  });
+  statistics.datagrams_received += datagram_count;
+  return datagram_count;
+}
+
+}  // namespace crpc::detail

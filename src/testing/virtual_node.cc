@@ -1,0 +1,121 @@
+#include "testing/virtual_node.h"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+namespace crpc::detail {
+namespace {
+
+constexpr std::uint16_t kFirstPort = 7400;
+constexpr std::size_t kMaxThreadCount = 256;
+
+template <class Value>
+void require_at_least(std::string_view name, Value value, Value minimum) {
+  if (!(value >= minimum)) throw Error(fmt::format("{} is {}; the minimum is {}", name, value, minimum));
+}
+
+void validate_node_options(const testing::NodeOptions& options) {
+  if (options.thread_count < 1 || options.thread_count > kMaxThreadCount) {
+    throw Error(
+        fmt::format("thread_count is {}; the range is 1 to {}", options.thread_count, kMaxThreadCount));
+  }
+  const testing::HardwareOptions& hardware = options.hardware;
+  require_at_least("ingress_bits_per_second", hardware.ingress_bits_per_second, 0.0);
+  require_at_least<std::size_t>("receive_queue_bytes", hardware.receive_queue_bytes, 1);
+  require_at_least<Duration::rep>("cpu_per_poll in ns", hardware.cpu_per_poll.count(), 1);
+  require_at_least<Duration::rep>("cpu_per_train in ns", hardware.cpu_per_train.count(), 0);
+  require_at_least<Duration::rep>("cpu_per_datagram in ns", hardware.cpu_per_datagram.count(), 0);
+}
+
+}  // namespace
+
+VirtualNode::VirtualNode(VirtualNetwork& network, const testing::NodeOptions& options, bool is_server,
+                         testing::StartCallback on_start)
+    : network_(network),
+      state_{.hardware = options.hardware},
+      address_(network.add_host(options.hardware)),
+      endpoint_options_{.credentials = options.credentials.value(),
+                        .limits = options.limits,
+                        .tuning = options.tuning,
+                        .log = options.log},
+      thread_count_(options.thread_count),
+      on_start_(std::move(on_start)) {
+  validate_node_options(options);
+  address_.port = kFirstPort;
+  if (is_server) endpoint_options_.listen = address_.to_string();
+}
+
+Endpoint& VirtualNode::get_endpoint(std::size_t thread_index) {
+  if (!is_running()) throw Error(fmt::format("node {} is not running", address_.to_string()));
+  if (thread_index >= threads_.size()) {
+    throw Error(fmt::format("thread_index is {}; thread_count is {}", thread_index, threads_.size()));
+  }
+  return threads_[thread_index]->get_endpoint();
+}
+
+void VirtualNode::start() {
+  if (is_running()) throw Error(fmt::format("node {} is already running", address_.to_string()));
+  const EntropySource entropy = [this](std::span<std::byte> output) { network_.fill_random(output); };
+  auto group = std::make_shared<ServerGroup>();
+  group->incarnation = draw_random<std::uint64_t>(entropy) | 1U;
+  // Small random steps: after a restart some ports are gone, and some belong to another thread.
+  group->ports = {kFirstPort};
+  while (group->ports.size() < thread_count_) {
+    group->ports.push_back(group->ports.back() + 1 + draw_random<std::uint8_t>(entropy) % 2);
+  }
+  for (std::size_t index = 0; index < thread_count_; ++index) {
+    Address address = address_;
+    address.port = group->ports[index];
+    Environment environment;
+    if (thread_count_ > 1 && !endpoint_options_.listen.empty()) {
+      environment.group = group;
+      environment.group_index = static_cast<std::uint16_t>(index);
+    }
+    threads_.push_back(std::make_unique<VirtualThread>(network_, state_, address, endpoint_options_,
+                                                       std::move(environment)));
+  }
+  set_paused(false);
+  for (std::size_t index = 0; on_start_ && index < threads_.size(); ++index) on_start_(get_endpoint(index));
+}
+
+void VirtualNode::terminate_threads(bool mute) {
+  for (auto& thread : std::exchange(threads_, {})) {
+    thread->terminate(mute);
+    terminated_threads_.push_back(std::move(thread));
+  }
+  set_paused(false);
+  Scheduler& scheduler = network_.get_scheduler();
+  if (network_.is_inside_poll()) {
+    scheduler.schedule_task(scheduler.get_time(), [this] { destroy_terminated_endpoints(); });
+  } else {
+    destroy_terminated_endpoints();
+  }
+}
+
+void VirtualNode::destroy_terminated_endpoints() {
+  // NOLINTNEXTLINE(modernize-loop-convert): a callback that the destructor runs may append to the vector.
+  for (std::size_t index = 0; index < terminated_threads_.size(); ++index) {
+    if (!terminated_threads_[index]->is_blocked()) terminated_threads_[index]->destroy_endpoint();
+  }
+  network_.get_scheduler().invalidate_due_times();
+}
+
+void VirtualNode::set_paused(bool is_paused) {
+  state_.is_paused = is_paused;
+  network_.get_scheduler().invalidate_due_times();
+}
+
+void VirtualNode::advance_clock(Duration jump) {
+  require_at_least<Duration::rep>("the clock jump in ns", jump.count(), 0);
+  state_.clock_offset += jump;
+  network_.get_scheduler().invalidate_due_times();
+}
+
+void VirtualNode::set_credentials(const Credentials& credentials) {
+  for (const auto& thread : threads_) thread->get_endpoint().set_credentials(credentials);
+  endpoint_options_.credentials = credentials;
+  network_.get_scheduler().invalidate_due_times();
+}
+
+}  // namespace crpc::detail

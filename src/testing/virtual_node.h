@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "crpc/testing.h"
+#include "testing/virtual_thread.h"
+
+namespace crpc::detail {
+
+/// The life cycle of a simulated process.
+class VirtualNode final : public testing::Node {
+ public:
+  /// `options.credentials` is set. Throws Error on an invalid option.
+  VirtualNode(VirtualNetwork& network, const testing::NodeOptions& options, bool is_server,
+              testing::StartCallback on_start);
+
+  Address get_address() const override { return address_; }
+  Endpoint& get_endpoint(std::size_t thread_index) override;
+  bool is_running() const override { return !threads_.empty(); }
+  void crash() override { terminate_threads(true); }
+  void stop() override { terminate_threads(false); }
+  void start() override;
+  void pause() override { set_paused(true); }
+  void resume() override { set_paused(false); }
+  bool is_paused() const override { return state_.is_paused; }
+  void advance_clock(Duration jump) override;
+  void set_credentials(const Credentials& credentials) override;
+  void drop_next_reply() override { ++state_.replies_to_drop; }
+
+ private:
+  void set_paused(bool is_paused);
+  void terminate_threads(bool mute);
+  /// Destroys the endpoints of earlier lives that are not on the call stack.
+  void destroy_terminated_endpoints();
+
+  VirtualNetwork& network_;
+  NodeState state_;
+  Address address_;
+  EndpointOptions endpoint_options_;
+  std::size_t thread_count_;
+  testing::StartCallback on_start_;
+  std::vector<std::unique_ptr<VirtualThread>> threads_;
+  std::vector<std::unique_ptr<VirtualThread>> terminated_threads_;
+};
+
+}  // namespace crpc::detail

@@ -1,0 +1,127 @@
+#include "testing/virtual_thread.h"
+
+#include <utility>
+
+namespace crpc::detail {
+namespace {
+constexpr std::size_t kMaxBatchTrains = 32;
+}
+
+class VirtualThread::SocketTransport final : public Transport {
+ public:
+  explicit SocketTransport(VirtualThread& thread) : thread_(thread) {}
+
+  void send_trains(std::span<const OutgoingTrain> trains) override { thread_.send_trains(trains); }
+  std::span<const ReceivedTrain> receive_trains(TimePoint /*now*/) override {
+    return thread_.receive_trains();
+  }
+  Address get_local_address() const override { return thread_.address_; }
+  int get_file_descriptor() const override { return -1; }
+  std::size_t get_receive_capacity() const override { return thread_.node_.hardware.receive_queue_bytes; }
+
+ private:
+  VirtualThread& thread_;
+};
+
+VirtualThread::VirtualThread(VirtualNetwork& network, NodeState& node, const Address& address,
+                             const EndpointOptions& options, Environment environment)
+    : Actor(network.get_scheduler()),
+      network_(network),
+      scheduler_(network.get_scheduler()),
+      node_(node),
+      address_(address) {
+  environment.transport = std::make_unique<SocketTransport>(*this);
+  environment.clock = std::shared_ptr<const Clock>(std::shared_ptr<void>(), this);
+  environment.entropy = [&network](std::span<std::byte> output) { network.fill_random(output); };
+  environment.wait_until = [this](TimePoint time) { wait_until(time); };
+  endpoint_ = std::make_unique<Endpoint>(options, std::move(environment));
+  network_.bind_socket(address_, *this);
+}
+
+VirtualThread::~VirtualThread() { terminate(true); }
+
+void VirtualThread::terminate(bool mute) {
+  is_muted_ = is_muted_ || mute;
+  if (std::exchange(is_terminated_, true)) return;
+  network_.unbind_socket(address_);
+  for (VirtualTrain* train : std::exchange(receive_queue_, {})) network_.release_train(*train);
+  set_due_time(TimePoint::max());
+}
+
+TimePoint VirtualThread::compute_due_time() const {
+  if (is_terminated_ || node_.is_paused) return TimePoint::max();
+  if (!receive_queue_.empty()) return busy_until_;
+  const TimePoint deadline = endpoint_->get_next_deadline();
+  if (deadline == TimePoint::max()) return deadline;
+  return std::max(deadline, busy_until_ + node_.clock_offset) - node_.clock_offset;
+}
+
+void VirtualThread::update_due_time() { set_due_time(is_blocked_ ? TimePoint::max() : compute_due_time()); }
+
+void VirtualThread::run_step() {
+  // A filter or observer may have paused the node since its due time was computed.
+  if (!node_.is_paused) {
+    ++network_.statistics.poll_count;
+    busy_until_ = get_cpu_time() + node_.hardware.cpu_per_poll;
+    endpoint_->poll();
+  }
+  update_due_time();
+}
+
+// The caller polls this endpoint itself, so the scheduler runs everything else until it has work.
+void VirtualThread::wait_until(TimePoint local_time) {
+  if (scheduler_.is_inside_actor()) throw Error("a simulated endpoint cannot block inside a poll");
+  busy_until_ = get_cpu_time() + node_.hardware.cpu_per_poll;
+  const ScopedFlag blocked(is_blocked_);
+  scheduler_.invalidate_due_times();
+  TimePoint limit;
+  do {
+    limit = local_time == TimePoint::max() ? local_time : local_time - node_.clock_offset;
+    limit = std::min(std::max(limit, busy_until_), compute_due_time());
+  } while (scheduler_.run_step(limit));
+  scheduler_.invalidate_due_times();
+  if (limit == TimePoint::max())
+    throw Error("deadlock: an endpoint blocks without a timeout and no event is pending");
+}
+
+bool VirtualThread::enqueue_train(VirtualTrain& train) {
+  // Like the kernel, the socket accepts a train of any size while it is below its limit.
+  if (queued_bytes_ >= node_.hardware.receive_queue_bytes) return false;
+  queued_bytes_ += train.bytes.size();
+  train.arrival_time += node_.clock_offset;
+  receive_queue_.push_back(&train);
+  update_due_time();
+  return true;
+}
+
+std::span<const ReceivedTrain> VirtualThread::receive_trains() {
+  is_dropping_replies_ = false;
+  if (endpoint_) handlers_run_before_poll_ = endpoint_->get_statistics().handlers_run;
+  for (VirtualTrain* train : batch_storage_) network_.release_train(*train);
+  batch_storage_.clear();
+  batch_.clear();
+  while (!receive_queue_.empty() && batch_.size() < kMaxBatchTrains) {
+    VirtualTrain& train = *batch_storage_.emplace_back(receive_queue_.front());
+    receive_queue_.pop_front();
+    queued_bytes_ -= train.bytes.size();
+    batch_.push_back({train.source, train.bytes, train.segment_size, train.arrival_time});
+    const auto datagram_count = static_cast<Duration::rep>(network_.record_reception(train));
+    busy_until_ =
+        get_cpu_time() + node_.hardware.cpu_per_train + node_.hardware.cpu_per_datagram * datagram_count;
+  }
+  // The observer may have crashed the node.
+  if (is_terminated_) batch_.clear();
+  return batch_;
+}
+
+void VirtualThread::send_trains(std::span<const OutgoingTrain> trains) {
+  if (node_.replies_to_drop > 0 && !is_dropping_replies_ && !is_terminated_ &&
+      endpoint_->get_statistics().handlers_run != handlers_run_before_poll_) {
+    --node_.replies_to_drop;
+    is_dropping_replies_ = true;
+  }
+  if (is_dropping_replies_) return;
+  for (const OutgoingTrain& train : trains) network_.send_train(address_, train, get_cpu_time(), is_muted_);
+}
+
+}  // namespace crpc::detail

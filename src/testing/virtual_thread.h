@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "crpc/testing.h"
+#include "endpoint/environment.h"
+#include "testing/virtual_network.h"
+
+namespace crpc::detail {
+
+/// What the threads of one node share.
+struct NodeState {
+  testing::HardwareOptions hardware;
+  Duration clock_offset{};
+  bool is_paused = false;
+  std::size_t replies_to_drop = 0;
+};
+
+/// One endpoint with its virtual socket, clock and CPU.
+class VirtualThread final : public Scheduler::Actor, public VirtualSocket, public Clock {
+ public:
+  VirtualThread(VirtualNetwork& network, NodeState& node, const Address& address,
+                const EndpointOptions& options, Environment environment);
+  ~VirtualThread() override;
+
+  Endpoint& get_endpoint() { return *endpoint_; }
+  /// Stops polling and receiving. With `mute`, also stops sending.
+  void terminate(bool mute);
+  /// True while a blocking member of the endpoint is advancing the simulation.
+  bool is_blocked() const { return is_blocked_; }
+  /// Deferred calls that outlive the endpoint still read this object's clock.
+  void destroy_endpoint() { endpoint_.reset(); }
+
+  void update_due_time() override;
+  void run_step() override;
+  bool enqueue_train(VirtualTrain& train) override;
+  TimePoint get_time() const override { return get_cpu_time() + node_.clock_offset; }
+
+ private:
+  class SocketTransport;
+
+  /// Returns the virtual time, including the CPU time that the current poll has taken.
+  TimePoint get_cpu_time() const { return std::max(scheduler_.get_time(), busy_until_); }
+  TimePoint compute_due_time() const;
+  void wait_until(TimePoint local_time);
+  std::span<const ReceivedTrain> receive_trains();
+  void send_trains(std::span<const OutgoingTrain> trains);
+
+  VirtualNetwork& network_;
+  Scheduler& scheduler_;
+  NodeState& node_;
+  Address address_;
+  bool is_terminated_ = false;
+  bool is_muted_ = false;
+  bool is_blocked_ = false;
+  bool is_dropping_replies_ = false;
+  std::uint64_t handlers_run_before_poll_ = 0;
+  TimePoint busy_until_;
+  std::deque<VirtualTrain*> receive_queue_;
+  std::size_t queued_bytes_ = 0;
+  std::vector<VirtualTrain*> batch_storage_;
+  std::vector<ReceivedTrain> batch_;
+  std::unique_ptr<Endpoint> endpoint_;
+};
+
+}  // namespace crpc::detail
