@@ -17,7 +17,7 @@ struct ClientOptions {
   /// Endpoint thread `i` is pinned to `cpus[i % cpus.size()]`. If empty, no thread is pinned.
   std::vector<int> cpus;
   /// Size of each thread's submission ring: a power of two from 16 KiB to 1 GiB. A call occupies about
-  /// 160 bytes plus a small request. With the ring full, a call is refused with Status::kQueueFull.
+  /// 150 bytes plus a small request. With the ring full, a call is refused with Status::kQueueFull.
   std::size_t ring_bytes = std::size_t{4} << 20;
   /// Applies to each endpoint thread.
   Limits limits;
@@ -36,8 +36,8 @@ class Client {
   explicit Client(const ClientOptions& options);
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
-  /// Completes every call with Status::kClosed and ends the threads, so a callback of this client must
-  /// not destroy it. Sessions may outlive the client; their calls complete with Status::kClosed.
+  /// Completes every call with Status::kClosed and waits for the threads to end; called from a callback,
+  /// it does not wait for that callback's thread. Sessions may outlive the client and refuse every call.
   ~Client();
 
   /// Does not wait for the server: the first call establishes the connection. Throws Error.

@@ -56,10 +56,10 @@ class Server {
   /// Starts the threads and returns. Throws Error if the server was started or stopped before.
   void start();
   /// Refuses the calls that wait for a worker, waits for running handlers, ends the threads and closes
-  /// the sockets. Blocking; a handler of this server must not call it.
+  /// the sockets. Throws Error on one of this server's own threads.
   void stop();
   /// Refuses new calls as not executed, and waits until every handler has answered and every client has
-  /// closed its connection. Returns false if `timeout` expires first. Call stop next. Blocking.
+  /// closed its connection. Returns false if `timeout` or stop comes first. Call stop next. Blocking.
   bool drain(Duration timeout);
 
   /// Calls Endpoint::set_credentials on every thread. Blocking.

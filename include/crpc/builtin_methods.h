@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstddef>
+
+#include "crpc/types.h"
+
+namespace crpc {
+
+/// Method ids from here on are reserved. Every Server answers the methods below, to any client that has
+/// its key; a bare Endpoint answers them with Status::kUnknownMethod.
+inline constexpr MethodId kFirstReservedMethod = 0xFF00;
+
+/// Responds with the request.
+inline constexpr MethodId kPingMethod = 0xFF00;
+/// Responds with format_prometheus of Server::get_statistics.
+inline constexpr MethodId kStatisticsMethod = 0xFF01;
+/// Responds with format_connections of the busiest kMaxListedConnections connections. If there are more,
+/// a last line starts with "# " and their number.
+inline constexpr MethodId kConnectionsMethod = 0xFF02;
+
+/// Bounds the time that kConnectionsMethod spends formatting on an endpoint thread.
+inline constexpr std::size_t kMaxListedConnections = 2000;
+
+}  // namespace crpc

@@ -1,0 +1,152 @@
+#pragma once
+
+#include <atomic>
+#include <coroutine>
+#include <exception>
+#include <future>
+#include <optional>
+#include <type_traits>
+#include <utility>
+
+#include "crpc/endpoint.h"
+
+namespace crpc {
+namespace detail {
+
+template <class Value>
+struct TaskValue {
+  void return_value(Value returned) { value.emplace(std::move(returned)); }
+  Value take_value() { return std::move(*value); }
+
+  std::optional<Value> value;
+};
+
+template <>
+struct TaskValue<void> {
+  static void return_void() {}
+  static void take_value() {}
+};
+
+/// A coroutine that starts at once and frees itself.
+struct DetachedTask {
+  // NOLINTBEGIN(readability-identifier-naming, readability-convert-member-functions-to-static)
+  struct promise_type {
+    DetachedTask get_return_object() { return {}; }
+    std::suspend_never initial_suspend() noexcept { return {}; }
+    std::suspend_never final_suspend() noexcept { return {}; }
+    void return_void() {}
+    void unhandled_exception() { std::terminate(); }
+  };
+  // NOLINTEND(readability-identifier-naming, readability-convert-member-functions-to-static)
+};
+
+}  // namespace detail
+
+/// A coroutine that starts when it is awaited, once, or passed to spawn_task or sync_wait. It has no
+/// scheduler: after `co_await session.call(...)` it continues on the endpoint's thread.
+template <class Value = void>
+class [[nodiscard]] Task {
+ public:
+  struct promise_type : detail::TaskValue<Value> {  // NOLINT(readability-identifier-naming)
+    struct FinalAwaiter : std::suspend_always {
+      void await_suspend(std::coroutine_handle<promise_type> coroutine) noexcept {
+        promise_type& promise = coroutine.promise();
+        if (promise.rendezvous.exchange(true, std::memory_order_acq_rel)) promise.continuation.resume();
+      }
+    };
+
+    Task get_return_object() { return Task(std::coroutine_handle<promise_type>::from_promise(*this)); }
+    std::suspend_always initial_suspend() noexcept { return {}; }
+    FinalAwaiter final_suspend() noexcept { return {}; }
+    void unhandled_exception() { exception = std::current_exception(); }
+
+    std::coroutine_handle<> continuation;
+    std::exception_ptr exception;
+    /// Set by the first of await_suspend and the coroutine to finish; the second continues the awaiter.
+    /// Unlike symmetric transfer, this bounds the stack in builds without tail calls too.
+    std::atomic<bool> rendezvous{false};
+  };
+
+  Task(Task&& other) noexcept : coroutine_(std::exchange(other.coroutine_, nullptr)) {}
+  Task& operator=(Task&& other) noexcept {
+    std::swap(coroutine_, other.coroutine_);
+    return *this;
+  }
+  ~Task() {
+    if (coroutine_) coroutine_.destroy();
+  }
+
+  bool await_ready() const noexcept { return false; }
+  bool await_suspend(std::coroutine_handle<> continuation) {
+    promise_type& promise = coroutine_.promise();
+    promise.continuation = continuation;
+    coroutine_.resume();
+    return !promise.rendezvous.exchange(true, std::memory_order_acq_rel);
+  }
+  Value await_resume() {
+    promise_type& promise = coroutine_.promise();
+    if (promise.exception) std::rethrow_exception(promise.exception);
+    return promise.take_value();
+  }
+
+ private:
+  explicit Task(std::coroutine_handle<promise_type> coroutine) : coroutine_(coroutine) {}
+
+  std::coroutine_handle<promise_type> coroutine_;
+};
+
+namespace detail {
+
+inline DetachedTask run_detached(Task<> task) { co_await task; }
+
+/// Awaits a task and leaves its result in it.
+template <class Value>
+struct CompletionAwaiter : std::suspend_always {
+  bool await_suspend(std::coroutine_handle<> continuation) { return task->await_suspend(continuation); }
+
+  Task<Value>* task;
+};
+
+template <class Value, class Function>
+DetachedTask run_and_notify(Task<Value>& task, Function on_completion) {
+  co_await CompletionAwaiter<Value>{{}, &task};
+  on_completion();
+}
+
+inline void check_sync_wait_allowed() {
+  if (Endpoint::get_current() != nullptr) {
+    throw Error(
+        "sync_wait blocks, so it must not be called on an endpoint thread; use co_await or spawn_task");
+  }
+}
+
+}  // namespace detail
+
+/// Runs `task` on the calling thread until it first suspends, and frees it when it ends. As with
+/// std::thread, an exception that leaves it terminates the process.
+inline void spawn_task(Task<> task) { detail::run_detached(std::move(task)); }
+
+/// Starts `task`, blocks until it ends, and returns its value or rethrows its exception. For tasks that
+/// use the sessions of a Client. Throws Error on an endpoint thread.
+template <class Value>
+Value sync_wait(Task<Value> task) {
+  detail::check_sync_wait_allowed();
+  std::promise<void> completion;
+  const std::future<void> future = completion.get_future();
+  detail::run_and_notify(task, [completion = std::move(completion)]() mutable { completion.set_value(); });
+  future.wait();
+  return task.await_resume();
+}
+
+/// As above, but runs the event loop of `endpoint` meanwhile.
+template <class Value>
+Value sync_wait(Endpoint& endpoint, Task<Value> task) {
+  detail::check_sync_wait_allowed();
+  bool is_complete = false;
+  // The task may end on another thread.
+  detail::run_and_notify(task, [&] { endpoint.post_task([&is_complete] { is_complete = true; }); });
+  while (!is_complete) endpoint.run_once();
+  return task.await_resume();
+}
+
+}  // namespace crpc

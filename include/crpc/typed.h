@@ -1,0 +1,238 @@
+#pragma once
+
+#include <array>
+#include <concepts>
+#include <coroutine>
+#include <cstring>
+#include <span>
+#include <string>
+#include <type_traits>
+#include <utility>
+
+#include "crpc/server_call.h"
+#include "crpc/session.h"
+
+namespace crpc {
+
+/// Converts a default-constructible `Message` to and from bytes. A specialization has three members:
+///
+///     static std::size_t get_encoded_size(const Message& message);
+///     static void encode_message(const Message& message, std::span<std::byte> output);
+///     static bool decode_message(ByteView input, Message& message);
+///
+/// encode_message directly follows get_encoded_size, and `output` has that size.
+template <class Message>
+struct Codec;
+
+namespace detail {
+
+/// Excludes pointers and views such as std::string_view, whose bytes mean nothing to the peer.
+template <class Message>
+concept PlainMessage = std::is_trivially_copyable_v<Message> && !std::is_pointer_v<Message> &&
+                       !std::ranges::enable_borrowed_range<Message>;
+
+}  // namespace detail
+
+/// Sends the object representation, padding included, so both peers need the same layout and byte order.
+/// Decoding checks only the size. An empty struct has no bytes.
+template <detail::PlainMessage Message>
+struct Codec<Message> {
+  static constexpr std::size_t kSize = std::is_empty_v<Message> ? 0 : sizeof(Message);
+
+  static std::size_t get_encoded_size(const Message& /*message*/) { return kSize; }
+  static void encode_message(const Message& message, std::span<std::byte> output) {
+    if constexpr (kSize != 0) std::memcpy(output.data(), &message, kSize);
+  }
+  static bool decode_message(ByteView input, Message& message) {
+    if (input.size() != kSize) return false;
+    if constexpr (kSize != 0) std::memcpy(&message, input.data(), kSize);
+    return true;
+  }
+};
+
+template <>
+struct Codec<std::string> {
+  static std::size_t get_encoded_size(const std::string& message) { return message.size(); }
+  static void encode_message(const std::string& message, std::span<std::byte> output) {
+    std::memcpy(output.data(), message.data(), output.size());
+  }
+  static bool decode_message(ByteView input, std::string& message) {
+    message = as_text(input);
+    return true;
+  }
+};
+
+/// The outcome of a typed call. It owns its members.
+template <class Response>
+struct TypedResult {
+  Status status = Status::kOk;
+  Execution execution = Execution::kExecuted;
+  Response response{};  ///< Value-initialized after an error.
+  std::string error_message;
+  CallTiming timing;
+
+  bool is_ok() const { return status == Status::kOk; }
+};
+
+namespace detail {
+
+/// An encoded message: in place if it is small, otherwise in a Buffer that the library shares.
+class EncodedMessage {
+ public:
+  template <class Message>
+  explicit EncodedMessage(const Message& message) : size_(Codec<Message>::get_encoded_size(message)) {
+    if (size_ <= kInlineBytes) {
+      Codec<Message>::encode_message(message, {inline_bytes_.data(), size_});
+    } else {
+      buffer_ = Buffer(size_);
+      Codec<Message>::encode_message(message, {buffer_.data(), size_});
+    }
+  }
+
+  /// Calls `function` with a ByteView or a Buffer.
+  template <class Function>
+  auto visit_bytes(Function function) const {
+    if (size_ <= kInlineBytes) return function(ByteView(inline_bytes_.data(), size_));
+    return function(buffer_);
+  }
+
+ private:
+  static constexpr std::size_t kInlineBytes = 640;
+
+  std::size_t size_;
+  Buffer buffer_;
+  std::array<std::byte, kInlineBytes> inline_bytes_;
+};
+
+inline std::string format_parse_error(const std::string& message_kind, MethodId method, ByteView input) {
+  return "the " + message_kind + " of method " + std::to_string(method) + " (" +
+         std::to_string(input.size()) + " bytes) does not parse as the method's " + message_kind + " type";
+}
+
+template <class Response>
+TypedResult<Response> decode_result(MethodId method, const CallResult& result) {
+  TypedResult<Response> typed{
+      .status = result.status, .execution = result.execution, .timing = result.get_timing()};
+  if (!result.is_ok()) {
+    typed.error_message = result.get_error_message();
+  } else if (!Codec<Response>::decode_message(result.response(), typed.response)) {
+    typed.status = Status::kInvalidMessage;
+    typed.response = Response{};
+    typed.error_message = format_parse_error("response", method, result.response());
+  }
+  return typed;
+}
+
+}  // namespace detail
+
+/// The result of Method::call without a callback. It owns the encoded request.
+template <class Response>
+class [[nodiscard]] TypedAwaitable {
+ public:
+  template <class Request>
+  TypedAwaitable(const Session& session, MethodId method, const Request& request, const CallOptions& options)
+      : method_(method), request_(request), awaitable_(request_.visit_bytes([&](const auto& bytes) {
+          return session.call(method, bytes, options);
+        })) {}
+
+  bool await_ready() const noexcept { return false; }
+  bool await_suspend(std::coroutine_handle<> coroutine) { return awaitable_.await_suspend(coroutine); }
+  TypedResult<Response> await_resume() {
+    return detail::decode_result<Response>(method_, awaitable_.await_resume());
+  }
+
+ private:
+  MethodId method_;
+  detail::EncodedMessage request_;
+  CallAwaitable awaitable_;
+};
+
+/// A ServerCall that responds with a `Response`. Move it out of the handler to answer later; as with
+/// ServerCall, the first move must happen on the handler's thread.
+template <class Response>
+class TypedCall {
+ public:
+  /// Borrows `call`, so that an immediate answer does not pay for deferring it.
+  explicit TypedCall(ServerCall& call) : call_(&call) {}
+  TypedCall(TypedCall&& other) noexcept : deferred_call_(std::move(*other.call_)), call_(&deferred_call_) {}
+  TypedCall& operator=(TypedCall&& other) noexcept {
+    *call_ = std::move(*other.call_);
+    return *this;
+  }
+  ~TypedCall() = default;
+
+  void respond(const Response& response) {
+    detail::EncodedMessage(response).visit_bytes([this](const auto& bytes) { call_->respond(bytes); });
+  }
+  void fail(std::string_view message) { call_->fail(message); }
+  void refuse(std::string_view message, Status status = Status::kUnavailable) {
+    call_->refuse(message, status);
+  }
+
+  /// For the peer, the deadline and cancellation.
+  const ServerCall& get_call() const { return *call_; }
+
+ private:
+  ServerCall deferred_call_;
+  ServerCall* call_;
+};
+
+/// A method id with its message types, shared by client and server:
+///
+///     constexpr crpc::Method<DebitRequest, DebitResponse> kDebit{1};
+///
+/// A message that does not parse gives Status::kInvalidMessage: with Execution::kNotExecuted for a
+/// request, and with Execution::kExecuted for a response.
+template <class Request, class Response>
+struct Method {
+  MethodId id;
+
+  /// As Session::call, with a callback that takes a TypedResult<Response>.
+  template <std::invocable<TypedResult<Response>> Callback>
+  CallId call(const Session& session, const Request& request, const CallOptions& options,
+              Callback callback) const {
+    CallCallback decoder = [method = *this, callback = std::move(callback)](
+                               const CallResult& result) mutable { callback(method.decode_result(result)); };
+    return detail::EncodedMessage(request).visit_bytes(
+        [&](const auto& bytes) { return session.call(id, bytes, options, std::move(decoder)); });
+  }
+
+  TypedAwaitable<Response> call(const Session& session, const Request& request,
+                                const CallOptions& options) const {
+    return {session, id, request, options};
+  }
+  TypedAwaitable<Response> call(const Session& session, const Request& request) const {
+    return call(session, request, CallOptions{});
+  }
+
+  TypedResult<Response> call_blocking(const Session& session, const Request& request,
+                                      const CallOptions& options = {}) const {
+    return decode_result(detail::EncodedMessage(request).visit_bytes(
+        [&](const auto& bytes) { return session.call_blocking(id, bytes, options); }));
+  }
+
+  /// Decodes an untyped result, such as the argument of CallOptions::on_resolution.
+  TypedResult<Response> decode_result(const CallResult& result) const {
+    return detail::decode_result<Response>(id, result);
+  }
+
+  /// Registers `handler` on a Server or an Endpoint; `dispatch` is a Server's optional Dispatch. The
+  /// handler is either `Response(Request)` or `void(Request, TypedCall<Response>)`.
+  template <class Service, class Function, class... DispatchArgument>
+  void register_handler(Service& service, Function handler, DispatchArgument... dispatch) const {
+    auto decoder = [handler = std::move(handler)](ServerCall call) mutable {
+      Request request{};
+      if (!Codec<Request>::decode_message(call.request(), request)) {
+        call.refuse(detail::format_parse_error("request", call.get_method(), call.request()),
+                    Status::kInvalidMessage);
+      } else if constexpr (std::invocable<Function&, Request>) {
+        TypedCall<Response>(call).respond(handler(std::move(request)));
+      } else {
+        handler(std::move(request), TypedCall<Response>(call));
+      }
+    };
+    service.register_method(id, std::move(decoder), dispatch...);
+  }
+};
+
+}  // namespace crpc

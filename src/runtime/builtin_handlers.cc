@@ -1,0 +1,65 @@
+#include "runtime/builtin_handlers.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "crpc/builtin_methods.h"
+
+namespace crpc::detail {
+namespace {
+
+bool is_busier(const ConnectionInfo& left, const ConnectionInfo& right) {
+  const auto get_rank = [](const ConnectionInfo& connection) {
+    return std::pair(connection.bottleneck != Bottleneck::kApplication,
+                     connection.queued_calls + connection.calls_in_flight);
+  };
+  return get_rank(left) > get_rank(right);
+}
+
+/// Collects the connections of every endpoint thread. The last thread to contribute answers the call.
+class ConnectionDump {
+ public:
+  ConnectionDump(ServerCall call, std::size_t thread_count)
+      : call_(std::move(call)), remaining_thread_count_(thread_count) {}
+
+  void add_connections(const std::vector<ConnectionInfo>& connections) {
+    const std::lock_guard lock(mutex_);
+    connections_.insert(connections_.end(), connections.begin(), connections.end());
+    if (--remaining_thread_count_ == 0) send_table();
+  }
+
+ private:
+  void send_table() {
+    const std::size_t row_count = std::min(connections_.size(), kMaxListedConnections);
+    std::partial_sort(connections_.begin(), connections_.begin() + static_cast<std::ptrdiff_t>(row_count),
+                      connections_.end(), is_busier);
+    std::string table = format_connections({connections_.data(), row_count});
+    if (row_count < connections_.size()) {
+      table += fmt::format("# {} more connections are not listed\n", connections_.size() - row_count);
+    }
+    call_.respond(as_bytes(table));
+  }
+
+  std::mutex mutex_;
+  ServerCall call_;
+  std::size_t remaining_thread_count_;
+  std::vector<ConnectionInfo> connections_;
+};
+
+}  // namespace
+
+void register_builtin_methods(Endpoint& endpoint, const ThreadGroup& threads) {
+  endpoint.register_method(kPingMethod, [](ServerCall call) { call.respond(call.share_request()); });
+  endpoint.register_method(kStatisticsMethod, [&threads](ServerCall call) {
+    call.respond(as_bytes(format_prometheus(threads.get_statistics())));
+  });
+  endpoint.register_method(kConnectionsMethod, [&threads](ServerCall call) {
+    const auto dump = std::make_shared<ConnectionDump>(std::move(call), threads.get_threads().size());
+    for (const auto& thread : threads.get_threads()) {
+      thread->post_task([dump](Endpoint& source) { dump->add_connections(source.list_connections()); });
+    }
+  });
+}
+
+}  // namespace crpc::detail

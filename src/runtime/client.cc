@@ -1,0 +1,62 @@
+#include "crpc/client.h"
+
+#include <fmt/core.h>
+
+#include <bit>
+#include <map>
+
+#include "runtime/proxy_session.h"
+#include "runtime/thread_group.h"
+
+namespace crpc {
+
+struct Client::State {
+  explicit State(const ClientOptions& options) : threads("Client", options.thread_count, options.cpus) {}
+
+  /// Returns the thread that owns the connection to `server`. Unlike a hash, round-robin assignment
+  /// balances the threads with few servers too.
+  std::shared_ptr<detail::ClientThread> assign_thread(const Address& server) {
+    const std::lock_guard lock(mutex);
+    const std::size_t next_index = thread_indexes.size() % threads.get_threads().size();
+    const std::size_t index = thread_indexes.try_emplace(server, next_index).first->second;
+    return std::static_pointer_cast<detail::ClientThread>(threads.get_threads()[index]);
+  }
+
+  detail::ThreadGroup threads;
+  std::mutex mutex;
+  std::map<Address, std::size_t> thread_indexes;
+};
+
+Client::Client(const ClientOptions& options) : state_(std::make_unique<State>(options)) {
+  detail::check_option_range("ring_bytes", options.ring_bytes, 1 << 14, 1 << 30);
+  if (!std::has_single_bit(options.ring_bytes)) {
+    throw Error(fmt::format("ring_bytes is {}, but must be a power of two", options.ring_bytes));
+  }
+  for (std::size_t index = 0; index < options.thread_count; ++index) {
+    state_->threads.add_thread(std::make_shared<detail::ClientThread>(
+        detail::make_endpoint_options(options, index), options.ring_bytes));
+  }
+  state_->threads.start();
+}
+
+// Callbacks that run during stop may still use this object.
+Client::~Client() { state_->threads.stop(); }
+
+Session Client::open_session(const Address& server, const SessionOptions& options) {
+  validate_options(options);
+  if (server.port == 0)
+    throw Error(fmt::format("cannot open a session to {}: the port is 0", server.to_string()));
+  return detail::make_proxy_session(state_->assign_thread(server), server, options);
+}
+
+void Client::set_credentials(const Credentials& credentials) { state_->threads.set_credentials(credentials); }
+
+void Client::run_on_endpoints(const std::function<void(Endpoint&, std::size_t)>& task) {
+  state_->threads.run_on_endpoints("run_on_endpoints", task);
+}
+
+Statistics Client::get_statistics() const { return state_->threads.get_statistics(); }
+
+std::vector<ConnectionInfo> Client::list_connections() const { return state_->threads.list_connections(); }
+
+}  // namespace crpc

@@ -1,0 +1,225 @@
+#include "runtime/client_thread.h"
+
+#include <algorithm>
+#include <new>
+
+#include "endpoint/environment.h"
+
+namespace crpc::detail {
+namespace {
+
+/// A request up to this size, which covers one datagram at the default MTU, is copied into the ring.
+constexpr std::size_t kMaxInlineRequestBytes = 1536;
+/// Bounds the time between two polls of the socket.
+constexpr std::size_t kMaxCallsPerIteration = 512;
+/// How long an idle endpoint thread keeps polling before it blocks (journal/client-runtime.md).
+constexpr Duration kIdleSpinDuration = std::chrono::microseconds(20);
+
+constexpr ErrorText kClientDestroyed{"the session's Client was destroyed"};
+
+/// Each origin numbers its calls independently, so that no counter is shared between threads.
+enum class CallOrigin : std::uint8_t { kRing = 1, kEndpointThread = 2, kRefusal = 3 };
+
+CallId make_call_id(CallOrigin origin, std::uint64_t number) {
+  return number << 2 | static_cast<CallId>(origin);
+}
+
+}  // namespace
+
+/// A call in the ring. A CallExtension, if any, and then the inline request follow it.
+struct ClientThread::CallRecord {
+  CallCallback callback;
+  SessionTarget* target;
+  CallId id;
+  TimePoint submit_time;
+  Duration timeout;
+  TimePoint deadline;
+  MethodId method;
+  std::uint16_t inline_request_bytes;
+  Priority priority;
+  bool record_timing;
+  bool has_extension;
+};
+
+/// The members that most calls do not need.
+struct ClientThread::CallExtension {
+  Buffer request;
+  std::function<void(const CallResult&)> on_resolution;
+};
+
+ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_bytes)
+    : EndpointThread(options, Environment{}),
+      limits_(options.limits),
+      is_busy_polling_(options.tuning.busy_poll),
+      ring_(ring_bytes) {
+  static_assert(sizeof(CallRecord) + sizeof(CallExtension) + kMaxInlineRequestBytes <=
+                RecordRing::kMaxRecordBytes);
+}
+
+CallId ClientThread::submit_call(SessionTarget& target, const Submission& submission,
+                                 const CallOptions& options, CallCallback&& callback) {
+  if (!is_current()) return enqueue_call(target, submission, options, callback);
+  if (is_finishing_) return refuse_call(Status::kClosed, kClientDestroyed, callback);
+  Submission numbered = submission;
+  numbered.id = make_call_id(CallOrigin::kEndpointThread, ++direct_call_count_);
+  return get_session(target).get_backend().submit_call(numbered, options, std::move(callback));
+}
+
+CallId ClientThread::refuse_call(Status status, const ErrorText& error, CallCallback& callback) {
+  const CallId id =
+      make_call_id(CallOrigin::kRefusal, refused_call_count_.fetch_add(1, std::memory_order_relaxed));
+  if (callback) callback.invoke({.status = status, .execution = Execution::kNotExecuted, .error = error});
+  return id;
+}
+
+CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submission,
+                                  const CallOptions& options, CallCallback& callback) {
+  const TimePoint submit_time = std::chrono::steady_clock::now();
+  ByteView inline_request = submission.request;
+  // Everything that can throw precedes the reservation, because an uncommitted record blocks the ring.
+  CallExtension extension{.on_resolution = options.on_resolution};
+  if (const std::size_t size = inline_request.size(); size > kMaxInlineRequestBytes) {
+    if (size > limits_.max_message_bytes) {
+      return refuse_call(Status::kRequestTooLarge,
+                         {"the request has {value} bytes, but the client's max_message_bytes is {limit}",
+                          size, limits_.max_message_bytes},
+                         callback);
+    }
+    const std::size_t queued_bytes = buffered_request_bytes_.load(std::memory_order_relaxed);
+    if (queued_bytes != 0 && queued_bytes + size > limits_.max_queued_bytes) {
+      return refuse_call(
+          Status::kQueueFull,
+          {"the client's submission ring would hold {value} request bytes, but max_queued_bytes is {limit}",
+           queued_bytes + size, limits_.max_queued_bytes},
+          callback);
+    }
+    extension.request =
+        submission.storage != nullptr ? *submission.storage : Buffer::copy_from(inline_request);
+    inline_request = {};
+  }
+  const bool has_extension = !extension.request.empty() || extension.on_resolution;
+  const std::size_t request_offset = sizeof(CallRecord) + (has_extension ? sizeof(CallExtension) : 0);
+
+  const RecordRing::Reservation reservation = ring_.reserve_record(request_offset + inline_request.size());
+  if (reservation.record == nullptr) {
+    if (ring_.is_closed()) return refuse_call(Status::kClosed, kClientDestroyed, callback);
+    return refuse_call(
+        Status::kQueueFull,
+        {"the client's submission ring is full: ring_bytes is {limit}", 0, ring_.get_capacity_bytes()},
+        callback);
+  }
+  // Either this load sees the flag or run_iteration sees the reservation. After the commit the callback
+  // may release the last reference to this object, so the wake-up needs a reference of its own.
+  const std::shared_ptr<EndpointThread> blocked_thread =
+      needs_wake_.load() && needs_wake_.exchange(false) ? shared_from_this() : nullptr;
+
+  const CallId id = make_call_id(CallOrigin::kRing, reservation.position / 64);
+  new (reservation.record) CallRecord{std::move(callback),
+                                      &target,
+                                      id,
+                                      submit_time,
+                                      options.timeout,
+                                      options.deadline,
+                                      submission.method,
+                                      static_cast<std::uint16_t>(inline_request.size()),
+                                      options.priority,
+                                      options.record_timing,
+                                      has_extension};
+  if (has_extension) {
+    if (!extension.request.empty()) buffered_request_bytes_ += extension.request.size();
+    new (reservation.record + sizeof(CallRecord)) CallExtension(std::move(extension));
+  }
+  std::copy(inline_request.begin(), inline_request.end(), reservation.record + request_offset);
+  ring_.commit_record(reservation);
+  if (blocked_thread) wake_endpoint();
+  return id;
+}
+
+bool ClientThread::post_after_calls(std::function<void()> task) {
+  return post_task([this, position = ring_.get_write_position(), task = std::move(task)](Endpoint&) {
+    forward_calls_until(position);
+    task();
+  });
+}
+
+bool ClientThread::post_session_task(SessionTarget& target, std::function<void(const Session&)> task) {
+  return post_after_calls([this, &target, task = std::move(task)] { task(get_session(target)); });
+}
+
+void ClientThread::release_target(std::shared_ptr<SessionTarget> target) {
+  if (post_after_calls([target] { target->session = Session(); })) return;
+  const std::lock_guard lock(retired_targets_mutex_);
+  retired_targets_.push_back(std::move(target));
+}
+
+void ClientThread::add_statistics(Statistics& total) const {
+  EndpointThread::add_statistics(total);
+  const std::uint64_t refused_call_count = refused_call_count_.load(std::memory_order_relaxed);
+  total.calls_submitted += refused_call_count;
+  total.calls_failed += refused_call_count;
+}
+
+void ClientThread::run_iteration() {
+  const auto poll_ring_and_endpoint = [this] {
+    const bool has_forwarded = forward_calls();
+    return get_endpoint().poll() || has_forwarded;
+  };
+  if (poll_ring_and_endpoint() || is_busy_polling_) return;
+  if (spinner_.spin_until(kIdleSpinDuration, poll_ring_and_endpoint)) return;
+
+  needs_wake_.store(true);
+  if (ring_.get_write_position() == ring_.get_read_position()) {
+    get_endpoint().run_once();
+  } else if (!forward_calls()) {
+    std::this_thread::yield();  // A producer is between its reservation and its commit.
+  }
+  needs_wake_.store(false, std::memory_order_relaxed);
+}
+
+void ClientThread::finish_work() {
+  is_finishing_ = true;
+  ring_.close();
+  // The endpoint's destructor completes these calls without transmitting them.
+  forward_calls_until(ring_.get_write_position());
+}
+
+bool ClientThread::forward_calls() {
+  return ring_.consume_records(kMaxCallsPerIteration, [this](std::byte* record) {
+    forward_call(*std::launder(reinterpret_cast<CallRecord*>(record)));
+  }) != 0;
+}
+
+void ClientThread::forward_calls_until(std::uint64_t position) {
+  while (ring_.get_read_position() < position) {
+    if (!forward_calls()) std::this_thread::yield();
+  }
+}
+
+void ClientThread::forward_call(CallRecord& record) {
+  auto* suffix = reinterpret_cast<std::byte*>(&record + 1);
+  CallOptions options{record.timeout, record.deadline, record.priority, record.record_timing};
+  Buffer storage;
+  if (record.has_extension) {
+    CallExtension* extension = std::launder(reinterpret_cast<CallExtension*>(suffix));
+    storage = std::move(extension->request);
+    options.on_resolution = std::move(extension->on_resolution);
+    std::destroy_at(extension);
+    suffix += sizeof(CallExtension);
+  }
+  Submission submission{
+      record.method, {suffix, record.inline_request_bytes}, nullptr, record.id, record.submit_time};
+  if (!storage.empty()) {
+    submission.request = storage.get_view();
+    submission.storage = &storage;
+    buffered_request_bytes_ -= storage.size();
+  }
+  get_session(*record.target).get_backend().submit_call(submission, options, std::move(record.callback));
+  std::destroy_at(&record);
+}
+
+const Session& ClientThread::get_session(SessionTarget& target) {
+  if (!target.session) target.session = get_endpoint().open_session(target.server, target.options);
+  return target.session;
+}
+
+}  // namespace crpc::detail

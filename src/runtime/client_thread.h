@@ -1,0 +1,76 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "runtime/adaptive_spinner.h"
+#include "runtime/endpoint_thread.h"
+#include "runtime/record_ring.h"
+
+namespace crpc::detail {
+
+/// The endpoint thread's side of a Client's session.
+struct SessionTarget {
+  Session session;  ///< Opened on first use.
+  Address server;
+  SessionOptions options;
+};
+
+/// An endpoint thread that takes calls from other threads through a ring. Public members are
+/// thread-safe, and remain usable after the thread has ended.
+class ClientThread final : public EndpointThread {
+ public:
+  ClientThread(const EndpointOptions& options, std::size_t ring_bytes);
+
+  CallId submit_call(SessionTarget& target, const Submission& submission, const CallOptions& options,
+                     CallCallback&& callback);
+  /// Completes a call on the calling thread as not executed.
+  CallId refuse_call(Status status, const ErrorText& error, CallCallback& callback);
+
+  /// Runs `task` on the endpoint thread after every call submitted so far has reached the endpoint. It
+  /// needs no space in the ring. Returns false after request_stop.
+  bool post_session_task(SessionTarget& target, std::function<void(const Session&)> task);
+  /// Frees `target` once no call in the ring and no task refers to it.
+  void release_target(std::shared_ptr<SessionTarget> target);
+
+  void add_statistics(Statistics& total) const override;
+
+ private:
+  struct CallRecord;
+  struct CallExtension;
+
+  CallId enqueue_call(SessionTarget& target, const Submission& submission, const CallOptions& options,
+                      CallCallback& callback);
+  bool post_after_calls(std::function<void()> task);
+
+  void run_iteration() override;
+  void finish_work() override;
+  /// Passes a bounded number of calls from the ring to the endpoint. Returns whether there were any.
+  bool forward_calls();
+  void forward_calls_until(std::uint64_t position);
+  void forward_call(CallRecord& record);
+  const Session& get_session(SessionTarget& target);
+
+  const Limits limits_;
+  const bool is_busy_polling_;
+  RecordRing ring_;
+
+  /// Set while the endpoint may block. Every producer reads it, so it has a cache line of its own.
+  alignas(128) std::atomic<bool> needs_wake_{false};
+
+  /// Bytes of the requests in the ring that are held by a Buffer.
+  alignas(128) std::atomic<std::size_t> buffered_request_bytes_{0};
+  std::atomic<std::uint64_t> refused_call_count_{0};
+  std::mutex retired_targets_mutex_;
+  /// Targets released after request_stop, when the endpoint may still be using their sessions.
+  std::vector<std::shared_ptr<SessionTarget>> retired_targets_;
+
+  // Only the endpoint thread uses these.
+  alignas(128) std::uint64_t direct_call_count_ = 0;
+  bool is_finishing_ = false;
+  AdaptiveSpinner spinner_;
+};
+
+}  // namespace crpc::detail

@@ -1,0 +1,77 @@
+#include "runtime/endpoint_thread.h"
+
+#include <fmt/core.h>
+#include <pthread.h>
+#include <sched.h>
+
+#include <system_error>
+
+#include "endpoint/environment.h"
+
+namespace crpc::detail {
+
+EndpointThread::EndpointThread(const EndpointOptions& options, Environment&& environment)
+    : endpoint_(std::make_unique<Endpoint>(options, std::move(environment))) {}
+
+void EndpointThread::start(const std::string& name, std::optional<int> cpu) {
+  thread_ = std::thread([self = shared_from_this()] { self->run_event_loop(); });
+  pthread_setname_np(thread_.native_handle(), name.c_str());
+  if (!cpu) return;
+  cpu_set_t cpu_set;
+  CPU_ZERO(&cpu_set);
+  CPU_SET(*cpu, &cpu_set);
+  const int error = pthread_setaffinity_np(thread_.native_handle(), sizeof(cpu_set), &cpu_set);
+  if (error != 0) {
+    throw Error(fmt::format("cpus contains {}, which is not available to this process: {}", *cpu,
+                            std::generic_category().message(error)));
+  }
+}
+
+void EndpointThread::request_stop() {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(accepts_tasks_, false)) endpoint_->post_task([this] { is_running_ = false; });
+}
+
+void EndpointThread::join() {
+  if (!thread_.joinable()) {
+    destroy_endpoint();
+  } else if (is_current()) {
+    thread_.detach();
+  } else {
+    thread_.join();
+  }
+}
+
+bool EndpointThread::post_task(EndpointTask task) {
+  const std::lock_guard lock(mutex_);
+  if (accepts_tasks_) endpoint_->post_task([this, task = std::move(task)] { task(*endpoint_); });
+  return accepts_tasks_;
+}
+
+void EndpointThread::add_statistics(Statistics& total) const {
+  const std::lock_guard lock(mutex_);
+  total += endpoint_ ? endpoint_->get_statistics() : *final_statistics_;
+}
+
+void EndpointThread::wake_endpoint() {
+  const std::lock_guard lock(mutex_);
+  if (endpoint_) endpoint_->wake();
+}
+
+void EndpointThread::run_event_loop() {
+  current_ = this;
+  while (is_running_) run_iteration();
+  finish_work();
+  destroy_endpoint();
+}
+
+void EndpointThread::destroy_endpoint() {
+  // Declared before the lock: the destructor runs callbacks, which may use this object.
+  std::unique_ptr<Endpoint> endpoint;
+  const std::lock_guard lock(mutex_);
+  if (!endpoint_) return;
+  final_statistics_ = std::make_unique<Statistics>(endpoint_->get_statistics());
+  endpoint = std::move(endpoint_);
+}
+
+}  // namespace crpc::detail

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+
+#include "crpc/endpoint.h"
+
+namespace crpc::detail {
+
+using EndpointTask = std::function<void(Endpoint&)>;
+
+/// An Endpoint and the thread that runs and destroys it. Owned by a std::shared_ptr. The owner serializes
+/// start and join; other public members are thread-safe.
+class EndpointThread : public std::enable_shared_from_this<EndpointThread> {
+ public:
+  EndpointThread(const EndpointOptions& options, Environment&& environment);
+  EndpointThread(const EndpointThread&) = delete;
+  EndpointThread& operator=(const EndpointThread&) = delete;
+  virtual ~EndpointThread() = default;
+
+  /// True if the calling thread runs any event loop, and therefore must not block.
+  static bool is_any_current() { return current_ != nullptr || Endpoint::get_current() != nullptr; }
+  bool is_current() const { return current_ == this; }
+
+  /// For the thread itself, or for the owner before start.
+  Endpoint& get_endpoint() { return *endpoint_; }
+
+  /// Throws Error if the thread cannot be pinned to `cpu`; it then runs unpinned.
+  void start(const std::string& name, std::optional<int> cpu);
+  /// Ends the thread after the tasks that were posted before.
+  void request_stop();
+  /// Waits until the endpoint is destroyed. On the thread itself it detaches instead.
+  void join();
+
+  /// Returns false after request_stop. Otherwise `task` runs, in order, if the thread is ever started.
+  bool post_task(EndpointTask task);
+  virtual void add_statistics(Statistics& total) const;
+
+ protected:
+  virtual void run_iteration() { endpoint_->run_once(); }
+  /// Runs before the endpoint is destroyed. The default transmits the last deferred replies.
+  virtual void finish_work() { endpoint_->poll(); }
+  void wake_endpoint();
+
+ private:
+  void run_event_loop();
+  void destroy_endpoint();
+
+  static inline thread_local const EndpointThread* current_ = nullptr;
+
+  /// Guards the next three members against other threads.
+  mutable std::mutex mutex_;
+  std::unique_ptr<Endpoint> endpoint_;
+  std::unique_ptr<Statistics> final_statistics_;
+  bool accepts_tasks_ = true;
+
+  bool is_running_ = true;
+  std::thread thread_;
+};
+
+}  // namespace crpc::detail

@@ -1,0 +1,110 @@
+#include "runtime/proxy_session.h"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <optional>
+
+#include "runtime/adaptive_spinner.h"
+
+namespace crpc::detail {
+namespace {
+
+/// Covers a round trip within a datacenter (journal/client-runtime.md).
+constexpr Duration kResultSpinDuration = std::chrono::microseconds(100);
+
+/// Passes one result to a waiting thread, on whose stack it lives. It uses a futex directly because the
+/// waiter may destroy it before the wake-up is sent, which std::atomic::notify_one does not allow.
+class ResultWaiter {
+ public:
+  void set_result(const CallResult& result) {
+    result_.emplace(result);
+    void* futex_address = &state_;
+    if (state_.exchange(kReady, std::memory_order_release) == kBlocked) {
+      syscall(SYS_futex, futex_address, FUTEX_WAKE_PRIVATE, 1);
+    }
+  }
+
+  CallResult wait_for_result() {
+    thread_local AdaptiveSpinner spinner;
+    const auto is_ready = [this] { return state_.load(std::memory_order_acquire) == kReady; };
+    std::uint32_t expected = kPending;
+    if (!is_ready() && !spinner.spin_until(kResultSpinDuration, is_ready) &&
+        state_.compare_exchange_strong(expected, kBlocked)) {
+      while (!is_ready()) syscall(SYS_futex, &state_, FUTEX_WAIT_PRIVATE, kBlocked, nullptr);
+    }
+    return *result_;
+  }
+
+ private:
+  static constexpr std::uint32_t kPending = 0;
+  static constexpr std::uint32_t kBlocked = 1;
+  static constexpr std::uint32_t kReady = 2;
+
+  std::atomic<std::uint32_t> state_{kPending};
+  std::optional<CallResult> result_;
+};
+
+class ProxySession final : public SessionBackend {
+ public:
+  ProxySession(std::shared_ptr<ClientThread> thread, std::shared_ptr<SessionTarget> target)
+      : thread_(std::move(thread)), target_(std::move(target)) {}
+  ProxySession(const ProxySession&) = delete;
+  ProxySession& operator=(const ProxySession&) = delete;
+  ~ProxySession() override { thread_->release_target(std::move(target_)); }
+
+  CallId submit_call(const Submission& submission, const CallOptions& options,
+                     CallCallback&& callback) override {
+    if (is_closed_.load(std::memory_order_relaxed)) {
+      return thread_->refuse_call(Status::kClosed, {"the session was closed"}, callback);
+    }
+    return thread_->submit_call(*target_, submission, options, std::move(callback));
+  }
+
+  CallResult call_blocking(const Submission& submission, const CallOptions& options) override {
+    ResultWaiter waiter;
+    CallCallback callback = [&waiter](const CallResult& result) { waiter.set_result(result); };
+    if (EndpointThread::is_any_current()) {
+      thread_->refuse_call(Status::kWouldDeadlock,
+                           {"call_blocking was called on an endpoint thread; use a callback or co_await"},
+                           callback);
+    } else {
+      submit_call(submission, options, std::move(callback));
+    }
+    return waiter.wait_for_result();
+  }
+
+  void cancel_call(CallId id) override {
+    thread_->post_session_task(*target_, [id](const Session& session) { session.cancel(id); });
+  }
+
+  void notify_on_capacity(std::size_t request_bytes, std::function<void()> callback) override {
+    // When the task runs, the calls that filled the ring have left it.
+    const bool is_posted =
+        thread_->post_session_task(*target_, [request_bytes, callback](const Session& session) {
+          session.notify_on_capacity(request_bytes, callback);
+        });
+    if (!is_posted) callback();
+  }
+
+  void close_session() override {
+    if (is_closed_.exchange(true)) return;
+    thread_->post_session_task(*target_, [](const Session& session) { session.close(); });
+  }
+
+ private:
+  const std::shared_ptr<ClientThread> thread_;
+  std::shared_ptr<SessionTarget> target_;
+  std::atomic<bool> is_closed_{false};
+};
+
+}  // namespace
+
+Session make_proxy_session(std::shared_ptr<ClientThread> thread, const Address& server,
+                           const SessionOptions& options) {
+  auto target = std::make_shared<SessionTarget>(SessionTarget{.server = server, .options = options});
+  return Session(std::make_shared<ProxySession>(std::move(thread), std::move(target)));
+}
+
+}  // namespace crpc::detail

@@ -1,0 +1,157 @@
+#include "crpc/server.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <atomic>
+#include <future>
+
+#include "crpc/builtin_methods.h"
+#include "endpoint/environment.h"
+#include "runtime/builtin_handlers.h"
+#include "runtime/thread_group.h"
+#include "runtime/worker_pool.h"
+
+namespace crpc {
+namespace {
+
+constexpr Duration kDrainCheckInterval = std::chrono::microseconds(500);
+
+/// Sets `drained` once the endpoint has drained. The checks end at `deadline`.
+void report_when_drained(Endpoint& endpoint, TimePoint deadline,
+                         const std::shared_ptr<std::promise<bool>>& drained) {
+  if (endpoint.is_drained() || endpoint.get_time() >= deadline) {
+    drained->set_value(endpoint.is_drained());
+    return;
+  }
+  endpoint.schedule_task(kDrainCheckInterval, [&endpoint, deadline, drained] {
+    report_when_drained(endpoint, deadline, drained);
+  });
+}
+
+}  // namespace
+
+struct Server::State {
+  explicit State(const ServerOptions& options)
+      : workers(options.worker_thread_count, options.max_queued_worker_calls),
+        threads("Server", options.thread_count, options.cpus) {}
+
+  /// Workers stop first, so that the endpoint threads still transmit their replies.
+  void stop_threads() {
+    is_in_setup = false;
+    workers.stop();
+    threads.stop();
+  }
+
+  detail::WorkerPool workers;
+  detail::ThreadGroup threads;
+  Address address;
+  /// Serializes start and stop.
+  std::mutex lifecycle_mutex;
+  std::atomic<bool> is_in_setup{true};
+};
+
+Server::Server(const ServerOptions& options) : state_(std::make_unique<State>(options)) {
+  if (options.listen.empty())
+    throw Error("listen is empty, but a Server needs an address such as 0.0.0.0:7400");
+  detail::check_option_range("worker_thread_count", options.worker_thread_count, 1, 4096);
+  detail::check_option_range("max_queued_worker_calls", options.max_queued_worker_calls, 1, 1 << 30);
+
+  const auto group = std::make_shared<detail::ServerGroup>();
+  while (group->incarnation == 0) {
+    group->incarnation = detail::draw_random<std::uint64_t>(detail::fill_from_system_entropy);
+  }
+  std::string listen = options.listen;
+  for (std::size_t index = 0; index < options.thread_count; ++index) {
+    EndpointOptions endpoint_options = detail::make_endpoint_options(options, index);
+    endpoint_options.listen = listen;
+    const auto thread = std::make_shared<detail::EndpointThread>(
+        endpoint_options,
+        detail::Environment{.group = group, .group_index = static_cast<std::uint16_t>(index)});
+    state_->threads.add_thread(thread);
+    detail::register_builtin_methods(thread->get_endpoint(), state_->threads);
+
+    Address address = thread->get_endpoint().get_local_address();
+    if (index == 0) state_->address = address;
+    group->ports.push_back(std::exchange(address.port, 0));
+    listen = address.to_string();
+  }
+}
+
+Server::~Server() { stop(); }
+
+void Server::register_method(MethodId method, Handler handler, Dispatch dispatch) {
+  if (!state_->is_in_setup)
+    throw Error(fmt::format("cannot register method {} after Server::start or Server::stop", method));
+  if (method >= kFirstReservedMethod) {
+    throw Error(
+        fmt::format("method {} is reserved: method ids must be below {}", method, kFirstReservedMethod));
+  }
+  if (!handler) throw Error(fmt::format("the handler of method {} is empty", method));
+  if (dispatch == Dispatch::kWorkerPool) handler = state_->workers.wrap_handler(handler);
+  for (const auto& thread : state_->threads.get_threads())
+    thread->get_endpoint().register_method(method, handler);
+}
+
+void Server::start() {
+  const std::lock_guard lock(state_->lifecycle_mutex);
+  if (!state_->is_in_setup.exchange(false)) throw Error("Server::start was called after start or stop");
+  try {
+    state_->workers.start();
+    state_->threads.start();
+  } catch (...) {
+    state_->stop_threads();
+    throw;
+  }
+}
+
+void Server::stop() {
+  const auto& threads = state_->threads.get_threads();
+  if (state_->workers.is_current() ||
+      std::any_of(threads.begin(), threads.end(), [](const auto& thread) { return thread->is_current(); })) {
+    throw Error("a Server must not be stopped or destroyed on one of its own threads");
+  }
+  const std::lock_guard lock(state_->lifecycle_mutex);
+  state_->stop_threads();
+}
+
+bool Server::drain(Duration timeout) {
+  const TimePoint deadline = detail::add_saturating(std::chrono::steady_clock::now(), timeout);
+  // Thread 0 is first, so that it redirects no client to a thread that is already draining.
+  state_->threads.run_on_endpoints("drain", [](Endpoint& endpoint, std::size_t) { endpoint.start_drain(); });
+  if (state_->is_in_setup) return true;
+  for (const auto& thread : state_->threads.get_threads()) {
+    auto drained = std::make_shared<std::promise<bool>>();
+    std::future<bool> is_drained = drained->get_future();
+    thread->post_task([deadline, drained = std::move(drained)](Endpoint& endpoint) {
+      report_when_drained(endpoint, deadline, drained);
+    });
+    try {
+      if (!is_drained.get()) return false;
+    } catch (const std::future_error&) {
+      return false;  // stop discarded the task.
+    }
+  }
+  return true;
+}
+
+void Server::set_credentials(const Credentials& credentials) { state_->threads.set_credentials(credentials); }
+
+void Server::run_on_endpoints(const std::function<void(Endpoint&, std::size_t)>& task) {
+  state_->threads.run_on_endpoints("run_on_endpoints", task);
+}
+
+bool Server::post_task(std::size_t thread_index, std::function<void(Endpoint&)> task) {
+  detail::check_option_range("thread_index", thread_index, 0, get_thread_count() - 1);
+  return state_->threads.get_threads()[thread_index]->post_task(std::move(task));
+}
+
+std::size_t Server::get_thread_count() const { return state_->threads.get_threads().size(); }
+
+Address Server::get_local_address() const { return state_->address; }
+
+Statistics Server::get_statistics() const { return state_->threads.get_statistics(); }
+
+std::vector<ConnectionInfo> Server::list_connections() const { return state_->threads.list_connections(); }
+
+}  // namespace crpc

@@ -1,0 +1,93 @@
+#include "runtime/thread_group.h"
+
+#include <fmt/core.h>
+#include <sched.h>
+
+#include <future>
+
+namespace crpc::detail {
+
+void check_option_range(std::string_view name, std::int64_t value, std::int64_t minimum,
+                        std::int64_t maximum) {
+  if (value < minimum || value > maximum) {
+    throw Error(fmt::format("{} is {}, but must be {} to {}", name, value, minimum, maximum));
+  }
+}
+
+ThreadGroup::ThreadGroup(std::string owner_name, std::size_t thread_count, std::vector<int> cpus)
+    : owner_name_(std::move(owner_name)), cpus_(std::move(cpus)) {
+  check_option_range("thread_count", thread_count, 1, 256);
+  for (const int cpu : cpus_) check_option_range("an element of cpus", cpu, 0, CPU_SETSIZE - 1);
+}
+
+void ThreadGroup::start() {
+  const std::lock_guard lock(setup_mutex_);
+  is_in_setup_ = false;
+  for (std::size_t index = 0; index < threads_.size(); ++index) {
+    threads_[index]->start(fmt::format("crpc-{}-{}", owner_name_, index),
+                           cpus_.empty() ? std::nullopt : std::optional(cpus_[index % cpus_.size()]));
+  }
+}
+
+void ThreadGroup::stop() {
+  {
+    const std::lock_guard lock(setup_mutex_);
+    is_in_setup_ = false;
+    for (const auto& thread : threads_) thread->request_stop();
+  }
+  for (const auto& thread : threads_) thread->join();
+}
+
+void ThreadGroup::check_blocking_allowed(std::string_view function_name) const {
+  if (EndpointThread::is_any_current()) {
+    throw Error(fmt::format("{}::{} blocks, so it must not be called on an endpoint thread", owner_name_,
+                            function_name));
+  }
+}
+
+void ThreadGroup::run_on_endpoints(std::string_view function_name,
+                                   const std::function<void(Endpoint&, std::size_t)>& task) {
+  check_blocking_allowed(function_name);
+  if (const std::lock_guard lock(setup_mutex_); is_in_setup_) {
+    for (std::size_t index = 0; index < threads_.size(); ++index)
+      task(threads_[index]->get_endpoint(), index);
+    return;
+  }
+  for (std::size_t index = 0; index < threads_.size(); ++index) {
+    const auto finished = std::make_shared<std::promise<void>>();
+    const std::future<void> future = finished->get_future();
+    std::exception_ptr exception;
+    const bool is_posted = threads_[index]->post_task([&, finished](Endpoint& endpoint) {
+      try {
+        task(endpoint, index);
+      } catch (...) {
+        exception = std::current_exception();
+      }
+      finished->set_value();
+    });
+    if (is_posted) future.wait();
+    if (exception) std::rethrow_exception(exception);
+  }
+}
+
+void ThreadGroup::set_credentials(const Credentials& credentials) {
+  run_on_endpoints("set_credentials",
+                   [&](Endpoint& endpoint, std::size_t) { endpoint.set_credentials(credentials); });
+}
+
+Statistics ThreadGroup::get_statistics() const {
+  Statistics total;
+  for (const auto& thread : threads_) thread->add_statistics(total);
+  return total;
+}
+
+std::vector<ConnectionInfo> ThreadGroup::list_connections() {
+  std::vector<ConnectionInfo> all_connections;
+  run_on_endpoints("list_connections", [&](Endpoint& endpoint, std::size_t) {
+    const std::vector<ConnectionInfo> connections = endpoint.list_connections();
+    all_connections.insert(all_connections.end(), connections.begin(), connections.end());
+  });
+  return all_connections;
+}
+
+}  // namespace crpc::detail

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "runtime/endpoint_thread.h"
+
+namespace crpc::detail {
+
+/// Throws Error if `value` is outside `minimum` to `maximum`.
+void check_option_range(std::string_view name, std::int64_t value, std::int64_t minimum,
+                        std::int64_t maximum);
+
+/// Returns the options of one thread of a Server or Client.
+template <class Options>
+EndpointOptions make_endpoint_options(const Options& options, std::size_t thread_index) {
+  EndpointOptions result{.credentials = options.credentials,
+                         .limits = options.limits,
+                         .tuning = options.tuning,
+                         .faults = options.faults,
+                         .log = options.log};
+  // A large odd step keeps the threads of processes with consecutive seeds apart.
+  result.faults.seed += thread_index * 0xD1342543DE82EF95;
+  return result;
+}
+
+/// The endpoint threads of a Server or Client. Thread-safe after the last add_thread.
+class ThreadGroup {
+ public:
+  /// `owner_name` appears in error messages and thread names. Throws Error for an invalid option.
+  ThreadGroup(std::string owner_name, std::size_t thread_count, std::vector<int> cpus);
+  ThreadGroup(const ThreadGroup&) = delete;
+  ThreadGroup& operator=(const ThreadGroup&) = delete;
+  ~ThreadGroup() { stop(); }
+
+  void add_thread(std::shared_ptr<EndpointThread> thread) { threads_.push_back(std::move(thread)); }
+  const std::vector<std::shared_ptr<EndpointThread>>& get_threads() const { return threads_; }
+
+  /// The owner serializes start and stop.
+  void start();
+  void stop();
+
+  /// Throws Error, naming `function_name`, on an endpoint thread.
+  void check_blocking_allowed(std::string_view function_name) const;
+  /// Runs `task` on each thread in turn, or on the calling thread before start.
+  void run_on_endpoints(std::string_view function_name,
+                        const std::function<void(Endpoint&, std::size_t)>& task);
+
+  void set_credentials(const Credentials& credentials);
+  Statistics get_statistics() const;
+  std::vector<ConnectionInfo> list_connections();
+
+ private:
+  const std::string owner_name_;
+  const std::vector<int> cpus_;
+  std::vector<std::shared_ptr<EndpointThread>> threads_;
+  /// Held while a task runs on the calling thread. Recursive, because that task may use this object.
+  std::recursive_mutex setup_mutex_;
+  bool is_in_setup_ = true;
+};
+
+}  // namespace crpc::detail

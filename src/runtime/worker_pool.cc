@@ -1,0 +1,161 @@
+#include "runtime/worker_pool.h"
+
+#include <fmt/core.h>
+#include <pthread.h>
+
+namespace crpc::detail {
+namespace {
+
+thread_local const WorkerPool* current_pool = nullptr;
+
+/// Forwards to a deferred call. On the worker's stack it ignores drop_call, so that the worker can still
+/// answer with the message of the exception that destroyed the handler's ServerCall.
+class WorkerContext final : public CallContext {
+ public:
+  WorkerContext(ServerCall call, bool is_on_heap)
+      : call_(std::move(call)), peer_address_(call_.get_peer()), is_on_heap_(is_on_heap) {
+    request = call_.request();
+    peer = &peer_address_;
+    deadline = call_.get_deadline();
+    method = call_.get_method();
+    if (request.size() > kMaxCopiedRequestBytes) {
+      request_buffer_ = call_.share_request();
+      request = request_buffer_.get_view();
+      request_storage = &request_buffer_;
+    }
+  }
+
+  void send_reply(const Reply& reply) override {
+    if (reply.execution == Execution::kNotExecuted) {
+      call_.refuse(as_text(reply.payload), reply.status);
+    } else if (reply.status != Status::kOk) {
+      call_.fail(as_text(reply.payload));
+    } else if (reply.storage != nullptr) {
+      call_.respond(*reply.storage);
+    } else {
+      call_.respond(reply.payload);
+    }
+    drop_call();
+  }
+  void drop_call() noexcept override {
+    if (is_on_heap_) delete this;
+  }
+  CallContext* defer_call() override {
+    return is_on_heap_ ? this : new WorkerContext(std::move(call_), true);
+  }
+  bool is_cancelled() const override { return call_.is_cancelled(); }
+  TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
+
+  void fail_if_unanswered(std::string_view message) {
+    if (call_) call_.fail(message);
+  }
+
+ private:
+  /// A request of this size fits one datagram at every MTU, so share_request may copy it.
+  static constexpr std::size_t kMaxCopiedRequestBytes = 400;
+
+  ServerCall call_;
+  Address peer_address_;
+  Buffer request_buffer_;
+  bool is_on_heap_;
+};
+
+void run_handler(const Handler& handler, ServerCall call) {
+  if (call.get_remaining_time() <= Duration::zero()) {
+    call.refuse("the deadline expired while the call waited for a worker thread", Status::kTimeout);
+    return;
+  }
+  if (call.is_cancelled()) {
+    call.refuse("the call was cancelled while it waited for a worker thread", Status::kCancelled);
+    return;
+  }
+  WorkerContext context(std::move(call), false);
+  try {
+    handler.invoke(context);
+  } catch (const std::exception& exception) {
+    context.fail_if_unanswered(exception.what());
+  } catch (...) {
+    context.fail_if_unanswered("the handler threw an exception that is not a std::exception");
+  }
+}
+
+}  // namespace
+
+Handler WorkerPool::wrap_handler(const Handler& handler) {
+  const Handler* handlers = handlers_.emplace_back(thread_count_, handler).data();
+  return [this, handlers](ServerCall call) { enqueue_call(call, handlers); };
+}
+
+void WorkerPool::start() {
+  if (handlers_.empty()) return;
+  for (std::size_t index = 0; index < thread_count_; ++index) {
+    threads_.emplace_back([this, index] { run_worker(index); });
+  }
+}
+
+void WorkerPool::stop() {
+  std::deque<QueuedCall> queued_calls;
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopped_ = true;
+    queued_calls.swap(queue_);
+  }
+  condition_.notify_all();
+  // A stopped pool refuses each call.
+  for (QueuedCall& queued : queued_calls) enqueue_call(queued.call, queued.handlers);
+  for (std::thread& thread : threads_) thread.join();
+  threads_.clear();
+}
+
+bool WorkerPool::is_current() const { return current_pool == this; }
+
+void WorkerPool::enqueue_call(ServerCall& call, const Handler* handlers) {
+  // Deferring copies the request, so it happens outside the lock.
+  QueuedCall queued{std::move(call), handlers};
+  std::unique_lock lock(mutex_);
+  if (is_stopped_) {
+    lock.unlock();
+    queued.call.refuse("the server is stopping", Status::kServerDraining);
+  } else if (queue_.size() >= max_queued_calls_) {
+    lock.unlock();
+    queued.call.refuse(
+        fmt::format("the server's worker queue is full: max_queued_worker_calls is {}", max_queued_calls_),
+        Status::kServerOverloaded);
+  } else {
+    queue_.push_back(std::move(queued));
+    unlock_and_wake(lock);
+  }
+}
+
+std::optional<WorkerPool::QueuedCall> WorkerPool::dequeue_call() {
+  std::unique_lock lock(mutex_);
+  while (queue_.empty()) {
+    if (is_stopped_) return std::nullopt;
+    ++idle_worker_count_;
+    condition_.wait(lock);
+    --idle_worker_count_;
+    is_wake_pending_ = false;
+  }
+  QueuedCall queued = std::move(queue_.front());
+  queue_.pop_front();
+  unlock_and_wake(lock);
+  return queued;
+}
+
+void WorkerPool::unlock_and_wake(std::unique_lock<std::mutex>& lock) {
+  // Each woken worker wakes the next, so a batch of calls costs the endpoint thread one system call.
+  const bool should_wake = !queue_.empty() && idle_worker_count_ != 0 && !is_wake_pending_;
+  if (should_wake) is_wake_pending_ = true;
+  lock.unlock();
+  if (should_wake) condition_.notify_one();
+}
+
+void WorkerPool::run_worker(std::size_t worker_index) {
+  current_pool = this;
+  pthread_setname_np(pthread_self(), "crpc-worker");
+  while (std::optional<QueuedCall> queued = dequeue_call()) {
+    run_handler(queued->handlers[worker_index], std::move(queued->call));
+  }
+}
+
+}  // namespace crpc::detail
