@@ -26,6 +26,8 @@ struct ErrorText {
   const char* format = nullptr;
   std::uint64_t value = 0;
   std::uint64_t limit = 0;
+
+  std::string format_message() const;
 };
 
 /// The outcome of a call. Its pointers are borrowed for the duration of the callback.

@@ -1,0 +1,39 @@
+#include "crpc/call_result.h"
+
+#include <fmt/format.h>
+
+namespace crpc {
+
+std::string detail::ErrorText::format_message() const {
+  return fmt::format(fmt::runtime(format), fmt::arg("value", value), fmt::arg("limit", limit));
+}
+
+CallResult::CallResult(const CallResult& other) : CallResult(other.completion_) { *this = other; }
+
+CallResult& CallResult::operator=(const CallResult& other) {
+  if (this == &other) return *this;
+  status = other.status;
+  execution = other.execution;
+  completion_ = other.completion_;
+  payload_storage_ =
+      completion_.storage != nullptr ? *completion_.storage : Buffer::copy_from(completion_.payload);
+  completion_.payload = payload_storage_.get_view();
+  completion_.storage = &payload_storage_;
+  if (completion_.timing != nullptr) {
+    timing_storage_ = Buffer(sizeof(CallTiming));
+    completion_.timing = new (timing_storage_.data()) CallTiming(*completion_.timing);
+  }
+  return *this;
+}
+
+Buffer CallResult::share_response() const {
+  return is_ok() && completion_.storage != nullptr ? *completion_.storage : Buffer::copy_from(response());
+}
+
+std::string CallResult::get_error_message() const {
+  if (is_ok()) return {};
+  if (completion_.error.format != nullptr) return completion_.error.format_message();
+  return std::string(completion_.payload.empty() ? to_string(status) : as_text(completion_.payload));
+}
+
+}  // namespace crpc

@@ -1,0 +1,60 @@
+#include "crpc/options.h"
+
+#include <fmt/chrono.h>
+
+#include "crpc/call_options.h"
+#include "wire/datagram.h"
+#include "wire/frames.h"
+
+namespace crpc {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kLargestLimit = std::size_t{1} << 40;
+
+template <class Value>
+void check_range(std::string_view name, Value value, std::type_identity_t<Value> minimum,
+                 std::type_identity_t<Value> maximum) {
+  if (value < minimum || value > maximum)
+    throw Error(fmt::format("{} is {}, but must be from {} to {}", name, value, minimum, maximum));
+}
+
+}  // namespace
+
+void validate_options(const SessionOptions& options) {
+  check_range("slot_count", options.slot_count, 1, detail::kMaxSlotCount);
+  if (options.credit_count != 0)
+    check_range("credit_count", options.credit_count, options.slot_count, detail::kMaxCreditCount);
+  check_range("max_queued_calls", options.max_queued_calls, 1, 1U << 30);
+}
+
+void validate_options(const EndpointOptions& options) {
+  if (!options.credentials.is_insecure() && options.credentials.get_keys().empty()) {
+    throw Error(
+        "credentials are missing: supply a cluster key (crpc keygen writes one), or choose "
+        "Credentials::make_insecure()");
+  }
+  const Limits& limits = options.limits;
+  check_range("max_message_bytes", limits.max_message_bytes, 1, std::size_t{1} << 30);
+  check_range("max_queued_calls", limits.max_queued_calls, 1, kLargestLimit);
+  check_range("max_queued_bytes", limits.max_queued_bytes, 1, kLargestLimit);
+  check_range("max_server_memory_bytes", limits.max_server_memory_bytes, 16384, kLargestLimit);
+  check_range("max_deferred_calls", limits.max_deferred_calls, 1, kLargestLimit);
+  check_range("max_connections", limits.max_connections, 1, std::size_t{1} << 24);
+  check_range("max_unconfirmed_connections", limits.max_unconfirmed_connections, 1, std::size_t{1} << 24);
+  check_range("max_sessions", limits.max_sessions, 1, kLargestLimit);
+  check_range("max_slots_per_session", limits.max_slots_per_session, 1, detail::kMaxSlotCount);
+  check_range("max_credits_per_session", limits.max_credits_per_session, limits.max_slots_per_session,
+              detail::kMaxCreditCount);
+
+  const Tuning& tuning = options.tuning;
+  check_range("mtu", tuning.mtu, detail::kMinMtu, detail::kMaxMtu);
+  check_range("socket_buffer_bytes", tuning.socket_buffer_bytes, 16384, std::size_t{1} << 29);
+  check_range("max_batch_delay", tuning.max_batch_delay, 0ms, 50ms);
+  check_range("idle_timeout", tuning.idle_timeout, 10ms, 24h);
+  check_range("give_up_timeout", tuning.give_up_timeout, 10ms, 24h);
+  validate_options(options.faults);
+}
+
+}  // namespace crpc

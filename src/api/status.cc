@@ -1,0 +1,35 @@
+#include "crpc/status.h"
+
+#include <array>
+
+namespace crpc {
+
+std::string_view to_string(Status status) {
+  constexpr std::array kNames{"ok",
+                              "timeout",
+                              "cancelled",
+                              "queue_full",
+                              "server_overloaded",
+                              "server_draining",
+                              "unavailable",
+                              "unknown_method",
+                              "request_too_large",
+                              "response_too_large",
+                              "handler_error",
+                              "session_reset",
+                              "server_restarted",
+                              "closed",
+                              "authentication_failed",
+                              "incompatible_peer",
+                              "would_deadlock",
+                              "invalid_message"};
+  static_assert(kNames.size() == static_cast<std::size_t>(Status::kInvalidMessage) + 1);
+  return kNames.at(static_cast<std::size_t>(status));
+}
+
+std::string_view to_string(Execution execution) {
+  constexpr std::array kNames{"executed", "not_executed", "unknown"};
+  return kNames.at(static_cast<std::size_t>(execution));
+}
+
+}  // namespace crpc

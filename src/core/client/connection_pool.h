@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <unordered_map>
+#include <vector>
+
+#include "core/client/connection_scheduler.h"
+#include "util/id_table.h"
+
+namespace crpc::detail {
+
+/// Owns the peers, their sessions and their connections, and routes datagrams and timers to them.
+class ConnectionPool {
+ public:
+  ConnectionPool(CoreContext& context, CallTable& calls, std::size_t max_pulled_bytes);
+
+  /// `options` are valid. Throws Error at the session limit.
+  ClientSession& create_session(const Address& server, SessionOptions options);
+  void destroy_session(ClientSession& session, TimePoint now);
+
+  /// Call it when the peer's queues have changed. It connects if calls wait without a connection.
+  void schedule_peer(Peer& peer, TimePoint now);
+  /// Call it after every change to `connection`. It destroys a closed connection.
+  void update_connection(ClientConnection& connection, TimePoint now);
+
+  void handle_data(ByteView datagram, TimePoint arrival_time, TimePoint now);
+  void handle_welcome(ByteView datagram, TimePoint arrival_time, TimePoint now);
+  void handle_notice(ByteView datagram, TimePoint now);
+  void handle_reset(ByteView datagram, TimePoint now);
+
+  /// Serves a bounded number of connections, small frames before bulk. Returns whether there was work.
+  bool run_connections(TimePoint receive_horizon, TimePoint now);
+  TimePoint get_next_wake_time() const { return scheduler_.get_next_wake_time(); }
+
+  /// Retires the connections that do not use the first key of the ring.
+  void handle_key_change(TimePoint now);
+  /// Closes every connection and fails every call.
+  void close_connections(const ConnectionError& error, TimePoint now);
+  void list_connections(std::vector<ConnectionInfo>& output, TimePoint now) const;
+
+ private:
+  /// As CoreContext::open_control, and requires a key of the ring.
+  template <class Body>
+  const Body* open_authenticated(ByteView datagram);
+  /// Counts the datagram as stale if there is no such connection.
+  ClientConnection* find_connection(std::uint64_t id);
+  void update_receiving_connection(TimePoint now);
+  void send_bulk_train(ClientConnection& connection);
+  void erase_unused_peer(const Peer& peer);
+
+  CoreContext& context_;
+  CallTable& calls_;
+  std::map<Address, Peer> peers_;
+  ConnectionScheduler scheduler_;
+  IdTable<ClientConnection> connections_;
+  /// From the id that the server issued to the local one, for RESET.
+  std::unordered_map<std::uint64_t, std::uint64_t> local_ids_;
+  /// The connection that handled the latest data datagram and has not been updated since.
+  ClientConnection* receiving_connection_ = nullptr;
+};
+
+}  // namespace crpc::detail

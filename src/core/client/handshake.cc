@@ -1,0 +1,114 @@
+#include "core/client/handshake.h"
+
+#include <algorithm>
+
+namespace crpc::detail {
+namespace {
+
+constexpr Duration kFirstHelloInterval = std::chrono::milliseconds(2);
+constexpr std::uint32_t kMaxBackoffExponent = 4;
+/// After this many unanswered HELLOs to a thread's port, the server's own address is asked again.
+constexpr std::uint32_t kMaxRedirectedHelloCount = 6;
+
+}  // namespace
+
+Handshake::Handshake(CoreContext& context, const Address& server, std::uint64_t connection_id)
+    : context_(context), server_(server), id_{connection_id, draw_random<Nonce>(context.entropy)} {}
+
+void Handshake::send_hello(TimePoint now) {
+  Address destination = server_;
+  if (redirect_port_ != 0) destination.port = redirect_port_;
+  send_control(destination, redirect_port_ != 0 ? HelloPurpose::kConnectRedirected : HelloPurpose::kConnect);
+  if (redirect_port_ != 0 && ++redirected_hello_count_ % kMaxRedirectedHelloCount == 0) redirect_port_ = 0;
+
+  const Duration interval = kFirstHelloInterval * (1 << std::min(unanswered_count_, kMaxBackoffExponent));
+  const auto jitter = std::to_integer<int>(id_.client_nonce[unanswered_count_++ % id_.client_nonce.size()]);
+  last_hello_time_ = now;
+  hello_time_ = now + interval + interval * jitter / 512;
+}
+
+void Handshake::ask_incarnation() { send_control(server_, HelloPurpose::kAskIncarnation); }
+
+void Handshake::send_control(const Address& destination, HelloPurpose purpose) {
+  // During a rotation the server may accept only a later key of the ring.
+  if (std::exchange(is_key_rejected_, false)) ++key_index_;
+  const std::span<const KeyId> key_ids = context_.key_ring.get_key_ids();
+  const Hello hello{.header = {DatagramType::kHello, key_ids[key_index_ % key_ids.size()]},
+                    .handshake = id_,
+                    .purpose = purpose,
+                    .min_version = kProtocolVersion,
+                    .max_version = kProtocolVersion,
+                    .max_datagram_bytes = get_max_datagram_bytes(context_.options.tuning.mtu, server_),
+                    .max_message_bytes = context_.options.limits.max_message_bytes};
+  context_.send_control(destination, hello);
+}
+
+std::optional<ConnectionError> Handshake::handle_notice(const Notice& notice) {
+  switch (notice.reason) {
+    case NoticeReason::kRedirect:
+      if (redirect_port_ == 0) {
+        redirect_port_ = static_cast<std::uint16_t>(notice.value);
+        hello_time_ = TimePoint{};
+      }
+      authentication_hint_ = nullptr;
+      return std::nullopt;
+    case NoticeReason::kKeyNotAccepted:
+      is_key_rejected_ = true;
+      if (context_.key_ring.has_key(kInsecureKeyId)) {
+        authentication_hint_ = "the server requires a cluster key, but this endpoint is insecure";
+      } else if (notice.value != 0) {
+        authentication_hint_ = "the server is insecure, but this endpoint requires a cluster key";
+      } else {
+        authentication_hint_ = "the server accepts none of this endpoint's cluster keys";
+      }
+      return std::nullopt;
+    case NoticeReason::kDraining:
+      return ConnectionError{Status::kServerDraining, {"the server is draining"}};
+    case NoticeReason::kConnectionLimit:
+      return ConnectionError{
+          Status::kServerOverloaded,
+          {"the server refused the connection: max_connections is {limit}", 0, notice.value}};
+    case NoticeReason::kVersionMismatch:
+      return ConnectionError{
+          Status::kIncompatiblePeer,
+          {"the server needs protocol version {value}, but this endpoint has version {limit}", notice.value,
+           kProtocolVersion}};
+    default:
+      return std::nullopt;
+  }
+}
+
+std::optional<Channel> Handshake::open_channel(const Welcome& welcome) const {
+  if (welcome.version != kProtocolVersion || welcome.max_datagram_bytes < kMinDatagramLimit ||
+      welcome.max_datagram_bytes > get_max_datagram_bytes(context_.options.tuning.mtu, server_) ||
+      welcome.max_message_bytes > context_.options.limits.max_message_bytes || welcome.max_slots == 0 ||
+      welcome.max_credits < welcome.max_slots || welcome.idle_timeout_ms == 0) {
+    return std::nullopt;
+  }
+  Channel channel;
+  channel.key_id = welcome.header.key_id;
+  channel.keys =
+      context_.key_ring.derive_keys(channel.key_id, id_.client_nonce, welcome.server_nonce, Role::kClient);
+  channel.peer_connection_id = welcome.connection_id;
+  channel.address = server_;
+  if (welcome.port != 0) channel.address.port = welcome.port;
+  channel.max_message_bytes = welcome.max_message_bytes;
+  channel.set_datagram_limit(welcome.max_datagram_bytes, context_.protector.get_tag_bytes());
+  return channel;
+}
+
+Duration Handshake::estimate_rtt(TimePoint arrival_time) const {
+  // After a retransmission the sample is ambiguous and may be far too short.
+  const bool is_ambiguous = unanswered_count_ > (redirected_hello_count_ > 0 ? 2U : 1U);
+  return std::clamp<Duration>(arrival_time - last_hello_time_,
+                              is_ambiguous ? kFirstHelloInterval : Duration::zero(),
+                              kFirstHelloInterval * (1 << kMaxBackoffExponent));
+}
+
+ConnectionError Handshake::explain_timeout(std::uint64_t timeout_us) const {
+  if (authentication_hint_ != nullptr) return {Status::kAuthenticationFailed, {authentication_hint_}};
+  return {Status::kTimeout,
+          {"the server did not complete the handshake within the timeout of {value} us", timeout_us}};
+}
+
+}  // namespace crpc::detail

@@ -1,0 +1,152 @@
+#include "core/client/path.h"
+
+#include <bit>
+
+namespace crpc::detail {
+namespace {
+
+/// Short enough that calls succeed within 100 ms of a server's return.
+constexpr Duration kMaxProbeBackoff = std::chrono::milliseconds(32);
+/// The retransmission timer of CongestionControl::kNone.
+constexpr Duration kFixedTimeout = std::chrono::milliseconds(1);
+/// Bulk data in flight beyond the bandwidth-delay product waits in the receiver's socket, ahead of
+/// small calls. Three full trains keep both processors busy.
+constexpr std::size_t kBulkQueueBytes = 3 * 62000;
+constexpr std::size_t kBulkBytesPerNanosecond = 4;
+
+}  // namespace
+
+Path::Path(CongestionControl control, Duration initial_rtt, std::uint32_t jitter_seed, Statistics& statistics)
+    : statistics_(statistics),
+      controller_(make_congestion_controller(control)),
+      has_fixed_timer_(control == CongestionControl::kNone),
+      rtt_(initial_rtt),
+      jitter_source_(jitter_seed) {}
+
+Duration Path::add_jitter(Duration duration) {
+  return duration * 3 / 4 + duration * static_cast<std::int64_t>(jitter_source_() % 1024) / 2048;
+}
+
+void Path::record_packet(TrafficClass traffic_class, std::size_t cost_bytes, TimePoint now) {
+  const TimePoint loss_time = has_fixed_timer_ && open_item_count_ > 0
+                                  ? now + std::max(kFixedTimeout, 2 * rtt_.get_base_rtt())
+                                  : TimePoint::max();
+  packets_.push_back({now, loss_time, 0, static_cast<std::uint32_t>(cost_bytes),
+                      std::exchange(open_item_count_, 0), traffic_class, false});
+  in_flight_bytes_[static_cast<std::size_t>(traffic_class)] += cost_bytes;
+  is_window_limited_ |= 2 * get_bytes_in_flight() >= get_window_bytes();
+  if (is_pacing()) {
+    is_window_limited_ = true;
+    departure_time_ = std::max(departure_time_, now) + add_jitter(controller_->get_pacing_gap(cost_bytes));
+  }
+  if (probe_time_ == TimePoint::max()) probe_time_ = now + rtt_.get_probe_timeout();
+}
+
+void Path::record_probe(TimePoint now) {
+  ++probe_count_;
+  const Duration timeout = rtt_.get_probe_timeout();
+  // The first two intervals are equal: one lost probe is still more likely random loss than a stall.
+  const Duration backoff = timeout * (std::int64_t{1} << std::min(probe_count_ - 1, 16U));
+  const Duration interval = std::max(timeout, add_jitter(std::min(backoff, kMaxProbeBackoff)));
+  probe_time_ = now + interval;
+  silence_duration_ += interval;
+}
+
+void Path::handle_echo(const EchoHeader& echo, TimePoint arrival_time) {
+  const std::uint64_t echoed = echo.packet_number;
+  if (echoed < highest_echoed_) {
+    // A reordered echo can still cover packets that have left the mask of the later one.
+    for (std::uint64_t number = first_packet_number_; number <= echoed; ++number) {
+      if (echoed - number < 64 && ((echo.received_mask >> (echoed - number)) & 1) != 0)
+        get_packet(number).is_received = true;
+    }
+    return;
+  }
+
+  const std::uint64_t advance = echoed - highest_echoed_;
+  std::uint64_t new_bits = echo.received_mask & ~(advance < 64 ? highest_echoed_mask_ << advance : 0);
+  highest_echoed_mask_ = advance == 0 ? highest_echoed_mask_ | new_bits : std::uint64_t{echo.received_mask};
+  if (advance < 64 && (new_bits >> advance) != 0) record_reordering();
+  for (; new_bits != 0; new_bits &= new_bits - 1) {
+    const auto distance = static_cast<std::uint64_t>(std::countr_zero(new_bits));
+    if (first_packet_number_ + distance <= echoed) get_packet(echoed - distance).is_received = true;
+  }
+  if (advance == 0) return;
+
+  for (std::uint64_t number = std::max(highest_echoed_ + 1, first_packet_number_); number <= echoed;
+       ++number) {
+    SentPacket& packet = get_packet(number);
+    if (packet.loss_time == TimePoint::max()) packet.loss_time = arrival_time + reorder_window_;
+    unsampled_bytes_ += packet.cost_bytes;
+  }
+  highest_echoed_ = echoed;
+  probe_count_ = 0;
+  silence_duration_ = {};
+  if (echoed >= first_packet_number_) {
+    const SentPacket& packet = get_packet(echoed);
+    echoed_send_time_ = packet.send_time;
+    if ((echo.flags & EchoHeader::kDelayFlag) != 0)
+      record_rtt_sample(packet, kTick * std::int64_t{echo.delay_ticks}, arrival_time);
+  }
+  const bool has_unechoed_packets = echoed + 1 < first_packet_number_ + packets_.size();
+  probe_time_ = has_unechoed_packets ? arrival_time + rtt_.get_probe_timeout() : TimePoint::max();
+}
+
+void Path::record_rtt_sample(const SentPacket& packet, Duration endpoint_delay, TimePoint arrival_time) {
+  const Duration rtt = arrival_time - packet.send_time;
+  if (rtt < endpoint_delay) return;  // One of the clocks jumped.
+  statistics_.round_trip_time.record_duration(rtt);
+  rtt_.record_sample(rtt, rtt - endpoint_delay, arrival_time);
+  controller_->record_delay(
+      {.send_time = packet.send_time,
+       .now = arrival_time,
+       .fabric_rtt = rtt - endpoint_delay,
+       .endpoint_delay = endpoint_delay,
+       .echoed_count = static_cast<double>(std::exchange(unsampled_bytes_, 0)) / kDatagramBytes,
+       .is_window_limited = std::exchange(is_window_limited_, false)},
+      rtt_);
+  reorder_window_ -= reorder_window_ / 1024;
+}
+
+void Path::record_reordering() {
+  const Duration rtt = rtt_.get_smoothed_rtt();
+  reorder_window_ = std::clamp(2 * reorder_window_, rtt / 4, rtt);
+}
+
+void Path::retire_packet(TimePoint now) {
+  const SentPacket& packet = packets_.front();
+  double lost_fraction = packet.is_received ? 0 : 1;
+  if (settled_unit_count_ > 0) {
+    lost_fraction = static_cast<double>(lost_unit_count_) / settled_unit_count_;
+    consecutive_loss_count_ = packet.is_received ? 0 : consecutive_loss_count_ + 1;
+  }
+  const double datagram_count = std::max(1.0, packet.cost_bytes / kDatagramBytes);
+  controller_->record_delivery({packet.send_time, now, datagram_count, datagram_count * lost_fraction}, rtt_);
+  in_flight_bytes_[static_cast<std::size_t>(packet.traffic_class)] -= packet.cost_bytes;
+  settled_unit_count_ = 0;
+  lost_unit_count_ = 0;
+  packets_.pop_front();
+  ++first_packet_number_;
+}
+
+bool Path::is_reset_current(const Reset& reset) const {
+  const std::uint64_t number = reset.packet_number;
+  return number > highest_echoed_ && number - first_packet_number_ < packets_.size() &&
+         get_packet(number).suffix == reset.datagram_suffix && reset.datagram_suffix != 0;
+}
+
+std::size_t Path::get_bulk_window() const {
+  const auto base_rtt_ns = static_cast<std::size_t>(rtt_.get_base_rtt().count());
+  return std::min(get_window_bytes(), kBulkQueueBytes + kBulkBytesPerNanosecond * base_rtt_ns);
+}
+
+std::size_t Path::get_free_window(TrafficClass traffic_class) const {
+  const std::size_t window = get_window_bytes();
+  const std::size_t own_bytes = in_flight_bytes_[static_cast<std::size_t>(traffic_class)];
+  const std::size_t other_bytes = get_bytes_in_flight() - own_bytes;
+  std::size_t limit = window - std::min(other_bytes, window * 3 / 4);
+  if (traffic_class == TrafficClass::kBulk) limit = std::min(limit, get_bulk_window());
+  return limit - std::min(limit, own_bytes);
+}
+
+}  // namespace crpc::detail

@@ -1,0 +1,153 @@
+#pragma once
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <random>
+#include <utility>
+
+#include "core/congestion/congestion_controller.h"
+#include "crpc/statistics.h"
+#include "util/ring_queue.h"
+#include "wire/datagram.h"
+#include "wire/frames.h"
+
+namespace crpc::detail {
+
+/// A frame whose effect the client must see, or else repeat.
+struct SentItem {
+  enum class Kind : std::uint8_t { kRequest, kQuery, kPush, kPull, kRelease };
+
+  CallKey key;
+  Kind kind;
+  std::uint16_t fragment_count = 1;
+  std::uint32_t first_fragment = 0;
+};
+
+enum class TrafficClass : std::uint8_t { kSmall, kBulk };
+
+/// The packets in flight on one connection: round-trip time, loss detection, the probe timer, the
+/// congestion window and its pacing. Timers are compared with the receive horizon, the time up to which
+/// every arrived datagram has been handled, so a client that falls behind does not mistake that for loss.
+class Path {
+ public:
+  Path(CongestionControl control, Duration initial_rtt, std::uint32_t jitter_seed, Statistics& statistics);
+
+  /// Adds an item to the packet that record_packet records next.
+  void record_item(const SentItem& item) {
+    items_.push_back(item);
+    ++open_item_count_;
+    if (item.kind == SentItem::Kind::kPull) pulled_fragment_count_ += item.fragment_count;
+  }
+  /// `cost_bytes` is the larger of the packet's size and the expected size of its answers.
+  void record_packet(TrafficClass traffic_class, std::size_t cost_bytes, TimePoint now);
+  /// Records get_datagram_suffix of the latest packet.
+  void record_suffix(std::uint64_t suffix) { packets_.back().suffix = suffix; }
+  void record_probe(TimePoint now);
+
+  /// False if `echo` names a packet that was never sent.
+  bool is_echo_valid(const EchoHeader& echo) const {
+    return echo.packet_number < first_packet_number_ + packets_.size();
+  }
+  void handle_echo(const EchoHeader& echo, TimePoint arrival_time);
+  /// Widens the time that a packet may lag behind a later one before it counts as lost.
+  void record_reordering();
+  /// True if `reset` was caused by a packet of this path that the server has not echoed.
+  bool is_reset_current(const Reset& reset) const;
+
+  /// Retires packets in order, up to the first whose fate is still open. For each item it calls
+  /// `settle_item(item, is_packet_received, is_overdue)`. That returns nullopt to keep waiting, which
+  /// `is_overdue` forbids, or else the number of the item's fragments or calls that were lost.
+  template <class SettleItem>
+  void settle_packets(TimePoint receive_horizon, SettleItem settle_item) {
+    while (get_loss_time() != TimePoint::max()) {
+      SentPacket& packet = packets_.front();
+      const bool is_overdue = receive_horizon >= packet.loss_time;
+      if (!packet.is_received && !is_overdue) return;
+      for (; packet.item_count > 0; --packet.item_count) {
+        const std::optional<std::uint32_t> lost_count =
+            settle_item(items_.front(), packet.is_received, is_overdue);
+        if (!lost_count) return;
+        settled_unit_count_ += items_.front().fragment_count;
+        lost_unit_count_ += *lost_count;
+        if (items_.front().kind == SentItem::Kind::kPull)
+          pulled_fragment_count_ -= items_.front().fragment_count;
+        items_.pop_front();
+      }
+      retire_packet(receive_horizon);
+    }
+  }
+
+  /// The items in flight, oldest first.
+  const RingQueue<SentItem>& get_items() const { return items_; }
+  std::size_t get_pulled_fragment_count() const { return pulled_fragment_count_; }
+  TimePoint get_loss_time() const { return packets_.empty() ? TimePoint::max() : packets_.front().loss_time; }
+  TimePoint get_probe_time() const { return probe_time_; }
+  /// Returns the number of probes since the last echo of a new packet.
+  std::uint32_t get_probe_count() const { return probe_count_; }
+  /// Returns the sum of the timeouts of those probes. A pause of the client does not add to it.
+  Duration get_silence_duration() const { return silence_duration_; }
+  /// True if the server echoes probes, but received none of the latest packets with content.
+  bool has_only_losses() const { return consecutive_loss_count_ >= 6; }
+  /// Returns when the latest echoed packet was sent, or TimePoint{}.
+  TimePoint get_echoed_send_time() const { return echoed_send_time_; }
+
+  /// Returns the bytes that `traffic_class` may put in flight. Each class keeps a quarter of the window.
+  std::size_t get_free_window(TrafficClass traffic_class) const;
+  std::size_t get_bulk_window() const;
+  std::size_t get_bytes_in_flight() const { return in_flight_bytes_[0] + in_flight_bytes_[1]; }
+  std::size_t get_window_bytes() const { return controller_->get_window_bytes(); }
+  bool is_pacing() const { return controller_->is_pacing(); }
+  /// Returns the earliest departure time that the congestion controller allows.
+  TimePoint get_departure_time() const { return departure_time_; }
+  const RttEstimator& get_rtt() const { return rtt_; }
+
+ private:
+  struct SentPacket {
+    TimePoint send_time;
+    /// Set once the server has echoed this packet or a later one.
+    TimePoint loss_time;
+    std::uint64_t suffix;
+    std::uint32_t cost_bytes;
+    std::uint16_t item_count;
+    TrafficClass traffic_class;
+    bool is_received;
+  };
+
+  SentPacket& get_packet(std::uint64_t packet_number) const {
+    return packets_[packet_number - first_packet_number_];
+  }
+  void record_rtt_sample(const SentPacket& packet, Duration endpoint_delay, TimePoint arrival_time);
+  void retire_packet(TimePoint now);
+  Duration add_jitter(Duration duration);
+
+  Statistics& statistics_;
+  std::unique_ptr<CongestionController> controller_;
+  bool has_fixed_timer_;
+  bool is_window_limited_ = false;
+  RttEstimator rtt_;
+  std::minstd_rand jitter_source_;
+
+  RingQueue<SentPacket> packets_;
+  RingQueue<SentItem> items_;
+  std::uint64_t first_packet_number_ = 1;
+  std::uint64_t highest_echoed_ = 0;
+  std::uint64_t highest_echoed_mask_ = 1;
+  std::uint16_t open_item_count_ = 0;
+  /// Of the oldest packet.
+  std::uint32_t settled_unit_count_ = 0;
+  std::uint32_t lost_unit_count_ = 0;
+  std::array<std::size_t, 2> in_flight_bytes_{};
+  std::size_t unsampled_bytes_ = 0;
+  std::size_t pulled_fragment_count_ = 0;
+
+  Duration reorder_window_{};
+  TimePoint echoed_send_time_;
+  TimePoint departure_time_;
+  TimePoint probe_time_ = TimePoint::max();
+  std::uint32_t probe_count_ = 0;
+  std::uint32_t consecutive_loss_count_ = 0;
+  Duration silence_duration_{};
+};
+
+}  // namespace crpc::detail

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+#include "core/congestion/rtt_estimator.h"
+#include "crpc/options.h"
+
+namespace crpc::detail {
+
+/// The unit of windows, in bytes.
+inline constexpr double kDatagramBytes = 1400;
+
+struct DelaySample {
+  TimePoint send_time;
+  TimePoint now;
+  Duration fabric_rtt;
+  Duration endpoint_delay;
+  /// Datagrams echoed since the previous sample.
+  double echoed_count;
+  /// Whether the sender used at least half of its window, or was paced, since the previous sample.
+  bool is_window_limited;
+};
+
+struct DeliverySample {
+  TimePoint send_time;
+  TimePoint now;
+  /// Datagrams that one packet stood for, in the busier direction, and how many of them were lost.
+  double datagram_count;
+  double lost_count;
+};
+
+/// Sets the window and the pacing rate of one connection. This base class sets no limit.
+class CongestionController {
+ public:
+  virtual ~CongestionController() = default;
+  virtual void record_delay(const DelaySample& /*sample*/, const RttEstimator& /*rtt*/) {}
+  virtual void record_delivery(const DeliverySample& /*sample*/, const RttEstimator& /*rtt*/) {}
+
+  /// A datagram may leave while fewer bytes than this are in flight. Never zero.
+  std::size_t get_window_bytes() const { return window_bytes_; }
+  bool is_pacing() const { return pacing_ns_per_byte_ > 0; }
+  Duration get_pacing_gap(std::size_t byte_count) const {
+    return Duration(static_cast<Duration::rep>(pacing_ns_per_byte_ * static_cast<double>(byte_count)));
+  }
+
+ protected:
+  std::size_t window_bytes_ = std::size_t{1} << 30;
+  double pacing_ns_per_byte_ = 0;
+};
+
+std::unique_ptr<CongestionController> make_swift_controller();
+std::unique_ptr<CongestionController> make_timely_controller();
+
+inline std::unique_ptr<CongestionController> make_congestion_controller(CongestionControl kind) {
+  if (kind == CongestionControl::kSwift) return make_swift_controller();
+  return kind == CongestionControl::kTimely ? make_timely_controller()
+                                            : std::make_unique<CongestionController>();
+}
+
+inline double to_microseconds(Duration duration) {
+  return std::chrono::duration<double, std::micro>(duration).count();
+}
+
+}  // namespace crpc::detail

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <algorithm>
+
+#include "crpc/types.h"
+
+namespace crpc::detail {
+
+/// Smoothed round-trip time, its variation, and the path's base round-trip time.
+class RttEstimator {
+ public:
+  /// `initial_rtt` applies until the first sample.
+  explicit RttEstimator(Duration initial_rtt) : smoothed_(initial_rtt), variation_(initial_rtt / 2) {}
+
+  /// `fabric_rtt` is `rtt` less the time spent in the server.
+  void record_sample(Duration rtt, Duration fabric_rtt, TimePoint now) {
+    if (current_minimum_ == Duration::max()) {
+      smoothed_ = rtt;
+      variation_ = rtt / 2;
+    }
+    // One stall of the peer must not slow the recovery of the next dozens of losses.
+    const Duration error = std::min(rtt, 2 * get_probe_timeout()) - smoothed_;
+    variation_ += (std::chrono::abs(error) - variation_) / 8;
+    smoothed_ += error / 8;
+
+    if (now >= period_end_time_) {
+      previous_minimum_ = current_minimum_;
+      current_minimum_ = fabric_rtt;
+      period_end_time_ = now + kMinimumPeriod;
+    }
+    current_minimum_ = std::min(current_minimum_, fabric_rtt);
+  }
+
+  Duration get_smoothed_rtt() const { return smoothed_; }
+  Duration get_base_rtt() const { return std::min({current_minimum_, previous_minimum_, smoothed_}); }
+  Duration get_probe_timeout() const { return smoothed_ + smoothed_ / 4 + 4 * variation_ + kTimerMargin; }
+
+ private:
+  /// The base round-trip time follows a route change within two periods.
+  static constexpr Duration kMinimumPeriod = std::chrono::seconds(30);
+  static constexpr Duration kTimerMargin = std::chrono::microseconds(3);
+
+  Duration smoothed_;
+  Duration variation_;
+  Duration current_minimum_ = Duration::max();
+  Duration previous_minimum_ = Duration::max();
+  TimePoint period_end_time_;
+};
+
+}  // namespace crpc::detail

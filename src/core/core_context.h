@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "core/train_writer.h"
+#include "crpc/options.h"
+#include "crypto/key_ring.h"
+#include "util/block_pool.h"
+#include "util/clock.h"
+#include "util/entropy.h"
+#include "util/exception_text.h"
+
+namespace crpc::detail {
+
+/// What the client and server halves of an endpoint share. The clock, the entropy source and the sink
+/// are injected, so the core is deterministic.
+class CoreContext {
+ public:
+  /// `endpoint_options` and `endpoint_statistics` outlive the context.
+  CoreContext(const EndpointOptions& endpoint_options, Statistics& endpoint_statistics, DatagramSink& sink,
+              std::shared_ptr<const Clock> endpoint_clock, EntropySource entropy_source);
+
+  /// Authenticates a data datagram and returns its plaintext, valid until the next call. Counts and
+  /// rejects a forged or repeated datagram. The caller marks the packet as received.
+  std::optional<ByteView> open_datagram(Channel& channel, const DataHeader& header, ByteView datagram);
+
+  /// Returns the body of a control datagram whose tag is valid under a key of the ring or under
+  /// kInsecureKeyId; the caller checks which. Counts and rejects any other datagram.
+  template <class Body>
+  const Body* open_control(ByteView datagram) {
+    return verify_control(datagram, sizeof(Body)) ? read_layout<Body>(datagram) : nullptr;
+  }
+
+  template <class Body>
+  void send_control(const Address& destination, const Body& body) {
+    const ByteView bytes = get_layout_bytes(body);
+    writer.write_control(destination, bytes, key_ring.compute_tag(body.header.key_id, bytes));
+  }
+
+  /// Runs application code. An exception is logged, because it must not unwind through the core.
+  template <class Function>
+  void run_callback(Function&& function) const {
+    try {
+      function();
+    } catch (...) {
+      options.log(LogLevel::kError, "a callback threw: " + describe_current_exception());
+    }
+  }
+
+  const EndpointOptions& options;
+  Statistics& statistics;
+  std::shared_ptr<const Clock> clock;
+  EntropySource entropy;
+  KeyRing key_ring;
+  PacketProtector protector;
+  TrainWriter writer;
+  BlockPool pool;
+
+ private:
+  bool verify_control(ByteView datagram, std::size_t body_bytes);
+
+  std::unique_ptr<std::byte[]> plaintext_;
+};
+
+static_assert(sizeof(Reset) + kControlTagBytes <= kMinClientDatagramBytes, "no amplification");
+
+}  // namespace crpc::detail

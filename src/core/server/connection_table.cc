@@ -1,0 +1,182 @@
+#include "core/server/connection_table.h"
+
+#include <algorithm>
+
+namespace crpc::detail {
+namespace {
+
+constexpr Duration kUnconfirmedTimeout = std::chrono::seconds(5);
+/// Calls that were already on their way when a key was retired still run.
+constexpr Duration kRetiredKeyGracePeriod = std::chrono::milliseconds(500);
+constexpr std::size_t kMaxExpiriesPerPoll = 32;
+constexpr std::size_t kAssignmentCacheSize = 4093;
+
+}  // namespace
+
+ConnectionTable::ConnectionTable(CoreContext& context, SlotTable& slots,
+                                 std::shared_ptr<const ServerGroup> group, std::uint16_t group_index)
+    : context_(context),
+      slots_(slots),
+      group_(group ? std::move(group)
+                   : std::make_shared<ServerGroup>(ServerGroup{
+                         std::max<std::uint64_t>(1, draw_random<std::uint64_t>(context.entropy))})),
+      group_index_(group_index),
+      connections_(draw_random<std::uint64_t>(context.entropy)) {}
+
+void ConnectionTable::remove_all_connections() {
+  connections_.visit_objects([this](ServerConnection& connection) { remove_connection(connection); });
+}
+
+void ConnectionTable::handle_hello(ByteView datagram, const Address& source, TimePoint now) {
+  const auto* hello = read_layout<Hello>(datagram);
+  if (hello != nullptr && !context_.key_ring.has_key(hello->header.key_id)) {
+    ++context_.statistics.datagrams_unauthenticated;
+    send_notice(*hello, source, NoticeReason::kKeyNotAccepted,
+                context_.key_ring.has_key(kInsecureKeyId) ? 1 : 0);
+    return;
+  }
+  hello = context_.open_control<Hello>(datagram);
+  if (hello == nullptr) return;
+
+  const std::size_t max_connections = context_.options.limits.max_connections;
+  if (hello->min_version > kProtocolVersion || hello->max_version < kProtocolVersion) {
+    send_notice(*hello, source, NoticeReason::kVersionMismatch, kProtocolVersion);
+  } else if (hello->purpose > HelloPurpose::kAskIncarnation ||
+             hello->max_datagram_bytes < kMinDatagramLimit) {
+    ++context_.statistics.datagrams_malformed;
+  } else if (hello->purpose == HelloPurpose::kAskIncarnation) {
+    send_notice(*hello, source, NoticeReason::kIncarnation, get_incarnation());
+  } else if (is_draining_) {
+    send_notice(*hello, source, NoticeReason::kDraining, 0);
+  } else if (const std::size_t endpoint_index = assign_endpoint(*hello); endpoint_index != group_index_) {
+    send_notice(*hello, source, NoticeReason::kRedirect, group_->ports[endpoint_index]);
+  } else if (connections_.size() - unconfirmed_count_ >= max_connections || !connections_.has_unused_ids()) {
+    send_notice(*hello, source, NoticeReason::kConnectionLimit, max_connections);
+  } else {
+    accept_connection(*hello, source, now);
+  }
+}
+
+void ConnectionTable::send_notice(const Hello& hello, const Address& source, NoticeReason reason,
+                                  std::uint64_t value) {
+  const KeyId key_id = reason == NoticeReason::kKeyNotAccepted ? kInsecureKeyId : KeyId{hello.header.key_id};
+  context_.send_control(source, Notice{{DatagramType::kNotice, key_id}, hello.handshake, reason, value});
+}
+
+std::size_t ConnectionTable::assign_endpoint(const Hello& hello) {
+  if (group_index_ != 0 || group_->ports.size() < 2 || hello.purpose != HelloPurpose::kConnect)
+    return group_index_;
+  assignments_.resize(kAssignmentCacheSize);
+  const std::uint64_t id = hello.handshake.client_connection_id;
+  Assignment& assignment = assignments_[id % kAssignmentCacheSize];
+  if (assignment.client_connection_id != id) assignment = {id, assignment_count_++ % group_->ports.size()};
+  return assignment.endpoint_index;
+}
+
+void ConnectionTable::accept_connection(const Hello& hello, const Address& source, TimePoint now) {
+  const Limits& limits = context_.options.limits;
+  const Tuning& tuning = context_.options.tuning;
+  if (unconfirmed_count_ >= limits.max_unconfirmed_connections ||
+      connections_.size() >= limits.max_connections) {
+    remove_connection(unconfirmed_.front());
+  }
+  ServerConnection& connection = connections_.create_object();
+  connection.expiry_time = now + std::min(kUnconfirmedTimeout, tuning.idle_timeout);
+  unconfirmed_.push_back(connection);
+  ++unconfirmed_count_;
+  ++context_.statistics.server_connections;
+
+  const auto server_nonce = draw_random<Nonce>(context_.entropy);
+  const auto max_datagram_bytes =
+      std::min<std::uint16_t>(hello.max_datagram_bytes, get_max_datagram_bytes(tuning.mtu, source));
+  Channel& channel = connection.channel;
+  channel.address = source;
+  channel.peer_connection_id = hello.handshake.client_connection_id;
+  channel.key_id = hello.header.key_id;
+  channel.keys = context_.key_ring.derive_keys(channel.key_id, hello.handshake.client_nonce, server_nonce,
+                                               Role::kServer);
+  channel.max_message_bytes =
+      static_cast<std::uint32_t>(std::min<std::size_t>(hello.max_message_bytes, limits.max_message_bytes));
+  channel.set_datagram_limit(max_datagram_bytes, context_.protector.get_tag_bytes());
+
+  const Welcome welcome{
+      .header = {DatagramType::kWelcome, channel.key_id},
+      .handshake = hello.handshake,
+      .server_nonce = server_nonce,
+      .connection_id = connection.id,
+      .incarnation = get_incarnation(),
+      .version = kProtocolVersion,
+      .endpoint_index = group_index_,
+      .port = group_index_ == 0 ? std::uint16_t{0} : group_->ports[group_index_],
+      .max_datagram_bytes = max_datagram_bytes,
+      .max_message_bytes = channel.max_message_bytes,
+      .max_slots = limits.max_slots_per_session,
+      .max_credits = limits.max_credits_per_session,
+      .idle_timeout_ms = static_cast<std::uint64_t>(tuning.idle_timeout / std::chrono::milliseconds(1))};
+  context_.send_control(source, welcome);
+}
+
+void ConnectionTable::send_reset(const DataHeader& header, ByteView datagram, const Address& source) {
+  // Several keys can match the hint. Successive packet numbers try each of them.
+  const std::span<const KeyId> key_ids = context_.key_ring.get_key_ids();
+  for (std::size_t offset = 0; offset < key_ids.size(); ++offset) {
+    const KeyId key_id = key_ids[(header.packet_number + offset) % key_ids.size()];
+    // Without a match the connection's key is retired here, and the client may hold a current one.
+    if (static_cast<std::uint8_t>(key_id) != header.key_hint && offset + 1 < key_ids.size()) continue;
+    const Reset reset{.header = {DatagramType::kReset, key_id},
+                      .connection_id = header.connection_id,
+                      .packet_number = header.packet_number,
+                      .datagram_suffix = get_datagram_suffix(datagram),
+                      .incarnation = get_incarnation(),
+                      .endpoint_index = group_index_};
+    context_.send_control(source, reset);
+    ++context_.statistics.resets_sent;
+    return;
+  }
+}
+
+void ConnectionTable::postpone_expiry(ServerConnection& connection, TimePoint now) {
+  if (!std::exchange(connection.is_confirmed, true)) --unconfirmed_count_;
+  // The slack lets most datagrams skip this list update.
+  const Duration idle_timeout = context_.options.tuning.idle_timeout;
+  connection.expiry_time = now + idle_timeout + idle_timeout / 16;
+  unlink_element<ExpiryTag>(connection);
+  confirmed_.push_back(connection);
+}
+
+void ConnectionTable::remove_connection(ServerConnection& connection) {
+  if (!connection.is_confirmed) --unconfirmed_count_;
+  slots_.free_sessions(connection);
+  context_.protector.erase_keys(connection.channel.keys);
+  --context_.statistics.server_connections;
+  connections_.destroy_object(connection);
+}
+
+void ConnectionTable::expire_connections(TimePoint receive_horizon) {
+  for (auto* list : {&unconfirmed_, &confirmed_}) {
+    for (std::size_t count = 0; count < kMaxExpiriesPerPoll; ++count) {
+      if (list->empty() || list->front().expiry_time > receive_horizon) break;
+      if (list->front().is_confirmed) ++context_.statistics.connections_expired;
+      remove_connection(list->front());
+    }
+  }
+}
+
+TimePoint ConnectionTable::get_next_expiry_time() const {
+  return std::min(unconfirmed_.empty() ? TimePoint::max() : unconfirmed_.front().expiry_time,
+                  confirmed_.empty() ? TimePoint::max() : confirmed_.front().expiry_time);
+}
+
+void ConnectionTable::start_drain() {
+  is_draining_ = true;
+  while (!unconfirmed_.empty()) remove_connection(unconfirmed_.front());
+}
+
+void ConnectionTable::retire_removed_keys(TimePoint now) {
+  connections_.visit_objects([&](ServerConnection& connection) {
+    if (context_.key_ring.has_key(connection.channel.key_id)) return;
+    connection.key_expiry_time = std::min(connection.key_expiry_time, now + kRetiredKeyGracePeriod);
+  });
+}
+
+}  // namespace crpc::detail

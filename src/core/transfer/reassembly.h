@@ -1,0 +1,48 @@
+#pragma once
+
+#include <vector>
+
+#include "core/transfer/fragments.h"
+#include "crpc/buffer.h"
+#include "wire/frames.h"
+
+namespace crpc::detail {
+
+/// Collects the fragments of one request or response, in any order.
+class Reassembly {
+ public:
+  Reassembly(std::size_t message_bytes, std::size_t fragment_bytes)
+      : message_(message_bytes),
+        fragment_bytes_(fragment_bytes),
+        missing_count_(count_fragments(message_bytes, fragment_bytes)),
+        is_stored_(missing_count_) {}
+
+  /// Returns false if `frame` is no fragment of this message. A duplicate is ignored.
+  bool store_fragment(const FragmentFrame& frame) {
+    const std::size_t index = frame.fragment_index;
+    const ByteView payload = get_payload(frame);
+    if (frame.message_bytes != message_.size() || index >= is_stored_.size() ||
+        payload.size() != get_fragment(message_.get_view(), index, fragment_bytes_).size()) {
+      return false;
+    }
+    if (!is_stored_[index]) {
+      std::copy(payload.begin(), payload.end(), message_.data() + index * fragment_bytes_);
+      is_stored_[index] = true;
+      --missing_count_;
+    }
+    return true;
+  }
+
+  bool has_fragment(std::size_t index) const { return is_stored_[index]; }
+  bool is_complete() const { return missing_count_ == 0; }
+  std::size_t get_message_bytes() const { return message_.size(); }
+  Buffer share_message() const { return message_; }
+
+ private:
+  Buffer message_;
+  std::size_t fragment_bytes_;
+  std::size_t missing_count_;
+  std::vector<bool> is_stored_;
+};
+
+}  // namespace crpc::detail

@@ -1,0 +1,194 @@
+#include "endpoint/event_loop.h"
+
+#include <fmt/core.h>
+#include <sched.h>
+
+#include <cstdio>
+
+#include "transport/open_transport.h"
+
+namespace crpc::detail {
+namespace {
+
+/// Idle periods up to this length are cheaper to poll through than to sleep through.
+constexpr Duration kMaxSpinDuration = std::chrono::microseconds(100);
+constexpr std::size_t kMinPulledBytes = 16384;
+
+thread_local Endpoint* current_endpoint = nullptr;
+
+class SteadyClock final : public Clock {
+ public:
+  TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
+};
+
+void log_to_standard_error(LogLevel level, std::string_view message) {
+  if (level == LogLevel::kInfo) return;
+  std::fputs(fmt::format("crpc: {}: {}\n", level == LogLevel::kError ? "error" : "warning", message).c_str(),
+             stderr);
+}
+
+EndpointOptions complete_options(EndpointOptions options) {
+  validate_options(options);
+  if (!options.log) options.log = log_to_standard_error;
+  options.log = [log = std::move(options.log)](LogLevel level, std::string_view message) {
+    try {
+      log(level, message);
+    } catch (...) {
+      log_to_standard_error(LogLevel::kError, "the log callback threw: " + describe_current_exception());
+    }
+  };
+  return options;
+}
+
+}  // namespace
+
+/// Marks the period in which the loop may run application code.
+class EventLoop::PollScope {
+ public:
+  explicit PollScope(EventLoop& loop) : loop_(loop), previous_endpoint_(current_endpoint) {
+    if (loop.is_polling_)
+      throw Error("an Endpoint cannot be polled or destroyed by its own handler, callback or task");
+    loop.is_polling_ = true;
+    current_endpoint = &loop.owner_;
+  }
+  PollScope(const PollScope&) = delete;
+  PollScope& operator=(const PollScope&) = delete;
+  ~PollScope() {
+    loop_.is_polling_ = false;
+    current_endpoint = previous_endpoint_;
+  }
+
+ private:
+  EventLoop& loop_;
+  Endpoint* previous_endpoint_;
+};
+
+EventLoop::EventLoop(Endpoint& owner, const EndpointOptions& options, Environment&& environment)
+    : owner_(owner),
+      options_(complete_options(options)),
+      statistics_(std::make_unique<Statistics>()),
+      transport_(environment.transport ? std::move(environment.transport)
+                                       : open_transport(options_, *statistics_)),
+      wait_until_(std::move(environment.wait_until)),
+      waker_(std::make_shared<Waker>()),
+      context_(options_, *statistics_, *transport_,
+               environment.clock ? std::move(environment.clock) : std::make_shared<SteadyClock>(),
+               environment.entropy ? std::move(environment.entropy) : fill_from_system_entropy),
+      client_(context_, std::max(kMinPulledBytes, transport_->get_receive_capacity() * 3 / 4)) {
+  if (!options_.listen.empty()) {
+    server_ = std::make_unique<ServerEngine>(context_, std::move(environment.group), environment.group_index,
+                                             [waker = waker_] { waker->wake_endpoint(); });
+  }
+}
+
+EventLoop::~EventLoop() {
+  for (EndpointSession& session : sessions_) session.detach_from_loop();
+  sessions_.clear();
+}
+
+void EventLoop::shut_down() {
+  const PollScope scope(*this);
+  client_.shut_down();
+  if (server_) server_->run_pending_work(receive_horizon_);
+  context_.writer.flush_trains();
+}
+
+Endpoint* EventLoop::get_current_endpoint() { return current_endpoint; }
+
+ServerEngine& EventLoop::get_server() const {
+  if (!server_) throw Error("this endpoint is a client only: EndpointOptions::listen is empty");
+  return *server_;
+}
+
+bool EventLoop::poll_once() {
+  const PollScope scope(*this);
+  waker_->prepare_poll();
+  TimePoint now = context_.clock->get_time();
+  const TimePoint start_time = now;
+  bool has_work = receive_datagrams(now);
+  if (tasks_.get_next_deadline() <= now) {
+    if (server_) server_->end_reply();
+    context_.writer.flush_trains();
+    for (const TaskQueue::Task& task : tasks_.take_due_tasks(now)) context_.run_callback(task);
+    has_work = true;
+  }
+  if (server_) has_work |= server_->run_pending_work(receive_horizon_);
+  if (has_work) {
+    context_.writer.flush_trains();
+    now = context_.clock->get_time();
+  }
+  has_work |= client_.run_pending_work(receive_horizon_, now);
+  context_.writer.flush_trains();
+
+  poll_time_ = now;
+  if (has_work) {
+    is_spinning_useful_ = start_time - last_work_time_ < kMaxSpinDuration;
+    last_work_time_ = now;
+  }
+  return has_work;
+}
+
+bool EventLoop::receive_datagrams(TimePoint now) {
+  const std::span<const ReceivedTrain> trains = transport_->receive_trains(now);
+  if (trains.empty()) {
+    receive_horizon_ = now;
+    busy_start_time_ = TimePoint::max();
+    return false;
+  }
+  busy_start_time_ = std::min(busy_start_time_, now);
+  for (const ReceivedTrain& train : trains) {
+    now = context_.clock->get_time();
+    statistics_->bytes_received += train.bytes.size();
+    for (ByteView bytes = train.bytes; !bytes.empty();) {
+      const ByteView datagram = bytes.first(std::min(bytes.size(), train.segment_size));
+      bytes = bytes.subspan(datagram.size());
+      ++statistics_->datagrams_received;
+      dispatch_datagram(datagram, train, now);
+    }
+    receive_horizon_ = std::max(receive_horizon_, train.arrival_time);
+  }
+  return true;
+}
+
+void EventLoop::dispatch_datagram(ByteView datagram, const ReceivedTrain& train, TimePoint now) {
+  const auto type = static_cast<DatagramType>(datagram.front());
+  ConnectionPool& connections = client_.get_connections();
+  if (type == DatagramType::kClientData && server_) {
+    // The time to wake up from blocking is not queueing, so it must not cause batching.
+    server_->handle_data(datagram, train, now - std::max(train.arrival_time, busy_start_time_), now);
+  } else if (type == DatagramType::kServerData) {
+    connections.handle_data(datagram, train.arrival_time, now);
+  } else if (type == DatagramType::kHello && server_) {
+    server_->handle_hello(datagram, train.source, now);
+  } else if (type == DatagramType::kWelcome) {
+    connections.handle_welcome(datagram, train.arrival_time, now);
+  } else if (type == DatagramType::kNotice) {
+    connections.handle_notice(datagram, now);
+  } else if (type == DatagramType::kReset) {
+    connections.handle_reset(datagram, now);
+  } else {
+    ++statistics_->datagrams_malformed;
+  }
+}
+
+void EventLoop::run_once(Duration max_wait) {
+  if (poll_once()) return;
+  const TimePoint wake_time = std::min(get_next_deadline(), add_saturating(poll_time_, max_wait));
+  if (wait_until_) {
+    wait_until_(wake_time);
+  } else if (options_.tuning.busy_poll || wake_time <= poll_time_) {
+    return;
+  } else if (is_spinning_useful_ && poll_time_ - last_work_time_ < kMaxSpinDuration) {
+    sched_yield();  // The peer may need this core.
+  } else {
+    waker_->wait_for_event(transport_->get_file_descriptor(),
+                           wake_time == TimePoint::max() ? Duration::max() : wake_time - poll_time_);
+  }
+}
+
+TimePoint EventLoop::get_next_deadline() const {
+  return std::min({client_.get_next_deadline(), server_ ? server_->get_next_deadline() : TimePoint::max(),
+                   tasks_.get_next_deadline(), transport_->get_next_deadline()});
+}
+
+}  // namespace crpc::detail

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "core/client/client_engine.h"
+#include "core/server/server_engine.h"
+#include "crpc/endpoint.h"
+#include "endpoint/endpoint_session.h"
+#include "endpoint/environment.h"
+#include "endpoint/task_queue.h"
+#include "endpoint/waker.h"
+
+namespace crpc::detail {
+
+/// Drives the client and server engines with a transport and a clock.
+class EventLoop {
+ public:
+  EventLoop(Endpoint& owner, const EndpointOptions& options, Environment&& environment);
+  ~EventLoop();
+
+  static Endpoint* get_current_endpoint();
+
+  bool poll_once();
+  void run_once(Duration max_wait);
+  TimePoint get_next_deadline() const;
+  /// Completes every call. Callbacks can still use the owner meanwhile.
+  void shut_down();
+
+  ClientEngine& get_client() { return client_; }
+  /// Throws Error if the endpoint does not listen.
+  ServerEngine& get_server() const;
+
+ private:
+  friend class crpc::Endpoint;
+  class PollScope;
+
+  /// Returns whether any datagram arrived.
+  bool receive_datagrams(TimePoint now);
+  void dispatch_datagram(ByteView datagram, const ReceivedTrain& train, TimePoint now);
+
+  Endpoint& owner_;
+  EndpointOptions options_;
+  std::unique_ptr<Statistics> statistics_;
+  std::unique_ptr<Transport> transport_;
+  std::function<void(TimePoint)> wait_until_;
+  std::shared_ptr<Waker> waker_;
+  CoreContext context_;
+  ClientEngine client_;
+  std::unique_ptr<ServerEngine> server_;
+  TaskQueue tasks_;
+  IntrusiveList<EndpointSession, EndpointSession> sessions_;
+
+  /// Every datagram that arrived before this time has been handled.
+  TimePoint receive_horizon_;
+  /// The start of the current run of non-empty receives, or TimePoint::max().
+  TimePoint busy_start_time_ = TimePoint::max();
+  TimePoint poll_time_;
+  TimePoint last_work_time_;
+  /// Whether the previous idle period was short enough to spin through.
+  bool is_spinning_useful_ = false;
+  bool is_polling_ = false;
+  std::atomic<bool> is_stop_requested_{false};
+};
+
+}  // namespace crpc::detail

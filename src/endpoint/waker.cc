@@ -1,0 +1,75 @@
+#include "endpoint/waker.h"
+
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <array>
+#include <string>
+#include <system_error>
+
+namespace crpc::detail {
+namespace {
+
+int check_result(int result, const std::string& function_name) {
+  if (result < 0) throw Error(function_name + " failed: " + std::system_category().message(errno));
+  return result;
+}
+
+}  // namespace
+
+void Waker::open_event() {
+  if (!event_.is_open())
+    event_ = FileDescriptor(check_result(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd"));
+}
+
+void Waker::wake_endpoint() {
+  // A busy endpoint stays notified, so producers share the cache line instead of contending for it. The
+  // fence orders the caller's publication before this load.
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (state_.load(std::memory_order_relaxed) == State::kNotified) return;
+  if (state_.exchange(State::kNotified) == State::kBlocked) eventfd_write(event_.get(), 1);
+}
+
+bool Waker::clear_event() {
+  eventfd_t value = 0;
+  return eventfd_read(event_.get(), &value) == 0;
+}
+
+void Waker::rearm_descriptor() {
+  // If the waking thread has not written the event yet, the state stays notified until it has.
+  if (!clear_event()) return;
+  state_.exchange(State::kBlocked);
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+}
+
+void Waker::wait_for_event(int socket, Duration timeout) {
+  open_event();
+  if (epoll_.is_open() || state_.exchange(State::kBlocked) != State::kNotified) {
+    std::array<pollfd, 2> descriptors{{{event_.get(), POLLIN, 0}, {socket, POLLIN, 0}}};
+    const timespec limit{timeout / std::chrono::seconds(1), (timeout % std::chrono::seconds(1)).count()};
+    ppoll(descriptors.data(), descriptors.size(), timeout == Duration::max() ? nullptr : &limit, nullptr);
+    if (epoll_.is_open()) return;
+    if (descriptors[0].revents != 0) clear_event();
+  }
+  state_.exchange(State::kRunning);
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+}
+
+int Waker::get_combined_descriptor(int socket) {
+  if (!epoll_.is_open()) {
+    open_event();
+    FileDescriptor epoll(check_result(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
+    for (const int descriptor : {event_.get(), socket}) {
+      epoll_event interest{.events = EPOLLIN};
+      if (descriptor >= 0)
+        check_result(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor, &interest), "epoll_ctl");
+    }
+    epoll_ = std::move(epoll);
+    state_.exchange(State::kNotified);
+    eventfd_write(event_.get(), 1);
+  }
+  return epoll_.get();
+}
+
+}  // namespace crpc::detail

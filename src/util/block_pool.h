@@ -1,0 +1,95 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstddef>
+#include <new>
+#include <utility>
+
+namespace crpc::detail {
+
+#if defined(__has_feature)
+#define CRPC_HAS_FEATURE(feature) __has_feature(feature)
+#else
+#define CRPC_HAS_FEATURE(feature) 0
+#endif
+
+/// A single-threaded cache of freed blocks, in four size classes per power of two. Blocks come from
+/// operator new, so one that outlives the pool goes to operator delete.
+class BlockPool {
+ public:
+  explicit BlockPool(std::size_t max_cached_bytes) : spare_bytes_(kIsCaching ? max_cached_bytes : 0) {}
+  BlockPool(const BlockPool&) = delete;
+  BlockPool& operator=(const BlockPool&) = delete;
+  ~BlockPool() {
+    for (FreeBlock* block : free_lists_) {
+      while (block != nullptr) ::operator delete(std::exchange(block, block->next));
+    }
+  }
+
+  /// Returns the size of the block that a request for `size` bytes occupies.
+  static std::size_t get_block_bytes(std::size_t size) { return get_size_class(size).bytes; }
+
+  void* allocate_block(std::size_t size) {
+    const SizeClass size_class = get_size_class(size);
+    FreeBlock*& head = free_lists_[size_class.index];
+    if (head == nullptr) return ::operator new(size_class.bytes);
+    spare_bytes_ += size_class.bytes;
+    return std::exchange(head, head->next);
+  }
+
+  /// `size` is the size that `block` was allocated with.
+  void free_block(void* block, std::size_t size) {
+    const SizeClass size_class = get_size_class(size);
+    if (size_class.bytes > spare_bytes_) {
+      ::operator delete(block);
+      return;
+    }
+    spare_bytes_ -= size_class.bytes;
+    FreeBlock*& head = free_lists_[size_class.index];
+    head = new (block) FreeBlock{head};
+  }
+
+  template <class Object, class... Arguments>
+  Object* create_object(Arguments&&... arguments) {
+    return new (allocate_block(sizeof(Object))) Object{std::forward<Arguments>(arguments)...};
+  }
+
+  /// `trailing_bytes` were allocated after the object.
+  template <class Object>
+  void destroy_object(Object* object, std::size_t trailing_bytes = 0) {
+    object->~Object();
+    free_block(object, sizeof(Object) + trailing_bytes);
+  }
+
+  static constexpr std::size_t kMaxBlockBytes = std::size_t{1} << 30;
+
+ private:
+  // Recycling would hide a use after free from AddressSanitizer.
+#if defined(__SANITIZE_ADDRESS__) || CRPC_HAS_FEATURE(address_sanitizer)
+  static constexpr bool kIsCaching = false;
+#else
+  static constexpr bool kIsCaching = true;
+#endif
+
+  struct FreeBlock {
+    FreeBlock* next;
+  };
+  struct SizeClass {
+    std::size_t index;
+    std::size_t bytes;
+  };
+
+  static SizeClass get_size_class(std::size_t size) {
+    const std::size_t last_offset = std::max<std::size_t>(size, 32) - 1;
+    const auto shift = static_cast<std::size_t>(std::bit_width(last_offset)) - 3;
+    const std::size_t step_count = last_offset >> shift;
+    return {4 * shift + step_count - 15, (step_count + 1) << shift};
+  }
+
+  std::size_t spare_bytes_;
+  std::array<FreeBlock*, 101> free_lists_{};
+};
+
+}  // namespace crpc::detail

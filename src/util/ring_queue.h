@@ -1,0 +1,42 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <memory>
+
+namespace crpc::detail {
+
+/// A growing FIFO of trivially copyable elements. Unlike std::deque it does not allocate in steady state.
+template <class Element>
+class RingQueue {
+ public:
+  bool empty() const { return head_ == tail_; }
+  std::size_t size() const { return tail_ - head_; }
+  Element& operator[](std::size_t index) const { return elements_[(head_ + index) & (capacity_ - 1)]; }
+  Element& front() const { return (*this)[0]; }
+  Element& back() const { return (*this)[size() - 1]; }
+  void pop_front() { ++head_; }
+
+  void push_back(const Element& element) {
+    if (size() == capacity_) grow_storage();
+    elements_[tail_++ & (capacity_ - 1)] = element;
+  }
+
+ private:
+  [[gnu::noinline]] void grow_storage() {
+    const std::size_t capacity = std::max<std::size_t>(4, 2 * capacity_);
+    auto elements = std::make_unique<Element[]>(capacity);
+    for (std::size_t index = 0; index < size(); ++index) elements[index] = (*this)[index];
+    tail_ = size();
+    head_ = 0;
+    capacity_ = capacity;
+    elements_ = std::move(elements);
+  }
+
+  std::unique_ptr<Element[]> elements_;
+  std::size_t capacity_ = 0;
+  std::size_t head_ = 0;
+  std::size_t tail_ = 0;
+};
+
+}  // namespace crpc::detail

@@ -1,0 +1,136 @@
+#pragma once
+
+// Datagram layouts. docs/protocol.md is the specification.
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+
+#include "crpc/address.h"
+#include "wire/integer.h"
+
+namespace crpc::detail {
+
+inline constexpr std::uint8_t kProtocolVersion = 1;
+
+enum class DatagramType : std::uint8_t {
+  kHello = 0x01,
+  kWelcome = 0x02,
+  kNotice = 0x03,
+  kReset = 0x04,
+  kClientData = kProtocolVersion << 4,
+  kServerData = (kProtocolVersion << 4) | 1,
+};
+
+struct ControlHeader {
+  DatagramType type;
+  WireInteger<4> key_id;
+};
+
+/// Identifies a handshake attempt. Every answer to a HELLO repeats it.
+struct HandshakeId {
+  WireInteger<8> client_connection_id;
+  std::array<std::byte, 16> client_nonce;
+};
+
+struct Welcome {
+  ControlHeader header;
+  HandshakeId handshake;
+  std::array<std::byte, 16> server_nonce;
+  WireInteger<8> connection_id;
+  WireInteger<8> incarnation;
+  std::uint8_t version;
+  WireInteger<2> endpoint_index;
+  WireInteger<2> port;  ///< Zero for the server's own address.
+  WireInteger<2> max_datagram_bytes;
+  WireInteger<4> max_message_bytes;
+  WireInteger<2> max_slots;
+  WireInteger<2> max_credits;
+  WireInteger<4> idle_timeout_ms;
+};
+
+enum class HelloPurpose : std::uint8_t { kConnect, kConnectRedirected, kAskIncarnation };
+
+struct Hello {
+  ControlHeader header;
+  HandshakeId handshake;
+  HelloPurpose purpose;
+  std::uint8_t min_version;
+  std::uint8_t max_version;
+  WireInteger<2> max_datagram_bytes;
+  WireInteger<4> max_message_bytes;
+  std::array<std::byte, 42> padding;
+};
+
+enum class NoticeReason : std::uint8_t {
+  kRedirect,
+  kIncarnation,
+  kDraining,
+  kConnectionLimit,
+  kVersionMismatch,
+  kKeyNotAccepted,  ///< Carries only a CRC. `value` is 1 if the server is insecure.
+};
+
+/// An answer to a HELLO that creates no connection.
+struct Notice {
+  ControlHeader header;
+  HandshakeId handshake;
+  NoticeReason reason;
+  WireInteger<8> value;
+};
+
+struct Reset {
+  ControlHeader header;
+  WireInteger<8> connection_id;
+  WireInteger<6> packet_number;
+  WireInteger<8> datagram_suffix;
+  WireInteger<8> incarnation;
+  WireInteger<2> endpoint_index;
+};
+
+static_assert(sizeof(Hello) == sizeof(Welcome) && sizeof(Hello) >= sizeof(Notice), "no amplification");
+
+/// The cleartext start of a data datagram.
+struct DataHeader {
+  DatagramType type;
+  std::uint8_t key_hint;         ///< The low byte of the key id, which selects the key of a RESET.
+  WireInteger<8> connection_id;  ///< Issued by the receiver.
+  WireInteger<6> packet_number;
+};
+
+/// The start of the plaintext of every server datagram.
+struct EchoHeader {
+  static constexpr std::uint8_t kRetireFlag = 1;
+  static constexpr std::uint8_t kDelayFlag = 2;
+
+  std::uint8_t flags;
+  WireInteger<6> packet_number;  ///< The highest client packet whose answers are all sent.
+  WireInteger<8> received_mask;  ///< Bit i: packet_number - i was received.
+  WireInteger<3> delay_ticks;    ///< With kDelayFlag: the time that packet spent in the server.
+  WireInteger<2> batch_delay_us;
+};
+
+/// Client datagrams are padded to this size, so that a RESET is never larger than its cause.
+inline constexpr std::size_t kMinClientDatagramBytes = 56;
+
+inline constexpr std::uint32_t kMinMtu = 576;
+inline constexpr std::uint32_t kMaxMtu = 9000;
+inline constexpr std::size_t kMinDatagramLimit = kMinMtu - 48;
+
+inline std::uint16_t get_max_datagram_bytes(std::uint32_t mtu, const Address& peer) {
+  return static_cast<std::uint16_t>(mtu - (peer.is_ipv4() ? 28 : 48));
+}
+
+/// Returns the last 8 bytes of a data datagram, which end with its tag.
+inline std::uint64_t get_datagram_suffix(ByteView datagram) {
+  return *read_layout<WireInteger<8>>(datagram.last(8));
+}
+
+inline constexpr Duration kTick{128};
+
+template <std::size_t kBytes>
+WireInteger<kBytes> encode_ticks(Duration duration) {
+  return static_cast<std::uint64_t>(std::clamp<std::int64_t>(duration / kTick, 0, WireInteger<kBytes>::kMax));
+}
+
+}  // namespace crpc::detail
