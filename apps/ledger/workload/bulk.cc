@@ -45,23 +45,33 @@ bool SlicedVerifier::verify_slice() {
   return verify_padding(slice, std::exchange(position_, position_ + slice.size()));
 }
 
-crpc::Buffer BulkResponseCache::find_response(const BulkFields& fields) {
+crpc::Buffer BulkResponseCache::build_response_slice(const BulkFields& fields) {
   const std::lock_guard lock(mutex_);
-  const auto entry = responses_.find(fields);
-  return entry != responses_.end() ? entry->second : crpc::Buffer();
+  Entry& entry = entries_[fields];
+  if (entry.message.empty()) {
+    if (cached_bytes_ + fields.response_bytes > kMaxCachedBytes) evict_complete_entries();
+    entry = {crpc::Buffer(fields.response_bytes), kHeaderBytes};
+    encode_header(fields, {entry.message.data(), fields.response_bytes});
+    cached_bytes_ += fields.response_bytes;
+  }
+  const std::size_t slice_bytes = std::min(kSliceBytes, fields.response_bytes - entry.built_bytes);
+  fill_padding({entry.message.data() + entry.built_bytes, slice_bytes}, get_padding_position(fields.variant) + entry.built_bytes);
+  entry.built_bytes += slice_bytes;
+  return entry.built_bytes == fields.response_bytes ? entry.message : crpc::Buffer();
 }
 
 crpc::Buffer BulkResponseCache::find_or_build_response(const BulkFields& fields) {
-  if (crpc::Buffer cached = find_response(fields); !cached.empty()) return cached;
-  crpc::Buffer response = build_message(fields, fields.response_bytes);
-  std::map<BulkFields, crpc::Buffer> evicted;  // Freed after the mutex is released.
-  const std::lock_guard lock(mutex_);
-  if (cached_bytes_ + response.size() > kMaxCachedBytes) {
-    evicted.swap(responses_);
-    cached_bytes_ = 0;
-  }
-  if (responses_.emplace(fields, response).second) cached_bytes_ += response.size();
+  crpc::Buffer response;
+  while (response.empty()) response = build_response_slice(fields);
   return response;
+}
+
+void BulkResponseCache::evict_complete_entries() {
+  std::erase_if(entries_, [this](const auto& item) {
+    const bool is_complete = item.second.built_bytes == item.first.response_bytes;
+    if (is_complete) cached_bytes_ -= item.first.response_bytes;
+    return is_complete;
+  });
 }
 
 }  // namespace ledger

@@ -54,14 +54,21 @@ class SlicedVerifier {
 /// The responses that a server has built, up to 256 MiB. Thread-safe.
 class BulkResponseCache {
  public:
-  /// Returns an empty Buffer if the response is not cached.
-  crpc::Buffer find_response(const BulkFields& fields);
+  /// Builds one more slice of the response if it is incomplete. Returns an empty Buffer until it is complete.
+  crpc::Buffer build_response_slice(const BulkFields& fields);
   /// Returns the response. Building a missing one takes time proportional to its size.
   crpc::Buffer find_or_build_response(const BulkFields& fields);
 
  private:
+  struct Entry {
+    crpc::Buffer message;
+    std::size_t built_bytes = 0;
+  };
+
+  void evict_complete_entries();
+
   std::mutex mutex_;
-  std::map<BulkFields, crpc::Buffer> responses_;
+  std::map<BulkFields, Entry> entries_;
   std::size_t cached_bytes_ = 0;
 };
 

@@ -66,15 +66,21 @@ inline std::uint64_t get_padding_position(std::uint64_t first_word) {
   return (first_word * 0x9e3779b97f4a7c15) >> 32;
 }
 
-/// Fills `message`, which has at least kHeaderBytes.
+/// Writes the fields and the checksum of `message`, which has at least kHeaderBytes.
 template <class Fields>
-inline void encode_message(const Fields& fields, std::span<std::byte> message) {
+inline void encode_header(const Fields& fields, std::span<std::byte> message) {
   const auto words = std::bit_cast<FieldWords>(fields);
   const std::uint64_t checksum = compute_checksum(words, message.size());
   std::memcpy(message.data(), &words, sizeof words);
   std::memcpy(message.data() + sizeof words, &checksum, sizeof checksum);
-  if (message.size() > kHeaderBytes)
-    fill_padding(message.subspan(kHeaderBytes), get_padding_position(words[0]));
+}
+
+/// Writes the header and the padding of `message`.
+template <class Fields>
+inline void encode_message(const Fields& fields, std::span<std::byte> message) {
+  encode_header(fields, message);
+  if (message.size() == kHeaderBytes) return;
+  fill_padding(message.subspan(kHeaderBytes), get_padding_position(std::bit_cast<FieldWords>(fields)[0]));
 }
 
 /// Verifies the size and the checksum of `message`, but not its padding.

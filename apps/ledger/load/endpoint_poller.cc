@@ -1,0 +1,64 @@
+#include "load/endpoint_poller.h"
+
+#include <sys/epoll.h>
+
+#include "workload/distributions.h"
+
+namespace ledger {
+
+/// Readable endpoints, and due endpoints, per iteration. It bounds how long new arrivals wait.
+constexpr int kBatchSize = 16;
+
+EndpointPoller::EndpointPoller(crpc::EndpointOptions options, std::size_t endpoint_count)
+    : busy_poll_(options.tuning.busy_poll),
+      epoll_(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"),
+      tree_(endpoint_count > 1 ? 2 * endpoint_count : 0) {
+  Random seeds(options.faults.seed);
+  for (std::uint32_t index = 0; index < endpoint_count; ++index) {
+    options.faults.seed = seeds.draw_bits();
+    crpc::Endpoint& endpoint = endpoints_.emplace_back(options);
+    epoll_event event{.events = EPOLLIN, .data = {.u32 = index}};
+    if (!tree_.empty() && epoll_ctl(epoll_.get_number(), EPOLL_CTL_ADD, endpoint.get_file_descriptor(), &event) != 0) {
+      throw fmt::system_error(errno, "epoll_ctl for endpoint {}", index);
+    }
+  }
+}
+
+bool EndpointPoller::poll_endpoints(crpc::TimePoint now, crpc::TimePoint wake_time) {
+  if (busy_poll_) wake_time = now;
+  if (tree_.empty()) {
+    completion_count_ = 0;
+    if (wake_time <= now) return endpoints_.front().poll();
+    endpoints_.front().run_once(wake_time - now);
+    return true;
+  }
+
+  int due_count = 0;
+  for (; due_count < kBatchSize && tree_[1].deadline <= now; ++due_count) poll_endpoint(tree_[1].endpoint_index, now);
+
+  const crpc::Duration max_wait = std::min(wake_time, tree_[1].deadline) - now;
+  const timespec timeout = to_timespec(due_count > 0 ? crpc::Duration() : std::max(max_wait, crpc::Duration()));
+  std::array<epoll_event, kBatchSize> events;
+  const int readable_count = epoll_pwait2(epoll_.get_number(), events.data(), kBatchSize, &timeout, nullptr);
+  if (readable_count < 0 && errno != EINTR) throw fmt::system_error(errno, "epoll_pwait2 (Linux 5.11 or later)");
+  for (int index = 0; index < readable_count; ++index) poll_endpoint(events[index].data.u32, now);
+  return due_count > 0 || readable_count > 0;
+}
+
+void EndpointPoller::poll_endpoint(std::uint32_t index, crpc::TimePoint now) {
+  completion_count_ = 0;
+  endpoints_[index].poll();
+  // An endpoint that still has work queues behind the others that are due.
+  update_deadline(index, now + crpc::Duration(1));
+}
+
+void EndpointPoller::update_deadline(std::uint32_t index, crpc::TimePoint earliest) {
+  std::size_t position = endpoints_.size() + index;
+  tree_[position] = {std::max(endpoints_[index].get_next_deadline(), earliest), index};
+  for (position /= 2; position > 0; position /= 2) {
+    const std::size_t left = 2 * position;
+    tree_[position] = tree_[left + (tree_[left + 1].deadline < tree_[left].deadline ? 1 : 0)];
+  }
+}
+
+}  // namespace ledger

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "common/clock.h"
+#include "common/descriptor.h"
+#include "crpc/endpoint.h"
+
+namespace ledger {
+
+/// Drives the endpoints of one thread. An iteration polls only those that are readable or due, so its
+/// cost does not depend on how many are idle.
+class EndpointPoller {
+ public:
+  /// Each endpoint derives its own fault seed from that of `options`.
+  EndpointPoller(crpc::EndpointOptions options, std::size_t endpoint_count);
+
+  std::size_t get_endpoint_count() const { return endpoints_.size(); }
+  crpc::Endpoint& get_endpoint(std::size_t index) { return endpoints_[index]; }
+
+  /// Must follow a call that is submitted outside the endpoint's own poll.
+  void notify_submission(std::uint32_t index, crpc::TimePoint now) {
+    if (!tree_.empty() && tree_[endpoints_.size() + index].deadline > now) update_deadline(index, now);
+  }
+
+  /// Polls a bounded number of endpoints. If none has work, it blocks until `wake_time` at the latest,
+  /// unless it busy-polls. Returns false if it certainly did no work.
+  bool poll_endpoints(crpc::TimePoint now, crpc::TimePoint wake_time);
+
+  /// Returns the time, for a completion callback. The first completion of a poll reads the clock, and then
+  /// every 16th, because a reading costs more than generating and verifying a call.
+  crpc::TimePoint get_completion_time() {
+    if (completion_count_++ % 16 == 0) completion_time_ = read_clock();
+    return completion_time_;
+  }
+
+  /// Destroys the endpoints, which completes every call and resolution.
+  void close_endpoints() { endpoints_.clear(); }
+
+ private:
+  struct Node {
+    crpc::TimePoint deadline = crpc::TimePoint::max();
+    std::uint32_t endpoint_index = 0;
+  };
+
+  void poll_endpoint(std::uint32_t index, crpc::TimePoint now);
+  void update_deadline(std::uint32_t index, crpc::TimePoint earliest);
+
+  bool busy_poll_;
+  Descriptor epoll_;
+  /// A tournament tree: leaf i is at endpoint count + i, and node 1 has the earliest deadline. Empty for a
+  /// single endpoint, which is polled directly.
+  std::vector<Node> tree_;
+  std::uint32_t completion_count_ = 0;
+  crpc::TimePoint completion_time_;
+  std::deque<crpc::Endpoint> endpoints_;
+};
+
+}  // namespace ledger

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <string>
+
+#include "common/endpoint_flags.h"
+#include "crpc/call_options.h"
+#include "workload/load_options.h"
+
+namespace ledger {
+
+/// The flags of `crpc-ledger load`. main.cc describes each one.
+struct LoadCommand : LoadOptions {
+  EndpointFlags endpoint;
+  std::uint32_t slot_count = 0;
+  std::uint32_t credit_count = 0;
+  std::uint32_t max_queued_calls = 0;
+  crpc::Priority priority = crpc::Priority::kNormal;
+  double churn_rate = 0;
+  bool use_separate_bulk_sessions = false;
+  std::string history_path;
+  std::string resolutions_path;
+  bool resolve_unknown = false;
+  crpc::Duration resolve_timeout = std::chrono::seconds(2);
+};
+
+/// Returns the exit code: 1 if a response was wrong. Throws on a set-up failure.
+int run_load(LoadCommand command);
+
+}  // namespace ledger

@@ -1,0 +1,297 @@
+#include "load/load_thread.h"
+
+#include "common/bulk_calls.h"
+#include "workload/process.h"
+
+namespace ledger {
+namespace {
+
+using namespace std::chrono_literals;
+using IssueDelay = std::chrono::duration<std::uint32_t, std::ratio<16, std::nano::den>>;
+
+/// Per source of arrivals, so that an overloaded generator still polls its endpoints.
+constexpr int kMaxArrivalsPerIteration = 1024;
+constexpr std::size_t kMaxOutstandingPings = 256;
+/// Keeps a closed loop from spinning on calls that are refused at once.
+constexpr crpc::Duration kErrorBackoff = 1ms;
+/// How long after the end a generator that is behind schedule still issues arrivals.
+constexpr crpc::Duration kCatchUpTimeout = 100ms;
+/// Bounds the reaction time to a signal.
+constexpr crpc::Duration kMaxWait = 50ms;
+
+crpc::EndpointOptions replace_fault_seed(crpc::EndpointOptions options, std::uint64_t seed) {
+  options.faults.seed = seed;
+  return options;
+}
+
+}  // namespace
+
+LoadThread::LoadThread(const LoadContext& context, std::uint32_t thread_index)
+    : context_(context),
+      command_(context.command),
+      endpoint_count_((command_.endpoint_count + thread_index) / command_.process.thread_count),
+      generator_(command_.workload),
+      random_(~command_.process.seed, make_call_id(command_.client_id, thread_index)),
+      call_options_{.timeout = command_.timeout, .priority = command_.priority},
+      next_call_id_(make_call_id(command_.client_id, thread_index + 1)),
+      next_bulk_index_(thread_index),
+      results_{.recorder = LoadRecorder(command_, endpoint_count_)},
+      history_(context.history.get()),
+      resolutions_(context.resolutions.get()),
+      poller_(replace_fault_seed(context.endpoint_options, random_.draw_bits()), endpoint_count_),
+      sessions_(open_sessions(command_.session_count)),
+      bulk_sessions_(open_sessions(command_.use_separate_bulk_sessions ? 1 : 0)) {}
+
+LoadThread::~LoadThread() {
+  // After an exception calls may be outstanding. Their callbacks use the sessions and must issue nothing.
+  end_time_ = {};
+  poller_.close_endpoints();
+}
+
+std::vector<LoadThread::SessionEntry> LoadThread::open_sessions(std::uint32_t count_per_connection) {
+  std::vector<SessionEntry> entries;
+  for (std::uint32_t endpoint_index = 0; endpoint_index < endpoint_count_; ++endpoint_index) {
+    for (std::uint32_t server_index = 0; server_index < context_.servers.size(); ++server_index) {
+      entries.insert(entries.end(), count_per_connection, {{}, this, endpoint_index, server_index});
+    }
+  }
+  for (SessionEntry& entry : entries) reopen_session(entry);
+  return entries;
+}
+
+void LoadThread::reopen_session(SessionEntry& entry) {
+  entry.session = poller_.get_endpoint(entry.endpoint_index).open_session(context_.servers[entry.server_index], context_.session_options);
+}
+
+LoadThread::SessionEntry& LoadThread::draw_session(std::vector<SessionEntry>& entries, std::uint32_t endpoint_index) {
+  const std::size_t per_endpoint = entries.size() / endpoint_count_;
+  std::span candidates = std::span(entries).subspan(endpoint_index * per_endpoint, per_endpoint);
+  if (command_.hot_server_fraction > 0 && context_.servers.size() > 1) {
+    const std::size_t per_server = per_endpoint / context_.servers.size();
+    const bool is_hot = random_.draw_fraction() < command_.hot_server_fraction;
+    candidates = is_hot ? candidates.first(per_server) : candidates.subspan(per_server);
+  }
+  return candidates[random_.draw_below(candidates.size())];
+}
+
+LoadThread::SessionEntry& LoadThread::draw_bulk_session(std::uint32_t endpoint_index) {
+  return draw_session(bulk_sessions_.empty() ? sessions_ : bulk_sessions_, endpoint_index);
+}
+
+void LoadThread::connect_sessions() {
+  struct Progress {
+    std::vector<bool> has_failed;
+    std::size_t outstanding_count = 0;
+  };
+  const auto progress = std::make_shared<Progress>(Progress{std::vector<bool>(context_.servers.size())});
+  for (const auto* entries : {&sessions_, &bulk_sessions_}) {
+    for (const SessionEntry& entry : *entries) {
+      while (progress->outstanding_count >= kMaxOutstandingPings) poll_idle();
+      if (progress->has_failed[entry.server_index] || context_.is_interrupted) continue;
+      ++progress->outstanding_count;
+      entry.session.call(kPingMethod, crpc::ByteView(), {}, [progress, &entry](const crpc::CallResult& result) {
+        --progress->outstanding_count;
+        if (!result.is_ok()) progress->has_failed[entry.server_index] = true;
+      });
+      poller_.notify_submission(entry.endpoint_index, read_clock());
+    }
+  }
+  while (progress->outstanding_count > 0) poll_idle();
+}
+
+void LoadThread::poll_idle() {
+  const crpc::TimePoint now = read_clock();
+  poller_.poll_endpoints(now, now + 1ms);
+}
+
+void LoadThread::generate_load(crpc::TimePoint start_time) {
+  const crpc::TimePoint measurement_start = start_time + command_.warmup;
+  end_time_ = measurement_start + command_.duration;
+  results_.recorder.set_measured_interval(measurement_start, end_time_);
+  start_arrivals(start_time);
+  run_until(measurement_start);
+
+  for (std::uint32_t index = 0; index < endpoint_count_; ++index) {
+    results_.counters.subtract_baseline(poller_.get_endpoint(index).get_statistics());
+  }
+  const double initial_cpu_seconds = get_cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
+  busy_time_ = {};
+  run_until(end_time_);
+  end_time_ = std::min(end_time_, read_clock());
+  results_.recorder.set_measured_interval(measurement_start, end_time_);
+  results_.cpu_seconds = get_cpu_seconds(CLOCK_THREAD_CPUTIME_ID) - initial_cpu_seconds;
+  results_.busy_seconds = command_.process.busy_poll ? to_seconds(busy_time_) : results_.cpu_seconds;
+
+  finish_calls();
+  for (std::uint32_t index = 0; index < endpoint_count_; ++index) {
+    results_.counters.add_statistics(poller_.get_endpoint(index).get_statistics());
+  }
+  poller_.close_endpoints();
+  history_.flush_rows();
+  resolutions_.flush_rows();
+}
+
+void LoadThread::start_arrivals(crpc::TimePoint start_time) {
+  const double share = compute_ratio(endpoint_count_, command_.endpoint_count);
+  call_schedule_ = {start_time, command_.rate * share, random_.draw_exponential(1)};
+  churn_schedule_ = {start_time, command_.churn_rate * share, random_.draw_exponential(1)};
+  bulk_schedule_ = {start_time, command_.bulk_rate * share, 0};
+  if (command_.wave_calls > 0) wave_time_ = start_time;
+  for (std::uint32_t count = 0; count < command_.depth; ++count) {
+    for (SessionEntry& entry : sessions_) delay_call(entry, start_time, false);
+  }
+  for (std::uint32_t index = 0; index < endpoint_count_ * command_.bulk_depth; ++index) {
+    delay_call(draw_bulk_session(index % endpoint_count_), start_time, true);
+  }
+  next_arrival_time_ = start_time;
+}
+
+void LoadThread::run_until(crpc::TimePoint time) {
+  crpc::TimePoint now = read_clock();
+  while (now < time && !context_.is_interrupted.load(std::memory_order_relaxed)) {
+    now = run_iteration(now, std::min(time, now + kMaxWait));
+  }
+}
+
+crpc::TimePoint LoadThread::run_iteration(crpc::TimePoint now, crpc::TimePoint wake_time) {
+  const bool has_arrivals = next_arrival_time_ <= now;
+  if (has_arrivals) issue_due_calls(now);
+  const bool has_polled = poller_.poll_endpoints(now, std::min(wake_time, next_arrival_time_));
+  const crpc::TimePoint finish_time = read_clock();
+  if (has_arrivals || has_polled) busy_time_ += finish_time - now;
+  return finish_time;
+}
+
+void LoadThread::issue_due_calls(crpc::TimePoint now) {
+  const crpc::TimePoint limit = std::min(now, end_time_ - 1ns);
+  const auto is_due = [&](crpc::TimePoint time, int count) { return time <= limit && count < kMaxArrivalsPerIteration; };
+
+  for (int count = 0; is_due(call_schedule_.get_next_time(), count); ++count) {
+    const std::uint32_t endpoint_index = draw_endpoint_index();
+    issue_call(draw_session(sessions_, endpoint_index), call_schedule_.get_next_time());
+    poller_.notify_submission(endpoint_index, now);
+    call_schedule_.advance_by(random_.draw_exponential(1));
+  }
+  for (int count = 0; is_due(wave_time_, count); ++count) issue_wave_call(now);
+  for (int count = 0; is_due(bulk_schedule_.get_next_time(), count); ++count) {
+    const std::uint32_t endpoint_index = draw_endpoint_index();
+    bulk_schedule_.advance_by(static_cast<double>(issue_bulk(draw_bulk_session(endpoint_index), bulk_schedule_.get_next_time())));
+    poller_.notify_submission(endpoint_index, now);
+  }
+  for (int count = 0; is_due(churn_schedule_.get_next_time(), count); ++count) {
+    const std::uint32_t endpoint_index = draw_endpoint_index();
+    reopen_session(draw_session(sessions_, endpoint_index));
+    poller_.notify_submission(endpoint_index, now);
+    ++results_.replaced_session_count;
+    churn_schedule_.advance_by(random_.draw_exponential(1));
+  }
+  for (int count = 0; !delayed_calls_.empty() && is_due(delayed_calls_.front().due_time, count); ++count) {
+    const DelayedCall call = delayed_calls_.front();
+    delayed_calls_.pop_front();
+    if (call.is_bulk) {
+      issue_bulk(*call.entry, now);
+    } else {
+      issue_call(*call.entry, now);
+    }
+    poller_.notify_submission(call.entry->endpoint_index, now);
+  }
+
+  next_arrival_time_ = std::min({call_schedule_.get_next_time(), wave_time_, bulk_schedule_.get_next_time(), churn_schedule_.get_next_time(),
+                                 delayed_calls_.empty() ? crpc::TimePoint::max() : delayed_calls_.front().due_time});
+}
+
+void LoadThread::issue_wave_call(crpc::TimePoint now) {
+  const auto endpoint_index = static_cast<std::uint32_t>(wave_call_index_ / command_.wave_calls);
+  issue_call(draw_session(sessions_, endpoint_index), wave_time_);
+  poller_.notify_submission(endpoint_index, now);
+  if (++wave_call_index_ == std::uint64_t{endpoint_count_} * command_.wave_calls) {
+    wave_call_index_ = 0;
+    wave_time_ += command_.wave_interval;
+  }
+}
+
+void LoadThread::delay_call(SessionEntry& entry, crpc::TimePoint due_time, bool is_bulk) {
+  delayed_calls_.push_back({due_time, &entry, is_bulk});
+  next_arrival_time_ = std::min(next_arrival_time_, due_time);
+}
+
+void LoadThread::finish_calls() {
+  crpc::TimePoint now = read_clock();
+  const crpc::TimePoint catch_up_deadline = now + kCatchUpTimeout;
+  while (next_arrival_time_ < end_time_ && now < catch_up_deadline) now = run_iteration(now, now);
+  results_.recorder.record_missed_arrivals(call_schedule_.count_remaining(end_time_));
+  for (; wave_time_ < end_time_; wave_time_ += command_.wave_interval) {
+    results_.recorder.record_missed_arrivals(std::uint64_t{endpoint_count_} * command_.wave_calls - std::exchange(wave_call_index_, 0));
+  }
+
+  while (results_.recorder.has_outstanding_calls()) poll_idle();
+  const crpc::TimePoint resolve_deadline = read_clock() + command_.resolve_timeout;
+  while (unresolved_count_ > 0 && read_clock() < resolve_deadline) poll_idle();
+}
+
+void LoadThread::issue_call(SessionEntry& entry, crpc::TimePoint arrival_time) {
+  const std::uint64_t call_id = std::exchange(next_call_id_, next_call_id_ + command_.process.thread_count);
+  const GeneratedCall call = generator_.generate_call(call_id);
+  const crpc::ByteView message = encoder_.encode_fields(call.request, call.request_bytes);
+  if (command_.resolve_unknown) {
+    call_options_.on_resolution = [this, call_id](const crpc::CallResult& result) { resolve_call(call_id, result); };
+  }
+  IssueDelay issue_delay{};
+  if (history_.is_enabled()) {
+    issue_delay = std::chrono::duration_cast<IssueDelay>(std::min<crpc::Duration>(read_clock() - arrival_time, IssueDelay::max()));
+  }
+  results_.recorder.record_issue();
+  entry.session.call(call.request.get_method(), message, call_options_,
+                     PendingCall{call.request, &entry, arrival_time, call.request_bytes, issue_delay.count()});
+}
+
+void LoadThread::complete_call(const PendingCall& call, const crpc::CallResult& result) {
+  SessionEntry& entry = *call.entry;
+  // A refusal may complete outside a poll, where the poller's time is stale.
+  const crpc::TimePoint now = history_.is_enabled() || !result.is_ok() ? read_clock() : poller_.get_completion_time();
+  const CallSample sample{entry.endpoint_index, entry.server_index, call.arrival_time, now};
+  ++results_.executions[static_cast<std::size_t>(result.execution)];
+  std::string_view status = "ok";
+  if (!result.is_ok()) [[unlikely]] {
+    status = to_string(result.status);
+    if (results_.recorder.record_error(sample, status)) results_.error_examples.emplace(status, result.get_error_message());
+    if (command_.resolve_unknown && result.execution == crpc::Execution::kUnknown) ++unresolved_count_;
+  } else if (!results_.recorder.record_response(sample, call.request, call.request_bytes, result.response())) {
+    status = "wrong_response";
+  }
+  if (history_.is_enabled()) {
+    history_.write_row(call.request.call_id, status, result.execution, call.arrival_time + IssueDelay(call.issue_delay), now);
+  }
+
+  if (command_.depth == 0 || now >= end_time_) return;
+  if (result.is_ok()) return issue_call(entry, now);
+  delay_call(entry, now + kErrorBackoff, false);
+}
+
+void LoadThread::resolve_call(std::uint64_t call_id, const crpc::CallResult& result) {
+  --unresolved_count_;
+  ++results_.resolutions[static_cast<std::size_t>(result.execution)];
+  const bool is_wrong = result.is_ok() && !results_.recorder.audit_response(generator_.generate_call(call_id).request, result.response());
+  if (resolutions_.is_enabled()) {
+    resolutions_.write_row(call_id, is_wrong ? "wrong_response" : to_string(result.status), result.execution, {}, read_clock());
+  }
+}
+
+std::uint64_t LoadThread::issue_bulk(SessionEntry& entry, crpc::TimePoint arrival_time) {
+  const BulkRequest& request = context_.bulk_requests[next_bulk_index_++ % context_.bulk_requests.size()];
+  const std::uint64_t payload_bytes = request.fields.request_bytes + request.fields.response_bytes;
+  const auto complete_bulk = [this, &entry, arrival_time, payload_bytes](std::string_view status, std::string_view message) {
+    const crpc::TimePoint now = read_clock();
+    results_.recorder.record_bulk_completion({entry.endpoint_index, entry.server_index, arrival_time, now}, payload_bytes, status);
+    if (status != "ok") results_.error_examples.emplace(status, message);
+    if (command_.bulk_depth == 0 || now >= end_time_) return;
+    SessionEntry& next_entry = draw_bulk_session(entry.endpoint_index);
+    if (status != "ok") return delay_call(next_entry, now + kErrorBackoff, true);
+    issue_bulk(next_entry, now);
+  };
+  results_.recorder.record_bulk_issue();
+  issue_bulk_call(poller_.get_endpoint(entry.endpoint_index), entry.session, request, {.timeout = command_.timeout}, complete_bulk);
+  return payload_bytes;
+}
+
+}  // namespace ledger

@@ -1,0 +1,77 @@
+#include "replication/commit_stream.h"
+
+namespace ledger {
+
+/// A full batch fits one datagram at an MTU of 1,500.
+constexpr std::size_t kMaxBatchRecords = 64;
+/// A batch that is not full leaves only while fewer than this are outstanding (journal/replication.md).
+constexpr std::size_t kPipelineDepth = 2;
+constexpr std::uint32_t kMaxOutstandingBatches = 512;
+constexpr crpc::Duration kRetryDelay = std::chrono::milliseconds(5);
+
+CommitStream::CommitStream(Primary& primary, crpc::Endpoint& endpoint)
+    : primary_(primary),
+      endpoint_(endpoint),
+      session_(endpoint.open_session(primary.get_backup_address(), {.slot_count = kMaxOutstandingBatches})),
+      open_batch_(allocate_batch()) {}
+
+const char* CommitStream::admit_call() const {
+  if (!primary_.is_synchronized() || failed_batch_count_ > 0) return "the primary is not synchronized with its backup";
+  if (outstanding_batch_count_ >= kMaxOutstandingBatches) return "the primary's queue of unconfirmed batches is full";
+  return nullptr;
+}
+
+void CommitStream::execute_call(crpc::ServerCall& call, const Request& request) {
+  const auto [response, record] = primary_.get_table().apply_request(request);
+  open_batch_->records.push_back(record);
+  open_batch_->replies.push_back({std::move(call), response, request.response_bytes});
+  if (open_batch_->records.size() == kMaxBatchRecords) return flush_open_batch();
+  schedule_flush();
+}
+
+CommitStream::Batch* CommitStream::allocate_batch() {
+  if (free_batches_.empty()) return &batches_.emplace_back();
+  Batch* batch = free_batches_.back();
+  free_batches_.pop_back();
+  return batch;
+}
+
+// A task instead of an immediate flush, so that the calls of one receive batch share a commit.
+void CommitStream::schedule_flush() {
+  if (is_flush_scheduled_ || outstanding_batch_count_ >= kPipelineDepth || open_batch_->records.empty()) return;
+  is_flush_scheduled_ = true;
+  endpoint_.schedule_task({}, [this] {
+    is_flush_scheduled_ = false;
+    if (!open_batch_->records.empty()) flush_open_batch();
+  });
+}
+
+void CommitStream::flush_open_batch() {
+  ++outstanding_batch_count_;
+  send_batch(*std::exchange(open_batch_, allocate_batch()));
+}
+
+// The session is not pinned: a restarted backup refuses commits until it has this primary's snapshot.
+void CommitStream::send_batch(Batch& batch) {
+  session_.call(kCommitMethod, encode_records({.primary_id = primary_.get_id()}, batch.records),
+                {.timeout = kBackupTimeout, .priority = crpc::Priority::kHigh},
+                [this, &batch](const crpc::CallResult& result) { complete_batch(batch, result.status); });
+}
+
+void CommitStream::complete_batch(Batch& batch, crpc::Status status) {
+  if (status == crpc::Status::kClosed) return;
+  if (status != crpc::Status::kOk) {
+    // The calls are applied here and cannot be undone. Merging is idempotent, so any failure is retried.
+    if (!std::exchange(batch.has_failed, true)) ++failed_batch_count_;
+    return endpoint_.schedule_task(kRetryDelay, [this, &batch] { send_batch(batch); });
+  }
+  for (PendingReply& reply : batch.replies) reply.call.respond(encoder_.encode_fields(reply.response, reply.response_bytes));
+  if (std::exchange(batch.has_failed, false)) --failed_batch_count_;
+  batch.records.clear();
+  batch.replies.clear();
+  free_batches_.push_back(&batch);
+  --outstanding_batch_count_;
+  schedule_flush();
+}
+
+}  // namespace ledger

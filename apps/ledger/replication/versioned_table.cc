@@ -1,0 +1,55 @@
+#include "replication/versioned_table.h"
+
+#include <thread>
+
+namespace ledger {
+
+constexpr std::size_t kMaxChunkBytes = std::size_t{4} << 20;
+
+std::int64_t VersionedTable::lock_account(std::uint32_t account) {
+  for (unsigned attempt = 1;; ++attempt) {
+    const std::int64_t version = versions_[account].exchange(-1, std::memory_order_acquire);
+    if (version >= 0) return version;
+    if (attempt % 64 == 0) std::this_thread::yield();
+  }
+}
+
+std::pair<Response, AccountRecord> VersionedTable::apply_request(const Request& request) {
+  std::int64_t version = lock_account(request.account);
+  const Response response = accounts_.apply_request(request);
+  if (response.outcome == Outcome::kApplied && request.get_delta() != 0) ++version;
+  unlock_account(request.account, version);
+  return {response, {request.account, version, response.balance}};
+}
+
+void VersionedTable::merge_records(crpc::ByteView message) {
+  for (std::size_t offset = sizeof(RecordsHeader); offset < message.size(); offset += sizeof(AccountRecord)) {
+    const auto record = parse_value<AccountRecord>(message.subspan(offset));
+    const std::uint32_t account = record.account;
+    if (account >= get_account_count()) {
+      throw crpc::Error(fmt::format("replicated account {} is beyond the account count {}", account, get_account_count()));
+    }
+    std::int64_t version = lock_account(account);
+    if (record.version > version) {
+      version = record.version;
+      accounts_.set_balance(account, record.balance);
+    }
+    unlock_account(account, version);
+  }
+}
+
+crpc::Buffer VersionedTable::read_chunk(RecordsHeader header) {
+  constexpr std::size_t kMaxRecords = (kMaxChunkBytes - sizeof header) / sizeof(AccountRecord);
+  std::vector<AccountRecord> records;
+  for (; header.next_account < get_account_count() && records.size() < kMaxRecords; ++header.next_account) {
+    const auto account = static_cast<std::uint32_t>(header.next_account);
+    if (versions_[account].load() == 0) continue;
+    const std::int64_t version = lock_account(account);
+    const std::int64_t balance = accounts_.get_balance(account);
+    unlock_account(account, version);
+    records.push_back({account, version, balance});
+  }
+  return encode_records(header, records);
+}
+
+}  // namespace ledger
