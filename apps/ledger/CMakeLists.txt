@@ -12,3 +12,7 @@ target_link_libraries(ledger_commands PUBLIC ledger_workload)
 
 add_executable(crpc-ledger main.cc)
 target_link_libraries(crpc-ledger PRIVATE ledger_commands)
+
+add_executable(example_transfer ${PROJECT_SOURCE_DIR}/examples/transfer.cc)
+target_link_libraries(example_transfer PRIVATE crpc::testing)
+add_test(NAME example_transfer COMMAND example_transfer)

@@ -9,10 +9,12 @@ namespace ledger {
 namespace {
 
 constexpr const char* kFaultsDescription =
-    "Faults for received datagrams, such as loss=0.01,duplicate=0.001,corrupt=0.001,reorder=0.01,delay-us=20,jitter-us=10";
+    "Faults for received datagrams, such as "
+    "loss=0.01,duplicate=0.001,corrupt=0.001,reorder=0.01,delay-us=20,jitter-us=10";
 
 void add_credential_flags(CLI::App& app, std::string& key_file, bool& is_insecure) {
-  auto* key_flag = app.add_option("--key-file", key_file, "Cluster keys, 64 hexadecimal digits per line")->type_name("FILE");
+  auto* key_flag = app.add_option("--key-file", key_file, "Cluster keys, 64 hexadecimal digits per line")
+                       ->type_name("FILE");
   app.add_flag("--insecure", is_insecure, "No authentication and no encryption")->excludes(key_flag);
 }
 
@@ -22,28 +24,45 @@ void add_endpoint_flags(CLI::App& app, EndpointFlags& flags) {
   add_parsed_flag(app, "--faults", flags.faults, crpc::FaultOptions::parse, kFaultsDescription);
   app.add_flag("--no-offload", flags.disable_offload, "Do not use GSO and GRO");
   add_enum_flag(app, "--congestion-control", flags.tuning.congestion_control,
-                {{"swift", CongestionControl::kSwift}, {"timely", CongestionControl::kTimely}, {"none", CongestionControl::kNone}},
-                "Congestion control of outgoing connections")->default_str("swift");
-  add_duration_flag<std::micro>(app, "--max-batch-delay-us", flags.tuning.max_batch_delay, 0, 1e6, "Longest wait for more calls to share a datagram");
-  add_duration_flag<std::milli>(app, "--idle-timeout-ms", flags.tuning.idle_timeout, 1, 1e9, "A server forgets a connection after this silence");
+                {{"swift", CongestionControl::kSwift},
+                 {"timely", CongestionControl::kTimely},
+                 {"none", CongestionControl::kNone}},
+                "Congestion control of outgoing connections")
+      ->default_str("swift");
+  add_duration_flag<std::micro>(app, "--max-batch-delay-us", flags.tuning.max_batch_delay, 0, 1e6,
+                                "Longest wait for more calls to share a datagram");
+  add_duration_flag<std::milli>(app, "--idle-timeout-ms", flags.tuning.idle_timeout, 1, 1e9,
+                                "A server forgets a connection after this silence");
   add_number_flag(app, "--mtu", flags.tuning.mtu, 576, 9000, "Largest IP packet");
-  add_number_flag(app, "--socket-buffer-bytes", flags.tuning.socket_buffer_bytes, 1, 1 << 30, "Requested size of each socket buffer");
+  add_number_flag(app, "--socket-buffer-bytes", flags.tuning.socket_buffer_bytes, 1, 1 << 30,
+                  "Requested size of each socket buffer");
 }
 
 CLI::App* add_serve_command(CLI::App& parent, ServeCommand& command) {
   CLI::App& app = *parent.add_subcommand("serve", "Serve one in-memory balance shard");
   app.footer("SIGTERM and SIGINT drain and exit, SIGHUP reloads --key-file, SIGUSR1 prints statistics.");
-  app.add_option("--listen", command.listen, "Address to serve; port 0 selects a free port")->type_name("IP:PORT")->required();
+  app.add_option("--listen", command.listen, "Address to serve; port 0 selects a free port")
+      ->type_name("IP:PORT")
+      ->required();
   add_account_count_flag(app, command.account_count);
-  add_duration_flag<std::micro>(app, "--handler-us", command.handler_time, 0, 6e7, "Time for which every small-call handler spins");
-  auto* replicate = app.add_option("--replicate-to", command.backup_address, "Confirm a call only after this backup has it")->type_name("HOST:PORT");
-  app.add_flag("--backup", command.is_backup, "Refuse clients until a primary has attached")->excludes(replicate);
-  app.add_option("--execution-log", command.execution_log_path, "Append the call id of every handler run")->type_name("FILE");
-  auto* peers = app.add_option("--chunk-peers", command.chunk_peers, "Servers that receive background chunks")->delimiter(',')->type_name("HOST:PORT");
-  add_number_flag(app, "--chunk-rate", command.chunk_rate, 0, 1e12, "Chunk bytes per second for the process")->needs(peers);
+  add_duration_flag<std::micro>(app, "--handler-us", command.handler_time, 0, 6e7,
+                                "Time for which every small-call handler spins");
+  auto* replicate =
+      app.add_option("--replicate-to", command.backup_address, "Confirm a call only after this backup has it")
+          ->type_name("HOST:PORT");
+  app.add_flag("--backup", command.is_backup, "Refuse clients until a primary has attached")
+      ->excludes(replicate);
+  app.add_option("--execution-log", command.execution_log_path, "Append the call id of every handler run")
+      ->type_name("FILE");
+  auto* peers = app.add_option("--chunk-peers", command.chunk_peers, "Servers that receive background chunks")
+                    ->delimiter(',')
+                    ->type_name("HOST:PORT");
+  add_number_flag(app, "--chunk-rate", command.chunk_rate, 0, 1e12, "Chunk bytes per second for the process")
+      ->needs(peers);
   add_size_flag(app, "--chunk-bytes", command.chunk_bytes, "Size of a chunk")->needs(peers);
   add_number_flag(app, "--workers", command.worker_count, 1, 4096, "Threads for slow handlers");
-  add_duration_flag<std::milli>(app, "--drain-timeout-ms", command.drain_timeout, 0, 1e7, "Longest drain before exit");
+  add_duration_flag<std::milli>(app, "--drain-timeout-ms", command.drain_timeout, 0, 1e7,
+                                "Longest drain before exit");
   add_process_flags(app, command.process);
   add_endpoint_flags(app, command.endpoint);
   return &app;
@@ -51,40 +70,63 @@ CLI::App* add_serve_command(CLI::App& parent, ServeCommand& command) {
 
 CLI::App* add_load_command(CLI::App& parent, LoadCommand& command) {
   using crpc::Priority;
-  CLI::App& app = *parent.add_subcommand("load", "Generate calls, verify every response and report rates and latency");
+  CLI::App& app =
+      *parent.add_subcommand("load", "Generate calls, verify every response and report rates and latency");
   add_load_flags(app, command);
-  add_number_flag(app, "--slots", command.slot_count, 1, 4096, "Slots per session; default 32, or enough for --depth")->default_str("");
-  add_number_flag(app, "--credits", command.credit_count, 1, 65535, "Credits per session; default the library's")->default_str("");
-  add_number_flag(app, "--max-queued-calls", command.max_queued_calls, 1, 1e9, "Queue limit per session; default the library's")->default_str("");
-  add_enum_flag(app, "--priority", command.priority, {{"low", Priority::kLow}, {"normal", Priority::kNormal}, {"high", Priority::kHigh}},
-                "Priority of small calls")->default_str("normal");
+  add_number_flag(app, "--slots", command.slot_count, 1, 4096,
+                  "Slots per session; default 32, or enough for --depth")
+      ->default_str("");
+  add_number_flag(app, "--credits", command.credit_count, 1, 65535,
+                  "Credits per session; default the library's")
+      ->default_str("");
+  add_number_flag(app, "--max-queued-calls", command.max_queued_calls, 1, 1e9,
+                  "Queue limit per session; default the library's")
+      ->default_str("");
+  add_enum_flag(app, "--priority", command.priority,
+                {{"low", Priority::kLow}, {"normal", Priority::kNormal}, {"high", Priority::kHigh}},
+                "Priority of small calls")
+      ->default_str("normal");
   add_number_flag(app, "--churn-rate", command.churn_rate, 0, 1e7, "Sessions replaced per second");
-  app.add_flag("--bulk-separate-sessions", command.use_separate_bulk_sessions, "Give bulk calls sessions of their own");
-  app.add_option("--history", command.history_path, "Write a CSV row per small-call completion")->type_name("FILE");
+  app.add_flag("--bulk-separate-sessions", command.use_separate_bulk_sessions,
+               "Give bulk calls sessions of their own");
+  app.add_option("--history", command.history_path, "Write a CSV row per small-call completion")
+      ->type_name("FILE");
   app.add_flag("--resolve", command.resolve_unknown, "Ask for the resolution of every unknown outcome");
-  app.add_option("--resolutions", command.resolutions_path, "Write a CSV row per resolution; implies --resolve")->type_name("FILE");
-  add_duration_flag<std::milli>(app, "--resolve-timeout-ms", command.resolve_timeout, 0, 1e7, "Longest wait for resolutions at the end");
+  app.add_option("--resolutions", command.resolutions_path,
+                 "Write a CSV row per resolution; implies --resolve")
+      ->type_name("FILE");
+  add_duration_flag<std::milli>(app, "--resolve-timeout-ms", command.resolve_timeout, 0, 1e7,
+                                "Longest wait for resolutions at the end");
   add_endpoint_flags(app, command.endpoint);
   return &app;
 }
 
 void add_cluster_command(CLI::App& parent, ClusterCommand& command) {
-  CLI::App& app = *parent.add_subcommand("cluster", "Run servers and clients on this machine and audit the balances");
-  app.footer("Process counts and rates that are not given follow from the number of CPUs. Without --key-file or --insecure, a temporary key is used.");
-  add_number_flag(app, "--server-count,--servers", command.server_count, 1, 1000, "Server processes")->default_str("");
-  add_number_flag(app, "--client-count,--clients", command.client_count, 1, 1000, "Client processes")->default_str("");
+  CLI::App& app =
+      *parent.add_subcommand("cluster", "Run servers and clients on this machine and audit the balances");
+  app.footer(
+      "Process counts and rates that are not given follow from the number of CPUs. Without --key-file or "
+      "--insecure, a temporary key is used.");
+  add_number_flag(app, "--server-count,--servers", command.server_count, 1, 1000, "Server processes")
+      ->default_str("");
+  add_number_flag(app, "--client-count,--clients", command.client_count, 1, 1000, "Client processes")
+      ->default_str("");
   add_number_flag(app, "--seconds", command.seconds, 0.01, 1e7, "Length of the measured interval");
   add_number_flag(app, "--rate", command.rate, 1, 1e8, "Calls per second per server")->default_str("");
-  add_number_flag(app, "--chunk-rate", command.chunk_rate, 0, 1e12, "Chunk bytes per second from each server to the next")->default_str("");
+  add_number_flag(app, "--chunk-rate", command.chunk_rate, 0, 1e12,
+                  "Chunk bytes per second from each server to the next")
+      ->default_str("");
   add_account_count_flag(app, command.account_count);
-  add_number_flag(app, "--endpoints", command.endpoint_count, 1, 1e6, "Client endpoints in total, at least one per client");
+  add_number_flag(app, "--endpoints", command.endpoint_count, 1, 1e6,
+                  "Client endpoints in total, at least one per client");
   add_number_flag(app, "--sessions", command.session_count, 1, 1 << 22, "Sessions per endpoint and server");
   app.add_option("--faults", command.faults, kFaultsDescription)->capture_default_str();
   app.add_flag("--replicated", command.is_replicated, "Give each server a backup");
   add_parsed_flag(app, "--cpus", command.cpus, parse_cpu_list, "CPUs to use, such as 2-5,8");
   app.add_flag("--busy-poll", command.busy_poll, "Pin each process to a CPU of its own and never block");
   app.add_flag("--no-offload", command.disable_offload, "Do not use GSO and GRO");
-  app.add_option("--seed", command.seed, "Seed of the workload and of injected faults")->capture_default_str();
+  app.add_option("--seed", command.seed, "Seed of the workload and of injected faults")
+      ->capture_default_str();
   add_credential_flags(app, command.key_file, command.is_insecure);
   app.add_flag("--json", command.print_json, "Print the results as one JSON object");
 }

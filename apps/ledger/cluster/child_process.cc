@@ -15,7 +15,8 @@ namespace ledger {
 
 constexpr int kReadTimeoutMs = 120'000;
 
-ChildProcess::ChildProcess(const std::string& executable, Arguments arguments) : description_("crpc-ledger " + arguments.front()) {
+ChildProcess::ChildProcess(const std::string& executable, Arguments arguments)
+    : description_("crpc-ledger " + arguments.front()) {
   arguments.insert(arguments.begin(), executable);
   std::vector<char*> pointers(arguments.size() + 1);
   for (std::size_t index = 0; index < arguments.size(); ++index) pointers[index] = arguments[index].data();
@@ -31,7 +32,8 @@ ChildProcess::ChildProcess(const std::string& executable, Arguments arguments) :
   // A separate process group: Ctrl-C reaches only the parent, which stops its children in order.
   setpgid(0, 0);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() == parent_pid && dup2(write_end.get_number(), STDOUT_FILENO) >= 0) execv(pointers[0], pointers.data());
+  if (getppid() == parent_pid && dup2(write_end.get_number(), STDOUT_FILENO) >= 0)
+    execv(pointers[0], pointers.data());
   _exit(127);
 }
 
@@ -58,11 +60,13 @@ std::string ChildProcess::read_line(std::string_view prefix) {
       continue;
     }
     if (!wait_until_readable(kReadTimeoutMs)) {
-      throw crpc::Error(fmt::format("{} (pid {}) printed nothing for {} ms", description_, pid_, kReadTimeoutMs));
+      throw crpc::Error(
+          fmt::format("{} (pid {}) printed nothing for {} ms", description_, pid_, kReadTimeoutMs));
     }
     std::array<char, 4096> block{};
     const ssize_t size = read(output_->get_number(), block.data(), block.size());
-    if (size <= 0) throw crpc::Error(fmt::format("{} (pid {}) exited with code {}", description_, pid_, wait_for_exit()));
+    if (size <= 0)
+      throw crpc::Error(fmt::format("{} (pid {}) exited with code {}", description_, pid_, wait_for_exit()));
     buffer_.append(block.data(), size);
   }
 }

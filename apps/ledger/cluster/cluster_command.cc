@@ -33,21 +33,25 @@ void select_defaults(ClusterCommand& command) {
   if (command.server_count == 0) command.server_count = std::clamp(cpu_count / (4 * replica_count), 2U, 4U);
   const std::uint32_t serving_count = command.server_count * replica_count;
   if (command.client_count == 0) {
-    command.client_count = std::clamp(cpu_count - std::min(cpu_count, serving_count), 1U, 4 * command.server_count);
+    command.client_count =
+        std::clamp(cpu_count - std::min(cpu_count, serving_count), 1U, 4 * command.server_count);
   }
   command.endpoint_count = std::max(command.endpoint_count, command.client_count);
   const double cpus_per_server = compute_ratio(cpu_count, serving_count);
   if (command.rate == 0) command.rate = std::min(kRatePerCpu * cpus_per_server, kMaxRatePerServer);
-  if (command.chunk_rate < 0) command.chunk_rate = std::min(kChunkRatePerCpu * cpus_per_server, kMaxChunkRatePerServer);
+  if (command.chunk_rate < 0)
+    command.chunk_rate = std::min(kChunkRatePerCpu * cpus_per_server, kMaxChunkRatePerServer);
   if (command.server_count == 1) command.chunk_rate = 0;
   if (command.busy_poll && serving_count + command.client_count > cpu_count) {
-    throw crpc::Error(fmt::format("--busy-poll needs a CPU for each of {} processes; {} are available", serving_count + command.client_count, cpu_count));
+    throw crpc::Error(fmt::format("--busy-poll needs a CPU for each of {} processes; {} are available",
+                                  serving_count + command.client_count, cpu_count));
   }
 }
 
 /// Returns an inheritable descriptor of a new, already unlinked key file, so that no key stays on disk.
 int create_key_file() {
-  const std::string path = std::filesystem::temp_directory_path() / fmt::format("crpc-ledger-{}-{:x}.key", getpid(), std::random_device()());
+  const std::string path = std::filesystem::temp_directory_path() /
+                           fmt::format("crpc-ledger-{}-{:x}.key", getpid(), std::random_device()());
   crpc::ClusterKey::generate().save_file(path);
   const int descriptor = open(path.c_str(), O_RDONLY);
   std::filesystem::remove(path);
@@ -79,7 +83,8 @@ class Cluster {
  public:
   explicit Cluster(const ClusterCommand& command) : command_(command) {
     common_arguments_ = {format_flag("accounts", command.account_count)};
-    if (crpc::FaultOptions::parse(command.faults).is_enabled()) common_arguments_.push_back(format_flag("faults", command.faults));
+    if (crpc::FaultOptions::parse(command.faults).is_enabled())
+      common_arguments_.push_back(format_flag("faults", command.faults));
     if (command.busy_poll) common_arguments_.emplace_back("--busy-poll");
     if (command.disable_offload) common_arguments_.emplace_back("--no-offload");
     std::string key_path = command.key_file;
@@ -101,26 +106,34 @@ class Cluster {
     // Chunks travel in a ring, so each server's port is reserved until that server starts.
     std::deque<crpc::Endpoint> reservations;
     for (std::uint32_t index = 0; index < command_.server_count; ++index) {
-      reservations.emplace_back(crpc::EndpointOptions{.listen = "127.0.0.1:0", .credentials = crpc::Credentials::make_insecure(), .log = [](auto, auto) {}});
+      reservations.emplace_back(crpc::EndpointOptions{.listen = "127.0.0.1:0",
+                                                      .credentials = crpc::Credentials::make_insecure(),
+                                                      .log = [](auto, auto) {}});
       addresses_.push_back(reservations.back().get_local_address().to_string());
     }
     for (std::uint32_t index = 0; index < command_.server_count; ++index) {
       reservations.pop_front();
-      start_process(servers_, join_arguments({"serve", format_flag("listen", addresses_[index]),
-                                              format_flag("chunk-peers", addresses_[(index + 1) % addresses_.size()]),
-                                              format_flag("chunk-rate", command_.chunk_rate), "--workers=1"},
-                                             arguments[index])).read_listen_address();
+      start_process(servers_,
+                    join_arguments({"serve", format_flag("listen", addresses_[index]),
+                                    format_flag("chunk-peers", addresses_[(index + 1) % addresses_.size()]),
+                                    format_flag("chunk-rate", command_.chunk_rate), "--workers=1"},
+                                   arguments[index]))
+          .read_listen_address();
     }
   }
 
   void start_clients() {
     for (std::uint32_t index = 0; index < command_.client_count; ++index) {
       const std::uint32_t endpoint_count = (command_.endpoint_count + index) / command_.client_count;
-      start_process(clients_, {"load", format_flag("servers", fmt::to_string(fmt::join(addresses_, ","))), format_flag("client-id", index + 1),
-                               format_flag("rate", command_.rate * command_.server_count / command_.client_count),
-                               format_flag("endpoints", endpoint_count), format_flag("sessions", command_.session_count),
-                               format_flag("seconds", command_.seconds), format_flag("warmup-seconds", std::min(command_.seconds / 4, 1.0)),
-                               "--resolve", "--resolve-timeout-ms=10000", "--quiet", "--json"});
+      start_process(
+          clients_,
+          {"load", format_flag("servers", fmt::to_string(fmt::join(addresses_, ","))),
+           format_flag("client-id", index + 1),
+           format_flag("rate", command_.rate * command_.server_count / command_.client_count),
+           format_flag("endpoints", endpoint_count), format_flag("sessions", command_.session_count),
+           format_flag("seconds", command_.seconds),
+           format_flag("warmup-seconds", std::min(command_.seconds / 4, 1.0)), "--resolve",
+           "--resolve-timeout-ms=10000", "--quiet", "--json"});
     }
   }
 
@@ -136,7 +149,8 @@ class Cluster {
       signal_processes(servers_, SIGUSR1);
       const Reports reports = read_reports(servers_);
       const auto run_count = sum_reports<double>(reports, "/handler_runs");
-      log_message(fmt::format("{:5.1f} s {:10.0f} calls/s, {} MB of chunks", seconds, (run_count - previous_run_count) / (seconds - previous_seconds),
+      log_message(fmt::format("{:5.1f} s {:10.0f} calls/s, {} MB of chunks", seconds,
+                              (run_count - previous_run_count) / (seconds - previous_seconds),
                               sum_reports(reports, "/chunk_bytes_received") / 1'000'000));
       previous_seconds = seconds;
       previous_run_count = run_count;
@@ -178,9 +192,12 @@ int run_cluster(ClusterCommand command) {
   command.cpus = list_allowed_cpus();
   select_defaults(command);
   Cluster cluster(command);
-  log_message(fmt::format("{} {}servers and {} clients on {} CPUs; per server {:.0f} calls/s, {} sessions and {:.0f} MB/s of chunks; faults: {}",
-                          command.server_count, command.is_replicated ? "replicated " : "", command.client_count, command.cpus.size(), command.rate,
-                          std::uint64_t{command.endpoint_count} * command.session_count, command.chunk_rate / 1e6, command.faults));
+  log_message(fmt::format(
+      "{} {}servers and {} clients on {} CPUs; per server {:.0f} calls/s, {} sessions and {:.0f} MB/s of "
+      "chunks; faults: {}",
+      command.server_count, command.is_replicated ? "replicated " : "", command.client_count,
+      command.cpus.size(), command.rate, std::uint64_t{command.endpoint_count} * command.session_count,
+      command.chunk_rate / 1e6, command.faults));
   cluster.start_servers();
   cluster.start_clients();
   cluster.supervise_clients();

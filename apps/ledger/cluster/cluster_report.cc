@@ -6,7 +6,8 @@
 
 namespace ledger {
 
-std::vector<std::string> audit_cluster(const Reports& clients, const Reports& servers, const Reports& backups) {
+std::vector<std::string> audit_cluster(const Reports& clients, const Reports& servers,
+                                       const Reports& backups) {
   std::vector<std::string> failures;
   const auto expect_equal = [&](std::string_view subject, std::uint64_t actual, std::uint64_t expected) {
     if (actual != expected) failures.push_back(fmt::format("{}: {}, expected {}", subject, actual, expected));
@@ -15,14 +16,20 @@ std::vector<std::string> audit_cluster(const Reports& clients, const Reports& se
   if (sum_clients("/ok") == 0) failures.emplace_back("no call succeeded");
   expect_equal("wrong responses", sum_clients("/wrong_responses"), 0);
   expect_equal("corrupt requests", sum_reports(servers, "/invalid_requests"), 0);
-  expect_equal("completions", sum_clients("/executions/executed") + sum_clients("/executions/not_executed") + sum_clients("/executions/unknown"),
+  expect_equal("completions",
+               sum_clients("/executions/executed") + sum_clients("/executions/not_executed") +
+                   sum_clients("/executions/unknown"),
                sum_clients("/issued"));
-  expect_equal("resolved outcomes", sum_clients("/resolutions/executed") + sum_clients("/resolutions/not_executed"),
+  expect_equal("resolved outcomes",
+               sum_clients("/resolutions/executed") + sum_clients("/resolutions/not_executed"),
                sum_clients("/executions/unknown"));
-  expect_equal("handler runs", sum_reports(servers, "/handler_runs"), sum_clients("/executions/executed") + sum_clients("/resolutions/executed"));
-  expect_equal("balance digest of the servers", sum_reports(servers, "/balance_digest"), sum_clients("/balance_digest"));
+  expect_equal("handler runs", sum_reports(servers, "/handler_runs"),
+               sum_clients("/executions/executed") + sum_clients("/resolutions/executed"));
+  expect_equal("balance digest of the servers", sum_reports(servers, "/balance_digest"),
+               sum_clients("/balance_digest"));
   for (std::size_t index = 0; index < backups.size(); ++index) {
-    expect_equal(fmt::format("balance digest of backup {}", index), backups[index]["balance_digest"], servers[index]["balance_digest"]);
+    expect_equal(fmt::format("balance digest of backup {}", index), backups[index]["balance_digest"],
+                 servers[index]["balance_digest"]);
   }
   return failures;
 }
@@ -34,19 +41,24 @@ nlohmann::json summarize_cluster(const Reports& clients, const Reports& servers,
       {"audit_clean", failures.empty()},
       {"audit_failures", failures},
       {"calls_per_second", sum_reports<double>(clients, "/calls_per_second")},
-      {"calls_per_datagram", compute_ratio(transmitted_count, sum_reports(clients, "/counters/call_datagrams_sent"))},
-      {"retransmit_fraction", compute_ratio(sum_reports(clients, "/counters/retransmissions"), transmitted_count)},
+      {"calls_per_datagram",
+       compute_ratio(transmitted_count, sum_reports(clients, "/counters/call_datagrams_sent"))},
+      {"retransmit_fraction",
+       compute_ratio(sum_reports(clients, "/counters/retransmissions"), transmitted_count)},
       {"error_examples", nlohmann::json::object()},
       {"clients", clients},
       {"servers", servers},
       {"backups", backups}};
-  for (const std::string key : {"issued", "ok", "wrong_responses"}) summary[key] = sum_reports(clients, "/" + key);
-  for (const std::string key : {"handler_runs", "chunk_bytes_due", "chunk_bytes_received"}) summary[key] = sum_reports(servers, "/" + key);
+  for (const std::string key : {"issued", "ok", "wrong_responses"})
+    summary[key] = sum_reports(clients, "/" + key);
+  for (const std::string key : {"handler_runs", "chunk_bytes_due", "chunk_bytes_received"})
+    summary[key] = sum_reports(servers, "/" + key);
   CountsByName errors;
   for (const nlohmann::json& client : clients) {
     add_counts(errors, client["errors"]);
     summary["error_examples"].update(client["error_examples"]);
-    for (const char* key : {"p50_us", "p99_us", "p999_us", "max_us"}) summary[key] = std::max(summary.value(key, 0.0), client[key].get<double>());
+    for (const char* key : {"p50_us", "p99_us", "p999_us", "max_us"})
+      summary[key] = std::max(summary.value(key, 0.0), client[key].get<double>());
   }
   summary["errors"] = errors;
   return summary;
@@ -62,9 +74,11 @@ std::string format_cluster_summary(const nlohmann::json& summary) {
       "chunks      {:.0f} MB verified of {:.0f} MB due\n"
       "{}audit       {}",
       get_number("issued"), get_number("ok"), get_number("calls_per_second"), format_percentiles(summary),
-      get_number("calls_per_datagram"), 100 * get_number("retransmit_fraction"), get_number("chunk_bytes_received") / 1e6,
-      get_number("chunk_bytes_due") / 1e6, format_errors(summary, "errors"),
-      failures.empty() ? "clean: handler runs and balances equal the confirmed operations" : fmt::format("FAILED: {}", fmt::join(failures, "; ")));
+      get_number("calls_per_datagram"), 100 * get_number("retransmit_fraction"),
+      get_number("chunk_bytes_received") / 1e6, get_number("chunk_bytes_due") / 1e6,
+      format_errors(summary, "errors"),
+      failures.empty() ? "clean: handler runs and balances equal the confirmed operations"
+                       : fmt::format("FAILED: {}", fmt::join(failures, "; ")));
 }
 
 }  // namespace ledger

@@ -13,12 +13,14 @@ using Reports = std::vector<nlohmann::json>;
 template <class Number = std::uint64_t>
 Number sum_reports(const Reports& reports, const std::string& pointer) {
   Number sum = 0;
-  for (const nlohmann::json& report : reports) sum += report.at(nlohmann::json::json_pointer(pointer)).get<Number>();
+  for (const nlohmann::json& report : reports)
+    sum += report.at(nlohmann::json::json_pointer(pointer)).get<Number>();
   return sum;
 }
 
 /// Compares what the clients saw with what the servers did. Returns one message per discrepancy.
-std::vector<std::string> audit_cluster(const Reports& clients, const Reports& servers, const Reports& backups);
+std::vector<std::string> audit_cluster(const Reports& clients, const Reports& servers,
+                                       const Reports& backups);
 
 /// Combines the final reports and audits them. Percentiles are those of the worst client process.
 nlohmann::json summarize_cluster(const Reports& clients, const Reports& servers, const Reports& backups);

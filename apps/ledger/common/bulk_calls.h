@@ -9,7 +9,8 @@
 namespace ledger {
 
 /// Verifies the padding of `message`, one slice per poll of `endpoint`, and passes the result to `callback`.
-void verify_in_slices(crpc::Endpoint& endpoint, const crpc::Buffer& message, const std::function<void(bool is_intact)>& callback);
+void verify_in_slices(crpc::Endpoint& endpoint, const crpc::Buffer& message,
+                      const std::function<void(bool is_intact)>& callback);
 
 /// Sends `request` on `session`, which belongs to `endpoint`, and verifies the whole response. `callback`
 /// receives "ok", "wrong_response" or the name of the error, and the error message.

@@ -22,11 +22,14 @@ sigset_t make_control_signal_set() {
 
 void print_line(std::string_view line) { std::cout << fmt::format("{}\n", line) << std::flush; }
 
-void log_message(std::string_view message) { std::fputs(fmt::format("crpc-ledger: {}\n", message).c_str(), stderr); }
+void log_message(std::string_view message) {
+  std::fputs(fmt::format("crpc-ledger: {}\n", message).c_str(), stderr);
+}
 
 std::string format_latency(double microseconds) {
   if (microseconds >= kInfiniteLatencyUs) return "infinite";
-  return microseconds < 1000 ? fmt::format("{:.1f} us", microseconds) : fmt::format("{:.2f} ms", microseconds / 1000);
+  return microseconds < 1000 ? fmt::format("{:.1f} us", microseconds)
+                             : fmt::format("{:.2f} ms", microseconds / 1000);
 }
 
 void block_signals() {

@@ -13,7 +13,8 @@ namespace ledger {
 class CounterTotals {
  public:
   void add_statistics(const crpc::Statistics& statistics) {
-    for (std::size_t index = 0; index < values_.size(); ++index) values_[index] += statistics.*kMetrics[index].member;
+    for (std::size_t index = 0; index < values_.size(); ++index)
+      values_[index] += statistics.*kMetrics[index].member;
   }
   /// Makes the totals count from `statistics` on. Gauges are not affected.
   void subtract_baseline(const crpc::Statistics& statistics) {
@@ -28,7 +29,8 @@ class CounterTotals {
 
   nlohmann::json to_json() const {
     nlohmann::json result;
-    for (std::size_t index = 0; index < values_.size(); ++index) result[kMetrics[index].name] = values_[index];
+    for (std::size_t index = 0; index < values_.size(); ++index)
+      result[kMetrics[index].name] = values_[index];
     return result;
   }
 
@@ -39,7 +41,8 @@ class CounterTotals {
     bool is_gauge;
   };
 
-#define LEDGER_DESCRIBE_METRIC(name, type, description) Metric{#name, &crpc::Statistics::name, std::string_view(#type) == "gauge"},
+#define LEDGER_DESCRIBE_METRIC(name, type, description) \
+  Metric{#name, &crpc::Statistics::name, std::string_view(#type) == "gauge"},
   static constexpr std::array kMetrics{CRPC_FOR_EACH_METRIC(LEDGER_DESCRIBE_METRIC)};
 #undef LEDGER_DESCRIBE_METRIC
 

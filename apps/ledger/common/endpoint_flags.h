@@ -17,14 +17,16 @@ struct EndpointFlags {
 };
 
 /// Loads the key file. Throws crpc::Error.
-inline crpc::EndpointOptions make_endpoint_options(const EndpointFlags& flags, const ProcessOptions& process) {
+inline crpc::EndpointOptions make_endpoint_options(const EndpointFlags& flags,
+                                                   const ProcessOptions& process) {
   if (flags.key_file.empty() && !flags.is_insecure) {
     throw crpc::Error("give --key-file FILE (`crpc keygen` creates one) or --insecure");
   }
-  crpc::EndpointOptions options{
-      .credentials = flags.is_insecure ? crpc::Credentials::make_insecure() : crpc::Credentials::load_file(flags.key_file),
-      .tuning = flags.tuning,
-      .faults = flags.faults};
+  crpc::EndpointOptions options{.credentials = flags.is_insecure
+                                                   ? crpc::Credentials::make_insecure()
+                                                   : crpc::Credentials::load_file(flags.key_file),
+                                .tuning = flags.tuning,
+                                .faults = flags.faults};
   options.tuning.busy_poll = process.busy_poll;
   options.tuning.offload = !flags.disable_offload;
   options.faults.seed = process.seed;

@@ -18,7 +18,8 @@ EndpointPoller::EndpointPoller(crpc::EndpointOptions options, std::size_t endpoi
     options.faults.seed = seeds.draw_bits();
     crpc::Endpoint& endpoint = endpoints_.emplace_back(options);
     epoll_event event{.events = EPOLLIN, .data = {.u32 = index}};
-    if (!tree_.empty() && epoll_ctl(epoll_.get_number(), EPOLL_CTL_ADD, endpoint.get_file_descriptor(), &event) != 0) {
+    if (!tree_.empty() &&
+        epoll_ctl(epoll_.get_number(), EPOLL_CTL_ADD, endpoint.get_file_descriptor(), &event) != 0) {
       throw fmt::system_error(errno, "epoll_ctl for endpoint {}", index);
     }
   }
@@ -34,13 +35,16 @@ bool EndpointPoller::poll_endpoints(crpc::TimePoint now, crpc::TimePoint wake_ti
   }
 
   int due_count = 0;
-  for (; due_count < kBatchSize && tree_[1].deadline <= now; ++due_count) poll_endpoint(tree_[1].endpoint_index, now);
+  for (; due_count < kBatchSize && tree_[1].deadline <= now; ++due_count)
+    poll_endpoint(tree_[1].endpoint_index, now);
 
   const crpc::Duration max_wait = std::min(wake_time, tree_[1].deadline) - now;
-  const timespec timeout = to_timespec(due_count > 0 ? crpc::Duration() : std::max(max_wait, crpc::Duration()));
+  const timespec timeout =
+      to_timespec(due_count > 0 ? crpc::Duration() : std::max(max_wait, crpc::Duration()));
   std::array<epoll_event, kBatchSize> events;
   const int readable_count = epoll_pwait2(epoll_.get_number(), events.data(), kBatchSize, &timeout, nullptr);
-  if (readable_count < 0 && errno != EINTR) throw fmt::system_error(errno, "epoll_pwait2 (Linux 5.11 or later)");
+  if (readable_count < 0 && errno != EINTR)
+    throw fmt::system_error(errno, "epoll_pwait2 (Linux 5.11 or later)");
   for (int index = 0; index < readable_count; ++index) poll_endpoint(events[index].data.u32, now);
   return due_count > 0 || readable_count > 0;
 }

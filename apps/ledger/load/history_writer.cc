@@ -33,8 +33,9 @@ void HistoryFile::check_writes() const {
 
 void HistoryWriter::write_row(std::uint64_t call_id, std::string_view status, crpc::Execution execution,
                               crpc::TimePoint issue_time, crpc::TimePoint finish_time) {
-  fmt::format_to(fmt::appender(buffer_), FMT_COMPILE("{},{},{},{},{}\n"), call_id, status, to_string(execution),
-                 issue_time.time_since_epoch().count(), finish_time.time_since_epoch().count());
+  fmt::format_to(fmt::appender(buffer_), FMT_COMPILE("{},{},{},{},{}\n"), call_id, status,
+                 to_string(execution), issue_time.time_since_epoch().count(),
+                 finish_time.time_since_epoch().count());
   if (buffer_.size() >= kFlushBytes) flush_rows();
 }
 

@@ -22,32 +22,40 @@ constexpr std::size_t kReservedDescriptors = 16;
 void check_resources(const LoadCommand& command) {
   const std::size_t file_limit = raise_file_limit();
   if (command.endpoint_count + command.process.thread_count + kReservedDescriptors > file_limit) {
-    throw crpc::Error(fmt::format("--endpoints {} exceeds the hard limit of {} open files; run several processes",
-                                  command.endpoint_count, file_limit));
+    throw crpc::Error(
+        fmt::format("--endpoints {} exceeds the hard limit of {} open files; run several processes",
+                    command.endpoint_count, file_limit));
   }
-  const double session_count = static_cast<double>(command.endpoint_count * command.servers.size()) * command.session_count;
+  const double session_count =
+      static_cast<double>(command.endpoint_count * command.servers.size()) * command.session_count;
   if (session_count > kMaxSessions) {
-    throw crpc::Error(fmt::format("--endpoints, --servers and --sessions give {} sessions; the limit is {}", session_count, kMaxSessions));
+    throw crpc::Error(fmt::format("--endpoints, --servers and --sessions give {} sessions; the limit is {}",
+                                  session_count, kMaxSessions));
   }
   if (session_count * command.depth > kMaxOutstandingCalls) {
-    throw crpc::Error(fmt::format("--depth gives {} outstanding calls; the limit is {}", session_count * command.depth, kMaxOutstandingCalls));
+    throw crpc::Error(fmt::format("--depth gives {} outstanding calls; the limit is {}",
+                                  session_count * command.depth, kMaxOutstandingCalls));
   }
 }
 
 /// Sizes slots and queues so that they do not limit a closed loop or a wave.
 void select_limits(LoadContext& context) {
   const LoadCommand& command = context.command;
-  const std::uint32_t outstanding_count = command.depth + command.wave_calls + command.bulk_depth + (command.bulk_rate > 0 ? 4 : 0);
+  const std::uint32_t outstanding_count =
+      command.depth + command.wave_calls + command.bulk_depth + (command.bulk_rate > 0 ? 4 : 0);
   crpc::SessionOptions& options = context.session_options;
   options.slot_count = std::clamp(outstanding_count, options.slot_count, kMaxSlotCount);
   if (command.credit_count > 0) options.slot_count = std::min(options.slot_count, command.credit_count);
   if (command.slot_count > 0) options.slot_count = command.slot_count;
   options.credit_count = command.credit_count;
-  options.max_queued_calls = command.max_queued_calls > 0 ? command.max_queued_calls : std::max(options.max_queued_calls, outstanding_count);
+  options.max_queued_calls = command.max_queued_calls > 0
+                                 ? command.max_queued_calls
+                                 : std::max(options.max_queued_calls, outstanding_count);
   validate_options(options);
 
   std::size_t& endpoint_limit = context.endpoint_options.limits.max_queued_calls;
-  endpoint_limit = std::max(endpoint_limit, command.servers.size() * command.session_count * outstanding_count);
+  endpoint_limit =
+      std::max(endpoint_limit, command.servers.size() * command.session_count * outstanding_count);
 }
 
 void prepare_context(LoadContext& context) {
@@ -61,13 +69,15 @@ void prepare_context(LoadContext& context) {
   for (const std::string& server : command.servers) context.servers.push_back(crpc::Address::resolve(server));
   context.bulk_requests = build_bulk_requests(command.bulk_request_bytes, command.bulk_response_bytes);
   if (!command.history_path.empty()) context.history = std::make_unique<HistoryFile>(command.history_path);
-  if (!command.resolutions_path.empty()) context.resolutions = std::make_unique<HistoryFile>(command.resolutions_path);
+  if (!command.resolutions_path.empty())
+    context.resolutions = std::make_unique<HistoryFile>(command.resolutions_path);
 }
 
 /// Starts the load threads together, once all of them have connected, and supervises them.
 class ThreadGroup {
  public:
-  explicit ThreadGroup(LoadContext& context) : context_(context), threads_(context.command.process.thread_count) {}
+  explicit ThreadGroup(LoadContext& context)
+      : context_(context), threads_(context.command.process.thread_count) {}
 
   LoadResults run_threads() {
     std::vector<std::future<void>> futures;
@@ -110,7 +120,8 @@ class ThreadGroup {
   /// The first signal ends the measured interval, and the second ends the process.
   void handle_signals() {
     const int signal_number = wait_for_signal({});
-    if (is_termination_signal(signal_number) && context_.is_interrupted.exchange(true)) std::_Exit(128 + signal_number);
+    if (is_termination_signal(signal_number) && context_.is_interrupted.exchange(true))
+      std::_Exit(128 + signal_number);
   }
 
   void print_progress() {
@@ -126,7 +137,8 @@ class ThreadGroup {
       bulk_bytes += recorder.get_bulk_bytes();
     }
     const double rate = static_cast<double>(ok_count - previous_ok_count_) / (seconds - previous_seconds_);
-    log_message(fmt::format("{:5.1f} s {:10.0f} calls/s, {} ok, {} errors, {} MB of bulk", seconds, rate, ok_count, error_count, bulk_bytes / 1'000'000));
+    log_message(fmt::format("{:5.1f} s {:10.0f} calls/s, {} ok, {} errors, {} MB of bulk", seconds, rate,
+                            ok_count, error_count, bulk_bytes / 1'000'000));
     previous_seconds_ = seconds;
     previous_ok_count_ = ok_count;
   }
@@ -142,10 +154,14 @@ class ThreadGroup {
 
 void print_warnings(const nlohmann::json& results) {
   if (const std::uint64_t count = results["unknown_accounts"]; count > 0) {
-    log_message(fmt::format("{} calls named an account that the server does not have; give `serve` and `load` the same --accounts", count));
+    log_message(
+        fmt::format("{} calls named an account that the server does not have; give `serve` and `load` the "
+                    "same --accounts",
+                    count));
   }
   if (const std::uint64_t count = results["missed_arrivals"]; count > 0) {
-    log_message(fmt::format("the generator was too slow to issue {} arrivals, which count as failed; raise --threads", count));
+    log_message(fmt::format(
+        "the generator was too slow to issue {} arrivals, which count as failed; raise --threads", count));
   }
 }
 
@@ -158,7 +174,9 @@ int run_load(LoadCommand command) {
   const nlohmann::json results = threads.run_threads().to_json(context.command.process.thread_count);
   print_warnings(results);
   // A server's error message is not necessarily valid UTF-8.
-  print_line(context.command.print_json ? results.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) : format_load_summary(results));
+  print_line(context.command.print_json
+                 ? results.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)
+                 : format_load_summary(results));
   if (context.history) context.history->check_writes();
   if (context.resolutions) context.resolutions->check_writes();
   return results["wrong_responses"] == 0 ? 0 : 1;

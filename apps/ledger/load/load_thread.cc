@@ -60,10 +60,12 @@ std::vector<LoadThread::SessionEntry> LoadThread::open_sessions(std::uint32_t co
 }
 
 void LoadThread::reopen_session(SessionEntry& entry) {
-  entry.session = poller_.get_endpoint(entry.endpoint_index).open_session(context_.servers[entry.server_index], context_.session_options);
+  entry.session = poller_.get_endpoint(entry.endpoint_index)
+                      .open_session(context_.servers[entry.server_index], context_.session_options);
 }
 
-LoadThread::SessionEntry& LoadThread::draw_session(std::vector<SessionEntry>& entries, std::uint32_t endpoint_index) {
+LoadThread::SessionEntry& LoadThread::draw_session(std::vector<SessionEntry>& entries,
+                                                   std::uint32_t endpoint_index) {
   const std::size_t per_endpoint = entries.size() / endpoint_count_;
   std::span candidates = std::span(entries).subspan(endpoint_index * per_endpoint, per_endpoint);
   if (command_.hot_server_fraction > 0 && context_.servers.size() > 1) {
@@ -89,10 +91,11 @@ void LoadThread::connect_sessions() {
       while (progress->outstanding_count >= kMaxOutstandingPings) poll_idle();
       if (progress->has_failed[entry.server_index] || context_.is_interrupted) continue;
       ++progress->outstanding_count;
-      entry.session.call(kPingMethod, crpc::ByteView(), {}, [progress, &entry](const crpc::CallResult& result) {
-        --progress->outstanding_count;
-        if (!result.is_ok()) progress->has_failed[entry.server_index] = true;
-      });
+      entry.session.call(kPingMethod, crpc::ByteView(), {},
+                         [progress, &entry](const crpc::CallResult& result) {
+                           --progress->outstanding_count;
+                           if (!result.is_ok()) progress->has_failed[entry.server_index] = true;
+                         });
       poller_.notify_submission(entry.endpoint_index, read_clock());
     }
   }
@@ -164,7 +167,9 @@ crpc::TimePoint LoadThread::run_iteration(crpc::TimePoint now, crpc::TimePoint w
 
 void LoadThread::issue_due_calls(crpc::TimePoint now) {
   const crpc::TimePoint limit = std::min(now, end_time_ - 1ns);
-  const auto is_due = [&](crpc::TimePoint time, int count) { return time <= limit && count < kMaxArrivalsPerIteration; };
+  const auto is_due = [&](crpc::TimePoint time, int count) {
+    return time <= limit && count < kMaxArrivalsPerIteration;
+  };
 
   for (int count = 0; is_due(call_schedule_.get_next_time(), count); ++count) {
     const std::uint32_t endpoint_index = draw_endpoint_index();
@@ -175,7 +180,8 @@ void LoadThread::issue_due_calls(crpc::TimePoint now) {
   for (int count = 0; is_due(wave_time_, count); ++count) issue_wave_call(now);
   for (int count = 0; is_due(bulk_schedule_.get_next_time(), count); ++count) {
     const std::uint32_t endpoint_index = draw_endpoint_index();
-    bulk_schedule_.advance_by(static_cast<double>(issue_bulk(draw_bulk_session(endpoint_index), bulk_schedule_.get_next_time())));
+    bulk_schedule_.advance_by(
+        static_cast<double>(issue_bulk(draw_bulk_session(endpoint_index), bulk_schedule_.get_next_time())));
     poller_.notify_submission(endpoint_index, now);
   }
   for (int count = 0; is_due(churn_schedule_.get_next_time(), count); ++count) {
@@ -196,8 +202,10 @@ void LoadThread::issue_due_calls(crpc::TimePoint now) {
     poller_.notify_submission(call.entry->endpoint_index, now);
   }
 
-  next_arrival_time_ = std::min({call_schedule_.get_next_time(), wave_time_, bulk_schedule_.get_next_time(), churn_schedule_.get_next_time(),
-                                 delayed_calls_.empty() ? crpc::TimePoint::max() : delayed_calls_.front().due_time});
+  next_arrival_time_ =
+      std::min({call_schedule_.get_next_time(), wave_time_, bulk_schedule_.get_next_time(),
+                churn_schedule_.get_next_time(),
+                delayed_calls_.empty() ? crpc::TimePoint::max() : delayed_calls_.front().due_time});
 }
 
 void LoadThread::issue_wave_call(crpc::TimePoint now) {
@@ -221,7 +229,8 @@ void LoadThread::finish_calls() {
   while (next_arrival_time_ < end_time_ && now < catch_up_deadline) now = run_iteration(now, now);
   results_.recorder.record_missed_arrivals(call_schedule_.count_remaining(end_time_));
   for (; wave_time_ < end_time_; wave_time_ += command_.wave_interval) {
-    results_.recorder.record_missed_arrivals(std::uint64_t{endpoint_count_} * command_.wave_calls - std::exchange(wave_call_index_, 0));
+    results_.recorder.record_missed_arrivals(std::uint64_t{endpoint_count_} * command_.wave_calls -
+                                             std::exchange(wave_call_index_, 0));
   }
 
   while (results_.recorder.has_outstanding_calls()) poll_idle();
@@ -234,33 +243,41 @@ void LoadThread::issue_call(SessionEntry& entry, crpc::TimePoint arrival_time) {
   const GeneratedCall call = generator_.generate_call(call_id);
   const crpc::ByteView message = encoder_.encode_fields(call.request, call.request_bytes);
   if (command_.resolve_unknown) {
-    call_options_.on_resolution = [this, call_id](const crpc::CallResult& result) { resolve_call(call_id, result); };
+    call_options_.on_resolution = [this, call_id](const crpc::CallResult& result) {
+      resolve_call(call_id, result);
+    };
   }
   IssueDelay issue_delay{};
   if (history_.is_enabled()) {
-    issue_delay = std::chrono::duration_cast<IssueDelay>(std::min<crpc::Duration>(read_clock() - arrival_time, IssueDelay::max()));
+    issue_delay = std::chrono::duration_cast<IssueDelay>(
+        std::min<crpc::Duration>(read_clock() - arrival_time, IssueDelay::max()));
   }
   results_.recorder.record_issue();
-  entry.session.call(call.request.get_method(), message, call_options_,
-                     PendingCall{call.request, &entry, arrival_time, call.request_bytes, issue_delay.count()});
+  entry.session.call(
+      call.request.get_method(), message, call_options_,
+      PendingCall{call.request, &entry, arrival_time, call.request_bytes, issue_delay.count()});
 }
 
 void LoadThread::complete_call(const PendingCall& call, const crpc::CallResult& result) {
   SessionEntry& entry = *call.entry;
   // A refusal may complete outside a poll, where the poller's time is stale.
-  const crpc::TimePoint now = history_.is_enabled() || !result.is_ok() ? read_clock() : poller_.get_completion_time();
+  const crpc::TimePoint now =
+      history_.is_enabled() || !result.is_ok() ? read_clock() : poller_.get_completion_time();
   const CallSample sample{entry.endpoint_index, entry.server_index, call.arrival_time, now};
   ++results_.executions[static_cast<std::size_t>(result.execution)];
   std::string_view status = "ok";
   if (!result.is_ok()) [[unlikely]] {
     status = to_string(result.status);
-    if (results_.recorder.record_error(sample, status)) results_.error_examples.emplace(status, result.get_error_message());
+    if (results_.recorder.record_error(sample, status))
+      results_.error_examples.emplace(status, result.get_error_message());
     if (command_.resolve_unknown && result.execution == crpc::Execution::kUnknown) ++unresolved_count_;
-  } else if (!results_.recorder.record_response(sample, call.request, call.request_bytes, result.response())) {
+  } else if (!results_.recorder.record_response(sample, call.request, call.request_bytes,
+                                                result.response())) {
     status = "wrong_response";
   }
   if (history_.is_enabled()) {
-    history_.write_row(call.request.call_id, status, result.execution, call.arrival_time + IssueDelay(call.issue_delay), now);
+    history_.write_row(call.request.call_id, status, result.execution,
+                       call.arrival_time + IssueDelay(call.issue_delay), now);
   }
 
   if (command_.depth == 0 || now >= end_time_) return;
@@ -271,18 +288,22 @@ void LoadThread::complete_call(const PendingCall& call, const crpc::CallResult& 
 void LoadThread::resolve_call(std::uint64_t call_id, const crpc::CallResult& result) {
   --unresolved_count_;
   ++results_.resolutions[static_cast<std::size_t>(result.execution)];
-  const bool is_wrong = result.is_ok() && !results_.recorder.audit_response(generator_.generate_call(call_id).request, result.response());
+  const bool is_wrong = result.is_ok() && !results_.recorder.audit_response(
+                                              generator_.generate_call(call_id).request, result.response());
   if (resolutions_.is_enabled()) {
-    resolutions_.write_row(call_id, is_wrong ? "wrong_response" : to_string(result.status), result.execution, {}, read_clock());
+    resolutions_.write_row(call_id, is_wrong ? "wrong_response" : to_string(result.status), result.execution,
+                           {}, read_clock());
   }
 }
 
 std::uint64_t LoadThread::issue_bulk(SessionEntry& entry, crpc::TimePoint arrival_time) {
   const BulkRequest& request = context_.bulk_requests[next_bulk_index_++ % context_.bulk_requests.size()];
   const std::uint64_t payload_bytes = request.fields.request_bytes + request.fields.response_bytes;
-  const auto complete_bulk = [this, &entry, arrival_time, payload_bytes](std::string_view status, std::string_view message) {
+  const auto complete_bulk = [this, &entry, arrival_time, payload_bytes](std::string_view status,
+                                                                         std::string_view message) {
     const crpc::TimePoint now = read_clock();
-    results_.recorder.record_bulk_completion({entry.endpoint_index, entry.server_index, arrival_time, now}, payload_bytes, status);
+    results_.recorder.record_bulk_completion({entry.endpoint_index, entry.server_index, arrival_time, now},
+                                             payload_bytes, status);
     if (status != "ok") results_.error_examples.emplace(status, message);
     if (command_.bulk_depth == 0 || now >= end_time_) return;
     SessionEntry& next_entry = draw_bulk_session(entry.endpoint_index);
@@ -290,7 +311,8 @@ std::uint64_t LoadThread::issue_bulk(SessionEntry& entry, crpc::TimePoint arriva
     issue_bulk(next_entry, now);
   };
   results_.recorder.record_bulk_issue();
-  issue_bulk_call(poller_.get_endpoint(entry.endpoint_index), entry.session, request, {.timeout = command_.timeout}, complete_bulk);
+  issue_bulk_call(poller_.get_endpoint(entry.endpoint_index), entry.session, request,
+                  {.timeout = command_.timeout}, complete_bulk);
   return payload_bytes;
 }
 

@@ -10,8 +10,10 @@ Backup::Backup(AccountTable& accounts, bool is_designated)
       status_{.account_count = accounts.get_account_count()} {}
 
 void Backup::register_methods(crpc::Server& server) {
-  const auto register_member = [&](crpc::MethodId method, void (Backup::*handler)(crpc::ServerCall&), crpc::Dispatch dispatch) {
-    server.register_method(method, [this, handler](crpc::ServerCall call) { (this->*handler)(call); }, dispatch);
+  const auto register_member = [&](crpc::MethodId method, void (Backup::*handler)(crpc::ServerCall&),
+                                   crpc::Dispatch dispatch) {
+    server.register_method(
+        method, [this, handler](crpc::ServerCall call) { (this->*handler)(call); }, dispatch);
   };
   register_member(kStatusMethod, &Backup::report_status, crpc::Dispatch::kInline);
   register_member(kCommitMethod, &Backup::commit_records, crpc::Dispatch::kInline);
@@ -77,7 +79,8 @@ bool Backup::admit_records(crpc::ServerCall& call, ReplicaState expected_state) 
   if (parse_value<RecordsHeader>(call.request()).primary_id != status_.primary_id) {
     call.refuse("the sender is not the attached primary");
   } else if (status_.state != expected_state) {
-    call.refuse(status_.state == ReplicaState::kComplete ? "the backup is already complete" : "the backup is incomplete");
+    call.refuse(status_.state == ReplicaState::kComplete ? "the backup is already complete"
+                                                         : "the backup is incomplete");
   }
   return static_cast<bool>(call);
 }

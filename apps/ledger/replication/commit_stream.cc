@@ -16,8 +16,10 @@ CommitStream::CommitStream(Primary& primary, crpc::Endpoint& endpoint)
       open_batch_(allocate_batch()) {}
 
 const char* CommitStream::admit_call() const {
-  if (!primary_.is_synchronized() || failed_batch_count_ > 0) return "the primary is not synchronized with its backup";
-  if (outstanding_batch_count_ >= kMaxOutstandingBatches) return "the primary's queue of unconfirmed batches is full";
+  if (!primary_.is_synchronized() || failed_batch_count_ > 0)
+    return "the primary is not synchronized with its backup";
+  if (outstanding_batch_count_ >= kMaxOutstandingBatches)
+    return "the primary's queue of unconfirmed batches is full";
   return nullptr;
 }
 
@@ -38,7 +40,8 @@ CommitStream::Batch* CommitStream::allocate_batch() {
 
 // A task instead of an immediate flush, so that the calls of one receive batch share a commit.
 void CommitStream::schedule_flush() {
-  if (is_flush_scheduled_ || outstanding_batch_count_ >= kPipelineDepth || open_batch_->records.empty()) return;
+  if (is_flush_scheduled_ || outstanding_batch_count_ >= kPipelineDepth || open_batch_->records.empty())
+    return;
   is_flush_scheduled_ = true;
   endpoint_.schedule_task({}, [this] {
     is_flush_scheduled_ = false;
@@ -65,7 +68,8 @@ void CommitStream::complete_batch(Batch& batch, crpc::Status status) {
     if (!std::exchange(batch.has_failed, true)) ++failed_batch_count_;
     return endpoint_.schedule_task(kRetryDelay, [this, &batch] { send_batch(batch); });
   }
-  for (PendingReply& reply : batch.replies) reply.call.respond(encoder_.encode_fields(reply.response, reply.response_bytes));
+  for (PendingReply& reply : batch.replies)
+    reply.call.respond(encoder_.encode_fields(reply.response, reply.response_bytes));
   if (std::exchange(batch.has_failed, false)) --failed_batch_count_;
   batch.records.clear();
   batch.replies.clear();

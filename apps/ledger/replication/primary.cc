@@ -47,7 +47,8 @@ void Primary::supervise_backup() {
   while (!is_stopping_ && !is_superseded_) {
     check_backup();
     const crpc::TimePoint next_check_time = read_clock() + kCheckInterval;
-    for (auto now = read_clock(); now < next_check_time; now = read_clock()) endpoint_.run_once(next_check_time - now);
+    for (auto now = read_clock(); now < next_check_time; now = read_clock())
+      endpoint_.run_once(next_check_time - now);
   }
   if (state_ != ReplicaState::kComplete || is_superseded_) return;
   // The backup may have restarted since the last check, and the current session would not follow it.
@@ -58,7 +59,8 @@ void Primary::supervise_backup() {
 void Primary::check_backup() try {
   if (!session_) session_ = endpoint_.open_session(backup_address_, {.pin_incarnation = true});
   synchronize_replicas();
-  if (!is_synchronized_.exchange(true)) log_message(fmt::format("synchronized with backup {}", backup_address_.to_string()));
+  if (!is_synchronized_.exchange(true))
+    log_message(fmt::format("synchronized with backup {}", backup_address_.to_string()));
   next_log_time_ = {};
 } catch (const crpc::Error& error) {
   is_synchronized_ = false;
@@ -71,15 +73,19 @@ void Primary::check_backup() try {
 void Primary::synchronize_replicas() {
   const auto backup = parse_value<BackupStatus>(call_backup(kStatusMethod, {}).get_view());
   if (backup.account_count != table_.get_account_count()) {
-    throw crpc::Error(fmt::format("it has --accounts {}; expected {}", backup.account_count, table_.get_account_count()));
+    throw crpc::Error(
+        fmt::format("it has --accounts {}; expected {}", backup.account_count, table_.get_account_count()));
   }
   if (has_attached_ && backup.primary_id != 0 && backup.primary_id != id_) {
     is_superseded_ = true;
-    throw crpc::Error("another primary has attached to it, so this process has stale data and must be stopped");
+    throw crpc::Error(
+        "another primary has attached to it, so this process has stale data and must be stopped");
   }
   const bool is_new_ledger = state_ == ReplicaState::kEmpty && backup.state == ReplicaState::kEmpty;
   if (!is_new_ledger && state_ != ReplicaState::kComplete && backup.state != ReplicaState::kComplete) {
-    throw crpc::Error("neither replica is complete, because one failed while the other was catching up; restart both for an empty ledger");
+    throw crpc::Error(
+        "neither replica is complete, because one failed while the other was catching up; restart both for "
+        "an empty ledger");
   }
   // From here on this process knows that data exists, and never starts a new ledger.
   if (state_ == ReplicaState::kEmpty && !is_new_ledger) state_ = ReplicaState::kPartial;

@@ -16,7 +16,7 @@ inline constexpr crpc::MethodId kStatusMethod = 16;      ///< Empty request; ret
 inline constexpr crpc::MethodId kAttachMethod = 17;      ///< AttachRequest.
 inline constexpr crpc::MethodId kCommitMethod = 18;      ///< RecordsHeader and records.
 inline constexpr crpc::MethodId kWriteChunkMethod = 19;  ///< RecordsHeader and records.
-inline constexpr crpc::MethodId kReadChunkMethod = 20;   ///< RecordsHeader; returns RecordsHeader and records.
+inline constexpr crpc::MethodId kReadChunkMethod = 20;  ///< RecordsHeader; returns RecordsHeader and records.
 
 /// How much of the confirmed data a replica holds.
 enum class ReplicaState : std::uint32_t { kEmpty, kPartial, kComplete };
@@ -63,7 +63,8 @@ inline crpc::Buffer encode_records(const RecordsHeader& header, std::span<const 
 template <class Value>
 Value parse_value(crpc::ByteView message) {
   if (message.size() < sizeof(Value)) {
-    throw crpc::Error(fmt::format("replication message has {} bytes; expected at least {}", message.size(), sizeof(Value)));
+    throw crpc::Error(
+        fmt::format("replication message has {} bytes; expected at least {}", message.size(), sizeof(Value)));
   }
   return load_value<Value>(message);
 }

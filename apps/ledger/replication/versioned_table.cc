@@ -27,7 +27,8 @@ void VersionedTable::merge_records(crpc::ByteView message) {
     const auto record = parse_value<AccountRecord>(message.subspan(offset));
     const std::uint32_t account = record.account;
     if (account >= get_account_count()) {
-      throw crpc::Error(fmt::format("replicated account {} is beyond the account count {}", account, get_account_count()));
+      throw crpc::Error(
+          fmt::format("replicated account {} is beyond the account count {}", account, get_account_count()));
     }
     std::int64_t version = lock_account(account);
     if (record.version > version) {

@@ -9,7 +9,8 @@ namespace ledger {
 /// Adds to each account of a table a version that counts its updates. Thread-safe.
 class VersionedTable {
  public:
-  explicit VersionedTable(AccountTable& accounts) : accounts_(accounts), versions_(accounts.get_account_count(), 0) {}
+  explicit VersionedTable(AccountTable& accounts)
+      : accounts_(accounts), versions_(accounts.get_account_count(), 0) {}
 
   std::uint32_t get_account_count() const { return accounts_.get_account_count(); }
 
@@ -24,7 +25,9 @@ class VersionedTable {
  private:
   /// Returns the account's version.
   std::int64_t lock_account(std::uint32_t account);
-  void unlock_account(std::uint32_t account, std::int64_t version) { versions_[account].store(version, std::memory_order_release); }
+  void unlock_account(std::uint32_t account, std::int64_t version) {
+    versions_[account].store(version, std::memory_order_release);
+  }
 
   AccountTable& accounts_;
   /// A negative value means that the account is locked.

@@ -20,8 +20,9 @@ class ChunkSender {
   };
 
   /// `chunks` and `counters` outlive the sender.
-  ChunkSender(crpc::Endpoint& endpoint, std::span<const crpc::Address> peers, std::span<const BulkRequest> chunks,
-              double bytes_per_second, std::uint64_t seed, Counters& counters);
+  ChunkSender(crpc::Endpoint& endpoint, std::span<const crpc::Address> peers,
+              std::span<const BulkRequest> chunks, double bytes_per_second, std::uint64_t seed,
+              Counters& counters);
 
   void stop_sending() { is_stopped_ = true; }
 

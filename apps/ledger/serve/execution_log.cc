@@ -9,7 +9,8 @@
 namespace ledger {
 
 ExecutionLog::ExecutionLog(const std::string& path)
-    : file_(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666), fmt::format("--execution-log: cannot open '{}'", path)) {
+    : file_(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666),
+            fmt::format("--execution-log: cannot open '{}'", path)) {
   if (flock(file_.get_number(), LOCK_EX | LOCK_NB) != 0) {
     throw fmt::system_error(errno, "--execution-log: another process is writing '{}'", path);
   }
@@ -22,7 +23,8 @@ bool ExecutionLog::Writer::map_next_block() {
   // Allocating first turns a full disk into an error instead of SIGBUS.
   errno = posix_fallocate(log_.file_.get_number(), offset, kBlockBytes);
   if (errno != 0) return false;
-  void* block = mmap(nullptr, kBlockBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE, log_.file_.get_number(), offset);
+  void* block = mmap(nullptr, kBlockBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE,
+                     log_.file_.get_number(), offset);
   if (block == MAP_FAILED) return false;
   ++log_.block_count_;
   unmap_block();

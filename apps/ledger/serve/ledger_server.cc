@@ -27,8 +27,11 @@ LedgerServer::LedgerServer(const ServeCommand& command)
     primary_.emplace(accounts_, crpc::Address::resolve(command.backup_address), endpoint_options_);
   }
   server_.register_method(kPingMethod, [](crpc::ServerCall call) { call.respond(crpc::ByteView()); });
-  server_.register_method(kSlowAccountMethod, [this](crpc::ServerCall call) { handle_slow_call(call); }, crpc::Dispatch::kWorkerPool);
-  server_.run_on_endpoints([this](crpc::Endpoint& endpoint, std::size_t index) { set_up_thread(endpoint, threads_[index]); });
+  server_.register_method(
+      kSlowAccountMethod, [this](crpc::ServerCall call) { handle_slow_call(call); },
+      crpc::Dispatch::kWorkerPool);
+  server_.run_on_endpoints(
+      [this](crpc::Endpoint& endpoint, std::size_t index) { set_up_thread(endpoint, threads_[index]); });
   if (!command.chunk_peers.empty() && command.chunk_rate > 0) start_chunk_senders();
   start_time_ = read_clock();
   server_.start();
@@ -37,25 +40,31 @@ LedgerServer::LedgerServer(const ServeCommand& command)
 void LedgerServer::set_up_thread(crpc::Endpoint& endpoint, ThreadState& thread) {
   if (execution_log_) thread.log_writer.emplace(*execution_log_);
   if (primary_) thread.commit_stream = std::make_unique<CommitStream>(*primary_, endpoint);
-  endpoint.register_method(kAccountMethod, [this, &thread](crpc::ServerCall call) { handle_account_call(thread, call); });
-  endpoint.register_method(kBulkMethod, [this, &thread, &endpoint](crpc::ServerCall call) { handle_bulk_call(thread, endpoint, call); });
+  endpoint.register_method(kAccountMethod,
+                           [this, &thread](crpc::ServerCall call) { handle_account_call(thread, call); });
+  endpoint.register_method(kBulkMethod, [this, &thread, &endpoint](crpc::ServerCall call) {
+    handle_bulk_call(thread, endpoint, call);
+  });
 }
 
 void LedgerServer::start_chunk_senders() {
   std::vector<crpc::Address> peers(command_.chunk_peers.size());
-  std::transform(command_.chunk_peers.begin(), command_.chunk_peers.end(), peers.begin(), crpc::Address::resolve);
+  std::transform(command_.chunk_peers.begin(), command_.chunk_peers.end(), peers.begin(),
+                 crpc::Address::resolve);
   chunks_ = build_bulk_requests(command_.chunk_bytes, {kHeaderBytes, kHeaderBytes});
   Random seeds(command_.process.seed, get_address().port);
   server_.run_on_endpoints([&](crpc::Endpoint& endpoint, std::size_t index) {
     threads_[index].chunk_sender = std::make_unique<ChunkSender>(
-        endpoint, peers, chunks_, command_.chunk_rate / command_.process.thread_count, seeds.draw_bits(), threads_[index].chunk_counters);
+        endpoint, peers, chunks_, command_.chunk_rate / command_.process.thread_count, seeds.draw_bits(),
+        threads_[index].chunk_counters);
   });
 }
 
 void LedgerServer::handle_account_call(ThreadState& thread, crpc::ServerCall& call) {
   const std::optional<Request> request = decode_request(call.request());
   if (!request) return reject_request(thread, call);
-  const char* refusal = thread.commit_stream ? thread.commit_stream->admit_call() : backup_->admit_operation(request->operation);
+  const char* refusal = thread.commit_stream ? thread.commit_stream->admit_call()
+                                             : backup_->admit_operation(request->operation);
   if (refusal != nullptr) return call.refuse(refusal);
   if (thread.log_writer && !thread.log_writer->append_call_id(request->call_id)) {
     return call.refuse(fmt::system_error(errno, "cannot extend the execution log").what());
@@ -71,24 +80,26 @@ void LedgerServer::handle_account_call(ThreadState& thread, crpc::ServerCall& ca
 
 // The worker only sleeps. An endpoint thread applies the call, so a one-thread server needs no atomics.
 void LedgerServer::handle_slow_call(crpc::ServerCall& call) {
-  if (const auto request = decode_request(call.request())) std::this_thread::sleep_for(crpc::Duration(request->handler_ns));
-  server_.post_task(0, [this, deferred = std::make_shared<crpc::ServerCall>(std::move(call))](crpc::Endpoint&) {
-    handle_account_call(threads_.front(), *deferred);
-  });
+  if (const auto request = decode_request(call.request()))
+    std::this_thread::sleep_for(crpc::Duration(request->handler_ns));
+  server_.post_task(0, [this, deferred = std::make_shared<crpc::ServerCall>(std::move(call))](
+                           crpc::Endpoint&) { handle_account_call(threads_.front(), *deferred); });
 }
 
 void LedgerServer::handle_bulk_call(ThreadState& thread, crpc::Endpoint& endpoint, crpc::ServerCall& call) {
   const std::optional<BulkFields> fields = decode_bulk_header(call.request());
   if (!fields) return reject_request(thread, call);
   const auto deferred = std::make_shared<crpc::ServerCall>(std::move(call));
-  verify_in_slices(endpoint, deferred->share_request(), [this, &thread, &endpoint, deferred, fields](bool is_intact) {
-    if (!is_intact) return reject_request(thread, *deferred);
-    thread.received_chunk_bytes += deferred->request().size();
-    send_bulk_response(endpoint, deferred, *fields);
-  });
+  verify_in_slices(endpoint, deferred->share_request(),
+                   [this, &thread, &endpoint, deferred, fields](bool is_intact) {
+                     if (!is_intact) return reject_request(thread, *deferred);
+                     thread.received_chunk_bytes += deferred->request().size();
+                     send_bulk_response(endpoint, deferred, *fields);
+                   });
 }
 
-void LedgerServer::send_bulk_response(crpc::Endpoint& endpoint, const std::shared_ptr<crpc::ServerCall>& call, const BulkFields& fields) {
+void LedgerServer::send_bulk_response(crpc::Endpoint& endpoint, const std::shared_ptr<crpc::ServerCall>& call,
+                                      const BulkFields& fields) {
   const crpc::Buffer response = bulk_responses_.build_response_slice(fields);
   if (!response.empty()) return call->respond(response);
   endpoint.schedule_task({}, [this, &endpoint, call, fields] { send_bulk_response(endpoint, call, fields); });
@@ -96,7 +107,8 @@ void LedgerServer::send_bulk_response(crpc::Endpoint& endpoint, const std::share
 
 void LedgerServer::reject_request(ThreadState& thread, crpc::ServerCall& call) {
   ++thread.invalid_request_count;
-  call.refuse(fmt::format("the request of {} bytes is not a valid ledger message", call.request().size()), crpc::Status::kInvalidMessage);
+  call.refuse(fmt::format("the request of {} bytes is not a valid ledger message", call.request().size()),
+              crpc::Status::kInvalidMessage);
 }
 
 void LedgerServer::set_credentials(const crpc::Credentials& credentials) {

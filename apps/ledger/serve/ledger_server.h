@@ -47,7 +47,8 @@ class LedgerServer {
   void handle_account_call(ThreadState& thread, crpc::ServerCall& call);
   void handle_slow_call(crpc::ServerCall& call);
   void handle_bulk_call(ThreadState& thread, crpc::Endpoint& endpoint, crpc::ServerCall& call);
-  void send_bulk_response(crpc::Endpoint& endpoint, const std::shared_ptr<crpc::ServerCall>& call, const BulkFields& fields);
+  void send_bulk_response(crpc::Endpoint& endpoint, const std::shared_ptr<crpc::ServerCall>& call,
+                          const BulkFields& fields);
   static void reject_request(ThreadState& thread, crpc::ServerCall& call);
 
   ServeCommand command_;

@@ -18,10 +18,12 @@ using namespace std::chrono_literals;
 constexpr crpc::Duration kSynchronizationWait = 1s;
 
 void reload_key_file(const ServeCommand& command, LedgerServer& server) try {
-  if (command.endpoint.is_insecure) return log_message("SIGHUP ignored: --insecure has no key file to reload");
+  if (command.endpoint.is_insecure)
+    return log_message("SIGHUP ignored: --insecure has no key file to reload");
   const auto credentials = crpc::Credentials::load_file(command.endpoint.key_file);
   server.set_credentials(credentials);
-  print_line(fmt::format("reloaded {} keys from {}", credentials.get_keys().size(), command.endpoint.key_file));
+  print_line(
+      fmt::format("reloaded {} keys from {}", credentials.get_keys().size(), command.endpoint.key_file));
 } catch (const crpc::Error& error) {
   log_message(fmt::format("keeping the previous keys: {}", error.what()));
 }
@@ -43,7 +45,8 @@ int run_serve(const ServeCommand& command) {
   }
 
   if (!server.shut_down(command.drain_timeout)) {
-    log_message(fmt::format("calls or connections remained after --drain-timeout-ms {}", 1e3 * to_seconds(command.drain_timeout)));
+    log_message(fmt::format("calls or connections remained after --drain-timeout-ms {}",
+                            1e3 * to_seconds(command.drain_timeout)));
   }
   nlohmann::json statistics = server.collect_statistics();
   statistics["balance_digest"] = server.compute_balance_digest();

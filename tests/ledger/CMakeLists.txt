@@ -1,0 +1,5 @@
+if(TARGET crpc-ledger)
+  crpc_add_test(ledger_test ledger_commands)
+  target_compile_definitions(ledger_test PRIVATE LEDGER_EXECUTABLE="$<TARGET_FILE:crpc-ledger>")
+  add_dependencies(ledger_test crpc-ledger)
+endif()

@@ -1,0 +1,219 @@
+#include <deque>
+
+#include "ledger/ledger_fixture.h"
+#include "replication/protocol.h"
+
+namespace ledger {
+namespace {
+
+constexpr Request kCredit{.amount = 5, .operation = Operation::kCredit};
+
+/// Keeps one call outstanding on one account and checks each response against a model of the balance.
+/// Every amount is a different bit from those of the credits with an unknown outcome, so a response shows
+/// exactly which of them were applied.
+class AccountChecker {
+ public:
+  AccountChecker(crpc::Session session, std::uint32_t account)
+      : session_(std::move(session)), account_(account), random_(account) {}
+
+  void issue_call() {
+    const auto amount = static_cast<std::uint16_t>((1U << random_.draw_below(16)) & ~unknown_credits_);
+    const Request request{random_.draw_bits(), account_, amount,
+                          random_.draw_below(3) == 0 ? Operation::kLookup : Operation::kCredit};
+    session_.call(kAccountMethod, encoder_.encode_fields(request, kHeaderBytes), {.timeout = 300ms},
+                  [this, request](const crpc::CallResult& result) { check_result(request, result); });
+  }
+
+  std::uint64_t success_count = 0;
+
+ private:
+  void check_result(const Request& request, const crpc::CallResult& result) {
+    if (result.status == crpc::Status::kClosed) return;
+    if (!result.is_ok()) {
+      if (result.execution != crpc::Execution::kNotExecuted) unknown_credits_ |= request.get_delta();
+      return crpc::Endpoint::get_current()->schedule_task(2ms, [this] { issue_call(); });
+    }
+    const std::optional<Response> response = decode_response(request, result.response());
+    ASSERT_TRUE(response);
+    const std::int64_t surplus = response->balance - balance_ - request.get_delta();
+    ASSERT_GE(surplus, 0) << "account " << account_ << " lost a confirmed update";
+    ASSERT_EQ(surplus & ~unknown_credits_, 0)
+        << "account " << account_ << " has a repeated or refused update";
+    unknown_credits_ &= ~surplus;
+    balance_ = response->balance;
+    ++success_count;
+    issue_call();
+  }
+
+  crpc::Session session_;
+  std::uint32_t account_;
+  Random random_;
+  MessageEncoder encoder_;
+  std::int64_t balance_ = kInitialBalance;
+  std::int64_t unknown_credits_ = 0;
+};
+
+class Replication : public LedgerFixture {
+ protected:
+  ServerProcess start_replica(const Arguments& arguments = {}) {
+    return start_server(
+        join_arguments({"--threads=2", "--faults=loss=0.01,duplicate=0.01,reorder=0.01"}, arguments));
+  }
+
+  /// Repeats a lookup until it succeeds.
+  std::int64_t read_balance(const ServerProcess& server) {
+    std::optional<Response> response;
+    EXPECT_TRUE(wait_until([&] {
+      response = decode_response({}, call_server(client, server, {}).response());
+      return response.has_value();
+    }));
+    return response ? response->balance : -1;
+  }
+
+  /// Repeats kCredit while the primary refuses it.
+  crpc::Execution execute_credit(const ServerProcess& server, crpc::Duration timeout = kTestTimeout) {
+    crpc::Execution execution{};
+    EXPECT_TRUE(wait_until([&] {
+      execution = call_server(client, server, kCredit, timeout).execution;
+      return execution != crpc::Execution::kNotExecuted;
+    }));
+    return execution;
+  }
+
+  ServerProcess backup = start_replica();
+  ServerProcess primary = start_replica({"--replicate-to", backup.get_address()});
+};
+
+TEST_F(Replication, KillingEitherReplicaUnderLoadLosesAndRepeatsNothing) {
+  std::deque<AccountChecker> checkers;
+  std::array endpoints{crpc::Endpoint({.credentials = key}), crpc::Endpoint({.credentials = key})};
+  // The background load uses accounts 0 to 999, and the checkers use later ones.
+  ChildProcess load =
+      start_load(primary.get_address(), {"--seconds=600", "--depth=64", "--endpoints=2", "--accounts=1000"});
+  for (std::uint32_t index = 0; index < 64; ++index) {
+    checkers.emplace_back(endpoints[index % 2].open_session(primary.get_address()), 1000 + index * 15'000)
+        .issue_call();
+  }
+  const auto run_checkers = [&](crpc::Duration duration, std::uint64_t expected_count) {
+    for (AccountChecker& checker : checkers) checker.success_count = 0;
+    for (const crpc::TimePoint deadline = read_clock() + duration;
+         read_clock() < deadline && !HasFailure();) {
+      for (crpc::Endpoint& endpoint : endpoints) endpoint.run_once(100us);
+      if (std::all_of(checkers.begin(), checkers.end(),
+                      [&](const auto& checker) { return checker.success_count >= expected_count; }))
+        return true;
+    }
+    return false;
+  };
+
+  ASSERT_TRUE(run_checkers(kTestTimeout, 20));
+  for (int round = 0; round < 9; ++round) {
+    ServerProcess& replica = round % 3 == 1 ? backup : primary;
+    // In every third round the primary dies with updates that the backup has not confirmed.
+    if (round % 3 == 2) {
+      backup.pause_process();
+      EXPECT_FALSE(run_checkers(400ms, 20));
+    }
+    replica.kill_process();
+    if (round % 3 == 2) backup.get_process().send_signal(SIGCONT);
+    EXPECT_FALSE(run_checkers(round * 5ms, 20));
+    replica.start_process();
+    ASSERT_TRUE(run_checkers(kTestTimeout, 20)) << "round " << round;
+  }
+}
+
+TEST_F(Replication, RollingRestartKeepsEveryUpdateAndLeavesNoUnknownOutcome) {
+  ChildProcess load = start_load(primary.get_address(),
+                                 {"--seconds=600", "--depth=32", "--endpoints=4", "--timeout-ms=60000"});
+  for (ServerProcess* replica : {&primary, &backup, &primary, &backup, &primary}) {
+    ASSERT_TRUE(wait_for_statistic(primary, "handler_runs", 2000));
+    replica->stop_process();
+    replica->start_process();
+  }
+  ASSERT_TRUE(wait_for_statistic(primary, "handler_runs", 2000));
+  load.send_signal(SIGINT);
+  const auto results = finish_load(load);
+  EXPECT_EQ(results["executions"]["unknown"], 0) << results["error_examples"];
+  EXPECT_EQ(results["balance_digest"], primary.stop_process()["balance_digest"]);
+  EXPECT_EQ(results["balance_digest"], backup.stop_process()["balance_digest"]);
+}
+
+TEST_F(Replication, SnapshotOfSeveralChunksTravelsInBothDirections) {
+  // Seeds the backup directly, because 300,000 calls would be slow under sanitizers.
+  read_balance(primary);
+  primary.kill_process();
+  std::vector<AccountRecord> records;
+  std::uint64_t expected_digest = 0;
+  for (std::uint32_t account = 0; account < kDefaultAccountCount; account += 3) {
+    records.push_back({account, 1, kInitialBalance + account + 1});
+    expected_digest += compute_update_digest(account, account + 1);
+  }
+  const crpc::Session session = client.open_session(backup.get_address());
+  const auto status = parse_value<BackupStatus>(
+      session.call_blocking(kStatusMethod, crpc::ByteView(), {kTestTimeout}).response());
+  ASSERT_TRUE(
+      session.call_blocking(kCommitMethod, encode_records({status.primary_id}, records), {kTestTimeout})
+          .is_ok());
+
+  for (ServerProcess* replica : {&primary, &backup, &primary}) {
+    replica->kill_process();
+    replica->start_process();
+    EXPECT_EQ(read_balance(primary), kInitialBalance + 1);
+  }
+  EXPECT_EQ(primary.stop_process()["balance_digest"], expected_digest);
+}
+
+TEST_F(Replication, LookupDoesNotShowAnUpdateThatTheBackupLacks) {
+  ASSERT_EQ(read_balance(primary), kInitialBalance);
+  backup.pause_process();
+  ASSERT_EQ(execute_credit(primary, 100ms), crpc::Execution::kUnknown);
+  EXPECT_FALSE(call_server(client, primary, {}, 100ms).is_ok());
+  backup.get_process().send_signal(SIGCONT);
+  const std::int64_t balance = read_balance(primary);
+  primary.kill_process();
+  EXPECT_EQ(read_balance(backup), balance);
+}
+
+TEST_F(Replication, RestartedPrimaryRefusesCallsUntilItHasCaughtUp) {
+  ASSERT_EQ(execute_credit(primary), crpc::Execution::kExecuted);
+  backup.pause_process();
+  primary.kill_process();
+  primary.start_process();
+  crpc::Endpoint new_client({.credentials = key});
+  EXPECT_EQ(call_server(new_client, primary, {}).status, crpc::Status::kUnavailable);
+  backup.get_process().send_signal(SIGCONT);
+  EXPECT_EQ(read_balance(primary), kInitialBalance + kCredit.amount);
+}
+
+TEST_F(Replication, SupersededPrimaryConfirmsNothing) {
+  ASSERT_EQ(execute_credit(primary), crpc::Execution::kExecuted);
+  primary.pause_process();
+  ServerProcess replacement = start_replica({"--replicate-to", backup.get_address()});
+  ASSERT_EQ(execute_credit(replacement), crpc::Execution::kExecuted);
+  primary.get_process().send_signal(SIGCONT);
+  for (int attempt = 0; attempt < 3; ++attempt)
+    EXPECT_FALSE(call_server(client, primary, kCredit, 200ms).is_ok());
+  EXPECT_EQ(read_balance(backup), kInitialBalance + 2 * kCredit.amount);
+}
+
+TEST_F(Replication, RolesProtectExistingData) {
+  read_balance(primary);
+  EXPECT_THAT(call_server(client, backup, kCredit).get_error_message(), testing::HasSubstr("lookups only"));
+  EXPECT_EQ(call_server(client, start_server({"--backup"}), {}).status, crpc::Status::kUnavailable);
+
+  ServerProcess standalone = start_server();
+  ASSERT_EQ(execute_credit(standalone), crpc::Execution::kExecuted);
+  ServerProcess smaller = start_server({"--accounts=10"});
+  ServerProcess incomplete = start_server();
+  ASSERT_TRUE(client.open_session(incomplete.get_address())
+                  .call_blocking(kAttachMethod, view_value(AttachRequest{0, 1, 0}), {kTestTimeout})
+                  .is_ok());
+  for (const ServerProcess* target : {&standalone, &smaller, &incomplete}) {
+    EXPECT_EQ(call_server(client, start_server({"--replicate-to", target->get_address()}), {}).status,
+              crpc::Status::kUnavailable);
+  }
+  EXPECT_EQ(read_balance(standalone), kInitialBalance + kCredit.amount);
+}
+
+}  // namespace
+}  // namespace ledger

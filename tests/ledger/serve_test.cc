@@ -1,0 +1,76 @@
+#include <fstream>
+
+#include "ledger/ledger_fixture.h"
+#include "workload/bulk.h"
+
+namespace ledger {
+namespace {
+
+using Serve = LedgerFixture;
+
+TEST_F(Serve, RollingRestartUnderLoadLeavesNoUnknownOutcome) {
+  const Arguments arguments{"--threads=2", "--faults=loss=0.01", "--drain-timeout-ms=10000"};
+  std::array servers{start_server(arguments), start_server(arguments)};
+  ChildProcess load = start_load(servers[0].get_address() + "," + servers[1].get_address(),
+                                 {"--seconds=600", "--depth=8", "--endpoints=6", "--timeout-ms=60000",
+                                  "--faults=loss=0.01", "--slow-fraction=0.01", "--slow-handler-us=2000"});
+  std::uint64_t digest = 0;
+  for (int round = 0; round < 3; ++round) {
+    for (ServerProcess& server : servers) {
+      ASSERT_TRUE(wait_for_statistic(server, "handler_runs", 2000));
+      digest += server.stop_process()["balance_digest"].get<std::uint64_t>();
+      server.start_process();
+    }
+  }
+  load.send_signal(SIGINT);
+  const auto results = finish_load(load);
+  for (ServerProcess& server : servers)
+    digest += server.stop_process()["balance_digest"].get<std::uint64_t>();
+  EXPECT_EQ(results["executions"]["unknown"], 0) << results["error_examples"];
+  EXPECT_EQ(results["balance_digest"], digest);
+}
+
+TEST_F(Serve, SighupReplacesTheKeyButKeepsItIfTheFileIsInvalid) {
+  ServerProcess server = start_server();
+  std::ofstream(directory / "key") << "not a key\n";
+  server.get_process().send_signal(SIGHUP);
+  server.query_statistics();  // SIGHUP has the lower number, so it is handled first.
+  EXPECT_TRUE(call_server(client, server, {}).is_ok());
+
+  const auto new_key = crpc::ClusterKey::generate();
+  std::filesystem::remove(directory / "key");
+  new_key.save_file(directory / "key");
+  server.get_process().send_signal(SIGHUP);
+  server.get_process().read_line("reloaded");
+  crpc::Endpoint new_key_client({.credentials = new_key});
+  crpc::Endpoint old_key_client({.credentials = key});
+  EXPECT_TRUE(call_server(new_key_client, server, {}).is_ok());
+  EXPECT_EQ(call_server(old_key_client, server, {}, 200ms).execution, crpc::Execution::kNotExecuted);
+}
+
+TEST_F(Serve, RefusesCorruptRequests) {
+  ServerProcess server = start_server();
+  const crpc::Session session = client.open_session(server.get_address());
+  const crpc::Buffer chunk = build_bulk_requests({500'000, 500'000}, {32, 32}).front().message;
+  chunk.data()[chunk.size() - 1] ^= std::byte{1};
+  for (const crpc::MethodId method : {kAccountMethod, kSlowAccountMethod, kBulkMethod}) {
+    for (const crpc::Buffer& request : {crpc::Buffer(), chunk}) {
+      EXPECT_EQ(session.call_blocking(method, request, {.timeout = kTestTimeout}).status,
+                crpc::Status::kInvalidMessage);
+    }
+  }
+  EXPECT_EQ(server.query_statistics()["invalid_requests"], 6);
+}
+
+TEST_F(Serve, SendsChunksToItsPeer) {
+  ServerProcess receiver = start_server();
+  ServerProcess sender = start_server({"--chunk-peers", receiver.get_address(), "--chunk-rate=5e6",
+                                       "--chunk-bytes=65536-200000", "--threads=2"});
+  ASSERT_TRUE(wait_for_statistic(sender, "chunk_bytes_sent", 1'000'000));
+  const auto statistics = sender.stop_process();
+  EXPECT_GE(statistics["chunk_bytes_due"], statistics["chunk_bytes_sent"]);
+  EXPECT_GE(receiver.stop_process()["chunk_bytes_received"], statistics["chunk_bytes_sent"]);
+}
+
+}  // namespace
+}  // namespace ledger
