@@ -56,7 +56,7 @@ crpc::Buffer BulkResponseCache::build_response_slice(const BulkFields& fields) {
   }
   const std::size_t slice_bytes = std::min(kSliceBytes, fields.response_bytes - entry.built_bytes);
   fill_padding({entry.message.data() + entry.built_bytes, slice_bytes},
-               get_padding_position(fields.variant) + entry.built_bytes);
+               get_padding_position(fields.variant) + entry.built_bytes - kHeaderBytes);
   entry.built_bytes += slice_bytes;
   return entry.built_bytes == fields.response_bytes ? entry.message : crpc::Buffer();
 }
