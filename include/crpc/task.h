@@ -29,7 +29,6 @@ struct TaskValue<void> {
 
 /// A coroutine that starts at once and frees itself.
 struct DetachedTask {
-  // NOLINTBEGIN(readability-identifier-naming, readability-convert-member-functions-to-static)
   struct promise_type {
     DetachedTask get_return_object() { return {}; }
     std::suspend_never initial_suspend() noexcept { return {}; }
@@ -37,7 +36,6 @@ struct DetachedTask {
     void return_void() {}
     void unhandled_exception() { std::terminate(); }
   };
-  // NOLINTEND(readability-identifier-naming, readability-convert-member-functions-to-static)
 };
 
 }  // namespace detail
@@ -47,7 +45,7 @@ struct DetachedTask {
 template <class Value = void>
 class [[nodiscard]] Task {
  public:
-  struct promise_type : detail::TaskValue<Value> {  // NOLINT(readability-identifier-naming)
+  struct promise_type : detail::TaskValue<Value> {
     struct FinalAwaiter : std::suspend_always {
       void await_suspend(std::coroutine_handle<promise_type> coroutine) noexcept {
         promise_type& promise = coroutine.promise();
@@ -113,12 +111,8 @@ DetachedTask run_and_notify(Task<Value>& task, Function on_completion) {
   on_completion();
 }
 
-inline void check_sync_wait_allowed() {
-  if (Endpoint::get_current() != nullptr) {
-    throw Error(
-        "sync_wait blocks, so it must not be called on an endpoint thread; use co_await or spawn_task");
-  }
-}
+/// Throws Error, naming `function_name`, on an endpoint thread.
+void check_blocking_allowed(std::string_view function_name);
 
 }  // namespace detail
 
@@ -130,7 +124,7 @@ inline void spawn_task(Task<> task) { detail::run_detached(std::move(task)); }
 /// use the sessions of a Client. Throws Error on an endpoint thread.
 template <class Value>
 Value sync_wait(Task<Value> task) {
-  detail::check_sync_wait_allowed();
+  detail::check_blocking_allowed("sync_wait");
   std::promise<void> completion;
   const std::future<void> future = completion.get_future();
   detail::run_and_notify(task, [completion = std::move(completion)]() mutable { completion.set_value(); });
@@ -141,7 +135,7 @@ Value sync_wait(Task<Value> task) {
 /// As above, but runs the event loop of `endpoint` meanwhile.
 template <class Value>
 Value sync_wait(Endpoint& endpoint, Task<Value> task) {
-  detail::check_sync_wait_allowed();
+  detail::check_blocking_allowed("sync_wait");
   bool is_complete = false;
   // The task may end on another thread.
   detail::run_and_notify(task, [&] { endpoint.post_task([&is_complete] { is_complete = true; }); });

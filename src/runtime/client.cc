@@ -23,6 +23,7 @@ struct Client::State {
   }
 
   detail::ThreadGroup threads;
+  bool is_ipv4_only = false;
   std::mutex mutex;
   std::map<Address, std::size_t> thread_indexes;
 };
@@ -36,6 +37,7 @@ Client::Client(const ClientOptions& options) : state_(std::make_unique<State>(op
     state_->threads.add_thread(std::make_shared<detail::ClientThread>(
         detail::make_endpoint_options(options, index), options.ring_bytes));
   }
+  state_->is_ipv4_only = state_->threads.get_threads()[0]->get_endpoint().get_local_address().is_ipv4();
   state_->threads.start();
 }
 
@@ -44,8 +46,11 @@ Client::~Client() { state_->threads.stop(); }
 
 Session Client::open_session(const Address& server, const SessionOptions& options) {
   validate_options(options);
-  if (server.port == 0)
-    throw Error(fmt::format("cannot open a session to {}: the port is 0", server.to_string()));
+  // The endpoint thread opens the session later, where an exception could not reach the caller.
+  if (server.port == 0 || (state_->is_ipv4_only && !server.is_ipv4())) {
+    throw Error(fmt::format("cannot open a session to {}: {}", server.to_string(),
+                            server.port == 0 ? "the port must be from 1 to 65535" : "this host has no IPv6"));
+  }
   return detail::make_proxy_session(state_->assign_thread(server), server, options);
 }
 

@@ -4,6 +4,7 @@
 #include <new>
 
 #include "endpoint/environment.h"
+#include "runtime/refusal_delivery.h"
 
 namespace crpc::detail {
 namespace {
@@ -68,7 +69,8 @@ CallId ClientThread::submit_call(SessionTarget& target, const Submission& submis
 CallId ClientThread::refuse_call(Status status, const ErrorText& error, CallCallback& callback) {
   const CallId id =
       make_call_id(CallOrigin::kRefusal, refused_call_count_.fetch_add(1, std::memory_order_relaxed));
-  if (callback) callback.invoke({.status = status, .execution = Execution::kNotExecuted, .error = error});
+  deliver_refusal(std::move(callback),
+                  {.status = status, .execution = Execution::kNotExecuted, .error = error});
   return id;
 }
 

@@ -33,6 +33,7 @@ void EndpointThread::request_stop() {
 }
 
 void EndpointThread::join() {
+  if (std::exchange(is_joined_, true)) return;
   if (!thread_.joinable()) {
     destroy_endpoint();
   } else if (is_current()) {

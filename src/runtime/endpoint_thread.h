@@ -59,6 +59,7 @@ class EndpointThread : public std::enable_shared_from_this<EndpointThread> {
   bool accepts_tasks_ = true;
 
   bool is_running_ = true;
+  bool is_joined_ = false;
   std::thread thread_;
 };
 

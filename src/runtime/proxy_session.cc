@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "runtime/adaptive_spinner.h"
+#include "runtime/refusal_delivery.h"
 
 namespace crpc::detail {
 namespace {
@@ -56,6 +57,7 @@ class ProxySession final : public SessionBackend {
 
   CallId submit_call(const Submission& submission, const CallOptions& options,
                      CallCallback&& callback) override {
+    if (!callback) throw Error("Session::call: the callback is empty");
     if (is_closed_.load(std::memory_order_relaxed)) {
       return thread_->refuse_call(Status::kClosed, {"the session was closed"}, callback);
     }
@@ -63,6 +65,7 @@ class ProxySession final : public SessionBackend {
   }
 
   CallResult call_blocking(const Submission& submission, const CallOptions& options) override {
+    const ImmediateRefusalScope scope;
     ResultWaiter waiter;
     CallCallback callback = [&waiter](const CallResult& result) { waiter.set_result(result); };
     if (EndpointThread::is_any_current()) {

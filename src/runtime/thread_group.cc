@@ -5,12 +5,20 @@
 
 #include <future>
 
+#include "crpc/task.h"
+
 namespace crpc::detail {
 
 void check_option_range(std::string_view name, std::int64_t value, std::int64_t minimum,
                         std::int64_t maximum) {
   if (value < minimum || value > maximum) {
-    throw Error(fmt::format("{} is {}, but must be {} to {}", name, value, minimum, maximum));
+    throw Error(fmt::format("{} is {}, but must be from {} to {}", name, value, minimum, maximum));
+  }
+}
+
+void check_blocking_allowed(std::string_view function_name) {
+  if (EndpointThread::is_any_current()) {
+    throw Error(fmt::format("{} blocks, so it must not be called on an endpoint thread", function_name));
   }
 }
 
@@ -38,16 +46,9 @@ void ThreadGroup::stop() {
   for (const auto& thread : threads_) thread->join();
 }
 
-void ThreadGroup::check_blocking_allowed(std::string_view function_name) const {
-  if (EndpointThread::is_any_current()) {
-    throw Error(fmt::format("{}::{} blocks, so it must not be called on an endpoint thread", owner_name_,
-                            function_name));
-  }
-}
-
 void ThreadGroup::run_on_endpoints(std::string_view function_name,
                                    const std::function<void(Endpoint&, std::size_t)>& task) {
-  check_blocking_allowed(function_name);
+  check_blocking_allowed(fmt::format("{}::{}", owner_name_, function_name));
   if (const std::lock_guard lock(setup_mutex_); is_in_setup_) {
     for (std::size_t index = 0; index < threads_.size(); ++index)
       task(threads_[index]->get_endpoint(), index);

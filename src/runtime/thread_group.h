@@ -44,8 +44,6 @@ class ThreadGroup {
   void start();
   void stop();
 
-  /// Throws Error, naming `function_name`, on an endpoint thread.
-  void check_blocking_allowed(std::string_view function_name) const;
   /// Runs `task` on each thread in turn, or on the calling thread before start.
   void run_on_endpoints(std::string_view function_name,
                         const std::function<void(Endpoint&, std::size_t)>& task);

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <pthread.h>
 
+#include "util/exception_text.h"
+
 namespace crpc::detail {
 namespace {
 
@@ -72,10 +74,8 @@ void run_handler(const Handler& handler, ServerCall call) {
   WorkerContext context(std::move(call), false);
   try {
     handler.invoke(context);
-  } catch (const std::exception& exception) {
-    context.fail_if_unanswered(exception.what());
   } catch (...) {
-    context.fail_if_unanswered("the handler threw an exception that is not a std::exception");
+    context.fail_if_unanswered("handler threw: " + describe_current_exception());
   }
 }
 

@@ -1,0 +1,78 @@
+#include "runtime/record_ring.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cstring>
+#include <random>
+#include <thread>
+
+namespace crpc::detail {
+namespace {
+
+std::size_t discard_records(RecordRing& ring) {
+  return ring.consume_records(SIZE_MAX, [](std::byte*) {});
+}
+
+TEST(RecordRingTest, RefusesWhenFullAndAcceptsAfterConsumption) {
+  RecordRing ring(4096);
+  for (int index = 0; index < 64; ++index) ring.commit_record(ring.reserve_record(56));
+  EXPECT_EQ(ring.reserve_record(1).record, nullptr);
+  EXPECT_EQ(discard_records(ring), 64);
+  EXPECT_NE(ring.reserve_record(RecordRing::kMaxRecordBytes).record, nullptr);
+}
+
+TEST(RecordRingTest, UncommittedRecordDelaysLaterRecordsAndSurvivesClose) {
+  RecordRing ring(4096);
+  const auto first = ring.reserve_record(8);
+  ring.commit_record(ring.reserve_record(8));
+  ring.close();
+  EXPECT_EQ(ring.reserve_record(8).record, nullptr);
+  EXPECT_EQ(discard_records(ring), 0);
+  ring.commit_record(first);
+  EXPECT_EQ(discard_records(ring), 2);
+  EXPECT_EQ(ring.get_read_position(), ring.get_write_position());
+}
+
+TEST(RecordRingTest, DeliversRecordsOfConcurrentProducersIntactAndInOrder) {
+  struct Header {
+    std::size_t producer_index, sequence, payload_bytes;
+  };
+  constexpr std::size_t kProducerCount = 4;
+  constexpr std::size_t kRecordCount = 5000;
+  constexpr auto kRetryDelay = std::chrono::microseconds(10);
+  RecordRing ring(1 << 16);
+  std::vector<std::jthread> producers;
+  for (std::size_t index = 0; index < kProducerCount; ++index) {
+    producers.emplace_back([&, index] {
+      std::mt19937 generator(index);
+      for (std::size_t sequence = 0; sequence < kRecordCount; ++sequence) {
+        const Header header{index, sequence,
+                            generator() % (RecordRing::kMaxRecordBytes - sizeof(Header) + 1)};
+        RecordRing::Reservation reservation;
+        while ((reservation = ring.reserve_record(sizeof(header) + header.payload_bytes)).record == nullptr) {
+          std::this_thread::sleep_for(kRetryDelay);
+        }
+        std::memcpy(reservation.record, &header, sizeof(header));
+        std::fill_n(reservation.record + sizeof(header), header.payload_bytes, std::byte(sequence));
+        ring.commit_record(reservation);
+      }
+    });
+  }
+  std::vector<std::size_t> next_sequences(kProducerCount);
+  for (std::size_t count = 0; count < kProducerCount * kRecordCount;
+       std::this_thread::sleep_for(kRetryDelay)) {
+    count += ring.consume_records(100, [&](std::byte* record) {
+      Header header{};
+      std::memcpy(&header, record, sizeof(header));
+      EXPECT_EQ(header.sequence, next_sequences.at(header.producer_index)++);
+      const std::byte* payload = record + sizeof(header);
+      EXPECT_EQ(std::count(payload, payload + header.payload_bytes, std::byte(header.sequence)),
+                header.payload_bytes);
+    });
+  }
+  EXPECT_EQ(discard_records(ring), 0);
+}
+
+}  // namespace
+}  // namespace crpc::detail
