@@ -1,0 +1,5 @@
+if(TARGET crpc_tool)
+  crpc_add_test(tool_test nlohmann_json::nlohmann_json)
+  target_compile_definitions(tool_test PRIVATE CRPC_TOOL_PATH="$<TARGET_FILE:crpc_tool>")
+  add_dependencies(tool_test crpc_tool)
+endif()

@@ -1,0 +1,170 @@
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include <filesystem>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "runtime/loopback_fixture.h"
+
+namespace crpc::test {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct ToolResult {
+  int exit_code;
+  std::string output;
+  std::string error_output;
+
+  nlohmann::json parse_json() const { return nlohmann::json::parse(output); }
+};
+
+class ToolTest : public LoopbackTest {
+ protected:
+  ToolTest() {
+    fs::create_directories(directory);
+    key.save_file(directory / "cluster.key");
+  }
+  ~ToolTest() override { fs::remove_all(directory); }
+
+  std::string read_file(const std::string& name) const {
+    std::ifstream file(directory / name);
+    return {std::istreambuf_iterator<char>(file), {}};
+  }
+
+  ToolResult run_tool(const std::string& arguments) const {
+    const std::string command =
+        fmt::format("cd '{}' && '{}' >stdout 2>stderr {}", directory.string(), CRPC_TOOL_PATH, arguments);
+    const int status = std::system(command.c_str());
+    return {WEXITSTATUS(status), read_file("stdout"), read_file("stderr")};
+  }
+
+  ToolResult run_on_server(const std::string& command, const std::string& arguments,
+                           const std::string& flags = "--key-file cluster.key --timeout-ms 60000") const {
+    return run_tool(
+        fmt::format("{} {} {} {}", command, server->get_local_address().to_string(), flags, arguments));
+  }
+
+  const fs::path directory = fs::temp_directory_path() / fmt::format("crpc-tool-test-{}", getpid());
+};
+
+TEST_F(ToolTest, HelpDescribesCommandsAndExitCodes) {
+  const ToolResult result = run_tool("--help");
+  EXPECT_EQ(result.exit_code, 0);
+  EXPECT_THAT(result.output, AllOf(HasSubstr("ping"), HasSubstr("keygen"), HasSubstr("Exit codes")));
+  EXPECT_THAT(run_tool("call --help").output, HasSubstr("--hex"));
+  EXPECT_EQ(run_tool("").exit_code, 2);
+  EXPECT_THAT(run_tool("pong").error_output, HasSubstr("pong"));
+}
+
+TEST_F(ToolTest, KeygenCreatesAPrivateFileAndNeverOverwrites) {
+  const ToolResult result = run_tool("keygen new.key --json");
+  EXPECT_EQ(result.output, "{\"status\":\"ok\",\"key_file\":\"new.key\"}\n");
+  EXPECT_EQ(fs::status(directory / "new.key").permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  EXPECT_EQ(Credentials::load_file(directory / "new.key").get_keys().size(), 1);
+  const std::string content = read_file("new.key");
+  EXPECT_EQ(run_tool("keygen new.key").exit_code, 2);
+  EXPECT_EQ(read_file("new.key"), content);
+}
+
+TEST_F(ToolTest, InvalidInputIsNamedAndSendsNoCall) {
+  start_and_connect();
+  const std::vector<std::pair<ToolResult, std::string>> cases{
+      {run_on_server("call", "1", ""), "--key-file FILE or --insecure"},
+      {run_on_server("call", "1", "--key-file missing.key"), "missing.key"},
+      {run_on_server("call", "1", "--insecure --timeout-ms 0"), "--timeout-ms"},
+      {run_on_server("call", "1 --insecure"), "excludes"},
+      {run_on_server("call", "65537"), "0 to 65535"},
+      {run_on_server("call", "1 --hex abc"), "hexadecimal"},
+      {run_on_server("call", "1 --hex 00 --text a"), "excludes"},
+      {run_on_server("call", "1 --input missing.bin"), "missing.bin"},
+      {run_on_server("call", "1 --input ."), "directory"},
+      {run_on_server("call", "1 --output missing/response.bin"), "missing/response.bin"},
+      {run_tool("ping 127.0.0.1 --insecure"), "127.0.0.1"},
+  };
+  for (const auto& [result, expected] : cases) {
+    EXPECT_EQ(result.exit_code, 2) << expected;
+    EXPECT_THAT(result.error_output, HasSubstr(expected));
+  }
+  EXPECT_EQ(run_on_server("call", "debit --json").parse_json()["status"], "invalid_input");
+  EXPECT_EQ(echo_count, 0);
+}
+
+TEST_F(ToolTest, PingsServersAndBareEndpoints) {
+  start_and_connect();
+  const ToolResult result = run_on_server("ping", "--count 3 --interval-ms 0 --bytes 5000");
+  EXPECT_EQ(result.exit_code, 0);
+  EXPECT_THAT(result.output, HasSubstr("sequence=3"));
+
+  Endpoint endpoint({.listen = "127.0.0.1:0", .credentials = Credentials::make_insecure()});
+  const std::jthread thread([&] { endpoint.run(); });
+  const ToolResult bare =
+      run_tool("ping --insecure --json --timeout-ms 60000 " + endpoint.get_local_address().to_string());
+  endpoint.stop();
+  EXPECT_EQ(bare.exit_code, 0);
+  EXPECT_EQ(bare.parse_json()["is_alive"], true);
+  EXPECT_EQ(bare.parse_json()["status"], "unknown_method");
+}
+
+TEST_F(ToolTest, WrongKeyFailsWithoutRunningAHandler) {
+  start_and_connect();
+  run_tool("keygen other.key");
+  EXPECT_EQ(run_on_server("ping", "", "--key-file other.key --timeout-ms 200").exit_code, 1);
+  EXPECT_EQ(run_on_server("stats", "", "--insecure --timeout-ms 200").exit_code, 1);
+  EXPECT_EQ(server->get_statistics().handlers_run, 0U);
+}
+
+TEST_F(ToolTest, CallsWithTextHexAndFiles) {
+  start_and_connect();
+  EXPECT_EQ(run_on_server("call", "1 --text 'grüß \"you\"'").output, "grüß \"you\"\n");
+  EXPECT_EQ(run_on_server("call", "0xFF00 --hex 00FFa0 --json").parse_json()["response_hex"], "00ffa0");
+  const std::string content = std::string(300'000, '\0') + "\xff\r\n";
+  std::ofstream(directory / "request.bin") << content;
+  EXPECT_EQ(run_on_server("call", "1 --input - --output response.bin <request.bin").exit_code, 0);
+  EXPECT_EQ(read_file("response.bin"), content);
+  EXPECT_EQ(run_on_server("call", "99 --output response.bin").exit_code, 1);
+  EXPECT_EQ(read_file("response.bin"), content);
+}
+
+TEST_F(ToolTest, ExitCodeSeparatesRefusalFromUnknownOutcome) {
+  start_and_connect();
+  const ToolResult refused = run_on_server("call", "99 --json");
+  EXPECT_EQ(refused.exit_code, 1);
+  EXPECT_EQ(refused.parse_json()["execution"], "not_executed");
+  const ToolResult unknown = run_on_server("call", "2", "--key-file cluster.key");
+  EXPECT_EQ(unknown.exit_code, 3);
+  EXPECT_THAT(unknown.error_output, HasSubstr("timeout (execution: unknown)"));
+}
+
+TEST_F(ToolTest, TextFromTheServerStaysText) {
+  create_server();
+  server->register_method(kCustom, [](ServerCall call) { call.fail(as_text(call.request())); });
+  start_and_connect();
+  // ESC [2J, CR, an invalid byte, "text", U+009B, LF, "z" and a truncated sequence.
+  const std::string request = " --hex 1b5b324a0dff74657874c29b0a7ae2";
+  EXPECT_EQ(run_on_server("call", "1" + request).output, "\\x1b[2J\\r\\xfftext\\x9b\nz\\xe2\n");
+  EXPECT_THAT(run_on_server("call", "3" + request).error_output,
+              HasSubstr("\\x1b[2J\\r\\xfftext\\x9b\\nz\\xe2\n"));
+  const ToolResult result = run_on_server("call", "1 --json" + request);
+  EXPECT_THAT(result.output, HasSubstr("\\u001b[2J\\r\\ufffdtext\\u009b\\nz\\ufffd"));
+  EXPECT_EQ(result.parse_json()["response_bytes"], 15);
+}
+
+TEST_F(ToolTest, PrintsStatisticsAndConnectionsOfAllThreads) {
+  create_server({.thread_count = 3});
+  start_and_connect();
+  submit_text(kDefer, "");
+  const ServerCall call = deferred_calls.take_value();
+  EXPECT_THAT(run_on_server("stats", "").output,
+              AllOf(HasSubstr("\ncrpc_deferred_calls 1\n"), HasSubstr("le=\"+Inf\"")));
+  EXPECT_EQ(run_on_server("stats", "--json").parse_json()["metrics"]["crpc_deferred_calls"], 1);
+  EXPECT_THAT(run_on_server("stats", "--connections").output, HasSubstr("127.0.0.1:"));
+  const nlohmann::json report = run_on_server("stats", "--connections --json").parse_json();
+  EXPECT_EQ(report.at("is_truncated"), false);
+  // The deferred call and the tool's own call sort first.
+  for (const int index : {0, 1}) EXPECT_EQ(report.at("connections").at(index).at("limited_by"), "handler");
+}
+
+}  // namespace
+}  // namespace crpc::test

@@ -1,0 +1,242 @@
+#include "commands.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/hex.hpp>
+#include <cstdio>
+#include <cstring>
+#include <iterator>
+#include <memory>
+#include <sstream>
+#include <thread>
+#include <vector>
+
+#include "crpc/builtin_methods.h"
+#include "crpc/endpoint.h"
+#include "output.h"
+
+namespace crpc_tool {
+namespace {
+
+/// The largest value of Limits::max_message_bytes, so that the server's limit applies.
+constexpr std::size_t kMaxMessageBytes = std::size_t{1} << 30;
+
+crpc::Credentials load_credentials(const Arguments& arguments) {
+  if (arguments.is_insecure) return crpc::Credentials::make_insecure();
+  if (arguments.key_path.empty()) throw crpc::Error("either --key-file FILE or --insecure is required");
+  return crpc::Credentials::load_file(arguments.key_path);
+}
+
+class ServerConnection {
+ public:
+  explicit ServerConnection(const Arguments& arguments)
+      : endpoint_({.credentials = load_credentials(arguments),
+                   .limits = {.max_message_bytes = kMaxMessageBytes},
+                   // Results carry their own errors, and tuning advice does not apply to a few calls.
+                   .log = [](crpc::LogLevel, std::string_view) {}}),
+        session_(endpoint_.open_session(arguments.server)),
+        options_{.timeout = std::chrono::milliseconds(arguments.timeout_ms)} {}
+
+  crpc::CallResult call_method(crpc::MethodId method, std::string_view request) {
+    return session_.call_blocking(method, crpc::as_bytes(request), options_);
+  }
+
+ private:
+  crpc::Endpoint endpoint_;
+  crpc::Session session_;
+  crpc::CallOptions options_;
+};
+
+Json describe_result(const crpc::CallResult& result) {
+  Json description{{"status", to_string(result.status)}, {"execution", to_string(result.execution)}};
+  if (!result.is_ok()) description["error"] = result.get_error_message();
+  return description;
+}
+
+void print_failure(const Arguments& arguments, const crpc::CallResult& result) {
+  if (arguments.prints_json) {
+    print_json(describe_result(result));
+  } else {
+    fmt::print(stderr, "crpc: {}: {} (execution: {}): {}\n", escape_line(arguments.server),
+               to_string(result.status), to_string(result.execution),
+               escape_line(result.get_error_message()));
+  }
+}
+
+struct FileCloser {
+  void operator()(std::FILE* file) const { std::fclose(file); }
+};
+
+crpc::Error make_file_error(std::string_view action, const std::string& path) {
+  return crpc::Error(fmt::format("cannot {} {}: {}", action, path, std::strerror(errno)));
+}
+
+std::unique_ptr<std::FILE, FileCloser> open_file(const std::string& path, const char* mode) {
+  std::unique_ptr<std::FILE, FileCloser> file(std::fopen(path.c_str(), mode));
+  if (!file) throw make_file_error("open", path);
+  return file;
+}
+
+std::string read_request_file(const std::string& path) {
+  const auto file = open_file(path == "-" ? "/dev/stdin" : path, "rb");
+  std::string request;
+  std::vector<char> block(std::size_t{1} << 16);
+  while (const std::size_t size = std::fread(block.data(), 1, block.size(), file.get())) {
+    if (request.size() + size > kMaxMessageBytes) {
+      throw crpc::Error(
+          fmt::format("{} exceeds the largest possible request, {} bytes", path, kMaxMessageBytes));
+    }
+    request.append(block.data(), size);
+  }
+  if (std::ferror(file.get()) != 0) throw make_file_error("read", path);
+  return request;
+}
+
+std::string read_request(const Arguments& arguments) {
+  if (!arguments.request_path.empty()) return read_request_file(arguments.request_path);
+  if (arguments.request_hex.empty()) return arguments.request_text;
+  try {
+    return boost::algorithm::unhex(arguments.request_hex);
+  } catch (const boost::algorithm::hex_decode_error&) {
+    throw crpc::Error(
+        fmt::format("--hex needs an even number of hexadecimal digits, but is {}", arguments.request_hex));
+  }
+}
+
+/// Returns false, and reports why, if the file cannot be written.
+bool save_response(const std::string& path, const std::string& response) {
+  try {
+    const auto file = open_file(path, "wb");
+    if (std::fwrite(response.data(), 1, response.size(), file.get()) != response.size() ||
+        std::fflush(file.get()) != 0) {
+      throw make_file_error("write", path);
+    }
+    return true;
+  } catch (const crpc::Error& error) {
+    fmt::print(stderr, "crpc: the call was executed, and its response goes to standard output: {}\n",
+               escape_line(error.what()));
+    return false;
+  }
+}
+
+/// Splits `text` into lines of whitespace-separated fields, and omits comment lines.
+std::vector<std::vector<std::string>> split_rows(const std::string& text) {
+  std::vector<std::vector<std::string>> rows;
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) {
+    std::istringstream fields(line);
+    std::vector<std::string> row(std::istream_iterator<std::string>(fields), {});
+    if (!row.empty() && !line.starts_with('#')) rows.push_back(std::move(row));
+  }
+  return rows;
+}
+
+Json parse_field(const std::string& field) {
+  Json number = Json::parse(field, nullptr, /*allow_exceptions=*/false);
+  return number.is_number() ? number : Json(field);
+}
+
+Json parse_metrics(const std::string& text) {
+  Json metrics = Json::object();
+  for (const auto& row : split_rows(text)) metrics[row.front()] = parse_field(row.back());
+  return {{"metrics", metrics}};
+}
+
+Json parse_connections(const std::string& text) {
+  const auto rows = split_rows(text);
+  Json connections = Json::array();
+  for (std::size_t row_index = 1; row_index < rows.size(); ++row_index) {
+    Json& connection = connections.emplace_back();
+    for (std::size_t column = 0; column < std::min(rows[0].size(), rows[row_index].size()); ++column) {
+      connection[rows[0][column]] = parse_field(rows[row_index][column]);
+    }
+  }
+  return {{"connections", connections}, {"is_truncated", text.find("\n# ") != std::string::npos}};
+}
+
+}  // namespace
+
+ExitCode run_ping(const Arguments& arguments) {
+  ServerConnection connection(arguments);
+  const std::string request(arguments.ping_bytes, 'p');
+  ExitCode exit_code = kSuccess;
+  for (std::uint32_t index = 0; index < arguments.ping_count; ++index) {
+    if (index != 0) std::this_thread::sleep_for(std::chrono::milliseconds(arguments.ping_interval_ms));
+    const auto start_time = std::chrono::steady_clock::now();
+    const crpc::CallResult result = connection.call_method(crpc::kPingMethod, request);
+    const std::chrono::duration<double, std::micro> latency = std::chrono::steady_clock::now() - start_time;
+    const bool is_alive = result.is_ok() || result.status == crpc::Status::kUnknownMethod;
+    if (!is_alive) exit_code = kCallFailed;
+    if (arguments.prints_json) {
+      Json report{{"sequence", index + 1}, {"is_alive", is_alive}, {"latency_us", latency.count()}};
+      report.update(describe_result(result));
+      print_json(report);
+    } else if (is_alive) {
+      fmt::print("reply from {}: sequence={} time={:.1f} us{}\n", escape_line(arguments.server), index + 1,
+                 latency.count(), result.is_ok() ? "" : " (an endpoint without built-in methods)");
+    } else {
+      print_failure(arguments, result);
+    }
+    std::fflush(stdout);
+  }
+  return exit_code;
+}
+
+ExitCode run_call(const Arguments& arguments) {
+  const std::string request = read_request(arguments);
+  ServerConnection connection(arguments);
+  // An unwritable path is reported before the call has an effect. Appending keeps the old content.
+  const auto response_file =
+      arguments.response_path.empty() ? nullptr : open_file(arguments.response_path, "ab");
+
+  const crpc::CallResult result = connection.call_method(arguments.method, request);
+  if (!result.is_ok()) {
+    print_failure(arguments, result);
+    return result.execution == crpc::Execution::kUnknown ? kOutcomeUnknown : kCallFailed;
+  }
+  const std::string response(crpc::as_text(result.response()));
+  const bool is_saved = response_file && save_response(arguments.response_path, response);
+  if (arguments.prints_json) {
+    Json report = describe_result(result);
+    report["response_bytes"] = response.size();
+    if (!is_saved) {
+      report["response_text"] = response;
+      report["response_hex"] = boost::algorithm::hex_lower(response);
+    }
+    print_json(report);
+  } else if (!is_saved) {
+    print_lines(response);
+  }
+  return response_file && !is_saved ? kCallFailed : kSuccess;
+}
+
+ExitCode run_stats(const Arguments& arguments) {
+  const crpc::CallResult result = ServerConnection(arguments).call_method(
+      arguments.lists_connections ? crpc::kConnectionsMethod : crpc::kStatisticsMethod, "");
+  if (!result.is_ok()) {
+    print_failure(arguments, result);
+    return kCallFailed;
+  }
+  const std::string text(crpc::as_text(result.response()));
+  if (arguments.prints_json) {
+    Json report = describe_result(result);
+    report.update(arguments.lists_connections ? parse_connections(text) : parse_metrics(text));
+    print_json(report);
+  } else {
+    print_lines(text);
+  }
+  return kSuccess;
+}
+
+ExitCode run_keygen(const Arguments& arguments) {
+  crpc::ClusterKey::generate().save_file(arguments.key_path);
+  if (arguments.prints_json) {
+    print_json({{"status", "ok"}, {"key_file", arguments.key_path}});
+  } else {
+    fmt::print("created {}\n", escape_line(arguments.key_path));
+  }
+  return kSuccess;
+}
+
+}  // namespace crpc_tool

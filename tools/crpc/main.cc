@@ -1,0 +1,139 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <charconv>
+
+#include "commands.h"
+#include "output.h"
+
+namespace crpc_tool {
+namespace {
+
+constexpr const char* kHelpFooter = R"(Examples:
+  crpc keygen cluster.key
+  crpc ping 127.0.0.1:7400 --key-file cluster.key --count 5
+  crpc call 127.0.0.1:7400 1 --key-file cluster.key --text hello
+  crpc stats 127.0.0.1:7400 --key-file cluster.key --connections
+
+Exit codes:
+  0  success
+  1  a call failed, or its output could not be written
+  2  invalid arguments, key, address or file; no call was sent
+  3  `call` failed with an unknown outcome: the handler may have run)";
+
+/// Unlike the conversion of CLI11, this reads "010" as 10, not as octal.
+crpc::MethodId parse_method_id(std::string_view text) {
+  const bool is_hexadecimal = text.starts_with("0x") || text.starts_with("0X");
+  const char* end = text.data() + text.size();
+  crpc::MethodId method = 0;
+  const auto parsed =
+      std::from_chars(text.data() + (is_hexadecimal ? 2 : 0), end, method, is_hexadecimal ? 16 : 10);
+  if (parsed.ec != std::errc{} || parsed.ptr != end) {
+    throw crpc::Error(fmt::format("method is {}, but must be a number from 0 to 65535", text));
+  }
+  return method;
+}
+
+CLI::App* add_command(CLI::App& app, const std::string& name, const std::string& description,
+                      Arguments& arguments) {
+  CLI::App* command = app.add_subcommand(name, description);
+  command->add_flag("--json", arguments.prints_json, "Print one JSON object per line")->trigger_on_parse();
+  return command;
+}
+
+CLI::App* add_client_command(CLI::App& app, const std::string& name, const std::string& description,
+                             Arguments& arguments) {
+  CLI::App* command = add_command(app, name, description, arguments);
+  command->add_option("server", arguments.server, "10.0.0.1:7400, [::1]:7400 or host:7400")->required();
+  auto* key_file =
+      command->add_option("-k,--key-file", arguments.key_path, "The cluster's key file")->type_name("FILE");
+  command->add_flag("--insecure", arguments.is_insecure, "Call a server that has no key")->excludes(key_file);
+  command->add_option("--timeout-ms", arguments.timeout_ms, "Timeout of each call, connecting included")
+      ->check(CLI::Range(1, 3'600'000))
+      ->capture_default_str();
+  return command;
+}
+
+void add_ping_options(CLI::App& command, Arguments& arguments) {
+  command.option_defaults()->always_capture_default();
+  command.add_option("-c,--count", arguments.ping_count, "Number of calls; the first includes the handshake")
+      ->check(CLI::Range(1, 1'000'000'000));
+  command.add_option("--interval-ms", arguments.ping_interval_ms, "Delay between calls")
+      ->check(CLI::Range(0, 3'600'000));
+  command.add_option("--bytes", arguments.ping_bytes, "Size of the request, which the server echoes")
+      ->check(CLI::Range(0, 16 << 20));
+}
+
+void add_call_options(CLI::App& command, Arguments& arguments) {
+  command
+      .add_option_function<std::string>(
+          "method", [&arguments](const std::string& text) { arguments.method = parse_method_id(text); },
+          "Method id, 0 to 65535: decimal, or hexadecimal after 0x")
+      ->type_name("ID")
+      ->required();
+  auto* text = command.add_option("--text", arguments.request_text,
+                                  "The request as text; the default request is empty");
+  auto* hex =
+      command.add_option("--hex", arguments.request_hex, "The request as hexadecimal digits")->excludes(text);
+  command
+      .add_option("-i,--input", arguments.request_path,
+                  "Read the request from a file, or - for standard input")
+      ->type_name("FILE")
+      ->excludes(text, hex);
+  command
+      .add_option("-o,--output", arguments.response_path,
+                  "Write the exact response to a file instead of printing it escaped")
+      ->type_name("FILE");
+}
+
+int run_command(int argc, char** argv, Arguments& arguments) {
+  CLI::App app("Calls and inspects crpc servers, and creates cluster keys.", "crpc");
+  app.footer(kHelpFooter)->require_subcommand(0, 1);
+  CLI::App* ping =
+      add_client_command(app, "ping", "Check that a server answers, and measure the latency", arguments);
+  add_ping_options(*ping, arguments);
+  CLI::App* call = add_client_command(app, "call", "Call a method once and print the response", arguments);
+  add_call_options(*call, arguments);
+  CLI::App* stats =
+      add_client_command(app, "stats", "Print a server's statistics as Prometheus text", arguments);
+  stats->add_flag("--connections", arguments.lists_connections, "List the connections and what limits each");
+  CLI::App* keygen = add_command(app, "keygen", "Create a key file with mode 0600", arguments);
+  keygen->add_option("file", arguments.key_path, "The file to create; it must not exist")->required();
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::Success& help_request) {
+    return app.exit(help_request);
+  } catch (const CLI::ParseError& error) {
+    throw crpc::Error(fmt::format("{}; see --help", error.what()));
+  }
+  if (*ping) return run_ping(arguments);
+  if (*call) return run_call(arguments);
+  if (*stats) return run_stats(arguments);
+  if (*keygen) return run_keygen(arguments);
+  fmt::print(stderr, "{}", app.help());
+  return kInvalidInput;
+}
+
+}  // namespace
+}  // namespace crpc_tool
+
+int main(int argc, char** argv) {
+  crpc_tool::Arguments arguments;
+  const auto print_error = [](const std::exception& error) {
+    fmt::print(stderr, "crpc: {}\n", crpc_tool::escape_line(error.what()));
+  };
+  try {
+    const int exit_code = crpc_tool::run_command(argc, argv, arguments);
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
+      throw fmt::system_error(errno, "cannot write to standard output");
+    return exit_code;
+  } catch (const crpc::Error& error) {
+    if (arguments.prints_json) crpc_tool::print_json({{"status", "invalid_input"}, {"error", error.what()}});
+    print_error(error);
+    return crpc_tool::kInvalidInput;
+  } catch (const std::exception& error) {
+    print_error(error);
+    return crpc_tool::kCallFailed;
+  }
+}
