@@ -1,0 +1,2 @@
+add_executable(crpc-bench-api fan_out.cc main.cc paths.cc)
+target_link_libraries(crpc-bench-api PRIVATE ledger_workload)

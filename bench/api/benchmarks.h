@@ -1,0 +1,47 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <string>
+#include <vector>
+
+#include "crpc/types.h"
+
+namespace api_bench {
+
+struct Settings {
+  /// Threads take these CPUs in order, and share them if there are too few.
+  std::vector<int> cpus;
+  crpc::Duration duration = std::chrono::milliseconds(500);
+
+  /// A regular expression that selects cases by name.
+  std::string filter;
+
+  std::size_t server_count = 400;
+  std::size_t sessions_per_server = 16;
+  double calls_per_second = 100'000;
+  std::size_t producer_thread_count = 1;
+  std::size_t client_thread_count = 2;
+  std::size_t server_thread_count = 2;
+
+  /// Returns `count` CPUs, starting at `first_index`.
+  std::vector<int> select_cpus(std::size_t first_index, std::size_t count) const {
+    std::vector<int> selected;
+    for (std::size_t index = first_index; index < first_index + count; ++index)
+      selected.push_back(cpus[index % cpus.size()]);
+    return selected;
+  }
+};
+
+inline crpc::TimePoint get_time() { return std::chrono::steady_clock::now(); }
+inline double to_seconds(crpc::Duration duration) { return std::chrono::duration<double>(duration).count(); }
+inline double to_microseconds(crpc::Duration duration) { return 1e6 * to_seconds(duration); }
+
+// Each benchmark prints its results and returns whether every call received its own response.
+
+/// Closed-loop echo calls through each combination of client type, call style and handler type.
+bool run_path_benchmarks(const Settings& settings);
+/// Open-loop calls from application threads through one Client to many servers.
+bool run_fan_out_benchmark(const Settings& settings);
+
+}  // namespace api_bench

@@ -1,0 +1,172 @@
+#include <crpc/crpc.h>
+#include <fmt/format.h>
+#include <sys/epoll.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <deque>
+#include <random>
+#include <thread>
+
+#include "benchmarks.h"
+#include "workload/process.h"
+
+namespace api_bench {
+namespace {
+
+constexpr crpc::MethodId kEcho = 1;
+/// Producers sleep between batches of due calls, so that their CPU time is that of submission.
+constexpr crpc::Duration kProducerSleep = std::chrono::microseconds(50);
+
+/// Runs several echo servers on one thread.
+class ServerThread {
+ public:
+  ServerThread(const crpc::ClusterKey& key, std::size_t server_count, const std::vector<int>& cpus) {
+    for (std::size_t index = 0; index < server_count; ++index) {
+      crpc::Endpoint& endpoint =
+          endpoints_.emplace_back(crpc::EndpointOptions{.listen = "127.0.0.1:0", .credentials = key});
+      endpoint.register_method(kEcho, [](crpc::ServerCall call) { call.respond(call.request()); });
+      epoll_event event{.events = EPOLLIN, .data = {.ptr = &endpoint}};
+      if (epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, endpoint.get_file_descriptor(), &event) != 0) {
+        throw fmt::system_error(errno, "epoll_ctl");
+      }
+    }
+    thread_ = std::jthread([this, cpus](const std::stop_token& stop_token) {
+      ledger::set_thread_affinity(cpus);
+      std::array<epoll_event, 64> events{};
+      while (!stop_token.stop_requested()) {
+        const int count = epoll_wait(epoll_descriptor_, events.data(), events.size(), 0);
+        for (int index = 0; index < count; ++index)
+          static_cast<crpc::Endpoint*>(events[index].data.ptr)->poll();
+      }
+    });
+  }
+  ~ServerThread() {
+    thread_ = {};
+    close(epoll_descriptor_);
+  }
+
+  const std::deque<crpc::Endpoint>& get_endpoints() const { return endpoints_; }
+
+ private:
+  int epoll_descriptor_ = epoll_create1(EPOLL_CLOEXEC);
+  std::deque<crpc::Endpoint> endpoints_;
+  std::jthread thread_;
+};
+
+/// The verified calls that completed on this thread, timed from their scheduled arrival.
+crpc::LatencyHistogram& get_thread_latency() {
+  thread_local const auto latency = std::make_unique<crpc::LatencyHistogram>();
+  return *latency;
+}
+
+struct ProducerTotals {
+  std::atomic<std::uint64_t> call_count{0};
+  std::atomic<double> cpu_seconds{0};
+};
+
+/// Submits Poisson arrivals. Each request is a random range of `random_bytes`.
+void produce_calls(const Settings& settings, const std::vector<crpc::Session>& sessions,
+                   std::string_view random_bytes, ProducerTotals& totals) {
+  std::mt19937_64 generator(std::random_device{}());
+  std::exponential_distribution<double> interval_ns(settings.calls_per_second /
+                                                    settings.producer_thread_count / 1e9);
+  const crpc::CallOptions options;
+  std::uint64_t call_count = 0;
+  crpc::TimePoint arrival_time = get_time();
+  const crpc::TimePoint end_time = arrival_time + settings.duration;
+  while (arrival_time < end_time) {
+    std::this_thread::sleep_for(kProducerSleep);
+    for (const crpc::TimePoint now = std::min(get_time(), end_time); arrival_time < now; ++call_count) {
+      const std::uint64_t random = generator();
+      const std::string_view request = random_bytes.substr(random % 4096, 32 + (random >> 12) % 481);
+      sessions[(random >> 32) % sessions.size()].call(
+          kEcho, crpc::as_bytes(request), options, [request, arrival_time](const crpc::CallResult& result) {
+            if (crpc::as_text(result.response()) == request)
+              get_thread_latency().record_duration(get_time() - arrival_time);
+          });
+      arrival_time += crpc::Duration(std::llround(interval_ns(generator)));
+    }
+  }
+  totals.call_count += call_count;
+  totals.cpu_seconds += ledger::get_cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
+}
+
+double get_endpoint_cpu_seconds(crpc::Client& client) {
+  double seconds = 0;
+  client.run_on_endpoints(
+      [&](crpc::Endpoint&, std::size_t) { seconds += ledger::get_cpu_seconds(CLOCK_THREAD_CPUTIME_ID); });
+  return seconds;
+}
+
+void wait_for_completions(const crpc::Client& client, std::uint64_t call_count) {
+  for (;;) {
+    const crpc::Statistics statistics = client.get_statistics();
+    if (statistics.calls_succeeded + statistics.calls_failed >= call_count) return;
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+}
+
+}  // namespace
+
+bool run_fan_out_benchmark(const Settings& settings) {
+  ledger::raise_file_limit();
+  const crpc::ClusterKey key = crpc::ClusterKey::generate();
+  std::string random_bytes(4096 + 512, 0);
+  std::generate(random_bytes.begin(), random_bytes.end(), std::minstd_rand(std::random_device{}()));
+
+  std::deque<ServerThread> server_threads;
+  const std::size_t client_cpu_count = settings.producer_thread_count + settings.client_thread_count;
+  for (std::size_t index = 0; index < settings.server_thread_count; ++index) {
+    server_threads.emplace_back(key, (settings.server_count + index) / settings.server_thread_count,
+                                settings.select_cpus(client_cpu_count + index, 1));
+  }
+
+  crpc::Client client(
+      {.thread_count = settings.client_thread_count,
+       .credentials = key,
+       .cpus = settings.select_cpus(settings.producer_thread_count, settings.client_thread_count)});
+  std::vector<crpc::Session> sessions;
+  for (const ServerThread& server_thread : server_threads) {
+    for (const crpc::Endpoint& server : server_thread.get_endpoints()) {
+      for (std::size_t index = 0; index < settings.sessions_per_server; ++index) {
+        sessions.push_back(client.open_session(server.get_local_address()));
+        const crpc::CallResult result = sessions.back().call_blocking(kEcho, crpc::ByteView{});
+        if (!result.is_ok()) throw crpc::Error("a warm-up call failed: " + result.get_error_message());
+      }
+    }
+  }
+
+  const crpc::Statistics initial = client.get_statistics();
+  const double initial_cpu_seconds = get_endpoint_cpu_seconds(client);
+  const crpc::TimePoint start_time = get_time();
+  ProducerTotals totals;
+  std::vector<std::jthread> producers;
+  for (std::size_t index = 0; index < settings.producer_thread_count; ++index) {
+    producers.emplace_back([&, index] {
+      ledger::pin_thread(settings.cpus, index);
+      produce_calls(settings, sessions, random_bytes, totals);
+    });
+  }
+  producers.clear();
+  wait_for_completions(client, sessions.size() + totals.call_count);
+  const double seconds = to_seconds(get_time() - start_time);
+  const double endpoint_cpu_seconds = get_endpoint_cpu_seconds(client) - initial_cpu_seconds;
+
+  crpc::LatencyHistogram latency;
+  client.run_on_endpoints([&](crpc::Endpoint&, std::size_t) { latency += get_thread_latency(); });
+  const crpc::Statistics statistics = client.get_statistics();
+  const auto verified_count = static_cast<double>(latency.get_count());
+  fmt::print(
+      "calls_per_second={:.0f} errors={} p50_us={:.0f} p99_us={:.0f} calls_per_datagram={:.2f} "
+      "producer_cores={:.2f} endpoint_cores={:.2f} calls_per_core_second={:.0f}\n",
+      verified_count / seconds, totals.call_count - latency.get_count(),
+      to_microseconds(latency.get_quantile(0.5)), to_microseconds(latency.get_quantile(0.99)),
+      static_cast<double>(statistics.calls_transmitted - initial.calls_transmitted) /
+          static_cast<double>(statistics.call_datagrams_sent - initial.call_datagrams_sent),
+      totals.cpu_seconds / seconds, endpoint_cpu_seconds / seconds,
+      verified_count / (totals.cpu_seconds + endpoint_cpu_seconds));
+  return totals.call_count == latency.get_count();
+}
+
+}  // namespace api_bench

@@ -1,0 +1,37 @@
+#include "benchmarks.h"
+#include "workload/flags.h"
+#include "workload/process.h"
+
+int main(int argc, char** argv) try {
+  api_bench::Settings settings{.cpus = ledger::list_allowed_cpus()};
+  CLI::App app(
+      "Times each public call path of crpc on loopback, with encryption, and verifies every response.\n"
+      "A case is named CLIENT/STYLE/HANDLER/MODE/DEPTH/BYTES.");
+  app.fallthrough();
+  ledger::add_parsed_flag(app, "--cpus", settings.cpus, ledger::parse_cpu_list,
+                          "CPUs to pin threads to, such as 2-7");
+  ledger::add_duration_flag<std::ratio<1>>(app, "--seconds", settings.duration, 0.01, 3600,
+                                           "Duration of each case");
+  app.add_option("--filter", settings.filter, "Run the cases whose name matches this regular expression");
+
+  CLI::App& fan_out =
+      *app.add_subcommand("fan-out", "Open-loop calls of 32 to 512 bytes through one Client to many servers");
+  ledger::add_number_flag(fan_out, "--servers", settings.server_count, 1, 4096, "Server endpoints");
+  ledger::add_number_flag(fan_out, "--sessions", settings.sessions_per_server, 1, 4096,
+                          "Sessions per server");
+  ledger::add_number_flag(fan_out, "--rate", settings.calls_per_second, 1, 1e8, "Calls per second in total");
+  ledger::add_number_flag(fan_out, "--producer-threads", settings.producer_thread_count, 1, 256,
+                          "Threads that submit calls");
+  ledger::add_number_flag(fan_out, "--client-threads", settings.client_thread_count, 1, 256,
+                          "Endpoint threads of the Client");
+  ledger::add_number_flag(fan_out, "--server-threads", settings.server_thread_count, 1, 256,
+                          "Threads that run the servers");
+  CLI11_PARSE(app, argc, argv);
+
+  return (fan_out ? api_bench::run_fan_out_benchmark(settings) : api_bench::run_path_benchmarks(settings))
+             ? 0
+             : 1;
+} catch (const std::exception& error) {
+  fmt::print(stderr, "crpc-bench-api: {}\n", error.what());
+  return 2;
+}
