@@ -16,7 +16,9 @@
 namespace crpc::detail {
 
 inline constexpr std::size_t kGcmTagBytes = 16;
-using GcmNonce = std::array<std::byte, 12>;
+inline constexpr std::size_t kGcmNonceBytes = 12;
+/// The nonce, padded with zeros to one vector register.
+using GcmNonce = std::array<std::byte, 16>;
 
 /// An expanded AES-128-GCM key. The build selects aes_gcm_key_ipsec_mb.cc or aes_gcm_key_openssl.cc.
 /// set_key precedes every other call.

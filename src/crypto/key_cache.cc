@@ -10,7 +10,9 @@ AesGcmKey& KeyCache::expand_key(const TrafficKey& key, std::uint32_t& hint) {
     hint = static_cast<std::uint32_t>(entries_.size());
     entries_.push_back(std::make_unique<AesGcmKey>());
   } else {
-    hint = eviction_count_++ % kMaxEntries;
+    constexpr std::uint32_t kLastIndex = kMaxEntries - 1;
+    ++miss_count_;
+    hint = miss_count_ % kMissesPerEviction == 0 ? miss_count_ / kMissesPerEviction % kLastIndex : kLastIndex;
   }
   entries_[hint]->set_key(key);
   return *entries_[hint];

@@ -13,8 +13,12 @@ namespace crpc::detail {
 /// expansion and never selects a wrong key.
 class KeyCache {
  public:
-  /// Two keys per connection, about 1 KiB each.
-  static constexpr std::uint32_t kMaxEntries = 8192;
+  /// Two keys per connection, about 1 KiB each. A larger cache is no faster: loading an entry from
+  /// beyond the L2 cache takes as long as expanding its key again.
+  static constexpr std::uint32_t kMaxEntries = 2048;
+  /// Once the cache is full, one miss in this many evicts an entry. The others overwrite the last entry,
+  /// which stays in the L1 cache.
+  static constexpr std::uint32_t kMissesPerEviction = 32;
 
   /// Returns the expansion of `key`, valid until the next call, and updates `hint`.
   AesGcmKey& get_expanded_key(const TrafficKey& key, std::uint32_t& hint) {
@@ -33,7 +37,7 @@ class KeyCache {
 
   std::vector<std::unique_ptr<AesGcmKey>> entries_;
   std::vector<std::uint32_t> free_indices_;
-  std::uint32_t eviction_count_ = 0;
+  std::uint32_t miss_count_ = 0;
 };
 
 }  // namespace crpc::detail

@@ -4,7 +4,7 @@
 #include <openssl/crypto.h>
 
 #include <algorithm>
-#include <cstring>
+#include <bit>
 
 #include "crypto/crc32c.h"
 #include "crypto/key_cache.h"
@@ -12,12 +12,11 @@
 namespace crpc::detail {
 namespace {
 
-/// Returns the little-endian packet number followed by four zero bytes.
+/// Returns the little-endian packet number followed by zeros.
 GcmNonce make_nonce(std::uint64_t packet_number) {
-  GcmNonce nonce{};
-  const std::uint64_t encoded = htole64(packet_number);
-  std::memcpy(nonce.data(), &encoded, sizeof(encoded));
-  return nonce;
+  // One vector store forwards to the cipher's vector load; two scalar stores would stall it.
+  using Vector = std::uint64_t __attribute__((vector_size(sizeof(GcmNonce))));
+  return std::bit_cast<GcmNonce>(Vector{htole64(packet_number), 0});
 }
 
 Checksum compute_checksum(const TrafficKey& key, std::uint64_t packet_number, ByteView header,
@@ -26,7 +25,8 @@ Checksum compute_checksum(const TrafficKey& key, std::uint64_t packet_number, By
     TrafficKey key;
     GcmNonce nonce;
   } prefix = {key, make_nonce(packet_number)};
-  return compute_crc32c({std::as_bytes(std::span(&prefix, 1)), header, payload});
+  return compute_crc32c(
+      {std::as_bytes(std::span(&prefix, 1)).first(sizeof(key) + kGcmNonceBytes), header, payload});
 }
 
 }  // namespace

@@ -1,0 +1,131 @@
+#include "crpc/credentials.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "crypto/test_vectors.h"
+
+namespace crpc::detail {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::StrEq;
+using ::testing::ThrowsMessage;
+
+const std::string kFirstKey = format_hex(make_sequence<32>(0));
+const std::string kSecondKey = format_hex(make_sequence<32>(0xe0));
+
+class KeyFileTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_NE(mkdtemp(directory_.data()), nullptr);
+    path_ = directory_ + "/cluster.key";
+  }
+  void TearDown() override { std::filesystem::remove_all(directory_); }
+
+  void write_file(const std::string& text) const { std::ofstream(path_, std::ios::binary) << text; }
+
+  std::vector<std::string> load_keys() const {
+    const Credentials credentials = Credentials::load_file(path_);
+    std::vector<std::string> keys;
+    for (const ClusterKey& key : credentials.get_keys()) keys.push_back(format_hex(key.bytes));
+    return keys;
+  }
+
+  /// Compares the whole message, which also shows that it contains no key material. "{}" is the path.
+  void expect_load_error(std::string_view expected) const {
+    EXPECT_THAT([&] { load_keys(); },
+                ThrowsMessage<Error>(StrEq(fmt::format(fmt::runtime(expected), path_))));
+  }
+
+  std::string directory_ = ::testing::TempDir() + "crpc-key-XXXXXX";
+  std::string path_;
+};
+
+TEST(ClusterKey, GeneratesDistinctKeys) {
+  EXPECT_NE(ClusterKey::generate().bytes, ClusterKey::generate().bytes);
+}
+
+TEST_F(KeyFileTest, SavesWithMode0600UnderAnyUmask) {
+  for (const mode_t mask : {0000, 0277}) {
+    std::filesystem::remove(path_);
+    const mode_t previous_mask = umask(mask);
+    ClusterKey::parse_hex(kFirstKey).save_file(path_);
+    umask(previous_mask);
+    EXPECT_EQ(std::filesystem::status(path_).permissions(), std::filesystem::perms{0600});
+    EXPECT_THAT(load_keys(), ElementsAre(kFirstKey));
+  }
+}
+
+TEST_F(KeyFileTest, SaveKeepsAnExistingFile) {
+  write_file(kFirstKey);
+  EXPECT_THAT([&] { ClusterKey::generate().save_file(path_); },
+              ThrowsMessage<Error>(HasSubstr(path_ + "': File exists")));
+  EXPECT_THAT(load_keys(), ElementsAre(kFirstKey));
+}
+
+TEST_F(KeyFileTest, SaveDoesNotFollowASymbolicLink) {
+  std::filesystem::create_symlink("target", path_);
+  EXPECT_THROW(ClusterKey::generate().save_file(path_), Error);
+  EXPECT_FALSE(std::filesystem::exists(directory_ + "/target"));
+}
+
+TEST_F(KeyFileTest, IgnoresLineEndingsWhitespaceAndAByteOrderMark) {
+  for (const char* layout :
+       {"{}\n{}", "{}\n{}\n", "{}\r\n{}\r\n", "\xEF\xBB\xBF{}\r\n{}", "\n \r\n\t{}  \n\n {}\t\r\n\n"}) {
+    write_file(fmt::format(fmt::runtime(layout), kFirstKey, kSecondKey));
+    EXPECT_THAT(load_keys(), ElementsAre(kFirstKey, kSecondKey)) << layout;
+  }
+}
+
+TEST_F(KeyFileTest, IgnoresLetterCase) {
+  write_file(fmt::format("{:02X}", fmt::join(make_sequence<32>(0xe0), "")));
+  EXPECT_THAT(load_keys(), ElementsAre(kSecondKey));
+}
+
+TEST_F(KeyFileTest, NamesTheLineOfAKeyWithTheWrongLength) {
+  write_file(kFirstKey + "\n\n" + kSecondKey.substr(1));
+  expect_load_error("key file '{}', line 3: the cluster key has 63 hexadecimal digits; expected 64");
+  write_file(kFirstKey + kSecondKey);
+  expect_load_error("key file '{}', line 1: the cluster key has 128 hexadecimal digits; expected 64");
+}
+
+TEST_F(KeyFileTest, NamesTheColumnOfAnInvalidCharacter) {
+  for (const char character : {'g', ' ', '-', '\0', '\xff'}) {
+    write_file("  " + kFirstKey.substr(0, 10) + character + kFirstKey.substr(11));
+    expect_load_error(
+        "key file '{}', line 1: the cluster key has a character that is not a hexadecimal digit at column "
+        "13");
+  }
+}
+
+TEST_F(KeyFileTest, RejectsAFileWithoutKeys) {
+  write_file("\r\n");
+  expect_load_error("key file '{}' contains no key; expected 64 hexadecimal digits per line");
+}
+
+TEST_F(KeyFileTest, NamesUtf16) {
+  write_file({'\xFF', '\xFE', 'a', '\0'});
+  expect_load_error("key file '{}' is encoded as UTF-16; save it as ASCII or UTF-8");
+}
+
+TEST_F(KeyFileTest, NamesAMissingFileAndADirectory) {
+  expect_load_error("cannot open key file '{}': No such file or directory");
+  path_ = directory_;
+  expect_load_error("cannot read key file '{}': Is a directory");
+}
+
+TEST_F(KeyFileTest, StopsReadingAtTheSizeLimit) {
+  write_file(kFirstKey + std::string(65536 - kFirstKey.size(), '\n'));
+  EXPECT_THAT(load_keys(), ElementsAre(kFirstKey));
+  path_ = "/dev/zero";
+  expect_load_error("key file '{}' is larger than the limit of 65536 bytes");
+}
+
+}  // namespace
+}  // namespace crpc::detail

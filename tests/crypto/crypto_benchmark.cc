@@ -1,0 +1,49 @@
+#include <benchmark/benchmark.h>
+
+#include <random>
+#include <vector>
+
+#include "crypto/key_ring.h"
+#include "crypto/packet_protector.h"
+#include "util/entropy.h"
+
+namespace crpc::detail {
+namespace {
+
+/// Seals one datagram per iteration, each under a uniformly random one of `keys` traffic keys.
+void seal_packets(benchmark::State& state) {
+  PacketProtector protector(/*is_insecure=*/state.range(0) != 0);
+  const std::vector<std::byte> header(16);
+  const std::vector<std::byte> plaintext(state.range(1));
+  std::vector<std::byte> output(plaintext.size() + protector.get_tag_bytes());
+  std::vector<ConnectionKeys> keys(state.range(2));
+  for (ConnectionKeys& entry : keys) fill_from_system_entropy(entry.send_key);
+  std::mt19937 generator(1);
+  std::uniform_int_distribution<std::size_t> index(0, keys.size() - 1);
+  std::uint64_t packet_number = 0;
+  while (state.KeepRunning()) {
+    protector.seal_packet(keys[index(generator)], ++packet_number, header, plaintext, output.data());
+  }
+}
+BENCHMARK(seal_packets)
+    ->ArgNames({"insecure", "bytes", "keys"})
+    ->ArgsProduct({{0, 1}, {96, 500, 1440}, {1}})
+    ->ArgsProduct({{0}, {500}, {150, 1200, 10000, 200000}});
+
+void compute_control_tags(benchmark::State& state) {
+  const KeyRing ring(ClusterKey::generate());
+  const std::vector<std::byte> message(96);
+  while (state.KeepRunning()) benchmark::DoNotOptimize(ring.compute_tag(ring.get_key_ids()[0], message));
+}
+BENCHMARK(compute_control_tags);
+
+void derive_connection_keys(benchmark::State& state) {
+  const KeyRing ring(ClusterKey::generate());
+  while (state.KeepRunning()) {
+    benchmark::DoNotOptimize(ring.derive_keys(ring.get_key_ids()[0], {}, {}, Role::kServer));
+  }
+}
+BENCHMARK(derive_connection_keys);
+
+}  // namespace
+}  // namespace crpc::detail

@@ -1,0 +1,124 @@
+#include "crypto/key_ring.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "crypto/openssl.h"
+#include "crypto/test_vectors.h"
+
+namespace crpc::detail {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+const ClusterKey kFirstKey{make_sequence<32>(0)};
+const ClusterKey kSecondKey{make_sequence<32>(1)};
+const Nonce kClientNonce = make_sequence<16>(0x40);
+const Nonce kServerNonce = make_sequence<16>(0x80);
+
+std::vector<KeyId> list_key_ids(const Credentials& credentials) {
+  const KeyRing ring(credentials);
+  return {ring.get_key_ids().begin(), ring.get_key_ids().end()};
+}
+
+KeyId get_key_id(const ClusterKey& key) { return list_key_ids(key).front(); }
+
+TEST(Hkdf, MatchesRfc5869TestCase3) {
+  std::array<std::byte, 42> output{};
+  derive_hkdf(std::vector(22, std::byte{0x0b}), as_bytes(""), output);
+  EXPECT_EQ(format_hex(output),
+            "8da4e775a563c18f715f802a063c5a31b8a11f5c5ee1879ec3454e5f3c738d2d9d201395faa4b61a96c8");
+}
+
+TEST(Hmac, MatchesRfc4231TestCase2WhenTheContextIsReused) {
+  Hmac hmac(as_bytes("Jefe"));
+  hmac.compute_digest(as_bytes("an earlier message"));
+  EXPECT_EQ(format_hex(hmac.compute_digest(as_bytes("what do ya want for nothing?"))),
+            "5bdcc146bf60754e6a042426089575c75a003f089d2739839dec58b964ec3843");
+}
+
+// The expected values were computed with the crypto module of Node.js.
+TEST(KeyRing, MatchesKnownAnswers) {
+  const KeyRing ring(kFirstKey);
+  const KeyId id = ring.get_key_ids().front();
+  EXPECT_EQ(id, 0xe6bd74c1U);
+  EXPECT_EQ(format_hex(ring.compute_tag(id, as_bytes("hello"))), "ae2f67bc768a9fde43ea18c22f5bf9c9");
+  const ConnectionKeys keys = ring.derive_keys(id, kClientNonce, kServerNonce, Role::kClient);
+  EXPECT_EQ(format_hex(keys.send_key), "066e244ec0faabed997479c289d5acd4");
+  EXPECT_EQ(format_hex(keys.receive_key), "6401ef1f73684ece2a026039274f6f98");
+}
+
+TEST(KeyRing, ListsEachKeyOnceInTheOrderOfTheCredentials) {
+  EXPECT_THAT(list_key_ids(Credentials({kSecondKey, kSecondKey, kFirstKey})),
+              ElementsAre(get_key_id(kSecondKey), get_key_id(kFirstKey)));
+  EXPECT_THAT(list_key_ids(Credentials::make_insecure()), ElementsAre(kInsecureKeyId));
+  EXPECT_FALSE(KeyRing(kFirstKey).has_key(kInsecureKeyId));
+}
+
+TEST(KeyRing, SelectsTheKeyByItsId) {
+  const KeyRing ring(Credentials({kFirstKey, kFirstKey, kSecondKey}));
+  const KeyRing peer(kSecondKey);
+  const KeyId id = get_key_id(kSecondKey);
+  const ControlTag tag = peer.compute_tag(id, as_bytes("hello"));
+  EXPECT_TRUE(ring.verify_tag(id, as_bytes("hello"), tag));
+  EXPECT_FALSE(ring.verify_tag(get_key_id(kFirstKey), as_bytes("hello"), tag));
+  EXPECT_FALSE(KeyRing(kFirstKey).verify_tag(id, as_bytes("hello"), tag));
+  EXPECT_EQ(ring.derive_keys(id, kClientNonce, kServerNonce, Role::kServer).receive_key,
+            peer.derive_keys(id, kClientNonce, kServerNonce, Role::kClient).send_key);
+}
+
+TEST(KeyRing, RejectsEmptyCredentials) {
+  EXPECT_THAT([] { list_key_ids({}); }, ThrowsMessage<Error>(HasSubstr("credentials are empty")));
+}
+
+TEST(KeyRing, RejectsDifferentKeysWithTheSameId) {
+  // The first collision among the keys 1, 2, 3, and so on.
+  const Credentials credentials({ClusterKey::parse_hex(fmt::format("{:064x}", 1606)),
+                                 ClusterKey::parse_hex(fmt::format("{:064x}", 59558))});
+  EXPECT_THAT([&] { list_key_ids(credentials); },
+              ThrowsMessage<Error>(HasSubstr("cluster key 2 has the same key id")));
+}
+
+class KeyRingModeTest : public ::testing::TestWithParam<bool> {
+ protected:
+  KeyRing ring_{GetParam() ? Credentials::make_insecure() : Credentials(kFirstKey)};
+  KeyId id_ = ring_.get_key_ids().front();
+};
+
+TEST_P(KeyRingModeTest, InsecureTagIsAZeroPaddedCrc32c) {
+  EXPECT_EQ(format_hex(ring_.compute_tag(kInsecureKeyId, as_bytes("123456789"))),
+            "839206e3000000000000000000000000");
+}
+
+TEST_P(KeyRingModeTest, RejectsEveryFlippedBitAndATruncatedTag) {
+  auto datagram = make_sequence<64>(0);
+  const auto message = std::span(datagram).first(datagram.size() - kControlTagBytes);
+  const auto tag = std::span(datagram).last(kControlTagBytes);
+  std::ranges::copy(ring_.compute_tag(id_, message), tag.begin());
+  for_each_flipped_bit(datagram, [&] { EXPECT_FALSE(ring_.verify_tag(id_, message, tag)); });
+  EXPECT_FALSE(ring_.verify_tag(id_, message, tag.first(kControlTagBytes - 1)));
+  EXPECT_TRUE(ring_.verify_tag(id_, message, tag));
+}
+
+TEST_P(KeyRingModeTest, PeersDeriveMirroredKeysThatDependOnBothNoncesAndTheDirection) {
+  std::set<std::string> distinct_keys;
+  for (const Nonce& client_nonce : {kClientNonce, kServerNonce}) {
+    for (const Nonce& server_nonce : {kClientNonce, kServerNonce}) {
+      const ConnectionKeys client = ring_.derive_keys(id_, client_nonce, server_nonce, Role::kClient);
+      const ConnectionKeys server = ring_.derive_keys(id_, client_nonce, server_nonce, Role::kServer);
+      EXPECT_EQ(client.send_key, server.receive_key);
+      EXPECT_EQ(client.receive_key, server.send_key);
+      distinct_keys.insert({format_hex(client.send_key), format_hex(client.receive_key)});
+    }
+  }
+  EXPECT_EQ(distinct_keys.size(), 8U);
+}
+
+INSTANTIATE_TEST_SUITE_P(IsInsecure, KeyRingModeTest, ::testing::Bool());
+
+}  // namespace
+}  // namespace crpc::detail
