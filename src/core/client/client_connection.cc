@@ -119,6 +119,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   link_->path.handle_echo(*echo, arrival_time);
   link_->exchange.handle_frames(plaintext->subspan(sizeof(EchoHeader)), now);
   link_->exchange.detect_losses(arrival_time);
+  if (peer_.call_count == 0) idle_start_time_ = std::min(idle_start_time_, now);
 
   if ((echo->flags & EchoHeader::kRetireFlag) != 0) start_retirement();
   if (state_ == State::kClosing && link_->path.get_probe_time() == TimePoint::max())
@@ -191,6 +192,8 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
 }
 
 void ClientConnection::send_small_train(TimePoint now) {
+  if (now > idle_start_time_) link_->path.record_idle_period(now - idle_start_time_);
+  idle_start_time_ = TimePoint::max();
   if (link_->path.is_pacing() && find_sendable_transfer(now) != nullptr &&
       ++paced_small_train_count_ > kMaxPacedSmallTrains) {
     send_bulk_train(link_->channel.get_fragment_bytes(), now);

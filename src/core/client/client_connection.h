@@ -117,6 +117,8 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   std::uint32_t paced_small_train_count_ = 0;
   TimePoint batch_start_time_;
   Duration batch_delay_{};
+  /// Since when the peer has had no calls, or TimePoint::max().
+  TimePoint idle_start_time_ = TimePoint::max();
   std::optional<Link> link_;
   Handshake handshake_;
 };

@@ -24,7 +24,7 @@ Path::Path(CongestionControl control, Duration initial_rtt, std::uint32_t jitter
       jitter_source_(jitter_seed) {}
 
 Duration Path::add_jitter(Duration duration) {
-  return duration * 3 / 4 + duration * static_cast<std::int64_t>(jitter_source_() % 1024) / 2048;
+  return duration / 2 + duration * static_cast<std::int64_t>(jitter_source_() % 1024) / 1024;
 }
 
 void Path::record_packet(TrafficClass traffic_class, std::size_t cost_bytes, TimePoint now) {
@@ -113,7 +113,7 @@ void Path::record_reordering() {
   reorder_window_ = std::clamp(2 * reorder_window_, rtt / 4, rtt);
 }
 
-void Path::retire_packet(TimePoint now) {
+void Path::retire_packet() {
   const SentPacket& packet = packets_.front();
   double lost_fraction = packet.is_received ? 0 : 1;
   if (settled_unit_count_ > 0) {
@@ -121,7 +121,7 @@ void Path::retire_packet(TimePoint now) {
     consecutive_loss_count_ = packet.is_received ? 0 : consecutive_loss_count_ + 1;
   }
   const double datagram_count = std::max(1.0, packet.cost_bytes / kDatagramBytes);
-  controller_->record_delivery({packet.send_time, now, datagram_count, datagram_count * lost_fraction}, rtt_);
+  controller_->record_delivery(datagram_count, datagram_count * lost_fraction);
   in_flight_bytes_[static_cast<std::size_t>(packet.traffic_class)] -= packet.cost_bytes;
   settled_unit_count_ = 0;
   lost_unit_count_ = 0;

@@ -44,6 +44,7 @@ class Path {
   /// Records get_datagram_suffix of the latest packet.
   void record_suffix(std::uint64_t suffix) { packets_.back().suffix = suffix; }
   void record_probe(TimePoint now);
+  void record_idle_period(Duration duration) { controller_->record_idle_period(duration); }
 
   /// False if `echo` names a packet that was never sent.
   bool is_echo_valid(const EchoHeader& echo) const {
@@ -74,7 +75,7 @@ class Path {
           pulled_fragment_count_ -= items_.front().fragment_count;
         items_.pop_front();
       }
-      retire_packet(receive_horizon);
+      retire_packet();
     }
   }
 
@@ -82,7 +83,7 @@ class Path {
   const RingQueue<SentItem>& get_items() const { return items_; }
   std::size_t get_pulled_fragment_count() const { return pulled_fragment_count_; }
   TimePoint get_loss_time() const { return packets_.empty() ? TimePoint::max() : packets_.front().loss_time; }
-  TimePoint get_probe_time() const { return probe_time_; }
+  TimePoint get_probe_time() const { return std::max(probe_time_, departure_time_); }
   /// Returns the number of probes since the last echo of a new packet.
   std::uint32_t get_probe_count() const { return probe_count_; }
   /// Returns the sum of the timeouts of those probes. A pause of the client does not add to it.
@@ -118,7 +119,7 @@ class Path {
     return packets_[packet_number - first_packet_number_];
   }
   void record_rtt_sample(const SentPacket& packet, Duration endpoint_delay, TimePoint arrival_time);
-  void retire_packet(TimePoint now);
+  void retire_packet();
   Duration add_jitter(Duration duration);
 
   Statistics& statistics_;

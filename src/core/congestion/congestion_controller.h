@@ -22,20 +22,15 @@ struct DelaySample {
   bool is_window_limited;
 };
 
-struct DeliverySample {
-  TimePoint send_time;
-  TimePoint now;
-  /// Datagrams that one packet stood for, in the busier direction, and how many of them were lost.
-  double datagram_count;
-  double lost_count;
-};
-
 /// Sets the window and the pacing rate of one connection. This base class sets no limit.
 class CongestionController {
  public:
   virtual ~CongestionController() = default;
   virtual void record_delay(const DelaySample& /*sample*/, const RttEstimator& /*rtt*/) {}
-  virtual void record_delivery(const DeliverySample& /*sample*/, const RttEstimator& /*rtt*/) {}
+  /// One packet stood for `datagram_count` datagrams in its busier direction; `lost_count` were lost.
+  virtual void record_delivery(double /*datagram_count*/, double /*lost_count*/) {}
+  /// The connection had no calls for `duration`.
+  virtual void record_idle_period(Duration /*duration*/) {}
 
   /// A datagram may leave while fewer bytes than this are in flight. Never zero.
   std::size_t get_window_bytes() const { return window_bytes_; }

@@ -6,21 +6,51 @@
 namespace crpc::detail {
 namespace {
 
-// Windows are in datagrams, delays in microseconds.
+// Windows are in datagrams and delays in microseconds. journal/congestion-control.md derives the values.
 constexpr double kInitialWindow = 8;
-constexpr double kMinWindow = 0.005;
+constexpr double kMinWindow = 0.01;
 constexpr double kMaxWindow = 16384;
-/// Delay alone does not shrink a window below this, because a busy host also causes delay. Only heavy
-/// loss proves that a queue is too shallow for it.
-constexpr double kDelayOnlyMinWindow = 4;
-constexpr double kBaseQueueTarget = 100;
-constexpr double kMaxFlowScaling = 120;
+/// Below one datagram, a window of w sends one datagram per kPacingPeriod / w.
+constexpr double kPacingPeriod = 200;
+/// Queue delays are scaled down on paths whose base round-trip time exceeds this.
+constexpr double kReferenceRtt = 400;
+
+constexpr double kBaseTarget = 80;
+/// Smaller windows tolerate more delay, which makes competing connections converge.
+constexpr double kFlowScaling = 16;
+/// The change of the window's logarithm per round trip and microsecond of error. It is small because
+/// with hundreds of senders 1% more load adds 30 us of queue.
+constexpr double kDelayGain = 0.0003;
+constexpr double kMaxDelayError = 500;
+/// After this many round trips with a short queue, the window grows faster with each one.
+constexpr double kShortQueueRounds = 4;
+constexpr double kAcceleration = 0.04;
+
+/// A queue that holds this much is deep, and may be filled by traffic that ignores delay. Yielding to
+/// that without limit would starve the connection, so delay then leaves kDeepQueueWindow.
+constexpr double kDeepQueueDelay = 1000;
+constexpr double kDeepQueueWindow = 4;
+
+/// Loss counts as congestion above the first rate if a queue shows, and above the second even if not.
+constexpr double kToleratedLossWithQueue = 0.06;
+constexpr double kToleratedLossWithoutQueue = 0.5;
+constexpr double kVisibleQueueDelay = 25;
+constexpr double kLossRateGain = 1.0 / 32;
+constexpr double kLossGain = 2;
+constexpr int kOverflowMemorySamples = 1000;
+
+/// A connection that starts behind a full queue takes that queue for the base round-trip time. Heavy
+/// loss therefore discounts the base for a while, which drains the queue and reveals the true one.
+constexpr double kHeavyLossRate = 0.15;
+constexpr double kBaseDistrust = 0.7;
+constexpr double kBaseTrustGain = 0.01;
+
+/// The logarithm of the largest change per round trip: a factor of two.
+constexpr double kMaxChange = 0.7;
+constexpr double kIdleWindow = 0.25;
+constexpr double kIdleDoublingTime = 4000;
 constexpr double kEndpointTarget = 2000;
-constexpr double kDecreaseGain = 0.5;
-constexpr double kMaxDecrease = 0.5;
-constexpr double kIncreaseGain = 0.01;
-constexpr double kHeavyLossRate = 0.2;
-constexpr double kLossRateGain = 1.0 / 16;
+constexpr double kMinEndpointWindow = 4;
 
 /// Swift-style control: one window for fabric delay and one for endpoint delay; the smaller applies.
 class SwiftController final : public CongestionController {
@@ -28,70 +58,97 @@ class SwiftController final : public CongestionController {
   SwiftController() { publish_limits(); }
 
   void record_delay(const DelaySample& sample, const RttEstimator& rtt) override {
-    const double base_rtt = to_microseconds(rtt.get_base_rtt());
-    // Smaller windows tolerate more delay, which makes competing connections converge.
-    target_ = 2 * base_rtt + kBaseQueueTarget + std::min(kMaxFlowScaling, 20 / std::sqrt(fabric_window_));
-    const double delay = to_microseconds(sample.fabric_rtt);
-    if (delay > target_) {
-      decrease_fabric_window(1 - kDecreaseGain * (delay - target_) / delay, sample.send_time, sample.now,
-                             false);
-    } else if (sample.is_window_limited) {
-      // The increase per round trip starts gently enough for hundreds of competitors, and accelerates
-      // while the queue stays short.
-      const double round_count = std::min(1.0, sample.echoed_count / fabric_window_);
-      const double increase =
-          std::min(fabric_window_, kIncreaseGain * acceleration_ * std::sqrt(fabric_window_));
-      fabric_window_ = std::min(kMaxWindow, fabric_window_ + increase * round_count);
-      const bool is_queue_short = delay - base_rtt < (target_ - base_rtt) / 2;
-      acceleration_ =
-          is_queue_short ? std::min(kMaxWindow, acceleration_ * (1 + round_count / 4)) : acceleration_;
-    }
-
-    const double endpoint_delay = to_microseconds(sample.endpoint_delay);
-    if (endpoint_delay < kEndpointTarget) {
-      endpoint_window_ = std::min(kMaxWindow, endpoint_window_ + sample.echoed_count / 8);
-    } else if (sample.send_time > endpoint_decrease_time_) {
-      const double factor = std::max(kMaxDecrease, kEndpointTarget / endpoint_delay);
-      endpoint_window_ = std::max(kDelayOnlyMinWindow, std::min(endpoint_window_, fabric_window_) * factor);
-      endpoint_decrease_time_ = sample.now;
-    }
+    base_trust_ += (1 - base_trust_) * kBaseTrustGain;
+    const double base_rtt = base_trust_ * to_microseconds(rtt.get_base_rtt());
+    is_queue_deep_ = base_rtt + queue_delay_ * delay_scale_ > kDeepQueueDelay;
+    overflow_memory_ = std::max(0, overflow_memory_ - 1);
+    delay_scale_ = std::max(1.0, base_rtt / kReferenceRtt);
+    update_fabric_window(sample, (to_microseconds(sample.fabric_rtt) - base_rtt) / delay_scale_);
+    update_endpoint_window(sample);
     publish_limits();
   }
 
-  void record_delivery(const DeliverySample& sample, const RttEstimator& /*rtt*/) override {
-    const double gain = std::min(0.5, kLossRateGain * sample.datagram_count);
-    loss_rate_ += gain * (sample.lost_count / sample.datagram_count - loss_rate_);
+  void record_delivery(double datagram_count, double lost_count) override {
+    loss_rate_ += std::min(1.0, kLossRateGain * datagram_count) * (lost_count / datagram_count - loss_rate_);
     loss_rate_ = std::max(loss_rate_, 1e-9);  // Avoids slow subnormal arithmetic.
-    if (sample.lost_count > 0 && loss_rate_ > kHeavyLossRate) {
-      decrease_fabric_window(kMaxDecrease, sample.send_time, sample.now, true);
-      publish_limits();
-    }
+    const double excess = loss_rate_ - (queue_delay_ > kVisibleQueueDelay ? kToleratedLossWithQueue
+                                                                          : kToleratedLossWithoutQueue);
+    if (lost_count == 0) return;
+    if (queue_delay_ > kBaseTarget || loss_rate_ > kHeavyLossRate) overflow_memory_ = kOverflowMemorySamples;
+    if (loss_rate_ > kHeavyLossRate) base_trust_ *= kBaseDistrust;
+    if (excess <= 0) return;
+    short_queue_rounds_ = 0;
+    scale_fabric_window(-std::min(kMaxChange, kLossGain * excess) * get_round_fraction(lost_count));
+    publish_limits();
+  }
+
+  // A synchronized burst overflows the queue whatever the windows are, so that must not accumulate.
+  void record_idle_period(Duration duration) override {
+    if (fabric_window_ >= kIdleWindow) return;
+    const double doubling_count =
+        std::min(16.0, to_microseconds(duration) / (kIdleDoublingTime * delay_scale_));
+    fabric_window_ = std::min(kIdleWindow, fabric_window_ * std::exp2(doubling_count));
+    loss_rate_ /= std::exp2(doubling_count);
+    publish_limits();
   }
 
  private:
-  /// Reacts only to packets sent after the previous decrease, that is, once per round trip.
-  void decrease_fabric_window(double factor, TimePoint send_time, TimePoint now, bool is_heavy_loss) {
-    acceleration_ = 1;
-    if (send_time <= fabric_decrease_time_) return;
-    fabric_decrease_time_ = now;
-    const double floor =
-        is_heavy_loss || fabric_window_ < kDelayOnlyMinWindow ? kMinWindow : kDelayOnlyMinWindow;
-    fabric_window_ = std::max(floor, fabric_window_ * factor);
+  void update_fabric_window(const DelaySample& sample, double queue_delay) {
+    queue_delay_ += (std::clamp(queue_delay, 1e-3, 2 * kDeepQueueDelay) - queue_delay_) / 4;
+    const double round_fraction = get_round_fraction(sample.echoed_count);
+    const double target = kBaseTarget + kFlowScaling / std::sqrt(fabric_window_);
+    if (queue_delay < kBaseTarget / 2) {
+      short_queue_rounds_ += round_fraction;
+    } else if (queue_delay > target || fabric_window_ < 1) {
+      short_queue_rounds_ = 0;
+    }
+
+    double change = kDelayGain * std::max(target - queue_delay, -kMaxDelayError);
+    change += kAcceleration * std::max(0.0, short_queue_rounds_ - kShortQueueRounds);
+    if ((is_queue_deep_ || overflow_memory_ == 0) && fabric_window_ < kDeepQueueWindow)
+      change = std::max(change, kDelayGain * target);
+    if (change < 0 || sample.is_window_limited || fabric_window_ < kInitialWindow) {
+      scale_fabric_window(std::min(change, kMaxChange) * round_fraction);
+    }
+  }
+
+  void update_endpoint_window(const DelaySample& sample) {
+    const double delay = to_microseconds(sample.endpoint_delay);
+    if (delay < kEndpointTarget) {
+      endpoint_window_ = std::min(kMaxWindow, endpoint_window_ + sample.echoed_count / 8);
+    } else if (sample.send_time > endpoint_decrease_time_) {
+      const double factor = std::max(0.5, kEndpointTarget / delay);
+      endpoint_window_ = std::max(kMinEndpointWindow, std::min(endpoint_window_, fabric_window_) * factor);
+      endpoint_decrease_time_ = sample.now;
+    }
+  }
+
+  /// Returns the part of a round trip that `datagram_count` stands for.
+  double get_round_fraction(double datagram_count) const {
+    return std::min(1.0, datagram_count / fabric_window_);
+  }
+
+  void scale_fabric_window(double log_factor) {
+    fabric_window_ = std::clamp(fabric_window_ * std::exp(log_factor), kMinWindow, kMaxWindow);
   }
 
   void publish_limits() {
     const double window = std::min(fabric_window_, endpoint_window_);
     window_bytes_ = static_cast<std::size_t>(window * kDatagramBytes);
-    pacing_ns_per_byte_ = window < 1 ? 1000 * target_ / (window * kDatagramBytes) : 0;
+    pacing_ns_per_byte_ =
+        window < kDeepQueueWindow / 2 ? 1000 * kPacingPeriod * delay_scale_ / (window * kDatagramBytes) : 0;
   }
 
   double fabric_window_ = kInitialWindow;
   double endpoint_window_ = kMaxWindow;
   /// Starts high, so that a new connection doubles its window each round trip.
-  double acceleration_ = kMaxWindow;
-  double target_ = kBaseQueueTarget;
+  double short_queue_rounds_ = kShortQueueRounds + kMaxChange / kAcceleration;
+  double base_trust_ = 1;
+  int overflow_memory_ = 0;
+  bool is_queue_deep_ = false;
+  double delay_scale_ = 1;
+  double queue_delay_ = 0;
   double loss_rate_ = 0;
-  TimePoint fabric_decrease_time_;
   TimePoint endpoint_decrease_time_;
 };
 

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <cstring>
+#include <deque>
+#include <random>
+
+#include "crpc/testing.h"
+
+namespace crpc::testing {
+
+inline constexpr MethodId kSizedMethod = 1;
+
+/// Answers with as many bytes as the first four bytes of the request ask for.
+inline void respond_with_requested_size(ServerCall& call) {
+  std::uint32_t response_bytes = 0;
+  std::memcpy(&response_bytes, call.request().data(), sizeof(response_bytes));
+  const Buffer response(response_bytes);
+  std::fill_n(response.data(), response.size(), std::byte{1});
+  call.respond(response);
+}
+
+inline void register_sized_method(Endpoint& endpoint) {
+  endpoint.register_method(kSizedMethod, [](ServerCall call) { respond_with_requested_size(call); });
+}
+
+struct CallShape {
+  std::uint32_t request_bytes = 32;
+  std::uint32_t response_bytes = 32;
+  CallOptions options;
+};
+
+/// Calls of one shape on one session, and their results. It must outlive the simulation.
+class CallStream {
+ public:
+  CallStream(Simulation& simulation, Session session, const CallShape& shape)
+      : simulation_(simulation), session_(std::move(session)), shape_(shape), request_(shape.request_bytes) {
+    std::fill_n(request_.data(), request_.size(), std::byte{2});
+    std::memcpy(request_.data(), &shape.response_bytes, sizeof(shape.response_bytes));
+  }
+
+  void start_closed_loop(std::size_t depth) {
+    is_closed_loop_ = true;
+    for (std::size_t index = 0; index < depth; ++index) issue_call();
+  }
+
+  /// Issues calls at Poisson arrivals.
+  void start_open_loop(double calls_per_second, std::mt19937_64& random) {
+    const std::chrono::duration<double> gap(std::exponential_distribution<>(calls_per_second)(random));
+    simulation_.schedule_task(std::chrono::duration_cast<Duration>(gap), [this, calls_per_second, &random] {
+      issue_call();
+      start_open_loop(calls_per_second, random);
+    });
+  }
+
+  void issue_call() {
+    session_.call(kSizedMethod, request_, shape_.options,
+                  [this, start_time = simulation_.get_time()](const CallResult& result) {
+                    if (result.status == Status::kClosed) return;
+                    if (result.is_ok() && result.response().size() == shape_.response_bytes) {
+                      ++ok_count;
+                      latency.record_duration(simulation_.get_time() - start_time);
+                    } else {
+                      ++failure_count;
+                      last_failure = result;
+                    }
+                    if (is_closed_loop_) issue_call();
+                  });
+  }
+
+  void reset_results() {
+    ok_count = 0;
+    failure_count = 0;
+    latency = {};
+  }
+
+  std::uint64_t ok_count = 0;
+  std::uint64_t failure_count = 0;
+  std::optional<CallResult> last_failure;
+  LatencyHistogram latency;
+
+ private:
+  Simulation& simulation_;
+  Session session_;
+  CallShape shape_;
+  Buffer request_;
+  bool is_closed_loop_ = false;
+};
+
+/// A simulation and its call streams.
+struct Workload {
+  explicit Workload(const SimulationOptions& options = {}) : random(options.seed), simulation(options) {}
+
+  CallStream& add_stream(const Session& session, const CallShape& shape = {}) {
+    return streams.emplace_back(simulation, session, shape);
+  }
+
+  /// Runs for `warmup`, discards the results, and runs for `duration`.
+  void measure_interval(Duration warmup, Duration duration) {
+    simulation.run_for(warmup);
+    for (CallStream& stream : streams) stream.reset_results();
+    network_before = simulation.get_statistics();
+    simulation.run_for(duration);
+  }
+
+  double sum_counts(std::uint64_t CallStream::*count) const {
+    double sum = 0;
+    for (const CallStream& stream : streams) sum += static_cast<double>(stream.*count);
+    return sum;
+  }
+
+  double compute_jain_index() const {
+    double square_sum = 0;
+    for (const CallStream& stream : streams)
+      square_sum += static_cast<double>(stream.ok_count * stream.ok_count);
+    const double sum = sum_counts(&CallStream::ok_count);
+    return sum * sum / (square_sum * static_cast<double>(streams.size()));
+  }
+
+  std::mt19937_64 random;
+  std::deque<CallStream> streams;
+  NetworkStatistics network_before;
+  Simulation simulation;
+};
+
+/// Roughly the processor time that kernel UDP costs.
+inline constexpr HardwareOptions kKernelCosts{
+    .cpu_per_poll = Duration(300), .cpu_per_train = Duration(4000), .cpu_per_datagram = Duration(400)};
+
+}  // namespace crpc::testing
