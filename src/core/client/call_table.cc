@@ -224,6 +224,10 @@ bool CallTable::abandon_call(Call& call, Status status, const ErrorText& error, 
 
 void CallTable::deliver_failures(TimePoint now) {
   for (Failure& failure : failures_) {
+    // No answer can follow, so an unknown completion is followed by its resolution at once.
+    if (!failure.call->is_completed && failure.completion.execution == Execution::kUnknown) {
+      report_outcome(*failure.call, failure.completion, now);
+    }
     report_outcome(*failure.call, failure.completion, now);
     destroy_call(*failure.call);
   }
