@@ -14,7 +14,8 @@ constexpr std::size_t kMaxInlineRequestBytes = 1536;
 /// Bounds the time between two polls of the socket.
 constexpr std::size_t kMaxCallsPerIteration = 512;
 /// How long an idle endpoint thread keeps polling before it blocks (journal/client-runtime.md).
-constexpr Duration kIdleSpinDuration = std::chrono::microseconds(20);
+const Duration kIdleSpinDuration = std::chrono::microseconds(atoi(getenv("ISPIN") ?: "20"));
+const bool kPost = getenv("POST");
 
 constexpr ErrorText kClientDestroyed{"the session's Client was destroyed"};
 
@@ -59,6 +60,15 @@ ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_byte
 
 CallId ClientThread::submit_call(SessionTarget& target, const Submission& submission,
                                  const CallOptions& options, CallCallback&& callback) {
+  if (kPost && !is_current()) {
+    post_task([this, &target, m = submission.method, b = Buffer::copy_from(submission.request),
+               t = std::chrono::steady_clock::now(), options,
+               cb = std::make_shared<CallCallback>(std::move(callback))](Endpoint&) {
+      get_session(target).get_backend().submit_call({m, b.get_view(), nullptr, 0, t}, options,
+                                                    std::move(*cb));
+    });
+    return 1;
+  }
   if (!is_current()) return enqueue_call(target, submission, options, callback);
   if (is_finishing_) return refuse_call(Status::kClosed, kClientDestroyed, callback);
   Submission numbered = submission;

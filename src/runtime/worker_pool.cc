@@ -3,12 +3,25 @@
 #include <fmt/core.h>
 #include <pthread.h>
 
+#include "runtime/adaptive_spinner.h"
 #include "util/exception_text.h"
 
 namespace crpc::detail {
 namespace {
 
+/// How long one idle worker polls the queue before it blocks (journal/client-runtime.md).
+const Duration kIdleSpinDuration = std::chrono::microseconds(atoi(getenv("WSPIN") ?: "50"));
+const int kLockAttemptCount = atoi(getenv("WLOCK") ?: "100");
+
 thread_local const WorkerPool* current_pool = nullptr;
+
+/// The queue's critical sections are far shorter than the futex calls of a contended std::mutex.
+std::unique_lock<std::mutex> lock_after_spinning(std::mutex& mutex) {
+  for (int attempt = 0; attempt < kLockAttemptCount; ++attempt) {
+    if (mutex.try_lock()) return {mutex, std::adopt_lock};
+  }
+  return std::unique_lock(mutex);
+}
 
 /// Forwards to a deferred call. On the worker's stack it ignores drop_call, so that the worker can still
 /// answer with the message of the exception that destroyed the handler's ServerCall.
@@ -112,7 +125,7 @@ bool WorkerPool::is_current() const { return current_pool == this; }
 void WorkerPool::enqueue_call(ServerCall& call, const Handler* handlers) {
   // Deferring copies the request, so it happens outside the lock.
   QueuedCall queued{std::move(call), handlers};
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock = lock_after_spinning(mutex_);
   if (is_stopped_) {
     lock.unlock();
     queued.call.refuse("the server is stopping", Status::kServerDraining);
@@ -128,7 +141,16 @@ void WorkerPool::enqueue_call(ServerCall& call, const Handler* handlers) {
 }
 
 std::optional<WorkerPool::QueuedCall> WorkerPool::dequeue_call() {
-  std::unique_lock lock(mutex_);
+  std::unique_lock lock = lock_after_spinning(mutex_);
+  if (queue_.empty() && !is_wake_pending_) {
+    thread_local AdaptiveSpinner spinner;
+    is_wake_pending_ = true;
+    lock.unlock();
+    spinner.spin_until(kIdleSpinDuration,
+                       [this] { return has_queued_calls_.load(std::memory_order_relaxed); });
+    lock = lock_after_spinning(mutex_);
+    is_wake_pending_ = false;
+  }
   while (queue_.empty()) {
     if (is_stopped_) return std::nullopt;
     ++idle_worker_count_;
@@ -146,6 +168,7 @@ void WorkerPool::unlock_and_wake(std::unique_lock<std::mutex>& lock) {
   // Each woken worker wakes the next, so a batch of calls costs the endpoint thread one system call.
   const bool should_wake = !queue_.empty() && idle_worker_count_ != 0 && !is_wake_pending_;
   if (should_wake) is_wake_pending_ = true;
+  has_queued_calls_.store(!queue_.empty(), std::memory_order_relaxed);
   lock.unlock();
   if (should_wake) condition_.notify_one();
 }

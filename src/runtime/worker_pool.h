@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -52,8 +53,11 @@ class WorkerPool {
   std::condition_variable condition_;
   std::deque<QueuedCall> queue_;
   std::size_t idle_worker_count_ = 0;
+  /// A worker is spinning or was notified, and will look at the queue.
   bool is_wake_pending_ = false;
   bool is_stopped_ = false;
+  /// Lets the spinning worker poll without the mutex.
+  alignas(64) std::atomic<bool> has_queued_calls_{false};
 };
 
 }  // namespace crpc::detail

@@ -1,3 +1,5 @@
+#include <fmt/core.h>
+
 #include <random>
 #include <set>
 
@@ -59,7 +61,7 @@ TEST_F(ClientTest, ReachesIpv6AddressesAndHostNames) {
   // The second client is redirected to the second thread of each server.
   for (int index = 0; index < 2; ++index) {
     client.emplace(ClientOptions{.credentials = key});
-    session = client->open_session("localhost:" + std::to_string(server->get_local_address().port));
+    session = client->open_session(fmt::format("localhost:{}", server->get_local_address().port));
     EXPECT_THAT(call_text(kEcho, "name"), HasResponse("name"));
     session = client->open_session(ipv6_server.get_local_address().to_string());
     EXPECT_THAT(call_text(kPingMethod, "IPv6"), HasResponse("IPv6"));
