@@ -31,7 +31,7 @@ class AdaptiveSpinner {
   }
 
  private:
-  static inline const unsigned kMaxSkipCount = atoi(getenv("SKIP") ?: "127");
+  static constexpr unsigned kMaxSkipCount = 127;
 
   unsigned skip_count_ = 0;
   unsigned remaining_skips_ = 0;

@@ -13,9 +13,6 @@ namespace {
 constexpr std::size_t kMaxInlineRequestBytes = 1536;
 /// Bounds the time between two polls of the socket.
 constexpr std::size_t kMaxCallsPerIteration = 512;
-/// How long an idle endpoint thread keeps polling before it blocks (journal/client-runtime.md).
-const Duration kIdleSpinDuration = std::chrono::microseconds(atoi(getenv("ISPIN") ?: "20"));
-const bool kPost = getenv("POST");
 
 constexpr ErrorText kClientDestroyed{"the session's Client was destroyed"};
 
@@ -60,15 +57,6 @@ ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_byte
 
 CallId ClientThread::submit_call(SessionTarget& target, const Submission& submission,
                                  const CallOptions& options, CallCallback&& callback) {
-  if (kPost && !is_current()) {
-    post_task([this, &target, m = submission.method, b = Buffer::copy_from(submission.request),
-               t = std::chrono::steady_clock::now(), options,
-               cb = std::make_shared<CallCallback>(std::move(callback))](Endpoint&) {
-      get_session(target).get_backend().submit_call({m, b.get_view(), nullptr, 0, t}, options,
-                                                    std::move(*cb));
-    });
-    return 1;
-  }
   if (!is_current()) return enqueue_call(target, submission, options, callback);
   if (is_finishing_) return refuse_call(Status::kClosed, kClientDestroyed, callback);
   Submission numbered = submission;
@@ -172,12 +160,8 @@ void ClientThread::add_statistics(Statistics& total) const {
 }
 
 void ClientThread::run_iteration() {
-  const auto poll_ring_and_endpoint = [this] {
-    const bool has_forwarded = forward_calls();
-    return get_endpoint().poll() || has_forwarded;
-  };
-  if (poll_ring_and_endpoint() || is_busy_polling_) return;
-  if (spinner_.spin_until(kIdleSpinDuration, poll_ring_and_endpoint)) return;
+  const bool has_forwarded = forward_calls();
+  if (get_endpoint().poll() || has_forwarded || is_busy_polling_) return;
 
   needs_wake_.store(true);
   if (ring_.get_write_position() == ring_.get_read_position()) {

@@ -5,7 +5,6 @@
 #include <mutex>
 #include <vector>
 
-#include "runtime/adaptive_spinner.h"
 #include "runtime/endpoint_thread.h"
 #include "runtime/record_ring.h"
 
@@ -70,7 +69,6 @@ class ClientThread final : public EndpointThread {
   // Only the endpoint thread uses these.
   alignas(128) std::uint64_t direct_call_count_ = 0;
   bool is_finishing_ = false;
-  AdaptiveSpinner spinner_;
 };
 
 }  // namespace crpc::detail

@@ -13,7 +13,7 @@ namespace crpc::detail {
 namespace {
 
 /// Covers a round trip within a datacenter (journal/client-runtime.md).
-const Duration kResultSpinDuration = std::chrono::microseconds(atoi(getenv("RSPIN") ?: "100"));
+constexpr Duration kResultSpinDuration = std::chrono::microseconds(100);
 
 /// Passes one result to a waiting thread, on whose stack it lives. It uses a futex directly because the
 /// waiter may destroy it before the wake-up is sent, which std::atomic::notify_one does not allow.

@@ -10,18 +10,9 @@ namespace crpc::detail {
 namespace {
 
 /// How long one idle worker polls the queue before it blocks (journal/client-runtime.md).
-const Duration kIdleSpinDuration = std::chrono::microseconds(atoi(getenv("WSPIN") ?: "50"));
-const int kLockAttemptCount = atoi(getenv("WLOCK") ?: "100");
+constexpr Duration kIdleSpinDuration = std::chrono::microseconds(50);
 
 thread_local const WorkerPool* current_pool = nullptr;
-
-/// The queue's critical sections are far shorter than the futex calls of a contended std::mutex.
-std::unique_lock<std::mutex> lock_after_spinning(std::mutex& mutex) {
-  for (int attempt = 0; attempt < kLockAttemptCount; ++attempt) {
-    if (mutex.try_lock()) return {mutex, std::adopt_lock};
-  }
-  return std::unique_lock(mutex);
-}
 
 /// Forwards to a deferred call. On the worker's stack it ignores drop_call, so that the worker can still
 /// answer with the message of the exception that destroyed the handler's ServerCall.
@@ -125,7 +116,7 @@ bool WorkerPool::is_current() const { return current_pool == this; }
 void WorkerPool::enqueue_call(ServerCall& call, const Handler* handlers) {
   // Deferring copies the request, so it happens outside the lock.
   QueuedCall queued{std::move(call), handlers};
-  std::unique_lock lock = lock_after_spinning(mutex_);
+  std::unique_lock lock(mutex_);
   if (is_stopped_) {
     lock.unlock();
     queued.call.refuse("the server is stopping", Status::kServerDraining);
@@ -141,14 +132,14 @@ void WorkerPool::enqueue_call(ServerCall& call, const Handler* handlers) {
 }
 
 std::optional<WorkerPool::QueuedCall> WorkerPool::dequeue_call() {
-  std::unique_lock lock = lock_after_spinning(mutex_);
+  std::unique_lock lock(mutex_);
   if (queue_.empty() && !is_wake_pending_) {
     thread_local AdaptiveSpinner spinner;
     is_wake_pending_ = true;
     lock.unlock();
     spinner.spin_until(kIdleSpinDuration,
                        [this] { return has_queued_calls_.load(std::memory_order_relaxed); });
-    lock = lock_after_spinning(mutex_);
+    lock.lock();
     is_wake_pending_ = false;
   }
   while (queue_.empty()) {
