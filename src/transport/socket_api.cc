@@ -5,7 +5,7 @@
 namespace crpc::detail {
 namespace {
 
-int encode_result(long result) { return result < 0 ? -errno : static_cast<int>(result); }
+int encode_result(int result) { return result < 0 ? -errno : result; }
 
 }  // namespace
 
@@ -23,12 +23,25 @@ int SocketApi::set_option(int descriptor, int level, int name, int value) {
   return encode_result(setsockopt(descriptor, level, name, &value, sizeof(value)));
 }
 
+// A single message uses the simplest system call that can carry it (journal/socket-api.md).
 int SocketApi::send_messages(int descriptor, std::span<mmsghdr> messages) {
-  return encode_result(sendmmsg(descriptor, messages.data(), messages.size(), 0));
+  const msghdr& header = messages.front().msg_hdr;
+  if (messages.size() > 1 || header.msg_controllen != 0) {
+    return encode_result(sendmmsg(descriptor, messages.data(), messages.size(), 0));
+  }
+  const ssize_t size = sendto(descriptor, header.msg_iov->iov_base, header.msg_iov->iov_len, 0,
+                              static_cast<const sockaddr*>(header.msg_name), header.msg_namelen);
+  return size < 0 ? -errno : 1;
 }
 
 int SocketApi::receive_messages(int descriptor, std::span<mmsghdr> messages) {
-  return encode_result(recvmmsg(descriptor, messages.data(), messages.size(), 0, nullptr));
+  if (messages.size() > 1) {
+    return encode_result(recvmmsg(descriptor, messages.data(), messages.size(), 0, nullptr));
+  }
+  const ssize_t size = recvmsg(descriptor, &messages.front().msg_hdr, 0);
+  if (size < 0) return -errno;
+  messages.front().msg_len = static_cast<unsigned>(size);
+  return 1;
 }
 
 }  // namespace crpc::detail

@@ -18,7 +18,7 @@ class SocketApi {
 
   virtual int open_socket(int family);
   virtual int set_option(int descriptor, int level, int name, int value);
-  /// Returns how many leading messages were sent, or the error of the first.
+  /// Returns how many leading messages were sent, or the error of the first. Each has one iovec.
   virtual int send_messages(int descriptor, std::span<mmsghdr> messages);
   /// Returns how many messages were received.
   virtual int receive_messages(int descriptor, std::span<mmsghdr> messages);

@@ -8,6 +8,7 @@
 #include <cerrno>
 #include <cstring>
 #include <system_error>
+#include <utility>
 
 namespace crpc::detail {
 namespace {
@@ -54,11 +55,14 @@ std::span<const ReceivedTrain> UdpReceiver::receive_trains(TimePoint now) {
   const int result = socket_.receive_messages({headers_.data(), batch_limit_});
   if (result <= 0) {
     timestamps_.record_drain(now);
+    // While messages arrive singly, a batch would delay each by a failed attempt to read a second one.
+    if (std::exchange(messages_since_drain_, 0) == 1) batch_limit_ = 1;
     return {};
   }
 
   const TimePoint receive_time = read_clocks(now);
   const auto message_count = static_cast<std::size_t>(result);
+  messages_since_drain_ += message_count;
   std::size_t batch_bytes = 0;
   for (std::size_t index = 0; index < message_count; ++index) {
     decode_message(index, receive_time);

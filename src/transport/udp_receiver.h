@@ -52,6 +52,7 @@ class UdpReceiver {
   Statistics& statistics_;
   std::byte* buffers_;
   std::size_t batch_limit_ = kMinBatchMessages;
+  std::size_t messages_since_drain_ = 0;
   std::uint32_t last_drop_count_ = 0;
   TimestampConverter timestamps_;
   std::array<mmsghdr, kMaxBatchMessages> headers_{};
