@@ -1,0 +1,91 @@
+#include "transport/transport_fixture.h"
+
+namespace crpc::detail {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+class SendError : public ::testing::Test {
+ protected:
+  void send_three_trains(const Address& second_destination) {
+    sender_.transport.send_trains({{{receiver_.get_address(), as_bytes("ab"), 1},
+                                    {second_destination, as_bytes("xx"), 1},
+                                    {receiver_.get_address(), as_bytes("cd"), 1}}});
+  }
+
+  void fail_second_train(int error) {
+    api_.select_send_error = [error](const msghdr& message) {
+      return *static_cast<const char*>(message.msg_iov->iov_base) == 'x' ? error : 0;
+    };
+    send_three_trains(receiver_.get_address());
+    EXPECT_THAT(receiver_.receive_datagrams(4), ElementsAre("a", "b", "c", "d")) << "errno " << error;
+  }
+
+  void expect_segmentation_fallback(int error) {
+    api_.select_send_error = [error](const msghdr& message) { return is_segmented(message) ? error : 0; };
+    for (const bool is_first_send : {true, false}) {
+      api_.segmented_attempt_count = 0;
+      send_three_trains(receiver_.get_address());
+      EXPECT_THAT(receiver_.receive_datagrams(6), ElementsAre("a", "b", "x", "x", "c", "d"));
+      EXPECT_EQ(api_.segmented_attempt_count > 0, is_first_send);
+    }
+    EXPECT_EQ(sender_.statistics.send_errors, 0U);
+    EXPECT_THAT(sender_.log, ElementsAre(HasSubstr("without UDP segmentation offload")));
+  }
+
+  ScriptedSocketApi api_;
+  TestSocket sender_{"127.0.0.1:0", api_};
+  TestSocket receiver_;
+};
+
+TEST_F(SendError, EioFallsBackToSingleDatagrams) { expect_segmentation_fallback(EIO); }
+
+TEST_F(SendError, EinvalFallsBackToSingleDatagrams) { expect_segmentation_fallback(EINVAL); }
+
+TEST_F(SendError, DropsOnlyTheAffectedTrainAndKeepsSegmentation) {
+  for (const int error : {EINVAL, EIO, EAGAIN, ENOBUFS, EPERM, ENETUNREACH}) {
+    sender_.statistics.send_errors.set_value(0);
+    api_.segmented_attempt_count = 0;
+    fail_second_train(error);
+    EXPECT_EQ(sender_.statistics.send_errors, 2U);
+    EXPECT_GE(api_.segmented_attempt_count, 3U);
+  }
+  EXPECT_THAT(sender_.log, ElementsAre());
+}
+
+TEST_F(SendError, EmsgsizeWarnsOnceAndNamesTheOption) {
+  fail_second_train(EMSGSIZE);
+  fail_second_train(EMSGSIZE);
+  EXPECT_EQ(sender_.statistics.send_errors, 4U);
+  EXPECT_THAT(sender_.log, ElementsAre(AllOf(HasSubstr("tuning.mtu, which is 1500"),
+                                             HasSubstr(receiver_.get_address().to_string()))));
+}
+
+TEST_F(SendError, DeadPeerDoesNotDisturbOthers) {
+  // Connected to itself, the socket reserves its port while other senders get ICMP port unreachable.
+  TestSocket dead_peer;
+  SocketAddress address{};
+  const socklen_t length = encode_socket_address(dead_peer.get_address(), address);
+  ASSERT_EQ(connect(dead_peer.transport.get_file_descriptor(), &address.generic, length), 0);
+  for (int round = 0; round < 10; ++round) {
+    send_three_trains(dead_peer.get_address());
+    ASSERT_THAT(receiver_.receive_datagrams(4), ElementsAre("a", "b", "c", "d"));
+  }
+  EXPECT_EQ(sender_.statistics.send_errors, 0U);
+  pollfd request{.fd = sender_.transport.get_file_descriptor(), .events = POLLIN};
+  EXPECT_EQ(poll(&request, 1, 0), 0);
+}
+
+TEST_F(SendError, ContinuesAfterAPartialSendOfTheRealKernel) {
+  TestSocket sender;
+  sender.transport.send_trains({{{receiver_.get_address(), as_bytes("a"), 1},
+                                 {Address::resolve("127.0.0.1:0"), as_bytes("xxx"), 1},
+                                 {receiver_.get_address(), as_bytes("b"), 1}}});
+  EXPECT_THAT(receiver_.receive_datagrams(2), ElementsAre("a", "b"));
+  EXPECT_EQ(sender.statistics.send_errors, 3U);
+}
+
+}  // namespace
+}  // namespace crpc::detail
