@@ -48,6 +48,7 @@ bool CallExchange::is_release_implied(const CallKey& key) const {
 inline void CallExchange::handle_frame(Call& call, const ResponseFrame& frame, TimePoint now) {
   record_answer(call, kFrameBytes<ResponseFrame> + frame.payload_bytes, now);
   release_response(call, 0, now);
+  if (!call.is_large_request) path_.record_small_call();
   calls_.finish_call(call, {.payload = get_payload(frame)}, now);
 }
 

@@ -240,8 +240,10 @@ Transfer* DatagramBuilder::find_sendable_transfer() const {
 void DatagramBuilder::send_bulk_train(std::size_t max_pull_bytes, TimePoint now) {
   const std::size_t fragment_bytes = channel_.get_fragment_bytes();
   begin_train(TrafficClass::kBulk, path_.get_free_window(TrafficClass::kBulk), now);
+  // At least two trains fit the window, so that sender and receiver work at the same time.
+  const std::size_t train_bytes = std::min(window_bytes_, path_.get_bulk_window() / 2);
   auto fragment_budget = std::min(static_cast<std::uint32_t>(writer_.get_max_datagram_count()),
-                                  count_fragments(window_bytes_, fragment_bytes));
+                                  count_fragments(train_bytes, fragment_bytes));
   auto pull_budget = count_fragments(max_pull_bytes, fragment_bytes);
 
   auto& transfers = exchange_.transfers;

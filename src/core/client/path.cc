@@ -12,6 +12,7 @@ constexpr Duration kFixedTimeout = std::chrono::milliseconds(1);
 /// Bulk data in flight beyond the bandwidth-delay product waits in the receiver's socket, ahead of
 /// small calls. Three full trains keep both processors busy.
 constexpr std::size_t kBulkQueueBytes = 3 * 62000;
+constexpr std::size_t kBulkQueueBytesBesideSmallCalls = 62000;
 constexpr std::size_t kBulkBytesPerNanosecond = 4;
 
 }  // namespace
@@ -34,6 +35,7 @@ void Path::record_packet(TrafficClass traffic_class, std::size_t cost_bytes, Tim
   packets_.push_back({now, loss_time, 0, static_cast<std::uint32_t>(cost_bytes),
                       std::exchange(open_item_count_, 0), traffic_class, false});
   in_flight_bytes_[static_cast<std::size_t>(traffic_class)] += cost_bytes;
+  if (traffic_class == TrafficClass::kBulk) shared_bulk_bytes_ -= std::min(shared_bulk_bytes_, cost_bytes);
   is_window_limited_ |= 2 * get_bytes_in_flight() >= get_window_bytes();
   if (is_pacing()) {
     is_window_limited_ = true;
@@ -136,8 +138,9 @@ bool Path::is_reset_current(const Reset& reset) const {
 }
 
 std::size_t Path::get_bulk_window() const {
+  const std::size_t queue_bytes = shared_bulk_bytes_ > 0 ? kBulkQueueBytesBesideSmallCalls : kBulkQueueBytes;
   const auto base_rtt_ns = static_cast<std::size_t>(rtt_.get_base_rtt().count());
-  return std::min(get_window_bytes(), kBulkQueueBytes + kBulkBytesPerNanosecond * base_rtt_ns);
+  return std::min(get_window_bytes(), queue_bytes + kBulkBytesPerNanosecond * base_rtt_ns);
 }
 
 std::size_t Path::get_free_window(TrafficClass traffic_class) const {

@@ -44,6 +44,8 @@ class Path {
   /// Records get_datagram_suffix of the latest packet.
   void record_suffix(std::uint64_t suffix) { packets_.back().suffix = suffix; }
   void record_probe(TimePoint now);
+  /// Keeps the bulk window short for the next 16 MB.
+  void record_small_call() { shared_bulk_bytes_ = std::size_t{16} << 20; }
   void record_idle_period(Duration duration) { controller_->record_idle_period(duration); }
 
   /// False if `echo` names a packet that was never sent.
@@ -140,6 +142,7 @@ class Path {
   std::uint32_t lost_unit_count_ = 0;
   std::array<std::size_t, 2> in_flight_bytes_{};
   std::size_t unsampled_bytes_ = 0;
+  std::size_t shared_bulk_bytes_ = 0;
   std::size_t pulled_fragment_count_ = 0;
 
   Duration reorder_window_{};

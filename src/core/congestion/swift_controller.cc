@@ -23,8 +23,9 @@ constexpr double kFlowScaling = 16;
 constexpr double kDelayGain = 0.0003;
 constexpr double kMaxDelayError = 500;
 /// After this many round trips with a short queue, the window grows faster with each one.
-constexpr double kShortQueueRounds = 4;
-constexpr double kAcceleration = 0.04;
+constexpr double kShortQueueRounds = 8;
+constexpr double kSlowRoundWindow = 0.1;
+constexpr double kAcceleration = 0.03;
 
 /// A queue that holds this much is deep, and may be filled by traffic that ignores delay. Yielding to
 /// that without limit would starve the connection, so delay then leaves kDeepQueueWindow.
@@ -47,7 +48,7 @@ constexpr double kBaseTrustGain = 0.01;
 
 /// The logarithm of the largest change per round trip: a factor of two.
 constexpr double kMaxChange = 0.7;
-constexpr double kIdleWindow = 0.25;
+constexpr double kIdleWindow = 0.5;
 constexpr double kIdleDoublingTime = 4000;
 constexpr double kEndpointTarget = 2000;
 constexpr double kMinEndpointWindow = 4;
@@ -98,12 +99,15 @@ class SwiftController final : public CongestionController {
     const double round_fraction = get_round_fraction(sample.echoed_count);
     const double target = kBaseTarget + kFlowScaling / std::sqrt(fabric_window_);
     if (queue_delay < kBaseTarget / 2) {
-      short_queue_rounds_ += round_fraction;
+      // A paced connection gets few samples, so each stands for the time since the previous one.
+      short_queue_rounds_ += round_fraction * std::max(1.0, kSlowRoundWindow / fabric_window_);
     } else if (queue_delay > target || fabric_window_ < 1) {
       short_queue_rounds_ = 0;
     }
 
-    double change = kDelayGain * std::max(target - queue_delay, -kMaxDelayError);
+    // Larger windows have fewer competitors and faster feedback, so they can take larger steps.
+    const double gain = kDelayGain * std::clamp(fabric_window_ / kSlowRoundWindow, 1.0, 2.0);
+    double change = gain * std::max(target - queue_delay, -kMaxDelayError);
     change += kAcceleration * std::max(0.0, short_queue_rounds_ - kShortQueueRounds);
     if ((is_queue_deep_ || overflow_memory_ == 0) && fabric_window_ < kDeepQueueWindow)
       change = std::max(change, kDelayGain * target);

@@ -1,0 +1,1 @@
+crpc_add_test(scale_test crpc::testing)

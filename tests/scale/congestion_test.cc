@@ -1,0 +1,128 @@
+#include <gtest/gtest.h>
+
+#include "scale/workload.h"
+
+namespace crpc::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr double kLinkBitsPerSecond = 1e9;
+constexpr std::uint32_t kChunkBytes = 65536;
+
+struct IncastResult {
+  double link_utilization;
+  double drop_fraction;
+  double jain_index;
+  double failure_count;
+};
+
+/// Connects `peer_count` nodes to one behind a 1 Gbit/s port with a 64 KB queue, over links with 1% loss.
+void build_incast(Workload& workload, int peer_count, const CallShape& shape,
+                  CongestionControl control = CongestionControl::kSwift) {
+  Simulation& simulation = workload.simulation;
+  simulation.set_default_link({.faults = {.loss = 0.01}});
+  const NodeOptions peer_options{.tuning = {.congestion_control = control}};
+  NodeOptions hub_options = peer_options;
+  hub_options.hardware.ingress_bits_per_second = kLinkBitsPerSecond;
+  const bool is_pull = shape.response_bytes > shape.request_bytes;
+  Node& hub = simulation.add_server(register_sized_method, hub_options);
+  for (int index = 0; index < peer_count; ++index) {
+    Node& peer = simulation.add_server(register_sized_method, peer_options);
+    workload.add_stream(is_pull ? hub.open_session(peer) : peer.open_session(hub), shape);
+  }
+}
+
+IncastResult run_incast(const CallShape& shape, std::size_t depth,
+                        CongestionControl control = CongestionControl::kSwift) {
+  Workload workload({.isolated_endpoints = true});
+  build_incast(workload, 100, shape, control);
+  for (CallStream& stream : workload.streams) stream.start_closed_loop(depth);
+  const Duration duration = control == CongestionControl::kNone ? 20ms : 500ms;
+  workload.measure_interval(duration, duration);
+  const double payload_bits =
+      8 * workload.sum_counts(&CallStream::ok_count) * std::max(shape.request_bytes, shape.response_bytes);
+  const NetworkStatistics& network = workload.simulation.get_statistics();
+  const auto drop_count =
+      static_cast<double>(network.ingress_queue_drops - workload.network_before.ingress_queue_drops);
+  // Half of the received datagrams passed the bottleneck; the others are their answers.
+  const auto passed_count =
+      static_cast<double>(network.datagrams_received - workload.network_before.datagrams_received) / 2;
+  return {payload_bits / std::chrono::duration<double>(duration).count() / kLinkBitsPerSecond,
+          drop_count / (drop_count + passed_count), workload.compute_jain_index(),
+          workload.sum_counts(&CallStream::failure_count)};
+}
+
+void expect_controlled(const IncastResult& result, double payload_fraction) {
+  EXPECT_GT(result.link_utilization, 0.9 * payload_fraction);
+  EXPECT_LT(result.drop_fraction, 0.02);
+  EXPECT_GT(result.jain_index, 0.9);
+  EXPECT_EQ(result.failure_count, 0);
+}
+
+TEST(Incast, SmallCallsShareTheLink) { expect_controlled(run_incast({272, 32}, 16), 4 * 272.0 / 1212); }
+TEST(Incast, LargeRequestsShareTheLink) {
+  expect_controlled(run_incast({kChunkBytes, 32}, 1), 1396.0 / 1500);
+}
+TEST(Incast, LargeResponsesShareTheClientLink) {
+  expect_controlled(run_incast({32, kChunkBytes}, 1), 1396.0 / 1500);
+}
+
+TEST(Incast, OverflowsTheQueueWithoutControl) {
+  EXPECT_GT(run_incast({kChunkBytes, 32}, 1, CongestionControl::kNone).drop_fraction, 0.5);
+}
+
+TEST(Incast, RepeatedWavesDoNotSlowDown) {
+  constexpr int kClientCount = 300;
+  constexpr int kCallsPerWave = 8;
+  constexpr Duration kWireTime = Duration(kClientCount * 2 * 1212 * 8);
+  Workload workload({.isolated_endpoints = true});
+  build_incast(workload, kClientCount, {272, 32});
+  for (int wave = 1; wave <= 10; ++wave) {
+    for (CallStream& stream : workload.streams) {
+      for (int index = 0; index < kCallsPerWave; ++index) stream.issue_call();
+    }
+    workload.simulation.run_for(2 * kWireTime + 2ms);
+    EXPECT_EQ(workload.sum_counts(&CallStream::ok_count), wave * kClientCount * kCallsPerWave);
+    workload.simulation.run_for(40ms);
+  }
+}
+
+double count_calls(const LinkOptions& link, const CallShape& shape, std::uint32_t depth,
+                   CongestionControl control = CongestionControl::kSwift) {
+  Workload workload;
+  workload.simulation.set_default_link(link);
+  Node& server = workload.simulation.add_server(register_sized_method, {.hardware = kKernelCosts});
+  Node& client =
+      workload.simulation.add_client({.tuning = {.congestion_control = control}, .hardware = kKernelCosts});
+  workload.add_stream(client.open_session(server, {.slot_count = 2 * depth}), shape).start_closed_loop(depth);
+  const Duration rtt = 2 * link.latency + link.faults.jitter;
+  workload.measure_interval(20 * rtt, 20ms + 20 * rtt);
+  EXPECT_EQ(workload.sum_counts(&CallStream::failure_count), 0);
+  return workload.sum_counts(&CallStream::ok_count);
+}
+
+TEST(Uncongested, ControlKeepsNinetyPercentOfTheUncontrolledRate) {
+  for (const Duration latency : {5us, 250us, 2500us}) {
+    for (const auto& [shape, depth] :
+         {std::pair<CallShape, std::uint32_t>{{32, 32}, 128}, {{kChunkBytes, 32}, 4}}) {
+      EXPECT_GT(count_calls({latency}, shape, depth),
+                0.9 * count_calls({latency}, shape, depth, CongestionControl::kNone))
+          << "latency " << latency.count() << " ns, request_bytes " << shape.request_bytes;
+    }
+  }
+}
+
+TEST(Loss, OnePercentKeepsNinetyPercentOfTheRate) {
+  for (const LinkOptions& link : {LinkOptions{.latency = 5us}, LinkOptions{.latency = 50us}}) {
+    LinkOptions lossy_link = link;
+    lossy_link.faults.loss = 0.01;
+    for (const std::uint32_t depth : {1, 32, 128}) {
+      EXPECT_GT(count_calls(lossy_link, {}, depth), 0.9 * count_calls(link, {}, depth))
+          << "latency " << link.latency.count() << " ns, depth " << depth;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace crpc::testing
