@@ -49,12 +49,16 @@ class AccountTable {
     const auto balance = balances_[request.account];
     const std::int64_t delta = request.get_delta();
     std::int64_t previous = balance.load(std::memory_order_relaxed);
-    do {
-      if (previous + delta < 0) [[unlikely]] {
-        return {request.call_id, request.account, Outcome::kInsufficientFunds, previous};
+    if (is_shared_) {
+      while (delta != 0 && previous + delta >= 0 &&
+             !balance.compare_exchange_weak(previous, previous + delta)) {
       }
-    } while (is_shared_ && delta != 0 && !balance.compare_exchange_weak(previous, previous + delta));
-    if (!is_shared_) balance.store(previous + delta, std::memory_order_relaxed);
+    } else if (previous + delta >= 0) {
+      balance.store(previous + delta, std::memory_order_relaxed);
+    }
+    if (previous + delta < 0) [[unlikely]] {
+      return {request.call_id, request.account, Outcome::kInsufficientFunds, previous};
+    }
     return {request.call_id, request.account, Outcome::kApplied, previous + delta};
   }
 

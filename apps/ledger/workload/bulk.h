@@ -19,6 +19,7 @@ struct BulkFields {
   std::uint64_t request_bytes = 0;
   std::uint64_t response_bytes = 0;
 
+  FieldWords pack_words() const { return {variant, request_bytes, response_bytes}; }
   friend auto operator<=>(const BulkFields&, const BulkFields&) = default;
 };
 

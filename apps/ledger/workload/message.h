@@ -28,6 +28,14 @@ inline constexpr crpc::MethodId kPingMethod = 4;         ///< Empty request and 
 enum class Operation : std::uint8_t { kDebit, kLookup, kCredit };
 enum class Outcome : std::uint32_t { kApplied, kInsufficientFunds, kUnknownAccount };
 
+/// The fields of a message as they appear on the wire. Each type packs its own in registers: std::bit_cast
+/// goes through the stack, where wide loads after narrow stores stall (journal/load-generator.md).
+struct FieldWords {
+  std::uint64_t first;
+  std::uint64_t second;
+  std::uint64_t third;
+};
+
 struct Request {
   std::uint64_t call_id = 0;
   std::uint32_t account = 0;
@@ -40,6 +48,12 @@ struct Request {
   /// Returns the change of the balance if the request is applied.
   std::int64_t get_delta() const { return (static_cast<std::int64_t>(operation) - 1) * amount; }
   crpc::MethodId get_method() const { return is_slow != 0 ? kSlowAccountMethod : kAccountMethod; }
+  FieldWords pack_words() const {
+    return {call_id,
+            account | std::uint64_t{amount} << 32 | static_cast<std::uint64_t>(operation) << 48 |
+                std::uint64_t{is_slow} << 56,
+            response_bytes | std::uint64_t{handler_ns} << 32};
+  }
 };
 
 struct Response {
@@ -47,18 +61,21 @@ struct Response {
   std::uint32_t account = 0;
   Outcome outcome = Outcome::kApplied;
   std::int64_t balance = 0;  ///< After the operation.
+
+  FieldWords pack_words() const {
+    return {call_id, account | static_cast<std::uint64_t>(outcome) << 32,
+            static_cast<std::uint64_t>(balance)};
+  }
 };
 
 /// Padding is a section of one periodic pseudorandom byte sequence, starting at `position`.
 void fill_padding(std::span<std::byte> padding, std::uint64_t position);
 bool verify_padding(crpc::ByteView padding, std::uint64_t position);
 
-using FieldWords = std::array<std::uint64_t, 3>;
-
 inline std::uint64_t compute_checksum(const FieldWords& words, std::size_t message_bytes) {
   // Odd multipliers: a change of any one term always changes the sum.
-  return words[0] * 0x9e3779b97f4a7c15 + words[1] * 0xbf58476d1ce4e5b9 + words[2] * 0x94d049bb133111eb +
-         message_bytes;
+  return words.first * 0x9e3779b97f4a7c15 + words.second * 0xbf58476d1ce4e5b9 +
+         words.third * 0x94d049bb133111eb + message_bytes;
 }
 
 /// Depends on the first field alone, so that writing a response's padding does not wait for the balance.
@@ -69,10 +86,12 @@ inline std::uint64_t get_padding_position(std::uint64_t first_word) {
 /// Writes the fields and the checksum of `message`, which has at least kHeaderBytes.
 template <class Fields>
 inline void encode_header(const Fields& fields, std::span<std::byte> message) {
-  const auto words = std::bit_cast<FieldWords>(fields);
+  const FieldWords words = fields.pack_words();
   const std::uint64_t checksum = compute_checksum(words, message.size());
-  std::memcpy(message.data(), &words, sizeof words);
-  std::memcpy(message.data() + sizeof words, &checksum, sizeof checksum);
+  std::memcpy(message.data(), &words.first, 8);
+  std::memcpy(message.data() + 8, &words.second, 8);
+  std::memcpy(message.data() + 16, &words.third, 8);
+  std::memcpy(message.data() + 24, &checksum, 8);
 }
 
 /// Writes the header and the padding of `message`.
@@ -80,15 +99,7 @@ template <class Fields>
 inline void encode_message(const Fields& fields, std::span<std::byte> message) {
   encode_header(fields, message);
   if (message.size() == kHeaderBytes) return;
-  fill_padding(message.subspan(kHeaderBytes), get_padding_position(std::bit_cast<FieldWords>(fields)[0]));
-}
-
-/// Verifies the size and the checksum of `message`, but not its padding.
-inline bool verify_header(crpc::ByteView message) {
-  if (message.size() < kHeaderBytes) return false;
-  std::array<std::uint64_t, 4> words{};
-  std::memcpy(&words, message.data(), sizeof words);
-  return words[3] == compute_checksum({words[0], words[1], words[2]}, message.size());
+  fill_padding(message.subspan(kHeaderBytes), get_padding_position(fields.pack_words().first));
 }
 
 /// Copies a value from the start of `bytes`, which has at least its size.
@@ -97,6 +108,15 @@ inline Value load_value(crpc::ByteView bytes) {
   Value value;
   std::memcpy(&value, bytes.data(), sizeof value);
   return value;
+}
+
+/// Verifies the size and the checksum of `message`, but not its padding.
+inline bool verify_header(crpc::ByteView message) {
+  const auto load_word = [&](std::size_t index) {
+    return load_value<std::uint64_t>(message.subspan(8 * index));
+  };
+  return message.size() >= kHeaderBytes &&
+         load_word(3) == compute_checksum({load_word(0), load_word(1), load_word(2)}, message.size());
 }
 
 /// Verifies every byte of `message`.
