@@ -8,6 +8,7 @@ endfunction()
 crpc_add_example(hello)
 crpc_add_example(coroutine)
 crpc_add_example(typed)
+crpc_add_example(transfer crpc::testing)
 
 find_package(Boost 1.70 QUIET)
 if(Boost_FOUND)

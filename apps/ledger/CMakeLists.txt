@@ -8,11 +8,8 @@ target_link_libraries(ledger_workload PUBLIC crpc::crpc CLI11::CLI11 fmt::fmt nl
 # The three commands, as a library so that tests can link their parts.
 file(GLOB command_sources CONFIGURE_DEPENDS cluster/*.cc common/*.cc load/*.cc replication/*.cc serve/*.cc)
 add_library(ledger_commands STATIC ${command_sources})
-target_link_libraries(ledger_commands PUBLIC ledger_workload)
+find_package(ZLIB REQUIRED)
+target_link_libraries(ledger_commands PUBLIC ledger_workload PRIVATE ZLIB::ZLIB)
 
 add_executable(crpc-ledger main.cc)
 target_link_libraries(crpc-ledger PRIVATE ledger_commands)
-
-add_executable(example_transfer ${PROJECT_SOURCE_DIR}/examples/transfer.cc)
-target_link_libraries(example_transfer PRIVATE crpc::testing)
-add_test(NAME example_transfer COMMAND example_transfer)

@@ -91,6 +91,8 @@ CLI::App* add_load_command(CLI::App& parent, LoadCommand& command) {
                "Give bulk calls sessions of their own");
   app.add_option("--history", command.history_path, "Write a CSV row per small-call completion")
       ->type_name("FILE");
+  app.add_flag("--history-details", command.write_history_details,
+               "Add the CSV columns server_index and response_crc");
   app.add_flag("--resolve", command.resolve_unknown, "Ask for the resolution of every unknown outcome");
   app.add_option("--resolutions", command.resolutions_path,
                  "Write a CSV row per resolution; implies --resolve")

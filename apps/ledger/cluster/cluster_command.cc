@@ -116,7 +116,8 @@ class Cluster {
       start_process(servers_,
                     join_arguments({"serve", format_flag("listen", addresses_[index]),
                                     format_flag("chunk-peers", addresses_[(index + 1) % addresses_.size()]),
-                                    format_flag("chunk-rate", command_.chunk_rate), "--workers=1"},
+                                    format_flag("chunk-rate", command_.chunk_rate), "--workers=1",
+                                    "--drain-timeout-ms=200"},
                                    arguments[index]))
           .read_listen_address();
     }

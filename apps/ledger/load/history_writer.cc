@@ -2,16 +2,19 @@
 
 #include <fcntl.h>
 #include <fmt/compile.h>
+#include <zlib.h>
 
 namespace ledger {
 
 /// Small enough that a write delays the thread's calls by some tens of microseconds only.
 constexpr std::size_t kFlushBytes = std::size_t{32} << 10;
 
-HistoryFile::HistoryFile(const std::string& path)
-    : error_message_(fmt::format("cannot write '{}'", path)),
+HistoryFile::HistoryFile(const std::string& path, bool has_details)
+    : has_details_(has_details),
+      error_message_(fmt::format("cannot write '{}'", path)),
       file_(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666), error_message_) {
-  append_rows("call_id,status,execution,issued_ns,finished_ns\n");
+  append_rows("call_id,status,execution,issued_ns,finished_ns");
+  append_rows(has_details ? ",server_index,response_crc\n" : "\n");
   check_writes();
 }
 
@@ -31,11 +34,15 @@ void HistoryFile::check_writes() const {
   if (error_number_ != 0) throw fmt::system_error(error_number_, "{}", error_message_);
 }
 
-void HistoryWriter::write_row(std::uint64_t call_id, std::string_view status, crpc::Execution execution,
-                              crpc::TimePoint issue_time, crpc::TimePoint finish_time) {
-  fmt::format_to(fmt::appender(buffer_), FMT_COMPILE("{},{},{},{},{}\n"), call_id, status,
-                 to_string(execution), issue_time.time_since_epoch().count(),
-                 finish_time.time_since_epoch().count());
+void HistoryWriter::write_row(const HistoryRow& row) {
+  fmt::format_to(fmt::appender(buffer_), FMT_COMPILE("{},{},{},{},{}"), row.call_id, row.status,
+                 to_string(row.execution), row.issue_time.time_since_epoch().count(),
+                 row.finish_time.time_since_epoch().count());
+  if (file_->has_details()) {
+    fmt::format_to(fmt::appender(buffer_), FMT_COMPILE(",{},{}"), row.server_index,
+                   crc32_z(0, reinterpret_cast<const Bytef*>(row.response.data()), row.response.size()));
+  }
+  buffer_.push_back('\n');
   if (buffer_.size() >= kFlushBytes) flush_rows();
 }
 

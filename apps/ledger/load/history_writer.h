@@ -9,11 +9,24 @@
 
 namespace ledger {
 
+struct HistoryRow {
+  std::uint64_t call_id;
+  std::string_view status;
+  crpc::Execution execution;
+  crpc::TimePoint issue_time;
+  crpc::TimePoint finish_time;
+  std::uint32_t server_index;
+  crpc::ByteView response;
+};
+
 /// A CSV file of call outcomes that several threads append to.
 class HistoryFile {
  public:
   /// Creates or truncates the file and writes the header. Throws std::system_error.
-  explicit HistoryFile(const std::string& path);
+  HistoryFile(const std::string& path, bool has_details);
+
+  /// Returns whether rows have the columns server_index and response_crc.
+  bool has_details() const { return has_details_; }
 
   /// Does not throw, because it runs inside completion callbacks.
   void append_rows(std::string_view rows);
@@ -21,6 +34,7 @@ class HistoryFile {
   void check_writes() const;
 
  private:
+  bool has_details_;
   std::string error_message_;
   Descriptor file_;
   std::mutex mutex_;
@@ -34,8 +48,7 @@ class HistoryWriter {
   explicit HistoryWriter(HistoryFile* file) : file_(file) {}
 
   bool is_enabled() const { return file_ != nullptr; }
-  void write_row(std::uint64_t call_id, std::string_view status, crpc::Execution execution,
-                 crpc::TimePoint issue_time, crpc::TimePoint finish_time);
+  void write_row(const HistoryRow& row);
   void flush_rows();
 
  private:

@@ -68,9 +68,11 @@ void prepare_context(LoadContext& context) {
   select_limits(context);
   for (const std::string& server : command.servers) context.servers.push_back(crpc::Address::resolve(server));
   context.bulk_requests = build_bulk_requests(command.bulk_request_bytes, command.bulk_response_bytes);
-  if (!command.history_path.empty()) context.history = std::make_unique<HistoryFile>(command.history_path);
-  if (!command.resolutions_path.empty())
-    context.resolutions = std::make_unique<HistoryFile>(command.resolutions_path);
+  const auto open_history = [&](const std::string& path) {
+    return path.empty() ? nullptr : std::make_unique<HistoryFile>(path, command.write_history_details);
+  };
+  context.history = open_history(command.history_path);
+  context.resolutions = open_history(command.resolutions_path);
 }
 
 /// Starts the load threads together, once all of them have connected, and supervises them.

@@ -19,6 +19,7 @@ struct LoadCommand : LoadOptions {
   bool use_separate_bulk_sessions = false;
   std::string history_path;
   std::string resolutions_path;
+  bool write_history_details = false;
   bool resolve_unknown = false;
   crpc::Duration resolve_timeout = std::chrono::seconds(2);
 };

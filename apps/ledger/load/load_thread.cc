@@ -276,8 +276,9 @@ void LoadThread::complete_call(const PendingCall& call, const crpc::CallResult& 
     status = "wrong_response";
   }
   if (history_.is_enabled()) {
-    history_.write_row(call.request.call_id, status, result.execution,
-                       call.arrival_time + IssueDelay(call.issue_delay), now);
+    history_.write_row({call.request.call_id, status, result.execution,
+                        call.arrival_time + IssueDelay(call.issue_delay), now, entry.server_index,
+                        result.response()});
   }
 
   if (command_.depth == 0 || now >= end_time_) return;
@@ -291,8 +292,8 @@ void LoadThread::resolve_call(std::uint64_t call_id, const crpc::CallResult& res
   const bool is_wrong = result.is_ok() && !results_.recorder.audit_response(
                                               generator_.generate_call(call_id).request, result.response());
   if (resolutions_.is_enabled()) {
-    resolutions_.write_row(call_id, is_wrong ? "wrong_response" : to_string(result.status), result.execution,
-                           {}, read_clock());
+    const std::string_view status = is_wrong ? "wrong_response" : to_string(result.status);
+    resolutions_.write_row({call_id, status, result.execution, {}, read_clock(), 0, result.response()});
   }
 }
 

@@ -44,11 +44,9 @@ int run_serve(const ServeCommand& command) {
     if (signal_number == SIGUSR1) print_line(server.collect_statistics().dump());
   }
 
-  if (!server.shut_down(command.drain_timeout)) {
-    log_message(fmt::format("calls or connections remained after --drain-timeout-ms {}",
-                            1e3 * to_seconds(command.drain_timeout)));
-  }
+  const bool is_drained = server.shut_down(command.drain_timeout);
   nlohmann::json statistics = server.collect_statistics();
+  statistics["drained"] = is_drained;
   statistics["balance_digest"] = server.compute_balance_digest();
   print_line(statistics.dump());
   return 0;
