@@ -125,7 +125,7 @@ inline RefusalReason CallDispatcher::check_admission(MethodId method, TimeBudget
     return RefusalReason::kDeferredCallLimit;
   }
   // Enough for a deferred small request or a cached small response.
-  const std::size_t needed_bytes = get_connection().channel.max_plaintext_bytes + 2 * sizeof(DeferredCall);
+  const std::size_t needed_bytes = context_.options.tuning.mtu + 2 * sizeof(DeferredCall);
   return slots_.has_memory(needed_bytes) ? RefusalReason::kNone : RefusalReason::kMemoryLimit;
 }
 

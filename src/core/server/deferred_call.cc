@@ -4,12 +4,6 @@
 #include <cstring>
 
 namespace crpc::detail {
-namespace {
-
-/// A reply of up to this size, or of the request's size, needs no allocation.
-constexpr std::size_t kMinTrailingBytes = 512;
-
-}  // namespace
 
 void ReplyMailbox::push_call(DeferredCall& call) {
   DeferredCall* head = head_.load(std::memory_order_relaxed);

@@ -54,6 +54,8 @@ class DeferredCall final : public CallContext {
   TimePoint get_time() const override { return mailbox_->get_time(); }
 
   void mark_cancelled() { is_cancelled_.store(true, std::memory_order_relaxed); }
+  /// A reply of up to this size, or of the request's size, needs no allocation.
+  static constexpr std::size_t kMinTrailingBytes = 512;
   std::size_t get_memory_bytes() const { return sizeof(*this) + trailing_bytes_ + request_storage_.size(); }
   /// Returns null if the call was dropped. Valid once the call has left the mailbox.
   const Reply* get_reply() const { return is_dropped_ ? nullptr : &reply_; }

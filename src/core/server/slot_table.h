@@ -74,8 +74,14 @@ class SlotTable {
 
  private:
   static std::size_t get_referenced_bytes(const Buffer& body) { return body.size(); }
-  static std::size_t get_referenced_bytes(const RunningCall& body) { return body.call->get_memory_bytes(); }
-  static std::size_t get_referenced_bytes(const Reassembly& body) { return body.get_message_bytes(); }
+  /// Includes room for the small response that will replace the call, which cannot be refused.
+  std::size_t get_referenced_bytes(const RunningCall& body) const {
+    return std::max<std::size_t>(body.call->get_memory_bytes(), context_.options.tuning.mtu);
+  }
+  static std::size_t get_referenced_bytes(const Reassembly& body) {
+    // Includes the deferred call that may replace it.
+    return sizeof(DeferredCall) + DeferredCall::kMinTrailingBytes + body.get_message_bytes();
+  }
 
   ServerSession* create_session(ServerConnection& connection, std::uint32_t session_index);
   void grow_slots(ServerSession& session, std::uint32_t overflow_index);
