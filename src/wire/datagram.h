@@ -68,7 +68,7 @@ enum class NoticeReason : std::uint8_t {
   kDraining,
   kConnectionLimit,
   kVersionMismatch,
-  kKeyNotAccepted,  ///< Carries only a CRC. `value` is 1 if the server is insecure.
+  kKeyNotAccepted,  ///< Carries only a CRC. `value` is the key id << 32, plus 1 if the server is insecure.
 };
 
 /// An answer to a HELLO that creates no connection.

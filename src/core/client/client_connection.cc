@@ -36,7 +36,11 @@ ClientConnection::Link::Link(ClientConnection& connection, const Channel& opened
       validity_period(Duration(std::chrono::milliseconds(std::uint32_t{welcome.idle_timeout_ms})) / 2) {}
 
 ClientConnection::ClientConnection(std::uint64_t id, CoreContext& context, CallTable& calls, Peer& peer)
-    : id_(id), context_(context), calls_(calls), peer_(peer), handshake_(context, peer.address, id) {
+    : id_(id),
+      context_(context),
+      calls_(calls),
+      peer_(peer),
+      handshake_(context, peer.address, id, std::exchange(peer.eviction_count, 0)) {
   peer_.connection = this;
   ++peer_.connection_count;
   ++context_.statistics.client_connections;
@@ -91,6 +95,9 @@ void ClientConnection::handle_reset(const Reset& reset) {
     ++context_.statistics.datagrams_stale;
     return;
   }
+  if (is_same_incarnation && peer_.connection == this && link_->path.get_echoed_send_time() == TimePoint{}) {
+    peer_.eviction_count = handshake_.get_min_backoff_exponent() + 1;
+  }
   abort_connection(is_same_incarnation
                        ? ConnectionError{Status::kSessionReset, {"the server no longer has the connection"}}
                        : kServerRestarted);
@@ -135,7 +142,7 @@ bool ClientConnection::is_silent() const { return link_->path.get_probe_count() 
 
 bool ClientConnection::needs_validation(TimePoint now) const {
   return !is_validated(now) && link_->path.get_probe_time() == TimePoint::max() &&
-         (has_queued_calls() || !link_->exchange.transfers.empty());
+         (has_queued_calls() || slot_holder_count > 0);
 }
 
 TimePoint ClientConnection::compute_small_train_time(TimePoint now) const {
@@ -158,6 +165,10 @@ TimePoint ClientConnection::compute_wake_time(TimePoint now) const {
                              compute_small_train_time(now)});
   if (!link_->exchange.transfers.empty() && now < path.get_departure_time())
     time = std::min(time, path.get_departure_time());
+  if (slot_holder_count > 0 && path.get_probe_time() == TimePoint::max()) {
+    // A long pacing gap must not let the connection expire under its calls.
+    time = std::min(time, path.get_echoed_send_time() + link_->validity_period);
+  }
   return state_ == State::kEstablished ? std::min(time, peer_.close_time) : time;
 }
 

@@ -7,13 +7,23 @@ namespace {
 
 constexpr Duration kFirstHelloInterval = std::chrono::milliseconds(2);
 constexpr std::uint32_t kMaxBackoffExponent = 4;
+constexpr std::uint32_t kMaxEvictionExponent = 7;
 /// After this many unanswered HELLOs to a thread's port, the server's own address is asked again.
 constexpr std::uint32_t kMaxRedirectedHelloCount = 6;
 
 }  // namespace
 
-Handshake::Handshake(CoreContext& context, const Address& server, std::uint64_t connection_id)
-    : context_(context), server_(server), id_{connection_id, draw_random<Nonce>(context.entropy)} {}
+Handshake::Handshake(CoreContext& context, const Address& server, std::uint64_t connection_id,
+                     std::uint32_t eviction_count)
+    : context_(context),
+      server_(server),
+      id_{connection_id, draw_random<Nonce>(context.entropy)},
+      min_backoff_exponent_(std::min(eviction_count, kMaxEvictionExponent)) {
+  if (eviction_count == 0) return;
+  // Without a random delay and longer intervals, HELLOs would keep evicting each other's connections.
+  const Duration max_delay = kFirstHelloInterval * (1 << min_backoff_exponent_);
+  hello_time_ = context.clock->get_time() + max_delay * std::to_integer<int>(id_.client_nonce.back()) / 256;
+}
 
 void Handshake::send_hello(TimePoint now) {
   Address destination = server_;
@@ -21,7 +31,9 @@ void Handshake::send_hello(TimePoint now) {
   send_control(destination, redirect_port_ != 0 ? HelloPurpose::kConnectRedirected : HelloPurpose::kConnect);
   if (redirect_port_ != 0 && ++redirected_hello_count_ % kMaxRedirectedHelloCount == 0) redirect_port_ = 0;
 
-  const Duration interval = kFirstHelloInterval * (1 << std::min(unanswered_count_, kMaxBackoffExponent));
+  const Duration interval =
+      kFirstHelloInterval *
+      (1 << std::max(min_backoff_exponent_, std::min(unanswered_count_, kMaxBackoffExponent)));
   const auto jitter = std::to_integer<int>(id_.client_nonce[unanswered_count_++ % id_.client_nonce.size()]);
   last_hello_time_ = now;
   hello_time_ = now + interval + interval * jitter / 512;
@@ -53,10 +65,12 @@ std::optional<ConnectionError> Handshake::handle_notice(const Notice& notice) {
       authentication_hint_ = nullptr;
       return std::nullopt;
     case NoticeReason::kKeyNotAccepted:
+      // The server cannot verify such a HELLO, so its key id may have been corrupted on the way.
+      if (!context_.key_ring.has_key(static_cast<KeyId>(notice.value >> 32))) return std::nullopt;
       is_key_rejected_ = true;
       if (context_.key_ring.has_key(kInsecureKeyId)) {
         authentication_hint_ = "the server requires a cluster key, but this endpoint is insecure";
-      } else if (notice.value != 0) {
+      } else if ((notice.value & 1) != 0) {
         authentication_hint_ = "the server is insecure, but this endpoint requires a cluster key";
       } else {
         authentication_hint_ = "the server accepts none of this endpoint's cluster keys";

@@ -18,9 +18,12 @@ inline constexpr ConnectionError kServerRestarted{Status::kServerRestarted, {"th
 /// One attempt to connect: its nonce, HELLO retransmission, redirection and choice of key.
 class Handshake {
  public:
-  Handshake(CoreContext& context, const Address& server, std::uint64_t connection_id);
+  /// `eviction_count` is Peer::eviction_count.
+  Handshake(CoreContext& context, const Address& server, std::uint64_t connection_id,
+            std::uint32_t eviction_count);
 
   TimePoint get_hello_time() const { return hello_time_; }
+  std::uint32_t get_min_backoff_exponent() const { return min_backoff_exponent_; }
   void send_hello(TimePoint now);
   /// Asks the server's own address which incarnation listens there.
   void ask_incarnation();
@@ -45,6 +48,7 @@ class Handshake {
   HandshakeId id_;
   /// Zero unless the server named the port of another of its threads.
   std::uint16_t redirect_port_ = 0;
+  std::uint32_t min_backoff_exponent_;
   std::uint32_t unanswered_count_ = 0;
   std::uint32_t redirected_hello_count_ = 0;
   std::size_t key_index_ = 0;

@@ -7,6 +7,8 @@ namespace {
 
 /// Short enough that calls succeed within 100 ms of a server's return.
 constexpr Duration kMaxProbeBackoff = std::chrono::milliseconds(32);
+/// A longer delay comes from a pause or a clock jump. As a first sample it would stall every timer.
+constexpr Duration kMaxDelaySample = std::chrono::milliseconds(250);
 /// The retransmission timer of CongestionControl::kNone.
 constexpr Duration kFixedTimeout = std::chrono::milliseconds(1);
 /// Bulk data in flight beyond the bandwidth-delay product waits in the receiver's socket, ahead of
@@ -95,14 +97,17 @@ void Path::handle_echo(const EchoHeader& echo, TimePoint arrival_time) {
 }
 
 void Path::record_rtt_sample(const SentPacket& packet, Duration endpoint_delay, TimePoint arrival_time) {
-  const Duration rtt = arrival_time - packet.send_time;
+  Duration rtt = arrival_time - packet.send_time;
   if (rtt < endpoint_delay) return;  // One of the clocks jumped.
   statistics_.round_trip_time.record_duration(rtt);
-  rtt_.record_sample(rtt, rtt - endpoint_delay, arrival_time);
+  const Duration fabric_rtt = std::min(rtt - endpoint_delay, kMaxDelaySample);
+  endpoint_delay = std::min(endpoint_delay, kMaxDelaySample);
+  rtt = fabric_rtt + endpoint_delay;
+  rtt_.record_sample(rtt, fabric_rtt, arrival_time);
   controller_->record_delay(
       {.send_time = packet.send_time,
        .now = arrival_time,
-       .fabric_rtt = rtt - endpoint_delay,
+       .fabric_rtt = fabric_rtt,
        .endpoint_delay = endpoint_delay,
        .echoed_count = static_cast<double>(std::exchange(unsampled_bytes_, 0)) / kDatagramBytes,
        .is_window_limited = std::exchange(is_window_limited_, false)},

@@ -116,6 +116,8 @@ struct Peer {
   Address address;
   std::vector<FreeSessionIndex> free_session_indices;
   std::size_t connection_count = 0;
+  /// Consecutive connections that the server dropped before their first echo. The next handshake takes it.
+  std::uint32_t eviction_count = 0;
   /// Without sessions, the connection closes at this time.
   TimePoint close_time = TimePoint::max();
 };

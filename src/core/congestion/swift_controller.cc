@@ -62,7 +62,9 @@ class SwiftController final : public CongestionController {
     base_trust_ += (1 - base_trust_) * kBaseTrustGain;
     const double base_rtt = base_trust_ * to_microseconds(rtt.get_base_rtt());
     is_queue_deep_ = base_rtt + queue_delay_ * delay_scale_ > kDeepQueueDelay;
-    overflow_memory_ = std::max(0, overflow_memory_ - 1);
+    // The smallest windows sample rarely, and must still forget an overflow within a few seconds.
+    const int sample_weight = std::max(1, static_cast<int>(5 * kMinWindow / fabric_window_));
+    overflow_memory_ = std::max(0, overflow_memory_ - sample_weight);
     delay_scale_ = std::max(1.0, base_rtt / kReferenceRtt);
     update_fabric_window(sample, (to_microseconds(sample.fabric_rtt) - base_rtt) / delay_scale_);
     update_endpoint_window(sample);

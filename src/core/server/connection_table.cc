@@ -32,7 +32,8 @@ void ConnectionTable::handle_hello(ByteView datagram, const Address& source, Tim
   if (hello != nullptr && !context_.key_ring.has_key(hello->header.key_id)) {
     ++context_.statistics.datagrams_unauthenticated;
     send_notice(*hello, source, NoticeReason::kKeyNotAccepted,
-                context_.key_ring.has_key(kInsecureKeyId) ? 1 : 0);
+                (std::uint64_t{KeyId{hello->header.key_id}} << 32) |
+                    (context_.key_ring.has_key(kInsecureKeyId) ? 1 : 0));
     return;
   }
   hello = context_.open_control<Hello>(datagram);

@@ -49,6 +49,12 @@ void ReplyWriter::write_echo_header(std::uint8_t flags, Duration delay) {
       flags, packets.get_highest(), packets.get_recent_mask(), encode_ticks<3>(delay), batch_delay_us};
 }
 
+bool ReplyWriter::reserve_bytes(std::size_t byte_count) {
+  if (sizeof(EchoHeader) + byte_count > connection_->channel.max_plaintext_bytes) return false;
+  if (byte_count > context_.writer.get_free_bytes()) begin_datagram();
+  return true;
+}
+
 void ReplyWriter::write_outcome(const Slot& slot, const CallKey& key) {
   CallRecord* record = slot.get_record();
   if (record == nullptr) {
@@ -56,13 +62,18 @@ void ReplyWriter::write_outcome(const Slot& slot, const CallKey& key) {
     if (reason != RefusalReason::kNone) write_frame<RefusalFrame>({}, key, reason, get_refusal_limit(reason));
     return;
   }
-  if (record->handler_ticks != 0) write_frame<TimingFrame>({}, key, record->handler_ticks);
+  // TIMING never fills a datagram ahead of its answer: a shallow queue would drop that answer every time.
+  const bool is_timed = record->handler_ticks != 0;
   switch (record->kind) {
     case CallRecord::Kind::kAnswered:
+      if (is_timed && reserve_bytes(kFrameBytes<TimingFrame> + record->body_bytes)) {
+        write_frame<TimingFrame>({}, key, record->handler_ticks);
+      }
       std::memcpy(append_bytes(record->body_bytes), record->get_body<std::byte>(), record->body_bytes);
       break;
     case CallRecord::Kind::kLargeResponse:
       write_fragments(key, *record->get_body<Buffer>(), {0, 1});
+      if (is_timed) write_frame<TimingFrame>({}, key, record->handler_ticks);
       break;
     case CallRecord::Kind::kRunning:
       write_frame<PendingFrame>({}, key);

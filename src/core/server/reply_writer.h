@@ -41,6 +41,8 @@ class ReplyWriter {
  private:
   void begin_train();
   void begin_datagram();
+  /// Makes room for `byte_count` bytes in one datagram. Returns false if no datagram is that large.
+  bool reserve_bytes(std::size_t byte_count);
   void write_echo_header(std::uint8_t flags, Duration delay);
   std::size_t get_refusal_limit(RefusalReason reason) const;
 
