@@ -1,0 +1,10 @@
+# Every build compiles the fuzz targets. Only an instrumented build, as made by ./run, links them.
+foreach(fuzzer frame_decoder_fuzzer endpoint_fuzzer)
+  if(CMAKE_CXX_FLAGS MATCHES "fuzzer-no-link")
+    add_executable(${fuzzer} ${fuzzer}.cc)
+    target_link_options(${fuzzer} PRIVATE -fsanitize=fuzzer)
+  else()
+    add_library(${fuzzer} OBJECT ${fuzzer}.cc)
+  endif()
+  target_link_libraries(${fuzzer} PRIVATE crpc_datagram_cipher)
+endforeach()

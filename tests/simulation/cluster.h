@@ -1,0 +1,100 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <deque>
+#include <vector>
+
+#include "crpc/testing.h"
+#include "simulation/datagram_cipher.h"
+#include "simulation/random.h"
+#include "simulation/run_seed.h"
+
+namespace crpc::simulation {
+
+using namespace std::chrono_literals;  // NOLINT(google-build-using-namespace)
+
+/// A node, and what has been done to it.
+struct Machine {
+  std::size_t index = 0;
+  bool is_server = false;
+  testing::NodeOptions options;
+  testing::Node* node = nullptr;
+  /// Counts the terminations, so it identifies the current or next process.
+  std::uint32_t generation = 0;
+  bool is_draining = false;
+  bool has_drained = false;
+  Duration clock_offset{};
+  /// The local time at the end of the last pause or clock jump.
+  TimePoint stall_end;
+};
+
+/// The randomly configured machines of one seed, and its result.
+class Cluster {
+ public:
+  Cluster(std::uint64_t seed, std::FILE* trace_file);
+
+  /// Adds the nodes. `on_start` runs for each endpoint of each process.
+  void start_machines(const std::function<void(Machine&, Endpoint&)>& on_start);
+  void terminate_process(Machine& machine, bool is_crash);
+  Machine& get_machine(const Address& address);
+  Machine& draw_server() { return machines[random.draw_index(server_count)]; }
+  ClusterKey draw_key();
+  TimePoint get_local_time(const Machine& machine) const {
+    return simulation.get_time() + machine.clock_offset;
+  }
+
+  /// Returns false at `timeout`. Returns true early after a violation.
+  bool run_until(const std::function<bool()>& condition, Duration timeout);
+  void run_for(Duration duration);
+
+  /// Records a violation of `check` unless `condition` holds.
+  template <class... Arguments>
+  void require(bool condition, std::string_view check, fmt::format_string<Arguments...> format,
+               Arguments&&... arguments) {
+    if (condition || has_violation()) return;
+    result.violation =
+        fmt::format("{}: {}", check, fmt::format(format, std::forward<Arguments>(arguments)...));
+    write_trace("VIOLATION {}", result.violation);
+  }
+  bool has_violation() const { return !result.violation.empty(); }
+  void count_event(std::string_view category, std::string_view name, std::uint64_t count = 1) {
+    result.counts[{category, name}] += count;
+  }
+
+  bool is_tracing() const { return trace_file_ != nullptr; }
+  template <class... Arguments>
+  void write_trace(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (!is_tracing()) return;
+    fmt::print(trace_file_, "{:14.3f} us  {}\n", (simulation.get_time() - start_time_) / 1.0us,
+               fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+  Random random;
+  SeedResult result;
+  /// Servers come first. Every machine also makes calls.
+  std::deque<Machine> machines;
+  std::size_t server_count;
+  /// The one-way delay of a link without faults.
+  Duration latency;
+  bool is_insecure;
+  DatagramCipher cipher{is_insecure};
+  Credentials credentials;
+  /// Set by the first fault that can end a connection. Until then no call may report a lost connection.
+  bool may_lose_connections = false;
+  /// Set when a machine first gets a key that its peers lack.
+  bool may_fail_authentication = false;
+  bool has_retired_key = false;
+  /// Set when a datagram first reaches the wrong machine. Servers share their key and have no identity,
+  /// so its answer counts as that of the addressed server.
+  bool has_misrouted = false;
+  testing::Simulation simulation;
+
+ private:
+  testing::NodeOptions draw_node_options(bool is_server);
+
+  std::FILE* trace_file_;
+  TimePoint start_time_ = simulation.get_time();
+};
+
+}  // namespace crpc::simulation

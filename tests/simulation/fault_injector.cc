@@ -1,0 +1,277 @@
+#include "simulation/fault_injector.h"
+
+#include <algorithm>
+
+namespace crpc::simulation {
+namespace {
+constexpr std::size_t kMaxRecordedDatagrams = 1500;
+}
+
+const std::vector<FaultInjector::FaultType> FaultInjector::kFaultTypes = {
+    {"light_loss", &FaultInjector::inject_light_loss, false},
+    {"heavy_loss", &FaultInjector::inject_heavy_loss, true},
+    {"drops", &FaultInjector::inject_drops, false},
+    {"long_delays", &FaultInjector::inject_long_delays, false},
+    {"partition", &FaultInjector::inject_partition, true},
+    {"mtu_black_hole", &FaultInjector::inject_mtu_black_hole, true},
+    {"late_duplicates", &FaultInjector::inject_late_duplicates, false},
+    {"altered_duplicate", &FaultInjector::inject_altered_duplicate, false},
+    {"misrouted_duplicate", &FaultInjector::inject_misrouted_duplicate, true},
+    {"conversation_replay", &FaultInjector::inject_conversation_replay, false},
+    {"crash", &FaultInjector::inject_crash, true},
+    {"exit", &FaultInjector::inject_exit, true},
+    {"drain", &FaultInjector::inject_drain, false},
+    {"pause", &FaultInjector::inject_pause, true},
+    {"clock_jump", &FaultInjector::inject_clock_jump, true},
+    {"idle_period", &FaultInjector::inject_idle_period, false},
+    {"key_rotation", &FaultInjector::inject_key_rotation, false},
+    {"wrong_key", &FaultInjector::inject_wrong_key, true},
+};
+
+FaultInjector::FaultInjector(Cluster& cluster) : cluster_(cluster), random_(cluster.random) {
+  // Seeds that keep their connections get the stricter checks.
+  const bool keeps_connections = random_.draw_event(0.25);
+  const double enable_probability = random_.draw_value({0.2, 0.5, 1.0});
+  for (const FaultType& type : kFaultTypes) {
+    const bool is_enabled =
+        !(keeps_connections && type.can_end_connections) && random_.draw_event(enable_probability);
+    weights_.push_back(is_enabled ? random_.draw_log_uniform(1, 10) : 0);
+  }
+  ++weights_.front();
+  if (!cluster.is_insecure) new_key_ = cluster.credentials.get_keys().front();
+}
+
+testing::Verdict FaultInjector::filter_datagram(const testing::Datagram& datagram) {
+  if (is_ended_) return testing::Verdict::kForward;
+  if (recording_.size() < kMaxRecordedDatagrams) {
+    recording_.push_back(
+        {datagram.source, datagram.destination, {datagram.bytes.begin(), datagram.bytes.end()}});
+  }
+  const bool is_dropped = (std::exchange(drop_mask_, drop_mask_ >> 1) & 1) != 0;
+  const bool is_delayed = (std::exchange(delay_mask_, delay_mask_ >> 1) & 1) != 0;
+  if (is_delayed) {
+    cluster_.simulation.inject_datagram(datagram,
+                                        random_.draw_duration(cluster_.latency * 2, cluster_.latency * 500));
+  }
+  return is_dropped || is_delayed ? testing::Verdict::kDrop : testing::Verdict::kForward;
+}
+
+void FaultInjector::inject_random_fault() {
+  const FaultType& type = kFaultTypes[random_.draw_weighted_index(weights_)];
+  Machine& machine = random_.draw_element(cluster_.machines);
+  cluster_.write_trace("fault {} at m{}", type.name, machine.index);
+  cluster_.count_event("fault", type.name);
+  if (type.can_end_connections) cluster_.may_lose_connections = true;
+  (this->*type.inject)(machine);
+}
+
+void FaultInjector::end_faults() {
+  cluster_.write_trace("faults end");
+  is_ended_ = true;
+  cluster_.simulation.heal_partitions();
+  for (Machine& machine : cluster_.machines) {
+    for (const Machine& peer : cluster_.machines) {
+      cluster_.simulation.set_link(*machine.node, *peer.node, {.latency = cluster_.latency});
+    }
+    if (cluster_.may_fail_authentication) machine.node->set_credentials(*machine.options.credentials);
+    resume_process(machine);
+    if (machine.is_draining) cluster_.terminate_process(machine, false);
+    if (!machine.node->is_running()) machine.node->start();
+  }
+}
+
+void FaultInjector::schedule_recovery(std::function<void()> recovery) {
+  const Duration delay = random_.draw_event(0.2)
+                             ? random_.draw_duration(50ms, 5s)
+                             : random_.draw_duration(cluster_.latency, cluster_.latency * 200);
+  cluster_.simulation.schedule_task(delay, [this, recovery = std::move(recovery)] {
+    if (!is_ended_) recovery();
+  });
+}
+
+testing::LinkOptions FaultInjector::draw_faulty_link(double max_loss) {
+  const auto draw_probability = [&](double limit) {
+    return random_.draw_value({0.0, limit, limit * random_.draw_fraction()});
+  };
+  const Duration latency = cluster_.latency;
+  return {.latency = latency,
+          .faults = {.loss = draw_probability(max_loss),
+                     .burst_length = 1 + 8 * draw_probability(max_loss),
+                     .duplicate = draw_probability(0.3),
+                     .corrupt = draw_probability(max_loss / 4),
+                     .reorder = draw_probability(0.3),
+                     .reorder_delay = random_.draw_duration(latency / 4, latency * 20),
+                     .jitter = random_.draw_value({0ns, latency / 4, latency * 3})}};
+}
+
+void FaultInjector::set_link_faults(Machine& machine, const testing::LinkOptions& options) {
+  cluster_.write_trace("loss={} corrupt={} mtu={}", options.faults.loss, options.faults.corrupt, options.mtu);
+  for (const Machine& peer : cluster_.machines) {
+    if (random_.draw_event(0.7)) cluster_.simulation.set_link(*machine.node, *peer.node, options);
+    if (random_.draw_event(0.7)) cluster_.simulation.set_link(*peer.node, *machine.node, options);
+  }
+}
+
+void FaultInjector::inject_drops(Machine& /*machine*/) { drop_mask_ = random_.draw_index(16) << 1; }
+
+void FaultInjector::inject_long_delays(Machine& /*machine*/) { delay_mask_ = random_.draw_index(16); }
+
+void FaultInjector::inject_partition(Machine& machine) {
+  const std::size_t directions = random_.draw_uniform(1, 3);
+  for (const Machine& peer : cluster_.machines) {
+    if (random_.draw_event(0.3)) continue;
+    if ((directions & 1) != 0) cluster_.simulation.partition_one_way(*machine.node, *peer.node);
+    if ((directions & 2) != 0) cluster_.simulation.partition_one_way(*peer.node, *machine.node);
+  }
+  schedule_recovery([this] {
+    cluster_.write_trace("partitions heal");
+    cluster_.simulation.heal_partitions();
+  });
+}
+
+void FaultInjector::inject_mtu_black_hole(Machine& machine) {
+  set_link_faults(machine,
+                  {.latency = cluster_.latency, .mtu = random_.draw_value<std::uint32_t>({500, 1400})});
+  schedule_recovery([this, &machine] { set_link_faults(machine, {.latency = cluster_.latency}); });
+}
+
+const FaultInjector::RecordedDatagram& FaultInjector::draw_recent_datagram() {
+  return recording_[recording_.size() - random_.draw_log_uniform(1, recording_.size())];
+}
+
+void FaultInjector::inject_misrouted_duplicate(Machine& machine) {
+  if (recording_.empty()) return;
+  cluster_.has_misrouted = true;
+  const RecordedDatagram& datagram = draw_recent_datagram();
+  cluster_.simulation.inject_datagram({datagram.source, machine.node->get_address(), datagram.bytes});
+}
+
+void FaultInjector::inject_late_duplicates(Machine& /*machine*/) {
+  for (std::size_t count = random_.draw_log_uniform(1, 20); count > 0 && !recording_.empty(); --count) {
+    const RecordedDatagram& datagram = draw_recent_datagram();
+    cluster_.simulation.inject_datagram({datagram.source, datagram.destination, datagram.bytes},
+                                        random_.draw_duration(1ns, cluster_.latency * 100));
+  }
+}
+
+void FaultInjector::inject_altered_duplicate(Machine& machine) {
+  if (recording_.empty()) return;
+  RecordedDatagram datagram = draw_recent_datagram();
+  switch (random_.draw_index(3)) {
+    case 0:
+      std::swap(datagram.source, datagram.destination);
+      break;
+    case 1:
+      datagram.source = machine.node->get_address();
+      break;
+
+    default:
+      datagram.bytes.resize(random_.draw_index(datagram.bytes.size() + 8));
+  }
+  cluster_.simulation.inject_datagram({datagram.source, datagram.destination, datagram.bytes});
+}
+
+void FaultInjector::replay_datagrams(const std::function<bool(const RecordedDatagram&)>& is_selected) {
+  const Duration interval = random_.draw_duration(10ns, cluster_.latency);
+  Duration delay{};
+  for (const RecordedDatagram& datagram : recording_) {
+    if (!is_selected(datagram)) continue;
+    cluster_.simulation.inject_datagram({datagram.source, datagram.destination, datagram.bytes},
+                                        delay += interval);
+  }
+}
+
+void FaultInjector::inject_conversation_replay(Machine& machine) {
+  const Address client = machine.node->get_address();
+  const Address server = cluster_.draw_server().node->get_address();
+  replay_datagrams([&](const RecordedDatagram& datagram) {
+    return std::minmax(datagram.source.ip, datagram.destination.ip) == std::minmax(client.ip, server.ip);
+  });
+}
+
+void FaultInjector::replay_all_datagrams() {
+  replay_datagrams([](const RecordedDatagram&) { return true; });
+  cluster_.run_for(cluster_.latency * kMaxRecordedDatagrams);
+}
+
+void FaultInjector::restart_process(Machine& machine, bool is_crash) {
+  cluster_.terminate_process(machine, is_crash);
+  const auto start_process = [this, &machine] {
+    if (machine.node->is_running()) return;
+    cluster_.write_trace("m{} starts", machine.index);
+    machine.node->start();
+  };
+  if (random_.draw_event(0.5)) {
+    start_process();
+  } else {
+    schedule_recovery(start_process);
+  }
+}
+
+void FaultInjector::inject_drain(Machine& /*machine*/) {
+  Machine& server = cluster_.draw_server();
+  if (!server.node->is_running() || server.node->is_paused()) return;
+  cluster_.write_trace("m{} drains", server.index);
+  server.is_draining = server.has_drained = true;
+  for (std::size_t index = 0; index < server.options.thread_count; ++index) {
+    server.node->get_endpoint(index).start_drain();
+  }
+  schedule_recovery([this, &server] {
+    if (server.is_draining) restart_process(server, false);
+  });
+}
+
+void FaultInjector::inject_pause(Machine& machine) {
+  machine.node->pause();
+  schedule_recovery([this, &machine] { resume_process(machine); });
+}
+
+void FaultInjector::resume_process(Machine& machine) {
+  if (!machine.node->is_paused()) return;
+  cluster_.write_trace("m{} resumes", machine.index);
+  machine.node->resume();
+  machine.stall_end = cluster_.get_local_time(machine);
+}
+
+void FaultInjector::inject_clock_jump(Machine& machine) {
+  const Duration jump =
+      random_.draw_duration(cluster_.latency, random_.draw_value<Duration>({10ms, 100s, 2400h}));
+  cluster_.write_trace("m{} advances its clock by {} ns", machine.index, jump.count());
+  machine.node->advance_clock(jump);
+  machine.clock_offset += jump;
+  machine.stall_end = cluster_.get_local_time(machine);
+}
+
+void FaultInjector::inject_idle_period(Machine& /*machine*/) {
+  // Ends close to the time of revalidation or of expiry, where calls race with either.
+  const Duration idle_timeout = std::min<Duration>(cluster_.draw_server().options.tuning.idle_timeout, 2s);
+  const double fraction = random_.draw_value({0.5, 1.0, 1.5 * random_.draw_fraction()});
+  cluster_.run_for(std::chrono::duration_cast<Duration>(
+      idle_timeout * fraction + cluster_.latency * (20 * random_.draw_fraction() - 10)));
+}
+
+void FaultInjector::inject_key_rotation(Machine& /*machine*/) {
+  if (cluster_.is_insecure) return;
+  const std::size_t machine_count = cluster_.machines.size();
+  for (std::size_t count = random_.draw_uniform(1, machine_count); count > 0; --count) {
+    if (rotation_step_ == 0) old_key_ = std::exchange(new_key_, cluster_.draw_key());
+    const std::array<std::vector<ClusterKey>, 3> phases{
+        {{old_key_, new_key_}, {new_key_, old_key_}, {new_key_}}};
+    Machine& machine = cluster_.machines[rotation_step_ % machine_count];
+    cluster_.write_trace("m{} enters key rotation phase {}", machine.index, rotation_step_ / machine_count);
+    machine.node->set_credentials(
+        machine.options.credentials.emplace(phases[rotation_step_ / machine_count]));
+    if (rotation_step_ == 2 * machine_count) cluster_.has_retired_key = true;
+    rotation_step_ = (rotation_step_ + 1) % (phases.size() * machine_count);
+    if (rotation_step_ == 0) cluster_.count_event("cluster", "completed_key_rotation");
+  }
+}
+
+void FaultInjector::inject_wrong_key(Machine& machine) {
+  if (cluster_.is_insecure) return;
+  cluster_.may_fail_authentication = true;
+  machine.node->set_credentials(cluster_.draw_key());
+  schedule_recovery([&machine] { machine.node->set_credentials(*machine.options.credentials); });
+}
+
+}  // namespace crpc::simulation

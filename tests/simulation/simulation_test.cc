@@ -1,0 +1,53 @@
+#include <gtest/gtest.h>
+
+#include "simulation/run_seed.h"
+
+namespace crpc::simulation {
+namespace {
+
+class RandomizedSimulationTest : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(RandomizedSimulationTest, InvariantsHold) {
+  for (std::uint64_t offset = 1; offset <= CRPC_SEEDS_PER_SHARD; ++offset) {
+    const std::uint64_t seed = GetParam() * CRPC_SEEDS_PER_SHARD + offset;
+    ASSERT_EQ(run_seed(seed).violation, "") << "replay with: crpc-simulate --trace --seed " << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Shards, RandomizedSimulationTest, ::testing::Range<std::uint64_t>(0, 4));
+
+TEST(SimulationReplayTest, SeedDeterminesEveryDatagram) {
+  std::uint64_t previous_digest = 0;
+  for (std::uint64_t seed = 1; seed <= 50; ++seed) {
+    const SeedResult first = run_seed(seed);
+    const SeedResult second = run_seed(seed);
+    EXPECT_EQ(first.digest, second.digest) << "seed " << seed;
+    EXPECT_EQ(first.counts, second.counts) << "seed " << seed;
+    EXPECT_NE(std::exchange(previous_digest, first.digest), first.digest);
+  }
+}
+
+TEST(SimulationCoverageTest, SeedsReachEveryOutcome) {
+  const std::map<std::string_view, std::vector<std::string_view>> expected_events{
+      {"status",
+       {"ok", "timeout", "cancelled", "queue_full", "server_overloaded", "server_draining", "unavailable",
+        "unknown_method", "request_too_large", "response_too_large", "handler_error", "session_reset",
+        "server_restarted", "closed", "authentication_failed"}},
+      {"resolution", {"executed", "not_executed", "unknown"}},
+      {"drop", {"link", "ingress_queue", "receive_queue"}},
+      {"cluster", {"secure", "insecure", "completed_key_rotation"}}};
+  EventCounts totals;
+  std::uint64_t seed = 0;
+  for (const auto& [category, names] : expected_events) {
+    for (const std::string_view name : names) {
+      const std::uint64_t& total = totals[{category, name}];
+      while (total == 0 && seed < 1000) {
+        for (const auto& [key, count] : run_seed(++seed).counts) totals[key] += count;
+      }
+      EXPECT_GT(total, 0U) << category << " " << name;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace crpc::simulation

@@ -1,0 +1,259 @@
+#include "simulation/workload.h"
+
+#include <algorithm>
+#include <memory>
+
+#include "util/clock.h"
+
+namespace crpc::simulation {
+namespace {
+constexpr std::size_t kMaxRandomCallCount = 600;
+
+/// An empty queue accepts a request of any size.
+bool has_queue_capacity(const Process& client, std::size_t request_bytes) {
+  const Statistics& statistics = client.endpoint->get_statistics();
+  const Limits& limits = client.machine->options.limits;
+  return statistics.queued_calls < limits.max_queued_calls &&
+         (statistics.queued_bytes == 0 || statistics.queued_bytes + request_bytes <= limits.max_queued_bytes);
+}
+
+}  // namespace
+
+Workload::Workload(Cluster& cluster, CallHistory& history)
+    : cluster_(cluster), random_(cluster.random), history_(history) {}
+
+void Workload::start_endpoint(Machine& machine, Endpoint& endpoint) {
+  const Process& process = processes_.emplace_back(Process{&machine, machine.generation, &endpoint});
+  if (!machine.is_server) return;
+  const Handler handler = [this, &process](ServerCall call) { handle_call(process, call); };
+  endpoint.register_method(kMainMethod, handler);
+  for (MethodId offset = 0; offset < kShortMethodCount; ++offset) {
+    endpoint.register_method(kFirstShortMethod + offset, handler);
+  }
+}
+
+void Workload::run_random_action() {
+  // Half of the actions go to the last machine, so that one client's connections are busy.
+  const Machine& machine =
+      random_.draw_event(0.5) ? cluster_.machines.back() : random_.draw_element(cluster_.machines);
+  if (!machine.node->is_running() || machine.node->is_paused()) return;
+  run_action(*std::find_if(processes_.rbegin(), processes_.rend(),
+                           [&](const Process& process) { return process.machine == &machine; }));
+}
+
+void Workload::run_action(const Process& process) {
+  if (is_stopped_ || history_.get_calls().size() >= kMaxRandomCallCount) return;
+  SessionRecord& session = draw_session(process);
+  if (random_.draw_event(churn_probability_)) {
+    const bool closes = random_.draw_event(0.5);
+    cluster_.count_event("action", closes ? "close_session" : "release_session");
+    cluster_.write_trace("session {} is {}", session.index, closes ? "closed" : "released");
+    const Session handle = session.handle;
+    if (!closes || random_.draw_event(0.9)) session.handle = {};
+    if (closes) {
+      session.is_closed = true;
+      handle.close();
+    }
+  } else if (random_.draw_event(cancel_probability_)) {
+    cancel_recent_call(session);
+  } else if (random_.draw_event(0.03)) {
+    wait_for_capacity(session);
+  } else {
+    const std::size_t call_count = random_.draw_event(0.15) ? random_.draw_log_uniform(2, 40) : 1;
+    for (std::size_t index = 0; index < call_count && session.handle; ++index) {
+      const CallPlan plan = draw_plan(session);
+      submit_call(session, plan, draw_call_options());
+    }
+  }
+}
+
+SessionRecord& Workload::draw_session(const Process& process) {
+  std::vector<SessionRecord*> candidates;
+  for (SessionRecord& session : sessions_) {
+    if (session.handle && session.client.is_alive() && session.client.endpoint == process.endpoint) {
+      candidates.push_back(&session);
+    }
+  }
+  if (candidates.empty() || (candidates.size() < 4 && random_.draw_event(0.1))) {
+    return open_session(process, cluster_.draw_server());
+  }
+  return *random_.draw_element(candidates);
+}
+
+SessionRecord& Workload::open_session(const Process& client, Machine& server) {
+  SessionOptions options{.slot_count = random_.draw_value<std::uint32_t>({1, 1, 2, 3, 8, 32, 300}),
+                         .pin_incarnation = random_.draw_event(0.15)};
+  if (random_.draw_event(0.6)) {
+    options.credit_count = options.slot_count + random_.draw_value<std::uint32_t>({0, 1, 2, 7, 40});
+  }
+  if (random_.draw_event(0.15)) options.max_queued_calls = random_.draw_value<std::uint32_t>({1, 2, 8});
+  cluster_.write_trace("m{} opens session {} to m{}: slots={} credits={} pinned={}", client.machine->index,
+                       sessions_.size(), server.index, options.slot_count, options.credit_count,
+                       options.pin_incarnation);
+  return sessions_.emplace_back(
+      SessionRecord{sessions_.size(), client, &server, options,
+                    client.endpoint->open_session(server.node->get_address(), options)});
+}
+
+std::size_t Workload::draw_message_bytes(const SessionRecord& session) {
+  if (!random_.draw_event(large_probability_)) return random_.draw_log_uniform(1, 400) - 1;
+  const testing::NodeOptions& client = session.client.machine->options;
+  const testing::NodeOptions& server = session.server->options;
+  const std::size_t limit = std::min(client.limits.max_message_bytes, server.limits.max_message_bytes);
+  if (limit < kMaxPayloadBytes && random_.draw_event(0.2)) return limit + random_.draw_index(2);
+  if (random_.draw_event(0.4)) {
+    // Around a multiple of the payload of a datagram, whatever the exact size of the headers.
+    const std::size_t payload_bytes =
+        std::min(client.tuning.mtu, server.tuning.mtu) - random_.draw_uniform(40, 130);
+    const std::size_t multiple = payload_bytes * random_.draw_value<std::size_t>({1, 1, 2, 3});
+    return multiple + random_.draw_index(2);
+  }
+  return random_.draw_log_uniform(500, random_.draw_event(0.005) ? kMaxPayloadBytes : 40'000);
+}
+
+CallPlan Workload::draw_plan(const SessionRecord& session) {
+  CallPlan plan{.request_bytes = draw_message_bytes(session),
+                .response_bytes = draw_message_bytes(session),
+                .expects_resolution = random_.draw_event(0.8)};
+  if (random_.draw_event(error_probability_)) {
+    plan.answer = random_.draw_value({Answer::kFail, Answer::kRefuse, Answer::kThrow, Answer::kDrop});
+    if (random_.draw_event(0.2)) plan.method = kUnregisteredMethod;
+  }
+  if (random_.draw_event(deferral_probability_)) {
+    plan.dispatch =
+        random_.draw_value({Dispatch::kEndpointTask, Dispatch::kExternalTask, Dispatch::kNestedCall});
+    plan.handler_delay = random_.draw_duration(100ns, random_.draw_event(0.01) ? 3s : cluster_.latency * 100);
+  }
+  return plan;
+}
+
+CallOptions Workload::draw_call_options() {
+  CallOptions options{
+      .timeout = random_.draw_value<Duration>({1s, 24h, Duration::max()}),
+      .priority = random_.draw_value({Priority::kLow, Priority::kNormal, Priority::kNormal, Priority::kHigh}),
+      .record_timing = random_.draw_event(0.1)};
+  if (random_.draw_event(short_timeout_probability_)) {
+    options.timeout =
+        random_.draw_event(0.02) ? 0ns : random_.draw_duration(cluster_.latency / 2, cluster_.latency * 300);
+  }
+  return options;
+}
+
+CallRecord& Workload::submit_call(SessionRecord& session, const CallPlan& plan, CallOptions options,
+                                  std::function<void()> continuation) {
+  const TimePoint now = session.client.is_alive() ? session.client.endpoint->get_time()
+                                                  : cluster_.get_local_time(*session.client.machine);
+  CallRecord& call = history_.add_call(
+      session, plan, std::clamp(options.deadline, now, detail::add_saturating(now, options.timeout)));
+  cluster_.write_trace(
+      "call {} on session {}: request={} response={} answer={} dispatch={} delay_ns={} timeout_ns={}",
+      call.index, session.index, call.plan.request_bytes, plan.response_bytes, static_cast<int>(plan.answer),
+      static_cast<int>(plan.dispatch), plan.handler_delay.count(), (call.deadline - now).count());
+  if (plan.expects_resolution) {
+    options.on_resolution = [this, &call](const CallResult& result) {
+      history_.record_resolution(call, result);
+      run_reentrant_action(*call.session);
+    };
+  }
+  auto callback = [this, &call, continuation = std::move(continuation)](const CallResult& result) {
+    history_.record_completion(call, result);
+    if (continuation) continuation();
+    run_reentrant_action(*call.session);
+    history_.check_response(call, result);  // The bytes must stay valid whatever the callback did.
+  };
+  const Buffer request = CallHistory::build_request(call);
+  const Session handle = session.handle;
+  call.is_over_queue_limit = session.client.is_alive() && !has_queue_capacity(session.client, request.size());
+  call.id = random_.draw_event(0.5)
+                ? handle.call(call.plan.method, request, options, std::move(callback))
+                : handle.call(call.plan.method, request.get_view(), options, std::move(callback));
+  return call;
+}
+
+void Workload::run_reentrant_action(SessionRecord& session) {
+  if (is_stopped_ || !random_.draw_event(reentrancy_probability_)) return;
+  if (session.client.is_alive()) {
+    run_action(session.client);
+  } else if (session.handle) {
+    cluster_.count_event("action", "call_during_destruction");
+    submit_call(session, {}, {});
+  }
+}
+
+void Workload::cancel_recent_call(const SessionRecord& session) {
+  // Completed calls are included: their ids must not match a later call.
+  auto& calls = history_.get_calls();
+  const auto call = std::find_if(calls.rbegin(), calls.rend(), [&](const CallRecord& candidate) {
+    return candidate.session == &session && candidate.id != 0 &&
+           random_.draw_event(candidate.completion ? 0.1 : 0.5);
+  });
+  if (call == calls.rend()) return;
+  cluster_.count_event("action", "cancel");
+  cluster_.write_trace("call {} is cancelled", call->index);
+  call->is_cancelled = true;
+  Session(session.handle).cancel(call->id);
+}
+
+void Workload::wait_for_capacity(SessionRecord& session) {
+  cluster_.count_event("action", "notify_on_capacity");
+  ++capacity_waiter_count_;
+  const std::size_t request_bytes = draw_message_bytes(session);
+  cluster_.write_trace("session {} waits for capacity of {} bytes", session.index, request_bytes);
+  Session(session.handle)
+      .notify_on_capacity(request_bytes, [this, &session, has_run = std::make_shared<bool>()] {
+        cluster_.require(!std::exchange(*has_run, true), "capacity", "a callback of session {} ran twice",
+                         session.index);
+        --capacity_waiter_count_;
+        run_reentrant_action(session);
+      });
+}
+
+void Workload::handle_call(const Process& server, ServerCall& server_call) {
+  CallRecord* call = history_.find_call(server_call.get_method(), server_call.request());
+  if (call == nullptr) return;
+  history_.record_execution(*call, server, server_call.request());
+  if (!is_stopped_ && server.is_alive() && random_.draw_event(handler_crash_probability_)) {
+    cluster_.count_event("fault", "restart_in_handler");
+    cluster_.terminate_process(*server.machine, true);
+    server.machine->node->start();
+  }
+  const CallPlan& plan = call->plan;
+  if (plan.dispatch == Dispatch::kInline || !server.is_alive()) {
+    answer_call(*call, server_call);
+    if (plan.answer == Answer::kThrow) throw std::runtime_error(CallHistory::get_error_text(*call));
+    return;
+  }
+  const TimePoint deadline = server_call.get_deadline();
+  auto answer = [this, call, deferred = std::make_shared<ServerCall>(std::move(server_call))] {
+    history_.check_request(*call, deferred->request());
+    answer_call(*call, *deferred);
+    *deferred = {};
+  };
+  if (plan.dispatch == Dispatch::kEndpointTask) {
+    server.endpoint->schedule_task(plan.handler_delay, answer);
+  } else if (plan.dispatch == Dispatch::kExternalTask) {
+    cluster_.simulation.schedule_task(plan.handler_delay, answer);
+  } else {
+    cluster_.count_event("action", "nested_call");
+    SessionRecord& session = draw_session(server);
+    // The timeout is finite because nested calls can wait for each other's slots.
+    submit_call(session, draw_plan(session), {.timeout = cluster_.latency * 300, .deadline = deadline},
+                answer);
+  }
+}
+
+void Workload::answer_call(CallRecord& call, ServerCall& server_call) {
+  cluster_.write_trace("call {} is answered", call.index);
+  call.is_answered = true;
+  if (call.plan.answer == Answer::kFail) {
+    server_call.fail(CallHistory::get_error_text(call));
+  } else if (call.plan.answer == Answer::kRefuse) {
+    server_call.refuse(CallHistory::get_error_text(call));
+  } else if (call.plan.answer == Answer::kRespond && random_.draw_event(0.5)) {
+    server_call.respond(Buffer::copy_from(CallHistory::get_response(call)));
+  } else if (call.plan.answer == Answer::kRespond) {
+    server_call.respond(CallHistory::get_response(call));
+  }
+}
+
+}  // namespace crpc::simulation

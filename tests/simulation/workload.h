@@ -1,0 +1,59 @@
+#pragma once
+
+#include <deque>
+
+#include "simulation/call_history.h"
+
+namespace crpc::simulation {
+
+/// The application on every machine: random use of the public API, and handlers that follow a CallPlan.
+class Workload {
+ public:
+  Workload(Cluster& cluster, CallHistory& history);
+
+  void start_endpoint(Machine& machine, Endpoint& endpoint);
+  /// Performs one action on a random process that is running.
+  void run_random_action();
+  /// Ends the actions and crashes inside callbacks and handlers.
+  void stop_random_actions() { is_stopped_ = true; }
+
+  SessionRecord& open_session(const Process& client, Machine& server);
+  CallRecord& submit_call(SessionRecord& session, const CallPlan& plan, CallOptions options,
+                          std::function<void()> continuation = {});
+
+  std::deque<SessionRecord>& get_sessions() { return sessions_; }
+  const std::deque<Process>& get_processes() const { return processes_; }
+  std::size_t get_capacity_waiter_count() const { return capacity_waiter_count_; }
+
+ private:
+  void run_action(const Process& process);
+  void run_reentrant_action(SessionRecord& session);
+  SessionRecord& draw_session(const Process& process);
+  std::size_t draw_message_bytes(const SessionRecord& session);
+  CallPlan draw_plan(const SessionRecord& session);
+  CallOptions draw_call_options();
+  void cancel_recent_call(const SessionRecord& session);
+  void wait_for_capacity(SessionRecord& session);
+  void handle_call(const Process& server, ServerCall& server_call);
+  void answer_call(CallRecord& call, ServerCall& server_call);
+
+  Cluster& cluster_;
+  Random& random_;
+  CallHistory& history_;
+  std::deque<Process> processes_;
+  std::deque<SessionRecord> sessions_;
+  std::size_t capacity_waiter_count_ = 0;
+  bool is_stopped_ = false;
+
+  /// Each probability is zero in some seeds, so that no feature always masks another.
+  double large_probability_ = random_.draw_value({0.0, 0.03, 0.1, 0.4});
+  double deferral_probability_ = random_.draw_value({0.0, 0.2, 0.8});
+  double error_probability_ = random_.draw_value({0.0, 0.05, 0.3});
+  double short_timeout_probability_ = random_.draw_value({0.0, 0.2, 0.8});
+  double cancel_probability_ = random_.draw_value({0.0, 0.05, 0.3});
+  double churn_probability_ = random_.draw_value({0.0, 0.03, 0.25});
+  double reentrancy_probability_ = random_.draw_value({0.0, 0.1, 0.3});
+  double handler_crash_probability_ = random_.draw_value({0.0, 0.0, 0.0, 0.0, 0.02});
+};
+
+}  // namespace crpc::simulation
