@@ -37,6 +37,10 @@ class Endpoint {
 
   /// Throws Error if `method` is already registered.
   void register_method(MethodId method, Handler handler);
+  /// `callback` sees each single-datagram request before any handler of its datagram runs, so that it can
+  /// prefetch what the handler will read and the cache misses overlap. It also sees duplicates and requests
+  /// that are then refused, so it must have no other effect. It must not throw or use the endpoint.
+  void set_prefetch_callback(PrefetchCallback callback);
 
   /// Sessions to the same address share one connection, which the first call establishes. Throws Error.
   Session open_session(const Address& server, const SessionOptions& options = {});

@@ -111,6 +111,9 @@ class ServerCall {
   detail::CallContext* context_ = nullptr;
 };
 
+/// See Endpoint::set_prefetch_callback.
+using PrefetchCallback = std::function<void(MethodId method, ByteView request)>;
+
 /// Holds any copyable callable that takes a ServerCall, and constructs that argument in place.
 class Handler {
  public:

@@ -14,6 +14,10 @@ Endpoint::~Endpoint() { loop_->shut_down(); }
 
 Endpoint* Endpoint::get_current() { return detail::EventLoop::get_current_endpoint(); }
 
+void Endpoint::set_prefetch_callback(PrefetchCallback callback) {
+  loop_->get_server().set_prefetch_callback(std::move(callback));
+}
+
 void Endpoint::register_method(MethodId method, Handler handler) {
   loop_->get_server().register_method(method, std::move(handler));
 }

@@ -12,6 +12,7 @@ class VersionedTable {
   explicit VersionedTable(AccountTable& accounts)
       : accounts_(accounts), versions_(accounts.get_account_count(), 0) {}
 
+  void prefetch_version(std::uint32_t account) const { versions_.prefetch_element(account); }
   std::uint32_t get_account_count() const { return accounts_.get_account_count(); }
 
   /// Applies `request`, whose account exists. Returns the response and the account state that it reveals.

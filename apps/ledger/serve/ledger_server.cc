@@ -40,6 +40,8 @@ LedgerServer::LedgerServer(const ServeCommand& command)
 void LedgerServer::set_up_thread(crpc::Endpoint& endpoint, ThreadState& thread) {
   if (execution_log_) thread.log_writer.emplace(*execution_log_);
   if (primary_) thread.commit_stream = std::make_unique<CommitStream>(*primary_, endpoint);
+  endpoint.set_prefetch_callback(
+      [this](crpc::MethodId method, crpc::ByteView request) { prefetch_account(method, request); });
   endpoint.register_method(kAccountMethod,
                            [this, &thread](crpc::ServerCall call) { handle_account_call(thread, call); });
   endpoint.register_method(kBulkMethod, [this, &thread, &endpoint](crpc::ServerCall call) {
@@ -58,6 +60,14 @@ void LedgerServer::start_chunk_senders() {
         endpoint, peers, chunks_, command_.chunk_rate / command_.process.thread_count, seeds.draw_bits(),
         threads_[index].chunk_counters);
   });
+}
+
+void LedgerServer::prefetch_account(crpc::MethodId method, crpc::ByteView message) {
+  if (method != kAccountMethod || message.size() < kHeaderBytes) return;
+  const std::uint32_t account = load_value<Request>(message).account;
+  if (account >= accounts_.get_account_count()) return;
+  accounts_.prefetch_account(account);
+  if (primary_) primary_->get_table().prefetch_version(account);
 }
 
 void LedgerServer::handle_account_call(ThreadState& thread, crpc::ServerCall& call) {

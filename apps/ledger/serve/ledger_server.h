@@ -44,6 +44,7 @@ class LedgerServer {
 
   void set_up_thread(crpc::Endpoint& endpoint, ThreadState& thread);
   void start_chunk_senders();
+  void prefetch_account(crpc::MethodId method, crpc::ByteView message);
   void handle_account_call(ThreadState& thread, crpc::ServerCall& call);
   void handle_slow_call(crpc::ServerCall& call);
   void handle_bulk_call(ThreadState& thread, crpc::Endpoint& endpoint, crpc::ServerCall& call);

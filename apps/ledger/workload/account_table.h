@@ -24,6 +24,8 @@ class HugePageArray {
     return std::atomic_ref<std::int64_t>(values_[index]);
   }
 
+  void prefetch_element(std::size_t index) const { __builtin_prefetch(&values_[index]); }
+
  private:
   std::size_t mapped_bytes_;
   std::int64_t* values_;
@@ -62,6 +64,7 @@ class AccountTable {
     return {request.call_id, request.account, Outcome::kApplied, previous + delta};
   }
 
+  void prefetch_account(std::uint32_t account) const { balances_.prefetch_element(account); }
   std::uint32_t get_account_count() const { return account_count_; }
   std::int64_t get_balance(std::uint32_t account) const {
     return balances_[account].load(std::memory_order_relaxed);

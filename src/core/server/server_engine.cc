@@ -50,6 +50,9 @@ void ServerEngine::handle_data(ByteView datagram, const ReceivedTrain& train, Du
   const bool is_well_formed = decode_client_frames(*frames, [&](const auto& frame) {
     if constexpr (requires { frame.key; })
       __builtin_prefetch(connection->find_session(frame.key.get_session_index()));
+    if constexpr (std::is_same_v<decltype(frame), const RequestFrame&>) {
+      if (prefetch_callback_) prefetch_callback_(frame.method, get_payload(frame));
+    }
   });
   if (!is_well_formed) {
     ++context_.statistics.datagrams_malformed;

@@ -20,6 +20,8 @@ class ServerEngine {
     dispatcher_.register_method(method, std::move(handler));
   }
 
+  void set_prefetch_callback(PrefetchCallback callback) { prefetch_callback_ = std::move(callback); }
+
   void handle_hello(ByteView datagram, const Address& source, TimePoint now) {
     connections_.handle_hello(datagram, source, now);
   }
@@ -53,6 +55,7 @@ class ServerEngine {
   TimePoint notice_time_ = TimePoint::max();
   Duration notice_interval_{};
   CallDispatcher dispatcher_;
+  PrefetchCallback prefetch_callback_;
 };
 
 }  // namespace crpc::detail
