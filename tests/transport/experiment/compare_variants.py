@@ -6,12 +6,13 @@ import subprocess
 import sys
 from statistics import median, quantiles
 
+STARVED_RUN_NS = 30_000_000  # The server got no CPU time in the measured interval.
 binary, shape, first_cpu, pair_count, reference, *variants = sys.argv[1:]
 
 
 def run_variant(options: str) -> list[int]:
     output = subprocess.check_output([binary, shape, first_cpu, options], timeout=20)
-    return [int(field) for field in output.split()]
+    return [int(field) if field.isdigit() else STARVED_RUN_NS for field in output.split()]
 
 
 pairs: dict[str, list[list[list[int]]]] = {variant: [] for variant in variants}
