@@ -1,6 +1,11 @@
 #include "transport/socket_api.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
 #include <cerrno>
+
+#include "transport/neighbor_table.h"
 
 namespace crpc::detail {
 namespace {
@@ -43,5 +48,12 @@ int SocketApi::receive_messages(int descriptor, std::span<mmsghdr> messages) {
   messages.front().msg_len = static_cast<unsigned>(size);
   return 1;
 }
+
+int SocketApi::read_send_queue_bytes(int descriptor) {
+  int queued_bytes = 0;
+  return ioctl(descriptor, SIOCOUTQ, &queued_bytes) < 0 ? -errno : queued_bytes;
+}
+
+std::vector<Address> SocketApi::list_unresolved_neighbors() { return read_unresolved_neighbors(); }
 
 }  // namespace crpc::detail

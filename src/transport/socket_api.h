@@ -4,11 +4,14 @@
 
 #include <atomic>
 #include <span>
+#include <vector>
+
+#include "crpc/address.h"
 
 namespace crpc::detail {
 
 /// The system calls whose outcome depends on the kernel and its configuration. Tests override them.
-/// Each returns a negated errno value on failure.
+/// A negative int result is a negated errno value.
 class SocketApi {
  public:
   virtual ~SocketApi() = default;
@@ -22,6 +25,10 @@ class SocketApi {
   virtual int send_messages(int descriptor, std::span<mmsghdr> messages);
   /// Returns how many messages were received.
   virtual int receive_messages(int descriptor, std::span<mmsghdr> messages);
+  /// Returns the send buffer space that is in use.
+  virtual int read_send_queue_bytes(int descriptor);
+  /// See read_unresolved_neighbors.
+  virtual std::vector<Address> list_unresolved_neighbors();
 
   /// Returns true once. The buffer size limits are the same for all sockets, so one warning suffices.
   bool claim_buffer_warning() { return !has_buffer_warning_.exchange(true); }

@@ -82,11 +82,13 @@ class SendBatch {
 UdpSender::UdpSender(const UdpSocket& socket, const EndpointOptions& options, Statistics& statistics)
     : socket_(socket),
       statistics_(statistics),
+      buffer_guard_(socket, statistics),
       log_(options.log),
       mtu_(options.tuning.mtu),
       uses_segmentation_(socket.has_send_offload()) {}
 
 void UdpSender::send_trains(std::span<const OutgoingTrain> trains) {
+  trains = buffer_guard_.filter_trains(trains);
   if (uses_segmentation_) {
     send_segmented(trains);
   } else {
@@ -134,7 +136,7 @@ void UdpSender::retry_unsegmented(const OutgoingTrain& train, int error) {
 }
 
 void UdpSender::record_send_error(const OutgoingTrain& train, int error) {
-  statistics_.send_errors += (train.bytes.size() + train.segment_size - 1) / train.segment_size;
+  statistics_.send_errors += count_datagrams(train);
   if (error != EMSGSIZE || has_mtu_warning_) return;
   has_mtu_warning_ = true;
   log_(

@@ -6,6 +6,7 @@
 
 #include "crpc/options.h"
 #include "crpc/statistics.h"
+#include "transport/send_buffer_guard.h"
 #include "transport/udp_socket.h"
 #include "wire/datagram_train.h"
 
@@ -28,6 +29,7 @@ class UdpSender {
 
   const UdpSocket& socket_;
   Statistics& statistics_;
+  SendBufferGuard buffer_guard_;
   LogCallback log_;
   std::uint32_t mtu_;
   bool uses_segmentation_;

@@ -77,6 +77,7 @@ void UdpSocket::configure_buffers(const EndpointOptions& options) {
   const std::size_t requested_bytes = options.tuning.socket_buffer_bytes;
   const std::size_t receive_bytes = resize_buffer(SO_RCVBUF, "SO_RCVBUF", requested_bytes);
   const std::size_t send_bytes = resize_buffer(SO_SNDBUF, "SO_SNDBUF", requested_bytes);
+  send_queue_limit_ = 2 * send_bytes;
 
   // Up to a quarter of the doubled size stays charged for datagrams that were already read.
   const std::size_t mtu = options.tuning.mtu;

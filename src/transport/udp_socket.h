@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "crpc/address.h"
 #include "crpc/options.h"
@@ -27,6 +29,10 @@ class UdpSocket {
   int receive_messages(std::span<mmsghdr> messages) const {
     return api_.receive_messages(descriptor_.get(), messages);
   }
+  std::size_t read_send_queue_bytes() const {
+    return static_cast<std::size_t>(std::max(api_.read_send_queue_bytes(descriptor_.get()), 0));
+  }
+  std::vector<Address> list_unresolved_neighbors() const { return api_.list_unresolved_neighbors(); }
 
   /// See Transport.
   void validate_destination(const Address& destination) const;
@@ -34,6 +40,8 @@ class UdpSocket {
   int get_file_descriptor() const { return descriptor_.get(); }
   std::size_t get_receive_capacity() const { return receive_capacity_; }
 
+  /// Returns the value of read_send_queue_bytes at which a send fails with EAGAIN.
+  std::size_t get_send_queue_limit() const { return send_queue_limit_; }
   bool has_send_offload() const { return has_send_offload_; }
 
  private:
@@ -47,6 +55,7 @@ class UdpSocket {
   FileDescriptor descriptor_;
   Address local_address_;
   std::size_t receive_capacity_ = 0;
+  std::size_t send_queue_limit_ = 0;
   bool has_send_offload_ = false;
 };
 

@@ -64,11 +64,8 @@ TEST_F(SendError, EmsgsizeWarnsOnceAndNamesTheOption) {
 }
 
 TEST_F(SendError, DeadPeerDoesNotDisturbOthers) {
-  // Connected to itself, the socket reserves its port while other senders get ICMP port unreachable.
   TestSocket dead_peer;
-  SocketAddress address{};
-  const socklen_t length = encode_socket_address(dead_peer.get_address(), address);
-  ASSERT_EQ(connect(dead_peer.transport.get_file_descriptor(), &address.generic, length), 0);
+  dead_peer.refuse_datagrams();
   for (int round = 0; round < 10; ++round) {
     send_three_trains(dead_peer.get_address());
     ASSERT_THAT(receiver_.receive_datagrams(4), ElementsAre("a", "b", "c", "d"));

@@ -85,6 +85,13 @@ struct TestSocket {
 
   Address get_address() const { return transport.get_local_address(); }
 
+  /// Connects the socket to itself. It keeps its port, but other senders get ICMP port unreachable.
+  void refuse_datagrams() const {
+    SocketAddress address{};
+    const socklen_t length = encode_socket_address(get_address(), address);
+    ASSERT_EQ(connect(transport.get_file_descriptor(), &address.generic, length), 0);
+  }
+
   void send_train(const Address& destination, std::string_view text, std::size_t segment_size = 1400) {
     const OutgoingTrain train{destination, as_bytes(text), segment_size};
     transport.send_trains({&train, 1});
