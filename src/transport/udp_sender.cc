@@ -98,7 +98,8 @@ void UdpSender::send_trains(std::span<const OutgoingTrain> trains) {
 
 void UdpSender::send_segmented(std::span<const OutgoingTrain> trains) {
   SendBatch batch(socket_, [this](const OutgoingTrain& train, int error) {
-    if ((error == EIO || error == EINVAL) && train.bytes.size() > train.segment_size) {
+    // After EMSGSIZE, the shorter last datagram may still fit the path.
+    if ((error == EIO || error == EINVAL || error == EMSGSIZE) && train.bytes.size() > train.segment_size) {
       retry_unsegmented(train, error);
     } else {
       record_send_error(train, error);

@@ -63,6 +63,13 @@ TEST_F(SendError, EmsgsizeWarnsOnceAndNamesTheOption) {
                                              HasSubstr(receiver_.get_address().to_string()))));
 }
 
+TEST_F(SendError, EmsgsizeKeepsAShortLastDatagram) {
+  api_.select_send_error = [](const msghdr& message) { return message.msg_iov->iov_len > 1 ? EMSGSIZE : 0; };
+  sender_.send_train(receiver_.get_address(), "aabbc", 2);
+  EXPECT_THAT(receiver_.receive_datagrams(1), ElementsAre("c"));
+  EXPECT_EQ(sender_.statistics.send_errors, 2U);
+}
+
 TEST_F(SendError, DeadPeerDoesNotDisturbOthers) {
   TestSocket dead_peer;
   dead_peer.refuse_datagrams();
