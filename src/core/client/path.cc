@@ -125,7 +125,8 @@ void Path::retire_packet() {
   double lost_fraction = packet.is_received ? 0 : 1;
   if (settled_unit_count_ > 0) {
     lost_fraction = static_cast<double>(lost_unit_count_) / settled_unit_count_;
-    consecutive_loss_count_ = packet.is_received ? 0 : consecutive_loss_count_ + 1;
+    const bool has_progress = packet.is_received && lost_unit_count_ < settled_unit_count_;
+    consecutive_loss_count_ = has_progress ? 0 : consecutive_loss_count_ + 1;
   }
   const double datagram_count = std::max(1.0, packet.cost_bytes / kDatagramBytes);
   controller_->record_delivery(datagram_count, datagram_count * lost_fraction);

@@ -90,7 +90,7 @@ class Path {
   std::uint32_t get_probe_count() const { return probe_count_; }
   /// Returns the sum of the timeouts of those probes. A pause of the client does not add to it.
   Duration get_silence_duration() const { return silence_duration_; }
-  /// True if the server echoes probes, but received none of the latest packets with content.
+  /// True if the server echoes probes, but the latest packets with content or their answers were all lost.
   bool has_only_losses() const { return consecutive_loss_count_ >= 6; }
   /// Returns when the latest echoed packet was sent, or TimePoint{}.
   TimePoint get_echoed_send_time() const { return echoed_send_time_; }
