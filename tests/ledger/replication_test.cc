@@ -185,6 +185,17 @@ TEST_F(Replication, RestartedPrimaryRefusesCallsUntilItHasCaughtUp) {
   EXPECT_EQ(read_balance(primary), kInitialBalance + kCredit.amount);
 }
 
+TEST_F(Replication, StoppingPrimaryFirstCompletesARestartedBackup) {
+  ASSERT_EQ(execute_credit(primary), crpc::Execution::kExecuted);
+  primary.pause_process();
+  backup.kill_process();
+  backup.start_process();
+  primary.get_process().send_signal(SIGTERM);
+  primary.get_process().send_signal(SIGCONT);
+  EXPECT_EQ(primary.get_process().wait_for_exit(), 0);
+  EXPECT_EQ(read_balance(backup), kInitialBalance + kCredit.amount);
+}
+
 TEST_F(Replication, SupersededPrimaryConfirmsNothing) {
   ASSERT_EQ(execute_credit(primary), crpc::Execution::kExecuted);
   primary.pause_process();

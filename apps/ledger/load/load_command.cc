@@ -19,6 +19,10 @@ constexpr double kMaxOutstandingCalls = 1 << 25;
 /// Descriptors for standard streams and output files.
 constexpr std::size_t kReservedDescriptors = 16;
 
+double count_sessions(const LoadCommand& command) {
+  return static_cast<double>(command.endpoint_count * command.servers.size()) * command.session_count;
+}
+
 void check_resources(const LoadCommand& command) {
   const std::size_t file_limit = raise_file_limit();
   if (command.endpoint_count + command.process.thread_count + kReservedDescriptors > file_limit) {
@@ -26,8 +30,7 @@ void check_resources(const LoadCommand& command) {
         fmt::format("--endpoints {} exceeds the hard limit of {} open files; run several processes",
                     command.endpoint_count, file_limit));
   }
-  const double session_count =
-      static_cast<double>(command.endpoint_count * command.servers.size()) * command.session_count;
+  const double session_count = count_sessions(command);
   if (session_count > kMaxSessions) {
     throw crpc::Error(fmt::format("--endpoints, --servers and --sessions give {} sessions; the limit is {}",
                                   session_count, kMaxSessions));
@@ -38,11 +41,13 @@ void check_resources(const LoadCommand& command) {
   }
 }
 
-/// Sizes slots and queues so that they do not limit a closed loop or a wave.
+/// Sizes slots and queues so that they do not limit a closed loop, a wave or 2 ms of open-loop arrivals.
 void select_limits(LoadContext& context) {
   const LoadCommand& command = context.command;
-  const std::uint32_t outstanding_count =
-      command.depth + command.wave_calls + command.bulk_depth + (command.bulk_rate > 0 ? 4 : 0);
+  const auto open_loop_count = static_cast<std::uint32_t>(
+      std::min<double>(0.002 * command.rate / count_sessions(command), kMaxSlotCount));
+  const std::uint32_t outstanding_count = command.depth + open_loop_count + command.wave_calls +
+                                          command.bulk_depth + (command.bulk_rate > 0 ? 4 : 0);
   crpc::SessionOptions& options = context.session_options;
   options.slot_count = std::clamp(outstanding_count, options.slot_count, kMaxSlotCount);
   if (command.credit_count > 0) options.slot_count = std::min(options.slot_count, command.credit_count);

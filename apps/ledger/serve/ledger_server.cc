@@ -149,6 +149,7 @@ nlohmann::json LedgerServer::collect_statistics() const {
   counters.add_statistics(server_.get_statistics());
   nlohmann::json result = get_memory_usage();
   result.update(totals);
+  result["ready"] = is_ready();
   result["uptime_seconds"] = to_seconds(read_clock() - start_time_);
   result["cpu_seconds"] = get_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID);
   result["counters"] = counters.to_json();

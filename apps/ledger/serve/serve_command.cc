@@ -6,7 +6,6 @@
 #include "common/clock.h"
 #include "common/console.h"
 #include "serve/ledger_server.h"
-#include "workload/latency_summary.h"
 #include "workload/process.h"
 
 namespace ledger {
