@@ -53,7 +53,8 @@ class Session {
 
   /// Copies `request` and submits the call. `callback` runs exactly once, by the deadline, on the
   /// endpoint's thread. A call that is refused locally (queue full, too large, closed) may complete on
-  /// the calling thread before this function returns.
+  /// the calling thread before this function returns. A callback that resubmits must stop at
+  /// Status::kClosed, which every later call gets too.
   CallId call(MethodId method, ByteView request, const CallOptions& options, CallCallback callback) const {
     return backend_->submit_call({.method = method, .request = request}, options, std::move(callback));
   }

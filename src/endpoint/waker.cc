@@ -39,11 +39,13 @@ bool Waker::clear_event() {
 void Waker::rearm_descriptor() {
   // If the waking thread has not written the event yet, the state stays notified until it has.
   if (!clear_event()) return;
+  has_consumed_wake_ = true;
   state_.exchange(State::kBlocked);
   std::atomic_thread_fence(std::memory_order_seq_cst);
 }
 
 void Waker::wait_for_event(int socket, Duration timeout) {
+  if (std::exchange(has_consumed_wake_, false)) return;
   open_event();
   if (epoll_.is_open() || state_.exchange(State::kBlocked) != State::kNotified) {
     std::array<pollfd, 2> descriptors{{{event_.get(), POLLIN, 0}, {socket, POLLIN, 0}}};

@@ -35,6 +35,8 @@ class Waker {
 
   FileDescriptor event_;
   FileDescriptor epoll_;
+  /// prepare_poll has cleared a wake since the previous wait.
+  bool has_consumed_wake_ = false;
   alignas(64) std::atomic<State> state_{State::kRunning};
 };
 

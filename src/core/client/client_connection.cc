@@ -327,8 +327,10 @@ Bottleneck ClientConnection::find_bottleneck(TimePoint now) const {
                                                                  : Bottleneck::kCongestionWindow;
   }
   if (peer_.call_count > slot_holder_count) return Bottleneck::kSlots;
-  return link_->exchange.get_poll_time() != TimePoint::max() ? Bottleneck::kHandler
-                                                             : Bottleneck::kApplication;
+  for (const Call* call : peer_.list_slot_holders(*this)) {
+    if (call->pending_time != TimePoint{} && call->state != CallState::kPulling) return Bottleneck::kHandler;
+  }
+  return Bottleneck::kApplication;
 }
 
 ConnectionInfo ClientConnection::describe_connection(TimePoint now) const {

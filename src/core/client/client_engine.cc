@@ -179,6 +179,8 @@ bool ClientEngine::run_pending_work(TimePoint receive_horizon, TimePoint now) {
   const bool has_work = expire_calls(now) || has_commands();
   if (has_work) {
     run_commands(now);
+    // A failure callback may have cancelled calls or closed its session. Those calls must not leave.
+    if (!commands_.empty()) run_commands(now);
     now = context_.clock->get_time();
   }
   return connections_.run_connections(receive_horizon, now) || has_work;

@@ -32,6 +32,7 @@ class CallDispatcher::InlineCall final : public CallContext {
     dispatcher_.replies_.write_outcome(slot_, key_);
     ++dispatcher_.get_connection().deferred_call_count;
     ++dispatcher_.context_.statistics.deferred_calls;
+    dispatcher_.context_.statistics.server_memory_bytes += deferred_call_->get_memory_bytes();
     return deferred_call_;
   }
 
@@ -160,7 +161,11 @@ void CallDispatcher::handle_frame(const OpenFrame& frame) { slots_.open_session(
 inline void CallDispatcher::handle_frame(const RequestFrame& frame) {
   const auto [slot, is_new_call] = find_slot(frame.key);
   if (is_new_call) {
-    execute_call(*slot, frame, get_payload(frame), nullptr);
+    if (frame.payload_bytes > get_connection().channel.max_message_bytes) [[unlikely]] {
+      refuse_call(*slot, frame.key, RefusalReason::kRequestTooLarge);
+    } else {
+      execute_call(*slot, frame, get_payload(frame), nullptr);
+    }
     return;
   }
   ++context_.statistics.duplicate_requests;
@@ -282,8 +287,10 @@ void CallDispatcher::answer_dropped_call(Slot& slot, const CallKey& key, std::st
 }
 
 CallRecord& CallDispatcher::cache_failure(Slot& slot, const CallKey& key, const Reply& reply) {
-  const ByteView message = reply.payload.first(std::min(reply.payload.size(), kMaxErrorMessageBytes));
-  return cache_frame<FailureFrame>(slot, message, key, reply.status, reply.execution);
+  std::size_t size = std::min(reply.payload.size(), kMaxErrorMessageBytes);
+  // A cut before a continuation byte would split a UTF-8 character.
+  while (size > 0 && size < reply.payload.size() && (reply.payload[size] >> 6) == std::byte{2}) --size;
+  return cache_frame<FailureFrame>(slot, reply.payload.first(size), key, reply.status, reply.execution);
 }
 
 CallRecord& CallDispatcher::cache_large_response(Slot& slot, const CallKey& key, const Reply& reply) {
@@ -314,6 +321,7 @@ void CallDispatcher::send_deferred_replies() {
                      std::pair<std::uint64_t, std::uint64_t>(right->connection_id, right->key.sequence);
             });
   for (DeferredCall* call : answered_calls_) {
+    context_.statistics.server_memory_bytes -= call->get_memory_bytes();
     // A running call keeps its slot, so the slot is still this call's if the connection exists.
     if (ServerConnection* connection = connections_.find_connection(call->connection_id)) {
       if (replies_.get_connection() != connection) replies_.begin_reply(*connection);

@@ -74,9 +74,11 @@ class SlotTable {
 
  private:
   static std::size_t get_referenced_bytes(const Buffer& body) { return body.size(); }
-  /// Includes room for the small response that will replace the call, which cannot be refused.
+  /// Room for the small response that will replace the call, which cannot be refused. CallDispatcher
+  /// accounts for the call itself, because it can outlive its connection.
   std::size_t get_referenced_bytes(const RunningCall& body) const {
-    return std::max<std::size_t>(body.call->get_memory_bytes(), context_.options.tuning.mtu);
+    const std::size_t mtu = context_.options.tuning.mtu;
+    return mtu - std::min(mtu, body.call->get_memory_bytes());
   }
   static std::size_t get_referenced_bytes(const Reassembly& body) {
     // Includes the deferred call that may replace it.
