@@ -1,0 +1,107 @@
+#include <poll.h>
+#include <thread>
+#include "core/simulation_fixture.h"
+
+namespace crpc::test {
+
+thread_local std::size_t allocation_count = 0;
+
+// The linker's --wrap option routes operator new(std::size_t) through these symbols.
+void* allocate_uncounted(std::size_t size) asm("__real__Znwm");
+void* allocate_counted(std::size_t size) asm("__wrap__Znwm");
+[[gnu::used]] void* allocate_counted(std::size_t size) {
+  ++allocation_count;
+  return allocate_uncounted(size);
+}
+
+namespace {
+
+/// An endpoint on a loopback socket that calls itself.
+class EventLoopTest : public ::testing::Test {
+ public:
+  Endpoint endpoint{{.listen = "127.0.0.1:0", .credentials = ClusterKey::generate()}};
+  Session session = endpoint.open_session(endpoint.get_local_address());
+};
+
+TEST_F(EventLoopTest, SmallCallsDoNotAllocateInSteadyState) {
+  endpoint.register_method(kEcho, [](ServerCall call) { call.respond(call.request()); });
+  const std::string payload = make_payload(1400);
+  std::size_t success_count = 0;
+  const auto count_allocations = [&] {
+    const std::size_t initial_count = allocation_count;
+    for (int round = 0; round < 500; ++round) {
+      int pending_count = 20;
+      for (std::size_t index = 0; index < 20; ++index) {
+        session.call(kEcho, as_bytes(payload).first(70 * index), {.timeout = 60s},
+                     [&](const CallResult& result) {
+                       --pending_count;
+                       success_count += result.is_ok() ? 1U : 0U;
+                     });
+      }
+      while (pending_count > 0) endpoint.run_once();
+    }
+    return allocation_count - initial_count;
+  };
+  EXPECT_GT(count_allocations(), 20U);
+  // A queue or pool may still reach a new maximum size.
+  EXPECT_LT(count_allocations(), 20U);
+  EXPECT_EQ(success_count, 20'000U);
+}
+
+TEST_F(EventLoopTest, TasksRunInOrderOfTime) {
+  std::string order;
+  endpoint.schedule_task(0s, [&] {
+    order += 'b';
+    endpoint.schedule_task(1ms, [&] {
+      order += 'c';
+      endpoint.stop();
+    });
+  });
+  endpoint.schedule_task(Duration::max(), [&] { order += 'x'; });
+  endpoint.post_task([&] { order += 'a'; });
+  endpoint.run();
+  EXPECT_EQ(order, "abc");
+  EXPECT_EQ(endpoint.get_next_deadline(), TimePoint::max());
+}
+
+TEST_F(EventLoopTest, NoPostedTaskMissesItsWake) {
+  std::atomic<int> task_count = 0;
+  const std::jthread producer([&] {
+    for (int index = 0; index < 500; ++index) {
+      std::this_thread::sleep_for(index % 200 * 1us);
+      endpoint.post_task([&] { ++task_count; });
+      while (task_count == index) std::this_thread::yield();
+    }
+    endpoint.stop();
+  });
+  endpoint.run();
+  EXPECT_EQ(task_count, 500);
+}
+
+TEST_F(EventLoopTest, WakeKeepsNextRunFromBlocking) {
+  for (const bool has_descriptor : {false, true}) {
+    if (has_descriptor) endpoint.get_file_descriptor();
+    const TimePoint start_time = endpoint.get_time();
+    endpoint.wake();
+    endpoint.run_once(10s);
+    EXPECT_LT(endpoint.get_time() - start_time, 10s) << has_descriptor;
+  }
+}
+
+TEST_F(EventLoopTest, ReplyFromOtherThreadMakesDescriptorReadable) {
+  ServerCall deferred;
+  endpoint.register_method(kDefer, [&](ServerCall call) { deferred = std::move(call); });
+  std::optional<CallResult> result;
+  session.call(kDefer, ByteView(), {.timeout = 60s},
+               [&](const CallResult& completed) { result = completed; });
+  pollfd descriptor{endpoint.get_file_descriptor(), POLLIN, 0};
+  while (!deferred || poll(&descriptor, 1, 0) != 0) endpoint.poll();
+  std::thread([&] { deferred.respond(as_bytes("a")); }).join();
+  EXPECT_EQ(poll(&descriptor, 1, 0), 1);
+  EXPECT_LE(endpoint.get_next_deadline(), endpoint.get_time());
+  while (!result) endpoint.run_once();
+  EXPECT_THAT(*result, HasResponse("a"));
+}
+
+}  // namespace
+}  // namespace crpc::test

@@ -1,0 +1,119 @@
+#pragma once
+
+#include "core/simulation_fixture.h"
+#include "crypto/key_ring.h"
+#include "crypto/packet_protector.h"
+#include "wire/frame_decoder.h"
+
+namespace crpc::test {
+
+template <class Frame, class... Fields>
+std::string make_frame(std::string_view payload, const Fields&... fields) {
+  std::array<std::byte, detail::kMaxMtu> bytes{};
+  detail::encode_frame<Frame>(bytes.data(), as_bytes(payload), fields...);
+  return std::string(as_text(bytes).substr(0, detail::kFrameBytes<Frame> + payload.size()));
+}
+
+inline std::string make_open(unsigned session_index, unsigned generation = 1, unsigned slot_count = 8) {
+  return make_frame<detail::OpenFrame>("", session_index, generation, slot_count, slot_count);
+}
+
+inline std::string make_request(detail::CallKey key, MethodId method = kEcho, std::string_view payload = "a",
+                                Duration budget = 1s) {
+  return make_frame<detail::RequestFrame>(payload, key, method, detail::TimeBudget::encode(budget, false));
+}
+
+template <class Body>
+Body parse_control(const RecordedDatagram& datagram) {
+  Body body{};
+  datagram.bytes.copy(reinterpret_cast<char*>(&body), sizeof(body));
+  return body;
+}
+
+/// Returns `body` with the tag of the first key of `credentials`, whatever key id `body` states.
+template <class Body>
+std::string seal_control(const Body& body, const Credentials& credentials) {
+  const detail::KeyRing ring(credentials);
+  const ByteView bytes = detail::get_layout_bytes(body);
+  return std::string(as_text(bytes)).append(as_text(ring.compute_tag(ring.get_key_ids().front(), bytes)));
+}
+
+/// A connection to the fixture's server that sends exactly the frames that a test gives it.
+class FrameClient {
+ public:
+  explicit FrameClient(SimulationTest& fixture) : fixture_(fixture), address_(fixture.client->get_address()) {
+    ++address_.port;
+    const detail::KeyRing ring(fixture.key);
+    const detail::Hello hello{.header = {DatagramType::kHello, ring.get_key_ids().front()},
+                              .min_version = detail::kProtocolVersion,
+                              .max_version = detail::kProtocolVersion,
+                              .max_datagram_bytes = 1472,
+                              .max_message_bytes = 1 << 24};
+    send_datagram(seal_control(hello, fixture.key));
+    const auto welcome = parse_control<detail::Welcome>(fixture.find_last_datagram(DatagramType::kWelcome));
+    connection_id_ = welcome.connection_id;
+    keys_ = ring.derive_keys(hello.header.key_id, hello.handshake.client_nonce, welcome.server_nonce,
+                             detail::Role::kClient);
+  }
+
+  /// Sends one packet. Returns the frames of the answer as "response PAYLOAD", "refusal REASON",
+  /// "fragment INDEX" or "pending".
+  std::vector<std::string> exchange_frames(std::string frames) {
+    frames.resize(std::max(frames.size(), detail::kMinClientDatagramBytes));
+    std::vector<std::byte> datagram(sizeof(detail::DataHeader) + frames.size() + protector_.get_tag_bytes());
+    const auto* header = new (datagram.data())
+        detail::DataHeader{DatagramType::kClientData, 0, connection_id_, ++packet_number_};
+    protector_.seal_packet(keys_, packet_number_, detail::get_layout_bytes(*header), as_bytes(frames),
+                           &datagram[sizeof(*header)]);
+    std::size_t index = fixture_.datagrams.size();
+    send_datagram(as_text(datagram));
+    std::vector<std::string> answers;
+    for (; index < fixture_.datagrams.size(); ++index) {
+      const RecordedDatagram& answer = fixture_.datagrams[index];
+      if (answer.destination != address_) continue;
+      if (answer.get_type() == DatagramType::kReset) return {"reset"};
+      describe_datagram(as_bytes(answer.bytes), answers);
+    }
+    return answers;
+  }
+
+ private:
+  void send_datagram(std::string_view bytes) {
+    fixture_.deliver_datagram({address_, fixture_.server->get_address(), std::string(bytes)});
+  }
+
+  void describe_datagram(ByteView datagram, std::vector<std::string>& answers) {
+    const auto& header = *detail::read_layout<detail::DataHeader>(datagram);
+    std::vector<std::byte> plaintext(datagram.size() - sizeof(header) - protector_.get_tag_bytes());
+    ASSERT_TRUE(protector_.open_packet(keys_, header.packet_number, detail::get_layout_bytes(header),
+                                       datagram.subspan(sizeof(header)), plaintext.data()));
+    EXPECT_TRUE(
+        detail::decode_server_frames(ByteView(plaintext).subspan(sizeof(detail::EchoHeader)),
+                                     [&](const auto& frame) { answers.push_back(describe_frame(frame)); }));
+  }
+
+  static std::string describe_frame(const detail::ResponseFrame& frame) {
+    return fmt::format("response {}", as_text(detail::get_payload(frame)));
+  }
+  static std::string describe_frame(const detail::RefusalFrame& frame) {
+    return fmt::format("refusal {}", static_cast<int>(frame.reason));
+  }
+  static std::string describe_frame(const detail::FragmentFrame& frame) {
+    return fmt::format("fragment {}", std::uint32_t{frame.fragment_index});
+  }
+  static std::string describe_frame(const detail::PendingFrame& /*frame*/) { return "pending"; }
+  static std::string describe_frame(const auto& /*frame*/) { return "other"; }
+
+  SimulationTest& fixture_;
+  Address address_;
+  detail::PacketProtector protector_{false};
+  detail::ConnectionKeys keys_;
+  std::uint64_t connection_id_ = 0;
+  std::uint64_t packet_number_ = 0;
+};
+
+inline auto match_refusal_frame(detail::RefusalReason reason) {
+  return ElementsAre(fmt::format("refusal {}", static_cast<int>(reason)));
+}
+
+}  // namespace crpc::test

@@ -1,0 +1,1 @@
+crpc_add_test(security_test crpc::testing)

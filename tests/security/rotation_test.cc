@@ -1,0 +1,88 @@
+#include "core/simulation_fixture.h"
+
+namespace crpc::test {
+namespace {
+
+class RotationTest : public SimulationTest {
+ public:
+  const ClusterKey new_key{{std::byte{1}}};
+};
+
+TEST_F(RotationTest, RotationUnderLoadAndLossFailsNoCall) {
+  simulation.set_default_link({.faults = {.loss = 0.01, .duplicate = 0.01, .reorder = 0.01}});
+  for (const bool is_server_first : {true, false}) {
+    start_nodes({.thread_count = 2});
+    const auto submit_load = [&] {
+      for (int count = 0; count < 200; ++count) {
+        submit_call(kEcho, make_payload(calls.size() % 50 == 49 ? 200'000 : 100, calls.size()));
+        simulation.run_for(10us);
+      }
+      EXPECT_GT(get_client_statistics().slots_in_use + get_client_statistics().queued_calls, 0U);
+    };
+    submit_load();
+    for (const Credentials& step :
+         {Credentials({key, new_key}), Credentials({new_key, key}), Credentials(new_key)}) {
+      for (const bool is_server : {is_server_first, !is_server_first}) {
+        (is_server ? server : client)->set_credentials(step);
+        submit_load();
+      }
+    }
+    EXPECT_EQ(get_client_statistics().handshakes_completed, 2U);
+  }
+  for (std::size_t index = 0; index < calls.size(); ++index) {
+    ASSERT_THAT(wait_for_completion(calls[index]),
+                HasResponse(make_payload(index % 50 == 49 ? 200'000 : 100, index)));
+  }
+  EXPECT_EQ(execution_count, calls.size());
+}
+
+TEST_F(RotationTest, RetiredKeyStopsWorkingAndRunningCallFinishes) {
+  start_nodes();
+  const TrackedCall& running = start_deferred_call("", {.timeout = 10s});
+  server->set_credentials(new_key);
+  simulation.run_for(1ms);
+  EXPECT_THAT(run_call(kEcho, ""), match_refusal(Status::kAuthenticationFailed, "accepts none"));
+  deferred_calls.at(0).respond(as_bytes("a"));
+  EXPECT_THAT(wait_for_completion(running), HasResponse("a"));
+  simulation.run_for(1ms);
+  EXPECT_EQ(get_server_statistics().server_connections, 0U);
+}
+
+TEST_F(RotationTest, ClientThatMissesRetirementIsRefusedAfterGracePeriod) {
+  start_nodes();
+  connect_session();
+  drop_datagrams(DatagramType::kServerData);
+  server->set_credentials(new_key);
+  simulation.run_for(501ms);
+  drop_filter = {};
+  EXPECT_THAT(run_call(kEcho, ""), match_refusal(Status::kAuthenticationFailed, "retired"));
+  EXPECT_EQ(execution_count, 0U);
+}
+
+TEST_F(RotationTest, ClientTriesLaterKeysAndKeysAddedDuringHandshake) {
+  start_nodes({.credentials = new_key, .thread_count = 2});
+  const TrackedCall& call = submit_call(kEcho, "a");
+  simulation.run_for(100ms);
+  client->set_credentials(Credentials({key, ClusterKey{}, new_key}));
+  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+}
+
+TEST_F(RotationTest, RestartWithOnlyNewKeyIsDetected) {
+  start_nodes({}, {.credentials = Credentials({key, new_key})});
+  const TrackedCall& call = start_deferred_call();
+  server->crash();
+  server->set_credentials(new_key);
+  server->start();
+  EXPECT_EQ(wait_for_completion(call).status, Status::kServerRestarted);
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+}
+
+TEST_F(RotationTest, RunningEndpointCannotLoseItsKeys) {
+  start_nodes();
+  EXPECT_THAT([&] { server->set_credentials(Credentials::make_insecure()); }, match_error("insecure"));
+  EXPECT_THAT([&] { server->set_credentials({}); }, match_error("credentials are missing"));
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+}
+
+}  // namespace
+}  // namespace crpc::test
