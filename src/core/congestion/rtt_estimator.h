@@ -14,7 +14,8 @@ class RttEstimator {
 
   /// `fabric_rtt` is `rtt` less the time spent in the server.
   void record_sample(Duration rtt, Duration fabric_rtt, TimePoint now) {
-    if (current_minimum_ == Duration::max()) {
+    // The estimate also restarts if it began with a stall, which smoothing would take 50 samples to forget.
+    if (current_minimum_ == Duration::max() || smoothed_ > kMinStallDuration + 8 * rtt) {
       smoothed_ = rtt;
       variation_ = rtt / 2;
     }
@@ -38,6 +39,7 @@ class RttEstimator {
  private:
   /// The base round-trip time follows a route change within two periods.
   static constexpr Duration kMinimumPeriod = std::chrono::seconds(30);
+  static constexpr Duration kMinStallDuration = std::chrono::milliseconds(10);
   static constexpr Duration kTimerMargin = std::chrono::microseconds(3);
 
   Duration smoothed_;
