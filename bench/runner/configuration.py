@@ -1,0 +1,85 @@
+"""What one trial runs: the program, its flags and the network conditions."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
+from enum import Enum
+
+from .network import Direction, Link
+from .slo import Slo
+
+FlagValue = str | float | bool | None
+# Keys are flag names with "_" for "-". True gives a flag without a value; None and False omit the flag.
+Flags = Mapping[str, FlagValue]
+
+
+class Program(Enum):
+    CRPC = "crpc-ledger"
+    ECHO = "bench-udp-echo"
+    TCP = "bench-tcp-ledger"
+    GRPC = "bench-grpc-ledger"
+
+
+@dataclass(frozen=True)
+class Configuration:
+    load_flags: Flags
+    program: Program = Program.CRPC
+    # The default fits the L2 cache, so that a closed loop measures the RPC path instead of the handler.
+    account_count: int = 10_000
+    server_count: int = 1
+    server_threads: int = 1
+    # If above 1, clients see one server under this many addresses, each with its own connection.
+    alias_count: int = 1
+    has_backup: bool = False
+    max_client_threads: int = 6
+    # None follows the command line.
+    is_encrypted: bool | None = None
+    congestion_control: str | None = None
+    minimum_seconds: float = 0
+    warmup_seconds: float = 0.3
+    slo: Slo = Slo()
+
+    loss: float = 0
+    loss_burst_length: float | None = None
+    one_way_delay_us: float | None = None
+    other_faults: str = ""
+    # Turns offload off and drops in nftables, for crpc too.
+    uses_wire_packets: bool = False
+    bottleneck: Direction | None = None
+    tcp_rto_min_ms: int = Link.tcp_rto_min_ms
+    tcp_chunk_bytes: int | None = None
+
+    def with_flags(self, **flags: FlagValue) -> "Configuration":
+        return replace(self, load_flags={**self.load_flags, **flags})
+
+    def with_rate(self, rate: float) -> "Configuration":
+        return self.with_flags(rate=round(rate), depth=None)
+
+    def uses_fault_injection(self) -> bool:
+        return self.program is Program.CRPC and not self.uses_wire_packets
+
+    def get_link(self) -> Link:
+        return Link(
+            0 if self.uses_fault_injection() else self.loss,
+            not self.uses_wire_packets,
+            self.bottleneck,
+            self.tcp_rto_min_ms,
+        )
+
+    def format_faults(self) -> str | None:
+        faults = {
+            "loss": self.loss if self.uses_fault_injection() else 0,
+            "burst": self.loss_burst_length,
+            "delay-us": self.one_way_delay_us,
+        }
+        items = [f"{name}={value:g}" for name, value in faults.items() if value]
+        return ",".join(filter(None, [*items, self.other_faults])) or None
+
+
+def format_flags(flags: Flags) -> list[str]:
+    arguments = []
+    for name, value in flags.items():
+        if value is not None and value is not False:
+            arguments.append("--" + name.replace("_", "-"))
+            if value is not True:
+                arguments.append(str(value))
+    return arguments

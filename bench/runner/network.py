@@ -1,0 +1,132 @@
+"""A private network namespace whose loopback device has MTU 1,500, optional loss and a bottleneck."""
+
+import ctypes
+import ipaddress
+import json
+import logging
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+from .processes import LIBC, BenchmarkError, run_command
+
+CLONE_NEWUSER = 0x10000000
+CLONE_NEWNET = 0x40000000
+# Each server has its own address in this subnet. Clients send from 127.0.0.1.
+SERVER_SUBNET = ipaddress.ip_network("127.1.0.0/16")
+BOTTLENECK_BITS_PER_SECOND = 1_000_000_000
+BOTTLENECK_QUEUE_BYTES = 65536
+# tbf needs a bucket that covers the lateness of its timer, or it delivers less than its rate.
+BOTTLENECK_BURST_BYTES = 16384
+
+Direction = Literal["to_servers", "to_clients"]
+
+
+@dataclass(frozen=True)
+class Link:
+    """Kernel-side conditions of the loopback device."""
+
+    loss: float = 0
+    offload: bool = True
+    bottleneck: Direction | None = None
+    tcp_rto_min_ms: int = 200
+
+
+def get_server_ip(server_index: int) -> str:
+    return str(SERVER_SUBNET[server_index + 1])
+
+
+class Network:
+    """Moves this process into a new network namespace, so that no rule can reach a host interface."""
+
+    def __init__(self) -> None:
+        user_id, group_id = os.geteuid(), os.getegid()
+        logging.debug("+ unshare --net%s", " --map-root-user" if user_id else "")
+        if LIBC.unshare(CLONE_NEWNET | (CLONE_NEWUSER if user_id else 0)) != 0:
+            raise BenchmarkError(
+                f"cannot create a network namespace: {os.strerror(ctypes.get_errno())}. "
+                "The runner needs root or unprivileged user namespaces"
+            )
+        if user_id:
+            Path("/proc/self/setgroups").write_text("deny")
+            Path("/proc/self/uid_map").write_text(f"0 {user_id} 1")
+            Path("/proc/self/gid_map").write_text(f"0 {group_id} 1")
+        os.environ["PATH"] += ":/usr/sbin:/sbin"
+        run_command("ip link set dev lo up mtu 1500")
+        # Otherwise a TCP run starts from the RTT and window that the previous run left.
+        run_command("sysctl -w net.ipv4.tcp_no_metrics_save=1 net.ipv4.tcp_slow_start_after_idle=0")
+        self._link = Link()
+        self._set_tcp_parameters(self._link.tcp_rto_min_ms)
+
+    def configure_link(self, link: Link) -> None:
+        if link.offload != self._link.offload:
+            state = "on" if link.offload else "off"
+            run_command(f"ethtool -K lo tso {state} gso {state} gro {state} tx-udp-segmentation {state}")
+        if link.loss != self._link.loss:
+            if self._link.loss:
+                run_command("nft delete table ip loss")
+            if link.loss:
+                # TCP connects before the measured interval, and each lost SYN would delay that by 1 s.
+                drop_rule = f"numgen random mod 1000000 lt {round(link.loss * 1e6)} drop"
+                self._add_input_rules("loss", f"tcp flags syn accept; {drop_rule}")
+        if link.tcp_rto_min_ms != self._link.tcp_rto_min_ms:
+            self._set_tcp_parameters(link.tcp_rto_min_ms)
+        if link.bottleneck != self._link.bottleneck:
+            if self._link.bottleneck:
+                run_command("tc qdisc delete dev lo ingress")
+                run_command("ip link delete dev bottleneck")
+            if link.bottleneck:
+                self._add_bottleneck(link.bottleneck)
+        self._link = link
+
+    @contextmanager
+    def partition_server(self, server_index: int) -> Iterator[None]:
+        """Drops all packets to and from one server inside the `with` block."""
+        address = get_server_ip(server_index)
+        self._add_input_rules("partition", f"ip saddr {address} drop; ip daddr {address} drop")
+        try:
+            yield
+        finally:
+            run_command("nft delete table ip partition")
+
+    def read_counters(self) -> dict[str, int]:
+        """Returns cumulative counters, such as "Udp:RcvbufErrors" and "queue_drops"."""
+        lines = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
+        counters = {
+            names[0] + name: int(value)
+            for names, values in zip(lines[::2], lines[1::2])
+            if names[0] in ("Tcp:", "Udp:")
+            for name, value in zip(names[1:], values[1:])
+        }
+        if self._link.bottleneck:
+            queue = json.loads(run_command("tc -statistics -json qdisc show dev bottleneck"))[0]
+            counters.update(queue_drops=queue["drops"], queue_packets=queue["packets"])
+        return counters
+
+    def _set_tcp_parameters(self, rto_min_ms: int) -> None:
+        for prefix in ("127.0.0.0/8", "127.0.0.1"):
+            run_command(
+                f"ip route replace table local local {prefix} dev lo src 127.0.0.1 "
+                f"congctl cubic rto_min {rto_min_ms}ms"
+            )
+
+    def _add_input_rules(self, table: str, rules: str) -> None:
+        chain = f"chain input {{ type filter hook input priority 0; {rules}; }}"
+        run_command(f"nft 'table ip {table} {{ {chain}; }}'")
+
+    def _add_bottleneck(self, direction: Direction) -> None:
+        # The queue is on the ingress path: like a switch, it gives the sender no error or back-pressure.
+        field = "dst" if direction == "to_servers" else "src"
+        run_command("ip link add name bottleneck up type ifb")
+        run_command(
+            f"tc qdisc add dev bottleneck root tbf rate {BOTTLENECK_BITS_PER_SECOND}bit "
+            f"burst {BOTTLENECK_BURST_BYTES} limit {BOTTLENECK_QUEUE_BYTES}"
+        )
+        run_command("tc qdisc add dev lo ingress")
+        run_command(
+            f"tc filter add dev lo parent ffff: protocol ip u32 match ip {field} {SERVER_SUBNET} "
+            "action mirred egress redirect dev bottleneck"
+        )

@@ -1,0 +1,104 @@
+"""Child processes that never outlive the runner."""
+
+import ctypes
+import logging
+import os
+import re
+import select
+import shlex
+import signal
+import subprocess
+import tempfile
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+LIBC = ctypes.CDLL(None, use_errno=True)
+PR_SET_PDEATHSIG = 1
+START_TIMEOUT_SECONDS = 60
+
+
+class BenchmarkError(Exception):
+    """A failure that invalidates a measurement, as opposed to a missed target."""
+
+
+def run_command(command: str) -> str:
+    """Runs `command` without a shell and returns its standard output."""
+    logging.debug("+ %s", command)
+    try:
+        result = subprocess.run(shlex.split(command), capture_output=True, text=True)
+    except FileNotFoundError as error:
+        raise BenchmarkError(f"{error.filename} not found: install iproute2, nftables and ethtool") from error
+    if result.returncode != 0:
+        raise BenchmarkError(f"`{command}` exited with status {result.returncode}: {result.stderr.strip()}")
+    return result.stdout
+
+
+def format_cpus(cpus: Sequence[int]) -> str:
+    return ",".join(map(str, cpus))
+
+
+class Process:
+    """A child pinned to `cpus`, with captured output. Leaving the `with` block kills it."""
+
+    def __init__(self, arguments: Sequence[str], cpus: Sequence[int]) -> None:
+        arguments = ["taskset", "-c", format_cpus(cpus), *arguments]
+        self._command = shlex.join(arguments)
+        logging.debug("+ %s", self._command)
+        self._output = tempfile.TemporaryFile()
+        # The parent-death signal covers the exits that run no cleanup, such as SIGKILL.
+        self._child = subprocess.Popen(
+            arguments,
+            stdin=subprocess.DEVNULL,
+            stdout=self._output,
+            stderr=subprocess.STDOUT,
+            start_new_session=True,
+            preexec_fn=lambda: LIBC.prctl(PR_SET_PDEATHSIG, signal.SIGKILL),
+        )
+
+    def __enter__(self) -> "Process":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.kill()
+        self._output.close()
+
+    def kill(self) -> None:
+        self._child.kill()
+        self._child.wait()
+
+    def send_signal(self, number: signal.Signals) -> None:
+        self._child.send_signal(number)
+
+    def read_output(self) -> str:
+        descriptor = self._output.fileno()
+        return os.pread(descriptor, os.fstat(descriptor).st_size, 0).decode(errors="replace")
+
+    def make_error(self, problem: str) -> BenchmarkError:
+        return BenchmarkError(f"`{self._command}` {problem}. Its output ends:\n{self.read_output()[-2000:]}")
+
+    def check_running(self) -> None:
+        if self._child.poll() is not None:
+            raise self.make_error(f"exited early with status {self._child.returncode}")
+
+    def wait_for_output(self, text: str) -> None:
+        deadline = time.monotonic() + START_TIMEOUT_SECONDS
+        while text not in self.read_output():
+            self.check_running()
+            if time.monotonic() > deadline:
+                raise self.make_error(f"did not print {text!r} within {START_TIMEOUT_SECONDS} s")
+            time.sleep(0.002)
+
+    def wait_for_exit(self, timeout_seconds: float) -> int:
+        # Popen.wait polls when it has a timeout, which would preempt a measured thread.
+        with open(os.pidfd_open(self._child.pid), "rb") as exit_event:
+            poller = select.poll()
+            poller.register(exit_event, select.POLLIN)
+            if not poller.poll(1000 * timeout_seconds):
+                raise self.make_error(f"did not exit within {timeout_seconds:.0f} s")
+        return self._child.wait()
+
+    def read_peak_rss_bytes(self) -> int:
+        self.check_running()
+        status = Path(f"/proc/{self._child.pid}/status").read_text()
+        return int(re.findall(r"VmHWM:\s*(\d+) kB", status)[0]) * 1024

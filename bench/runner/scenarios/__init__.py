@@ -1,0 +1,44 @@
+"""Each module is a scenario. Its CASES maps a case's name to the function that measures it."""
+
+from collections.abc import Callable, Mapping
+
+from ..benchmark import Benchmark
+from ..report import Table
+from . import (
+    bulk,
+    dense,
+    encryption,
+    failover,
+    fleet,
+    incast,
+    isolation,
+    latency,
+    loss,
+    overload,
+    replicated,
+    server,
+    sessions,
+    sparse,
+    uncongested,
+)
+
+SCENARIOS: dict[str, Mapping[str, Callable[[Benchmark], Table]]] = {
+    module.__name__.rpartition(".")[2]: module.CASES
+    for module in (
+        fleet,
+        server,
+        sparse,
+        dense,
+        latency,
+        encryption,
+        loss,
+        incast,
+        uncongested,
+        sessions,
+        isolation,
+        bulk,
+        overload,
+        failover,
+        replicated,
+    )
+}

@@ -1,0 +1,31 @@
+"""Few connections with deep pipelines of 32 B calls."""
+
+from dataclasses import replace
+
+from ..benchmark import Benchmark
+from ..report import Table
+from ..shapes import DENSE, FLEET, SHALLOW
+
+
+def measure_deep(benchmark: Benchmark) -> Table:
+    large_table = replace(DENSE, account_count=FLEET.account_count)
+    table = benchmark.measure_throughput(
+        "7 connections x 1,024 calls in flight, one server core",
+        {**benchmark.list_systems(DENSE), **benchmark.list_systems(large_table, "10M accounts: ")},
+    )
+    table.check_metric("crpc", "calls_per_second", 20e6)
+    table.check_against_best("crpc", "tcp", 0.5)
+    return table
+
+
+def measure_shallow(benchmark: Benchmark) -> Table:
+    table = benchmark.measure_throughput(
+        "4 connections x 32 calls in flight, one server core", benchmark.list_loss_variants(SHALLOW)
+    )
+    if benchmark.includes_peers:
+        table.check_ratio("crpc", "tcp", 1)
+        table.check_ratio("1% loss: crpc", "1% loss: tcp", 50)
+    return table
+
+
+CASES = {"7x1024": measure_deep, "4x32": measure_shallow}

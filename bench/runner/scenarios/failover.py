@@ -1,0 +1,120 @@
+"""One of two servers fails at peak load and returns."""
+
+import math
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, contextmanager
+from dataclasses import replace
+from functools import partial
+
+from ..benchmark import Benchmark, RateSearch
+from ..configuration import Configuration
+from ..report import Metrics, Table, format_number
+from ..shapes import FLEET
+from ..slo import Slo
+from ..trial import Trial
+
+# Peak load, as a share of the highest rate within the SLO. At that rate itself, half of all runs miss it.
+PEAK_FRACTION = 0.8
+FAULT_START_SECONDS = 0.2
+OUTAGE_SECONDS = 0.5
+STALL_SECONDS = 0.1
+TIMELINE_MS = 10
+# The SLO has returned once this many consecutive timeline intervals hold its p99 without a failure.
+SETTLED_INTERVAL_COUNT = 5
+TWO_SERVERS = replace(FLEET, server_count=2, max_client_threads=12, minimum_seconds=1.5).with_flags(
+    timeline_ms=TIMELINE_MS
+)
+
+
+Fault = Callable[[Trial], AbstractContextManager[None]]
+
+
+@contextmanager
+def kill_server(trial: Trial) -> Iterator[None]:
+    trial.servers[0].send_signal(signal.SIGKILL)
+    yield
+    trial.start_server(0).wait_for_output("listening")
+
+
+@contextmanager
+def pause_server(trial: Trial) -> Iterator[None]:
+    trial.servers[0].send_signal(signal.SIGSTOP)
+    yield
+    trial.servers[0].send_signal(signal.SIGCONT)
+
+
+def partition_server(trial: Trial) -> AbstractContextManager[None]:
+    return trial.environment.network.partition_server(0)
+
+
+FAULTS: dict[str, tuple[Fault, float]] = {
+    "kill": (kill_server, OUTAGE_SECONDS),
+    "pause": (pause_server, OUTAGE_SECONDS),
+    "partition": (partition_server, OUTAGE_SECONDS),
+    "100 ms stall": (pause_server, STALL_SECONDS),
+}
+
+
+def run_with_fault(
+    benchmark: Benchmark, configuration: Configuration, apply_fault: Fault, outage_seconds: float
+) -> Metrics:
+    trial = Trial(benchmark.environment, configuration)
+    fault_time = return_time = 0.0
+
+    def inject_fault() -> None:
+        nonlocal fault_time, return_time
+        time.sleep(FAULT_START_SECONDS)
+        with apply_fault(trial):
+            fault_time = time.monotonic()
+            time.sleep(outage_seconds)
+        return_time = time.monotonic()
+
+    metrics = trial.run_load(inject_fault)
+    result = trial.load_result
+    gap_seconds = result["servers"][0]["longest_gap_ms"] / 1000
+    recovery_seconds = max(0.0, gap_seconds - (return_time - fault_time))
+    first_success_seconds = return_time + recovery_seconds - result["start_ns"] / 1e9
+    settling_seconds = find_slo_recovery(result["timeline"], first_success_seconds)
+    metrics.update(
+        recovery_us=1e6 * recovery_seconds, slo_recovery_us=1e6 * (recovery_seconds + settling_seconds)
+    )
+    return metrics
+
+
+def find_slo_recovery(timeline: list[Metrics], start_seconds: float) -> float:
+    """Returns the seconds from `start_seconds` until the calls to all servers hold the SLO again."""
+    settled_times: list[float] = []
+    for interval in timeline:
+        is_held = 0 < interval["p99_us"] <= Slo.p99_us and not interval["measured_failed"]
+        if is_held and interval["start_seconds"] >= start_seconds:
+            settled_times.append(interval["start_seconds"])
+        else:
+            settled_times.clear()
+        if len(settled_times) == SETTLED_INTERVAL_COUNT:
+            return settled_times[0] - start_seconds
+    return math.inf
+
+
+def measure_failover(benchmark: Benchmark) -> Table:
+    search = RateSearch(benchmark, replace(TWO_SERVERS, minimum_seconds=0))
+    peak_rate = benchmark.fixed_rate or PEAK_FRACTION * search.run_search()["offered_rate"] / 2
+    configuration = TWO_SERVERS.with_rate(2 * peak_rate)
+    measurements: dict[str, Callable[[], Metrics]] = {"no fault": partial(benchmark.run_trial, configuration)}
+    for label, (apply_fault, outage_seconds) in FAULTS.items():
+        measurements[label] = partial(run_with_fault, benchmark, configuration, apply_fault, outage_seconds)
+    table = Table(
+        f"two servers at {format_number(peak_rate)} calls/s each, the first down for {OUTAGE_SECONDS} s",
+        ["others_p99_us", "others_p999_us", "others_failure_fraction", "recovery_us", "slo_recovery_us"],
+        benchmark.run_alternately(measurements),
+    )
+    for label in FAULTS:
+        Slo().check_row(table, label, "others_")
+        table.check_metric(label, "recovery_us", 100_000)
+    table.check_metric("100 ms stall", "slo_recovery_us", 1e6)
+    table.check_metric("100 ms stall", "retransmit_fraction", Slo.retransmit_fraction)
+    return table
+
+
+CASES = {"faults": measure_failover}

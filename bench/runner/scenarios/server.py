@@ -1,0 +1,71 @@
+"""One multi-threaded server: the fleet's load on 600 endpoints and 100,000 sessions."""
+
+from dataclasses import replace
+from functools import partial
+
+from ..benchmark import Benchmark
+from ..configuration import Configuration
+from ..report import Table
+from ..shapes import FLEET, FLEET_ENDPOINTS_PER_THREAD, TCP_WRITE_INTERVALS_US
+from ..slo import REPLICATION_BYTES_PER_SECOND
+
+TARGET_RATE = 5e6
+# The full server's load is this many times that of `fleet`.
+FULL_SCALE = 8
+# Above this, the load generator may be what limits the rate.
+MAX_CLIENT_BUSY_FRACTION = 0.85
+
+
+def scale_fleet(thread_count: int, scale: float) -> Configuration:
+    configuration = replace(
+        FLEET, server_threads=thread_count, max_client_threads=FLEET.max_client_threads * thread_count
+    )
+    return configuration.with_flags(
+        endpoints=round(FLEET_ENDPOINTS_PER_THREAD * scale),
+        bulk_rate=round(REPLICATION_BYTES_PER_SECOND * scale),
+    )
+
+
+def note_busy_clients(table: Table) -> None:
+    for row in table.rows.values():
+        if row.get_median("client_busy_fraction") > MAX_CLIENT_BUSY_FRACTION:
+            table.notes.append(
+                f"{row.label}: the clients are nearly out of cores, so the rate is a lower bound"
+            )
+
+
+def measure_scaling(benchmark: Benchmark) -> Table:
+    thread_counts = [count for count in (1, 2, 4, FULL_SCALE) if count <= benchmark.get_max_server_threads()]
+    table = benchmark.measure_slo_rates(
+        "highest rate within the SLO, with the load of `fleet` for each server thread",
+        {f"threads={count}": scale_fleet(count, count) for count in thread_counts},
+    )
+    for count in thread_counts[1:]:
+        table.check_ratio(f"threads={count}", "threads=1", 0.8 * count)
+    note_busy_clients(table)
+    return table
+
+
+def measure_capacity(handler_us: float, full_thread_count: int, benchmark: Benchmark) -> Table:
+    thread_count = min(full_thread_count, benchmark.get_max_server_threads())
+    share = thread_count / full_thread_count
+    configuration = scale_fleet(thread_count, FULL_SCALE * share).with_flags(handler_us=handler_us)
+    table = benchmark.measure_slo_rates(
+        f"highest rate within the SLO on {thread_count} server threads, {handler_us} us in the handler",
+        {"crpc": configuration, **benchmark.list_peers(configuration, TCP_WRITE_INTERVALS_US[-1:])},
+    )
+    table.check_metric("crpc", "slo_rate", TARGET_RATE * share)
+    if share < 1:
+        table.notes.append(
+            f"load and target are scaled down to {thread_count}/{full_thread_count}, "
+            "because the clients need half of the CPUs"
+        )
+    note_busy_clients(table)
+    return table
+
+
+CASES = {
+    "scaling": measure_scaling,
+    "full": partial(measure_capacity, 0, 12),
+    "handler-2us": partial(measure_capacity, 2, 20),
+}
