@@ -67,6 +67,9 @@ class Endpoint {
 
   /// For a foreign event loop: call poll when this descriptor is readable or at get_next_deadline.
   int get_file_descriptor();
+  /// As above, but returns the socket itself, which saves two descriptors per endpoint. It does not become
+  /// readable for work from other threads: wake, post_task and deferred replies.
+  int get_socket_descriptor() const;
   /// Returns when poll next has work: a past time if it has work now, TimePoint::max() for never.
   /// Submitting a call changes it.
   TimePoint get_next_deadline() const;

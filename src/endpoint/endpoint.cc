@@ -59,6 +59,8 @@ int Endpoint::get_file_descriptor() {
   return loop_->waker_->get_combined_descriptor(loop_->transport_->get_file_descriptor());
 }
 
+int Endpoint::get_socket_descriptor() const { return loop_->transport_->get_file_descriptor(); }
+
 TimePoint Endpoint::get_next_deadline() const { return loop_->get_next_deadline(); }
 
 void Endpoint::start_drain() { loop_->get_server().start_drain(); }

@@ -19,7 +19,7 @@ EndpointPoller::EndpointPoller(crpc::EndpointOptions options, std::size_t endpoi
     crpc::Endpoint& endpoint = endpoints_.emplace_back(options);
     epoll_event event{.events = EPOLLIN, .data = {.u32 = index}};
     if (!tree_.empty() &&
-        epoll_ctl(epoll_.get_number(), EPOLL_CTL_ADD, endpoint.get_file_descriptor(), &event) != 0) {
+        epoll_ctl(epoll_.get_number(), EPOLL_CTL_ADD, endpoint.get_socket_descriptor(), &event) != 0) {
       throw fmt::system_error(errno, "epoll_ctl for endpoint {}", index);
     }
   }

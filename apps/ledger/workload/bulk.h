@@ -20,6 +20,7 @@ struct BulkFields {
   std::uint64_t response_bytes = 0;
 
   FieldWords pack_words() const { return {variant, request_bytes, response_bytes}; }
+  // NOLINTNEXTLINE(modernize-use-nullptr): reported for the generated comparison with 0.
   friend auto operator<=>(const BulkFields&, const BulkFields&) = default;
 };
 

@@ -53,11 +53,15 @@ void add_bulk_flags(CLI::App& app, LoadOptions& options) {
                   "Size of a bulk response")
       ->type_name("N|A-B");
   auto* depth =
-      add_number_flag(app, "--bulk-depth", options.bulk_depth, 1, 1024, "Outstanding bulk calls per endpoint")
+      add_number_flag(app, "--bulk-depth", options.bulk_depth, 0, 1024, "Outstanding bulk calls per endpoint")
           ->default_str("1");
-  add_number_flag(app, "--bulk-rate", options.bulk_rate, 1, 1e12, "Bulk bytes per second for the process")
-      ->excludes(depth)
-      ->default_str("");
+  auto* rate =
+      add_number_flag(app, "--bulk-rate", options.bulk_rate, 0, 1e12, "Bulk bytes per second for the process")
+          ->excludes(depth)
+          ->default_str("");
+  for (CLI::Option* flag : {depth, rate}) {
+    flag->each([&options](const std::string&) { options.has_explicit_bulk_load = true; });
+  }
 }
 
 }  // namespace

@@ -53,7 +53,7 @@ CLI::Option* add_enum_flag(CLI::App& app, const std::string& name, Enum& value,
                            const std::map<std::string, Enum>& choices, const std::string& description) {
   const auto store_value = [&value, choices](const std::string& text) { value = choices.at(text); };
   return app.add_option_function<std::string>(name, store_value, description)
-      ->check(CLI::IsMember(choices, CLI::ignore_case));
+      ->transform(CLI::IsMember(choices, CLI::ignore_case));
 }
 
 CLI::Option* add_size_flag(CLI::App& app, const std::string& name, SizeRange& value,

@@ -18,7 +18,7 @@ void finalize_options(LoadOptions& options) {
     throw crpc::Error(
         "--bulk-depth and --bulk-rate require --bulk-request-bytes or --bulk-response-bytes above 32");
   }
-  if (has_bulk_size && !has_bulk_load) options.bulk_depth = 1;
+  if (has_bulk_size && !has_bulk_load && !options.has_explicit_bulk_load) options.bulk_depth = 1;
   if (options.rate == 0 && options.depth == 0 && options.wave_calls == 0 && !has_bulk_size) {
     throw crpc::Error(
         "no load: give --rate, --depth, --wave-calls, --bulk-request-bytes or --bulk-response-bytes");

@@ -37,6 +37,7 @@ struct LoadOptions {
   SizeRange bulk_response_bytes{kHeaderBytes, kHeaderBytes};
   std::uint32_t bulk_depth = 0;
   double bulk_rate = 0;
+  bool has_explicit_bulk_load = false;  ///< One of the two was given, so zero disables bulk calls.
 
   crpc::Duration timeline_interval{};
   bool report_endpoints = false;
