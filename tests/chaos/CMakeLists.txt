@@ -1,0 +1,18 @@
+# The relay and the checker implement docs/protocol.md by themselves and must not link crpc.
+if(NOT CRPC_BUILD_PROGRAMS)
+  return()
+endif()
+
+add_library(chaos_common INTERFACE)
+target_include_directories(chaos_common INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(chaos_common INTERFACE CLI11::CLI11 fmt::fmt nlohmann_json::nlohmann_json)
+
+add_library(chaos_auditor STATIC relay/connection_auditor.cc relay/decryptor.cc relay/flow_auditor.cc)
+target_link_libraries(chaos_auditor PUBLIC chaos_common OpenSSL::Crypto ISAL::ISAL)
+
+add_executable(chaos-relay relay/main.cc relay/relay.cc)
+target_link_libraries(chaos-relay PRIVATE chaos_auditor)
+
+file(GLOB checker_sources CONFIGURE_DEPENDS checker/*.cc)
+add_executable(chaos-checker ${checker_sources})
+target_link_libraries(chaos-checker PRIVATE chaos_common)

@@ -1,0 +1,76 @@
+#include "relay/decryptor.h"
+
+#include <openssl/kdf.h>
+
+#include <array>
+
+#include "relay/byte_reader.h"
+
+namespace chaos {
+namespace {
+
+constexpr std::size_t kHeaderBytes = 16;
+constexpr std::size_t kTagBytes = 16;
+
+const unsigned char* to_input(std::string_view bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes.data());
+}
+
+unsigned char* to_output(std::string& bytes) { return reinterpret_cast<unsigned char*>(bytes.data()); }
+
+std::string compute_hkdf(int mode, std::string_view key, std::string_view info, std::size_t size) {
+  const std::unique_ptr<EVP_PKEY_CTX, decltype(&EVP_PKEY_CTX_free)> owner(
+      EVP_PKEY_CTX_new_id(EVP_PKEY_HKDF, nullptr), EVP_PKEY_CTX_free);
+  EVP_PKEY_CTX* context = owner.get();
+  std::string output(size, 0);
+  if (EVP_PKEY_derive_init(context) <= 0 || EVP_PKEY_CTX_set_hkdf_mode(context, mode) <= 0 ||
+      EVP_PKEY_CTX_set_hkdf_md(context, EVP_sha256()) <= 0 ||
+      EVP_PKEY_CTX_set1_hkdf_key(context, to_input(key), key.size()) <= 0 ||
+      EVP_PKEY_CTX_add1_hkdf_info(context, to_input(info), info.size()) <= 0 ||
+      EVP_PKEY_derive(context, to_output(output), &size) <= 0) {
+    throw std::runtime_error("OpenSSL cannot compute HKDF-SHA256");
+  }
+  return output;
+}
+
+}  // namespace
+
+std::string derive_traffic_secret(std::string_view cluster_key) {
+  return compute_hkdf(EVP_KDF_HKDF_MODE_EXTRACT_AND_EXPAND, cluster_key, "crpc v1 cluster key", 64)
+      .substr(32);
+}
+
+std::string derive_connection_keys(std::string_view traffic_secret, std::string_view nonces) {
+  return compute_hkdf(EVP_KDF_HKDF_MODE_EXPAND_ONLY, traffic_secret, nonces, 32);
+}
+
+Decryptor::Decryptor(std::string_view key) : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
+  if (EVP_DecryptInit_ex(context_.get(), EVP_aes_128_gcm(), nullptr, to_input(key), nullptr) != 1) {
+    throw std::runtime_error("OpenSSL cannot initialize AES-128-GCM");
+  }
+}
+
+std::string_view Decryptor::decrypt_datagram(std::string_view datagram) {
+  ByteReader reader(datagram);
+  const std::string_view header = reader.read_bytes(kHeaderBytes);
+  const std::string_view ciphertext = reader.read_bytes(datagram.size() - kHeaderBytes - kTagBytes);
+  std::array<char, kTagBytes> tag{};
+  reader.read_bytes(kTagBytes).copy(tag.data(), kTagBytes);
+  std::array<unsigned char, 12> nonce{};
+  std::memcpy(nonce.data(), &header[10], 6);
+
+  plaintext_.resize(ciphertext.size());
+  EVP_CIPHER_CTX* context = context_.get();
+  int size = 0;
+  if (EVP_DecryptInit_ex(context, nullptr, nullptr, nullptr, nonce.data()) != 1 ||
+      EVP_DecryptUpdate(context, nullptr, &size, to_input(header), kHeaderBytes) != 1 ||
+      EVP_DecryptUpdate(context, to_output(plaintext_), &size, to_input(ciphertext), ciphertext.size()) !=
+          1 ||
+      EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_GCM_SET_TAG, kTagBytes, tag.data()) != 1 ||
+      EVP_DecryptFinal_ex(context, to_output(plaintext_), &size) != 1) {
+    throw ProtocolError("the AES-GCM tag is wrong");
+  }
+  return plaintext_;
+}
+
+}  // namespace chaos

@@ -1,0 +1,184 @@
+#include "relay/relay.h"
+
+#include <arpa/inet.h>
+#include <netinet/udp.h>
+#include <sys/epoll.h>
+#include <unistd.h>
+
+namespace chaos {
+namespace {
+
+constexpr int kMaxTrainsPerSocket = 32;
+constexpr double kReplayProbability = 0.002;
+/// Higher, because the first copy of a request that arrives after its CANCEL tests that refusals are sticky.
+constexpr double kPartitionedReplayProbability = 0.5;
+constexpr std::uint64_t kMaxReplayDelayMs = 1500;
+
+sockaddr_in make_address(const std::string& ip, std::uint16_t port) {
+  return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {inet_addr(ip.c_str())}};
+}
+
+/// The arguments of sendmsg and recvmsg, with room for one segment size.
+struct SocketMessage {
+  SocketMessage(sockaddr_in& address, const char* data, std::size_t size)
+      : vector{const_cast<char*>(data), size},
+        header{.msg_name = &address,
+               .msg_namelen = sizeof address,
+               .msg_iov = &vector,
+               .msg_iovlen = 1,
+               .msg_control = control.data(),
+               .msg_controllen = control.size()} {}
+
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  iovec vector;
+  msghdr header;
+};
+
+}  // namespace
+
+Relay::Relay(const RelayOptions& options, AuditContext& context)
+    : context_(context),
+      server_ip_(options.server_ip),
+      epoll_descriptor_(epoll_create1(0)),
+      random_(options.seed) {
+  for (const std::string& ip : options.link_ips) links_.push_back({.ip = ip});
+  for (Link& link : links_) {
+    if (!mirror_port(link, options.port))
+      throw fmt::system_error(EADDRINUSE, "cannot bind {}:{}", link.ip, options.port);
+  }
+}
+
+void Relay::watch_descriptor(int descriptor, std::function<void()> handler) {
+  epoll_event event{.events = EPOLLIN, .data = {.fd = descriptor}};
+  if (epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, descriptor, &event) != 0) {
+    throw fmt::system_error(errno, "cannot poll descriptor {}", descriptor);
+  }
+  handlers_[descriptor] = std::move(handler);
+}
+
+void Relay::run_once() {
+  std::array<epoll_event, 64> events{};
+  const int count = epoll_wait(epoll_descriptor_, events.data(), events.size(), 10);
+  for (int index = 0; index < count; ++index) handlers_[int{events[index].data.fd}]();
+  context_.now = std::chrono::steady_clock::now();
+  while (!late_copies_.empty() && late_copies_.begin()->first <= context_.now) {
+    late_copies_.extract(late_copies_.begin()).mapped()();
+  }
+}
+
+void Relay::set_partition(std::size_t link_index, bool drops_to_server, bool drops_to_client) {
+  links_.at(link_index).drops_to_server = drops_to_server;
+  links_.at(link_index).drops_to_client = drops_to_client;
+}
+
+void Relay::disconnect_clients(std::size_t link_index) {
+  for (auto& entry : links_.at(link_index).flows_by_client_port) entry.second.is_connected = false;
+}
+
+int Relay::open_socket(const sockaddr_in& address, TrainHandler handler) {
+  const int descriptor = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0);
+  if (descriptor < 0) throw fmt::system_error(errno, "cannot create a UDP socket");
+  if (bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+    close(descriptor);
+    return -1;
+  }
+  const int is_enabled = 1;
+  const int buffer_bytes = 4 << 20;
+  setsockopt(descriptor, SOL_UDP, UDP_GRO, &is_enabled, sizeof is_enabled);
+  setsockopt(descriptor, SOL_SOCKET, SO_RCVBUF, &buffer_bytes, sizeof buffer_bytes);
+  watch_descriptor(descriptor,
+                   [this, descriptor, handler = std::move(handler)] { receive_trains(descriptor, handler); });
+  return descriptor;
+}
+
+void Relay::receive_trains(int socket, const TrainHandler& handler) {
+  for (int count = 0; count < kMaxTrainsPerSocket; ++count) {
+    sockaddr_in source{};
+    SocketMessage message(source, buffer_.data(), buffer_.size());
+    const ssize_t size = recvmsg(socket, &message.header, 0);
+    if (size <= 0) return;
+    int segment_bytes = size;
+    if (const cmsghdr* control = CMSG_FIRSTHDR(&message.header)) {
+      std::memcpy(&segment_bytes, CMSG_DATA(control), sizeof segment_bytes);
+    }
+    context_.now = std::chrono::steady_clock::now();
+    handler(source, {std::string_view(buffer_.data(), size), static_cast<std::uint16_t>(segment_bytes)});
+  }
+}
+
+void Relay::send_train(int socket, sockaddr_in destination, Train train) {
+  SocketMessage message(destination, train.bytes.data(), train.bytes.size());
+  cmsghdr* control = CMSG_FIRSTHDR(&message.header);
+  control->cmsg_len = CMSG_LEN(sizeof train.segment_bytes);
+  control->cmsg_level = SOL_UDP;
+  control->cmsg_type = UDP_SEGMENT;
+  std::memcpy(CMSG_DATA(control), &train.segment_bytes, sizeof train.segment_bytes);
+  if (sendmsg(socket, &message.header, 0) < 0 && errno != EAGAIN && errno != ENOBUFS) {
+    throw fmt::system_error(errno, "cannot send {} bytes", train.bytes.size());
+  }
+}
+
+void Relay::audit_train(Flow& flow, Train train) {
+  for (std::size_t offset = 0; offset < train.bytes.size(); offset += train.segment_bytes) {
+    flow.auditor.audit_datagram(train.bytes.substr(offset, train.segment_bytes));
+  }
+}
+
+template <class Deliver>
+void Relay::forward_train(Train train, const bool& is_partitioned, Deliver deliver) {
+  if (is_partitioned) {
+    ++context_.findings.counts["partition_drops"];
+  } else {
+    deliver(train);
+  }
+  if (!std::bernoulli_distribution(is_partitioned ? kPartitionedReplayProbability
+                                                  : kReplayProbability)(random_))
+    return;
+  const TimePoint due_time = context_.now + std::chrono::milliseconds(random_() % kMaxReplayDelayMs);
+  late_copies_.emplace(due_time, [=, this, &is_partitioned, bytes = std::string(train.bytes)] {
+    if (is_partitioned) return;
+    ++context_.findings.counts["late_copies"];
+    deliver(Train{bytes, train.segment_bytes});
+  });
+}
+
+bool Relay::mirror_port(Link& link, std::uint16_t port) {
+  if (link.sockets_by_port.contains(port)) return true;
+  const sockaddr_in server_address = make_address(server_ip_, port);
+  const int socket =
+      open_socket(make_address(link.ip, port), [=, this, &link](const sockaddr_in& source, Train train) {
+        Flow& flow = find_or_create_flow(link, source);
+        flow.is_connected = true;
+        audit_train(flow, train);
+        forward_train(train, link.drops_to_server, [&flow, server_address](Train copy) {
+          send_train(flow.upstream_socket, server_address, copy);
+        });
+      });
+  if (socket >= 0) link.sockets_by_port[port] = socket;
+  return socket >= 0;
+}
+
+Relay::Flow& Relay::find_or_create_flow(Link& link, const sockaddr_in& client_address) {
+  auto& flows = link.flows_by_client_port;
+  if (const auto position = flows.find(client_address.sin_port); position != flows.end())
+    return position->second;
+  Flow& flow =
+      flows.emplace(client_address.sin_port, Flow{client_address, -1, FlowAuditor(context_)}).first->second;
+  flow.upstream_socket =
+      open_socket(make_address(link.ip, 0), [this, &link, &flow](const sockaddr_in& source, Train train) {
+        forward_train(train, link.drops_to_client,
+                      [this, &link, &flow, port = ntohs(source.sin_port)](Train copy) {
+                        deliver_to_client(link, flow, port, copy);
+                      });
+      });
+  return flow;
+}
+
+void Relay::deliver_to_client(Link& link, Flow& flow, std::uint16_t server_port, Train train) {
+  const auto announced_port = find_announced_port(train.bytes.substr(0, train.segment_bytes));
+  if (!flow.is_connected || !mirror_port(link, announced_port.value_or(server_port))) return;
+  audit_train(flow, train);
+  send_train(link.sockets_by_port.at(server_port), flow.client_address, train);
+}
+
+}  // namespace chaos
