@@ -16,3 +16,15 @@ target_link_libraries(chaos-relay PRIVATE chaos_auditor)
 file(GLOB checker_sources CONFIGURE_DEPENDS checker/*.cc)
 add_executable(chaos-checker ${checker_sources})
 target_link_libraries(chaos-checker PRIVATE chaos_common)
+
+add_executable(chaos_auditor_test auditor_test.cc)
+target_link_libraries(chaos_auditor_test PRIVATE chaos_auditor GTest::gmock GTest::gtest_main)
+add_test(NAME chaos_auditor COMMAND chaos_auditor_test)
+
+set(binary_directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+add_test(NAME chaos_cluster COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run --binary-directory ${binary_directory})
+add_test(NAME chaos_checker COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/checker_test.py)
+add_test(NAME wireshark_dissector COMMAND python3 ${PROJECT_SOURCE_DIR}/tools/wireshark/dissector_test.py)
+set_tests_properties(chaos_cluster PROPERTIES PROCESSORS 2)
+set_tests_properties(chaos_checker wireshark_dissector PROPERTIES
+                     ENVIRONMENT CRPC_BINARY_DIRECTORY=${binary_directory})

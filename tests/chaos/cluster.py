@@ -17,6 +17,7 @@ SERVER_FLAGS = {
     "primary": "--threads 2",
     "backup": "--threads 2 --backup",
 }
+CALLED_SERVERS = [name for name in SERVER_FLAGS if name != "backup"]
 CLIENT_FLAGS = {
     # More calls than slots, beside bulk calls and session churn.
     "closed-loop": "--threads 2 --depth 10 --timeout-ms 150 --slow-fraction 0.0002 --slow-handler-us 5000 "
@@ -38,7 +39,7 @@ class Cluster:
     def __init__(self, binary_directory: Path, record_directory: Path, seed: int) -> None:
         self.servers: dict[str, Server] = {}
         self.clients: list[Client] = []
-        self._binary_directory = binary_directory
+        self._binary_directory = binary_directory.resolve()
         self._record_directory = record_directory
         self._seeds = itertools.count(seed * 1000)
         self._key_path = record_directory / "cluster.key"
@@ -54,7 +55,7 @@ class Cluster:
             self._add_server(name).start_process()
         client_ids = itertools.count(1)
         for link_index, (name, flags) in enumerate(CLIENT_FLAGS.items()):
-            addresses = [self._format_link(server, link_index) for server in SERVER_FLAGS if server != "backup"]
+            addresses = [self._format_link(server, link_index) for server in CALLED_SERVERS]
             command = self._build_ledger_command(f"load --quiet --seconds 1000000 {flags} "
                                                  f"--servers {','.join(addresses)}") + SESSION_LIMITS
             if name == "closed-loop":
@@ -64,7 +65,7 @@ class Cluster:
 
     def stop_client(self, link_index: int, signal_number: signal.Signals) -> None:
         self.clients[link_index].stop_process(signal_number)
-        for name in SERVER_FLAGS.keys() - {"backup"}:
+        for name in CALLED_SERVERS:
             self.servers[name].relay.send_command(f"disconnect {link_index}")
 
     def stop_server(self, name: str, signal_number: signal.Signals) -> None:

@@ -69,7 +69,7 @@ class DelayMonitor:
         elapsed_ns = current.time_ns - previous.time_ns
         # Summed over threads, because one thread can wait for the history file's lock that another holds.
         wait_ns = sum(current.run_queue_wait_ns.values()) - sum(previous.run_queue_wait_ns.values())
-        steal_ns = max((after - before for before, after in zip(previous.steal_ns, current.steal_ns)), default=0)
+        steal_ns = max((new - old for old, new in zip(previous.steal_ns, current.steal_ns)), default=0)
         # This thread's own lateness shows a frozen or throttled cgroup and a paused virtual machine.
         stall_ns = elapsed_ns - (0 if current.thread_states & self._blocked_states else SAMPLE_INTERVAL_NS)
         # The kernel adds a wait to its counters when the wait ends, so it may predate the previous sample.

@@ -6,11 +6,10 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import nullcontext
 from dataclasses import dataclass
 from typing import TextIO
 
-from cluster import CLIENT_FLAGS, SERVER_FLAGS, Cluster
+from cluster import CALLED_SERVERS, CLIENT_FLAGS, SERVER_FLAGS, Cluster
 
 CONCURRENT_FAULT_COUNT = 2
 PARTITION_DIRECTIONS = {"partition": "1 1", "drop_to_server": "1 0", "drop_to_client": "0 1"}
@@ -48,7 +47,8 @@ class FaultInjector:
         self._log = log
         self._process_locks = {name: threading.Lock() for name in [*CLIENT_FLAGS, *SERVER_FLAGS]}
         self._relay_locks = {name: threading.Lock() for name in SERVER_FLAGS}
-        self._replica_lock = threading.Lock()
+        self._restart_locks = {name: threading.Lock() for name in CALLED_SERVERS}
+        self._restart_locks["backup"] = self._restart_locks["primary"]
 
     def apply_faults(self, faults: list[Fault], gap_seconds: float) -> None:
         with ThreadPoolExecutor(CONCURRENT_FAULT_COUNT) as executor:
@@ -84,7 +84,7 @@ class FaultInjector:
 
     def _restart_server(self, fault: Fault) -> None:
         # The replicas hold the ledger in memory only. One may be lost once the pair has confirmed a call.
-        with self._replica_lock if fault.target in ("primary", "backup") else nullcontext():
+        with self._restart_locks[fault.target]:
             self._cluster.wait_for_service(fault.target)
             self._cluster.stop_server(fault.target, STOP_SIGNALS[fault.action])
             time.sleep(fault.seconds)

@@ -46,7 +46,7 @@ def parse_arguments() -> argparse.Namespace:
 def record_cluster(arguments: argparse.Namespace, record_directory: Path) -> None:
     faults = list(itertools.islice(generate_faults(arguments.seed), arguments.faults))
     start_time = time.monotonic()
-    with closing(Cluster(arguments.binary_directory.resolve(), record_directory, arguments.seed)) as cluster, \
+    with closing(Cluster(arguments.binary_directory, record_directory, arguments.seed)) as cluster, \
             (record_directory / "faults.log").open("w", buffering=1) as log:
         cluster.start_processes(arguments.sessions)
         FaultInjector(cluster, log).apply_faults(faults, arguments.gap_seconds)
@@ -57,8 +57,8 @@ def record_cluster(arguments: argparse.Namespace, record_directory: Path) -> Non
 
 def check_record(arguments: argparse.Namespace, record_directory: Path) -> list[str]:
     """Prints the checker's counts and returns the failures."""
-    result = subprocess.run([arguments.binary_directory.resolve() / "chaos-checker", "check", record_directory],
-                            stdout=subprocess.PIPE)
+    checker_path = arguments.binary_directory.resolve() / "chaos-checker"
+    result = subprocess.run([checker_path, "check", record_directory], stdout=subprocess.PIPE)
     if not result.stdout:
         return [f"chaos-checker exited with {result.returncode}"]
     findings = json.loads(result.stdout)

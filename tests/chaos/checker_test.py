@@ -1,0 +1,316 @@
+"""Shows that chaos-checker accepts a correct record, and that each check fails on an altered copy."""
+
+import json
+import os
+import struct
+import subprocess
+import tempfile
+import unittest
+from dataclasses import astuple, dataclass
+from pathlib import Path
+from typing import Any
+
+MILLISECOND = 1_000_000
+CLIENT_ID = 7
+BASE_ID = CLIENT_ID << 40
+HEADER = "call_id,status,execution,issued_ns,finished_ns,server_index,response_crc\n"
+
+
+@dataclass
+class Row:
+    number: int
+    status: str
+    execution: str
+    issued_ms: int = 0
+    finished_ms: int = 0
+    response_crc: int = 0
+
+    def format_line(self) -> str:
+        return (f"{BASE_ID + self.number},{self.status},{self.execution},{self.issued_ms * MILLISECOND},"
+                f"{self.finished_ms * MILLISECOND},0,{self.response_crc}\n")
+
+
+@dataclass
+class Event:
+    """The fields of WireEvent."""
+    number: int
+    account: int = 0
+    response_crc: int = 0
+    balance: int = 0
+    incarnation_index: int = 0
+    delta: int = 0
+    is_response: bool = False
+
+
+def run_checker(*arguments: str | Path) -> dict[str, Any]:
+    checker_path = Path(os.environ["CRPC_BINARY_DIRECTORY"]) / "chaos-checker"
+    result = subprocess.run([checker_path, *arguments], capture_output=True, text=True)
+    if not result.stdout:
+        raise ValueError(result.stderr)
+    findings = dict(json.loads(result.stdout))
+    assert result.returncode == bool(findings["violations"])
+    return findings
+
+
+class RecordTestCase(unittest.TestCase):
+    """One client with a 100 ms timeout updates one account of a primary that restarts at 500 ms."""
+
+    def setUp(self) -> None:
+        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.history = [
+            Row(1, "ok", "executed", 10, 11, 111),
+            Row(2, "server_draining", "not_executed", 20, 21),
+            Row(3, "timeout", "unknown", 30, 131),
+            Row(4, "timeout", "unknown", 40, 141),
+            Row(5, "server_restarted", "unknown", 450, 510),
+            Row(6, "ok", "executed", 600, 601, 666),
+            Row(7, "ok", "executed", 610, 611, 777),
+        ]
+        self.resolutions = [Row(3, "ok", "executed", response_crc=333), Row(4, "cancelled", "not_executed")]
+        self.requests = [Event(1, delta=5), Event(2, delta=9), Event(3, delta=-2), Event(4, delta=9),
+                         Event(5, delta=-40), Event(6, incarnation_index=1), Event(7, incarnation_index=1)]
+        self.responses = {1: Event(1, 0, 111, 10_005, 0, 5, True), 3: Event(3, 0, 333, 10_003, 0, -2, True),
+                          6: Event(6, 0, 666, 10_003, 1, 0, True), 7: Event(7, 0, 777, 10_003, 1, 0, True)}
+        self.execution_logs = [[1, 3, 5], [6, 7]]
+        self.delays_ms = [(990, 1000, 0)]
+        self.totals: dict[str, object] = {"issued": 7, "wrong_responses": 0, "bulk_issued": 3, "bulk_ok": 2,
+                                          "bulk_errors": {"timeout": 1}}
+        self.is_client_killed = False
+        self.relay_violations: dict[str, int] = {}
+
+    def write_record(self) -> None:
+        server = {
+            "events": "events", "is_replicated": True, "incarnation_first_seen_ns": [1, 505 * MILLISECOND],
+            "lives": [{"execution_log": f"log{index}", "start_ns": index * 500 * MILLISECOND}
+                      for index in range(2)],
+            "findings": {"violations": self.relay_violations, "examples": {}, "counts": {}, "maxima": {}}}
+        texts = {
+            "manifest.json": json.dumps({"clients": ["."], "servers": [server]}),
+            "client.json": json.dumps({"client_id": CLIENT_ID, "thread_count": 1, "servers": ["a:1", "b:1"],
+                                       "timeout_ns": 100 * MILLISECOND}),
+            "totals.json": "" if self.is_client_killed else json.dumps(self.totals),
+            "history.csv": HEADER + "".join(map(Row.format_line, self.history)),
+            "resolutions.csv": HEADER + "".join(map(Row.format_line, self.resolutions)),
+            "delays.csv": "start_ns,end_ns,delay_ns\n" + "".join(
+                ",".join(str(value * MILLISECOND) for value in row) + "\n" for row in self.delays_ms)}
+        for name, text in texts.items():
+            (self.directory / name).write_text(text)
+        events = [event for request in self.requests
+                  for event in (request, self.responses.get(request.number)) if event]
+        (self.directory / "events").write_bytes(b"".join(
+            struct.pack("<QIIiHb?", BASE_ID + event.number, *astuple(event)[1:]) for event in events))
+        for index, numbers in enumerate(self.execution_logs):
+            (self.directory / f"log{index}").write_bytes(
+                b"".join(struct.pack("<QQ", BASE_ID + number, 0) for number in numbers))
+
+    def check_record(self) -> dict[str, Any]:
+        return run_checker("check", self.directory)
+
+    def assert_violations(self, *expected_names: str) -> None:
+        self.write_record()
+        self.assertCountEqual(self.check_record()["violations"], expected_names)
+
+
+class ExecutionTest(RecordTestCase):
+    def test_accepts_correct_record(self) -> None:
+        self.assert_violations()
+
+    def test_reports_second_run(self) -> None:
+        self.execution_logs[0].append(5)
+        self.assert_violations("ran_twice")
+
+    def test_reports_run_in_later_life(self) -> None:
+        for later_log in ([5, 6, 7], [6, 7, 5]):
+            self.execution_logs = [[1, 3], later_log]
+            self.assert_violations("ran_in_later_life")
+
+    def test_reports_run_in_later_life_when_earlier_log_is_empty(self) -> None:
+        self.is_client_killed = True
+        self.history, self.resolutions, self.execution_logs = [], [], [[], [5]]
+        self.assert_violations("ran_in_later_life")
+
+    def test_reports_call_moved_to_new_connection(self) -> None:
+        self.requests.append(Event(5, incarnation_index=1))
+        self.assert_violations("sent_as_two_calls")
+
+    def test_reports_run_without_request(self) -> None:
+        self.execution_logs[0].append(8 + (1 << 40))
+        self.assert_violations("ran_without_request", "never_issued")
+
+    def test_reports_ok_without_run(self) -> None:
+        self.execution_logs[0].remove(1)
+        self.assert_violations("executed_but_never_ran")
+
+    def test_reports_run_of_not_executed_call(self) -> None:
+        self.execution_logs[0].append(2)
+        self.assert_violations("not_executed_but_ran")
+
+    def test_reports_false_resolutions(self) -> None:
+        for first_log in ([1, 5], [1, 3, 5, 4]):
+            self.execution_logs[0] = first_log
+            self.assert_violations("false_resolution")
+
+    def test_reports_resolution_of_known_or_resolved_call(self) -> None:
+        for number in (2, 4):
+            self.resolutions[2:] = [Row(number, "cancelled", "not_executed")]
+            self.assert_violations("unexpected_resolution")
+
+    def test_includes_relay_violations(self) -> None:
+        self.relay_violations = {"credits_exceeded": 1}
+        self.assert_violations("credits_exceeded")
+
+
+class CompletionTest(RecordTestCase):
+    def test_reports_second_completion(self) -> None:
+        self.history.append(self.history[0])
+        self.assert_violations("finished_twice")
+
+    def test_reports_missing_last_completion(self) -> None:
+        self.history.pop()
+        self.assert_violations("completion_count", "sent_without_completion")
+
+    def test_reports_missing_bulk_completion(self) -> None:
+        self.totals["bulk_ok"] = 1
+        self.assert_violations("completion_count")
+
+    def test_killed_client_may_lose_recent_rows_only(self) -> None:
+        self.is_client_killed = True
+        del self.history[5]
+        self.assert_violations()
+        del self.history[0]
+        self.assert_violations("never_finished")
+
+    def test_reports_bytes_of_another_call(self) -> None:
+        self.history[0].response_crc = 666
+        self.assert_violations("wrong_bytes")
+
+    def test_reports_wrong_bytes_in_resolution(self) -> None:
+        self.resolutions[0].response_crc = 111
+        self.assert_violations("wrong_bytes")
+
+    def test_reports_rejected_response(self) -> None:
+        self.history[0].status = "wrong_response"
+        self.assert_violations("wrong_response")
+
+    def test_reports_rejected_bulk_response(self) -> None:
+        self.totals["wrong_responses"] = 1
+        self.assert_violations("wrong_response")
+
+    def test_reports_ok_with_unknown_execution(self) -> None:
+        self.history[0].execution = "unknown"
+        self.assert_violations("inconsistent_result")
+
+    def test_names_line_of_malformed_row(self) -> None:
+        self.history[1].execution = "maybe"
+        with self.assertRaisesRegex(ValueError, "history.csv:3: found 'maybe'"):
+            self.assert_violations()
+
+
+class DeadlineTest(RecordTestCase):
+    """Call 3 is issued at 30 ms, is due at 130 ms and finishes at 200 ms."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.history[2].finished_ms = 200
+
+    def test_reports_late_completion(self) -> None:
+        self.assert_violations("missed_deadline")
+
+    def test_accepts_pause_over_deadline(self) -> None:
+        self.delays_ms.append((100, 195, 95))
+        self.assert_violations()
+
+    def test_ignores_pause_before_deadline(self) -> None:
+        self.delays_ms.append((45, 135, 90))
+        self.assert_violations("missed_deadline")
+
+    def test_subtracts_measured_delay_only(self) -> None:
+        self.delays_ms.append((130, 200, 49))
+        self.assert_violations("missed_deadline")
+        self.delays_ms.append((130, 200, 2))
+        self.assert_violations()
+
+    def test_accepts_pause_during_submission(self) -> None:
+        self.delays_ms.append((30, 100, 70))
+        self.assert_violations("missed_deadline")
+        self.history[3].issued_ms = 100
+        self.assert_violations()
+
+
+class BalanceTest(RecordTestCase):
+    def set_later_balances(self, first_balance: int, second_balance: int) -> None:
+        self.responses[6].balance, self.responses[7].balance = first_balance, second_balance
+
+    def test_accepts_applied_unconfirmed_update(self) -> None:
+        self.set_later_balances(9_963, 9_963)
+        self.assert_violations()
+
+    def test_reports_lost_or_repeated_update(self) -> None:
+        for balance in (10_005, 10_001, 9_923):
+            self.set_later_balances(balance, balance)
+            self.assert_violations("wrong_balance")
+
+    def test_reports_late_update_of_earlier_primary(self) -> None:
+        self.set_later_balances(10_003, 9_963)
+        self.assert_violations("wrong_balance")
+
+
+class FleetTest(RecordTestCase):
+    max_bytes = 50_000
+    second_server_log = "empty"
+    merged_servers = "ab"
+
+    def check_record(self) -> dict[str, Any]:
+        client, exclusions = self.directory / "client.cbor", self.directory / "exclusions.cbor"
+        (self.directory / "empty").touch()
+        run_checker("summarize-client", self.directory, "--output", client, f"--max-bytes={self.max_bytes}")
+        self.assertLessEqual(client.stat().st_size, self.max_bytes)
+        run_checker("collect-exclusions", "--clients", client, "--output", exclusions)
+        for name, logs in (("a", ["log0", "log1"]), ("b", [self.second_server_log])):
+            run_checker("summarize-server", *(self.directory / log for log in logs), "--address", f"{name}:1",
+                        "--exclusions", exclusions, "--output", self.directory / name)
+        return run_checker("merge", "--clients", client,
+                           "--servers", *(self.directory / name for name in self.merged_servers))
+
+    def test_unknown_call_may_run_at_most_once(self) -> None:
+        self.assert_violations()
+        self.execution_logs[0].remove(5)
+        self.assert_violations()
+        self.execution_logs = [[1, 3, 5], [5, 6, 7]]
+        self.assert_violations("ran_twice")
+
+    def test_reports_different_set_of_runs(self) -> None:
+        for first_log in ([3, 5], [1, 5], [1, 2, 3, 5], [1, 3, 4, 5], [2, 3, 5], [1, 3, 5, 8]):
+            self.execution_logs[0] = first_log
+            self.assert_violations("execution_mismatch")
+
+    def test_reports_unknown_call_on_another_server(self) -> None:
+        self.execution_logs.append([5])
+        self.second_server_log = "log2"
+        self.assert_violations("execution_mismatch")
+
+    def test_killed_client_excludes_lost_rows_only(self) -> None:
+        self.is_client_killed = True
+        del self.history[6], self.history[4]
+        self.assert_violations()
+        self.execution_logs[0].append(2)
+        self.assert_violations("execution_mismatch")
+
+    def test_reports_late_completion(self) -> None:
+        self.history[2].finished_ms = 200
+        self.assert_violations("missed_deadline")
+
+    def test_reports_missing_server_summary(self) -> None:
+        self.merged_servers = "b"
+        self.assert_violations("missing_summary")
+
+    def test_omits_server_only_when_unknown_ids_exceed_size_limit(self) -> None:
+        self.history += [Row(number, "timeout", "unknown", 700, 800) for number in range(8, 10_001)]
+        self.totals["issued"] = 10_000
+        for self.max_bytes, expected_count in ((50_000, 0), (2_000, 1)):
+            self.assert_violations()
+            self.assertEqual(self.check_record()["counts"]["pairs_unverified"], expected_count)
+
+
+if __name__ == "__main__":
+    unittest.main()
