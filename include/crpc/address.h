@@ -22,6 +22,7 @@ struct Address {
   bool is_ipv4() const;
   std::string to_string() const;
 
+  // NOLINTNEXTLINE(modernize-use-nullptr): the generated code compares an ordering with 0.
   friend auto operator<=>(const Address&, const Address&) = default;
 };
 
