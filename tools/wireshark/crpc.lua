@@ -104,7 +104,8 @@ local function dissect_layout(layout, bytes, tree)
       item:add(fields.session_index, range, math.floor(range:le_uint() / 4096))
       item:add(fields.slot_index, range, range:le_uint() % 4096)
     elseif field.name == "budget" then
-      item:add(fields.budget_us, range, range:le_uint() % 1024 * 2 ^ (math.floor(range:le_uint() / 1024) % 32))
+      local exponent = math.floor(range:le_uint() / 1024) % 32
+      item:add(fields.budget_us, range, range:le_uint() % 1024 * 2 ^ exponent)
     end
     ranges[field.name] = range
   end
