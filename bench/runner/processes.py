@@ -60,15 +60,18 @@ class Process:
         return self
 
     def __exit__(self, *exception: object) -> None:
-        self.kill()
-        self._output.close()
-
-    def kill(self) -> None:
         self._child.kill()
         self._child.wait()
+        self._output.close()
 
     def send_signal(self, number: signal.Signals) -> None:
         self._child.send_signal(number)
+
+    def pause(self) -> None:
+        """Returns once every thread has stopped. SIGCONT resumes them."""
+        self.check_running()
+        self.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self._child.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def read_output(self) -> str:
         descriptor = self._output.fileno()
@@ -81,13 +84,17 @@ class Process:
         if self._child.poll() is not None:
             raise self.make_error(f"exited early with status {self._child.returncode}")
 
-    def wait_for_output(self, text: str) -> None:
-        deadline = time.monotonic() + START_TIMEOUT_SECONDS
+    def wait_for_output(self, text: str) -> float:
+        """Returns the last time.monotonic() at which the output still lacked `text`."""
+        start_time = absent_time = check_time = time.monotonic()
         while text not in self.read_output():
+            absent_time = check_time
             self.check_running()
-            if time.monotonic() > deadline:
+            if absent_time - start_time > START_TIMEOUT_SECONDS:
                 raise self.make_error(f"did not print {text!r} within {START_TIMEOUT_SECONDS} s")
             time.sleep(0.002)
+            check_time = time.monotonic()
+        return absent_time
 
     def wait_for_exit(self, timeout_seconds: float) -> int:
         # Popen.wait polls when it has a timeout, which would preempt a measured thread.

@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 Metrics = dict[str, float]
+MAX_CLIENT_BUSY_FRACTION = 0.85
 
 
 def format_number(value: float) -> str:
@@ -160,6 +161,15 @@ class Table:
         if candidates:
             best = max(candidates, key=lambda row: row.get_median(self.metrics[0]))
             self.check_ratio(label, best.label, minimum)
+
+    def note_busy_clients(self) -> None:
+        labels = [
+            label
+            for label, row in self.rows.items()
+            if row.get_median("client_busy_fraction") > MAX_CLIENT_BUSY_FRACTION
+        ]
+        if labels:
+            self.notes.append(f"the clients' cores may be the limit in: {'; '.join(labels)}")
 
     def _format_row(self, row: Row, metrics: Sequence[str]) -> list[str]:
         primary = metrics[0]

@@ -196,7 +196,8 @@ def extract_metrics(result: dict[str, Any], counters: dict[str, int]) -> Metrics
     }
     if result["issued"]:
         metrics.update({name: result[name] for name in COPIED_FIELDS})
-    elif "fragment_retransmit_fraction" in result:
+    if result["calls_per_datagram"] == 0 and "fragment_retransmit_fraction" in result:
+        metrics.pop("calls_per_datagram", None)
         metrics["retransmit_fraction"] = result["fragment_retransmit_fraction"]
     if result["bulk_issued"]:
         metrics.update(

@@ -3,9 +3,8 @@
 import math
 import signal
 import time
-from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager
-from dataclasses import replace
+from collections.abc import Callable
+from dataclasses import dataclass, replace
 from functools import partial
 
 from ..benchmark import Benchmark, RateSearch
@@ -28,25 +27,38 @@ TWO_SERVERS = replace(FLEET, server_count=2, max_client_threads=12, minimum_seco
 )
 
 
-Fault = Callable[[Trial], AbstractContextManager[None]]
+@dataclass
+class Outage:
+    """An interval of time.monotonic() that lies inside the real outage, so recovery is not understated."""
+
+    seconds: float
+    start_time: float = 0
+    end_time: float = 0
+
+    def wait_for_end(self) -> None:
+        self.start_time = time.monotonic()
+        time.sleep(self.seconds)
+        self.end_time = time.monotonic()
 
 
-@contextmanager
-def kill_server(trial: Trial) -> Iterator[None]:
+Fault = Callable[[Trial, Outage], None]
+
+
+def kill_server(trial: Trial, outage: Outage) -> None:
     trial.servers[0].send_signal(signal.SIGKILL)
-    yield
-    trial.start_server(0).wait_for_output("listening")
+    outage.wait_for_end()
+    outage.end_time = trial.start_server(0).wait_for_output("listening")
 
 
-@contextmanager
-def pause_server(trial: Trial) -> Iterator[None]:
-    trial.servers[0].send_signal(signal.SIGSTOP)
-    yield
+def pause_server(trial: Trial, outage: Outage) -> None:
+    trial.servers[0].pause()
+    outage.wait_for_end()
     trial.servers[0].send_signal(signal.SIGCONT)
 
 
-def partition_server(trial: Trial) -> AbstractContextManager[None]:
-    return trial.environment.network.partition_server(0)
+def partition_server(trial: Trial, outage: Outage) -> None:
+    with trial.environment.network.partition_server(0):
+        outage.wait_for_end()
 
 
 FAULTS: dict[str, tuple[Fault, float]] = {
@@ -61,21 +73,17 @@ def run_with_fault(
     benchmark: Benchmark, configuration: Configuration, apply_fault: Fault, outage_seconds: float
 ) -> Metrics:
     trial = Trial(benchmark.environment, configuration)
-    fault_time = return_time = 0.0
+    outage = Outage(outage_seconds)
 
     def inject_fault() -> None:
-        nonlocal fault_time, return_time
         time.sleep(FAULT_START_SECONDS)
-        with apply_fault(trial):
-            fault_time = time.monotonic()
-            time.sleep(outage_seconds)
-        return_time = time.monotonic()
+        apply_fault(trial, outage)
 
     metrics = trial.run_load(inject_fault)
     result = trial.load_result
     gap_seconds = result["servers"][0]["longest_gap_ms"] / 1000
-    recovery_seconds = max(0.0, gap_seconds - (return_time - fault_time))
-    first_success_seconds = return_time + recovery_seconds - result["start_ns"] / 1e9
+    recovery_seconds = max(0.0, gap_seconds - (outage.end_time - outage.start_time))
+    first_success_seconds = outage.end_time + recovery_seconds - result["start_ns"] / 1e9
     settling_seconds = find_slo_recovery(result["timeline"], first_success_seconds)
     metrics.update(
         recovery_us=1e6 * recovery_seconds, slo_recovery_us=1e6 * (recovery_seconds + settling_seconds)

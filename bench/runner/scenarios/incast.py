@@ -21,6 +21,7 @@ SMALL = Configuration(
     {"endpoints": 300, "depth": 8, "request_bytes": "32-512", "response_bytes": "32-512"},
     loss=STANDARD_LOSS,
     bottleneck="to_servers",
+    max_client_threads=16,
 )
 # At a fair share a call takes 0.17 s with 300 clients and 0.56 s with 1,000. Fairness needs several.
 LARGE = replace(SMALL, minimum_seconds=2, warmup_seconds=0.6).with_flags(
@@ -71,6 +72,7 @@ def measure_sustained(shape: str, benchmark: Benchmark) -> Table:
     table = Table("300 clients in a closed loop", SUSTAINED_METRICS, add_goodput(rows, message_bytes))
     for label in ("crpc", *variants):
         check_sustained(table, label)
+    table.note_busy_clients()
     return table
 
 

@@ -12,8 +12,6 @@ from ..slo import REPLICATION_BYTES_PER_SECOND
 TARGET_RATE = 5e6
 # The full server's load is this many times that of `fleet`.
 FULL_SCALE = 8
-# Above this, the load generator may be what limits the rate.
-MAX_CLIENT_BUSY_FRACTION = 0.85
 
 
 def scale_fleet(thread_count: int, scale: float) -> Configuration:
@@ -26,14 +24,6 @@ def scale_fleet(thread_count: int, scale: float) -> Configuration:
     )
 
 
-def note_busy_clients(table: Table) -> None:
-    for row in table.rows.values():
-        if row.get_median("client_busy_fraction") > MAX_CLIENT_BUSY_FRACTION:
-            table.notes.append(
-                f"{row.label}: the clients are nearly out of cores, so the rate is a lower bound"
-            )
-
-
 def measure_scaling(benchmark: Benchmark) -> Table:
     thread_counts = [count for count in (1, 2, 4, FULL_SCALE) if count <= benchmark.get_max_server_threads()]
     table = benchmark.measure_slo_rates(
@@ -42,7 +32,7 @@ def measure_scaling(benchmark: Benchmark) -> Table:
     )
     for count in thread_counts[1:]:
         table.check_ratio(f"threads={count}", "threads=1", 0.8 * count)
-    note_busy_clients(table)
+    table.note_busy_clients()
     return table
 
 
@@ -60,7 +50,7 @@ def measure_capacity(handler_us: float, full_thread_count: int, benchmark: Bench
             f"load and target are scaled down to {thread_count}/{full_thread_count}, "
             "because the clients need half of the CPUs"
         )
-    note_busy_clients(table)
+    table.note_busy_clients()
     return table
 
 
