@@ -1,5 +1,6 @@
 find_package(Threads REQUIRED GLOBAL)
 find_package(fmt REQUIRED GLOBAL)
+find_package(Boost 1.74 REQUIRED GLOBAL)
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS
      api/*.cc core/*.cc endpoint/*.cc runtime/*.cc transport/*.cc util/*.cc wire/*.cc)
@@ -7,9 +8,9 @@ add_library(crpc STATIC ${sources})
 add_library(crpc::crpc ALIAS crpc)
 target_compile_features(crpc PUBLIC cxx_std_20)
 target_include_directories(crpc
-  PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>
+  PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
   PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(crpc PUBLIC Threads::Threads PRIVATE fmt::fmt)
+target_link_libraries(crpc PUBLIC Threads::Threads PRIVATE fmt::fmt $<BUILD_INTERFACE:Boost::headers>)
 
 add_subdirectory(crypto)
 add_subdirectory(testing)

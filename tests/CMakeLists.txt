@@ -6,7 +6,8 @@ function(crpc_add_test name)
   file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
   add_executable(${name} ${sources})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name} PRIVATE ${ARGN} crpc::crpc fmt::fmt GTest::gmock GTest::gtest_main)
+  target_link_libraries(${name} PRIVATE ${ARGN} crpc::crpc Boost::headers fmt::fmt
+                                        GTest::gmock GTest::gtest_main)
   gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
 endfunction()
 

@@ -1,0 +1,39 @@
+# Install rules, the CMake and pkg-config packages, and the Debian package.
+include(CMakePackageConfigHelpers)
+include(GNUInstallDirs)
+
+install(TARGETS crpc crpc_testing EXPORT crpcTargets INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(DIRECTORY include/crpc TYPE INCLUDE)
+install(FILES LICENSE TYPE DOC RENAME copyright)
+foreach(program crpc_tool crpc-ledger)
+  if(TARGET ${program})
+    install(TARGETS ${program})
+  endif()
+endforeach()
+
+set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/crpc)
+configure_package_config_file(cmake/crpcConfig.cmake.in package/crpcConfig.cmake
+                              INSTALL_DESTINATION ${package_directory})
+write_basic_package_version_file(package/crpcConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+install(EXPORT crpcTargets NAMESPACE crpc:: DESTINATION ${package_directory})
+install(DIRECTORY ${PROJECT_BINARY_DIR}/package/ cmake/modules DESTINATION ${package_directory})
+
+# Paths relative to the .pc files keep the installed tree relocatable.
+file(RELATIVE_PATH pkg_config_includedir ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "libfmt-dev, libisal-dev, libssl-dev")
+if(CRPC_USE_IPSEC_MB)
+  cmake_path(GET IPSecMB_LIBRARY PARENT_PATH ipsec_mb_directory)
+  set(pkg_config_ipsec_mb_flags "-L${ipsec_mb_directory} -lIPSec_MB")
+  string(APPEND CPACK_DEBIAN_PACKAGE_DEPENDS ", libipsec-mb-dev")
+endif()
+configure_file(cmake/crpc.pc.in pkgconfig/crpc.pc @ONLY)
+configure_file(cmake/crpc-testing.pc.in pkgconfig/crpc-testing.pc @ONLY)
+install(DIRECTORY ${PROJECT_BINARY_DIR}/pkgconfig TYPE LIB)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The crpc authors")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "Static libraries, headers, the crpc tool and the crpc-ledger service.")
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+include(CPack)

@@ -1,0 +1,22 @@
+cmake_minimum_required(VERSION 3.24)
+project(consumer LANGUAGES CXX)
+
+# An application may find the dependencies that it shares with crpc before or after crpc itself.
+find_package(Threads REQUIRED)
+find_package(fmt REQUIRED)
+if(CRPC_GIT_URL)
+  include(FetchContent)
+  FetchContent_Declare(crpc GIT_REPOSITORY ${CRPC_GIT_URL} GIT_TAG ${CRPC_GIT_TAG})
+  FetchContent_MakeAvailable(crpc)
+else()
+  find_package(crpc REQUIRED)
+endif()
+find_package(OpenSSL REQUIRED)
+
+foreach(linkage static shared)
+  string(TOUPPER ${linkage} library_type)
+  add_library(${linkage}_echo ${library_type} echo.cc)
+  target_link_libraries(${linkage}_echo PRIVATE crpc::crpc crpc::testing)
+  add_executable(${linkage}_consumer main.cc)
+  target_link_libraries(${linkage}_consumer PRIVATE ${linkage}_echo)
+endforeach()
