@@ -74,7 +74,7 @@ CLI::App* add_load_command(CLI::App& parent, LoadCommand& command) {
       *parent.add_subcommand("load", "Generate calls, verify every response and report rates and latency");
   add_load_flags(app, command);
   add_number_flag(app, "--slots", command.slot_count, 1, 4096,
-                  "Slots per session; default 32, or enough for --depth")
+                  "Slots per session; default 32, or enough for the load")
       ->default_str("");
   add_number_flag(app, "--credits", command.credit_count, 1, 65535,
                   "Credits per session; default the library's")

@@ -4,8 +4,6 @@ namespace ledger {
 
 /// A full batch fits one datagram at an MTU of 1,500.
 constexpr std::size_t kMaxBatchRecords = 64;
-/// A batch that is not full leaves only while fewer than this are outstanding (journal/replication.md).
-constexpr std::size_t kPipelineDepth = 2;
 constexpr std::uint32_t kMaxOutstandingBatches = 512;
 constexpr crpc::Duration kRetryDelay = std::chrono::milliseconds(5);
 
@@ -40,9 +38,7 @@ CommitStream::Batch* CommitStream::allocate_batch() {
 
 // A task instead of an immediate flush, so that the calls of one receive batch share a commit.
 void CommitStream::schedule_flush() {
-  if (is_flush_scheduled_ || outstanding_batch_count_ >= kPipelineDepth || open_batch_->records.empty())
-    return;
-  is_flush_scheduled_ = true;
+  if (std::exchange(is_flush_scheduled_, true)) return;
   endpoint_.schedule_task({}, [this] {
     is_flush_scheduled_ = false;
     if (!open_batch_->records.empty()) flush_open_batch();
@@ -75,7 +71,6 @@ void CommitStream::complete_batch(Batch& batch, crpc::Status status) {
   batch.replies.clear();
   free_batches_.push_back(&batch);
   --outstanding_batch_count_;
-  schedule_flush();
 }
 
 }  // namespace ledger
