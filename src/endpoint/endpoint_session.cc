@@ -28,7 +28,8 @@ CallResult EndpointSession::call_blocking(const Submission& submission, const Ca
   }
   std::optional<CallResult> result;
   submit_call(submission, options, [&result](const CallResult& completed) { result.emplace(completed); });
-  while (!result) loop_->run_once(Duration::max());
+  EventLoop* const loop = loop_;  // A callback may destroy the last handle of this session.
+  while (!result) loop->run_once(Duration::max());
   return *result;
 }
 

@@ -65,7 +65,6 @@ class BlockPool {
 
   static constexpr std::size_t kMaxBlockBytes = std::size_t{1} << 30;
 
- private:
   // Recycling would hide a use after free from AddressSanitizer.
 #if defined(__SANITIZE_ADDRESS__) || CRPC_HAS_FEATURE(address_sanitizer)
   static constexpr bool kIsCaching = false;
@@ -73,6 +72,7 @@ class BlockPool {
   static constexpr bool kIsCaching = true;
 #endif
 
+ private:
   struct FreeBlock {
     FreeBlock* next;
   };

@@ -160,6 +160,12 @@ TEST_F(CompletionTest, CallOutlivesSessionHandleAndConnectionThenCloses) {
   EXPECT_EQ(get_server_statistics().server_sessions, 0U);
 }
 
+TEST_F(CompletionTest, CallbackMayDestroySessionHandleDuringBlockingCall) {
+  start_nodes();
+  session.call(kEcho, ByteView(), {.timeout = 0s}, [&](const CallResult& /*result*/) { session = {}; });
+  EXPECT_THAT(session.call_blocking(kEcho, as_bytes("a")), HasResponse("a"));
+}
+
 TEST_F(CompletionTest, ThrowingCallbackIsLoggedAndAffectsNoOtherCall) {
   start_nodes();
   session.call(kEcho, ByteView(), {}, [](const CallResult& /*result*/) { throw Error("invalid state"); });

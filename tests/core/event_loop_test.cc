@@ -1,6 +1,7 @@
 #include <poll.h>
 #include <thread>
 #include "core/simulation_fixture.h"
+#include "util/block_pool.h"
 
 namespace crpc::test {
 
@@ -24,6 +25,7 @@ class EventLoopTest : public ::testing::Test {
 };
 
 TEST_F(EventLoopTest, SmallCallsDoNotAllocateInSteadyState) {
+  if (!detail::BlockPool::kIsCaching) GTEST_SKIP() << "blocks are not recycled under AddressSanitizer";
   endpoint.register_method(kEcho, [](ServerCall call) { call.respond(call.request()); });
   const std::string payload = make_payload(1400);
   std::size_t success_count = 0;

@@ -168,8 +168,10 @@ TEST_F(ForgeryTest, ForgedNoticesAndInsecureWelcomeFailNoCall) {
   const auto deliver_notices = [&] {
     for (std::uint8_t reason = 0; reason < 8; ++reason) {
       for (const detail::KeyId id : {key_id, detail::kInsecureKeyId}) {
-        const detail::Notice notice{
-            {DatagramType::kNotice, id}, welcome.handshake, detail::NoticeReason{reason}, 1};
+        const detail::Notice notice{{DatagramType::kNotice, id},
+                                    welcome.handshake,
+                                    detail::NoticeReason{reason},
+                                    (std::uint64_t{key_id} << 32) | 1};
         datagram.bytes = seal_control(notice, Credentials::make_insecure());
         if (id == detail::kInsecureKeyId && notice.reason == detail::NoticeReason::kKeyNotAccepted) {
           deliver_datagram(datagram);
