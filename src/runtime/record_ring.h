@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -61,8 +62,15 @@ class RecordRing {
   template <class Function>
   std::size_t consume_records(std::size_t max_count, Function consume) {
     std::uint64_t position = get_read_position();
+    const std::uint64_t end_position = get_write_position();
+    std::uint64_t prefetch_position = position;
     std::size_t count = 0;
-    for (; count < max_count; ++count) {
+    for (; count < max_count && position != end_position; ++count) {
+      // The cells are in a producer's cache, and each header gives the position of the next.
+      for (; prefetch_position < std::min(end_position, position + kPrefetchBytes);
+           prefetch_position += kCellBytes) {
+        __builtin_prefetch(get_cell(prefetch_position), 1);
+      }
       Cell* cell = get_cell(position);
       const std::uint64_t bytes = std::atomic_ref(cell->committed_bytes).load(std::memory_order_acquire);
       if (bytes == 0) break;
@@ -78,6 +86,7 @@ class RecordRing {
  private:
   static constexpr std::size_t kCellBytes = 64;
   static constexpr std::size_t kHeaderBytes = sizeof(std::uint64_t);
+  static constexpr std::size_t kPrefetchBytes = 2048;
   static constexpr std::uint64_t kClosedFlag = std::uint64_t{1} << 63;
 
   /// One cache line. `committed_bytes` is a header only in the first cell of a record.
