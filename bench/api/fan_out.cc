@@ -42,7 +42,8 @@ class ServerThread {
     });
   }
   ~ServerThread() {
-    thread_ = {};
+    thread_.request_stop();
+    thread_.join();
     close(epoll_descriptor_);
   }
 
@@ -56,8 +57,8 @@ class ServerThread {
 
 /// The verified calls that completed on this thread, timed from their scheduled arrival.
 crpc::LatencyHistogram& get_thread_latency() {
-  thread_local const auto latency = std::make_unique<crpc::LatencyHistogram>();
-  return *latency;
+  thread_local crpc::LatencyHistogram latency;
+  return latency;
 }
 
 struct ProducerTotals {

@@ -9,12 +9,34 @@
 #include "endpoint/environment.h"
 
 namespace crpc::detail {
+namespace {
+
+/// Holds the last thread that destroyed its own owner. Each such thread joins the one before it, and the
+/// process joins the last at exit, so that none runs while the crypto library is torn down.
+class OrphanedThread {
+ public:
+  ~OrphanedThread() {
+    std::jthread last_thread = exchange_thread({});
+    if (last_thread.get_id() == std::this_thread::get_id()) last_thread.detach();
+  }
+
+  std::jthread exchange_thread(std::jthread thread) {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(thread_, std::move(thread));
+  }
+
+ private:
+  std::mutex mutex_;
+  std::jthread thread_;
+};
+
+}  // namespace
 
 EndpointThread::EndpointThread(const EndpointOptions& options, Environment&& environment)
     : endpoint_(std::make_unique<Endpoint>(options, std::move(environment))) {}
 
 void EndpointThread::start(const std::string& name, std::optional<int> cpu) {
-  thread_ = std::thread([self = shared_from_this()] { self->run_event_loop(); });
+  thread_ = std::jthread([self = shared_from_this()] { self->run_event_loop(); });
   pthread_setname_np(thread_.native_handle(), name.c_str());
   if (!cpu) return;
   cpu_set_t cpu_set;
@@ -37,7 +59,8 @@ void EndpointThread::join() {
   if (!thread_.joinable()) {
     destroy_endpoint();
   } else if (is_current()) {
-    thread_.detach();
+    static OrphanedThread orphaned_thread;
+    previous_orphaned_thread_ = orphaned_thread.exchange_thread(std::move(thread_));
   } else {
     thread_.join();
   }
@@ -60,10 +83,11 @@ void EndpointThread::wake_endpoint() {
 }
 
 void EndpointThread::run_event_loop() {
-  current_ = this;
+  current_thread = this;
   while (is_running_) run_iteration();
   finish_work();
   destroy_endpoint();
+  if (previous_orphaned_thread_.joinable()) previous_orphaned_thread_.join();
 }
 
 void EndpointThread::destroy_endpoint() {

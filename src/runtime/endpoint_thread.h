@@ -23,8 +23,8 @@ class EndpointThread : public std::enable_shared_from_this<EndpointThread> {
   virtual ~EndpointThread() = default;
 
   /// True if the calling thread runs any event loop, and therefore must not block.
-  static bool is_any_current() { return current_ != nullptr || Endpoint::get_current() != nullptr; }
-  bool is_current() const { return current_ == this; }
+  static bool is_any_current() { return current_thread != nullptr || Endpoint::get_current() != nullptr; }
+  bool is_current() const { return current_thread == this; }
 
   /// For the thread itself, or for the owner before start.
   Endpoint& get_endpoint() { return *endpoint_; }
@@ -33,7 +33,7 @@ class EndpointThread : public std::enable_shared_from_this<EndpointThread> {
   void start(const std::string& name, std::optional<int> cpu);
   /// Ends the thread after the tasks that were posted before.
   void request_stop();
-  /// Waits until the endpoint is destroyed. On the thread itself it detaches instead.
+  /// Waits until the endpoint is destroyed. On the thread itself it returns at once.
   void join();
 
   /// Returns false after request_stop. Otherwise `task` runs, in order, if the thread is ever started.
@@ -50,7 +50,7 @@ class EndpointThread : public std::enable_shared_from_this<EndpointThread> {
   void run_event_loop();
   void destroy_endpoint();
 
-  static inline thread_local const EndpointThread* current_ = nullptr;
+  static inline thread_local const EndpointThread* current_thread = nullptr;
 
   /// Guards the next three members against other threads.
   mutable std::mutex mutex_;
@@ -60,7 +60,8 @@ class EndpointThread : public std::enable_shared_from_this<EndpointThread> {
 
   bool is_running_ = true;
   bool is_joined_ = false;
-  std::thread thread_;
+  std::jthread thread_;
+  std::jthread previous_orphaned_thread_;
 };
 
 }  // namespace crpc::detail

@@ -29,6 +29,7 @@ class RecordRing {
 
   std::size_t get_capacity_bytes() const { return capacity_bytes_; }
 
+  /// `record_bytes` is at most kMaxRecordBytes.
   /// A successful reservation is sequentially consistent with get_write_position.
   Reservation reserve_record(std::size_t record_bytes) {
     const std::uint64_t reserved_bytes = (kHeaderBytes + record_bytes + kCellBytes - 1) & ~(kCellBytes - 1);

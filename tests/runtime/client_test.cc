@@ -73,6 +73,7 @@ TEST_F(ClientTest, ConcurrentCallersShareOneConnectionAndGetTheirOwnResponses) {
   create_server({.thread_count = 2, .faults = faults});
   start_and_connect({.thread_count = 3, .faults = faults});
   std::vector<std::jthread> callers;
+  callers.reserve(4);
   for (int caller_index = 0; caller_index < 4; ++caller_index) {
     callers.emplace_back([&, caller_index] {
       const Session own_session = client->open_session(server->get_local_address());

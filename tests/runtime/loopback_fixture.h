@@ -1,7 +1,9 @@
 #pragma once
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <mutex>
@@ -52,6 +54,13 @@ template <class Predicate>
     std::this_thread::sleep_for(200us);
   }
   return true;
+}
+
+/// Returns an address that this process can bind again after closing it. A port from port 0 would not do:
+/// any other socket may receive it meanwhile. The process id makes the loopback address unique.
+inline std::string get_restartable_address() {
+  const pid_t id = getpid();
+  return fmt::format("127.{}.{}.{}:17400", 64 + (id >> 16), (id >> 8) & 255, id & 255);
 }
 
 /// Collects values from any thread.

@@ -9,7 +9,7 @@ namespace {
 class OperationsTest : public LoopbackTest {
  protected:
   void start_load() {
-    create_server({.thread_count = 2});
+    create_server({.listen = get_restartable_address(), .thread_count = 2});
     server->start();
     for (int index = 0; index < 6; ++index) {
       if (index % 2 == 0) load_clients.emplace_back(ClientOptions{.credentials = key});

@@ -32,10 +32,12 @@ TEST_F(ServerTest, SpreadsClientsOverThreadsAndSumsTheirStatistics) {
   create_server({.thread_count = 3});
   server->start();
   std::deque<Client> clients;
+  std::vector<Session> sessions;  // A client closes a connection that has no session.
   for (int index = 0; index < 12; ++index) {
     session =
         clients.emplace_back(ClientOptions{.credentials = key}).open_session(server->get_local_address());
     ASSERT_THAT(call_text(kEcho, "spread"), HasResponse("spread"));
+    sessions.push_back(session);
   }
   std::size_t used_thread_count = 0;
   server->run_on_endpoints([&](Endpoint& endpoint, std::size_t) {
@@ -82,7 +84,7 @@ TEST_F(ServerTest, HandlerMakesNestedCallThroughItsEndpoint) {
 
 TEST_F(ServerTest, RepliesFromOtherThreadsRaceWithDestructionAndReset) {
   for (int round = 0; round < 10; ++round) {
-    create_server({.thread_count = 2});
+    create_server({.listen = get_restartable_address(), .thread_count = 2});
     start_and_connect();
     for (int index = 0; index < 32; ++index) submit_text(kDefer, "old");
     std::vector<ServerCall> calls = deferred_calls.take_values(32);
@@ -107,7 +109,7 @@ TEST_F(ServerTest, RepliesFromOtherThreadsRaceWithDestructionAndReset) {
 }
 
 TEST_F(ServerTest, ClientsOfEveryThreadRecoverFromRestartWithOtherPorts) {
-  create_server({.thread_count = 4});
+  create_server({.listen = get_restartable_address(), .thread_count = 4});
   server->start();
   std::deque<Client> clients;
   std::vector<Session> sessions(4);
