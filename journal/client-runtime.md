@@ -1,0 +1,82 @@
+# Handing calls between threads in Client and Server
+
+## Problem
+
+A client machine issues 3.3M calls/s to 400 servers on at most 12 cores: 3.6 us of CPU per call, most of which the kernel
+needs. A connection per application thread would undo batching, so calls must cross to the thread that owns the connection.
+The floor for that is moving the call's cache lines once: three for a 32 B request, eleven for 512 B.
+
+All figures are from `crpc-bench-api` on six vCPUs of a 32-vCPU AMD EPYC virtual machine whose load average was 20 to 30.
+Variants ran alternately, and every run is listed. Differences under about 30% in a rate are noise. The commit "Add
+experiment switches for Client and worker hand-off" (bbbd044) has the variants that were dropped.
+
+## Submission
+
+| Option | 512 in flight, 32 B, M calls/s | Fan-out to 66 servers, 550k calls/s offered |
+|---|---|---|
+| `Endpoint::post_task` per call: mutexes and three allocations | 2.2, 2.3, 2.4 | 56k, 108k, 123k verified, the rest failed; producer 0.6 cores |
+| Multi-producer byte ring, one compare-and-swap per call | 1.5, 2.7, 2.9 | 549k, 550k, 551k, no error; producer 0.3 cores |
+
+The closed loop hid the difference and the open loop showed it. Why the task queue collapsed so far was not analyzed.
+
+The ring has variable-size records, because fixed slots for a whole datagram would be 1.7 KB each. A ring per producer would
+save the compare-and-swap, but was not built: a single order lets `cancel`, `close` and the release of a session be ordinary
+tasks that first drain the ring to a recorded position. They therefore work when the ring is full, and a record needs no
+reference count on its session. The price is that a producer preempted between reservation and commit delays later records.
+
+A profile at 1.6M calls/s put 29% of the endpoint thread's user time in `memmove`, which is where it first reads the
+producer's cache lines. Prefetching 2 KB ahead, by itself:
+
+| | Without | With |
+|---|---|---|
+| 512 in flight, 32 B, M calls/s | 3.0, 3.1, 3.1, 3.5, 3.8 | 3.9, 4.3, 4.5, 5.1, 5.6 |
+| 64 in flight, 512 B, M calls/s | 0.81, 0.83, 0.86, 0.90, 1.27 | 0.96, 0.98, 1.01, 1.23, 1.43 |
+| Saturated fan-out, 2 endpoint threads, M calls/s | 2.0, 2.3, 2.4, 2.4, 2.9 | 2.3, 2.5, 2.5, 2.5, 2.5 |
+
+## Waiting
+
+p50 in us with one call in flight.
+
+| Blocking caller | Six cores | Everything on one core |
+|---|---|---|
+| Futex only | 45.6, 46.1, 47.1 | 27.4, 27.4, 27.9 |
+| Always spin 100 us first | not measured | 129, 129, 129 |
+| Spin 100 us, skipping exponentially more spins after each failure (chosen) | 12.7, 13.7, 17.7 | 23.0, 28.2, 28.2 |
+
+| Worker pool | p50 | 512 in flight, M calls/s |
+|---|---|---|
+| Condition variable only | 41.5, 46.1, 46.6 | 0.66, 0.82, 1.17 |
+| One idle worker spins 50 us, adaptively (chosen) | 22.0, 22.5, 23.0 | 0.47, 0.56, 0.95; later 0.65, 0.72, 1.06 |
+| 100 `try_lock` attempts before each lock | 44.0, 45.1, 46.1 | 0.51, 0.63, 0.64 |
+| Both | 20.7, 21.2, 22.8 | 0.56, 0.63, 2.64 |
+
+Wrong guesses:
+
+- Spinning on the worker queue's mutex was expected to raise the pipelined rate. It did not. The profile is led by futex
+  wake-ups and context switches. The pool is for handlers that block, so it keeps one plain queue.
+- A 20 us idle spin in the Client's own loop gained nothing (blocking p50 14.0, 14.0, 17.2 with it), because
+  `Endpoint::run_once` already spins. On one core it raised p99 from 57-89 us to 101-103 us. It was removed.
+
+## Result against the target
+
+One producer and two endpoint threads, 32 to 512 B, no loss, no failed call. The servers shared three threads, so the latency
+includes their queueing.
+
+| Servers | Calls/s | Client cores | Calls per datagram | p50, ms | p99, ms |
+|---|---|---|---|---|---|
+| 66 | 550k (the target's rate per server) | 2.2 to 2.3 | 2.1 to 2.5 | 0.36, 0.40, 0.45 | 1.0, 1.4, 3.0 |
+| 66 | 1.1M | 2.3 to 2.4 | 3.5 to 3.6 | 0.54, 0.61, 0.61 | 2.3, 4.7, 4.7 |
+| 400 | 550k | 2.4 | 2.8 | 1.5, 1.6, 1.6 | 3.1, 3.9, 4.1 |
+| 400 | 1.1M | 2.4 to 2.5 | 3.8 to 3.9 | 2.8, 2.8, 3.6 | 16, 17, 24 |
+
+The target is 275k calls/s per core, and 1.1M calls/s is 447k to 482k. Endpoint threads look fully busy at every rate,
+because spare time becomes smaller datagrams and polling, so CPU time at a low rate says little about capacity. The full 3.3M
+calls/s was not run, and a p99 of 1 ms was not shown.
+
+## Failures found by the tests
+
+- A callback that destroyed its own Client left a detached thread, which ThreadSanitizer caught freeing OpenSSL objects
+  during process exit. Such threads are now joined at exit.
+- GCC 12 destroys the members of a braced `CallOptions` twice inside a `co_await` expression, a use after free with
+  `on_resolution`. Designated initializers need an aggregate, so the user guide gives the workaround.
+- Clang 14 cannot compile a coroutine with `-fsanitize=function`.
