@@ -132,8 +132,10 @@ void CallHistory::record_resolution(CallRecord& call, const CallResult& result) 
                        to_string(result.execution));
   cluster_.require(call.is_resolution_pending(), "resolution",
                    "call {} was resolved twice or without an unknown completion", call.index);
-  cluster_.require(result.execution != Execution::kUnknown || cluster_.may_lose_connections, "resolution",
-                   "call {} stays unknown although no fault could end its connection", call.index);
+  cluster_.require(result.execution != Execution::kUnknown || cluster_.may_lose_connections ||
+                       !call.session->client.is_alive(),
+                   "resolution", "call {} stays unknown although no fault could end its connection",
+                   call.index);
   check_execution(call, result);
   call.resolution = {result.status, result.execution};
 }
@@ -238,7 +240,9 @@ bool CallHistory::is_status_justified(const CallRecord& call, const CallResult& 
     case Status::kSessionReset:
       return cluster_.may_lose_connections;
     case Status::kServerRestarted:
-      return session.server->generation > 0 || cluster_.has_misrouted;
+      // A restart after a complete drain fails only the calls of pinned sessions, as not executed.
+      return (session.server->generation > 0 || cluster_.has_misrouted) &&
+             (cluster_.may_lose_connections || (is_refused && session.options.pin_incarnation));
     case Status::kClosed:
       return session.is_closed || !session.client.is_alive();
     case Status::kAuthenticationFailed:

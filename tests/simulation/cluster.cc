@@ -44,6 +44,13 @@ testing::HardwareOptions draw_hardware(Random& random) {
 
 }  // namespace
 
+bool Machine::is_drained() const {
+  for (std::size_t thread_index = 0; is_draining && thread_index < options.thread_count; ++thread_index) {
+    if (!node->get_endpoint(thread_index).is_drained()) return false;
+  }
+  return is_draining;
+}
+
 Cluster::Cluster(std::uint64_t seed, std::FILE* trace_file)
     : random(seed),
       server_count(random.draw_value<std::size_t>({1, 1, 2, 3})),
@@ -109,7 +116,7 @@ void Cluster::start_machines(const std::function<void(Machine&, Endpoint&)>& on_
 void Cluster::terminate_process(Machine& machine, bool is_crash) {
   if (!machine.node->is_running()) return;
   write_trace("m{} {}", machine.index, is_crash ? "crashes" : "exits");
-  may_lose_connections = true;
+  if (is_crash || !machine.is_drained()) may_lose_connections = true;
   ++machine.generation;
   machine.is_draining = false;
   if (is_crash) {

@@ -27,6 +27,8 @@ struct Machine {
   Duration clock_offset{};
   /// The local time at the end of the last pause or clock jump.
   TimePoint stall_end;
+
+  bool is_drained() const;
 };
 
 /// The randomly configured machines of one seed, and its result.
@@ -88,6 +90,8 @@ class Cluster {
   /// Set when a datagram first reaches the wrong machine. Servers share their key and have no identity,
   /// so its answer counts as that of the addressed server.
   bool has_misrouted = false;
+  /// Set when a copy of a HELLO first has another source address, to which its connection then answers.
+  bool has_changed_hello_source = false;
   testing::Simulation simulation;
 
  private:

@@ -75,7 +75,7 @@ void FaultInjector::end_faults() {
     }
     if (cluster_.may_fail_authentication) machine.node->set_credentials(*machine.options.credentials);
     resume_process(machine);
-    if (machine.is_draining) cluster_.terminate_process(machine, false);
+
     if (!machine.node->is_running()) machine.node->start();
   }
 }
@@ -157,6 +157,7 @@ void FaultInjector::inject_late_duplicates(Machine& /*machine*/) {
 void FaultInjector::inject_altered_duplicate(Machine& machine) {
   if (recording_.empty()) return;
   RecordedDatagram datagram = draw_recent_datagram();
+  const Address original_source = datagram.source;
   switch (random_.draw_index(3)) {
     case 0:
       std::swap(datagram.source, datagram.destination);
@@ -167,6 +168,10 @@ void FaultInjector::inject_altered_duplicate(Machine& machine) {
 
     default:
       datagram.bytes.resize(random_.draw_index(datagram.bytes.size() + 8));
+  }
+  if (datagram.source != original_source && has_type(datagram.bytes, detail::DatagramType::kHello)) {
+    cluster_.has_changed_hello_source = true;
+    cluster_.may_lose_connections = true;
   }
   cluster_.simulation.inject_datagram({datagram.source, datagram.destination, datagram.bytes});
 }
@@ -216,8 +221,18 @@ void FaultInjector::inject_drain(Machine& /*machine*/) {
   for (std::size_t index = 0; index < server.options.thread_count; ++index) {
     server.node->get_endpoint(index).start_drain();
   }
+  restart_after_drain(server);
+}
+
+void FaultInjector::restart_after_drain(Machine& server) {
   schedule_recovery([this, &server] {
-    if (server.is_draining) restart_process(server, false);
+    if (!server.is_draining) return;
+    if (server.is_drained()) cluster_.count_event("cluster", "completed_drain");
+    if (server.is_drained() || (cluster_.may_lose_connections && random_.draw_event(0.5))) {
+      restart_process(server, false);
+    } else {
+      restart_after_drain(server);
+    }
   });
 }
 

@@ -40,6 +40,7 @@ class FaultInjector {
   const RecordedDatagram& draw_recent_datagram();
   void replay_datagrams(const std::function<bool(const RecordedDatagram&)>& is_selected);
   void restart_process(Machine& machine, bool is_crash);
+  void restart_after_drain(Machine& server);
   void resume_process(Machine& machine);
 
   void inject_light_loss(Machine& machine) { set_link_faults(machine, draw_faulty_link(0.03)); }

@@ -15,7 +15,9 @@ bool is_usable(const SessionRecord& session) {
 }  // namespace
 
 LivenessChecker::LivenessChecker(Cluster& cluster, CallHistory& history, Workload& workload)
-    : cluster_(cluster), history_(history), workload_(workload) {
+    : cluster_(cluster), history_(history), workload_(workload), recovery_timeout_(kRecoveryTimeout) {
+  // If the WELCOME of such a HELLO reaches the client, only give_up_timeout ends that connection.
+  if (cluster.has_changed_hello_source) recovery_timeout_ += Tuning{}.give_up_timeout;
   for (const Machine& machine : cluster.machines) {
     longest_idle_timeout_ = std::max(longest_idle_timeout_, machine.options.tuning.idle_timeout);
   }
@@ -33,18 +35,29 @@ void LivenessChecker::wait_for_zero(std::initializer_list<Gauge> gauges, Duratio
   }
 }
 
+void LivenessChecker::check_drains_finish() {
+  for (Machine& machine : cluster_.machines) {
+    if (!machine.is_draining) continue;
+    const bool is_drained = cluster_.run_until([&] { return machine.is_drained(); },
+                                               2 * longest_idle_timeout_ + recovery_timeout_);
+    cluster_.require(is_drained, "liveness", "the drain of m{} does not finish", machine.index);
+    cluster_.terminate_process(machine, false);
+    machine.node->start();
+  }
+}
+
 void LivenessChecker::check_calls_finish() {
-  if (!cluster_.run_until([&] { return history_.find_unfinished_call() == nullptr; }, kRecoveryTimeout)) {
+  if (!cluster_.run_until([&] { return history_.find_unfinished_call() == nullptr; }, recovery_timeout_)) {
     const CallRecord& call = *history_.find_unfinished_call();
     cluster_.require(false, "liveness", "call {} has no {} {} s after the last fault", call.index,
-                     call.completion ? "resolution" : "completion", kRecoveryTimeout / 1s);
+                     call.completion ? "resolution" : "completion", recovery_timeout_ / 1s);
   }
   wait_for_zero({{"queued_calls", &Statistics::queued_calls},
                  {"queued_bytes", &Statistics::queued_bytes},
                  {"slots_in_use", &Statistics::slots_in_use},
                  {"shared_credits_in_use", &Statistics::shared_credits_in_use},
                  {"deferred_calls", &Statistics::deferred_calls}},
-                kRecoveryTimeout);
+                recovery_timeout_);
   cluster_.require(cluster_.run_until([&] { return workload_.get_capacity_waiter_count() == 0; }, 1s),
                    "capacity", "a notify_on_capacity callback did not run although the queues are empty");
   wait_for_free_server_memory();
@@ -52,8 +65,11 @@ void LivenessChecker::check_calls_finish() {
 
 void LivenessChecker::wait_for_free_server_memory() {
   // The responses of a lost connection are freed when it expires; any other is acknowledged before that.
+  const bool may_need_expiry = cluster_.may_lose_connections ||
+                               std::any_of(cluster_.machines.begin(), cluster_.machines.end(),
+                                           [](const Machine& machine) { return machine.generation > 0; });
   wait_for_zero({{"server_memory_bytes", &Statistics::server_memory_bytes}},
-                cluster_.may_lose_connections ? 2 * longest_idle_timeout_ + kRecoveryTimeout : 2s);
+                may_need_expiry ? 2 * longest_idle_timeout_ + recovery_timeout_ : 2s);
 }
 
 void LivenessChecker::check_new_calls_succeed() {
@@ -71,8 +87,8 @@ void LivenessChecker::check_new_calls_succeed() {
       if (session.server->options.limits.max_server_memory_bytes < Limits{}.max_server_memory_bytes) {
         wait_for_free_server_memory();
       }
-      const CallRecord& call = workload_.submit_call(session, plan, {.timeout = kRecoveryTimeout});
-      cluster_.run_until([&] { return call.completion.has_value(); }, 2 * kRecoveryTimeout);
+      const CallRecord& call = workload_.submit_call(session, plan, {.timeout = recovery_timeout_});
+      cluster_.run_until([&] { return call.completion.has_value(); }, 2 * recovery_timeout_);
       if (&plan != plans.data()) check_call_succeeded(call);
     }
   }
@@ -103,7 +119,7 @@ void LivenessChecker::check_resources_return() {
                  {"server_connections", &Statistics::server_connections},
                  {"server_sessions", &Statistics::server_sessions},
                  {"server_memory_bytes", &Statistics::server_memory_bytes}},
-                2 * longest_idle_timeout_ + kRecoveryTimeout);
+                2 * longest_idle_timeout_ + recovery_timeout_);
   cluster_.run_for(10s);
   const std::uint64_t poll_count = cluster_.simulation.get_statistics().poll_count;
   cluster_.run_for(100s);

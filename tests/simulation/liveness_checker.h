@@ -9,6 +9,8 @@ class LivenessChecker {
  public:
   LivenessChecker(Cluster& cluster, CallHistory& history, Workload& workload);
 
+  /// Every drain finishes. The drained servers are then restarted.
+  void check_drains_finish();
   /// Every call, even one without a timeout, completes and is resolved. Slots and credits return.
   void check_calls_finish();
   /// Every open session, and a new one from every machine to every server, can make calls.
@@ -26,6 +28,7 @@ class LivenessChecker {
   Cluster& cluster_;
   CallHistory& history_;
   Workload& workload_;
+  Duration recovery_timeout_;
   Duration longest_idle_timeout_{};
 };
 

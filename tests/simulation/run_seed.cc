@@ -78,6 +78,7 @@ SeedResult run_seed(std::uint64_t seed, std::FILE* trace) {
   injector.end_faults();
 
   LivenessChecker liveness(cluster, history, workload);
+  liveness.check_drains_finish();
   liveness.check_calls_finish();
   liveness.check_new_calls_succeed();
   liveness.check_resources_return();

@@ -43,8 +43,11 @@ void WireChecker::check_sent_datagram(const testing::Datagram& datagram) {
   std::uint64_t& digest = cluster_.result.digest;
   digest = (digest ^ time) * 0x100000001b3 + std::hash<std::string_view>()(as_text(datagram.bytes.last(16)));
 
-  const std::uint32_t mtu = std::min(cluster_.get_machine(datagram.source).options.tuning.mtu,
-                                     cluster_.get_machine(datagram.destination).options.tuning.mtu);
+  std::uint32_t mtu = cluster_.get_machine(datagram.source).options.tuning.mtu;
+  // After a misrouted HELLO, the agreed value may be that of another server.
+  if (!cluster_.has_misrouted) {
+    mtu = std::min(mtu, cluster_.get_machine(datagram.destination).options.tuning.mtu);
+  }
   cluster_.require(datagram.bytes.size() + kIpv4AndUdpHeaderBytes <= mtu, "mtu",
                    "a datagram of {} bytes exceeds the MTU of {}", datagram.bytes.size(), mtu);
   if (has_type(datagram.bytes, DatagramType::kClientData) ||
