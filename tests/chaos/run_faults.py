@@ -23,7 +23,7 @@ REQUIRED_COUNTS = """
     status_ok status_timeout status_server_restarted outcomes_unknown outcomes_not_executed resolved_executed
     resolved_not_executed deadlines_reached retransmitted_requests late_copies partition_drops reset_datagrams
     pending_frames fragmented_responses slot_limit_reached credit_limit_reached bulk_calls_ok clients_killed
-    updates_verified_after_restart""".split()
+    copies_after_cancel updates_verified_after_restart""".split()
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -54,6 +54,8 @@ void ConnectionAuditor::audit_client_payload(std::uint64_t packet_number, std::s
         read_client_key(reader);
         break;
       case kCancel:
+        ++context_.cancel_frame_count;
+        [[fallthrough]];
       case kRelease:
         if (Call* call = read_client_key(reader)) release_credits(*call);
         break;

@@ -23,6 +23,7 @@ struct AuditContext {
   std::uint32_t max_credits = 65535;
 
   TimePoint now;
+  std::uint64_t cancel_frame_count = 0;
   Findings findings;
   std::vector<WireEvent> events;
   std::map<std::uint64_t, std::uint16_t> incarnation_indexes;

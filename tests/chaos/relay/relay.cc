@@ -10,8 +10,8 @@ namespace {
 
 constexpr int kMaxTrainsPerSocket = 32;
 constexpr double kReplayProbability = 0.002;
-/// Higher, because the first copy of a request that arrives after its CANCEL tests that refusals are sticky.
 constexpr double kPartitionedReplayProbability = 0.5;
+constexpr std::size_t kMaxHeldTrains = 128;
 constexpr std::uint64_t kMaxReplayDelayMs = 1500;
 
 sockaddr_in make_address(const std::string& ip, std::uint16_t port) {
@@ -147,12 +147,7 @@ bool Relay::mirror_port(Link& link, std::uint16_t port) {
   const sockaddr_in server_address = make_address(server_ip_, port);
   const int socket =
       open_socket(make_address(link.ip, port), [=, this, &link](const sockaddr_in& source, Train train) {
-        Flow& flow = find_or_create_flow(link, source);
-        flow.is_connected = true;
-        audit_train(flow, train);
-        forward_train(train, link.drops_to_server, [&flow, server_address](Train copy) {
-          send_train(flow.upstream_socket, server_address, copy);
-        });
+        forward_to_server(link, find_or_create_flow(link, source), server_address, train);
       });
   if (socket >= 0) link.sockets_by_port[port] = socket;
   return socket >= 0;
@@ -172,6 +167,31 @@ Relay::Flow& Relay::find_or_create_flow(Link& link, const sockaddr_in& client_ad
                       });
       });
   return flow;
+}
+
+void Relay::forward_to_server(Link& link, Flow& flow, const sockaddr_in& server_address, Train train) {
+  flow.is_connected = true;
+  const std::uint64_t previous_cancel_count = context_.cancel_frame_count;
+  audit_train(flow, train);
+  const auto deliver = [&flow, server_address](Train copy) {
+    send_train(flow.upstream_socket, server_address, copy);
+  };
+  forward_train(train, link.drops_to_server, deliver);
+  if (link.drops_to_server) {
+    if (flow.held_trains.size() == kMaxHeldTrains) flow.held_trains.pop_front();
+    flow.held_trains.emplace_back([=, bytes = std::string(train.bytes)] {
+      deliver({bytes, train.segment_bytes});
+    });
+  } else if (context_.cancel_frame_count != previous_cancel_count) {
+    release_held_trains(flow);
+  }
+}
+
+void Relay::release_held_trains(Flow& flow) {
+  for (; !flow.held_trains.empty(); flow.held_trains.pop_front()) {
+    flow.held_trains.front()();
+    ++context_.findings.counts["copies_after_cancel"];
+  }
 }
 
 void Relay::deliver_to_client(Link& link, Flow& flow, std::uint16_t server_port, Train train) {

@@ -47,6 +47,8 @@ class Relay {
     int upstream_socket;
     FlowAuditor auditor;
     bool is_connected = true;
+    /// Sends the trains that a partition dropped. See release_held_trains.
+    std::deque<std::function<void()>> held_trains;
   };
 
   struct Link {
@@ -68,6 +70,10 @@ class Relay {
   /// Returns false if the port is in use.
   bool mirror_port(Link& link, std::uint16_t port);
   Flow& find_or_create_flow(Link& link, const sockaddr_in& client_address);
+  void forward_to_server(Link& link, Flow& flow, const sockaddr_in& server_address, Train train);
+  /// Delivers dropped requests directly after their CANCEL. Any later, the server's packet window or a new
+  /// call on the slot would reject them, and hide a refusal that is not sticky.
+  void release_held_trains(Flow& flow);
   void deliver_to_client(Link& link, Flow& flow, std::uint16_t server_port, Train train);
   /// Delivers `train` unless `is_partitioned`, and sometimes schedules a late copy.
   template <class Deliver>
