@@ -25,7 +25,7 @@ class [[nodiscard]] CallAwaitable {
         storage_(std::move(storage)),
         options_(std::move(options)) {}
 
-  static bool await_ready() noexcept { return false; }
+  bool await_ready() const noexcept { return false; }
   bool await_suspend(std::coroutine_handle<> coroutine);
   CallResult await_resume() const { return *result_; }
 

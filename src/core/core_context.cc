@@ -21,7 +21,7 @@ CoreContext::CoreContext(const EndpointOptions& endpoint_options, Statistics& en
       plaintext_(std::make_unique_for_overwrite<std::byte[]>(options.tuning.mtu)) {}
 
 std::optional<ByteView> CoreContext::open_datagram(Channel& channel, const DataHeader& header,
-                                                   ByteView datagram) {
+                                                   ByteView datagram, TimePoint now) {
   const ByteView sealed = datagram.subspan(sizeof(DataHeader));
   const std::size_t tag_bytes = protector.get_tag_bytes();
   if (sealed.size() < tag_bytes || sealed.size() - tag_bytes > channel.max_plaintext_bytes) {
@@ -37,6 +37,8 @@ std::optional<ByteView> CoreContext::open_datagram(Channel& channel, const DataH
     ++statistics.datagrams_stale;
     return std::nullopt;
   }
+  overflow_detector.record_packet(header.packet_number, channel.received_packets.get_highest(),
+                                  datagram.size(), now);
   return ByteView(plaintext_.get(), sealed.size() - tag_bytes);
 }
 

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "core/congestion/overflow_detector.h"
 #include "core/train_writer.h"
 #include "crpc/options.h"
 #include "crypto/key_ring.h"
@@ -23,7 +24,8 @@ class CoreContext {
 
   /// Authenticates a data datagram and returns its plaintext, valid until the next call. Counts and
   /// rejects a forged or repeated datagram. The caller marks the packet as received.
-  std::optional<ByteView> open_datagram(Channel& channel, const DataHeader& header, ByteView datagram);
+  std::optional<ByteView> open_datagram(Channel& channel, const DataHeader& header, ByteView datagram,
+                                        TimePoint now);
 
   /// Returns the body of a control datagram whose tag is valid under a key of the ring or under
   /// kInsecureKeyId; the caller checks which. Counts and rejects any other datagram.
@@ -56,6 +58,7 @@ class CoreContext {
   PacketProtector protector;
   TrainWriter writer;
   BlockPool pool;
+  OverflowDetector overflow_detector;
 
  private:
   bool verify_control(ByteView datagram, std::size_t body_bytes);

@@ -102,6 +102,7 @@ struct DataHeader {
 struct EchoHeader {
   static constexpr std::uint8_t kRetireFlag = 1;
   static constexpr std::uint8_t kDelayFlag = 2;
+  static constexpr std::uint8_t kOverflowFlag = 4;
 
   std::uint8_t flags;
   WireInteger<6> packet_number;  ///< The highest client packet whose answers are all sent.

@@ -113,6 +113,21 @@ TEST(Uncongested, ControlKeepsNinetyPercentOfTheUncontrolledRate) {
   }
 }
 
+TEST(Uncongested, JitterAndRandomLossDoNotCollapseTheWindow) {
+  for (const Duration jitter : {150us, 300us}) {
+    const LinkOptions link{.latency = 10us, .faults = {.loss = 0.01, .jitter = jitter}};
+    Workload workload;
+    workload.simulation.set_default_link(link);
+    Node& server = workload.simulation.add_server(register_sized_method);
+    workload.add_stream(workload.simulation.add_client().open_session(server), {1000, 32})
+        .start_closed_loop(16);
+    workload.measure_interval(2s, 2s);
+    // The mean round trip is about `jitter`, and a call takes one datagram.
+    const double calls_per_round_trip = workload.sum_counts(&CallStream::ok_count) * jitter / 2s;
+    EXPECT_GT(calls_per_round_trip, 1) << "jitter " << jitter.count() << " ns";
+  }
+}
+
 TEST(Loss, OnePercentKeepsNinetyPercentOfTheRate) {
   for (const LinkOptions& link : {LinkOptions{.latency = 5us}, LinkOptions{.latency = 50us}}) {
     LinkOptions lossy_link = link;

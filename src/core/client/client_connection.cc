@@ -109,7 +109,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
     ++context_.statistics.datagrams_stale;
     return;
   }
-  const std::optional<ByteView> plaintext = context_.open_datagram(link_->channel, header, datagram);
+  const std::optional<ByteView> plaintext = context_.open_datagram(link_->channel, header, datagram, now);
   if (!plaintext) return;
   const auto* echo = read_layout<EchoHeader>(*plaintext);
   if (echo == nullptr || !link_->path.is_echo_valid(*echo) ||
@@ -123,7 +123,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   packets.mark_received(header.packet_number);
   batch_delay_ = std::min<Duration>(std::chrono::microseconds(std::uint16_t{echo->batch_delay_us}),
                                     context_.options.tuning.max_batch_delay);
-  link_->path.handle_echo(*echo, arrival_time);
+  link_->path.handle_echo(*echo, context_.overflow_detector.has_recent_overflow(), arrival_time);
   link_->exchange.handle_frames(plaintext->subspan(sizeof(EchoHeader)), now);
   link_->exchange.detect_losses(arrival_time);
   if (peer_.call_count == 0) idle_start_time_ = std::min(idle_start_time_, now);

@@ -56,7 +56,8 @@ void Path::record_probe(TimePoint now) {
   silence_duration_ += interval;
 }
 
-void Path::handle_echo(const EchoHeader& echo, TimePoint arrival_time) {
+void Path::handle_echo(const EchoHeader& echo, bool has_local_overflow, TimePoint arrival_time) {
+  has_overflow_ = has_local_overflow || (echo.flags & EchoHeader::kOverflowFlag) != 0;
   const std::uint64_t echoed = echo.packet_number;
   if (echoed < highest_echoed_) {
     // A reordered echo can still cover packets that have left the mask of the later one.
@@ -110,7 +111,8 @@ void Path::record_rtt_sample(const SentPacket& packet, Duration endpoint_delay, 
        .fabric_rtt = fabric_rtt,
        .endpoint_delay = endpoint_delay,
        .echoed_count = static_cast<double>(std::exchange(unsampled_bytes_, 0)) / kDatagramBytes,
-       .is_window_limited = std::exchange(is_window_limited_, false)},
+       .is_window_limited = std::exchange(is_window_limited_, false),
+       .has_overflow = has_overflow_},
       rtt_);
   reorder_window_ -= reorder_window_ / 1024;
 }

@@ -52,7 +52,7 @@ class Path {
   bool is_echo_valid(const EchoHeader& echo) const {
     return echo.packet_number < first_packet_number_ + packets_.size();
   }
-  void handle_echo(const EchoHeader& echo, TimePoint arrival_time);
+  void handle_echo(const EchoHeader& echo, bool has_local_overflow, TimePoint arrival_time);
   /// Widens the time that a packet may lag behind a later one before it counts as lost.
   void record_reordering();
   /// True if `reset` was caused by a packet of this path that the server has not echoed.
@@ -128,6 +128,7 @@ class Path {
   std::unique_ptr<CongestionController> controller_;
   bool has_fixed_timer_;
   bool is_window_limited_ = false;
+  bool has_overflow_ = false;
   RttEstimator rtt_;
   std::minstd_rand jitter_source_;
 

@@ -20,6 +20,8 @@ struct DelaySample {
   double echoed_count;
   /// Whether the sender used at least half of its window, or was paced, since the previous sample.
   bool is_window_limited;
+  /// Whether the OverflowDetector of either endpoint has seen heavy loss recently.
+  bool has_overflow;
 };
 
 /// Sets the window and the pacing rate of one connection. This base class sets no limit.

@@ -10,8 +10,11 @@ namespace {
 constexpr double kInitialWindow = 8;
 constexpr double kMinWindow = 0.01;
 constexpr double kMaxWindow = 16384;
-/// Below one datagram, a window of w sends one datagram per kPacingPeriod / w.
+/// Below kPacedWindow, a window of w sends one datagram per kPacingPeriod / w.
+constexpr double kPacedWindow = 2;
 constexpr double kPacingPeriod = 200;
+/// Below this window, samples are milliseconds apart.
+constexpr double kSparseSampleWindow = 0.1;
 /// Queue delays are scaled down on paths whose base round-trip time exceeds this.
 constexpr double kReferenceRtt = 400;
 
@@ -24,13 +27,17 @@ constexpr double kDelayGain = 0.0003;
 constexpr double kMaxDelayError = 500;
 /// After this many round trips with a short queue, the window grows faster with each one.
 constexpr double kShortQueueRounds = 8;
-constexpr double kSlowRoundWindow = 0.1;
 constexpr double kAcceleration = 0.03;
+/// The logarithm of the largest change per round trip: a factor of two.
+constexpr double kMaxChange = 0.7;
 
-/// A queue that holds this much is deep, and may be filled by traffic that ignores delay. Yielding to
-/// that without limit would starve the connection, so delay then leaves kDeepQueueWindow.
-constexpr double kDeepQueueDelay = 1000;
-constexpr double kDeepQueueWindow = 4;
+/// Delay that persists at this window, while no queue overflows, comes from jitter or from traffic that
+/// ignores delay. Yielding further would starve the connection, so the target rises instead.
+constexpr double kNoiseWindow = 4;
+constexpr double kNoiseDecay = 1.0 / 256;
+/// Above this round-trip time, delay is too noisy to steer a window below kNoiseWindow.
+constexpr double kMaxPreciseRtt = 1500;
+constexpr double kMaxQueueDelay = 2000;
 
 /// Loss counts as congestion above the first rate if a queue shows, and above the second even if not.
 constexpr double kToleratedLossWithQueue = 0.06;
@@ -38,20 +45,18 @@ constexpr double kToleratedLossWithoutQueue = 0.5;
 constexpr double kVisibleQueueDelay = 25;
 constexpr double kLossRateGain = 1.0 / 32;
 constexpr double kLossGain = 2;
-constexpr int kOverflowMemorySamples = 1000;
 
-/// A connection that starts behind a full queue takes that queue for the base round-trip time. Heavy
-/// loss therefore discounts the base for a while, which drains the queue and reveals the true one.
-constexpr double kHeavyLossRate = 0.15;
-constexpr double kBaseDistrust = 0.7;
-constexpr double kBaseTrustGain = 0.01;
+/// A connection that starts behind a full queue takes that queue for the base round-trip time. After
+/// an overflow within its first samples it therefore phases its base in from zero, which drains the
+/// queue and reveals the true one.
+constexpr int kStartupSampleCount = 64;
+constexpr double kBaseRampTime = 300000;
 
-/// The logarithm of the largest change per round trip: a factor of two.
-constexpr double kMaxChange = 0.7;
 constexpr double kIdleWindow = 0.5;
 constexpr double kIdleDoublingTime = 4000;
 constexpr double kEndpointTarget = 2000;
-constexpr double kMinEndpointWindow = 4;
+/// Shorter trains would cost a busy server more per call.
+constexpr double kMinEndpointWindow = 8;
 
 /// Swift-style control: one window for fabric delay and one for endpoint delay; the smaller applies.
 class SwiftController final : public CongestionController {
@@ -59,60 +64,70 @@ class SwiftController final : public CongestionController {
   SwiftController() { publish_limits(); }
 
   void record_delay(const DelaySample& sample, const RttEstimator& rtt) override {
-    base_trust_ += (1 - base_trust_) * kBaseTrustGain;
-    const double base_rtt = base_trust_ * to_microseconds(rtt.get_base_rtt());
-    is_queue_deep_ = base_rtt + queue_delay_ * delay_scale_ > kDeepQueueDelay;
-    // The smallest windows sample rarely, and must still forget an overflow within a few seconds.
-    const int sample_weight = std::max(1, static_cast<int>(5 * kMinWindow / fabric_window_));
-    overflow_memory_ = std::max(0, overflow_memory_ - sample_weight);
+    if (startup_samples_left_ > 0 && --startup_samples_left_ > 0 && sample.has_overflow) {
+      startup_samples_left_ = 0;
+      base_ramp_start_time_ = sample.now;
+      fabric_window_ = std::min(fabric_window_, kIdleWindow);
+      short_queue_rounds_ = 0;
+    }
+    const bool is_ramping = sample.has_overflow && base_ramp_start_time_ != TimePoint{};
+    const double base_weight =
+        is_ramping ? std::min(1.0, to_microseconds(sample.now - base_ramp_start_time_) / kBaseRampTime) : 1;
+    const double base_rtt = base_weight * to_microseconds(rtt.get_base_rtt());
     delay_scale_ = std::max(1.0, base_rtt / kReferenceRtt);
+    is_queue_shallow_ = sample.has_overflow && base_rtt + queue_delay_ * delay_scale_ < kMaxPreciseRtt;
     update_fabric_window(sample, (to_microseconds(sample.fabric_rtt) - base_rtt) / delay_scale_);
     update_endpoint_window(sample);
     publish_limits();
   }
 
   void record_delivery(double datagram_count, double lost_count) override {
-    loss_rate_ += std::min(1.0, kLossRateGain * datagram_count) * (lost_count / datagram_count - loss_rate_);
+    loss_rate_ += std::min(0.25, kLossRateGain * datagram_count) * (lost_count / datagram_count - loss_rate_);
     loss_rate_ = std::max(loss_rate_, 1e-9);  // Avoids slow subnormal arithmetic.
-    const double excess = loss_rate_ - (queue_delay_ > kVisibleQueueDelay ? kToleratedLossWithQueue
-                                                                          : kToleratedLossWithoutQueue);
-    if (lost_count == 0) return;
-    if (queue_delay_ > kBaseTarget || loss_rate_ > kHeavyLossRate) overflow_memory_ = kOverflowMemorySamples;
-    if (loss_rate_ > kHeavyLossRate) base_trust_ *= kBaseDistrust;
-    if (excess <= 0) return;
+    const bool has_queue = queue_delay_ > kVisibleQueueDelay + noise_;
+    const double excess = loss_rate_ - (has_queue ? kToleratedLossWithQueue : kToleratedLossWithoutQueue);
+    if (lost_count == 0 || excess <= 0) return;
     short_queue_rounds_ = 0;
-    scale_fabric_window(-std::min(kMaxChange, kLossGain * excess) * get_round_fraction(lost_count));
-    publish_limits();
+    if (is_queue_shallow_ || fabric_window_ >= kNoiseWindow || loss_rate_ > kToleratedLossWithoutQueue) {
+      scale_fabric_window(-std::min(kMaxChange, kLossGain * excess) * get_round_fraction(lost_count));
+      publish_limits();
+    }
   }
 
   // A synchronized burst overflows the queue whatever the windows are, so that must not accumulate.
   void record_idle_period(Duration duration) override {
     if (fabric_window_ >= kIdleWindow) return;
-    const double doubling_count =
-        std::min(16.0, to_microseconds(duration) / (kIdleDoublingTime * delay_scale_));
-    fabric_window_ = std::min(kIdleWindow, fabric_window_ * std::exp2(doubling_count));
-    loss_rate_ /= std::exp2(doubling_count);
+    const double factor =
+        std::exp2(std::min(16.0, to_microseconds(duration) / (kIdleDoublingTime * delay_scale_)));
+    fabric_window_ = std::min(kIdleWindow, fabric_window_ * factor);
+    loss_rate_ /= factor;
     publish_limits();
   }
 
  private:
-  void update_fabric_window(const DelaySample& sample, double queue_delay) {
-    queue_delay_ += (std::clamp(queue_delay, 1e-3, 2 * kDeepQueueDelay) - queue_delay_) / 4;
+  void update_fabric_window(const DelaySample& sample, double measured_delay) {
+    queue_delay_ += (std::clamp(measured_delay, 1e-3, kMaxQueueDelay) - queue_delay_) / 4;
     const double round_fraction = get_round_fraction(sample.echoed_count);
+    noise_ = is_queue_shallow_ || noise_ < 1 ? 0 : noise_ * (1 - kNoiseDecay * round_fraction);
     const double target = kBaseTarget + kFlowScaling / std::sqrt(fabric_window_);
+    const bool is_delay_noise = !is_queue_shallow_ && fabric_window_ < kNoiseWindow;
+    if (is_delay_noise && fabric_window_ > kPacedWindow && loss_rate_ < kToleratedLossWithQueue) {
+      noise_ = std::max(noise_, 2 * (queue_delay_ - kBaseTarget / 2));
+    }
+
+    const double queue_delay = std::max(0.0, measured_delay - noise_);
     if (queue_delay < kBaseTarget / 2) {
       // A paced connection gets few samples, so each stands for the time since the previous one.
-      short_queue_rounds_ += round_fraction * std::max(1.0, kSlowRoundWindow / fabric_window_);
+      short_queue_rounds_ += round_fraction * std::max(1.0, kSparseSampleWindow / fabric_window_);
     } else if (queue_delay > target || fabric_window_ < 1) {
       short_queue_rounds_ = 0;
     }
 
     // Larger windows have fewer competitors and faster feedback, so they can take larger steps.
-    const double gain = kDelayGain * std::clamp(fabric_window_ / kSlowRoundWindow, 1.0, 2.0);
+    const double gain = kDelayGain * std::clamp(fabric_window_ / kSparseSampleWindow, 1.0, 2.0);
     double change = gain * std::max(target - queue_delay, -kMaxDelayError);
     change += kAcceleration * std::max(0.0, short_queue_rounds_ - kShortQueueRounds);
-    if ((is_queue_deep_ || overflow_memory_ == 0) && fabric_window_ < kDeepQueueWindow)
-      change = std::max(change, kDelayGain * target);
+    if (is_delay_noise) change = std::max(change, gain * target);
     if (change < 0 || sample.is_window_limited || fabric_window_ < kInitialWindow) {
       scale_fabric_window(std::min(change, kMaxChange) * round_fraction);
     }
@@ -142,19 +157,21 @@ class SwiftController final : public CongestionController {
     const double window = std::min(fabric_window_, endpoint_window_);
     window_bytes_ = static_cast<std::size_t>(window * kDatagramBytes);
     pacing_ns_per_byte_ =
-        window < kDeepQueueWindow / 2 ? 1000 * kPacingPeriod * delay_scale_ / (window * kDatagramBytes) : 0;
+        window < kPacedWindow ? 1000 * kPacingPeriod * delay_scale_ / (window * kDatagramBytes) : 0;
   }
 
   double fabric_window_ = kInitialWindow;
   double endpoint_window_ = kMaxWindow;
   /// Starts high, so that a new connection doubles its window each round trip.
   double short_queue_rounds_ = kShortQueueRounds + kMaxChange / kAcceleration;
-  double base_trust_ = 1;
-  int overflow_memory_ = 0;
-  bool is_queue_deep_ = false;
+  int startup_samples_left_ = kStartupSampleCount;
+  TimePoint base_ramp_start_time_;
   double delay_scale_ = 1;
   double queue_delay_ = 0;
+  /// The part of the delay that does not count as queue.
+  double noise_ = 0;
   double loss_rate_ = 0;
+  bool is_queue_shallow_ = false;
   TimePoint endpoint_decrease_time_;
 };
 

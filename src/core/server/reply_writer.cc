@@ -42,6 +42,7 @@ void ReplyWriter::begin_datagram() {
 // this datagram or an earlier one. The client's loss detection depends on that.
 void ReplyWriter::write_echo_header(std::uint8_t flags, Duration delay) {
   if (connections_.is_retiring(*connection_)) flags |= EchoHeader::kRetireFlag;
+  if (context_.overflow_detector.has_recent_overflow()) flags |= EchoHeader::kOverflowFlag;
   const PacketWindow& packets = connection_->channel.received_packets;
   const auto batch_delay_us =
       static_cast<std::uint64_t>(batch_delay_.get_delay() / std::chrono::microseconds(1));

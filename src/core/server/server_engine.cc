@@ -44,7 +44,7 @@ void ServerEngine::handle_data(ByteView datagram, const ReceivedTrain& train, Du
     if (is_last_of_train) connections_.send_reset(header, datagram, train.source);
     return;
   }
-  const std::optional<ByteView> frames = context_.open_datagram(connection->channel, header, datagram);
+  const std::optional<ByteView> frames = context_.open_datagram(connection->channel, header, datagram, now);
   if (!frames) return;
   // This validation pass also overlaps the cache misses on the sessions.
   const bool is_well_formed = decode_client_frames(*frames, [&](const auto& frame) {
