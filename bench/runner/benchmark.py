@@ -14,8 +14,9 @@ from .slo import COARSE_STEP, FINE_STEP, find_highest_rate
 from .trial import Environment, Trial
 
 Configurations = Mapping[str, Configuration]
-# A search gives up below this share of the closed-loop rate.
-MINIMUM_RATE_FRACTION = 0.03
+# Shares of the closed-loop rate at which the first search starts and below which a search gives up.
+START_RATE_FRACTION = 0.5
+MINIMUM_RATE_FRACTION = 0.015
 SHORT_RTO_MIN_MS = 5
 
 
@@ -140,7 +141,7 @@ class RateSearch:
         metrics = find_highest_rate(
             self.run_at_rate,
             self._slo,
-            self._previous_rate * FINE_STEP or saturated_rate,
+            self._previous_rate * FINE_STEP or saturated_rate * START_RATE_FRACTION,
             saturated_rate * MINIMUM_RATE_FRACTION,
             FINE_STEP if self._previous_rate else COARSE_STEP,
         )

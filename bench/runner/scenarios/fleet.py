@@ -9,8 +9,8 @@ from ..shapes import FLEET, FLEET_ECHO, TCP_WRITE_INTERVALS_US, saturate_load
 from ..slo import Slo
 
 LOSS_FREE = replace(FLEET, loss=0)
-SWEEP_RATES = (10e3, 25e3, 100e3, 200e3, 300e3, 400e3, 500e3, 650e3, 800e3, 1000e3)
-MAX_GRPC_SWEEP_RATE = 25e3
+SWEEP_RATES = (20e3, 100e3, 250e3, 400e3, 550e3, 750e3, 1000e3)
+MAX_GRPC_SWEEP_RATE = 20e3
 # Shares of a peer's closed-loop rate at which its lowest p99 is sought.
 PEER_LOAD_FRACTIONS = (0.1, 0.4)
 # Headroom over that p99, so that the peer can hold it repeatedly.

@@ -18,7 +18,7 @@ def check_promise(table: Table, series: str) -> None:
     ratio = min(
         compute_ratio(lossy["calls_per_second"], loss_free["calls_per_second"]) for lossy, loss_free in runs
     )
-    table.check_value(f"{series} 1% / {series} 0%: promise, in the worst run,", ratio, 0.8, RATIO_COLUMN)
+    table.check_value(f"{series} 1% / {series} 0%: worst run", ratio, 0.8, RATIO_COLUMN)
 
 
 def measure_sweep(shape: str, benchmark: Benchmark) -> Table:
