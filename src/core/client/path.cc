@@ -49,8 +49,8 @@ void Path::record_packet(TrafficClass traffic_class, std::size_t cost_bytes, Tim
 void Path::record_probe(TimePoint now) {
   ++probe_count_;
   const Duration timeout = rtt_.get_probe_timeout();
-  // The first two intervals are equal: one lost probe is still more likely random loss than a stall.
-  const Duration backoff = timeout * (std::int64_t{1} << std::min(probe_count_ - 1, 16U));
+  // The first three intervals are equal: a short burst of loss is still more likely than a stall.
+  const Duration backoff = timeout * (std::int64_t{1} << (std::clamp(probe_count_, 2U, 18U) - 2));
   const Duration interval = std::max(timeout, add_jitter(std::min(backoff, kMaxProbeBackoff)));
   probe_time_ = now + interval;
   silence_duration_ += interval;
