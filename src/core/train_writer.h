@@ -17,7 +17,7 @@ class TrainWriter {
  public:
   TrainWriter(DatagramSink& sink, PacketProtector& protector, Statistics& statistics);
 
-  /// Starts a train and its first datagram.
+  /// Starts a train and its first datagram. It discards a train that was not ended.
   void begin_train(Channel& channel, DatagramType type);
   /// Ends the current datagram and starts another. Requires has_datagram_capacity().
   void begin_datagram();
@@ -26,6 +26,12 @@ class TrainWriter {
 
   std::size_t get_max_datagram_count() const { return max_datagram_count_; }
   bool has_datagram_capacity() const { return datagram_count_ < max_datagram_count_; }
+  std::size_t get_datagram_count() const { return datagram_count_; }
+  /// Returns what was written to a datagram of the open train.
+  ByteView get_plaintext(std::size_t index) const {
+    return {plaintext_.get() + index * channel_->max_plaintext_bytes,
+            index + 1 == datagram_count_ ? get_used_bytes() : plaintext_sizes_[index]};
+  }
   std::byte* get_datagram_start() const { return datagram_start_; }
   std::size_t get_used_bytes() const { return static_cast<std::size_t>(cursor_ - datagram_start_); }
   std::size_t get_free_bytes() const { return static_cast<std::size_t>(datagram_end_ - cursor_); }

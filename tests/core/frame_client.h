@@ -67,6 +67,7 @@ class FrameClient {
                            &datagram[sizeof(*header)]);
     std::size_t index = fixture_.datagrams.size();
     send_datagram(as_text(datagram));
+    fixture_.simulation.run_for(20us);  // The server holds PENDING for this long.
     std::vector<std::string> answers;
     for (; index < fixture_.datagrams.size(); ++index) {
       const RecordedDatagram& answer = fixture_.datagrams[index];

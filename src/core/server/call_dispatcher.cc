@@ -30,6 +30,7 @@ class CallDispatcher::InlineCall final : public CallContext {
     dispatcher_.slots_.store_body(slot_, key_.sequence, CallRecord::Kind::kRunning,
                                   RunningCall{deferred_call_});
     dispatcher_.replies_.write_outcome(slot_, key_);
+    dispatcher_.replies_.record_deferral();
     ++dispatcher_.get_connection().deferred_call_count;
     ++dispatcher_.context_.statistics.deferred_calls;
     dispatcher_.context_.statistics.server_memory_bytes += deferred_call_->get_memory_bytes();

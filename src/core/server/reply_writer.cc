@@ -1,17 +1,40 @@
 #include "core/server/reply_writer.h"
 
+#include "wire/frame_decoder.h"
+
 namespace crpc::detail {
+namespace {
+
+/// Covers a hand-over to another thread and back.
+constexpr Duration kMinHoldDuration = std::chrono::microseconds(20);
+constexpr int kMaxHoldScore = 16;
+/// While holding does not pay, every n-th reply is held anyway, to notice when it does again.
+constexpr std::uint32_t kHoldTrialPeriod = 64;
+
+}  // namespace
 
 void ReplyWriter::begin_reply(ServerConnection& connection) {
   end_reply();
   connection_ = &connection;
   arrival_time_.reset();
+  has_deferral_ = false;
+  can_hold_ = connection.held_reply_serial == 0;
+  if (!can_hold_) {
+    resumed_reply_ = held_replies_.take_reply(connection);
+    arrival_time_ = resumed_reply_.arrival_time;
+    hold_score_ = std::min(kMaxHoldScore, hold_score_ + 1);
+  }
   begin_train();
 }
 
 void ReplyWriter::end_reply() {
   if (connection_ == nullptr) return;
+  if (resumed_reply_.key_count > 0) write_resumed_outcomes();
   const TimePoint now = context_.clock->get_time();
+  if (has_deferral_ && can_hold_ && hold_reply(now)) {
+    connection_ = nullptr;
+    return;
+  }
   if (arrival_time_) {
     context_.statistics.server_delay.record_duration(now - *arrival_time_);
     write_echo_header(EchoHeader::kDelayFlag, now - *arrival_time_);
@@ -20,6 +43,56 @@ void ReplyWriter::end_reply() {
   }
   context_.writer.end_train(now);
   connection_ = nullptr;
+}
+
+bool ReplyWriter::hold_reply(TimePoint now) {
+  HeldReply reply{connection_->id, now + std::max(kMinHoldDuration, batch_delay_.get_delay()), arrival_time_};
+  bool is_holdable = true;
+  bool has_final_answer = false;
+  for (std::size_t index = 0; is_holdable && index < context_.writer.get_datagram_count(); ++index) {
+    decode_server_frames(
+        context_.writer.get_plaintext(index).subspan(sizeof(EchoHeader)), [&](const auto& frame) {
+          has_final_answer |= frame.kType != FrameType::kPending;
+          is_holdable &= (frame.kType == FrameType::kPending || frame.kType == FrameType::kResponse) &&
+                         reply.add_key(frame.key);
+        });
+  }
+  // Final answers wait only while the server is short of processor time.
+  if (!is_holdable || (has_final_answer && batch_delay_.get_delay() < kMinHoldDuration) ||
+      (hold_score_ < 0 && ++skipped_hold_count_ % kHoldTrialPeriod != 0)) {
+    return false;
+  }
+  held_replies_.hold_reply(*connection_, reply);
+  return true;
+}
+
+void ReplyWriter::write_resumed_outcomes() {
+  bool has_running_call = false;
+  while (resumed_reply_.key_count > 0) {
+    const CallKey key = resumed_reply_.keys[0];
+    const Slot& slot =
+        slots_.get_slot(*connection_->find_session(key.get_session_index()), key.get_slot_index());
+    if (slot.get_sequence() == key.sequence) {
+      has_running_call |=
+          slot.get_record() != nullptr && slot.get_record()->kind == CallRecord::Kind::kRunning;
+      write_outcome(slot, key);
+    } else {
+      resumed_reply_.remove_key(key);
+    }
+  }
+  if (has_running_call) hold_score_ = std::max(-kMaxHoldScore, hold_score_ - 2);
+}
+
+void ReplyWriter::release_held_replies(TimePoint now) {
+  while (held_replies_.get_release_time() <= now) {
+    if (ServerConnection* connection =
+            connections_.find_connection(held_replies_.get_oldest_connection_id())) {
+      begin_reply(*connection);
+      end_reply();
+    } else {
+      held_replies_.discard_oldest_reply();
+    }
+  }
 }
 
 void ReplyWriter::begin_train() {
@@ -43,7 +116,8 @@ void ReplyWriter::begin_datagram() {
 void ReplyWriter::write_echo_header(std::uint8_t flags, Duration delay) {
   if (connections_.is_retiring(*connection_)) flags |= EchoHeader::kRetireFlag;
   if (context_.overflow_detector.has_recent_overflow()) flags |= EchoHeader::kOverflowFlag;
-  const PacketWindow& packets = connection_->channel.received_packets;
+  const PacketWindow packets =
+      resumed_reply_.key_count == 0 ? connection_->channel.received_packets : PacketWindow();
   const auto batch_delay_us =
       static_cast<std::uint64_t>(batch_delay_.get_delay() / std::chrono::microseconds(1));
   new (context_.writer.get_datagram_start()) EchoHeader{
@@ -56,7 +130,7 @@ bool ReplyWriter::reserve_bytes(std::size_t byte_count) {
   return true;
 }
 
-void ReplyWriter::write_outcome(const Slot& slot, const CallKey& key) {
+void ReplyWriter::write_slot(const Slot& slot, const CallKey& key) {
   CallRecord* record = slot.get_record();
   if (record == nullptr) {
     const RefusalReason reason = slot.get_refusal();

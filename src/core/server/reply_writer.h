@@ -3,6 +3,7 @@
 #include "core/core_context.h"
 #include "core/server/batch_delay_controller.h"
 #include "core/server/connection_table.h"
+#include "core/server/held_replies.h"
 #include "core/transfer/fragments.h"
 
 namespace crpc::detail {
@@ -10,9 +11,9 @@ namespace crpc::detail {
 /// Writes the server's datagrams to one connection at a time, each with its echo header.
 class ReplyWriter {
  public:
-  ReplyWriter(CoreContext& context, const ConnectionTable& connections,
+  ReplyWriter(CoreContext& context, SlotTable& slots, const ConnectionTable& connections,
               const BatchDelayController& batch_delay)
-      : context_(context), connections_(connections), batch_delay_(batch_delay) {}
+      : context_(context), slots_(slots), connections_(connections), batch_delay_(batch_delay) {}
 
   /// Returns the connection whose reply is open, or null.
   ServerConnection* get_connection() const { return connection_; }
@@ -20,7 +21,12 @@ class ReplyWriter {
   void begin_reply(ServerConnection& connection);
   /// Makes the reply report the delay of the connection's highest packet, which arrived at `time`.
   void set_arrival_time(TimePoint time) { arrival_time_ = time; }
+  /// Sends the open reply, or holds it if a handler has just deferred one of its calls.
   void end_reply();
+  void record_deferral() { has_deferral_ = true; }
+  /// Sends the held replies whose time has come.
+  void release_held_replies(TimePoint now);
+  TimePoint get_release_time() const { return held_replies_.get_release_time(); }
 
   /// Returns `byte_count` bytes in the current datagram or a new one.
   std::byte* append_bytes(std::size_t byte_count) {
@@ -34,11 +40,18 @@ class ReplyWriter {
   }
 
   /// Writes what `slot` records about the call `key`. An acknowledged or partial call has no outcome.
-  void write_outcome(const Slot& slot, const CallKey& key);
+  void write_outcome(const Slot& slot, const CallKey& key) {
+    write_slot(slot, key);
+    resumed_reply_.remove_key(key);
+  }
   /// Writes the fragments of `range` that exist in `response`.
   void write_fragments(const CallKey& key, const Buffer& response, FragmentRange range);
 
  private:
+  /// Returns false if the open reply must leave now.
+  bool hold_reply(TimePoint now);
+  void write_resumed_outcomes();
+  void write_slot(const Slot& slot, const CallKey& key);
   void begin_train();
   void begin_datagram();
   /// Makes room for `byte_count` bytes in one datagram. Returns false if no datagram is that large.
@@ -47,10 +60,20 @@ class ReplyWriter {
   std::size_t get_refusal_limit(RefusalReason reason) const;
 
   CoreContext& context_;
+  SlotTable& slots_;
   const ConnectionTable& connections_;
   const BatchDelayController& batch_delay_;
   ServerConnection* connection_ = nullptr;
   std::optional<TimePoint> arrival_time_;
+  bool has_deferral_ = false;
+  /// False once part of the open reply has left, or if it continues a held one.
+  bool can_hold_ = false;
+  /// Rises when held replies find their handlers finished, and falls when they do not.
+  int hold_score_ = 0;
+  std::uint32_t skipped_hold_count_ = 0;
+  HeldReplies held_replies_;
+  /// The keys of a held reply that the open reply has yet to answer.
+  HeldReply resumed_reply_;
 };
 
 }  // namespace crpc::detail

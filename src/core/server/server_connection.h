@@ -49,6 +49,8 @@ struct ServerConnection : ListHook<ExpiryTag> {
   TimePoint key_expiry_time = TimePoint::max();
   /// The highest sequence refused because its session could not be created.
   std::uint64_t refused_sequence = 0;
+  /// For HeldReplies. Zero if no reply is held.
+  std::uint64_t held_reply_serial = 0;
   std::uint32_t deferred_call_count = 0;
   /// For BatchDelayController.
   std::uint32_t activity_epoch = 0;

@@ -21,7 +21,7 @@ ServerEngine::ServerEngine(CoreContext& context, std::shared_ptr<const ServerGro
       slots_(context),
       connections_(context, slots_, std::move(group), group_index),
       batch_delay_(context.options.tuning.max_batch_delay),
-      replies_(context, connections_, batch_delay_),
+      replies_(context, slots_, connections_, batch_delay_),
       dispatcher_(context, slots_, connections_, replies_, mailbox_) {}
 
 ServerEngine::~ServerEngine() {
@@ -80,13 +80,16 @@ bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
   const bool has_replies = mailbox_->has_calls();
   if (has_replies) dispatcher_.send_deferred_replies();
   replies_.end_reply();
+  if (receive_horizon >= replies_.get_release_time()) replies_.release_held_replies(receive_horizon);
   connections_.expire_connections(receive_horizon);
   if (receive_horizon >= notice_time_) send_retirement_notices(receive_horizon);
   return has_replies;
 }
 
 TimePoint ServerEngine::get_next_deadline() const {
-  return mailbox_->has_calls() ? TimePoint{} : std::min(notice_time_, connections_.get_next_expiry_time());
+  return mailbox_->has_calls()
+             ? TimePoint{}
+             : std::min({notice_time_, replies_.get_release_time(), connections_.get_next_expiry_time()});
 }
 
 void ServerEngine::start_drain() {
