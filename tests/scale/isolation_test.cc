@@ -118,6 +118,33 @@ TEST(Loss, DeferredRepliesKeepNinetyPercentOfTheRate) {
   EXPECT_GT(count_deferred_calls(0.01), 0.9 * count_deferred_calls(0));
 }
 
+TEST(MediumResponses, RepeatedSizesTakeOneRoundTrip) {
+  Workload workload;
+  Node& server = workload.simulation.add_server(register_sized_method);
+  for (const std::uint32_t request_bytes : {32, 2000}) {
+    workload.add_stream(workload.simulation.add_client().open_session(server), {request_bytes, 4000})
+        .start_closed_loop(1);
+  }
+  workload.measure_interval(1ms, 1ms);
+  for (const CallStream& stream : workload.streams) {
+    EXPECT_GT(stream.ok_count, 40U);  // The round trip is 20 us.
+  }
+}
+
+TEST(MediumResponses, MispredictedSizesReturnTheirCreditsUnderLoss) {
+  Workload workload;
+  workload.simulation.set_default_link({.faults = {.loss = 0.1}});
+  Node& server = workload.simulation.add_server(register_sized_method);
+  Node& client = workload.simulation.add_client();
+  const Session session = client.open_session(server, {.slot_count = 4, .credit_count = 40});
+  for (const std::uint32_t response_bytes : {32, 3000, 8000})
+    workload.add_stream(session, {32, response_bytes}).start_closed_loop(1);
+  const Statistics& statistics = client.get_endpoint().get_statistics();
+  EXPECT_FALSE(workload.simulation.run_until([&] { return statistics.shared_credits_in_use > 36; }, 50ms));
+  EXPECT_GT(workload.sum_counts(&CallStream::ok_count), 1000);
+  EXPECT_EQ(workload.sum_counts(&CallStream::failure_count), 0);
+}
+
 TEST(Sessions, ResponsesGoWhenAcknowledgedAndSessionsWhenTheClientExpires) {
   constexpr std::uint64_t kSessionCount = 20000;
   std::uint64_t ok_count = 0;

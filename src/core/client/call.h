@@ -72,6 +72,9 @@ struct Call : ListHook<QueueTag>, ListHook<DeadlineTag> {
   MethodId method = 0;
   /// Credits held beyond the one that belongs to the slot.
   std::uint16_t shared_credit_count = 0;
+  /// Response fragments after the first that were pulled together with the request. They hold credits.
+  std::uint8_t early_pull_count = 0;
+  bool is_early_pull_in_flight = false;
   CallState state = CallState::kQueued;
   Priority priority = Priority::kNormal;
   bool is_request_inline = false;

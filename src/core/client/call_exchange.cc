@@ -26,6 +26,7 @@ void CallExchange::handle_frames(ByteView frames, TimePoint now) {
 
 inline void CallExchange::record_answer(const Call& call, std::size_t answer_bytes, TimePoint now) {
   call.session->opened_connection_id = connection_id_;
+  if (call.method == predicted_method_) predicted_pull_count_ = 0;
   scaled_answer_bytes_ += answer_bytes - get_expected_answer_bytes();
   if (call.pending_time != TimePoint{}) [[unlikely]] {
     const Duration limit = 2 * deferred_time_ + path_.get_rtt().get_probe_timeout();
@@ -88,8 +89,9 @@ void CallExchange::handle_frame(Call& call, const FragmentFrame& frame, TimePoin
   const std::size_t message_bytes = frame.message_bytes;
   if (call.state != CallState::kPulling) {
     const std::size_t fragment_bytes = channel_.get_fragment_bytes();
-    if (frame.fragment_index != 0 || frame.payload_bytes != fragment_bytes ||
-        message_bytes <= fragment_bytes || message_bytes > channel_.max_message_bytes) {
+    if (frame.fragment_index != 0) return;  // Pulled early, and the first fragment is missing.
+    if (frame.payload_bytes != fragment_bytes || message_bytes <= fragment_bytes ||
+        message_bytes > channel_.max_message_bytes) {
       ++context_.statistics.datagrams_malformed;
       return;
     }
@@ -100,8 +102,7 @@ void CallExchange::handle_frame(Call& call, const FragmentFrame& frame, TimePoin
       return;
     }
     unlink_element<QueueTag>(call);
-    start_transfer(call, CallState::kPulling, {1, count_fragments(message_bytes, fragment_bytes) - 1});
-    call.transfer->response.emplace(message_bytes, fragment_bytes);
+    start_pull(call, message_bytes);
   }
 
   Reassembly& reassembly = *call.transfer->response;
@@ -117,6 +118,23 @@ void CallExchange::handle_frame(Call& call, const FragmentFrame& frame, TimePoin
 void CallExchange::start_push(Call& call) {
   start_transfer(call, CallState::kPushing,
                  {0, count_fragments(call.request_bytes, channel_.get_fragment_bytes())});
+}
+
+void CallExchange::start_pull(Call& call, std::size_t message_bytes) {
+  const std::uint32_t pull_count = count_fragments(message_bytes, channel_.get_fragment_bytes()) - 1;
+  const auto early_count = std::min<std::uint32_t>(std::exchange(call.early_pull_count, 0), pull_count);
+  start_transfer(call, CallState::kPulling, {1, pull_count});
+  call.transfer->response.emplace(message_bytes, channel_.get_fragment_bytes());
+  if (pull_count <= kShortTransferFragments) {
+    predicted_method_ = call.method;
+    predicted_pull_count_ = pull_count;
+  }
+  if (early_count == 0) return;
+  FragmentScheduler& scheduler = call.transfer->scheduler;
+  scheduler.take_fragments(early_count);
+  for (std::uint32_t index = 1; !call.is_early_pull_in_flight && index <= early_count; ++index)
+    scheduler.settle_fragment(index, false);
+  calls_.set_fragments_in_flight(call, early_count);
 }
 
 void CallExchange::start_transfer(Call& call, CallState state, FragmentRange fragments) {
@@ -169,7 +187,11 @@ inline std::optional<std::uint32_t> CallExchange::settle_item(const SentItem& it
     return 1;
   }
   Call* call = find_unanswered_call(item);
-  if (call == nullptr) return 0;
+  if (call == nullptr) {
+    Call* early_call = item.kind == SentItem::Kind::kPull ? find_call(item.key) : nullptr;
+    if (early_call != nullptr) early_call->is_early_pull_in_flight = false;
+    return 0;
+  }
   if (call->transfer != nullptr) return settle_fragments(*call, item, is_received, is_overdue);
   if (!is_overdue) return std::nullopt;
   resend_queue.push_back(item.key);
@@ -183,7 +205,9 @@ std::optional<std::uint32_t> CallExchange::settle_fragments(Call& call, const Se
   const auto is_delivered = [&](std::uint32_t index) {
     return transfer.response ? transfer.response->has_fragment(index) : is_received;
   };
-  const std::uint32_t end_index = item.first_fragment + item.fragment_count;
+  std::uint32_t end_index = item.first_fragment + item.fragment_count;
+  // An early pull can reach past the end of the response.
+  if (transfer.response) end_index = std::min(end_index, transfer.response->get_fragment_count());
   std::uint32_t lost_count = 0;
   for (std::uint32_t index = item.first_fragment; index < end_index; ++index)
     lost_count += is_delivered(index) ? 0 : 1;

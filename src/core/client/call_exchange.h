@@ -46,6 +46,11 @@ class CallExchange {
   /// True if a later request on the slot acknowledges the response implicitly.
   bool is_release_implied(const CallKey& key) const;
 
+  /// Returns how many fragments to pull with a request for `method`: as many as its latest response
+  /// needed, if that was short. This saves a round trip for responses of a few datagrams.
+  std::uint32_t predict_pull_count(MethodId method) const {
+    return method == predicted_method_ ? predicted_pull_count_ : 0;
+  }
   /// Returns the smoothed size of the frame that answers a request.
   std::size_t get_expected_answer_bytes() const { return scaled_answer_bytes_ / kAnswerBytesScale; }
 
@@ -68,6 +73,7 @@ class CallExchange {
 
   /// Records that the handler of `call` has answered with a first frame of `answer_bytes`.
   void record_answer(const Call& call, std::size_t answer_bytes, TimePoint now);
+  void start_pull(Call& call, std::size_t message_bytes);
   void start_transfer(Call& call, CallState state, FragmentRange fragments);
   std::optional<std::uint32_t> settle_item(const SentItem& item, bool is_received, bool is_overdue);
   std::optional<std::uint32_t> settle_fragments(Call& call, const SentItem& item, bool is_received,
@@ -81,6 +87,8 @@ class CallExchange {
   const Channel& channel_;
   Path& path_;
 
+  MethodId predicted_method_ = 0;
+  std::uint32_t predicted_pull_count_ = 0;
   CallList waiting_calls_;
   TimePoint poll_time_;
   /// The typical time from PENDING to the answer.

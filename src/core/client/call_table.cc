@@ -107,6 +107,7 @@ void CallTable::assign_slot(Call& call, ClientConnection& connection, std::uint6
 inline void CallTable::release_slot(Call& call) {
   ClientSession& session = *call.session;
   if (call.transfer != nullptr) destroy_transfer(call);
+  call.early_pull_count = 0;
   if (call.shared_credit_count != 0) set_fragments_in_flight(call, 0);
   session.slots[call.get_slot_index()] = nullptr;
   session.first_free_slot = std::min(session.first_free_slot, call.get_slot_index());
@@ -137,7 +138,8 @@ void CallTable::destroy_transfer(Call& call) {
 }
 
 void CallTable::set_fragments_in_flight(Call& call, std::uint32_t fragment_count) {
-  const auto shared_count = static_cast<std::uint16_t>(std::max(fragment_count, 1U) - 1);
+  const auto shared_count =
+      static_cast<std::uint16_t>(std::max(fragment_count, 1U) - 1 + call.early_pull_count);
   call.session->used_shared_credit_count -= call.shared_credit_count;
   call.session->used_shared_credit_count += shared_count;
   context_.statistics.shared_credits_in_use += std::uint64_t{shared_count} - call.shared_credit_count;

@@ -32,7 +32,7 @@ class CallTable {
 
   Transfer& create_transfer(Call& call, FragmentRange fragments);
   void destroy_transfer(Call& call);
-  /// Sets the credits of `call` to those that `fragment_count` fragments in flight need.
+  /// Sets the credits of `call` to those that `fragment_count` fragments in flight and its early pull need.
   void set_fragments_in_flight(Call& call, std::uint32_t fragment_count);
 
   /// Delivers the server's answer, as the completion or as the resolution, and frees the call.

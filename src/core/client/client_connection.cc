@@ -13,6 +13,8 @@ namespace {
 /// and probes are empty.
 constexpr std::uint32_t kSilentProbeCount = 3;
 constexpr std::uint32_t kMaxCloseProbeCount = 12;
+/// A destructor cannot wait for the echo of CLOSE, and a lost one delays the server's drain.
+constexpr int kFinalCloseCount = 2;
 /// After this much silence each probe also asks the server's own address for its incarnation.
 constexpr Duration kInquirySilence = std::chrono::milliseconds(10);
 constexpr std::uint32_t kMaxPacedSmallTrains = 3;
@@ -306,7 +308,7 @@ void ClientConnection::abort_connection(const ConnectionError& error) {
 }
 
 void ClientConnection::close_immediately(const ConnectionError& error, TimePoint now) {
-  if (link_) link_->builder.send_close(now);
+  for (int count = 0; link_ && count < kFinalCloseCount; ++count) link_->builder.send_close(now);
   abort_connection(error);
 }
 

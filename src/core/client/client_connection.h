@@ -67,7 +67,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   void start_retirement();
   /// Fails the transmitted calls and returns the others to their queues.
   void abort_connection(const ConnectionError& error);
-  /// Sends one CLOSE and aborts the connection.
+  /// Sends CLOSE and aborts the connection.
   void close_immediately(const ConnectionError& error, TimePoint now);
 
   ConnectionInfo describe_connection(TimePoint now) const;

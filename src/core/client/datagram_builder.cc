@@ -153,6 +153,8 @@ inline bool DatagramBuilder::admit_call(Call& call) {
   record_first_transmission(call);
   path_.record_item({call.get_key(), SentItem::Kind::kRequest});
   has_new_call_ = true;
+  if (exchange_.predict_pull_count(call.method) > 0) [[unlikely]]
+    write_early_pull(call);
   return true;
 }
 
@@ -186,6 +188,28 @@ inline void DatagramBuilder::write_request(const Call& call) {
   answer_bytes_ += exchange_.get_expected_answer_bytes();
 }
 
+void DatagramBuilder::write_early_pull(Call& call) {
+  const std::size_t fragment_bytes = channel_.get_fragment_bytes();
+  const std::size_t free_bytes = std::min(window_bytes_, kMaxTrainDatagrams * fragment_bytes);
+  const std::uint32_t count = exchange_.predict_pull_count(call.method);
+  if (count == 0 || count > call.session->get_free_shared_credits() ||
+      answer_bytes_ + count * fragment_bytes > free_bytes ||
+      kFrameBytes < PullFrame >> writer_.get_free_bytes()) {
+    return;
+  }
+  call.early_pull_count = static_cast<std::uint8_t>(count);
+  call.is_early_pull_in_flight = true;
+  calls_.set_fragments_in_flight(call, call.shared_credit_count + 1);
+  write_pull(call, {1, count});
+  path_.record_item({call.get_key(), SentItem::Kind::kPull, call.early_pull_count, 1});
+}
+
+void DatagramBuilder::write_pull(const Call& call, FragmentRange range) {
+  write_frame<PullFrame>({}, call.get_key(), range.first, range.count);
+  answer_bytes_ += range.count * channel_.get_fragment_bytes();
+  context_.statistics.fragments_transferred += range.count;
+}
+
 bool DatagramBuilder::write_repetition(Call& call) {
   if (call.state == CallState::kRequested) {
     if (!reserve_call_frame(*call.session, kFrameBytes<RequestFrame> + call.request_bytes)) return false;
@@ -209,17 +233,11 @@ bool DatagramBuilder::reserve_fragments(Call& call) {
                                                : kFrameBytes<FragmentFrame> + channel_.get_fragment_bytes());
 }
 
-void DatagramBuilder::write_fragments(const Call& call, FragmentRange range) {
-  const std::size_t fragment_bytes = channel_.get_fragment_bytes();
-  if (call.state == CallState::kPulling) {
-    write_frame<PullFrame>({}, call.get_key(), range.first, range.count);
-    answer_bytes_ += range.count * fragment_bytes;
-  } else {
-    write_frame<FragmentFrame>(get_fragment(call.get_request(), range.first, fragment_bytes), call.get_key(),
-                               call.method, TimeBudget::encode(call.deadline - now_, call.is_timed()),
-                               call.request_bytes, range.first);
-  }
-  context_.statistics.fragments_transferred += range.count;
+void DatagramBuilder::write_fragment(const Call& call, std::uint32_t index) {
+  write_frame<FragmentFrame>(
+      get_fragment(call.get_request(), index, channel_.get_fragment_bytes()), call.get_key(), call.method,
+      TimeBudget::encode(call.deadline - now_, call.is_timed()), call.request_bytes, index);
+  ++context_.statistics.fragments_transferred;
 }
 
 Transfer* DatagramBuilder::find_sendable_transfer() const {
@@ -269,14 +287,24 @@ bool DatagramBuilder::write_transfer(Transfer& transfer, std::uint32_t& fragment
         std::min({count_sendable_fragments(transfer), fragment_budget, is_pull ? pull_budget : 1U});
     if (max_count == 0) return true;
     if (!reserve_fragments(call)) return false;
+    const bool is_last_new_fragment =
+        !is_pull && transfer.scheduler.get_unsent_count() == 1 && transfer.scheduler.get_lost_count() == 0;
     const FragmentRange range = transfer.scheduler.take_fragments(max_count);
     calls_.set_fragments_in_flight(call, transfer.scheduler.get_outstanding_count());
-    write_fragments(call, range);
+    if (is_pull) {
+      write_pull(call, range);
+    } else {
+      write_fragment(call, range.first);
+    }
     if (!call.is_transmitted) record_first_transmission(call);
     path_.record_item({call.get_key(), is_pull ? SentItem::Kind::kPull : SentItem::Kind::kPush,
                        static_cast<std::uint16_t>(range.count), range.first});
     fragment_budget -= range.count;
     if (is_pull) pull_budget -= range.count;
+    if (is_last_new_fragment) {
+      write_early_pull(call);
+      fragment_budget -= std::min<std::uint32_t>(fragment_budget, call.early_pull_count);
+    }
   }
   return false;
 }

@@ -54,11 +54,13 @@ class DatagramBuilder {
   bool admit_call(Call& call);
   void admit_large_request(Call& call);
   void record_first_transmission(Call& call);
+  void write_early_pull(Call& call);
   void write_request(const Call& call);
   /// Writes the request, POLL or CANCEL that the state of `call` asks for.
   bool write_repetition(Call& call);
   bool reserve_fragments(Call& call);
-  void write_fragments(const Call& call, FragmentRange range);
+  void write_fragment(const Call& call, std::uint32_t index);
+  void write_pull(const Call& call, FragmentRange range);
   bool write_transfer(Transfer& transfer, std::uint32_t& fragment_budget, std::uint32_t& pull_budget);
   bool write_probe_copy(const SentItem& item);
 

@@ -16,6 +16,10 @@ class DeadlineQueue {
         list.push_back(call);
         return;
       }
+      if (call.deadline < list.front().deadline && lists_.size() >= kPreferredListCount) {
+        list.push_front(call);
+        return;
+      }
     }
     lists_.emplace_back().push_back(call);
   }
@@ -32,6 +36,9 @@ class DeadlineQueue {
   }
 
  private:
+  /// From here on, lists also grow at the front, so that descending deadlines do not add one each.
+  static constexpr std::size_t kPreferredListCount = 8;
+
   mutable std::vector<IntrusiveList<Call, DeadlineTag>> lists_;
 };
 

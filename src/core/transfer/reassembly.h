@@ -33,6 +33,7 @@ class Reassembly {
     return true;
   }
 
+  std::uint32_t get_fragment_count() const { return static_cast<std::uint32_t>(is_stored_.size()); }
   bool has_fragment(std::size_t index) const { return is_stored_[index]; }
   bool is_complete() const { return missing_count_ == 0; }
   std::size_t get_message_bytes() const { return message_.size(); }
