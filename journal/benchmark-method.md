@@ -82,6 +82,9 @@ A wrong guess was that goodput alone would show a collapse. Packets are dropped 
 selectively, so 300 uncontrolled senders of 64 KB still reached 96% goodput, with 78% queue drops against 0.6%
 for Swift. Goodput fell, to 52%, only when one client pulled from 300 servers (single runs).
 
+Waves of 300 x 4 small calls never overflowed the queue, even without control, so they tested nothing. Waves of
+300 x 16 do: 25% drops without control. The runner prints a note if the uncontrolled wave loses nothing.
+
 ## Failover timing
 
 Recovery is the longest interval without a success minus the outage. The first version read the clock after

@@ -44,6 +44,15 @@ PLOTS = (
     Plot(
         "goodput-fan-in.svg", "incast", ("fan-in",), "goodput_fraction", "clients", {"value": "log"}, "linear"
     ),
+    Plot(
+        "drops-fan-in.svg",
+        "incast",
+        ("fan-in",),
+        "queue_drop_fraction",
+        "clients",
+        {"value": "log"},
+        "linear",
+    ),
     Plot("latency-load.svg", "fleet", ("sweep",), "p99_us", "offered calls/s", {"value": "linear"}, "log"),
 )
 

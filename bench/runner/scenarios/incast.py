@@ -88,6 +88,8 @@ def measure_waves(shape: str, call_count: int, interval_ms: int, benchmark: Benc
     for metric in ("wave_p50_us", "wave_max_us"):
         table.check_metric("crpc", metric, 2 * wire_time_us + 2000)
     table.check_metric("crpc", "timeout_count", 0)
+    if table.rows["crpc none"].get_median("queue_drop_fraction") == 0:
+        table.notes.append("even uncontrolled waves did not overflow the queue: the clients need more CPUs")
     return table
 
 
@@ -118,7 +120,7 @@ def measure_fan_in(benchmark: Benchmark) -> Table:
 CASES = {
     "small": partial(measure_sustained, "small"),
     "64k": partial(measure_sustained, "64k"),
-    "small-waves": partial(measure_waves, "small", 4, 50),
+    "small-waves": partial(measure_waves, "small", 16, 50),
     "64k-waves": partial(measure_waves, "64k", 1, 600),
     "pull": measure_pull,
     "fan-in": measure_fan_in,
