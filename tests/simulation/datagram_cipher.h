@@ -50,4 +50,10 @@ inline bool has_type(ByteView datagram, detail::DatagramType type) {
   return !datagram.empty() && datagram.front() == static_cast<std::byte>(type);
 }
 
+inline bool is_control_reply(ByteView datagram) {
+  return has_type(datagram, detail::DatagramType::kWelcome) ||
+         has_type(datagram, detail::DatagramType::kNotice) ||
+         has_type(datagram, detail::DatagramType::kReset);
+}
+
 }  // namespace crpc::simulation

@@ -161,6 +161,11 @@ void FaultInjector::inject_altered_duplicate(Machine& machine) {
   switch (random_.draw_index(3)) {
     case 0:
       std::swap(datagram.source, datagram.destination);
+      // A second reflection can return what a client's own server answered to the first, as if misrouted.
+      if (std::exchange(has_reflected_, true) && is_control_reply(datagram.bytes)) {
+        cluster_.has_misrouted = true;
+        cluster_.may_lose_connections = true;
+      }
       break;
     case 1:
       datagram.source = machine.node->get_address();

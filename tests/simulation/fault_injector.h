@@ -66,6 +66,7 @@ class FaultInjector {
   Random& random_;
   std::vector<std::size_t> weights_;
   bool is_ended_ = false;
+  bool has_reflected_ = false;
   std::vector<RecordedDatagram> recording_;
   /// Bit 0 applies to the next datagram.
   std::uint64_t drop_mask_ = 0;

@@ -44,8 +44,8 @@ void WireChecker::check_sent_datagram(const testing::Datagram& datagram) {
   digest = (digest ^ time) * 0x100000001b3 + std::hash<std::string_view>()(as_text(datagram.bytes.last(16)));
 
   std::uint32_t mtu = cluster_.get_machine(datagram.source).options.tuning.mtu;
-  // After a misrouted HELLO, the agreed value may be that of another server.
-  if (!cluster_.has_misrouted) {
+  // If an address of a HELLO was changed, the destination may not be the machine that agreed on the MTU.
+  if (!cluster_.has_misrouted && !cluster_.has_changed_hello_source) {
     mtu = std::min(mtu, cluster_.get_machine(datagram.destination).options.tuning.mtu);
   }
   cluster_.require(datagram.bytes.size() + kIpv4AndUdpHeaderBytes <= mtu, "mtu",
