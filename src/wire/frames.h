@@ -7,6 +7,7 @@
 #include <cstdint>
 
 #include "crpc/status.h"
+#include "util/copy_bytes.h"
 #include "wire/integer.h"
 
 namespace crpc::detail {
@@ -174,7 +175,7 @@ void encode_frame(std::byte* output, ByteView payload, const Fields&... fields) 
   output[0] = static_cast<std::byte>(Frame::kType);
   if constexpr (requires(Frame frame) { frame.payload_bytes; }) {
     new (output + 1) Frame{fields..., payload.size()};
-    std::copy(payload.begin(), payload.end(), output + kFrameBytes<Frame>);
+    copy_bytes(output + kFrameBytes<Frame>, payload);
   } else {
     new (output + 1) Frame{fields...};
   }

@@ -49,7 +49,7 @@ const Call& CallTable::create_call(ClientSession& session, CallId id, const Subm
   call.request_bytes = static_cast<std::uint32_t>(request.size());
   call.is_request_inline = is_inline;
   if (is_inline) {
-    std::copy(request.begin(), request.end(), reinterpret_cast<std::byte*>(&call + 1));
+    copy_bytes(reinterpret_cast<std::byte*>(&call + 1), request);
   } else {
     call.request_storage = submission.storage != nullptr ? *submission.storage : Buffer::copy_from(request);
   }

@@ -8,14 +8,29 @@
 
 namespace crpc::detail {
 
-/// The context of a call while its handler runs.
+/// The context of a call while its handler runs. One object serves all calls of a datagram.
 class CallDispatcher::InlineCall final : public CallContext {
  public:
-  InlineCall(CallDispatcher& dispatcher, Slot& slot, const CallKey& key, bool is_timed)
-      : dispatcher_(dispatcher), slot_(slot), key_(key), start_time_(is_timed ? get_time() : TimePoint{}) {}
+  explicit InlineCall(CallDispatcher& dispatcher)
+      : dispatcher_(dispatcher),
+        replies_(dispatcher.replies_),
+        small_message_limit_(dispatcher.get_connection().channel.get_small_message_limit()) {
+    peer = &dispatcher.get_connection().channel.address;
+  }
 
   void send_reply(const Reply& reply) override {
-    dispatcher_.answer_call(slot_, key_, reply, start_time_);
+    const ByteView response = reply.payload;
+    if (reply.status == Status::kOk && response.size() <= small_message_limit_ &&
+        start_time_ == TimePoint{}) {
+      const CallKey& key = *key_;
+      const std::size_t frame_bytes = kFrameBytes<ResponseFrame> + response.size();
+      std::byte* output = replies_.append_bytes(frame_bytes);
+      CallRecord& record = dispatcher_.slots_.create_answer(*slot_, key.sequence, frame_bytes, spare_record_);
+      encode_frame<ResponseFrame>(record.get_body<std::byte>(), response, key);
+      encode_frame<ResponseFrame>(output, response, key);
+    } else {
+      dispatcher_.answer_call(*slot_, *key_, reply, start_time_);
+    }
     is_answered_ = true;
   }
   void drop_call() noexcept override {}
@@ -25,35 +40,43 @@ class CallDispatcher::InlineCall final : public CallContext {
   CallContext* defer_call() override {
     deferred_call_ = &DeferredCall::create_call(dispatcher_.context_.pool, *this, dispatcher_.mailbox_);
     deferred_call_->connection_id = dispatcher_.get_connection().id;
-    deferred_call_->key = key_;
+    deferred_call_->key = *key_;
     deferred_call_->start_time = start_time_;
-    dispatcher_.slots_.store_body(slot_, key_.sequence, CallRecord::Kind::kRunning,
+    dispatcher_.slots_.store_body(*slot_, key_->sequence, CallRecord::Kind::kRunning,
                                   RunningCall{deferred_call_});
-    dispatcher_.replies_.write_outcome(slot_, key_);
+    dispatcher_.replies_.write_outcome(*slot_, *key_);
     dispatcher_.replies_.record_deferral();
     ++dispatcher_.get_connection().deferred_call_count;
-    ++dispatcher_.context_.statistics.deferred_calls;
-    dispatcher_.context_.statistics.server_memory_bytes += deferred_call_->get_memory_bytes();
+    ++dispatcher_.statistics_.deferred_calls;
+    dispatcher_.statistics_.server_memory_bytes += deferred_call_->get_memory_bytes();
     return deferred_call_;
   }
 
   /// Afterwards the slot records the call as running or answered, whatever the handler did.
-  void run_handler(const Handler& handler) {
+  [[gnu::always_inline]] void run_handler(const Handler& handler, Slot& slot, const CallKey& key,
+                                          bool is_timed) {
+    slot_ = &slot;
+    key_ = &key;
+    start_time_ = is_timed ? get_time() : TimePoint{};
+    deferred_call_ = nullptr;
+    is_answered_ = false;
+    spare_record_ = dispatcher_.slots_.advance_slot(slot, key.sequence);
     try {
       handler.invoke(*this);
+      if (!is_answered_ && deferred_call_ == nullptr) [[unlikely]]
+        handle_missing_reply({});
     } catch (...) {
       handle_missing_reply("handler threw: " + describe_current_exception());
-      return;
     }
-    if (!is_answered_ && deferred_call_ == nullptr) handle_missing_reply({});
+    if (spare_record_ != nullptr) dispatcher_.slots_.destroy_record(*spare_record_);
   }
 
  private:
-  void handle_missing_reply(const std::string& exception_message) {
+  void handle_missing_reply(std::string_view exception_message) {
     if (deferred_call_ != nullptr) {
       deferred_call_->exception_message = exception_message;
     } else if (!is_answered_) {
-      dispatcher_.answer_dropped_call(slot_, key_, exception_message, start_time_);
+      dispatcher_.answer_dropped_call(*slot_, *key_, exception_message, start_time_);
     } else {
       dispatcher_.context_.options.log(
           LogLevel::kError, fmt::format("method {}, after its reply: {}", method, exception_message));
@@ -61,8 +84,11 @@ class CallDispatcher::InlineCall final : public CallContext {
   }
 
   CallDispatcher& dispatcher_;
-  Slot& slot_;
-  const CallKey& key_;
+  ReplyWriter& replies_;
+  std::size_t small_message_limit_;
+  Slot* slot_ = nullptr;
+  const CallKey* key_ = nullptr;
+  CallRecord* spare_record_ = nullptr;
   TimePoint start_time_;
   DeferredCall* deferred_call_ = nullptr;
   bool is_answered_ = false;
@@ -86,27 +112,39 @@ bool CallDispatcher::handle_frames(ByteView frames, TimePoint arrival_time, Time
   now_ = now;
   pulled_fragment_count_ = 0;
   is_closed_ = false;
+  admitted_call_count_ = 0;
+  session_ = nullptr;
+  InlineCall call(*this);
+  inline_call_ = &call;
   decode_client_frames(frames, [this](const auto& frame) { handle_frame(frame); });
+  inline_call_ = nullptr;
   return !is_closed_;
 }
 
-inline CallDispatcher::SlotLookup CallDispatcher::find_slot(const CallKey& key) {
-  ServerConnection& connection = get_connection();
-  ServerSession* session = connection.find_session(key.get_session_index());
+// No slot can hold this refusal, so the connection does, and a later session inherits it.
+void CallDispatcher::refuse_without_session(const CallKey& key) {
+  if (key.sequence > get_connection().refused_sequence) {
+    get_connection().refused_sequence = key.sequence;
+    ++statistics_.calls_refused;
+  }
+  Slot refused_slot;
+  refused_slot.set_sequence(key.sequence, RefusalReason::kSessionLimit);
+  replies_.write_outcome(refused_slot, key);
+}
+
+[[gnu::always_inline]] inline CallDispatcher::SlotLookup CallDispatcher::find_slot(const CallKey& key) {
+  if (session_ == nullptr || key.get_session_index() != session_index_) {
+    session_index_ = key.get_session_index();
+    session_ = get_connection().find_session(session_index_);
+  }
+  ServerSession* session = session_;
   const std::uint64_t sequence = key.sequence;
   if (session == nullptr || sequence <= session->refused_sequence) [[unlikely]] {
-    // No slot can hold this refusal, so the connection does, and a later session inherits it.
-    if (sequence > connection.refused_sequence) {
-      connection.refused_sequence = sequence;
-      ++context_.statistics.calls_refused;
-    }
-    Slot refused_slot;
-    refused_slot.set_sequence(sequence, RefusalReason::kSessionLimit);
-    replies_.write_outcome(refused_slot, key);
+    refuse_without_session(key);
     return {};
   }
   if (key.get_slot_index() >= session->slot_count) [[unlikely]] {
-    ++context_.statistics.datagrams_malformed;
+    ++statistics_.datagrams_malformed;
     return {};
   }
   Slot& slot = slots_.get_slot(*session, key.get_slot_index());
@@ -118,43 +156,58 @@ inline CallDispatcher::SlotLookup CallDispatcher::find_slot(const CallKey& key) 
   return {&slot, true};
 }
 
-inline RefusalReason CallDispatcher::check_admission(MethodId method, TimeBudget budget) const {
+RefusalReason CallDispatcher::check_admission(MethodId method, TimeBudget budget, std::size_t request_bytes) {
+  const Limits& limits = context_.options.limits;
+  admitted_call_count_ = 0;
+  admitted_method_ = method;
+  admitted_handler_ = find_handler(method);
+  max_request_bytes_ = get_connection().channel.max_message_bytes;
+  if (request_bytes > max_request_bytes_) return RefusalReason::kRequestTooLarge;
   if (connections_.is_draining()) return RefusalReason::kDraining;
   if (now_ >= get_connection().key_expiry_time) return RefusalReason::kKeyRetired;
-  if (find_handler(method) == nullptr) return RefusalReason::kUnknownMethod;
+  if (admitted_handler_ == nullptr) return RefusalReason::kUnknownMethod;
   if (now_ >= arrival_time_ + budget.get_remaining_time()) return RefusalReason::kDeadlineExpired;
-  if (context_.statistics.deferred_calls >= context_.options.limits.max_deferred_calls) {
-    return RefusalReason::kDeferredCallLimit;
-  }
+  if (statistics_.deferred_calls >= limits.max_deferred_calls) return RefusalReason::kDeferredCallLimit;
   // Enough for a deferred small request or a cached small response.
   const std::size_t needed_bytes = context_.options.tuning.mtu + 2 * sizeof(DeferredCall);
-  return slots_.has_memory(needed_bytes) ? RefusalReason::kNone : RefusalReason::kMemoryLimit;
+  if (!slots_.has_memory(needed_bytes)) return RefusalReason::kMemoryLimit;
+
+  constexpr std::size_t kBatchSize = 32;
+  const bool has_room_for_batch = statistics_.deferred_calls + kBatchSize <= limits.max_deferred_calls &&
+                                  slots_.has_memory(kBatchSize * needed_bytes);
+  admitted_call_count_ = has_room_for_batch ? kBatchSize : 1;
+  return RefusalReason::kNone;
 }
 
 void CallDispatcher::refuse_call(Slot& slot, const CallKey& key, RefusalReason reason) {
   slots_.free_record(slot);
   slot.set_sequence(key.sequence, reason);
-  ++context_.statistics.calls_refused;
+  ++statistics_.calls_refused;
   replies_.write_outcome(slot, key);
 }
 
 template <class Frame>
-void CallDispatcher::execute_call(Slot& slot, const Frame& frame, ByteView request, const Buffer* storage) {
-  slots_.free_record(slot);
-  if (const RefusalReason reason = check_admission(frame.method, frame.budget);
-      reason != RefusalReason::kNone) {
-    refuse_call(slot, frame.key, reason);
-    return;
+[[gnu::always_inline]] inline void CallDispatcher::execute_call(Slot& slot, const Frame& frame,
+                                                                ByteView request, const Buffer* storage) {
+  const MethodId method = frame.method;
+  const TimePoint deadline = arrival_time_ + frame.budget.get_remaining_time();
+  if (admitted_call_count_ == 0 || method != admitted_method_ || now_ >= deadline ||
+      request.size() > max_request_bytes_) {
+    slots_.free_record(slot);
+    if (const RefusalReason reason = check_admission(method, frame.budget, request.size());
+        reason != RefusalReason::kNone) {
+      refuse_call(slot, frame.key, reason);
+      return;
+    }
   }
-  slot.set_sequence(frame.key.sequence, RefusalReason::kNone);
-  ++context_.statistics.handlers_run;
-  InlineCall call(*this, slot, frame.key, frame.budget.is_timed());
+  --admitted_call_count_;
+  ++statistics_.handlers_run;
+  InlineCall& call = *inline_call_;
   call.request = request;
   call.request_storage = storage;
-  call.peer = &get_connection().channel.address;
-  call.deadline = arrival_time_ + frame.budget.get_remaining_time();
-  call.method = frame.method;
-  call.run_handler(*find_handler(frame.method));
+  call.deadline = deadline;
+  call.method = method;
+  call.run_handler(*admitted_handler_, slot, frame.key, frame.budget.is_timed());
 }
 
 void CallDispatcher::handle_frame(const OpenFrame& frame) { slots_.open_session(get_connection(), frame); }
@@ -162,22 +215,18 @@ void CallDispatcher::handle_frame(const OpenFrame& frame) { slots_.open_session(
 inline void CallDispatcher::handle_frame(const RequestFrame& frame) {
   const auto [slot, is_new_call] = find_slot(frame.key);
   if (is_new_call) {
-    if (frame.payload_bytes > get_connection().channel.max_message_bytes) [[unlikely]] {
-      refuse_call(*slot, frame.key, RefusalReason::kRequestTooLarge);
-    } else {
-      execute_call(*slot, frame, get_payload(frame), nullptr);
-    }
+    execute_call(*slot, frame, get_payload(frame), nullptr);
     return;
   }
-  ++context_.statistics.duplicate_requests;
+  ++statistics_.duplicate_requests;
   if (slot != nullptr) replies_.write_outcome(*slot, frame.key);
 }
 
 RefusalReason CallDispatcher::start_reassembly(Slot& slot, const FragmentFrame& frame) {
   const Channel& channel = get_connection().channel;
   slots_.free_record(slot);
-  if (frame.message_bytes > channel.max_message_bytes) return RefusalReason::kRequestTooLarge;
-  const RefusalReason reason = check_admission(frame.method, frame.budget);
+  const RefusalReason reason = check_admission(frame.method, frame.budget, frame.message_bytes);
+  admitted_call_count_ = 0;
   if (reason != RefusalReason::kNone) return reason;
   if (!slots_.has_memory_for_message(frame.message_bytes)) return RefusalReason::kMemoryLimit;
   slots_.store_body(slot, frame.key.sequence, CallRecord::Kind::kReassembling,
@@ -199,7 +248,7 @@ void CallDispatcher::handle_frame(const FragmentFrame& frame) {
   if (record == nullptr || record->kind != CallRecord::Kind::kReassembling) return;
   Reassembly& reassembly = *record->get_body<Reassembly>();
   if (!reassembly.store_fragment(frame)) {
-    ++context_.statistics.datagrams_malformed;
+    ++statistics_.datagrams_malformed;
   } else if (reassembly.is_complete()) {
     const Buffer request = reassembly.share_message();
     execute_call(*slot, frame, request.get_view(), &request);
@@ -213,7 +262,7 @@ void CallDispatcher::handle_frame(const PullFrame& frame) {
   pulled_fragment_count_ += frame.fragment_count;
   if (pulled_fragment_count_ > kMaxTrainDatagrams ||
       frame.fragment_count > get_connection().find_session(frame.key.get_session_index())->credit_count) {
-    ++context_.statistics.datagrams_malformed;
+    ++statistics_.datagrams_malformed;
     return;
   }
   replies_.write_fragments(frame.key, *record->get_body<Buffer>(),
@@ -295,6 +344,7 @@ CallRecord& CallDispatcher::cache_failure(Slot& slot, const CallKey& key, const 
 }
 
 CallRecord& CallDispatcher::cache_large_response(Slot& slot, const CallKey& key, const Reply& reply) {
+  admitted_call_count_ = 0;
   const std::size_t response_bytes = reply.payload.size();
   const auto discard_response = [&](Status status, std::string_view limit_name,
                                     std::size_t limit) -> CallRecord& {
@@ -322,7 +372,7 @@ void CallDispatcher::send_deferred_replies() {
                      std::pair<std::uint64_t, std::uint64_t>(right->connection_id, right->key.sequence);
             });
   for (DeferredCall* call : answered_calls_) {
-    context_.statistics.server_memory_bytes -= call->get_memory_bytes();
+    statistics_.server_memory_bytes -= call->get_memory_bytes();
     // A running call keeps its slot, so the slot is still this call's if the connection exists.
     if (ServerConnection* connection = connections_.find_connection(call->connection_id)) {
       if (replies_.get_connection() != connection) replies_.begin_reply(*connection);
@@ -335,7 +385,7 @@ void CallDispatcher::send_deferred_replies() {
         answer_dropped_call(slot, call->key, call->exception_message, call->start_time);
       }
     }
-    --context_.statistics.deferred_calls;
+    --statistics_.deferred_calls;
     call->destroy_call(context_.pool);
   }
   answered_calls_.clear();

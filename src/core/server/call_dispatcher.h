@@ -17,6 +17,7 @@ class CallDispatcher {
   CallDispatcher(CoreContext& context, SlotTable& slots, ConnectionTable& connections, ReplyWriter& replies,
                  std::shared_ptr<ReplyMailbox> mailbox)
       : context_(context),
+        statistics_(context.statistics),
         slots_(slots),
         connections_(connections),
         replies_(replies),
@@ -51,7 +52,9 @@ class CallDispatcher {
   ServerConnection& get_connection() const { return *replies_.get_connection(); }
   SlotLookup find_slot(const CallKey& key);
   const Handler* find_handler(MethodId method) const;
-  RefusalReason check_admission(MethodId method, TimeBudget budget) const;
+  /// On success, it also admits a number of further calls of `method` in advance.
+  RefusalReason check_admission(MethodId method, TimeBudget budget, std::size_t request_bytes);
+  void refuse_without_session(const CallKey& key);
   RefusalReason start_reassembly(Slot& slot, const FragmentFrame& frame);
   void refuse_call(Slot& slot, const CallKey& key, RefusalReason reason);
   /// Refuses the complete request of `frame`, or runs its handler.
@@ -67,6 +70,7 @@ class CallDispatcher {
   CallRecord& cache_frame(Slot& slot, ByteView payload, const CallKey& key, const Fields&... fields);
 
   CoreContext& context_;
+  Statistics& statistics_;
   SlotTable& slots_;
   ConnectionTable& connections_;
   ReplyWriter& replies_;
@@ -78,6 +82,15 @@ class CallDispatcher {
   TimePoint now_;
   std::uint32_t pulled_fragment_count_ = 0;
   bool is_closed_ = false;
+  InlineCall* inline_call_ = nullptr;
+  /// The session of the previous frame, or null.
+  ServerSession* session_ = nullptr;
+  std::uint32_t session_index_ = 0;
+  // The result of check_admission.
+  std::size_t admitted_call_count_ = 0;
+  std::size_t max_request_bytes_ = 0;
+  const Handler* admitted_handler_ = nullptr;
+  MethodId admitted_method_ = 0;
 
   std::array<std::unique_ptr<HandlerPage>, 256> handler_pages_;
 };

@@ -41,7 +41,7 @@ void ReplyWriter::end_reply() {
   } else {
     write_echo_header(0, {});
   }
-  context_.writer.end_train(now);
+  writer_.end_train(now);
   connection_ = nullptr;
 }
 
@@ -49,13 +49,12 @@ bool ReplyWriter::hold_reply(TimePoint now) {
   HeldReply reply{connection_->id, now + std::max(kMinHoldDuration, batch_delay_.get_delay()), arrival_time_};
   bool is_holdable = true;
   bool has_final_answer = false;
-  for (std::size_t index = 0; is_holdable && index < context_.writer.get_datagram_count(); ++index) {
-    decode_server_frames(
-        context_.writer.get_plaintext(index).subspan(sizeof(EchoHeader)), [&](const auto& frame) {
-          has_final_answer |= frame.kType != FrameType::kPending;
-          is_holdable &= (frame.kType == FrameType::kPending || frame.kType == FrameType::kResponse) &&
-                         reply.add_key(frame.key);
-        });
+  for (std::size_t index = 0; is_holdable && index < writer_.get_datagram_count(); ++index) {
+    decode_server_frames(writer_.get_plaintext(index).subspan(sizeof(EchoHeader)), [&](const auto& frame) {
+      has_final_answer |= frame.kType != FrameType::kPending;
+      is_holdable &= (frame.kType == FrameType::kPending || frame.kType == FrameType::kResponse) &&
+                     reply.add_key(frame.key);
+    });
   }
   // Final answers wait only while the server is short of processor time.
   if (!is_holdable || (has_final_answer && batch_delay_.get_delay() < kMinHoldDuration) ||
@@ -96,17 +95,17 @@ void ReplyWriter::release_held_replies(TimePoint now) {
 }
 
 void ReplyWriter::begin_train() {
-  context_.writer.begin_train(connection_->channel, DatagramType::kServerData);
-  context_.writer.append_bytes(sizeof(EchoHeader));
+  writer_.begin_train(connection_->channel, DatagramType::kServerData);
+  writer_.append_bytes(sizeof(EchoHeader));
 }
 
 void ReplyWriter::begin_datagram() {
   write_echo_header(0, {});
-  if (context_.writer.has_datagram_capacity()) {
-    context_.writer.begin_datagram();
-    context_.writer.append_bytes(sizeof(EchoHeader));
+  if (writer_.has_datagram_capacity()) {
+    writer_.begin_datagram();
+    writer_.append_bytes(sizeof(EchoHeader));
   } else {
-    context_.writer.end_train(context_.clock->get_time());
+    writer_.end_train(context_.clock->get_time());
     begin_train();
   }
 }
@@ -120,13 +119,13 @@ void ReplyWriter::write_echo_header(std::uint8_t flags, Duration delay) {
       resumed_reply_.key_count == 0 ? connection_->channel.received_packets : PacketWindow();
   const auto batch_delay_us =
       static_cast<std::uint64_t>(batch_delay_.get_delay() / std::chrono::microseconds(1));
-  new (context_.writer.get_datagram_start()) EchoHeader{
-      flags, packets.get_highest(), packets.get_recent_mask(), encode_ticks<3>(delay), batch_delay_us};
+  new (writer_.get_datagram_start()) EchoHeader{flags, packets.get_highest(), packets.get_recent_mask(),
+                                                encode_ticks<3>(delay), batch_delay_us};
 }
 
 bool ReplyWriter::reserve_bytes(std::size_t byte_count) {
   if (sizeof(EchoHeader) + byte_count > connection_->channel.max_plaintext_bytes) return false;
-  if (byte_count > context_.writer.get_free_bytes()) begin_datagram();
+  if (byte_count > writer_.get_free_bytes()) begin_datagram();
   return true;
 }
 

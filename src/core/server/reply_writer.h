@@ -13,7 +13,11 @@ class ReplyWriter {
  public:
   ReplyWriter(CoreContext& context, SlotTable& slots, const ConnectionTable& connections,
               const BatchDelayController& batch_delay)
-      : context_(context), slots_(slots), connections_(connections), batch_delay_(batch_delay) {}
+      : context_(context),
+        writer_(context.writer),
+        slots_(slots),
+        connections_(connections),
+        batch_delay_(batch_delay) {}
 
   /// Returns the connection whose reply is open, or null.
   ServerConnection* get_connection() const { return connection_; }
@@ -30,8 +34,8 @@ class ReplyWriter {
 
   /// Returns `byte_count` bytes in the current datagram or a new one.
   std::byte* append_bytes(std::size_t byte_count) {
-    if (byte_count > context_.writer.get_free_bytes()) begin_datagram();
-    return context_.writer.append_bytes(byte_count);
+    if (byte_count > writer_.get_free_bytes()) begin_datagram();
+    return writer_.append_bytes(byte_count);
   }
 
   template <class Frame, class... Fields>
@@ -60,6 +64,7 @@ class ReplyWriter {
   std::size_t get_refusal_limit(RefusalReason reason) const;
 
   CoreContext& context_;
+  TrainWriter& writer_;
   SlotTable& slots_;
   const ConnectionTable& connections_;
   const BatchDelayController& batch_delay_;

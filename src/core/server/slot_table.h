@@ -58,9 +58,37 @@ class SlotTable {
     CallRecord* record = slot.get_record();
     if (record == nullptr) return;
     slot.set_sequence(record->sequence, RefusalReason::kNone);
-    if (record->kind != CallRecord::Kind::kAnswered) destroy_body(*record);
-    context_.statistics.server_memory_bytes -= sizeof(CallRecord) + record->body_bytes;
-    context_.pool.destroy_object(record, record->body_bytes);
+    destroy_record(*record);
+  }
+
+  /// Records `sequence` as executed. Returns the slot's previous cached answer, if it had one, which the
+  /// caller passes to create_answer or destroy_record.
+  [[nodiscard]] CallRecord* advance_slot(Slot& slot, std::uint64_t sequence) {
+    CallRecord* record = slot.get_record();
+    slot.set_sequence(sequence, RefusalReason::kNone);
+    if (record == nullptr || record->kind == CallRecord::Kind::kAnswered) return record;
+    destroy_record(*record);
+    return nullptr;
+  }
+
+  /// As create_record for an answer. Takes `spare_record` if that has the same size.
+  CallRecord& create_answer(Slot& slot, std::uint64_t sequence, std::size_t frame_bytes,
+                            CallRecord*& spare_record) {
+    if (spare_record == nullptr || spare_record->body_bytes != frame_bytes) {
+      return create_record(slot, sequence, CallRecord::Kind::kAnswered, frame_bytes);
+    }
+    CallRecord& record = *std::exchange(spare_record, nullptr);
+    record.sequence = sequence;
+    record.handler_ticks = 0;
+    slot.set_record(record);
+    return record;
+  }
+
+  /// Frees a record that no slot refers to.
+  void destroy_record(CallRecord& record) {
+    if (record.kind != CallRecord::Kind::kAnswered) destroy_body(record);
+    context_.statistics.server_memory_bytes -= sizeof(CallRecord) + record.body_bytes;
+    context_.pool.destroy_object(&record, record.body_bytes);
   }
 
   bool has_memory(std::size_t byte_count) const {
