@@ -18,6 +18,7 @@ constexpr int kFinalCloseCount = 2;
 /// After this much silence each probe also asks the server's own address for its incarnation.
 constexpr Duration kInquirySilence = std::chrono::milliseconds(10);
 constexpr std::uint32_t kMaxPacedSmallTrains = 3;
+constexpr std::size_t kCompleteBatchBytes = 16384;
 /// Leaves more sequences than one train can use.
 constexpr std::uint64_t kRetirementSequence = kMaxSequence - (std::uint64_t{1} << 33);
 
@@ -140,6 +141,15 @@ bool ClientConnection::is_validated(TimePoint now) const {
   return send_time != TimePoint{} && now < send_time + link_->validity_period;
 }
 
+bool ClientConnection::is_batch_complete() const {
+  if (peer_.queued_high_priority_count > 0) return true;
+  // Sending into every sliver of window that an echo frees would give an overloaded server the
+  // shortest, and so the most expensive, trains.
+  return (peer_.queued_inline_bytes >= kCompleteBatchBytes || peer_.call_count >= peer_.total_slot_count) &&
+         link_->path.get_free_window(TrafficClass::kSmall) >=
+             std::min(peer_.queued_inline_bytes, kCompleteBatchBytes);
+}
+
 bool ClientConnection::is_silent() const { return link_->path.get_probe_count() >= kSilentProbeCount; }
 
 bool ClientConnection::needs_validation(TimePoint now) const {
@@ -213,8 +223,7 @@ void ClientConnection::send_small_train(TimePoint now) {
     return;
   }
   link_->builder.send_small_train(has_queued_calls() && is_validated(now), now);
-  // Calls that did not fit the train or the window have waited already.
-  if (!has_queued_calls()) batch_start_time_ = now;
+  batch_start_time_ = now;
   if (link_->builder.get_last_sequence() >= kRetirementSequence) start_retirement();
 }
 

@@ -49,11 +49,6 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   /// Returns the response bytes that were pulled and are expected to arrive.
   std::size_t get_pulled_bytes() const;
 
-  /// True if queued calls should leave without waiting for the batch delay.
-  bool is_batch_complete() const {
-    return peer_.queued_inline_bytes >= kCompleteBatchBytes || peer_.queued_high_priority_count > 0 ||
-           peer_.call_count >= peer_.total_slot_count;
-  }
   /// Returns the end of the batch delay and of the pacing gap before the current train.
   TimePoint get_paced_time() const {
     return std::max(batch_start_time_ + batch_delay_, link_->path.get_departure_time());
@@ -79,8 +74,6 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   std::size_t accounted_pull_bytes = 0;
 
  private:
-  static constexpr std::size_t kCompleteBatchBytes = 16384;
-
   /// The parts that exist once the server has answered with WELCOME.
   struct Link {
     Link(ClientConnection& connection, const Channel& opened_channel, const Welcome& welcome,
@@ -99,6 +92,8 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   /// True while the server cannot have expired the connection.
   bool is_validated(TimePoint now) const;
   bool is_silent() const;
+  /// True if queued calls should leave without waiting for the batch delay.
+  bool is_batch_complete() const;
   bool has_queued_calls() const { return state_ == State::kEstablished && !peer_.ready_sessions.empty(); }
   bool needs_validation(TimePoint now) const;
   TimePoint compute_small_train_time(TimePoint now) const;
