@@ -66,7 +66,8 @@ class RecordTestCase(unittest.TestCase):
             Row(6, "ok", "executed", 600, 601, 666),
             Row(7, "ok", "executed", 610, 611, 777),
         ]
-        self.resolutions = [Row(3, "ok", "executed", response_crc=333), Row(4, "cancelled", "not_executed")]
+        self.resolutions = [Row(3, "ok", "executed", response_crc=333), Row(4, "cancelled", "not_executed"),
+                            Row(5, "server_restarted", "unknown")]
         self.requests = [Event(1, delta=5), Event(2, delta=9), Event(3, delta=-2), Event(4, delta=9),
                          Event(5, delta=-40), Event(6, incarnation_index=1), Event(7, incarnation_index=1)]
         self.responses = {1: Event(1, 0, 111, 10_005, 0, 5, True), 3: Event(3, 0, 333, 10_003, 0, -2, True),
@@ -152,8 +153,12 @@ class ExecutionTest(RecordTestCase):
 
     def test_reports_resolution_of_known_or_resolved_call(self) -> None:
         for number in (2, 4):
-            self.resolutions[2:] = [Row(number, "cancelled", "not_executed")]
+            self.resolutions[3:] = [Row(number, "cancelled", "not_executed")]
             self.assert_violations("unexpected_resolution")
+
+    def test_reports_missing_resolution(self) -> None:
+        self.resolutions.pop()
+        self.assert_violations("missing_resolution")
 
     def test_includes_relay_violations(self) -> None:
         self.relay_violations = {"credits_exceeded": 1}
@@ -198,7 +203,7 @@ class CompletionTest(RecordTestCase):
 
     def test_reports_ok_with_unknown_execution(self) -> None:
         self.history[0].execution = "unknown"
-        self.assert_violations("inconsistent_result")
+        self.assert_violations("inconsistent_result", "missing_resolution")
 
     def test_names_line_of_malformed_row(self) -> None:
         self.history[1].execution = "maybe"
@@ -306,7 +311,7 @@ class FleetTest(RecordTestCase):
 
     def test_omits_server_only_when_unknown_ids_exceed_size_limit(self) -> None:
         self.history += [Row(number, "timeout", "unknown", 700, 800) for number in range(8, 10_001)]
-        self.totals["issued"] = 10_000
+        self.is_client_killed = True
         for self.max_bytes, expected_count in ((50_000, 0), (2_000, 1)):
             self.assert_violations()
             self.assertEqual(self.check_record()["counts"]["pairs_unverified"], expected_count)

@@ -44,6 +44,11 @@ for _, name in ipairs({"payload", "ciphertext", "tag", "padding", "client_nonce"
   fields[name] = ProtoField.bytes("crpc." .. name, name)
 end
 
+local FLAG_NAMES = {"retire", "delay_valid", "overflow"}
+for index, name in ipairs(FLAG_NAMES) do
+  fields[name] = ProtoField.bool("crpc.flags." .. name, name, 8, nil, math.floor(2 ^ (index - 1)))
+end
+
 -- Parses "name width, name width, ..." and defines an integer field for each new name.
 local function define_layout(text)
   local layout = {byte_count = 0}
@@ -103,6 +108,8 @@ local function dissect_layout(layout, bytes, tree)
     if field.name == "slot_id" then
       item:add(fields.session_index, range, math.floor(range:le_uint() / 4096))
       item:add(fields.slot_index, range, range:le_uint() % 4096)
+    elseif field.name == "flags" then
+      for _, name in ipairs(FLAG_NAMES) do item:add(fields[name], range) end
     elseif field.name == "budget" then
       local exponent = math.floor(range:le_uint() / 1024) % 32
       item:add(fields.budget_us, range, range:le_uint() % 1024 * 2 ^ exponent)

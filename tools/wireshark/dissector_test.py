@@ -96,6 +96,7 @@ class DissectorTest(unittest.TestCase):
         self.assertLess(max(map(int, slot_indexes)), 5)
         self.assertEqual(set(credit_counts), {"9"})
         self.assertAlmostEqual(max(map(float, budgets)), 30e6, delta=1e6)
+        self.assertNotEqual(self.read_fields("type", "crpc.flags.delay_valid == 1"), [[]])
 
     def test_decodes_headers_of_encrypted_connection(self) -> None:
         key_path = self.directory / "cluster.key"

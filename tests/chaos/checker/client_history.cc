@@ -89,6 +89,13 @@ void read_resolutions(const Path& path, ClientHistory& history, Findings& findin
     call.response_crc = row.call.response_crc;
     ++findings.counts[kCountNames[static_cast<std::size_t>(call.resolution)]];
   }
+  for (std::size_t index = 0; history.issued_count && index < history.calls.size(); ++index) {
+    const CallRecord& call = history.calls[index];
+    if (call.completion == Execution::kUnknown && call.resolution == Execution::kNoRow) {
+      findings.report_violation("missing_resolution", "call {} has an unknown outcome and no resolution",
+                                make_call_id(history.client_id, index));
+    }
+  }
 }
 
 /// Returns for how long past a call's deadline, up to `end_ns`, the client was able to run. The library read
