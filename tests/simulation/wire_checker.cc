@@ -213,6 +213,10 @@ void WireChecker::record_received_datagram(const testing::Datagram& datagram) {
   connection.echoed_packet_number =
       std::max<std::uint64_t>(connection.echoed_packet_number, echo.packet_number);
   detail::decode_server_frames(opened->plaintext.subspan(sizeof(echo)), [&]<class Frame>(const Frame& frame) {
+    if constexpr (Frame::kType == FrameType::kFragment) {
+      // Only fragment 0 answers a call. One that was pulled with the request can overtake it.
+      if (frame.fragment_index != 0) return;
+    }
     if constexpr (Frame::kType != FrameType::kTiming) {
       TransmittedCall* call = connection.find_call(frame.key);
       if (call == nullptr || call->is_answered) return;

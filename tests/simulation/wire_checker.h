@@ -22,7 +22,7 @@ class WireChecker {
   struct TransmittedCall {
     CallRecord* record = nullptr;
     Connection* connection = nullptr;
-    /// Set once the server's answer, or a fragment of it, has reached the client.
+    /// Set once the server's answer, or its first fragment, has reached the client.
     bool is_answered = false;
     /// The latest packet that pushed or pulled each fragment.
     std::map<std::uint32_t, std::uint64_t> fragment_packets;

@@ -1,0 +1,83 @@
+# Simulation
+
+## Problem
+
+The invariants concern rare orderings, such as a refusal that overtakes a delayed request or a restart
+between a handler and its reply. Real processes reach few of them and cannot replay one.
+
+## Design
+
+Real `Endpoint`s run on a virtual transport, clock and entropy source. A discrete-event scheduler polls an
+endpoint only when a datagram or its `get_next_deadline()` is due, so idle minutes cost nothing and a
+deadline that is reported too late shows as a stall.
+
+By default the scheduler asks every endpoint for its deadline after each poll, because a test's handler may
+give work to another node. That is linear in the node count. `isolated_endpoints` asks only the polled
+endpoint, and the 1,000-node fleet uses it. The fleet was not timed without it.
+
+A seed draws two to six machines with their own limits, a workload and a subset of the faults. A quarter of
+the seeds exclude the network and process faults that can end a connection; until such a fault, a reset or
+an unknown resolution is a violation. Every status must be explained by the history. Slots, credits,
+nonces, the MTU and amplification are judged from datagrams, opened with keys derived from the observed
+handshakes. That checker shares the frame decoder and the cipher with the library, but none of its state.
+
+Speed: about 2,100 seeds per second on four cores of an AMD EPYC, with 170 calls and 850 datagrams per seed.
+
+## Defects found
+
+None broke at-most-once execution. The seeds apply to the code of that time.
+
+| Seed | Defect | Fix |
+|---|---|---|
+| 3 | No resolution followed a completion by a lost connection | deliver it at once |
+| 781 | Copies of a HELLO evicted each other's unconfirmed connection for ever | back off across attempts |
+| 1278 | TIMING, padded to a full datagram, made a shallow queue drop the answer behind it every time | send it with or after the answer |
+| 1014 | A clock jump became a 14 s round-trip sample | cap samples at 250 ms |
+| 55583 | The capped sample still gave a 570 ms probe timeout, and the connection expired | restart the estimate |
+| 7552 | A minimal window remembered an overflow for 20 s, at 50 KB/s | weigh its samples more |
+| 15914 | Deferred calls took server memory 19% over its limit | charge their successors in advance |
+| 33503 | A corrupted key id turned a timeout into an authentication failure | the notice repeats the id |
+
+Wrong guess: 55583 first looked like a pacing gap longer than the idle timeout. Revalidating during such a
+gap did not fix the seed. It stays, because the gap is possible.
+
+## Checks that were wrong
+
+- A timeout may come early for a call that is refused, and may be `kExecuted` while a response is pulled.
+- PENDING returns the credits of a pushed request, and only fragment 0 of a response answers a call.
+- An empty queue accepts one request above `max_queued_bytes`, so the check moved to admission.
+- A small memory budget refuses calls until earlier responses are acknowledged.
+
+## Limits that the checks allow for
+
+- Servers share a key and have no identity. A datagram forwarded to another server, or reflected to the
+  server half of its sender, draws an authentic RESET or NOTICE, which can end the client's connection.
+- If a copy of a HELLO has another source address and its WELCOME still reaches the client, that connection
+  is silent until `give_up_timeout`.
+- A call that is abandoned while it pulls returns its credits although its last pulls are in flight.
+- A request still being pushed 500 ms after its key was retired is refused, as not executed.
+
+The first two need someone who reads traffic. Three seeds in a million reached them through reflection or
+changed addresses in ways that the checks did not yet attribute to them.
+
+## Mutations and fuzzing
+
+`tests/mutation/run` seeds eight bugs. Each trips the check meant for it within the first 12 seeds.
+
+The endpoint fuzzer runs about 350 inputs per second per core under ASan and UBSan. libFuzzer's entropic
+schedule took 61% of the time to load a corpus of 1,700 inputs, so it is off.
+
+## Fleet
+
+`crpc-simulate-fleet`: 400 servers and 600 clients, 25 us latency, 6 us of CPU per received train and
+26,000-byte receive queues. Times are virtual; the run takes 70 s and 1.8 GB.
+
+| Phase | Time | Datagrams | Queue drops | Failed calls |
+|---|---|---|---|---|
+| Start-up: 240,000 handshakes and calls | 12.0 ms | 1,728,039 | 225,160 | 0 |
+| First 10 idle seconds: one acknowledgement per pair | | 480,000 | 0 | |
+| Next 120 idle seconds | | 0 | 0 | |
+| Calls after every connection expired | 19.2 ms | 2,214,809 | 221,317 | 0 |
+| Crash and restart of all servers | 20.0 ms | 2,232,918 | 224,860 | 1 per pair, `server_restarted` |
+
+Heap per peer with one session, cached keys included: 2,563 B on a server and 4,414 B on a client.
