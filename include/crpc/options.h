@@ -59,7 +59,7 @@ struct Tuning {
   CongestionControl congestion_control = CongestionControl::kSwift;
   /// Longest interval that a busy server asks for, and that a client accepts, between the datagrams of
   /// a connection. Zero disables batching by delay.
-  Duration max_batch_delay = std::chrono::microseconds(700);
+  Duration max_batch_delay = std::chrono::milliseconds(2);
   /// Server: forgets a connection that was silent for this long.
   Duration idle_timeout = std::chrono::seconds(60);
   /// Client: abandons a connection whose probes were unanswered for this long.

@@ -103,6 +103,8 @@ struct EchoHeader {
   static constexpr std::uint8_t kRetireFlag = 1;
   static constexpr std::uint8_t kDelayFlag = 2;
   static constexpr std::uint8_t kOverflowFlag = 4;
+  /// The remaining bits of `flags` hold the bit width of the number of other active connections.
+  static constexpr unsigned kPeerOrderShift = 3;
 
   std::uint8_t flags;
   WireInteger<6> packet_number;  ///< The highest client packet whose answers are all sent.

@@ -29,7 +29,7 @@ inline void CallExchange::record_answer(const Call& call, std::size_t answer_byt
   if (call.method == predicted_method_) predicted_pull_count_ = 0;
   scaled_answer_bytes_ += answer_bytes - get_expected_answer_bytes();
   if (call.pending_time != TimePoint{}) [[unlikely]] {
-    const Duration limit = 2 * deferred_time_ + path_.get_rtt().get_probe_timeout();
+    const Duration limit = 2 * deferred_time_ + path_.get_probe_timeout();
     deferred_time_ += (std::min({now - call.pending_time, limit, kMaxPollInterval}) - deferred_time_) / 8;
   }
 }
@@ -80,7 +80,7 @@ void CallExchange::handle_frame(Call& call, const PendingFrame& /*frame*/, TimeP
   // Only a poll recovers a lost deferred reply. The first comes just after the reply is usually due.
   const Duration interval =
       std::max(deferred_time_ * 3 / 2 - (now - call.pending_time), (now - call.pending_time) / 2);
-  call.poll_time = now + std::min(interval, kMaxPollInterval) + path_.get_rtt().get_probe_timeout();
+  call.poll_time = now + std::min(interval, kMaxPollInterval) + path_.get_probe_timeout();
   poll_time_ = std::min(get_poll_time(), call.poll_time);
   waiting_calls_.push_back(call);
 }
@@ -162,8 +162,7 @@ void CallExchange::poll_waiting_calls(TimePoint receive_horizon) {
     }
   }
   // The spacing bounds the cost of this scan and makes polls share datagrams.
-  poll_time_ =
-      std::max(next_time, receive_horizon + path_.get_rtt().get_probe_timeout() + deferred_time_ / 4);
+  poll_time_ = std::max(next_time, receive_horizon + path_.get_probe_timeout() + deferred_time_ / 4);
 }
 
 void CallExchange::detect_losses(TimePoint receive_horizon) {

@@ -152,6 +152,12 @@ bool ClientConnection::is_batch_complete() const {
 
 bool ClientConnection::is_silent() const { return link_->path.get_probe_count() >= kSilentProbeCount; }
 
+// A server that asks for batching has little spare time, and back-to-back bulk trains would queue ahead
+// of the small calls of every other client.
+TimePoint ClientConnection::get_bulk_time() const {
+  return std::max(link_->path.get_departure_time(), last_bulk_time_ + batch_delay_);
+}
+
 bool ClientConnection::needs_validation(TimePoint now) const {
   return !is_validated(now) && link_->path.get_probe_time() == TimePoint::max() &&
          (has_queued_calls() || slot_holder_count > 0);
@@ -175,8 +181,7 @@ TimePoint ClientConnection::compute_wake_time(TimePoint now) const {
   if (needs_validation(now) || (state_ == State::kRetiring && slot_holder_count == 0)) return TimePoint{};
   TimePoint time = std::min({path.get_probe_time(), path.get_loss_time(), link_->exchange.get_poll_time(),
                              compute_small_train_time(now)});
-  if (!link_->exchange.transfers.empty() && now < path.get_departure_time())
-    time = std::min(time, path.get_departure_time());
+  if (!link_->exchange.transfers.empty() && now < get_bulk_time()) time = std::min(time, get_bulk_time());
   if (slot_holder_count > 0 && path.get_probe_time() == TimePoint::max()) {
     // A long pacing gap must not let the connection expire under its calls.
     time = std::min(time, path.get_echoed_send_time() + link_->validity_period);
@@ -251,7 +256,7 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
 }
 
 const Transfer* ClientConnection::find_sendable_transfer(TimePoint now) const {
-  if (!link_ || link_->exchange.transfers.empty() || now < link_->path.get_departure_time() || is_silent() ||
+  if (!link_ || link_->exchange.transfers.empty() || now < get_bulk_time() || is_silent() ||
       !is_validated(now))
     return nullptr;
   return link_->builder.find_sendable_transfer();
@@ -259,6 +264,7 @@ const Transfer* ClientConnection::find_sendable_transfer(TimePoint now) const {
 
 void ClientConnection::send_bulk_train(std::size_t max_pull_bytes, TimePoint now) {
   paced_small_train_count_ = 0;
+  last_bulk_time_ = now;
   link_->builder.send_bulk_train(max_pull_bytes, now);
 }
 

@@ -95,6 +95,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   /// True if queued calls should leave without waiting for the batch delay.
   bool is_batch_complete() const;
   bool has_queued_calls() const { return state_ == State::kEstablished && !peer_.ready_sessions.empty(); }
+  TimePoint get_bulk_time() const;
   bool needs_validation(TimePoint now) const;
   TimePoint compute_small_train_time(TimePoint now) const;
   void run_handshake(TimePoint receive_horizon, TimePoint now);
@@ -112,6 +113,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   std::uint32_t paced_small_train_count_ = 0;
   TimePoint batch_start_time_;
   Duration batch_delay_{};
+  TimePoint last_bulk_time_;
   /// Since when the peer has had no calls, or TimePoint::max().
   TimePoint idle_start_time_ = TimePoint::max();
   std::optional<Link> link_;

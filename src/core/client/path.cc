@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kMaxProbeBackoff = std::chrono::milliseconds(32);
 /// A longer delay comes from a pause or a clock jump. As a first sample it would stall every timer.
 constexpr Duration kMaxDelaySample = std::chrono::milliseconds(250);
+constexpr Duration kProbeMarginPerClient = std::chrono::microseconds(1);
 /// The retransmission timer of CongestionControl::kNone.
 constexpr Duration kFixedTimeout = std::chrono::milliseconds(1);
 /// Bulk data in flight beyond the bandwidth-delay product waits in the receiver's socket, ahead of
@@ -43,12 +44,12 @@ void Path::record_packet(TrafficClass traffic_class, std::size_t cost_bytes, Tim
     is_window_limited_ = true;
     departure_time_ = std::max(departure_time_, now) + add_jitter(controller_->get_pacing_gap(cost_bytes));
   }
-  if (probe_time_ == TimePoint::max()) probe_time_ = now + rtt_.get_probe_timeout();
+  if (probe_time_ == TimePoint::max()) probe_time_ = now + get_probe_timeout();
 }
 
 void Path::record_probe(TimePoint now) {
   ++probe_count_;
-  const Duration timeout = rtt_.get_probe_timeout();
+  const Duration timeout = get_probe_timeout() + 3 * probe_margin_;
   // The first three intervals are equal: a short burst of loss is still more likely than a stall.
   const Duration backoff = timeout * (std::int64_t{1} << (std::clamp(probe_count_, 2U, 18U) - 2));
   const Duration interval = std::max(timeout, add_jitter(std::min(backoff, kMaxProbeBackoff)));
@@ -58,6 +59,9 @@ void Path::record_probe(TimePoint now) {
 
 void Path::handle_echo(const EchoHeader& echo, bool has_local_overflow, TimePoint arrival_time) {
   has_overflow_ = has_local_overflow || (echo.flags & EchoHeader::kOverflowFlag) != 0;
+  probe_margin_ = std::min(
+      kMaxProbeBackoff / 4,
+      kProbeMarginPerClient * ((std::int64_t{1} << (echo.flags >> EchoHeader::kPeerOrderShift)) - 1));
   const std::uint64_t echoed = echo.packet_number;
   if (echoed < highest_echoed_) {
     // A reordered echo can still cover packets that have left the mask of the later one.
@@ -94,7 +98,7 @@ void Path::handle_echo(const EchoHeader& echo, bool has_local_overflow, TimePoin
       record_rtt_sample(packet, kTick * std::int64_t{echo.delay_ticks}, arrival_time);
   }
   const bool has_unechoed_packets = echoed + 1 < first_packet_number_ + packets_.size();
-  probe_time_ = has_unechoed_packets ? arrival_time + rtt_.get_probe_timeout() : TimePoint::max();
+  probe_time_ = has_unechoed_packets ? arrival_time + get_probe_timeout() : TimePoint::max();
 }
 
 void Path::record_rtt_sample(const SentPacket& packet, Duration endpoint_delay, TimePoint arrival_time) {

@@ -103,6 +103,7 @@ class Path {
   bool is_pacing() const { return controller_->is_pacing(); }
   /// Returns the earliest departure time that the congestion controller allows.
   TimePoint get_departure_time() const { return departure_time_; }
+  Duration get_probe_timeout() const { return rtt_.get_probe_timeout() + probe_margin_; }
   const RttEstimator& get_rtt() const { return rtt_; }
 
  private:
@@ -147,6 +148,8 @@ class Path {
   std::size_t pulled_fragment_count_ = 0;
 
   Duration reorder_window_{};
+  /// Grows with the number of clients of the server, whose probes after a short stall would prolong it.
+  Duration probe_margin_{};
   TimePoint echoed_send_time_;
   TimePoint departure_time_;
   TimePoint probe_time_ = TimePoint::max();

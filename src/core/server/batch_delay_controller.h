@@ -25,22 +25,31 @@ class BatchDelayController {
       connection_epoch = epoch_;
       ++active_count_;
     }
-    const std::int64_t other_count = std::max(active_count_, previous_active_count_) - 1;
-    const Duration limit = std::clamp(other_count * kMaxDelayPerConnection, Duration::zero(), max_delay_);
-    const Duration error = std::min(queue_delay, kMaxSample) - kTargetQueueDelay;
+    const Duration limit =
+        std::clamp(get_other_connection_count() * kMaxDelayPerConnection, Duration::zero(), max_delay_);
+    const Duration target = delay_ < kPreferredMaxDelay ? kTargetQueueDelay : delay_ / kOverloadTargetDivisor;
+    const Duration error = std::min(queue_delay, kMaxSample) - target;
     delay_ = std::clamp(delay_ + error / kGainDivisor, Duration::zero(), limit);
   }
 
   Duration get_delay() const { return delay_; }
 
+  /// Returns the number of connections, less one, that sent something in the last few milliseconds.
+  std::int64_t get_other_connection_count() const {
+    return std::max({active_count_, previous_active_count_, std::int64_t{1}}) - 1;
+  }
+
  private:
-  static constexpr Duration kTargetQueueDelay = std::chrono::microseconds(20);
+  static constexpr Duration kTargetQueueDelay = std::chrono::microseconds(8);
+  /// The longest delay that keeps p99 under 1 ms at 1% loss. Only a long queue justifies more.
+  static constexpr Duration kPreferredMaxDelay = std::chrono::microseconds(840);
+  static constexpr std::int64_t kOverloadTargetDivisor = 12;
   static constexpr Duration kMaxSample = std::chrono::microseconds(200);
-  static constexpr std::int64_t kGainDivisor = 16;
+  static constexpr std::int64_t kGainDivisor = 64;
   static constexpr Duration kEpoch = std::chrono::milliseconds(4);
-  /// About twice the kernel's cost of one exchange. Beyond that, fewer datagrams would not shorten the
+  /// About three times the cost of one exchange. Beyond that, fewer datagrams would not shorten the
   /// queue: its cause is handler time or bulk data.
-  static constexpr Duration kMaxDelayPerConnection = std::chrono::microseconds(10);
+  static constexpr Duration kMaxDelayPerConnection = std::chrono::microseconds(20);
 
   Duration max_delay_;
   Duration delay_{};
