@@ -9,8 +9,7 @@
 namespace crpc::detail {
 namespace {
 
-/// From this many unanswered probes on, new calls stay queued, where they remain safe to issue again,
-/// and probes are empty.
+/// From this many unanswered probes on, new calls stay queued, where they remain safe to issue again.
 constexpr std::uint32_t kSilentProbeCount = 3;
 constexpr std::uint32_t kMaxCloseProbeCount = 12;
 /// A destructor cannot wait for the echo of CLOSE, and a lost one delays the server's drain.
@@ -251,7 +250,7 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
     link_->builder.send_close(now);
     return;
   }
-  link_->builder.send_probe(!is_silent() && now >= path.get_departure_time(), now);
+  link_->builder.send_probe(path.get_probe_count() == 1, now);
   if (is_silent() && path.get_silence_duration() >= kInquirySilence) handshake_.ask_incarnation();
 }
 

@@ -10,6 +10,9 @@ constexpr Duration kMaxProbeBackoff = std::chrono::milliseconds(32);
 /// A longer delay comes from a pause or a clock jump. As a first sample it would stall every timer.
 constexpr Duration kMaxDelaySample = std::chrono::milliseconds(250);
 constexpr Duration kProbeMarginPerClient = std::chrono::microseconds(1);
+constexpr Duration kMaxProbeMargin = std::chrono::microseconds(255);
+/// IP, UDP, the data header and the tag.
+constexpr std::size_t kHeaderBytes = 60;
 /// The retransmission timer of CongestionControl::kNone.
 constexpr Duration kFixedTimeout = std::chrono::milliseconds(1);
 /// Bulk data in flight beyond the bandwidth-delay product waits in the receiver's socket, ahead of
@@ -32,6 +35,7 @@ Duration Path::add_jitter(Duration duration) {
 }
 
 void Path::record_packet(TrafficClass traffic_class, std::size_t cost_bytes, TimePoint now) {
+  if (cost_bytes > 0) cost_bytes = std::max(cost_bytes + kHeaderBytes, controller_->get_min_cost_bytes());
   const TimePoint loss_time = has_fixed_timer_ && open_item_count_ > 0
                                   ? now + std::max(kFixedTimeout, 2 * rtt_.get_base_rtt())
                                   : TimePoint::max();
@@ -39,6 +43,8 @@ void Path::record_packet(TrafficClass traffic_class, std::size_t cost_bytes, Tim
                       std::exchange(open_item_count_, 0), traffic_class, false});
   in_flight_bytes_[static_cast<std::size_t>(traffic_class)] += cost_bytes;
   if (traffic_class == TrafficClass::kBulk) shared_bulk_bytes_ -= std::min(shared_bulk_bytes_, cost_bytes);
+  // The server does not answer an empty probe that its reply has overtaken.
+  if (cost_bytes > 0) last_awaited_packet_number_ = first_packet_number_ + packets_.size() - 1;
   is_window_limited_ |= 2 * get_bytes_in_flight() >= get_window_bytes();
   if (is_pacing()) {
     is_window_limited_ = true;
@@ -49,7 +55,7 @@ void Path::record_packet(TrafficClass traffic_class, std::size_t cost_bytes, Tim
 
 void Path::record_probe(TimePoint now) {
   ++probe_count_;
-  const Duration timeout = get_probe_timeout() + 3 * probe_margin_;
+  const Duration timeout = get_probe_timeout();
   // The first three intervals are equal: a short burst of loss is still more likely than a stall.
   const Duration backoff = timeout * (std::int64_t{1} << (std::clamp(probe_count_, 2U, 18U) - 2));
   const Duration interval = std::max(timeout, add_jitter(std::min(backoff, kMaxProbeBackoff)));
@@ -59,9 +65,9 @@ void Path::record_probe(TimePoint now) {
 
 void Path::handle_echo(const EchoHeader& echo, bool has_local_overflow, TimePoint arrival_time) {
   has_overflow_ = has_local_overflow || (echo.flags & EchoHeader::kOverflowFlag) != 0;
-  probe_margin_ = std::min(
-      kMaxProbeBackoff / 4,
-      kProbeMarginPerClient * ((std::int64_t{1} << (echo.flags >> EchoHeader::kPeerOrderShift)) - 1));
+  probe_margin_ =
+      std::min(kMaxProbeMargin, kProbeMarginPerClient *
+                                    ((std::int64_t{1} << (echo.flags >> EchoHeader::kPeerOrderShift)) - 1));
   const std::uint64_t echoed = echo.packet_number;
   if (echoed < highest_echoed_) {
     // A reordered echo can still cover packets that have left the mask of the later one.
@@ -97,7 +103,7 @@ void Path::handle_echo(const EchoHeader& echo, bool has_local_overflow, TimePoin
     if ((echo.flags & EchoHeader::kDelayFlag) != 0)
       record_rtt_sample(packet, kTick * std::int64_t{echo.delay_ticks}, arrival_time);
   }
-  const bool has_unechoed_packets = echoed + 1 < first_packet_number_ + packets_.size();
+  const bool has_unechoed_packets = echoed < last_awaited_packet_number_;
   probe_time_ = has_unechoed_packets ? arrival_time + get_probe_timeout() : TimePoint::max();
 }
 

@@ -136,6 +136,7 @@ class Path {
   RingQueue<SentPacket> packets_;
   RingQueue<SentItem> items_;
   std::uint64_t first_packet_number_ = 1;
+  std::uint64_t last_awaited_packet_number_ = 0;
   std::uint64_t highest_echoed_ = 0;
   std::uint64_t highest_echoed_mask_ = 1;
   std::uint16_t open_item_count_ = 0;

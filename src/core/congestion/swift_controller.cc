@@ -156,6 +156,9 @@ class SwiftController final : public CongestionController {
   void publish_limits() {
     const double window = std::min(fabric_window_, endpoint_window_);
     window_bytes_ = static_cast<std::size_t>(window * kDatagramBytes);
+    // A busy server pays per datagram, however short.
+    min_cost_bytes_ =
+        endpoint_window_ < 4 * kMinEndpointWindow ? static_cast<std::size_t>(kDatagramBytes) : 0;
     pacing_ns_per_byte_ =
         window < kPacedWindow ? 1000 * kPacingPeriod * delay_scale_ / (window * kDatagramBytes) : 0;
   }

@@ -42,6 +42,7 @@ void ReplyWriter::end_reply() {
     write_echo_header(0, {});
   }
   writer_.end_train(now);
+  connection_->last_reply_time = now;
   connection_ = nullptr;
 }
 

@@ -45,6 +45,7 @@ struct ServerConnection : ListHook<ExpiryTag> {
   /// Indexed by session index; null where no session was opened. SlotTable owns the sessions.
   std::vector<ServerSession*> sessions;
   TimePoint expiry_time;
+  TimePoint last_reply_time;
   /// Set when the connection's key is retired: new calls are refused from this time on.
   TimePoint key_expiry_time = TimePoint::max();
   /// The highest sequence refused because its session could not be created.

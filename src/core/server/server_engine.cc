@@ -59,6 +59,15 @@ void ServerEngine::handle_data(ByteView datagram, const ReceivedTrain& train, Du
     return;
   }
 
+  // A probe that waited in the socket behind its cause needs no answer of its own. Answering those
+  // would multiply the backlog of a stall.
+  PacketWindow& packets = connection->channel.received_packets;
+  if (static_cast<FrameType>(frames->front()) == FrameType::kPadding &&
+      train.arrival_time < connection->last_reply_time && replies_.get_connection() != connection) {
+    packets.mark_received(header.packet_number);
+    return;
+  }
+
   if (replies_.get_connection() != connection || answered_datagram_count_ == kMaxDatagramsPerReply) {
     replies_.begin_reply(*connection);
     answered_datagram_count_ = 0;
@@ -67,7 +76,6 @@ void ServerEngine::handle_data(ByteView datagram, const ReceivedTrain& train, Du
   }
   ++answered_datagram_count_;
   const bool is_open = dispatcher_.handle_frames(*frames, train.arrival_time, now);
-  PacketWindow& packets = connection->channel.received_packets;
   packets.mark_received(header.packet_number);
   if (packets.get_highest() == header.packet_number) replies_.set_arrival_time(train.arrival_time);
   if (!is_open) {
