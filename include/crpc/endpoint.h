@@ -89,6 +89,9 @@ class Endpoint {
   TimePoint get_time() const;
   /// Returns the live numbers. Thread-safe.
   const Statistics& get_statistics() const;
+  /// Returns the interval that this server asks for between its clients' datagrams: zero unless it is
+  /// busy. A service can scale its own batching with it, such as a group commit.
+  Duration get_batch_delay() const;
   std::vector<ConnectionInfo> list_connections() const;
 
  private:

@@ -63,6 +63,8 @@ int Endpoint::get_socket_descriptor() const { return loop_->transport_->get_file
 
 TimePoint Endpoint::get_next_deadline() const { return loop_->get_next_deadline(); }
 
+Duration Endpoint::get_batch_delay() const { return loop_->get_server().get_batch_delay(); }
+
 void Endpoint::start_drain() { loop_->get_server().start_drain(); }
 
 bool Endpoint::is_drained() const { return loop_->get_server().is_drained(); }

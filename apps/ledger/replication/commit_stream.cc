@@ -36,10 +36,11 @@ CommitStream::Batch* CommitStream::allocate_batch() {
   return batch;
 }
 
-// A task instead of an immediate flush, so that the calls of one receive batch share a commit.
+// A task instead of an immediate flush, so that the calls of one receive batch share a commit. A busy
+// primary waits longer, because a commit costs it as much as a client's datagram.
 void CommitStream::schedule_flush() {
   if (std::exchange(is_flush_scheduled_, true)) return;
-  endpoint_.schedule_task({}, [this] {
+  endpoint_.schedule_task(endpoint_.get_batch_delay() / 3, [this] {
     is_flush_scheduled_ = false;
     if (!open_batch_->records.empty()) flush_open_batch();
   });

@@ -25,6 +25,8 @@ class ServerEngine {
   void handle_hello(ByteView datagram, const Address& source, TimePoint now) {
     connections_.handle_hello(datagram, source, now);
   }
+  /// Overlaps the cache misses on the connections of a receive batch.
+  void prefetch_connections(std::span<const ReceivedTrain> trains) const;
   /// Handles one datagram of `train`. `queue_delay` is the time that it waited behind other work.
   /// Consecutive datagrams of a connection share a reply, which stays open until end_reply.
   void handle_data(ByteView datagram, const ReceivedTrain& train, Duration queue_delay, TimePoint now);
@@ -34,6 +36,8 @@ class ServerEngine {
   /// `receive_horizon` has been handled. Returns whether there was work.
   bool run_pending_work(TimePoint receive_horizon);
   TimePoint get_next_deadline() const;
+
+  Duration get_batch_delay() const { return batch_delay_.get_delay(); }
 
   void start_drain();
   bool is_drained() const;
