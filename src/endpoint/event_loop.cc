@@ -135,7 +135,6 @@ bool EventLoop::receive_datagrams(TimePoint now) {
     busy_start_time_ = TimePoint::max();
     return false;
   }
-  if (server_) server_->prefetch_connections(trains);
   busy_start_time_ = std::min(busy_start_time_, now);
   for (const ReceivedTrain& train : trains) {
     now = context_.clock->get_time();

@@ -38,12 +38,6 @@ class IdTable {
     return object != nullptr && object->get_id() == id ? object : nullptr;
   }
 
-  void prefetch_object(std::uint64_t id) const {
-    if (get_index(id) >= objects_.size()) return;
-    const auto* bytes = reinterpret_cast<const char*>(objects_[get_index(id)].get());
-    for (std::size_t offset = 0; bytes != nullptr && offset < sizeof(Object); offset += 64) __builtin_prefetch(bytes + offset);
-  }
-
   void destroy_object(const Object& object) {
     const std::uint32_t index = get_index(object.get_id());
     objects_[index].reset();

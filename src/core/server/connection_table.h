@@ -23,7 +23,6 @@ class ConnectionTable {
   void send_reset(const DataHeader& header, ByteView datagram, const Address& source);
 
   ServerConnection* find_connection(std::uint64_t id) const { return connections_.find_object(id); }
-  void prefetch_connection(std::uint64_t id) const { connections_.prefetch_object(id); }
   /// Records an authenticated datagram, which confirms the connection and postpones its expiry.
   void record_activity(ServerConnection& connection, TimePoint now) {
     if (!connection.is_confirmed || connection.expiry_time < now + context_.options.tuning.idle_timeout) {

@@ -9,8 +9,6 @@ namespace {
 
 /// Below the 64 packets that an echo header covers, so that every packet appears in one.
 constexpr std::size_t kMaxDatagramsPerReply = 48;
-/// Fewer connections than this stay in the processor's cache.
-constexpr std::size_t kCachedConnectionCount = 512;
 constexpr Duration kFirstNoticeInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxNoticeInterval = std::chrono::milliseconds(250);
 
@@ -30,18 +28,6 @@ ServerEngine::~ServerEngine() {
   // In this order: slots refer to deferred calls, which any thread may free once the mailbox is closed.
   connections_.remove_all_connections();
   mailbox_->close_mailbox();
-}
-
-void ServerEngine::prefetch_connections(std::span<const ReceivedTrain> trains) const {
-  if (context_.statistics.server_connections < kCachedConnectionCount) return;
-  for (const ReceivedTrain& train : trains) {
-    if (const auto* header = read_layout<DataHeader>(train.bytes)) connections_.prefetch_connection(header->connection_id);
-  }
-  for (const ReceivedTrain& train : trains) {
-    const auto* header = read_layout<DataHeader>(train.bytes);
-    const ServerConnection* connection = header != nullptr ? connections_.find_connection(header->connection_id) : nullptr;
-    if (connection != nullptr) __builtin_prefetch(connection->find_session(0));
-  }
 }
 
 void ServerEngine::handle_data(ByteView datagram, const ReceivedTrain& train, Duration queue_delay,

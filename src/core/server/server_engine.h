@@ -25,8 +25,6 @@ class ServerEngine {
   void handle_hello(ByteView datagram, const Address& source, TimePoint now) {
     connections_.handle_hello(datagram, source, now);
   }
-  /// Overlaps the cache misses on the connections of a receive batch.
-  void prefetch_connections(std::span<const ReceivedTrain> trains) const;
   /// Handles one datagram of `train`. `queue_delay` is the time that it waited behind other work.
   /// Consecutive datagrams of a connection share a reply, which stays open until end_reply.
   void handle_data(ByteView datagram, const ReceivedTrain& train, Duration queue_delay, TimePoint now);
