@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/transfer/fragments.h"
+
 namespace crpc::detail {
 namespace {
 
@@ -23,6 +25,7 @@ void TrainWriter::begin_train(Channel& channel, DatagramType type) {
   channel_ = &channel;
   type_ = type;
   datagram_count_ = 0;
+  prefetch_range_ = {};
   const std::size_t datagram_bytes =
       sizeof(DataHeader) + channel.max_plaintext_bytes + protector_.get_tag_bytes();
   max_datagram_count_ = std::min(kMaxTrainDatagrams, kMaxTrainBytes / datagram_bytes);
@@ -61,6 +64,9 @@ std::uint64_t TrainWriter::end_train(TimePoint now) {
     std::byte* plaintext = plaintext_.get() + index * channel_->max_plaintext_bytes;
     const std::size_t size = index == last_index ? last_size : common_size;
     std::fill(plaintext + plaintext_sizes_[index], plaintext + size, std::byte{0});
+    const ByteView prefetched = get_fragment(prefetch_range_, index, common_size);
+    for (std::size_t offset = 0; offset < prefetched.size(); offset += 64)
+      __builtin_prefetch(&prefetched[offset], 0, 2);
     const std::uint64_t packet_number = channel_->next_packet_number++;
     std::byte* output = train + index * segment_size;
     const auto* header = new (output) DataHeader{type_, static_cast<std::uint8_t>(channel_->key_id),

@@ -40,6 +40,9 @@ class TrainWriter {
   /// Returns space in the current datagram. Requires `byte_count` <= get_free_bytes().
   std::byte* append_bytes(std::size_t byte_count) { return std::exchange(cursor_, cursor_ + byte_count); }
 
+  /// Names the bytes that the next train will probably carry. Sealing this train overlaps their cache misses.
+  void set_prefetch_range(ByteView bytes) { prefetch_range_ = bytes; }
+
   /// Queues a control datagram. A train may be open meanwhile.
   void write_control(const Address& destination, ByteView body, ByteView tag);
   void flush_trains();
@@ -61,6 +64,7 @@ class TrainWriter {
   std::size_t datagram_count_ = 0;
   std::size_t max_datagram_count_ = 0;
   std::uint64_t datagram_serial_ = 0;
+  ByteView prefetch_range_;
 
   std::unique_ptr<std::byte[]> sealed_;
   std::size_t sealed_bytes_ = 0;

@@ -234,9 +234,12 @@ bool DatagramBuilder::reserve_fragments(Call& call) {
 }
 
 void DatagramBuilder::write_fragment(const Call& call, std::uint32_t index) {
-  write_frame<FragmentFrame>(
-      get_fragment(call.get_request(), index, channel_.get_fragment_bytes()), call.get_key(), call.method,
-      TimeBudget::encode(call.deadline - now_, call.is_timed()), call.request_bytes, index);
+  const ByteView request = call.get_request();
+  const ByteView fragment = get_fragment(request, index, channel_.get_fragment_bytes());
+  writer_.set_prefetch_range({fragment.end(), request.end()});
+  write_frame<FragmentFrame>(fragment, call.get_key(), call.method,
+                             TimeBudget::encode(call.deadline - now_, call.is_timed()), call.request_bytes,
+                             index);
   ++context_.statistics.fragments_transferred;
 }
 

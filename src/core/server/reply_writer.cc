@@ -166,6 +166,7 @@ void ReplyWriter::write_fragments(const CallKey& key, const Buffer& response, Fr
         get_fragment(response.get_view(), index, connection_->channel.get_fragment_bytes());
     if (fragment.empty()) break;
     write_frame<FragmentFrame>(fragment, key, MethodId{0}, TimeBudget{0}, response.size(), index);
+    writer_.set_prefetch_range({fragment.end(), response.get_view().end()});
   }
 }
 
