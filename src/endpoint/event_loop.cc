@@ -11,7 +11,7 @@ namespace crpc::detail {
 namespace {
 
 /// Idle periods up to this length are cheaper to poll through than to sleep through.
-constexpr Duration kMaxSpinDuration = std::chrono::microseconds(100);
+constexpr Duration kMaxSpinDuration = std::chrono::microseconds(250);
 constexpr std::size_t kMinPulledBytes = 16384;
 
 thread_local Endpoint* current_endpoint = nullptr;

@@ -40,8 +40,12 @@ LedgerServer::LedgerServer(const ServeCommand& command)
 void LedgerServer::set_up_thread(crpc::Endpoint& endpoint, ThreadState& thread) {
   if (execution_log_) thread.log_writer.emplace(*execution_log_);
   if (primary_) thread.commit_stream = std::make_unique<CommitStream>(*primary_, endpoint);
-  endpoint.set_prefetch_callback(
-      [this](crpc::MethodId method, crpc::ByteView request) { prefetch_account(method, request); });
+  // A smaller table stays in the processor's cache.
+  constexpr std::uint32_t kMinPrefetchedAccountCount = 50000;
+  if (accounts_.get_account_count() >= kMinPrefetchedAccountCount) {
+    endpoint.set_prefetch_callback(
+        [this](crpc::MethodId method, crpc::ByteView request) { prefetch_account(method, request); });
+  }
   endpoint.register_method(kAccountMethod,
                            [this, &thread](crpc::ServerCall call) { handle_account_call(thread, call); });
   endpoint.register_method(kBulkMethod, [this, &thread, &endpoint](crpc::ServerCall call) {

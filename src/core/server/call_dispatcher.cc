@@ -212,7 +212,7 @@ template <class Frame>
 
 void CallDispatcher::handle_frame(const OpenFrame& frame) { slots_.open_session(get_connection(), frame); }
 
-inline void CallDispatcher::handle_frame(const RequestFrame& frame) {
+[[gnu::always_inline]] inline void CallDispatcher::handle_frame(const RequestFrame& frame) {
   const auto [slot, is_new_call] = find_slot(frame.key);
   if (is_new_call) {
     execute_call(*slot, frame, get_payload(frame), nullptr);
