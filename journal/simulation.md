@@ -52,9 +52,9 @@ gap did not fix the seed. It stays, because the gap is possible.
 
 - Servers share a key and have no identity. A datagram forwarded to another server, or reflected to the
   server half of its sender, draws an authentic RESET or NOTICE, which can end the client's connection.
+  A RESET now does so only if the real server misses three probes.
 - If a copy of a HELLO has another source address and its WELCOME still reaches the client, that connection
-  is silent until `give_up_timeout`.
-- A call that is abandoned while it pulls returns its credits although its last pulls are in flight.
+  is silent for 2 s (at first, until `give_up_timeout`).
 - A request still being pushed 500 ms after its key was retired is refused, as not executed.
 
 The first two need someone who reads traffic. Three seeds in a million reached them through reflection or

@@ -153,8 +153,25 @@ TEST_F(ForgeryTest, ResetNeedsKeyAndUnansweredPacket) {
   expect_rejection(make_reset(answered, key_id, key));
   expect_rejection(
       make_reset({unanswered.source, unanswered.destination, unanswered.bytes + "x"}, key_id, key));
+  simulation.run_for(1ms);
+  EXPECT_EQ(get_client_statistics().connections_lost, 0U);
   deliver_datagram(make_reset(unanswered, key_id, key));
   EXPECT_EQ(get_client_statistics().connections_lost, 1U);
+}
+
+TEST_F(ForgeryTest, ResetOfAnotherServerDoesNotEndALiveConnection) {
+  start_nodes();
+  connect_session();
+  testing::Node& other_server = simulation.add_server([](Endpoint& /*endpoint*/) {}, {.credentials = key});
+  const TrackedCall& call = submit_call(kEcho, "a");
+  RecordedDatagram request = intercept_datagram(DatagramType::kClientData);
+  simulation.heal_partitions();
+  request.destination = other_server.get_address();
+  deliver_datagram(request);
+  simulation.run_for(1ms);
+  EXPECT_EQ(other_server.get_endpoint().get_statistics().resets_sent, 1U);
+  EXPECT_EQ(get_client_statistics().connections_lost, 0U);
+  EXPECT_TRUE(call.result && call.result->is_ok());
 }
 
 TEST_F(ForgeryTest, ForgedNoticesAndInsecureWelcomeFailNoCall) {

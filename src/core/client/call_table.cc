@@ -211,10 +211,12 @@ void CallTable::fail_queued_calls(Peer& peer, Status status, const ErrorText& er
 
 bool CallTable::abandon_call(Call& call, Status status, const ErrorText& error, TimePoint now) {
   Completion completion{.status = status, .execution = infer_execution(call), .error = error};
-  if (completion.execution != Execution::kUnknown) {
+  if (completion.execution == Execution::kNotExecuted) {
     finish_call(call, completion, now);
     return false;
   }
+  if (completion.execution == Execution::kExecuted && call.extras != nullptr)
+    call.extras->on_resolution = nullptr;
   // Fragments in flight keep their credits until the server answers.
   unlink_element<DeadlineTag>(call);
   destroy_transfer(call);

@@ -42,7 +42,7 @@ class CallTable {
   void fail_call(Call& call, Status status, const ErrorText& error);
   /// Applies fail_call to each queued call of `peer`.
   void fail_queued_calls(Peer& peer, Status status, const ErrorText& error);
-  /// Completes a call after a timeout, a cancellation or a close. Returns true if it may still run: it
+  /// Completes a call after a timeout, a cancellation or a close. Returns true if it was transmitted: it
   /// then keeps its slot, and its connection must ask the server to resolve it.
   [[nodiscard]] bool abandon_call(Call& call, Status status, const ErrorText& error, TimePoint now);
   void deliver_failures(TimePoint now);

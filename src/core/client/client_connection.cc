@@ -16,6 +16,10 @@ constexpr std::uint32_t kMaxCloseProbeCount = 12;
 constexpr int kFinalCloseCount = 2;
 /// After this much silence each probe also asks the server's own address for its incarnation.
 constexpr Duration kInquirySilence = std::chrono::milliseconds(10);
+constexpr ConnectionError kConnectionForgotten{Status::kSessionReset,
+                                               {"the server no longer has the connection"}};
+/// A connection that has never been echoed holds no call, so it is cheap to replace.
+constexpr Duration kUnconfirmedGiveUpTimeout = std::chrono::seconds(2);
 constexpr std::uint32_t kMaxPacedSmallTrains = 3;
 constexpr std::size_t kCompleteBatchBytes = 16384;
 /// Leaves more sequences than one train can use.
@@ -100,9 +104,10 @@ void ClientConnection::handle_reset(const Reset& reset) {
   if (is_same_incarnation && peer_.connection == this && link_->path.get_echoed_send_time() == TimePoint{}) {
     peer_.eviction_count = handshake_.get_min_backoff_exponent() + 1;
   }
-  abort_connection(is_same_incarnation
-                       ? ConnectionError{Status::kSessionReset, {"the server no longer has the connection"}}
-                       : kServerRestarted);
+  reset_error_ = is_same_incarnation ? &kConnectionForgotten : &kServerRestarted;
+  // Any server of the cluster can sign a RESET for a datagram that was copied to it. With calls at stake,
+  // the real server therefore gets a few probes to contradict it.
+  if (slot_holder_count == 0 || is_silent()) abort_connection(*reset_error_);
 }
 
 void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, TimePoint arrival_time,
@@ -123,6 +128,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   PacketWindow& packets = link_->channel.received_packets;
   if (header.packet_number < packets.get_highest()) link_->path.record_reordering();
   packets.mark_received(header.packet_number);
+  reset_error_ = nullptr;
   batch_delay_ = std::min<Duration>(std::chrono::microseconds(std::uint16_t{echo->batch_delay_us}),
                                     context_.options.tuning.max_batch_delay);
   link_->path.handle_echo(*echo, context_.overflow_detector.has_recent_overflow(), arrival_time);
@@ -137,7 +143,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
 
 bool ClientConnection::is_validated(TimePoint now) const {
   const TimePoint send_time = link_->path.get_echoed_send_time();
-  return send_time != TimePoint{} && now < send_time + link_->validity_period;
+  return reset_error_ == nullptr && send_time != TimePoint{} && now < send_time + link_->validity_period;
 }
 
 bool ClientConnection::is_batch_complete() const {
@@ -233,7 +239,13 @@ void ClientConnection::send_small_train(TimePoint now) {
 
 void ClientConnection::handle_probe_timeout(TimePoint now) {
   Path& path = link_->path;
-  const Duration give_up_timeout = context_.options.tuning.give_up_timeout;
+  Duration give_up_timeout = context_.options.tuning.give_up_timeout;
+  if (path.get_echoed_send_time() == TimePoint{})
+    give_up_timeout = std::min(give_up_timeout, kUnconfirmedGiveUpTimeout);
+  if (reset_error_ != nullptr && is_silent()) {
+    abort_connection(*reset_error_);
+    return;
+  }
   if (state_ == State::kClosing && path.get_probe_count() >= kMaxCloseProbeCount) {
     set_state(State::kClosed);
     return;
@@ -273,8 +285,6 @@ std::size_t ClientConnection::get_pulled_bytes() const {
 }
 
 void ClientConnection::abandon_call(Call& call, Status status, const ErrorText& error, TimePoint now) {
-  if (call.state == CallState::kPulling)
-    link_->exchange.release_response(call, call.transfer->response->get_message_bytes(), now);
   if (calls_.abandon_call(call, status, error, now)) link_->exchange.query_call(call);
 }
 

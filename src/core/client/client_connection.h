@@ -111,6 +111,8 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   State state_ = State::kConnecting;
   /// Small trains since the last bulk train, while both compete for paced departures.
   std::uint32_t paced_small_train_count_ = 0;
+  /// Set from a valid RESET until the server sends data again.
+  const ConnectionError* reset_error_ = nullptr;
   TimePoint batch_start_time_;
   Duration batch_delay_{};
   TimePoint last_bulk_time_;
