@@ -163,7 +163,7 @@ TEST_F(ForgeryTest, ResetOfAnotherServerDoesNotEndALiveConnection) {
   start_nodes();
   connect_session();
   testing::Node& other_server = simulation.add_server([](Endpoint& /*endpoint*/) {}, {.credentials = key});
-  submit_call(kEcho, "a");
+  const TrackedCall& call = submit_call(kEcho, "a");
   RecordedDatagram request = intercept_datagram(DatagramType::kClientData);
   simulation.heal_partitions();
   request.destination = other_server.get_address();
@@ -171,7 +171,8 @@ TEST_F(ForgeryTest, ResetOfAnotherServerDoesNotEndALiveConnection) {
   simulation.run_for(1ms);
   EXPECT_EQ(other_server.get_endpoint().get_statistics().resets_sent, 1U);
   EXPECT_EQ(get_client_statistics().connections_lost, 0U);
-  EXPECT_EQ(get_client_statistics().calls_succeeded, 2U);
+  ASSERT_EQ(call.completions.size(), 1U);
+  EXPECT_TRUE(call.completions[0].is_ok());
 }
 
 TEST_F(ForgeryTest, ForgedNoticesAndInsecureWelcomeFailNoCall) {

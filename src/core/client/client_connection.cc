@@ -263,7 +263,8 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
     return;
   }
   link_->builder.send_probe(path.get_probe_count() == 1, now);
-  if (is_silent() && path.get_silence_duration() >= kInquirySilence) handshake_.ask_incarnation();
+  if (is_silent() && path.get_silence_duration() >= kInquirySilence + 8 * path.get_probe_timeout())
+    handshake_.ask_incarnation();
 }
 
 const Transfer* ClientConnection::find_sendable_transfer(TimePoint now) const {

@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kMaxProbeBackoff = std::chrono::milliseconds(32);
 /// A longer delay comes from a pause or a clock jump. As a first sample it would stall every timer.
 constexpr Duration kMaxDelaySample = std::chrono::milliseconds(250);
-constexpr Duration kProbeMarginPerClient = std::chrono::microseconds(1);
-constexpr Duration kMaxProbeMargin = std::chrono::microseconds(255);
 /// IP, UDP, the data header and the tag.
 constexpr std::size_t kHeaderBytes = 60;
 /// The retransmission timer of CongestionControl::kNone.
@@ -20,6 +18,12 @@ constexpr Duration kFixedTimeout = std::chrono::milliseconds(1);
 constexpr std::size_t kBulkQueueBytes = 3 * 62000;
 constexpr std::size_t kBulkQueueBytesBesideSmallCalls = 62000;
 constexpr std::size_t kBulkBytesPerNanosecond = 4;
+
+/// Returns 1 us for each of the server's first 255 other clients, and half of that for larger numbers.
+Duration compute_probe_margin(unsigned peer_order) {
+  const int client_count = (1 << std::min(peer_order, 13U)) - 1;
+  return std::chrono::microseconds(std::max(std::min(client_count, 255), client_count / 2));
+}
 
 }  // namespace
 
@@ -50,7 +54,11 @@ void Path::record_packet(TrafficClass traffic_class, std::size_t cost_bytes, Tim
     is_window_limited_ = true;
     departure_time_ = std::max(departure_time_, now) + add_jitter(controller_->get_pacing_gap(cost_bytes));
   }
-  if (probe_time_ == TimePoint::max()) probe_time_ = now + get_probe_timeout();
+  if (probe_time_ == TimePoint::max()) {
+    // A client that sends as soon as it is answered adds no load during a stall, and needs fast recovery.
+    probe_margin_ = std::clamp(now - last_echo_time_, Duration::zero(), max_probe_margin_);
+    probe_time_ = now + get_probe_timeout();
+  }
 }
 
 void Path::record_probe(TimePoint now) {
@@ -65,9 +73,8 @@ void Path::record_probe(TimePoint now) {
 
 void Path::handle_echo(const EchoHeader& echo, bool has_local_overflow, TimePoint arrival_time) {
   has_overflow_ = has_local_overflow || (echo.flags & EchoHeader::kOverflowFlag) != 0;
-  probe_margin_ =
-      std::min(kMaxProbeMargin, kProbeMarginPerClient *
-                                    ((std::int64_t{1} << (echo.flags >> EchoHeader::kPeerOrderShift)) - 1));
+  last_echo_time_ = arrival_time;
+  max_probe_margin_ = compute_probe_margin(echo.flags >> EchoHeader::kPeerOrderShift);
   const std::uint64_t echoed = echo.packet_number;
   if (echoed < highest_echoed_) {
     // A reordered echo can still cover packets that have left the mask of the later one.

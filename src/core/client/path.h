@@ -151,6 +151,8 @@ class Path {
   Duration reorder_window_{};
   /// Grows with the number of clients of the server, whose probes after a short stall would prolong it.
   Duration probe_margin_{};
+  Duration max_probe_margin_{};
+  TimePoint last_echo_time_;
   TimePoint echoed_send_time_;
   TimePoint departure_time_;
   TimePoint probe_time_ = TimePoint::max();

@@ -7,26 +7,43 @@
 
 namespace crpc::detail {
 
+/// Counts the distinct connections of the current and the previous period.
+class ActivityCounter {
+ public:
+  explicit ActivityCounter(Duration period) : period_(period) {}
+
+  /// `previous_time` is the connection's previous activity.
+  void record_activity(TimePoint previous_time, TimePoint now) {
+    if (now >= start_time_ + period_) {
+      previous_count_ = now < start_time_ + 2 * period_ ? count_ : 0;
+      count_ = 0;
+      start_time_ = now;
+    }
+    if (previous_time < start_time_) ++count_;
+  }
+
+  /// Returns the larger count, less one.
+  std::int64_t count_others() const { return std::max({count_, previous_count_, std::int64_t{1}}) - 1; }
+
+ private:
+  Duration period_;
+  TimePoint start_time_;
+  std::int64_t count_ = 0;
+  std::int64_t previous_count_ = 0;
+};
+
 /// Selects the interval that clients should leave between their datagrams. It integrates the time that
 /// datagrams wait behind others, so that the wait moves to the clients, where it fills datagrams.
 class BatchDelayController {
  public:
   explicit BatchDelayController(Duration max_delay) : max_delay_(max_delay) {}
 
-  /// Records one received train. `connection_epoch` is its connection's activity_epoch.
-  void record_train(std::uint32_t& connection_epoch, Duration queue_delay, TimePoint now) {
-    if (now >= epoch_end_time_) {
-      previous_active_count_ = now < epoch_end_time_ + kEpoch ? active_count_ : 0;
-      active_count_ = 0;
-      epoch_end_time_ = now + kEpoch;
-      ++epoch_;
-    }
-    if (connection_epoch != epoch_) {
-      connection_epoch = epoch_;
-      ++active_count_;
-    }
+  /// Records one received train. `previous_time` is when its connection was last served.
+  void record_train(TimePoint previous_time, Duration queue_delay, TimePoint now) {
+    busy_connections_.record_activity(previous_time, now);
+    active_connections_.record_activity(previous_time, now);
     const Duration limit =
-        std::clamp(get_other_connection_count() * kMaxDelayPerConnection, Duration::zero(), max_delay_);
+        std::clamp(busy_connections_.count_others() * kMaxDelayPerConnection, Duration::zero(), max_delay_);
     const Duration target = delay_ < kPreferredMaxDelay ? kTargetQueueDelay : delay_ / kOverloadTargetDivisor;
     const Duration error = std::min(queue_delay, kMaxSample) - target;
     delay_ = std::clamp(delay_ + error / kGainDivisor, Duration::zero(), limit);
@@ -34,10 +51,8 @@ class BatchDelayController {
 
   Duration get_delay() const { return delay_; }
 
-  /// Returns the number of connections, less one, that sent something in the last few milliseconds.
-  std::int64_t get_other_connection_count() const {
-    return std::max({active_count_, previous_active_count_, std::int64_t{1}}) - 1;
-  }
+  /// Returns the number of connections, less one, that sent something in the last tenth of a second.
+  std::int64_t count_other_connections() const { return active_connections_.count_others(); }
 
  private:
   static constexpr Duration kTargetQueueDelay = std::chrono::microseconds(8);
@@ -46,17 +61,14 @@ class BatchDelayController {
   static constexpr std::int64_t kOverloadTargetDivisor = 12;
   static constexpr Duration kMaxSample = std::chrono::microseconds(200);
   static constexpr std::int64_t kGainDivisor = 64;
-  static constexpr Duration kEpoch = std::chrono::milliseconds(4);
   /// About three times the cost of one exchange. Beyond that, fewer datagrams would not shorten the
   /// queue: its cause is handler time or bulk data.
   static constexpr Duration kMaxDelayPerConnection = std::chrono::microseconds(20);
 
   Duration max_delay_;
   Duration delay_{};
-  TimePoint epoch_end_time_;
-  std::uint32_t epoch_ = 0;
-  std::int64_t active_count_ = 0;
-  std::int64_t previous_active_count_ = 0;
+  ActivityCounter busy_connections_{std::chrono::milliseconds(4)};
+  ActivityCounter active_connections_{std::chrono::milliseconds(100)};
 };
 
 }  // namespace crpc::detail

@@ -116,7 +116,7 @@ void ReplyWriter::begin_datagram() {
 void ReplyWriter::write_echo_header(std::uint8_t flags, Duration delay) {
   if (connections_.is_retiring(*connection_)) flags |= EchoHeader::kRetireFlag;
   if (context_.overflow_detector.has_recent_overflow()) flags |= EchoHeader::kOverflowFlag;
-  flags |= std::bit_width(static_cast<std::uint32_t>(batch_delay_.get_other_connection_count()))
+  flags |= std::bit_width(static_cast<std::uint32_t>(batch_delay_.count_other_connections()))
            << EchoHeader::kPeerOrderShift;
   const PacketWindow packets =
       resumed_reply_.key_count == 0 ? connection_->channel.received_packets : PacketWindow();

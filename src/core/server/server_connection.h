@@ -53,8 +53,6 @@ struct ServerConnection : ListHook<ExpiryTag> {
   /// For HeldReplies. Zero if no reply is held.
   std::uint64_t held_reply_serial = 0;
   std::uint32_t deferred_call_count = 0;
-  /// For BatchDelayController.
-  std::uint32_t activity_epoch = 0;
   bool is_confirmed = false;
 };
 

@@ -72,7 +72,7 @@ void ServerEngine::handle_data(ByteView datagram, const ReceivedTrain& train, Du
     replies_.begin_reply(*connection);
     answered_datagram_count_ = 0;
     connections_.record_activity(*connection, now);
-    batch_delay_.record_train(connection->activity_epoch, queue_delay, now);
+    batch_delay_.record_train(connection->last_reply_time, queue_delay, now);
   }
   ++answered_datagram_count_;
   const bool is_open = dispatcher_.handle_frames(*frames, train.arrival_time, now);
