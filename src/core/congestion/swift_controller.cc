@@ -118,7 +118,7 @@ class SwiftController final : public CongestionController {
     const double queue_delay = std::max(0.0, measured_delay - noise_);
     if (queue_delay < kBaseTarget / 2) {
       // A paced connection gets few samples, so each stands for the time since the previous one.
-      short_queue_rounds_ += round_fraction * std::clamp(kSparseSampleWindow / fabric_window_, 1.0, 2.5);
+      short_queue_rounds_ += round_fraction * std::max(1.0, kSparseSampleWindow / fabric_window_);
     } else if (queue_delay > target || fabric_window_ < 1) {
       short_queue_rounds_ = 0;
     }
