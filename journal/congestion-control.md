@@ -1,0 +1,66 @@
+# Congestion control
+
+One default must handle 300 senders into a 64 KB queue, ignore 1% random loss, and keep full speed on an idle
+path of 10 us to 5 ms. The simulator was the workbench: 1 Gbit/s, 64 KB, 1% loss, 1 s of warm-up and 2 s of
+measurement. Cells are queue drops / Jain index.
+
+| Version | 300 x 272 B | 300 x 64 KB | 1,000 x 64 KB | What was wrong |
+|---|---|---|---|---|
+| 1. Swift-like steps; below four datagrams only after a sender's own heavy loss | 2.8% / 0.12 | 12% / 0.50 | 19% / 0.24 | Senders that missed the heavy loss stayed at four and starved the rest. 10% random loss left 0.1% of the rate. |
+| 2. Small proportional steps on the window's logarithm; loss counts only beside a queue | 3.0% / 0.18 | 1.3% / 0.92 | 67% / 0.48 | Senders that start behind a full queue take it for the base RTT. Probes ignored pacing. |
+| 3. Heavy loss discounts the base; paced probes; any loss with delay allows small windows | 0.04% / 0.97 | 0.04% / 0.98 | 0.4% / 0.96 | Collapsed under jitter. |
+| 4. The receiver detects overflow | 0.05% / 0.75 | 0.05% / 0.98 | 0.7% / 0.96 | The discount recovered per sample, so fastest for the largest windows. |
+| 5. A young connection phases its base in over 300 ms after an overflow | 0.05% / 0.99 | 0.04% / 0.98 | 1.0% / 0.97 | Kept. |
+
+## Why the gains are small
+
+With 300 senders each gets one sample per 3.6 ms, seven times the queue's depth, so the queue is a static function
+of load: near 95%, one percent adds about 30 us. A loop gain below one allows 3% per 100 us of error. Swift's
+steps of up to 50% oscillate. Fairness comes from the target, which rises as the window shrinks.
+
+## Jitter
+
+The fault checks on real processes found that version 3 fell from 22,000 to under 5 calls/s with 300 us of
+jitter. To one connection, "200 us of varying delay and 2% loss" is both a noisy path and the equilibrium of incast.
+A higher target or a floor on the base fixed jitter and gave Jain indices of 0.13 to 0.55.
+
+Only heavy loss in the past tells them apart, and all senders must agree on it. So the receiver counts gaps over all
+its connections and sets a flag. With a flag that simply expired after 1 s, each expiry overflowed the queue
+again (1.9% drops with 1,000 senders); it now stands while the receive rate stays within 70% of its peak. Sixteen
+1,000 B calls in flight under 150 to 300 us of jitter went from 0.01 to 1.01 times their rate on a quiet path of equal
+mean delay. 64 KB requests reach 0.3 to 0.6, partly because jitter splits trains.
+
+## Waves
+
+The first flight of a synchronized wave overflows whatever the windows are. In version 1 those losses accumulated,
+and a 5.7 ms wave took 170 ms by the tenth. Windows now recover while idle. A wave of 64 KB requests (173 ms of wire
+time) took 300 to 480 ms because the last senders had tiny windows and few samples; weighting each sample by its
+age gave 250 to 305 ms.
+
+## 1,000 senders on real sockets
+
+With `tbf`, 1,000 senders lose 4 to 8% at the queue, against 1% in simulation. A trace showed the delay alternating
+between empty and full: 12 ms of feedback lag, excited by scheduling stalls. One or two runs each:
+
+| Variant | Drops, small / 64 KB | Cost |
+|---|---|---|
+| Kept | 7.7% / 4.4% | |
+| Flow scaling 10 instead of 16 | 6.7% / 5.0% | |
+| Minimum window 0.005 | 10% / 5.4% | Jain 0.87 with 300 |
+| Half the gain | 10% / 4.4% | |
+| Increase x 0.4 below a window of 0.1 | 4.1% / 1.6% | Jain 0.43 with 300 |
+| Increase x 0.4 after any overflow | 6.2% / 1.1% | Jain 0.69 with 300; pull goodput 81% |
+| Capped acceleration (commit "Limit the acceleration of the smallest windows") | 6.4% / 2.5% | 64 KB waves 436 instead of 211 ms |
+
+Each gain cost a target at 300 senders, so none stayed.
+
+## Overload
+
+The window counted bytes. An overloaded server then received hundreds of short CANCEL and single-call datagrams per
+window, its queue reached 8.8 ms, and goodput with 20 ms timeouts fell to 5% in simulation. While the endpoint window
+binds, every datagram now costs a full one.
+
+## Isolation
+
+With three bulk trains in flight, small-call p99 rose by 183 us in simulation. Beside small calls the limit is now
+one train's bytes, sent as two trains.
