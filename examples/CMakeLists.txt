@@ -10,6 +10,13 @@ crpc_add_example(coroutine)
 crpc_add_example(typed)
 crpc_add_example(transfer crpc::testing)
 
+# The README's program, exactly as printed.
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/README.md)
+file(READ ${PROJECT_SOURCE_DIR}/README.md readme)
+string(REGEX MATCH "```cpp([^`]*)```" code_block "${readme}")
+file(CONFIGURE OUTPUT readme.cc CONTENT "${CMAKE_MATCH_1}" @ONLY)
+crpc_add_example(readme)
+
 find_package(Boost 1.70 QUIET)
 if(Boost_FOUND)
   crpc_add_example(asio Boost::headers)
