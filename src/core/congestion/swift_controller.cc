@@ -38,6 +38,10 @@ constexpr double kNoiseDecay = 1.0 / 256;
 /// Above this round-trip time, delay is too noisy to steer a window below kNoiseWindow.
 constexpr double kMaxPreciseRtt = 1500;
 constexpr double kMaxQueueDelay = 2000;
+/// A queue that overflows at more than this unscaled delay is not jitter, but a slow link that cannot
+/// carry kNoiseWindow for every connection.
+constexpr double kSlowLinkDelay = 10000;
+constexpr double kSlowLinkNoiseWindow = 0.5;
 
 /// Loss counts as congestion above the first rate if a queue shows, and above the second even if not.
 constexpr double kToleratedLossWithQueue = 0.06;
@@ -76,6 +80,8 @@ class SwiftController final : public CongestionController {
     const double base_rtt = base_weight * to_microseconds(rtt.get_base_rtt());
     delay_scale_ = std::max(1.0, base_rtt / kReferenceRtt);
     is_queue_shallow_ = sample.has_overflow && base_rtt + queue_delay_ * delay_scale_ < kMaxPreciseRtt;
+    is_link_slow_ =
+        sample.has_overflow && to_microseconds(sample.fabric_rtt - rtt.get_base_rtt()) > kSlowLinkDelay;
     update_fabric_window(sample, (to_microseconds(sample.fabric_rtt) - base_rtt) / delay_scale_);
     update_endpoint_window(sample);
     publish_limits();
@@ -88,7 +94,8 @@ class SwiftController final : public CongestionController {
     const double excess = loss_rate_ - (has_queue ? kToleratedLossWithQueue : kToleratedLossWithoutQueue);
     if (lost_count == 0 || excess <= 0) return;
     short_queue_rounds_ = 0;
-    if (is_queue_shallow_ || fabric_window_ >= kNoiseWindow || loss_rate_ > kToleratedLossWithoutQueue) {
+    if (is_queue_shallow_ || fabric_window_ >= get_noise_window() ||
+        loss_rate_ > kToleratedLossWithoutQueue) {
       scale_fabric_window(-std::min(kMaxChange, kLossGain * excess) * get_round_fraction(lost_count));
       publish_limits();
     }
@@ -110,7 +117,9 @@ class SwiftController final : public CongestionController {
     const double round_fraction = get_round_fraction(sample.echoed_count);
     noise_ = is_queue_shallow_ || noise_ < 1 ? 0 : noise_ * (1 - kNoiseDecay * round_fraction);
     const double target = kBaseTarget + kFlowScaling / std::sqrt(fabric_window_);
-    const bool is_delay_noise = !is_queue_shallow_ && fabric_window_ < kNoiseWindow;
+    // A longer path needs a larger window for the same rate.
+    const double noise_window = get_noise_window() * (sample.has_overflow ? 1 : delay_scale_);
+    const bool is_delay_noise = !is_queue_shallow_ && fabric_window_ < noise_window;
     if (is_delay_noise && fabric_window_ > kPacedWindow && loss_rate_ < kToleratedLossWithQueue) {
       noise_ = std::max(noise_, 2 * (queue_delay_ - kBaseTarget / 2));
     }
@@ -134,7 +143,7 @@ class SwiftController final : public CongestionController {
   }
 
   void update_endpoint_window(const DelaySample& sample) {
-    const double delay = to_microseconds(sample.endpoint_delay);
+    const double delay = to_microseconds(sample.endpoint_delay) / delay_scale_;
     if (delay < kEndpointTarget) {
       endpoint_window_ = std::min(kMaxWindow, endpoint_window_ + sample.echoed_count / 8);
     } else if (sample.send_time > endpoint_decrease_time_) {
@@ -143,6 +152,8 @@ class SwiftController final : public CongestionController {
       endpoint_decrease_time_ = sample.now;
     }
   }
+
+  double get_noise_window() const { return is_link_slow_ ? kSlowLinkNoiseWindow : kNoiseWindow; }
 
   /// Returns the part of a round trip that `datagram_count` stands for.
   double get_round_fraction(double datagram_count) const {
@@ -175,6 +186,7 @@ class SwiftController final : public CongestionController {
   double noise_ = 0;
   double loss_rate_ = 0;
   bool is_queue_shallow_ = false;
+  bool is_link_slow_ = false;
   TimePoint endpoint_decrease_time_;
 };
 
