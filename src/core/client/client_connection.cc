@@ -14,7 +14,7 @@ constexpr std::uint32_t kSilentProbeCount = 3;
 constexpr std::uint32_t kMaxCloseProbeCount = 12;
 /// A destructor cannot wait for the echo of CLOSE, and a lost one delays the server's drain.
 constexpr int kFinalCloseCount = 2;
-/// After this much silence each probe also asks the server's own address for its incarnation.
+/// After this much silence probes also ask the server's own address for its incarnation.
 constexpr Duration kInquirySilence = std::chrono::milliseconds(10);
 constexpr ConnectionError kConnectionForgotten{Status::kSessionReset,
                                                {"the server no longer has the connection"}};
@@ -263,8 +263,12 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
     return;
   }
   link_->builder.send_probe(path.get_probe_count() == 1, now);
-  if (is_silent() && path.get_silence_duration() >= kInquirySilence + 8 * path.get_probe_timeout())
+  // On the server's own port a restart shows as RESET, unless the connection's key was retired with it.
+  const bool is_redirected = link_->channel.address.port != peer_.address.port;
+  if (is_silent() && path.get_silence_duration() >= kInquirySilence + 8 * path.get_probe_timeout() &&
+      (is_redirected || path.get_probe_count() % 8 == 0)) {
     handshake_.ask_incarnation();
+  }
 }
 
 const Transfer* ClientConnection::find_sendable_transfer(TimePoint now) const {
