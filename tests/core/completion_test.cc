@@ -116,6 +116,33 @@ TEST_F(CompletionTest, CancelDuringPullIsExecutedAndFreesResponse) {
   EXPECT_EQ(get_client_statistics().shared_credits_in_use, 0U);
 }
 
+TEST_F(CompletionTest, CancelDuringPullKeepsCreditsUntilServerAnswers) {
+  start_nodes();
+  const TrackedCall& call = start_deferred_call();
+  deferred_calls.at(0).respond(as_bytes(make_payload(1 << 20)));
+  wait_until([&] { return get_client_statistics().fragments_transferred > 0; });
+  simulation.partition_nodes(*client, *server);
+  session.cancel(call.id);
+  simulation.run_for(10ms);
+  EXPECT_EQ(get_client_statistics().slots_in_use, 1U);
+  EXPECT_GT(get_client_statistics().shared_credits_in_use, 0U);
+  simulation.heal_partitions();
+  wait_until([&] { return get_client_statistics().slots_in_use == 0; });
+  EXPECT_EQ(get_client_statistics().shared_credits_in_use, 0U);
+}
+
+TEST_F(CompletionTest, DeferredResponsesOfSeveralFragmentsCountNoLoss) {
+  start_nodes();
+  const std::string response = make_payload(10'000);
+  for (int index = 0; index < 20; ++index) {
+    const TrackedCall& call = start_deferred_call();
+    simulation.run_for(index * 2us);  // Before and after the release of a held reply.
+    deferred_calls.back().respond(as_bytes(response));
+    EXPECT_THAT(wait_for_completion(call), HasResponse(response));
+  }
+  EXPECT_EQ(get_client_statistics().fragment_retransmissions, 0U);
+}
+
 TEST_F(CompletionTest, CloseCompletesTransmittedQueuedAndLaterCalls) {
   start_nodes({}, {}, {.slot_count = 1});
   const TrackedCall& transmitted = start_deferred_call();

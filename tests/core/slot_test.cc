@@ -143,6 +143,43 @@ TEST_F(SlotTest, DeferredCallLimitRefusalIsSticky) {
   EXPECT_THAT(exchange_frames(make_request({0, 11})), ElementsAre("response a"));
 }
 
+TEST_F(SlotTest, AdmittedCallExemptsNoLaterCallOfItsDatagram) {
+  open_connection({.max_message_bytes = 4});
+  exchange_frames(make_request({0, 1}) + make_request({1, 2}, kEcho, "a", 0s) + make_request({2, 3}) +
+                  make_request({3, 4}, kEcho, "large") + make_request({4, 5}) +
+                  make_request({5, 6}, kCustom));
+  EXPECT_EQ(execution_count, 3U);
+  EXPECT_EQ(get_server_statistics().calls_refused, 3U);
+}
+
+TEST_F(SlotTest, DeferredCallLimitAppliesWithinOneDatagram) {
+  open_connection({.max_deferred_calls = 40});
+  std::string frames = make_open(0, 2, 64);
+  for (unsigned index = 0; index < 64; ++index) frames += make_request({index, index + 1}, kDefer);
+  exchange_frames(frames);
+  EXPECT_EQ(deferred_calls.size(), 40U);
+}
+
+TEST_F(SlotTest, DrainFromHandlerRefusesRestOfDatagram) {
+  open_connection();
+  server->get_endpoint().register_method(kCustom, [](ServerCall call) {
+    Endpoint::get_current()->start_drain();
+    call.respond(call.request());
+  });
+  exchange_frames(make_request({0, 1}, kCustom) + make_request({1, 2}, kCustom));
+  EXPECT_EQ(get_server_statistics().handlers_run, 1U);
+  EXPECT_EQ(get_server_statistics().calls_refused, 1U);
+}
+
+TEST_F(SlotTest, HeldReplyOfClosedConnectionBlocksNoOtherReply) {
+  open_connection();
+  exchange_frames(make_request(kCall, kDefer) + make_frame<detail::CloseFrame>("", std::uint8_t{0}));
+  FrameClient other_peer(*this);
+  EXPECT_THAT(other_peer.exchange_frames(make_open(0) + make_request(kCall, kDefer)), ElementsAre("pending"));
+  EXPECT_THAT(exchange_frames(make_request(kCall, kDefer)), ElementsAre("reset"));
+  EXPECT_EQ(execution_count, 2U);
+}
+
 TEST_F(SlotTest, MemoryLimitRefusalIsSticky) {
   open_connection({.max_server_memory_bytes = 100'000});
   start_deferred_call(make_payload(60'000));

@@ -258,6 +258,8 @@ void CallDispatcher::handle_frame(const FragmentFrame& frame) {
 void CallDispatcher::handle_frame(const PullFrame& frame) {
   const auto [slot, is_new_call] = find_slot(frame.key);
   CallRecord* record = slot != nullptr && !is_new_call ? slot->get_record() : nullptr;
+  // Without a PENDING ahead of the response, the client would count the ignored fragments as lost.
+  if (record != nullptr && record->kind == CallRecord::Kind::kRunning) replies_.prevent_hold();
   if (record == nullptr || record->kind != CallRecord::Kind::kLargeResponse) return;
   pulled_fragment_count_ += frame.fragment_count;
   if (pulled_fragment_count_ > kMaxTrainDatagrams ||

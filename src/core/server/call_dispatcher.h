@@ -29,6 +29,8 @@ class CallDispatcher {
   bool handle_frames(ByteView frames, TimePoint arrival_time, TimePoint now);
   /// Sends the replies in the mailbox, coalesced per connection.
   void send_deferred_replies();
+  /// Makes the next call pass the full admission check, even within the current datagram.
+  void revoke_admission() { admitted_call_count_ = 0; }
 
  private:
   class InlineCall;

@@ -28,6 +28,7 @@ class ReplyWriter {
   /// Sends the open reply, or holds it if a handler has just deferred one of its calls.
   void end_reply();
   void record_deferral() { has_deferral_ = true; }
+  void prevent_hold() { can_hold_ = false; }
   /// Sends the held replies whose time has come.
   void release_held_replies(TimePoint now);
   TimePoint get_release_time() const { return held_replies_.get_release_time(); }
@@ -71,7 +72,7 @@ class ReplyWriter {
   ServerConnection* connection_ = nullptr;
   std::optional<TimePoint> arrival_time_;
   bool has_deferral_ = false;
-  /// False once part of the open reply has left, or if it continues a held one.
+  /// False if the open reply continues a held one, or echoes a PULL that came too early.
   bool can_hold_ = false;
   /// Rises when held replies find their handlers finished, and falls when they do not.
   int hold_score_ = 0;

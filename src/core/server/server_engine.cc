@@ -102,6 +102,7 @@ TimePoint ServerEngine::get_next_deadline() const {
 
 void ServerEngine::start_drain() {
   connections_.start_drain();
+  dispatcher_.revoke_admission();
   schedule_retirement_notices();
 }
 
