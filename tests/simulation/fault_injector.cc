@@ -61,8 +61,14 @@ void FaultInjector::inject_random_fault() {
   Machine& machine = random_.draw_element(cluster_.machines);
   cluster_.write_trace("fault {} at m{}", type.name, machine.index);
   cluster_.count_event("fault", type.name);
-  if (type.can_end_connections) cluster_.may_lose_connections = true;
+  // The RESET for misrouted data ends a connection only if the real server's answers are lost or late.
+  if (type.can_end_connections && type.inject != &FaultInjector::inject_misrouted_duplicate)
+    cluster_.may_lose_connections = true;
+  has_lost_or_delayed_ |= type.inject == &FaultInjector::inject_light_loss ||
+                          type.inject == &FaultInjector::inject_drops ||
+                          type.inject == &FaultInjector::inject_long_delays;
   (this->*type.inject)(machine);
+  if (cluster_.has_misrouted && has_lost_or_delayed_) cluster_.may_lose_connections = true;
 }
 
 void FaultInjector::end_faults() {
@@ -143,6 +149,7 @@ void FaultInjector::inject_misrouted_duplicate(Machine& machine) {
   if (recording_.empty()) return;
   cluster_.has_misrouted = true;
   const RecordedDatagram& datagram = draw_recent_datagram();
+  if (!has_type(datagram.bytes, detail::DatagramType::kClientData)) cluster_.may_lose_connections = true;
   cluster_.simulation.inject_datagram({datagram.source, machine.node->get_address(), datagram.bytes});
 }
 

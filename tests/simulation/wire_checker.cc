@@ -29,6 +29,13 @@ WireChecker::TransmittedCall* WireChecker::Connection::find_call(const detail::C
   return entry != slot.end() ? &entry->second : nullptr;
 }
 
+bool WireChecker::TransmittedCall::is_cancel_unconfirmed() const {
+  if (is_answer_repeated || !record->completion || record->completion->execution != Execution::kExecuted)
+    return false;
+  const Status status = record->completion->status;
+  return status == Status::kTimeout || status == Status::kCancelled || status == Status::kClosed;
+}
+
 void WireChecker::trace_datagram(std::string_view action, const testing::Datagram& datagram) {
   if (!cluster_.is_tracing()) return;
   cluster_.write_trace("  {} m{}:{} > m{}:{} {} B {}", action, cluster_.get_machine(datagram.source).index,
@@ -157,7 +164,9 @@ WireChecker::TransmittedCall* WireChecker::add_call(Connection& connection, cons
   auto& slot = connection.calls[key.slot_id];
   if (!slot.empty()) {
     const auto& [previous_sequence, previous_call] = *slot.rbegin();
-    cluster_.require(key.sequence > previous_sequence && previous_call.is_answered, "slots",
+    cluster_.require(key.sequence > previous_sequence && previous_call.is_answered &&
+                         !previous_call.is_cancel_unconfirmed(),
+                     "slots",
                      "call {} took the slot of call {}, which is unanswered or has a higher sequence",
                      record.index, previous_call.record->index);
   }
@@ -172,12 +181,12 @@ void WireChecker::check_session_limits(TransmittedCall& latest) {
   if (std::find(calls.begin(), calls.end(), &latest) == calls.end()) calls.push_back(&latest);
   std::size_t credit_count = 0;
   std::erase_if(calls, [&](TransmittedCall* call) {
+    const bool is_settled = call->is_answered && !call->is_cancel_unconfirmed();
     // A finished call has ended if it was answered, and is taken to have ended with an earlier connection.
-    if (call->record->is_finished() && (call->is_answered || call->connection != latest.connection))
-      return true;
+    if (call->record->is_finished() && (is_settled || call->connection != latest.connection)) return true;
     std::erase_if(call->fragment_packets,
                   [&](const auto& entry) { return entry.second <= call->connection->echoed_packet_number; });
-    if (call->is_answered && call->fragment_packets.empty()) return true;
+    if (is_settled && call->fragment_packets.empty()) return true;
     credit_count += std::max<std::size_t>(1, call->fragment_packets.size());
     return false;
   });
@@ -219,7 +228,9 @@ void WireChecker::record_received_datagram(const testing::Datagram& datagram) {
     }
     if constexpr (Frame::kType != FrameType::kTiming) {
       TransmittedCall* call = connection.find_call(frame.key);
-      if (call == nullptr || call->is_answered) return;
+      if (call == nullptr) return;
+      call->is_answer_repeated = call->is_answered;
+      if (call->is_answered) return;
       // An answer or PENDING also settles the fragments of the request.
       call->fragment_packets.clear();
       call->is_answered = Frame::kType != FrameType::kPending;

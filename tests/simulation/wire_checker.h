@@ -24,8 +24,13 @@ class WireChecker {
     Connection* connection = nullptr;
     /// Set once the server's answer, or its first fragment, has reached the client.
     bool is_answered = false;
+    /// Set once a further answer has, which is how the server confirms a CANCEL.
+    bool is_answer_repeated = false;
     /// The latest packet that pushed or pulled each fragment.
     std::map<std::uint32_t, std::uint64_t> fragment_packets;
+
+    /// True if the call was abandoned while it pulled its response, and still holds its slot and credits.
+    bool is_cancel_unconfirmed() const;
   };
 
   struct Connection {
