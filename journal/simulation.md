@@ -52,7 +52,8 @@ gap did not fix the seed. It stays, because the gap is possible.
 
 - Servers share a key and have no identity. A datagram forwarded to another server, or reflected to the
   server half of its sender, draws an authentic RESET or NOTICE, which can end the client's connection.
-  A RESET now does so only if the real server misses three probes.
+  A RESET now does so only if the real server misses three probes, so misrouted client data excuses a
+  lost connection only beside loss or delay ([audit](promise-audit.md)).
 - If a copy of a HELLO has another source address and its WELCOME still reaches the client, that connection
   is silent for 2 s (at first, until `give_up_timeout`).
 - A request still being pushed 500 ms after its key was retired is refused, as not executed.
