@@ -30,15 +30,8 @@ LedgerServer::LedgerServer(const ServeCommand& command)
   server_.register_method(
       kSlowAccountMethod, [this](crpc::ServerCall call) { handle_slow_call(call); },
       crpc::Dispatch::kWorkerPool);
-  server_.run_on_endpoints([this](crpc::Endpoint& endpoint, std::size_t index) {
-    set_up_thread(endpoint, threads_[index]);
-    threads_[index].router.emplace(
-        server_, endpoint, index,
-        [this](std::size_t owner_index, crpc::ServerCall& call, const Request& request) {
-          call.respond(threads_[owner_index].encoder.encode_fields(accounts_.apply_request(request),
-                                                                   request.response_bytes));
-        });
-  });
+  server_.run_on_endpoints(
+      [this](crpc::Endpoint& endpoint, std::size_t index) { set_up_thread(endpoint, threads_[index]); });
   if (!command.chunk_peers.empty() && command.chunk_rate > 0) start_chunk_senders();
   start_time_ = read_clock();
   server_.start();
@@ -96,7 +89,6 @@ void LedgerServer::handle_account_call(ThreadState& thread, crpc::ServerCall& ca
   if (thread.commit_stream && request->account < accounts_.get_account_count()) {
     return thread.commit_stream->execute_call(call, *request);
   }
-  if (thread.router->forward_call(call, *request)) return;
   call.respond(thread.encoder.encode_fields(accounts_.apply_request(*request), request->response_bytes));
 }
 

@@ -9,7 +9,6 @@
 #include "replication/commit_stream.h"
 #include "serve/chunk_sender.h"
 #include "serve/execution_log.h"
-#include "serve/hot_account_router.h"
 #include "serve/serve_command.h"
 
 namespace ledger {
@@ -37,7 +36,6 @@ class LedgerServer {
     crpc::Counter handler_run_count;
     std::optional<ExecutionLog::Writer> log_writer;
     std::unique_ptr<CommitStream> commit_stream;
-    std::optional<HotAccountRouter> router;
     std::unique_ptr<ChunkSender> chunk_sender;
     ChunkSender::Counters chunk_counters;
     crpc::Counter received_chunk_bytes;
