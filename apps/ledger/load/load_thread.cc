@@ -137,7 +137,6 @@ void LoadThread::generate_load(crpc::TimePoint start_time) {
 void LoadThread::start_arrivals(crpc::TimePoint start_time) {
   const double share = compute_ratio(endpoint_count_, command_.endpoint_count);
   call_schedule_ = {start_time, command_.rate * share, random_.draw_exponential(1)};
-  next_session_ = &draw_session(sessions_, draw_endpoint_index());
   churn_schedule_ = {start_time, command_.churn_rate * share, random_.draw_exponential(1)};
   bulk_schedule_ = {start_time, command_.bulk_rate * share, 0};
   if (command_.wave_calls > 0) wave_time_ = start_time;
@@ -173,10 +172,9 @@ void LoadThread::issue_due_calls(crpc::TimePoint now) {
   };
 
   for (int count = 0; is_due(call_schedule_.get_next_time(), count); ++count) {
-    SessionEntry& entry = *std::exchange(next_session_, &draw_session(sessions_, draw_endpoint_index()));
-    __builtin_prefetch(next_session_);
-    issue_call(entry, call_schedule_.get_next_time());
-    poller_.notify_submission(entry.endpoint_index, now);
+    const std::uint32_t endpoint_index = draw_endpoint_index();
+    issue_call(draw_session(sessions_, endpoint_index), call_schedule_.get_next_time());
+    poller_.notify_submission(endpoint_index, now);
     call_schedule_.advance_by(random_.draw_exponential(1));
   }
   for (int count = 0; is_due(wave_time_, count); ++count) issue_wave_call(now);

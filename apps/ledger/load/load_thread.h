@@ -103,8 +103,6 @@ class LoadThread {
   std::uint64_t unresolved_count_ = 0;
 
   ArrivalSchedule call_schedule_;
-  /// Drawn one arrival ahead, so that its cache miss overlaps other work.
-  SessionEntry* next_session_ = nullptr;
   ArrivalSchedule bulk_schedule_;
   ArrivalSchedule churn_schedule_;
   crpc::TimePoint wave_time_ = crpc::TimePoint::max();
