@@ -132,7 +132,6 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   batch_delay_ = std::min<Duration>(std::chrono::microseconds(std::uint16_t{echo->batch_delay_us}),
                                     context_.options.tuning.max_batch_delay);
   link_->path.handle_echo(*echo, context_.overflow_detector.has_recent_overflow(), arrival_time);
-  if (link_->path.get_echoed_send_time() >= batch_start_time_) duplicate_time_ = TimePoint::max();
   link_->exchange.handle_frames(plaintext->subspan(sizeof(EchoHeader)), now);
   link_->exchange.detect_losses(arrival_time);
   if (peer_.call_count == 0) idle_start_time_ = std::min(idle_start_time_, now);
@@ -186,7 +185,7 @@ TimePoint ClientConnection::compute_wake_time(TimePoint now) const {
   if (state_ == State::kClosing) return path.get_probe_time();
   if (needs_validation(now) || (state_ == State::kRetiring && slot_holder_count == 0)) return TimePoint{};
   TimePoint time = std::min({path.get_probe_time(), path.get_loss_time(), link_->exchange.get_poll_time(),
-                             compute_small_train_time(now), duplicate_time_});
+                             compute_small_train_time(now)});
   if (!link_->exchange.transfers.empty() && now < get_bulk_time()) time = std::min(time, get_bulk_time());
   if (slot_holder_count > 0 && path.get_probe_time() == TimePoint::max()) {
     // A long pacing gap must not let the connection expire under its calls.
@@ -206,10 +205,6 @@ void ClientConnection::run_due_work(TimePoint receive_horizon, TimePoint now) {
   if (receive_horizon >= link_->path.get_probe_time()) handle_probe_timeout(now);
   if (now >= peer_.close_time) start_retirement();
   if (state_ > State::kRetiring) return;
-  if (receive_horizon >= duplicate_time_) {
-    duplicate_time_ = TimePoint::max();
-    if (link_->path.get_probe_count() == 0) link_->builder.send_probe(true, now);
-  }
 
   if (state_ == State::kRetiring && slot_holder_count == 0) {
     set_state(State::kClosing);
@@ -239,7 +234,6 @@ void ClientConnection::send_small_train(TimePoint now) {
   }
   link_->builder.send_small_train(has_queued_calls() && is_validated(now), now);
   batch_start_time_ = now;
-  duplicate_time_ = now + link_->path.get_rtt().get_smoothed_rtt();
   if (link_->builder.get_last_sequence() >= kRetirementSequence) start_retirement();
 }
 

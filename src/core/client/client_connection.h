@@ -115,8 +115,6 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   const ConnectionError* reset_error_ = nullptr;
   TimePoint batch_start_time_;
   Duration batch_delay_{};
-  /// When the latest small train is sent again unless it has been echoed.
-  TimePoint duplicate_time_ = TimePoint::max();
   TimePoint last_bulk_time_;
   /// Since when the peer has had no calls, or TimePoint::max().
   TimePoint idle_start_time_ = TimePoint::max();
