@@ -25,15 +25,6 @@ constexpr std::size_t kCompleteBatchBytes = 16384;
 /// Leaves more sequences than one train can use.
 constexpr std::uint64_t kRetirementSequence = kMaxSequence - (std::uint64_t{1} << 33);
 
-/// Integrates the echoed `endpoint_delay`, which includes the service time of the train itself.
-Duration adjust_batch_delay(Duration batch_delay, Duration endpoint_delay) {
-  constexpr Duration kTargetEndpointDelay = std::chrono::microseconds(30);
-  constexpr Duration kPreferredMaxDelay = std::chrono::microseconds(840);
-  constexpr Duration kMaxSample = std::chrono::microseconds(200);
-  const Duration target = batch_delay < kPreferredMaxDelay ? kTargetEndpointDelay : batch_delay / 12;
-  return batch_delay + (std::min(endpoint_delay, kMaxSample) - target) / 4;
-}
-
 }  // namespace
 
 ClientConnection::Link::Link(ClientConnection& connection, const Channel& opened_channel,
@@ -138,10 +129,8 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   if (header.packet_number < packets.get_highest()) link_->path.record_reordering();
   packets.mark_received(header.packet_number);
   reset_error_ = nullptr;
-  if ((echo->flags & EchoHeader::kDelayFlag) != 0) {
-    batch_delay_ = std::clamp(adjust_batch_delay(batch_delay_, kTick * std::int64_t{echo->delay_ticks}),
-                              Duration::zero(), context_.options.tuning.max_batch_delay);
-  }
+  batch_delay_ = std::min<Duration>(std::chrono::microseconds(std::uint16_t{echo->batch_delay_us}),
+                                    context_.options.tuning.max_batch_delay);
   link_->path.handle_echo(*echo, context_.overflow_detector.has_recent_overflow(), arrival_time);
   link_->exchange.handle_frames(plaintext->subspan(sizeof(EchoHeader)), now);
   link_->exchange.detect_losses(arrival_time);
