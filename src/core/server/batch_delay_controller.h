@@ -55,7 +55,7 @@ class BatchDelayController {
   std::int64_t count_other_connections() const { return active_connections_.count_others(); }
 
  private:
-  static constexpr Duration kTargetQueueDelay = std::chrono::microseconds(30);
+  static constexpr Duration kTargetQueueDelay = std::chrono::microseconds(8);
   /// The longest delay that keeps p99 under 1 ms at 1% loss. Only a long queue justifies more.
   static constexpr Duration kPreferredMaxDelay = std::chrono::microseconds(840);
   static constexpr std::int64_t kOverloadTargetDivisor = 12;
