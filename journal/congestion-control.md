@@ -64,3 +64,7 @@ binds, every datagram now costs a full one.
 
 With three bulk trains in flight, small-call p99 rose by 183 us in simulation. Beside small calls the limit is now
 one train's bytes, sent as two trains.
+
+A saturated server also starved bulk: a quarter of the eight-datagram endpoint window moved 2.2 to 3.4 MB/s of the
+50 MB/s offered, and chunks timed out. With a reserve of up to 64 datagrams, which applies only while the fabric window
+is open and loss is light, three runs moved 51 to 53 MB/s, with 0.94 to 1.85M small calls/s against 0.97 to 1.19M.

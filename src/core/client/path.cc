@@ -165,15 +165,19 @@ bool Path::is_reset_current(const Reset& reset) const {
 std::size_t Path::get_bulk_window() const {
   const std::size_t queue_bytes = shared_bulk_bytes_ > 0 ? kBulkQueueBytesBesideSmallCalls : kBulkQueueBytes;
   const auto base_rtt_ns = static_cast<std::size_t>(rtt_.get_base_rtt().count());
-  return std::min(get_window_bytes(), queue_bytes + kBulkBytesPerNanosecond * base_rtt_ns);
+  return std::min(std::max(get_window_bytes(), controller_->get_bulk_reserve_bytes()),
+                  queue_bytes + kBulkBytesPerNanosecond * base_rtt_ns);
 }
 
 std::size_t Path::get_free_window(TrafficClass traffic_class) const {
   const std::size_t window = get_window_bytes();
   const std::size_t own_bytes = in_flight_bytes_[static_cast<std::size_t>(traffic_class)];
-  const std::size_t other_bytes = get_bytes_in_flight() - own_bytes;
+  const std::size_t reserve_bytes = controller_->get_bulk_reserve_bytes();
+  std::size_t other_bytes = get_bytes_in_flight() - own_bytes;
+  if (traffic_class == TrafficClass::kSmall) other_bytes -= std::min(other_bytes, reserve_bytes);
   std::size_t limit = window - std::min(other_bytes, window * 3 / 4);
-  if (traffic_class == TrafficClass::kBulk) limit = std::min(limit, get_bulk_window());
+  if (traffic_class == TrafficClass::kBulk)
+    limit = std::min(std::max(limit, reserve_bytes), get_bulk_window());
   return limit - std::min(limit, own_bytes);
 }
 

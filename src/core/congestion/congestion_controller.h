@@ -38,6 +38,8 @@ class CongestionController {
   std::size_t get_window_bytes() const { return window_bytes_; }
   /// Returns what a datagram takes from the window at least.
   std::size_t get_min_cost_bytes() const { return min_cost_bytes_; }
+  /// Returns the bytes that bulk may have in flight even if the window has less room.
+  std::size_t get_bulk_reserve_bytes() const { return bulk_reserve_bytes_; }
   bool is_pacing() const { return pacing_ns_per_byte_ > 0; }
   Duration get_pacing_gap(std::size_t byte_count) const {
     return Duration(static_cast<Duration::rep>(pacing_ns_per_byte_ * static_cast<double>(byte_count)));
@@ -46,6 +48,7 @@ class CongestionController {
  protected:
   std::size_t window_bytes_ = std::size_t{1} << 30;
   std::size_t min_cost_bytes_ = 0;
+  std::size_t bulk_reserve_bytes_ = 0;
   double pacing_ns_per_byte_ = 0;
 };
 

@@ -61,6 +61,7 @@ constexpr double kIdleDoublingTime = 4000;
 constexpr double kEndpointTarget = 2000;
 /// Shorter trains would cost a busy server more per call.
 constexpr double kMinEndpointWindow = 8;
+constexpr double kMaxBulkReserve = 64;
 
 /// Swift-style control: one window for fabric delay and one for endpoint delay; the smaller applies.
 class SwiftController final : public CongestionController {
@@ -167,6 +168,12 @@ class SwiftController final : public CongestionController {
   void publish_limits() {
     const double window = std::min(fabric_window_, endpoint_window_);
     window_bytes_ = static_cast<std::size_t>(window * kDatagramBytes);
+    // A quarter of the smallest endpoint window would starve bulk, although a full train costs the server
+    // little.
+    const bool has_reserve = endpoint_window_ < fabric_window_ / 2 && loss_rate_ < kToleratedLossWithQueue;
+    bulk_reserve_bytes_ =
+        has_reserve ? static_cast<std::size_t>(std::min(fabric_window_ / 2, kMaxBulkReserve) * kDatagramBytes)
+                    : 0;
     // A busy server pays per datagram, however short.
     min_cost_bytes_ =
         endpoint_window_ < 4 * kMinEndpointWindow ? static_cast<std::size_t>(kDatagramBytes) : 0;
