@@ -26,7 +26,7 @@ A separate script compared the histories of Restart and Rotation with the execut
 | A session stays within its slots and credits | Chaos: credit limit reached 146,580 times; Simulation | Held; see the open point below |
 | Overload queues or refuses, and loses nothing | Chaos: 83,655 `queue_full`; Simulation for server limits | Held |
 | No confirmed replicated update is lost or repeated | Chaos: 58.6M updates verified | Held |
-| 1% loss costs under 20% | The next section | **Missed for pipelined replicated calls** |
+| 1% loss costs under 20% | The next section | **Missed for pipelined replicated calls**, then fixed |
 | A drained restart leaves no unknown outcome | Restart: none; the only error was `server_draining` | Held |
 | Rotation fails no call; an invalid file changes nothing; the old key stops working | Rotation; a running client's keys only in `RotationTest` | Held |
 | No repeated nonce, visible payload, amplification or datagram above the MTU; recovery after faults | Simulation | Held |
@@ -54,6 +54,19 @@ Rate at 1% injected loss over the loss-free rate, in alternating runs of 0.8 s w
 Nine further rounds of the last workload gave medians of 803k without loss and 613k with it, or **0.76**. Loss
 at the backup alone gave 776k, at the primary alone 644k, and at the client alone 636k. The first guess, a
 stalled replication link, was therefore wrong: the cost arises between client and primary.
+
+The cause was the score that stops the server from holding replies for deferred handlers. Each variant below
+alternated with the unchanged code, in eight rounds of 0.7 s. The figures are medians.
+
+| Variant | Loss-free | 1% loss | Ratio | Ratio of the unchanged code |
+|---|---|---|---|---|
+| No score | 891k | 795k | 0.89 | 0.73 |
+| No score, and a hold of 100 us | 936k | 827k | 0.88 | 0.73 |
+| No penalty for a hold that a datagram ends early | 850k | 662k | 0.78 | 0.80 |
+| No score for replies of PENDING alone, up to a batch delay of 100 us | 905k | 845k | 0.93 | 0.79 |
+
+The last was chosen, and its worst round kept 0.85. Without any score, slow handlers would delay the final
+answers of a busy server by a whole batch delay.
 
 ## Defects found in review
 

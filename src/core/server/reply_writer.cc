@@ -7,6 +7,8 @@ namespace {
 
 /// Covers a hand-over to another thread and back.
 constexpr Duration kMinHoldDuration = std::chrono::microseconds(20);
+/// A reply with nothing but PENDING loses little by a hold up to this long, so it ignores the score.
+constexpr Duration kMaxUnconditionalHoldDuration = std::chrono::microseconds(100);
 constexpr int kMaxHoldScore = 16;
 /// While holding does not pay, every n-th reply is held anyway, to notice when it does again.
 constexpr std::uint32_t kHoldTrialPeriod = 64;
@@ -57,9 +59,11 @@ bool ReplyWriter::hold_reply(TimePoint now) {
                      reply.add_key(frame.key);
     });
   }
+  const bool is_unconditional =
+      !has_final_answer && batch_delay_.get_delay() <= kMaxUnconditionalHoldDuration;
   // Final answers wait only while the server is short of processor time.
   if (!is_holdable || (has_final_answer && batch_delay_.get_delay() < kMinHoldDuration) ||
-      (hold_score_ < 0 && ++skipped_hold_count_ % kHoldTrialPeriod != 0)) {
+      (!is_unconditional && hold_score_ < 0 && ++skipped_hold_count_ % kHoldTrialPeriod != 0)) {
     return false;
   }
   held_replies_.hold_reply(*connection_, reply);
