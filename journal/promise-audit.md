@@ -66,7 +66,9 @@ alternated with the unchanged code, in eight rounds of 0.7 s. The figures are me
 | No score for replies of PENDING alone, up to a batch delay of 100 us | 905k | 845k | 0.93 | 0.79 |
 
 The last was chosen, and its worst round kept 0.85. Without any score, slow handlers would delay the final
-answers of a busy server by a whole batch delay.
+answers of a busy server by a whole batch delay. In five further rounds each, the worst ratios were 0.90 for
+replicated 1 x 1, 0.85 for replicated 4 x 32 and 0.98 for the worker pool. Chaos seed 8303, with 120 faults and
+24.5M calls, then found no violation.
 
 ## Defects found in review
 
