@@ -58,9 +58,10 @@ allows one more train per batch.
 
 | p99 | `fleet` 400k/s | `fleet` 1.2M/s | `server` 3M/s | `fleet` 700k/s, oversubscribed host |
 |---|---|---|---|---|
-| One train (chosen) | 1.79 (2.16) | 111 (231) | 2.88 (28) | 100 (114) |
-| Two trains | 1.44 (3.38) | 61 (168) | 2.33 (2.62) | 22 (30) |
+| One train | 1.79 (2.16) | 111 (231) | 2.88 (28) | 100 (114) |
+| Two trains (chosen) | 1.44 (3.38) | 61 (168) | 2.33 (2.62) | 22 (30) |
 
-Every median is lower, but the ranges overlap except far beyond the SLO. It deserves another trial on dedicated cores.
+Every median is lower, but the ranges overlap except far beyond the SLO. Six more alternating pairs at 800k/s decided
+it: p99 was 24, 8.7, 15, 21, 100 and 87 ms with one train, and 14, 6.3, 2.1, 1.8, 124 and 1.0 ms with two.
 Two further series, with other targets and knees, ranked nothing else: their vCPUs waited for the host for 24% and 6%
 of their CPU time. The last column is from the first of them.

@@ -148,6 +148,8 @@ bool ClientConnection::is_validated(TimePoint now) const {
 
 bool ClientConnection::is_batch_complete() const {
   if (peer_.queued_high_priority_count > 0) return true;
+  // Calls that did not fit the window have already waited for one batch delay.
+  if (truncated_train_count_ == 1) return true;
   // Sending into every sliver of window that an echo frees would give an overloaded server the
   // shortest, and so the most expensive, trains.
   return (peer_.queued_inline_bytes >= kCompleteBatchBytes || peer_.call_count >= peer_.total_slot_count) &&
@@ -233,6 +235,8 @@ void ClientConnection::send_small_train(TimePoint now) {
     return;
   }
   link_->builder.send_small_train(has_queued_calls() && is_validated(now), now);
+  if (now >= batch_start_time_ + batch_delay_) truncated_train_count_ = 0;
+  truncated_train_count_ = has_queued_calls() ? truncated_train_count_ + 1 : 0;
   batch_start_time_ = now;
   if (link_->builder.get_last_sequence() >= kRetirementSequence) start_retirement();
 }

@@ -115,6 +115,8 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   const ConnectionError* reset_error_ = nullptr;
   TimePoint batch_start_time_;
   Duration batch_delay_{};
+  /// Consecutive small trains of the current batch that left ready calls queued.
+  std::uint32_t truncated_train_count_ = 0;
   TimePoint last_bulk_time_;
   /// Since when the peer has had no calls, or TimePoint::max().
   TimePoint idle_start_time_ = TimePoint::max();
