@@ -1,0 +1,81 @@
+# Congestion control on separate machines
+
+The controller had been tuned on loopback and in the simulator. The machines of [docs/fleet.md](../docs/fleet.md)
+have a base round trip near 1.1 ms, a loaded median of 2.8 ms and a loaded p99 of 40 ms. Variants were switches
+in one binary, run in turn on the same machines, with a trace of every delay sample. Each ran twice for 3 s,
+which is too little to trust differences under about 10%.
+
+## Single connections starved
+
+With 8 servers and 12 clients at 20,000 calls/s each, a third of the peak, thousands of calls timed out without
+any loss. The expected cause was a collapse to a fraction of a datagram, as jitter had caused before. The trace
+showed windows of 4 to 10 instead: the floor of 4 datagrams held, but it was chosen for round trips under
+400 us. At 8 ms it carries about 2,200 calls/s, and each connection was offered 2,500.
+
+`--congestion-control none` was no reference. Its fixed timer resent each call four times and reached 161k
+calls/s against 517k. Fixed windows were one (single runs):
+
+| Window | p99 at 20,000 calls/s | Peak calls/s | Transfers, MB/s |
+|---|---|---|---|
+| controlled | 579 ms | 719k | 112 |
+| 4 | 149 ms | 413k | 17 |
+| 8 | 69 ms | 587k | 42 |
+| 16 | 67 ms | 804k | 69 |
+| 64 | 80 ms | 1,044k | 171 |
+| 256 | 126 ms | 1,154k | 303 |
+
+At the peak the endpoint window was the limit: a server that shares its core often exceeds the 2 ms target.
+Both constants now scale with the base round trip above 400 us, so shorter paths are unaffected.
+
+| Change, cumulative | p99 at 20,000 calls/s | Timeouts | Peak calls/s | Transfers, MB/s |
+|---|---|---|---|---|
+| none | 721, 449 ms | 5,673, 12,574 | 723k, 725k | 109, 122 |
+| floor scaled | 79, 73 ms | 0, 0 | 771k, 680k | 143, 144 |
+| endpoint target scaled | 76, 77 ms | 0, 0 | 895k, 877k | 148, 152 |
+| slow-link floor (below) | 70, 77 ms | 0, 0 | 880k, 845k | 127, 164 |
+
+The cost is a longer queue at saturated servers. On 100 machines at 15,000 calls/s per client, p50 rose from 37
+to 48 ms, while the peak rose from 2.9M to 3.5M. Transfers still reach only half the rate of a window of 256.
+
+## The same floor overflowed a slow link
+
+300 connections from 60 machines into 50 Mbit/s resent 79 to 82% of their calls. Above a round trip of 1.5 ms
+the controller ignored delay, and loss under 50%, once the window was 4. That makes 1,200 datagrams in flight
+for a queue of about 400.
+
+The floor is now 0.5 while the receiver reports overflow and the delay exceeds 10 ms, which jitter alone does
+not produce. `Incast.SlowLinkWithADeepQueueDropsLittle` fails without this.
+
+| Floor | Calls/s | Resent | p99 | Jain's index |
+|---|---|---|---|---|
+| 4 | 19.7k, 19.5k | 82%, 79% | 1.46, 1.46 s | 0.89, 0.93 |
+| 0.5 | 20.3k, 19.9k | 2.2%, 1.7% | 0.78, 0.70 s | 0.74, 0.70 |
+
+Fairness is the price, and it is unsolved. With 299 machines that started over 3 s, the index was 0.32. The
+probable cause is that connections which start behind the queue measure a base of 10 to 100 ms, and both the
+pacing period and the delay target scale with it. Heavy random loss also counts as overflow: at 10% loss the
+peak fell from 755k and 690k to 698k and 657k.
+
+## Other findings
+
+- **HELLO and probe storms were expected and did not occur.** During 240,000 simultaneous handshakes, with first
+  packets delayed by seconds, two sampled clients sent at most about 5,000 packets/s. The total rate held
+  through all faults. A restart of all 400 servers at once was not tried.
+- **Spurious probes remain.** Without loss, 4 to 9% of calls are resent beside transfers or at 1,000 machines,
+  because the delay's tail is far beyond four deviations.
+- **Sparse open-loop traffic saturates early.** With 600 connections per server at 25 calls/s each, datagrams held
+  1.6 calls, and p50 was 235 ms at 15,700 calls/s per server. A closed loop reached 52,000. The 2 ms limit on the
+  batch delay cannot batch calls that are 40 ms apart. This was left unchanged.
+- **Lower batching was expected to explain the rate at 1,000 machines.** It fell only from 4.36 to 3.82 calls per
+  datagram, while the network's cost per datagram rose 2.6 times.
+
+## Invalid measurements
+
+Seven peak trials on 1,000 machines switched network conditions on a timer. Commands arrived up to 45 s late and
+each switch took 10 to 25 s, so their conditions are mixed. With 12,800 calls outstanding per client they gave
+25,000 to 33,000 calls/s per server, the lowest while reordering was being switched on. The loss comparison was
+repeated with each switch completed first. The first fault schedule also ran mostly ahead of its load; a second
+followed, and the check covers the records of both.
+
+Summing the clients' rates gave up to 18.8M calls/s where the servers ran 12.3M, since clients that start early
+or late have less competition. `merge_records.py` prints both rates and the spread of start times.
