@@ -94,3 +94,25 @@ therefore free the credits of an abandoned call while its last pulls are in flig
 | A HELLO with a changed source, or a twice reflected control datagram, excuses a lost connection | Legitimate, but broad: it covers the rest of the seed, and waives the destination's MTU. The extra recovery time fell from 30 s to 2 s. |
 | `FrameClient` waits 20 us longer | As strict. It is the documented hold in virtual time, and an unexpected answer has longer to appear. |
 | `ResetNeedsKeyAndUnansweredPacket` waits 1 ms before the valid RESET | As strict. Each forgery must still count as dropped, and the new assertion excludes a delayed effect. |
+
+## Check after the last library change
+
+Another model that wrote none of the code repeated the chaos run once, at 650df66. Its verdicts are
+model-labelled. Promise 4 was not measured again.
+
+    tests/chaos/run --seed 94117 --faults 1000 --sessions 16 --gap-seconds 0.3 --min-calls 100000000
+
+The checker found no violation in 166,857,093 calls under 1,000 faults.
+
+| Promise | Evidence |
+|---|---|
+| 1 | 162,899,326 handler runs, 184 server lives, 40,157 late copies |
+| 2 | 445,982 deadlines, at most 2.4 ms late (553 ms with the delays that the checker excuses); 640 unmeasured |
+| 3 | Credit limit reached 269,763 times and slot limit 19,654,411 times; 141,226 `queue_full` |
+
+A review of two changes found no defect. The open point about CANCEL was not examined again.
+
+- c3bac84 reserves congestion window for bulk. Each new fragment still needs a credit, which
+  `count_sendable_fragments` checks independently of the window.
+- e5d7c36 sends the rest of a truncated batch earlier. Connection validation, the window and call admission
+  still apply. Neither change touches duplicate detection, deadlines or completion.
