@@ -55,7 +55,7 @@ gap did not fix the seed. It stays, because the gap is possible.
   A RESET now does so only if the real server misses three probes, so misrouted client data excuses a
   lost connection only beside loss or delay ([audit](promise-audit.md)).
 - If a copy of a HELLO has another source address and its WELCOME still reaches the client, that connection
-  is silent for 2 s (at first, until `give_up_timeout`).
+  is silent for 2 s, or until `give_up_timeout` if an echo was relayed too (seed 232229).
 - A request still being pushed 500 ms after its key was retired is refused, as not executed.
 
 The first two need someone who reads traffic. Three seeds in a million reached them through reflection or

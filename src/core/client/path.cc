@@ -61,6 +61,12 @@ void Path::record_packet(TrafficClass traffic_class, std::size_t cost_bytes, Tim
   }
 }
 
+// A probe obeys pacing, but not for so long that the server could expire the connection.
+TimePoint Path::get_probe_time() const {
+  return probe_time_ >= departure_time_ ? probe_time_
+                                        : std::min(departure_time_, probe_time_ + kMaxProbeBackoff);
+}
+
 void Path::record_probe(TimePoint now) {
   ++probe_count_;
   const Duration timeout = get_probe_timeout();

@@ -85,7 +85,7 @@ class Path {
   const RingQueue<SentItem>& get_items() const { return items_; }
   std::size_t get_pulled_fragment_count() const { return pulled_fragment_count_; }
   TimePoint get_loss_time() const { return packets_.empty() ? TimePoint::max() : packets_.front().loss_time; }
-  TimePoint get_probe_time() const { return std::max(probe_time_, departure_time_); }
+  TimePoint get_probe_time() const;
   /// Returns the number of probes since the last echo of a new packet.
   std::uint32_t get_probe_count() const { return probe_count_; }
   /// Returns the sum of the timeouts of those probes. A pause of the client does not add to it.

@@ -123,7 +123,10 @@ void ConnectionTable::send_reset(const DataHeader& header, ByteView datagram, co
   for (std::size_t offset = 0; offset < key_ids.size(); ++offset) {
     const KeyId key_id = key_ids[(header.packet_number + offset) % key_ids.size()];
     // Without a match the connection's key is retired here, and the client may hold a current one.
-    if (static_cast<std::uint8_t>(key_id) != header.key_hint && offset + 1 < key_ids.size()) continue;
+    // The same holds if the match is a coincidence, so every fourth round ignores the hint.
+    const bool uses_hint = header.packet_number / key_ids.size() % 4 != 3;
+    if (uses_hint && static_cast<std::uint8_t>(key_id) != header.key_hint && offset + 1 < key_ids.size())
+      continue;
     const Reset reset{.header = {DatagramType::kReset, key_id},
                       .connection_id = header.connection_id,
                       .packet_number = header.packet_number,
