@@ -82,3 +82,11 @@ schedule took 61% of the time to load a corpus of 1,700 inputs, so it is off.
 | Crash and restart of all servers | 20.0 ms | 2,232,918 | 224,860 | 1 per pair, `server_restarted` |
 
 Heap per peer with one session, cached keys included: 2,563 B on a server and 4,414 B on a client.
+
+## The million-seed run after tuning
+
+Four seeds failed. 415045: two key ids shared their hint byte, so every RESET had a key that the client lacked; every
+fourth round now ignores the hint. 878260: a probe waited out a 600 ms pacing gap, and the server expired the
+connection; it now waits at most 32 ms. 232229: the allowance for a relayed HELLO had been tightened to 2 s by mistake,
+and is again as first written. 954834: misrouted copies carried a whole handshake and a request to another server,
+which ran the call once. That needs server identities, so the seed still fails and the check is unchanged.
