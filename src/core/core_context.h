@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "core/congestion/overflow_detector.h"
+#include "core/listen_address.h"
 #include "core/train_writer.h"
 #include "crpc/options.h"
 #include "crypto/key_ring.h"
@@ -59,6 +60,7 @@ class CoreContext {
   TrainWriter writer;
   BlockPool pool;
   OverflowDetector overflow_detector;
+  ListenAddress listen_address;
 
  private:
   bool verify_control(ByteView datagram, std::size_t body_bytes);

@@ -5,6 +5,7 @@
 
 #include <cstdio>
 
+#include "transport/local_route.h"
 #include "transport/open_transport.h"
 
 namespace crpc::detail {
@@ -76,6 +77,7 @@ EventLoop::EventLoop(Endpoint& owner, const EndpointOptions& options, Environmen
                environment.entropy ? std::move(environment.entropy) : fill_from_system_entropy),
       client_(context_, std::max(kMinPulledBytes, transport_->get_receive_capacity() * 3 / 4)) {
   if (!options_.listen.empty()) {
+    context_.listen_address = {transport_->get_local_address(), has_local_route};
     server_ = std::make_unique<ServerEngine>(context_, std::move(environment.group), environment.group_index,
                                              [waker = waker_] { waker->wake_endpoint(); });
   }
@@ -157,15 +159,15 @@ void EventLoop::dispatch_datagram(ByteView datagram, const ReceivedTrain& train,
     // The time to wake up from blocking is not queueing, so it must not cause batching.
     server_->handle_data(datagram, train, now - std::max(train.arrival_time, busy_start_time_), now);
   } else if (type == DatagramType::kServerData) {
-    connections.handle_data(datagram, train.arrival_time, now);
+    connections.handle_data(datagram, train.source, train.arrival_time, now);
   } else if (type == DatagramType::kHello && server_) {
     server_->handle_hello(datagram, train.source, now);
   } else if (type == DatagramType::kWelcome) {
-    connections.handle_welcome(datagram, train.arrival_time, now);
+    connections.handle_welcome(datagram, train.source, train.arrival_time, now);
   } else if (type == DatagramType::kNotice) {
-    connections.handle_notice(datagram, now);
+    connections.handle_notice(datagram, train.source, now);
   } else if (type == DatagramType::kReset) {
-    connections.handle_reset(datagram, now);
+    connections.handle_reset(datagram, train.source, now);
   } else {
     ++statistics_->datagrams_malformed;
   }

@@ -47,6 +47,7 @@ struct Welcome {
   WireInteger<2> max_slots;
   WireInteger<2> max_credits;
   WireInteger<4> idle_timeout_ms;
+  std::uint8_t owns_address;  ///< Nonzero if the server listens on the dialled address of the HELLO.
 };
 
 enum class HelloPurpose : std::uint8_t { kConnect, kConnectRedirected, kAskIncarnation };
@@ -59,7 +60,10 @@ struct Hello {
   std::uint8_t max_version;
   WireInteger<2> max_datagram_bytes;
   WireInteger<4> max_message_bytes;
-  std::array<std::byte, 42> padding;
+  /// The address of the session, also after a redirection.
+  std::array<std::uint8_t, 16> dialled_ip;
+  WireInteger<2> dialled_port;
+  std::array<std::byte, 25> padding;
 };
 
 enum class NoticeReason : std::uint8_t {
@@ -77,6 +81,9 @@ struct Notice {
   HandshakeId handshake;
   NoticeReason reason;
   WireInteger<8> value;
+  /// Both are as in Welcome, and zero with kKeyNotAccepted.
+  WireInteger<8> incarnation;
+  std::uint8_t owns_address;
 };
 
 struct Reset {

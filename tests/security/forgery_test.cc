@@ -49,6 +49,15 @@ class ForgeryTest : public SimulationTest {
     return datagram;
   }
 
+  /// Delivers each RESET with the source address of `server`.
+  void forge_reset_source() {
+    drop_filter = [this](const RecordedDatagram& datagram) {
+      const bool is_reset = datagram.get_type() == DatagramType::kReset;
+      if (is_reset) inject_datagram({server->get_address(), datagram.destination, datagram.bytes}, 10us);
+      return is_reset;
+    };
+  }
+
   /// Checks that every modification of the next datagram of `type` is rejected, and the original accepted.
   void expect_only_original_accepted(DatagramType type) {
     SCOPED_TRACE(static_cast<int>(type));
@@ -166,6 +175,7 @@ TEST_F(ForgeryTest, ResetOfAnotherServerDoesNotEndALiveConnection) {
   const TrackedCall& call = submit_call(kEcho, "a");
   RecordedDatagram request = intercept_datagram(DatagramType::kClientData);
   simulation.heal_partitions();
+  forge_reset_source();
   request.destination = other_server.get_address();
   deliver_datagram(request);
   simulation.run_for(1ms);
@@ -208,12 +218,16 @@ TEST_F(ForgeryTest, ForgedNoticesAndInsecureWelcomeFailNoCall) {
 }
 
 // A limit that docs/security.md states: the key does not tell the servers of a cluster apart.
-TEST_F(ForgeryTest, RequestRelayedToOtherServerResetsConnectionAndRunsNothing) {
+TEST_F(ForgeryTest, ResetOfAnotherServerEndsSilentConnectionOnlyWithForgedSource) {
   start_nodes();
   connect_session();
   const TrackedCall& call = submit_call(kEcho, "a");
   RecordedDatagram request = intercept_datagram(DatagramType::kClientData);
   request.destination = add_server().get_address();
+  inject_datagram(request);
+  simulation.run_for(100ms);
+  EXPECT_THAT(call.completions, IsEmpty());
+  forge_reset_source();
   inject_datagram(request);
   EXPECT_THAT(wait_for_completion(call), HasError(Status::kServerRestarted, Execution::kUnknown, ""));
   EXPECT_EQ(execution_count, 0U);

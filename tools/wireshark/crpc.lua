@@ -39,6 +39,7 @@ local fields = {
   session_index = ProtoField.uint32("crpc.session_index", "session_index"),
   slot_index = ProtoField.uint32("crpc.slot_index", "slot_index"),
   budget_us = ProtoField.double("crpc.budget_us", "budget_us"),
+  dialled_ip = ProtoField.ipv6("crpc.dialled_ip", "dialled_ip"),
 }
 for _, name in ipairs({"payload", "ciphertext", "tag", "padding", "client_nonce", "server_nonce"}) do
   fields[name] = ProtoField.bytes("crpc." .. name, name)
@@ -66,11 +67,11 @@ end
 local HANDSHAKE = "type 1, key_id 4, client_connection_id 8, client_nonce 16, "
 local CONTROL_LAYOUTS = {
   [HELLO] = define_layout(HANDSHAKE .. [[purpose 1, min_version 1, max_version 1, max_datagram_bytes 2,
-    max_message_bytes 4, padding 42]]),
+    max_message_bytes 4, dialled_ip 16, dialled_port 2, padding 25]]),
   [WELCOME] = define_layout(HANDSHAKE .. [[server_nonce 16, connection_id 8, incarnation 8, version 1,
     endpoint_index 2, port 2, max_datagram_bytes 2, max_message_bytes 4, max_slots 2, max_credits 2,
-    idle_timeout_ms 4]]),
-  [NOTICE] = define_layout(HANDSHAKE .. "notice_reason 1, value 8"),
+    idle_timeout_ms 4, owns_address 1]]),
+  [NOTICE] = define_layout(HANDSHAKE .. "notice_reason 1, value 8, incarnation 8, owns_address 1"),
   [RESET] = define_layout([[type 1, key_id 4, connection_id 8, packet_number 6, datagram_suffix 8,
     incarnation 8, endpoint_index 2]]),
 }

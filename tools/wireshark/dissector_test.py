@@ -129,7 +129,7 @@ class DissectorTest(unittest.TestCase):
     def test_marks_truncated_datagrams_without_lua_error(self) -> None:
         self.record_load()
         longest = {datagram[0]: datagram for datagram in sorted(self.datagrams, key=len)}
-        self.datagrams = [datagram[:size] for datagram in longest.values() for size in range(1, 96)]
+        self.datagrams = [datagram[:size] for datagram in longest.values() for size in range(1, 97)]
         [types] = self.read_fields("type", "crpc.malformed", "-d", "udp.port==7400,crpc")
         self.assertEqual(set(types), {"16", "17"})
 

@@ -39,6 +39,7 @@ ClientConnection::Link::Link(ClientConnection& connection, const Channel& opened
               welcome.incarnation, channel, path, exchange),
       incarnation(welcome.incarnation),
       endpoint_index(welcome.endpoint_index),
+      is_translated(welcome.owns_address == 0),
       validity_period(Duration(std::chrono::milliseconds(std::uint32_t{welcome.idle_timeout_ms})) / 2) {}
 
 ClientConnection::ClientConnection(std::uint64_t id, CoreContext& context, CallTable& calls, Peer& peer)
@@ -63,8 +64,8 @@ void ClientConnection::set_state(State state) {
   if (state > State::kEstablished && peer_.connection == this) peer_.connection = nullptr;
 }
 
-void ClientConnection::handle_welcome(const Welcome& welcome, TimePoint arrival_time) {
-  if (state_ != State::kConnecting || !handshake_.is_answered_by(welcome.handshake)) {
+void ClientConnection::handle_welcome(const Welcome& welcome, const Address& source, TimePoint arrival_time) {
+  if (state_ != State::kConnecting || !handshake_.verify_answer(welcome, source)) {
     ++context_.statistics.datagrams_stale;
     return;
   }
@@ -74,13 +75,14 @@ void ClientConnection::handle_welcome(const Welcome& welcome, TimePoint arrival_
     return;
   }
   link_.emplace(*this, *channel, welcome, handshake_.estimate_rtt(arrival_time));
+  welcome_source_ = source;
   CallTable::set_server_limits(peer_, welcome.max_slots, welcome.max_credits);
   set_state(State::kEstablished);
   ++context_.statistics.handshakes_completed;
 }
 
-void ClientConnection::handle_notice(const Notice& notice) {
-  if (!handshake_.is_answered_by(notice.handshake)) {
+void ClientConnection::handle_notice(const Notice& notice, const Address& source) {
+  if (!handshake_.verify_answer(notice, source)) {
     ++context_.statistics.datagrams_stale;
     return;
   }
@@ -93,11 +95,14 @@ void ClientConnection::handle_notice(const Notice& notice) {
   }
 }
 
-void ClientConnection::handle_reset(const Reset& reset) {
+void ClientConnection::handle_reset(const Reset& reset, const Address& source) {
   const bool is_same_incarnation = reset.incarnation == link_->incarnation;
-  // Another thread of the same server does not know the connection either.
-  if (!link_->path.is_reset_current(reset) ||
-      (is_same_incarnation && reset.endpoint_index != link_->endpoint_index)) {
+  // Other threads and other servers do not know the connection either. If a restarted server answers from
+  // a new address, ask_incarnation detects the restart.
+  const bool is_from_peer =
+      is_same_incarnation ? reset.endpoint_index == link_->endpoint_index
+                          : has_same_ip_and_port(source, link_->channel.address) || source == welcome_source_;
+  if (!link_->path.is_reset_current(reset) || !is_from_peer) {
     ++context_.statistics.datagrams_stale;
     return;
   }
@@ -105,14 +110,14 @@ void ClientConnection::handle_reset(const Reset& reset) {
     peer_.eviction_count = handshake_.get_min_backoff_exponent() + 1;
   }
   reset_error_ = is_same_incarnation ? &kConnectionForgotten : &kServerRestarted;
-  // Any server of the cluster can sign a RESET for a datagram that was copied to it. With calls at stake,
-  // the real server therefore gets a few probes to contradict it.
+  // Any server of the cluster can sign a RESET for a datagram that was copied to it, and a source address can
+  // be forged. With calls at stake, the real server therefore gets a few probes to contradict it.
   if (slot_holder_count == 0 || is_silent()) abort_connection(*reset_error_);
 }
 
-void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, TimePoint arrival_time,
-                                   TimePoint now) {
-  if (!link_) {
+void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, const Address& source,
+                                   TimePoint arrival_time, TimePoint now) {
+  if (!link_ || (link_->is_translated && !has_same_ip_and_port(source, link_->channel.address))) {
     ++context_.statistics.datagrams_stale;
     return;
   }

@@ -34,10 +34,11 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   const Channel* get_channel() const { return link_ ? &link_->channel : nullptr; }
 
   // Each of these takes a datagram whose tag is valid, except handle_data, which verifies it.
-  void handle_welcome(const Welcome& welcome, TimePoint arrival_time);
-  void handle_notice(const Notice& notice);
-  void handle_reset(const Reset& reset);
-  void handle_data(const DataHeader& header, ByteView datagram, TimePoint arrival_time, TimePoint now);
+  void handle_welcome(const Welcome& welcome, const Address& source, TimePoint arrival_time);
+  void handle_notice(const Notice& notice, const Address& source);
+  void handle_reset(const Reset& reset, const Address& source);
+  void handle_data(const DataHeader& header, ByteView datagram, const Address& source, TimePoint arrival_time,
+                   TimePoint now);
 
   /// Runs the timers that are due and sends at most one train of small frames.
   void run_due_work(TimePoint receive_horizon, TimePoint now);
@@ -85,6 +86,9 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
     DatagramBuilder builder;
     std::uint64_t incarnation;
     std::uint16_t endpoint_index;
+    /// The server does not listen on the dialled address, as behind NAT. Only the source address of its
+    /// datagrams then shows that the dialled address leads to it.
+    bool is_translated;
     /// Half of the server's idle timeout.
     Duration validity_period;
   };
@@ -122,6 +126,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   TimePoint idle_start_time_ = TimePoint::max();
   std::optional<Link> link_;
   Handshake handshake_;
+  Address welcome_source_;
 };
 
 }  // namespace crpc::detail

@@ -101,45 +101,47 @@ const Body* ConnectionPool::open_authenticated(ByteView datagram) {
   return nullptr;
 }
 
-void ConnectionPool::handle_data(ByteView datagram, TimePoint arrival_time, TimePoint now) {
+void ConnectionPool::handle_data(ByteView datagram, const Address& source, TimePoint arrival_time,
+                                 TimePoint now) {
   const auto* header = read_layout<DataHeader>(datagram);
   if (header == nullptr) {
     ++context_.statistics.datagrams_malformed;
   } else if (ClientConnection* connection = find_connection(header->connection_id)) {
     if (connection != receiving_connection_) update_receiving_connection(now);
     receiving_connection_ = connection;
-    connection->handle_data(*header, datagram, arrival_time, now);
+    connection->handle_data(*header, datagram, source, arrival_time, now);
   }
 }
 
-void ConnectionPool::handle_welcome(ByteView datagram, TimePoint arrival_time, TimePoint now) {
+void ConnectionPool::handle_welcome(ByteView datagram, const Address& source, TimePoint arrival_time,
+                                    TimePoint now) {
   const auto* welcome = open_authenticated<Welcome>(datagram);
   ClientConnection* connection =
       welcome != nullptr ? find_connection(welcome->handshake.client_connection_id) : nullptr;
   if (connection == nullptr) return;
-  connection->handle_welcome(*welcome, arrival_time);
+  connection->handle_welcome(*welcome, source, arrival_time);
   if (const Channel* channel = connection->get_channel())
     local_ids_[channel->peer_connection_id] = connection->get_id();
   update_connection(*connection, now);
 }
 
-void ConnectionPool::handle_notice(ByteView datagram, TimePoint now) {
+void ConnectionPool::handle_notice(ByteView datagram, const Address& source, TimePoint now) {
   const auto* notice = open_authenticated<Notice>(datagram);
   ClientConnection* connection =
       notice != nullptr ? find_connection(notice->handshake.client_connection_id) : nullptr;
   if (connection == nullptr) return;
-  connection->handle_notice(*notice);
+  connection->handle_notice(*notice, source);
   update_connection(*connection, now);
 }
 
-void ConnectionPool::handle_reset(ByteView datagram, TimePoint now) {
+void ConnectionPool::handle_reset(ByteView datagram, const Address& source, TimePoint now) {
   const auto* reset = open_authenticated<Reset>(datagram);
   if (reset == nullptr) return;
   const auto entry = local_ids_.find(reset->connection_id);
   if (entry == local_ids_.end()) {
     ++context_.statistics.datagrams_stale;
   } else if (ClientConnection* connection = find_connection(entry->second)) {
-    connection->handle_reset(*reset);
+    connection->handle_reset(*reset, source);
     update_connection(*connection, now);
   }
 }

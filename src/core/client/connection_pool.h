@@ -23,10 +23,10 @@ class ConnectionPool {
   /// Call it after every change to `connection`. It destroys a closed connection.
   void update_connection(ClientConnection& connection, TimePoint now);
 
-  void handle_data(ByteView datagram, TimePoint arrival_time, TimePoint now);
-  void handle_welcome(ByteView datagram, TimePoint arrival_time, TimePoint now);
-  void handle_notice(ByteView datagram, TimePoint now);
-  void handle_reset(ByteView datagram, TimePoint now);
+  void handle_data(ByteView datagram, const Address& source, TimePoint arrival_time, TimePoint now);
+  void handle_welcome(ByteView datagram, const Address& source, TimePoint arrival_time, TimePoint now);
+  void handle_notice(ByteView datagram, const Address& source, TimePoint now);
+  void handle_reset(ByteView datagram, const Address& source, TimePoint now);
 
   /// Serves a bounded number of connections, small frames before bulk. Returns whether there was work.
   bool run_connections(TimePoint receive_horizon, TimePoint now);

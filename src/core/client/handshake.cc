@@ -51,15 +51,35 @@ void Handshake::send_control(const Address& destination, HelloPurpose purpose) {
                     .min_version = kProtocolVersion,
                     .max_version = kProtocolVersion,
                     .max_datagram_bytes = get_max_datagram_bytes(context_.options.tuning.mtu, server_),
-                    .max_message_bytes = context_.options.limits.max_message_bytes};
+                    .max_message_bytes = context_.options.limits.max_message_bytes,
+                    .dialled_ip = server_.ip,
+                    .dialled_port = server_.port};
   context_.send_control(destination, hello);
 }
+
+template <class Answer>
+bool Handshake::verify_answer(const Answer& answer, const Address& source) {
+  if (answer.handshake.client_nonce != id_.client_nonce) return false;
+  if constexpr (std::is_same_v<Answer, Notice>) {
+    if (answer.reason == NoticeReason::kKeyNotAccepted) return true;
+  }
+  // A multi-homed server owns the dialled address but may answer from another. One behind NAT does not
+  // own it, but its answers are translated back, and its other threads share its incarnation.
+  const bool is_dialled_server = answer.owns_address != 0 || has_same_ip_and_port(source, server_) ||
+                                 std::uint64_t{answer.incarnation} == redirecting_incarnation_;
+  has_answer_from_other_server_ |= !is_dialled_server;
+  return is_dialled_server;
+}
+
+template bool Handshake::verify_answer(const Welcome& answer, const Address& source);
+template bool Handshake::verify_answer(const Notice& answer, const Address& source);
 
 std::optional<ConnectionError> Handshake::handle_notice(const Notice& notice) {
   switch (notice.reason) {
     case NoticeReason::kRedirect:
       if (redirect_port_ == 0) {
         redirect_port_ = static_cast<std::uint16_t>(notice.value);
+        redirecting_incarnation_ = notice.incarnation;
         hello_time_ = TimePoint{};
       }
       authentication_hint_ = nullptr;
@@ -121,6 +141,12 @@ Duration Handshake::estimate_rtt(TimePoint arrival_time) const {
 
 ConnectionError Handshake::explain_timeout(std::uint64_t timeout_us) const {
   if (authentication_hint_ != nullptr) return {Status::kAuthenticationFailed, {authentication_hint_}};
+  if (has_answer_from_other_server_) {
+    return {Status::kTimeout,
+            {"the server did not complete the handshake within the timeout of {value} us; a server that does "
+             "not listen on the dialled address answered from another address, so check routing and NAT",
+             timeout_us}};
+  }
   return {Status::kTimeout,
           {"the server did not complete the handshake within the timeout of {value} us", timeout_us}};
 }

@@ -15,6 +15,10 @@ struct ConnectionError {
 
 inline constexpr ConnectionError kServerRestarted{Status::kServerRestarted, {"the server restarted"}};
 
+inline bool has_same_ip_and_port(const Address& left, const Address& right) {
+  return left.ip == right.ip && left.port == right.port;
+}
+
 /// One attempt to connect: its nonce, HELLO retransmission, redirection and choice of key.
 class Handshake {
  public:
@@ -28,8 +32,10 @@ class Handshake {
   /// Asks the server's own address which incarnation listens there.
   void ask_incarnation();
 
-  /// True if `id` repeats the nonce of this attempt.
-  bool is_answered_by(const HandshakeId& id) const { return id.client_nonce == id_.client_nonce; }
+  /// True if `answer`, a Welcome or a Notice, repeats the nonce of this attempt and is from the dialled
+  /// server. Any server of the cluster can sign an answer to a HELLO that was misrouted to it.
+  template <class Answer>
+  bool verify_answer(const Answer& answer, const Address& source);
   /// Handles an answer other than WELCOME. Returns an error if the server refuses the connection.
   std::optional<ConnectionError> handle_notice(const Notice& notice);
   /// Returns the channel that `welcome` establishes, or nothing if its limits are invalid.
@@ -48,11 +54,13 @@ class Handshake {
   HandshakeId id_;
   /// Zero unless the server named the port of another of its threads.
   std::uint16_t redirect_port_ = 0;
+  std::optional<std::uint64_t> redirecting_incarnation_;
   std::uint32_t min_backoff_exponent_;
   std::uint32_t unanswered_count_ = 0;
   std::uint32_t redirected_hello_count_ = 0;
   std::size_t key_index_ = 0;
   bool is_key_rejected_ = false;
+  bool has_answer_from_other_server_ = false;
   /// From an unauthenticated notice, so it only explains a timeout and never causes a failure.
   const char* authentication_hint_ = nullptr;
   TimePoint last_hello_time_;

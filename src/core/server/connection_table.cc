@@ -31,37 +31,47 @@ void ConnectionTable::handle_hello(ByteView datagram, const Address& source, Tim
   const auto* hello = read_layout<Hello>(datagram);
   if (hello != nullptr && !context_.key_ring.has_key(hello->header.key_id)) {
     ++context_.statistics.datagrams_unauthenticated;
-    send_notice(*hello, source, NoticeReason::kKeyNotAccepted,
-                (std::uint64_t{KeyId{hello->header.key_id}} << 32) |
-                    (context_.key_ring.has_key(kInsecureKeyId) ? 1 : 0));
+    const std::uint64_t value = (std::uint64_t{KeyId{hello->header.key_id}} << 32) |
+                                (context_.key_ring.has_key(kInsecureKeyId) ? 1 : 0);
+    context_.send_control(
+        source,
+        Notice{
+            {DatagramType::kNotice, kInsecureKeyId}, hello->handshake, NoticeReason::kKeyNotAccepted, value});
     return;
   }
   hello = context_.open_control<Hello>(datagram);
   if (hello == nullptr) return;
 
+  const auto send_notice = [&](NoticeReason reason, std::uint64_t value) {
+    context_.send_control(source, Notice{{DatagramType::kNotice, hello->header.key_id},
+                                         hello->handshake,
+                                         reason,
+                                         value,
+                                         get_incarnation(),
+                                         owns_dialled_address(*hello, now)});
+  };
   const std::size_t max_connections = context_.options.limits.max_connections;
   if (hello->min_version > kProtocolVersion || hello->max_version < kProtocolVersion) {
-    send_notice(*hello, source, NoticeReason::kVersionMismatch, kProtocolVersion);
+    send_notice(NoticeReason::kVersionMismatch, kProtocolVersion);
   } else if (hello->purpose > HelloPurpose::kAskIncarnation ||
              hello->max_datagram_bytes < kMinDatagramLimit) {
     ++context_.statistics.datagrams_malformed;
   } else if (hello->purpose == HelloPurpose::kAskIncarnation) {
-    send_notice(*hello, source, NoticeReason::kIncarnation, get_incarnation());
+    send_notice(NoticeReason::kIncarnation, get_incarnation());
   } else if (is_draining_) {
-    send_notice(*hello, source, NoticeReason::kDraining, 0);
+    send_notice(NoticeReason::kDraining, 0);
   } else if (const std::size_t endpoint_index = assign_endpoint(*hello); endpoint_index != group_index_) {
-    send_notice(*hello, source, NoticeReason::kRedirect, group_->ports[endpoint_index]);
+    send_notice(NoticeReason::kRedirect, group_->ports[endpoint_index]);
   } else if (connections_.size() - unconfirmed_count_ >= max_connections || !connections_.has_unused_ids()) {
-    send_notice(*hello, source, NoticeReason::kConnectionLimit, max_connections);
+    send_notice(NoticeReason::kConnectionLimit, max_connections);
   } else {
     accept_connection(*hello, source, now);
   }
 }
 
-void ConnectionTable::send_notice(const Hello& hello, const Address& source, NoticeReason reason,
-                                  std::uint64_t value) {
-  const KeyId key_id = reason == NoticeReason::kKeyNotAccepted ? kInsecureKeyId : KeyId{hello.header.key_id};
-  context_.send_control(source, Notice{{DatagramType::kNotice, key_id}, hello.handshake, reason, value});
+bool ConnectionTable::owns_dialled_address(const Hello& hello, TimePoint now) {
+  const std::uint16_t port = group_index_ == 0 ? context_.listen_address.get_port() : group_->ports.front();
+  return hello.dialled_port == port && context_.listen_address.matches_ip({.ip = hello.dialled_ip}, now);
 }
 
 std::size_t ConnectionTable::assign_endpoint(const Hello& hello) {
@@ -113,7 +123,8 @@ void ConnectionTable::accept_connection(const Hello& hello, const Address& sourc
       .max_message_bytes = channel.max_message_bytes,
       .max_slots = limits.max_slots_per_session,
       .max_credits = limits.max_credits_per_session,
-      .idle_timeout_ms = static_cast<std::uint64_t>(tuning.idle_timeout / std::chrono::milliseconds(1))};
+      .idle_timeout_ms = static_cast<std::uint64_t>(tuning.idle_timeout / std::chrono::milliseconds(1)),
+      .owns_address = owns_dialled_address(hello, now)};
   context_.send_control(source, welcome);
 }
 

@@ -55,7 +55,7 @@ class ConnectionTable {
     std::size_t endpoint_index = 0;
   };
 
-  void send_notice(const Hello& hello, const Address& source, NoticeReason reason, std::uint64_t value);
+  bool owns_dialled_address(const Hello& hello, TimePoint now);
   std::size_t assign_endpoint(const Hello& hello);
   void accept_connection(const Hello& hello, const Address& source, TimePoint now);
   void postpone_expiry(ServerConnection& connection, TimePoint now);

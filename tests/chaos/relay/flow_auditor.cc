@@ -10,9 +10,9 @@ constexpr std::size_t kMaxDatagramBytes = 1500 - 28;
 }  // namespace
 
 std::optional<std::uint16_t> find_announced_port(std::string_view datagram) {
-  if (datagram.size() == 96 && datagram[0] == kWelcome)
+  if (datagram.size() == 97 && datagram[0] == kWelcome)
     return ByteReader(datagram.substr(64)).read_integer(2);
-  if (datagram.size() == 54 && datagram[0] == kNotice && datagram[29] == 0) {
+  if (datagram.size() == 63 && datagram[0] == kNotice && datagram[29] == 0) {
     return ByteReader(datagram.substr(30)).read_integer(2);
   }
   return std::nullopt;

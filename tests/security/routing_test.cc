@@ -1,0 +1,152 @@
+#include "core/simulation_fixture.h"
+
+namespace crpc::test {
+namespace {
+
+/// Adds a second server with the same key, and a network that rewrites addresses.
+class RoutingTest : public SimulationTest {
+ public:
+  enum class Original : std::uint8_t { kDropped, kForwarded };
+
+  /// Applies `rewrite` to every datagram. A rewritten copy arrives before its original.
+  void rewrite_datagrams(Original original, std::function<void(RecordedDatagram&)> rewrite) {
+    drop_filter = [this, original, rewrite = std::move(rewrite)](const RecordedDatagram& datagram) {
+      RecordedDatagram copy = datagram;
+      rewrite(copy);
+      if (copy.source == datagram.source && copy.destination == datagram.destination) return false;
+      inject_datagram(copy, 1us);
+      return original == Original::kDropped;
+    };
+  }
+
+  void misroute_datagrams(Original original) {
+    rewrite_datagrams(original, [this](RecordedDatagram& datagram) {
+      if (datagram.destination == server->get_address()) datagram.destination = other_server.get_address();
+    });
+  }
+
+  /// Gives the first HELLO the source address of `other_server`, and relays the first `relayed_count`
+  /// answers to the client. Returns the duration of a call.
+  Duration measure_call_with_changed_hello_source(int relayed_count) {
+    start_nodes({}, {.tuning = {.give_up_timeout = 5s}});
+    rewrite_datagrams(Original::kDropped, [=, this, is_first = true](RecordedDatagram& datagram) mutable {
+      if (std::exchange(is_first, false)) datagram.source = other_server.get_address();
+      if (datagram.destination == other_server.get_address() && relayed_count-- > 0)
+        datagram.destination = client->get_address();
+    });
+    const TimePoint start_time = simulation.get_time();
+    const TrackedCall& call = submit_call(kEcho, "a", {.timeout = 60s});
+    wait_for_completion(call);
+    return simulation.get_time() - start_time;
+  }
+
+  std::uint64_t count_misplaced_executions() const {
+    return other_server.get_endpoint().get_statistics().handlers_run;
+  }
+
+  testing::Node& other_server = add_server();
+};
+
+TEST_F(RoutingTest, ConnectionCopiedToAnotherServerRunsNothingThere) {
+  start_nodes();
+  misroute_datagrams(Original::kForwarded);
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  EXPECT_EQ(count_misplaced_executions(), 0U);
+}
+
+TEST_F(RoutingTest, ConnectionDivertedToAnotherServerTimesOutWithExplanation) {
+  start_nodes();
+  misroute_datagrams(Original::kDropped);
+  EXPECT_THAT(run_call(kEcho, "a"), match_refusal(Status::kTimeout, "answered from another address"));
+  EXPECT_EQ(execution_count, 0U);
+}
+
+TEST_F(RoutingTest, ForgedSourceOfWelcomeDoesNotValidateAnotherServer) {
+  start_nodes();
+  rewrite_datagrams(Original::kDropped, [&](RecordedDatagram& datagram) {
+    if (datagram.destination == server->get_address()) datagram.destination = other_server.get_address();
+    if (datagram.get_type() == DatagramType::kWelcome) datagram.source = server->get_address();
+  });
+  EXPECT_THAT(run_call(kEcho, "a"), match_refusal(Status::kTimeout, ""));
+  EXPECT_EQ(execution_count, 0U);
+}
+
+TEST_F(RoutingTest, NoticeOfAnotherServerFailsNoCall) {
+  start_nodes();
+  other_server.get_endpoint().start_drain();
+  misroute_datagrams(Original::kForwarded);
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+}
+
+TEST_F(RoutingTest, AnotherServerOnThePortOfARedirectionRunsNothing) {
+  start_nodes({.thread_count = 2});
+  connect_session();
+  session = add_client().open_session(*server);
+  const Endpoint& other_thread = add_server({.thread_count = 2}).get_endpoint(1);
+  Address thread_address;
+  rewrite_datagrams(Original::kDropped, [&](RecordedDatagram& datagram) {
+    if (datagram.destination.ip == server->get_address().ip && datagram.destination != server->get_address())
+      thread_address = std::exchange(datagram.destination, other_thread.get_local_address());
+    if (datagram.source == other_thread.get_local_address()) datagram.source = thread_address;
+  });
+  EXPECT_THAT(run_call(kEcho, "a"), match_refusal(Status::kTimeout, "answered from another address"));
+  drop_filter = {};
+  EXPECT_THAT(run_call(kEcho, "b"), HasResponse("b"));
+  EXPECT_EQ(other_thread.get_statistics().handlers_run, 0U);
+}
+
+TEST_F(RoutingTest, EveryServerThreadIsReachableThroughDestinationNat) {
+  server = &add_server({.thread_count = 2});
+  Address public_address = other_server.get_address();
+  public_address.port = 9000;
+  const auto translate_address = [](Address& address, const Address& from, const Address& to) {
+    if (address.ip == from.ip) address = {to.ip, 0, address.port == from.port ? to.port : address.port};
+  };
+  rewrite_datagrams(Original::kDropped, [=, this](RecordedDatagram& datagram) {
+    translate_address(datagram.destination, public_address, server->get_address());
+    translate_address(datagram.source, server->get_address(), public_address);
+  });
+  for (std::size_t index = 0; index < 2; ++index) {
+    session = add_client().get_endpoint().open_session(public_address);
+    EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+    EXPECT_EQ(server->get_endpoint(index).get_statistics().handlers_run, 1U);
+  }
+}
+
+TEST_F(RoutingTest, EveryServerThreadMayAnswerFromAnotherAddress) {
+  server = &add_server({.thread_count = 2});
+  rewrite_datagrams(Original::kDropped, [&](RecordedDatagram& datagram) {
+    if (datagram.source.ip == server->get_address().ip) datagram.source.ip = other_server.get_address().ip;
+  });
+  for (std::size_t index = 0; index < 2; ++index) {
+    session = add_client().open_session(*server);
+    EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+    EXPECT_EQ(server->get_endpoint(index).get_statistics().handlers_run, 1U);
+  }
+}
+
+TEST_F(RoutingTest, RestartIsDetectedAlthoughServerAnswersFromNewAddress) {
+  start_nodes();
+  const TrackedCall& call = start_deferred_call();
+  server->restart();
+  rewrite_datagrams(Original::kDropped, [&](RecordedDatagram& datagram) {
+    if (datagram.source == server->get_address()) datagram.source = other_server.get_address();
+  });
+  EXPECT_EQ(wait_for_completion(call).status, Status::kServerRestarted);
+}
+
+TEST_F(RoutingTest, ConnectionWithoutEchoIsReplacedAfterTwoSeconds) {
+  EXPECT_NEAR(measure_call_with_changed_hello_source(1) / 1.0s, 2.05, 0.05);
+  EXPECT_THAT(calls.back().completions, ElementsAre(HasResponse("a")));
+}
+
+TEST_F(RoutingTest, ConnectionWithOneRelayedEchoEndsAtGiveUpTimeout) {
+  EXPECT_NEAR(measure_call_with_changed_hello_source(2) / 1.0s, 5.05, 0.05);
+  EXPECT_THAT(calls.back().completions, ElementsAre(HasError(Status::kSessionReset, Execution::kUnknown,
+                                                             "give_up_timeout of 5000 ms")));
+  EXPECT_EQ(execution_count, 1U);
+  EXPECT_THAT(run_call(kEcho, "b"), HasResponse("b"));
+}
+
+}  // namespace
+}  // namespace crpc::test
