@@ -104,6 +104,40 @@ TEST_F(CompletionTest, CancelAffectsOnlyItsOwnUnfinishedCall) {
   EXPECT_EQ(execution_count, 1U);
 }
 
+TEST_F(CompletionTest, CancelFindsCallsThatMoveBetweenQueuesAndSlots) {
+  start_nodes({}, {}, {.slot_count = 4});
+  std::minstd_rand random(1);
+  std::size_t cancelled_count = 0;
+  for (int round = 0; round < 1000; ++round) {
+    for (int count = 0; count < 2; ++count) submit_call(kEcho, make_payload(random() % 2 == 0 ? 10 : 3000));
+    simulation.run_for(random() % 40 * 1us);
+    const TrackedCall& call = calls[calls.size() - 1 - random() % std::min<std::size_t>(calls.size(), 8)];
+    const bool is_unfinished = call.completions.empty();
+    session.cancel(call.id);
+    simulation.run_for(1us);
+    ASSERT_EQ(call.completions.size(), 1U);
+    cancelled_count += is_unfinished && call.completions[0].status == Status::kCancelled ? 1 : 0;
+  }
+  std::size_t success_count = 0;
+  for (const TrackedCall& call : calls) success_count += wait_for_completion(call).is_ok() ? 1 : 0;
+  EXPECT_GT(cancelled_count, 100U);
+  EXPECT_EQ(success_count + cancelled_count, calls.size());
+}
+
+// A search of the queue per cancellation would take 10^11 steps.
+TEST_F(CompletionTest, EveryCallOfLongQueueCanBeCancelled) {
+  constexpr std::uint32_t kCallCount = 500'000;
+  start_nodes({}, {.limits = {.max_queued_calls = kCallCount}}, {.max_queued_calls = kCallCount});
+  std::size_t cancelled_count = 0;
+  for (std::uint32_t index = 0; index < kCallCount; ++index) {
+    session.cancel(session.call(kEcho, ByteView(), {}, [&](const CallResult& result) {
+      cancelled_count += result.status == Status::kCancelled ? 1 : 0;
+    }));
+  }
+  simulation.run_for(1ms);
+  EXPECT_EQ(cancelled_count, kCallCount);
+}
+
 TEST_F(CompletionTest, CancelDuringPullIsExecutedAndFreesResponse) {
   start_nodes();
   const TrackedCall& call = start_deferred_call();
@@ -141,6 +175,23 @@ TEST_F(CompletionTest, DeferredResponsesOfSeveralFragmentsCountNoLoss) {
     EXPECT_THAT(wait_for_completion(call), HasResponse(response));
   }
   EXPECT_EQ(get_client_statistics().fragment_retransmissions, 0U);
+}
+
+// Loss on a replication link delays some handlers. That must not double the replies to all the others.
+TEST_F(CompletionTest, FastDeferredHandlerNeedsOneReplyAfterSlowHandlers) {
+  start_nodes();
+  const auto count_replies = [&](Duration handler_duration) {
+    const std::uint64_t previous_count = get_server_statistics().datagrams_sent;
+    for (int index = 0; index < 20; ++index) {
+      const TrackedCall& call = start_deferred_call();
+      simulation.run_for(handler_duration);
+      deferred_calls.back().respond(as_bytes("a"));
+      EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+    }
+    return get_server_statistics().datagrams_sent - previous_count;
+  };
+  EXPECT_GE(count_replies(100us), 40U);
+  EXPECT_EQ(count_replies(2us), 20U);
 }
 
 TEST_F(CompletionTest, CloseCompletesTransmittedQueuedAndLaterCalls) {

@@ -45,6 +45,9 @@ struct CallExtras {
   std::function<void(const CallResult&)> on_resolution;
   bool is_timed = false;
   CallTiming timing;
+  /// Set if the call ended with fragments in flight. It keeps its slot and credits until the server
+  /// has echoed this packet.
+  std::uint64_t awaited_packet_number = 0;
 };
 
 /// A small request follows the struct in the same block.
@@ -82,6 +85,8 @@ struct Call : ListHook<QueueTag>, ListHook<DeadlineTag> {
   bool is_transmitted = false;
   /// The callback has run. The call stays until the server resolves it.
   bool is_completed = false;
+  /// The call is in ClientSession::calls_by_id.
+  bool is_indexed = false;
 
   CallId id = 0;
   TimePoint submit_time;

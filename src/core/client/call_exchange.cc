@@ -18,7 +18,8 @@ constexpr std::uint32_t kShortTransferFragments = 16;
 
 }  // namespace
 
-void CallExchange::handle_frames(ByteView frames, TimePoint now) {
+void CallExchange::handle_frames(const EchoHeader& echo, ByteView frames, TimePoint now) {
+  echoed_packet_number_ = std::max<std::uint64_t>(echoed_packet_number_, echo.packet_number);
   decode_server_frames(frames, [&](const auto& frame) {
     if (Call* call = find_call(frame.key)) handle_frame(*call, frame, now);
   });
@@ -62,7 +63,13 @@ void CallExchange::handle_frame(Call& call, const FailureFrame& frame, TimePoint
 void CallExchange::handle_frame(Call& call, const RefusalFrame& frame, TimePoint now) {
   // The memory that the server lacks may be responses that this client has yet to release.
   if (frame.reason == RefusalReason::kMemoryLimit && !release_queue.empty()) release_time = now;
-  calls_.finish_call(call, describe_refusal(call, frame), now);
+  if (call.state == CallState::kPushing) hold_fragment_credits(call);
+  if (has_unechoed_fragments(call)) {
+    calls_.report_final_outcome(call, describe_refusal(call, frame), now);
+    if (call.state != CallState::kQuerying) query_call(call);
+  } else {
+    calls_.finish_call(call, describe_refusal(call, frame), now);
+  }
 }
 
 void CallExchange::handle_frame(Call& call, const TimingFrame& frame, TimePoint /*now*/) {
@@ -70,7 +77,8 @@ void CallExchange::handle_frame(Call& call, const TimingFrame& frame, TimePoint 
 }
 
 void CallExchange::handle_frame(Call& call, const PendingFrame& /*frame*/, TimePoint now) {
-  if (call.state == CallState::kWaiting || call.state == CallState::kPulling) return;
+  if (call.state == CallState::kWaiting || call.state == CallState::kPulling || has_unechoed_fragments(call))
+    return;
   call.session->opened_connection_id = connection_id_;
   calls_.destroy_transfer(call);
   calls_.set_fragments_in_flight(call, 0);
@@ -89,7 +97,8 @@ void CallExchange::handle_frame(Call& call, const FragmentFrame& frame, TimePoin
   const std::size_t message_bytes = frame.message_bytes;
   if (call.state != CallState::kPulling) {
     const std::size_t fragment_bytes = channel_.get_fragment_bytes();
-    if (frame.fragment_index != 0) return;  // Pulled early, and the first fragment is missing.
+    if (frame.fragment_index != 0) return;     // Pulled early, and the first fragment is missing.
+    if (has_unechoed_fragments(call)) return;  // The answer to its CANCEL follows.
     if (frame.payload_bytes != fragment_bytes || message_bytes <= fragment_bytes ||
         message_bytes > channel_.max_message_bytes) {
       ++context_.statistics.datagrams_malformed;
@@ -142,6 +151,14 @@ void CallExchange::start_transfer(Call& call, CallState state, FragmentRange fra
   Transfer& transfer = calls_.create_transfer(call, fragments);
   transfer.rank = 2 * static_cast<int>(call.priority) + (fragments.count <= kShortTransferFragments ? 1 : 0);
   insert_by_rank(transfers, transfer, [](const Transfer& element) { return element.rank; });
+}
+
+void CallExchange::hold_fragment_credits(Call& call) {
+  const bool has_outstanding_fragments =
+      call.transfer != nullptr && call.transfer->scheduler.get_outstanding_count() > 0;
+  if (!has_outstanding_fragments && !call.is_early_pull_in_flight) return;
+  if (call.extras == nullptr) call.extras = context_.pool.create_object<CallExtras>();
+  call.extras->awaited_packet_number = channel_.next_packet_number - 1;
 }
 
 void CallExchange::query_call(Call& call) {

@@ -30,8 +30,8 @@ class CallExchange {
   /// Returns the call that still waits for the effect of `item`, or null.
   Call* find_unanswered_call(const SentItem& item) const;
 
-  /// Handles well-formed frames. Runs callbacks.
-  void handle_frames(ByteView frames, TimePoint now);
+  /// Handles the well-formed frames that follow `echo`. Runs callbacks.
+  void handle_frames(const EchoHeader& echo, ByteView frames, TimePoint now);
   /// Schedules again what the path considers lost.
   void detect_losses(TimePoint receive_horizon);
   /// Queries each waiting call whose poll time has passed.
@@ -39,6 +39,9 @@ class CallExchange {
   TimePoint get_poll_time() const { return waiting_calls_.empty() ? TimePoint::max() : poll_time_; }
 
   void start_push(Call& call);
+  /// Call it before a call ends early. Its fragments in flight then keep their credits until their
+  /// packets are echoed: an answer to the call proves nothing, because it may predate them.
+  void hold_fragment_credits(Call& call);
   /// Schedules a POLL, or a CANCEL if the call is completed.
   void query_call(Call& call);
   /// Schedules the acknowledgement of a response of `response_bytes`.
@@ -71,6 +74,9 @@ class CallExchange {
   void handle_frame(Call& call, const FragmentFrame& frame, TimePoint now);
   static void handle_frame(Call& call, const TimingFrame& frame, TimePoint now);
 
+  bool has_unechoed_fragments(const Call& call) const {
+    return call.extras != nullptr && call.extras->awaited_packet_number > echoed_packet_number_;
+  }
   /// Records that the handler of `call` has answered with a first frame of `answer_bytes`.
   void record_answer(const Call& call, std::size_t answer_bytes, TimePoint now);
   void start_pull(Call& call, std::size_t message_bytes);
@@ -87,6 +93,7 @@ class CallExchange {
   const Channel& channel_;
   Path& path_;
 
+  std::uint64_t echoed_packet_number_ = 0;
   MethodId predicted_method_ = 0;
   std::uint32_t predicted_pull_count_ = 0;
   CallList waiting_calls_;

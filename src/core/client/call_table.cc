@@ -18,6 +18,16 @@ void update_readiness(ClientSession& session) {
   }
 }
 
+void add_to_index(Call& call) {
+  if (!std::exchange(call.is_indexed, true)) call.session->calls_by_id->emplace(call.id, &call);
+}
+
+[[gnu::noinline]] void remove_from_index(const Call& call) {
+  auto& calls_by_id = call.session->calls_by_id;
+  calls_by_id->erase(call.id);
+  if (calls_by_id->empty()) calls_by_id.reset();
+}
+
 /// Returns what is known about a call without a final answer.
 Execution infer_execution(const Call& call) {
   if (!call.is_transmitted) return Execution::kNotExecuted;
@@ -78,7 +88,29 @@ void CallTable::set_server_limits(Peer& peer, std::uint32_t max_slots, std::uint
   }
 }
 
+Call* CallTable::find_call(ClientSession& session, CallId id) {
+  const auto find_indexed_call = [&]() -> Call* {
+    if (!session.calls_by_id) return nullptr;
+    const auto entry = session.calls_by_id->find(id);
+    return entry != session.calls_by_id->end() ? entry->second : nullptr;
+  };
+  if (Call* call = find_indexed_call()) return call;
+  for (Call* call : session.slots) {
+    if (call != nullptr && call->id == id) return call;
+  }
+  if (session.queued_count == 0) return nullptr;
+
+  if (!session.calls_by_id) {
+    session.calls_by_id = std::make_unique<std::unordered_map<CallId, Call*>>(session.queued_count);
+    for (Call& call : session.large_queue) add_to_index(call);
+  }
+  for (auto call = session.queue.rbegin(); call != session.queue.rend() && !call->is_indexed; ++call)
+    add_to_index(*call);
+  return find_indexed_call();
+}
+
 void CallTable::postpone_large_request(Call& call) {
+  if (call.session->calls_by_id) add_to_index(call);
   unlink_element<QueueTag>(call);
   insert_by_rank(call.session->large_queue, call, [](const Call& element) { return element.priority; });
   update_readiness(*call.session);
@@ -147,6 +179,8 @@ void CallTable::set_fragments_in_flight(Call& call, std::uint32_t fragment_count
 }
 
 inline void CallTable::detach_call(Call& call) {
+  if (call.is_indexed) [[unlikely]]
+    remove_from_index(call);
   unlink_element<DeadlineTag>(call);
   unlink_element<QueueTag>(call);
   if (call.state == CallState::kQueued) {
@@ -217,13 +251,21 @@ bool CallTable::abandon_call(Call& call, Status status, const ErrorText& error, 
   }
   if (completion.execution == Execution::kExecuted && call.extras != nullptr)
     call.extras->on_resolution = nullptr;
-  // Fragments in flight keep their credits until the server answers.
+  report_and_keep_slot(call, completion, now);
+  return true;
+}
+
+void CallTable::report_final_outcome(Call& call, Completion completion, TimePoint now) {
+  report_and_keep_slot(call, completion, now);
+  if (call.extras != nullptr) call.extras->on_resolution = nullptr;
+}
+
+void CallTable::report_and_keep_slot(Call& call, Completion& completion, TimePoint now) {
   unlink_element<DeadlineTag>(call);
   destroy_transfer(call);
   call.request_storage = {};
   report_outcome(call, completion, now);
   call.callback.reset();
-  return true;
 }
 
 void CallTable::deliver_failures(TimePoint now) {

@@ -20,6 +20,9 @@ class CallTable {
   /// Appends a new call to the session's queue.
   const Call& create_call(ClientSession& session, CallId id, const Submission& submission,
                           const CallOptions& options, CallCallback&& callback);
+  /// Returns the call of `session` that has `id`, or null. The amortized cost is independent of the
+  /// number of queued calls.
+  static Call* find_call(ClientSession& session, CallId id);
   /// Moves a queued call to the session's queue for large requests.
   static void postpone_large_request(Call& call);
   /// Moves a queued call to its session's lowest free slot. The caller sets the state.
@@ -37,6 +40,8 @@ class CallTable {
 
   /// Delivers the server's answer, as the completion or as the resolution, and frees the call.
   void finish_call(Call& call, Completion completion, TimePoint now);
+  /// As finish_call, but the call keeps its slot and credits until a finish_call that reports nothing.
+  void report_final_outcome(Call& call, Completion completion, TimePoint now);
   /// Frees the slot or queue entry of a call that the server will not answer. Its callback runs in
   /// deliver_failures.
   void fail_call(Call& call, Status status, const ErrorText& error);
@@ -71,6 +76,8 @@ class CallTable {
   void release_slot(Call& call);
   void detach_call(Call& call);
   void report_outcome(Call& call, Completion& completion, TimePoint now);
+  /// Frees what a call that only holds its slot no longer needs, and reports `completion`.
+  void report_and_keep_slot(Call& call, Completion& completion, TimePoint now);
   void destroy_call(Call& call);
 
   CoreContext& context_;

@@ -98,12 +98,15 @@ void ClientEngine::schedule_abandonment(ClientSession& session, CallId id, const
   commands_.emplace_back([this, &session, id, error](TimePoint now) {
     std::vector<Call*> selected_calls;
     const auto select_call = [&](Call* call) {
-      if (call != nullptr && !call->is_completed && (id == 0 || call->id == id))
-        selected_calls.push_back(call);
+      if (call != nullptr && !call->is_completed) selected_calls.push_back(call);
     };
-    for (Call* call : session.slots) select_call(call);
-    for (Call& call : session.large_queue) select_call(&call);
-    for (Call& call : session.queue) select_call(&call);
+    if (id != 0) {
+      select_call(CallTable::find_call(session, id));
+    } else {
+      for (Call* call : session.slots) select_call(call);
+      for (Call& call : session.large_queue) select_call(&call);
+      for (Call& call : session.queue) select_call(&call);
+    }
     for (Call* call : selected_calls) abandon_call(*call, error, now);
     calls_.release_session(session);
   });

@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 #include <memory>
+#include <unordered_map>
 #include <vector>
 
 #include "core/client/call.h"
@@ -61,6 +62,9 @@ struct ClientSession : ListHook<ReadyTag> {
   std::uint64_t generation = 0;
   /// Zero until a pinned session transmits a call.
   std::uint64_t pinned_incarnation = 0;
+  /// Exists only from a cancellation until its calls have ended. It has every call of `large_queue`, the
+  /// oldest calls of `queue`, and those that have moved on from there to a slot.
+  std::unique_ptr<std::unordered_map<CallId, Call*>> calls_by_id;
 };
 
 /// A server address and its sessions, which outlive any one connection.
