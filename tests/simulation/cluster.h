@@ -87,11 +87,12 @@ class Cluster {
   /// Set when a machine first gets a key that its peers lack.
   bool may_fail_authentication = false;
   bool has_retired_key = false;
-  /// Set when a datagram first reaches the wrong machine. Servers share their key and have no identity,
-  /// so its answer counts as that of the addressed server.
+  /// Set when a datagram first reaches the wrong machine. Servers share their key, so its RESET or NOTICE
+  /// counts as that of the addressed server if another fault changes the source address.
   bool has_misrouted = false;
-  /// Set when a copy of a HELLO first has another source address, to which its connection then answers.
-  bool has_changed_hello_source = false;
+  /// The longest give_up_timeout of a client that received both the WELCOME and an echo of a connection
+  /// that answers to another address. Such a connection is silent for that long.
+  Duration relayed_give_up_timeout{};
   testing::Simulation simulation;
 
  private:

@@ -164,7 +164,6 @@ void FaultInjector::inject_late_duplicates(Machine& /*machine*/) {
 void FaultInjector::inject_altered_duplicate(Machine& machine) {
   if (recording_.empty()) return;
   RecordedDatagram datagram = draw_recent_datagram();
-  const Address original_source = datagram.source;
   switch (random_.draw_index(3)) {
     case 0:
       std::swap(datagram.source, datagram.destination);
@@ -180,10 +179,6 @@ void FaultInjector::inject_altered_duplicate(Machine& machine) {
 
     default:
       datagram.bytes.resize(random_.draw_index(datagram.bytes.size() + 8));
-  }
-  if (datagram.source != original_source && has_type(datagram.bytes, detail::DatagramType::kHello)) {
-    cluster_.has_changed_hello_source = true;
-    cluster_.may_lose_connections = true;
   }
   cluster_.simulation.inject_datagram({datagram.source, datagram.destination, datagram.bytes});
 }

@@ -15,10 +15,10 @@ bool is_usable(const SessionRecord& session) {
 }  // namespace
 
 LivenessChecker::LivenessChecker(Cluster& cluster, CallHistory& history, Workload& workload)
-    : cluster_(cluster), history_(history), workload_(workload), recovery_timeout_(kRecoveryTimeout) {
-  // If the WELCOME of such a HELLO reaches the client, that connection is silent until the client replaces
-  // it.
-  if (cluster.has_changed_hello_source) recovery_timeout_ += Tuning{}.give_up_timeout;
+    : cluster_(cluster),
+      history_(history),
+      workload_(workload),
+      recovery_timeout_(kRecoveryTimeout + cluster.relayed_give_up_timeout) {
   for (const Machine& machine : cluster.machines) {
     longest_idle_timeout_ = std::max(longest_idle_timeout_, machine.options.tuning.idle_timeout);
   }

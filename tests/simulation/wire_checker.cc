@@ -29,9 +29,8 @@ WireChecker::TransmittedCall* WireChecker::Connection::find_call(const detail::C
   return entry != slot.end() ? &entry->second : nullptr;
 }
 
-bool WireChecker::TransmittedCall::is_cancel_unconfirmed() const {
-  if (is_answer_repeated || !record->completion || record->completion->execution != Execution::kExecuted)
-    return false;
+bool WireChecker::TransmittedCall::is_pull_abandoned() const {
+  if (!record->completion || record->completion->execution != Execution::kExecuted) return false;
   const Status status = record->completion->status;
   return status == Status::kTimeout || status == Status::kCancelled || status == Status::kClosed;
 }
@@ -50,19 +49,19 @@ void WireChecker::check_sent_datagram(const testing::Datagram& datagram) {
   std::uint64_t& digest = cluster_.result.digest;
   digest = (digest ^ time) * 0x100000001b3 + std::hash<std::string_view>()(as_text(datagram.bytes.last(16)));
 
-  std::uint32_t mtu = cluster_.get_machine(datagram.source).options.tuning.mtu;
-  // If an address of a HELLO was changed, the destination may not be the machine that agreed on the MTU.
-  if (!cluster_.has_misrouted && !cluster_.has_changed_hello_source) {
-    mtu = std::min(mtu, cluster_.get_machine(datagram.destination).options.tuning.mtu);
-  }
-  cluster_.require(datagram.bytes.size() + kIpv4AndUdpHeaderBytes <= mtu, "mtu",
-                   "a datagram of {} bytes exceeds the MTU of {}", datagram.bytes.size(), mtu);
+  check_mtu(datagram, cluster_.get_machine(datagram.source));
   if (has_type(datagram.bytes, DatagramType::kClientData) ||
       has_type(datagram.bytes, DatagramType::kServerData)) {
     check_data(datagram);
   } else if (!has_type(datagram.bytes, DatagramType::kHello)) {
     check_control_reply(datagram);
   }
+}
+
+void WireChecker::check_mtu(const testing::Datagram& datagram, const Machine& machine) {
+  const std::uint32_t mtu = machine.options.tuning.mtu;
+  cluster_.require(datagram.bytes.size() + kIpv4AndUdpHeaderBytes <= mtu, "mtu",
+                   "a datagram of {} bytes exceeds the MTU of {}", datagram.bytes.size(), mtu);
 }
 
 void WireChecker::check_control_reply(const testing::Datagram& datagram) {
@@ -86,7 +85,8 @@ void WireChecker::check_control_reply(const testing::Datagram& datagram) {
   cluster_.require(
       traffic_keys_.insert(keys.send_key).second && traffic_keys_.insert(keys.receive_key).second, "nonce",
       "connection {} repeats a traffic key", connections_.size());
-  connections_.push_back({datagram.destination, cluster_.get_machine(datagram.source).generation});
+  connections_.push_back(
+      {datagram.destination, datagram.destination, cluster_.get_machine(datagram.source).generation});
 }
 
 void WireChecker::check_data(const testing::Datagram& datagram) {
@@ -95,6 +95,8 @@ void WireChecker::check_data(const testing::Datagram& datagram) {
   if (!opened) return;
   Connection& connection = connections_[opened->connection_index];
   const bool is_from_client = opened->header.type == DatagramType::kClientData;
+  if (is_from_client) connection.client = datagram.source;
+  check_mtu(datagram, cluster_.get_machine(is_from_client ? datagram.destination : connection.client));
   const std::uint64_t packet_number = opened->header.packet_number;
   const std::uint64_t previous_number = std::exchange(
       is_from_client ? connection.client_packet_number : connection.server_packet_number, packet_number);
@@ -141,6 +143,7 @@ void WireChecker::check_client_frame(Connection& connection, const Frame& frame)
       call = add_call(connection, frame.key, *record);
     }
     if constexpr (Frame::kType == FrameType::kFragment) {
+      call->is_pushed = true;
       call->fragment_packets[frame.fragment_index] = connection.client_packet_number;
     }
   } else if constexpr (Frame::kType == FrameType::kPull) {
@@ -182,8 +185,10 @@ void WireChecker::check_session_limits(TransmittedCall& latest) {
   std::size_t credit_count = 0;
   std::erase_if(calls, [&](TransmittedCall* call) {
     const bool is_settled = call->is_answered && !call->is_cancel_unconfirmed();
-    // A finished call has ended if it was answered, and is taken to have ended with an earlier connection.
-    if (call->record->is_finished() && (is_settled || call->connection != latest.connection)) return true;
+    const bool is_delivered = is_settled && !call->is_push_refused && !call->is_pull_abandoned();
+    // A finished call has ended if all its fragments arrived, and is taken to have ended with an earlier
+    // connection.
+    if (call->record->is_finished() && (is_delivered || call->connection != latest.connection)) return true;
     std::erase_if(call->fragment_packets,
                   [&](const auto& entry) { return entry.second <= call->connection->echoed_packet_number; });
     if (is_settled && call->fragment_packets.empty()) return true;
@@ -218,6 +223,13 @@ void WireChecker::record_received_datagram(const testing::Datagram& datagram) {
   const auto opened = cluster_.cipher.open_datagram(bytes);
   if (!opened || connections_[opened->connection_index].client != datagram.destination) return;
   Connection& connection = connections_[opened->connection_index];
+  if (connection.client != connection.reply_address) {
+    // The client takes the relayed echo for a working connection, although the answers go elsewhere.
+    cluster_.may_lose_connections = true;
+    cluster_.relayed_give_up_timeout =
+        std::max(cluster_.relayed_give_up_timeout,
+                 cluster_.get_machine(connection.client).options.tuning.give_up_timeout);
+  }
   const auto& echo = *read_layout<detail::EchoHeader>(opened->plaintext);
   connection.echoed_packet_number =
       std::max<std::uint64_t>(connection.echoed_packet_number, echo.packet_number);
@@ -231,8 +243,9 @@ void WireChecker::record_received_datagram(const testing::Datagram& datagram) {
       if (call == nullptr) return;
       call->is_answer_repeated = call->is_answered;
       if (call->is_answered) return;
-      // An answer or PENDING also settles the fragments of the request.
-      call->fragment_packets.clear();
+      // A handler's answer or PENDING also settles the fragments of the request.
+      call->is_push_refused = call->is_pushed && Frame::kType == FrameType::kRefusal;
+      if (!call->is_push_refused) call->fragment_packets.clear();
       call->is_answered = Frame::kType != FrameType::kPending;
     }
   });

@@ -26,15 +26,21 @@ class WireChecker {
     bool is_answered = false;
     /// Set once a further answer has, which is how the server confirms a CANCEL.
     bool is_answer_repeated = false;
+    bool is_pushed = false;
+    /// Set if the server refused a pushed request, which settles none of its fragments.
+    bool is_push_refused = false;
     /// The latest packet that pushed or pulled each fragment.
     std::map<std::uint32_t, std::uint64_t> fragment_packets;
 
-    /// True if the call was abandoned while it pulled its response, and still holds its slot and credits.
-    bool is_cancel_unconfirmed() const;
+    /// True if the call was abandoned while it pulled its response.
+    bool is_pull_abandoned() const;
+    bool is_cancel_unconfirmed() const { return is_pull_abandoned() && !is_answer_repeated; }
   };
 
   struct Connection {
     Address client;
+    /// The source address of the HELLO, which a fault may have changed.
+    Address reply_address;
     std::uint32_t server_generation = 0;
     std::uint64_t client_packet_number = 0;
     std::uint64_t server_packet_number = 0;
@@ -58,6 +64,7 @@ class WireChecker {
   void trace_datagram(std::string_view action, const testing::Datagram& datagram);
   void check_control_reply(const testing::Datagram& datagram);
   void check_data(const testing::Datagram& datagram);
+  void check_mtu(const testing::Datagram& datagram, const Machine& machine);
   template <class Frame>
   void check_payload_is_hidden(const Frame& frame, ByteView datagram);
   template <class Frame>
