@@ -52,7 +52,8 @@ void validate_options(const EndpointOptions& options) {
   check_range("mtu", tuning.mtu, detail::kMinMtu, detail::kMaxMtu);
   check_range("socket_buffer_bytes", tuning.socket_buffer_bytes, 16384, std::size_t{1} << 29);
   check_range("max_batch_delay", tuning.max_batch_delay, 0ms, 50ms);
-  check_range("idle_timeout", tuning.idle_timeout, 10ms, 24h);
+  // A call may leave at half of the idle timeout, and the probe for its loss may wait 32 ms for pacing.
+  check_range("idle_timeout", tuning.idle_timeout, 100ms, 24h);
   check_range("give_up_timeout", tuning.give_up_timeout, 10ms, 24h);
   validate_options(options.faults);
 }

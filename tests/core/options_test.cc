@@ -27,7 +27,7 @@ TEST_F(OptionsTest, InvalidEndpointOptionIsNamedWithValueAndRange) {
       {{.tuning = {.mtu = 9001}}, "mtu is 9001"},
       {{.tuning = {.socket_buffer_bytes = 1}}, "socket_buffer_bytes is 1, but must be from 16384"},
       {{.tuning = {.max_batch_delay = -1ns}}, "max_batch_delay is -1ns, but must be from 0ns"},
-      {{.tuning = {.idle_timeout = 0s}}, "idle_timeout is 0ns, but must be from 10000000ns"},
+      {{.tuning = {.idle_timeout = 99ms}}, "idle_timeout is 99000000ns, but must be from 100000000ns"},
       {{.tuning = {.give_up_timeout = 0s}}, "give_up_timeout is 0ns, but must be from 10000000ns"}};
   for (const auto& entry : cases) EXPECT_THAT([&] { add_server(entry.first); }, match_error(entry.second));
 }

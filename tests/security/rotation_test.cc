@@ -1,4 +1,7 @@
+#include <cstring>
+
 #include "core/simulation_fixture.h"
+#include "crypto/key_ring.h"
 
 namespace crpc::test {
 namespace {
@@ -75,6 +78,24 @@ TEST_F(RotationTest, RestartWithOnlyNewKeyIsDetected) {
   server->start();
   EXPECT_EQ(wait_for_completion(call).status, Status::kServerRestarted);
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+}
+
+TEST_F(RotationTest, ResetReachesClientAlthoughUnknownKeyMatchesItsHint) {
+  const auto compute_hint = [](const ClusterKey& cluster_key) {
+    return static_cast<std::uint8_t>(detail::KeyRing(cluster_key).get_key_ids().front());
+  };
+  ClusterKey colliding_key;
+  for (std::uint32_t counter = 2; compute_hint(colliding_key) != compute_hint(key); ++counter)
+    std::memcpy(colliding_key.bytes.data(), &counter, sizeof(counter));
+
+  start_nodes({.tuning = {.idle_timeout = 100ms}}, {.credentials = Credentials({key, new_key})});
+  const TrackedCall& call = start_deferred_call("", {.timeout = 2s});
+  simulation.partition_nodes(*client, *server);
+  server->set_credentials(Credentials({colliding_key, new_key}));
+  wait_until([&] { return get_server_statistics().connections_expired == 1; });
+  simulation.heal_partitions();
+  EXPECT_THAT(wait_for_completion(call),
+              HasError(Status::kSessionReset, Execution::kUnknown, "no longer has the connection"));
 }
 
 TEST_F(RotationTest, RunningEndpointCannotLoseItsKeys) {
