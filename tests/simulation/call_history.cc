@@ -225,7 +225,7 @@ bool CallHistory::is_status_justified(const CallRecord& call, const CallResult& 
     case Status::kServerOverloaded:
       return result.execution != Execution::kUnknown;
     case Status::kServerDraining:
-      return is_refused && (session.server->has_drained || cluster_.has_misrouted);
+      return is_refused && (session.server->has_drained || cluster_.may_impersonate_server);
     case Status::kUnavailable:
       return is_refused && call.is_answered && has_own_text();
     case Status::kUnknownMethod:
@@ -241,7 +241,7 @@ bool CallHistory::is_status_justified(const CallRecord& call, const CallResult& 
       return cluster_.may_lose_connections;
     case Status::kServerRestarted:
       // A restart after a complete drain fails only the calls of pinned sessions, as not executed.
-      return (session.server->generation > 0 || cluster_.has_misrouted) &&
+      return (session.server->generation > 0 || cluster_.may_impersonate_server) &&
              (cluster_.may_lose_connections || (is_refused && session.options.pin_incarnation));
     case Status::kClosed:
       return session.is_closed || !session.client.is_alive();

@@ -87,9 +87,9 @@ class Cluster {
   /// Set when a machine first gets a key that its peers lack.
   bool may_fail_authentication = false;
   bool has_retired_key = false;
-  /// Set when a datagram first reaches the wrong machine. Servers share their key, so its RESET or NOTICE
-  /// counts as that of the addressed server if another fault changes the source address.
-  bool has_misrouted = false;
+  /// Set once a datagram has reached the wrong machine and a control reply has had its source address
+  /// changed. Together these imitate NAT, so that reply can count as one of the dialled server.
+  bool may_impersonate_server = false;
   /// The longest give_up_timeout of a client that received both the WELCOME and an echo of a connection
   /// that answers to another address. Such a connection is silent for that long.
   Duration relayed_give_up_timeout{};

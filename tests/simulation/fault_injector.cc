@@ -61,14 +61,16 @@ void FaultInjector::inject_random_fault() {
   Machine& machine = random_.draw_element(cluster_.machines);
   cluster_.write_trace("fault {} at m{}", type.name, machine.index);
   cluster_.count_event("fault", type.name);
-  // The RESET for misrouted data ends a connection only if the real server's answers are lost or late.
   if (type.can_end_connections && type.inject != &FaultInjector::inject_misrouted_duplicate)
     cluster_.may_lose_connections = true;
   has_lost_or_delayed_ |= type.inject == &FaultInjector::inject_light_loss ||
                           type.inject == &FaultInjector::inject_drops ||
                           type.inject == &FaultInjector::inject_long_delays;
   (this->*type.inject)(machine);
-  if (cluster_.has_misrouted && has_lost_or_delayed_) cluster_.may_lose_connections = true;
+  cluster_.may_impersonate_server = has_misrouted_ && has_changed_reply_source_;
+  // The RESET for misrouted data ends a connection only if the real server's answers are lost or late.
+  if (cluster_.may_impersonate_server && (has_misrouted_control_ || has_lost_or_delayed_))
+    cluster_.may_lose_connections = true;
 }
 
 void FaultInjector::end_faults() {
@@ -147,9 +149,9 @@ const FaultInjector::RecordedDatagram& FaultInjector::draw_recent_datagram() {
 
 void FaultInjector::inject_misrouted_duplicate(Machine& machine) {
   if (recording_.empty()) return;
-  cluster_.has_misrouted = true;
+  has_misrouted_ = true;
   const RecordedDatagram& datagram = draw_recent_datagram();
-  if (!has_type(datagram.bytes, detail::DatagramType::kClientData)) cluster_.may_lose_connections = true;
+  has_misrouted_control_ |= has_type(datagram.bytes, detail::DatagramType::kHello);
   cluster_.simulation.inject_datagram({datagram.source, machine.node->get_address(), datagram.bytes});
 }
 
@@ -164,13 +166,14 @@ void FaultInjector::inject_late_duplicates(Machine& /*machine*/) {
 void FaultInjector::inject_altered_duplicate(Machine& machine) {
   if (recording_.empty()) return;
   RecordedDatagram datagram = draw_recent_datagram();
+  const Address original_source = datagram.source;
   switch (random_.draw_index(3)) {
     case 0:
       std::swap(datagram.source, datagram.destination);
       // A second reflection can return what a client's own server answered to the first, as if misrouted.
       if (std::exchange(has_reflected_, true) && is_control_reply(datagram.bytes)) {
-        cluster_.has_misrouted = true;
-        cluster_.may_lose_connections = true;
+        has_misrouted_ = true;
+        has_misrouted_control_ = true;
       }
       break;
     case 1:
@@ -180,6 +183,7 @@ void FaultInjector::inject_altered_duplicate(Machine& machine) {
     default:
       datagram.bytes.resize(random_.draw_index(datagram.bytes.size() + 8));
   }
+  has_changed_reply_source_ |= datagram.source != original_source && is_control_reply(datagram.bytes);
   cluster_.simulation.inject_datagram({datagram.source, datagram.destination, datagram.bytes});
 }
 

@@ -67,6 +67,9 @@ class FaultInjector {
   std::vector<std::size_t> weights_;
   bool is_ended_ = false;
   bool has_reflected_ = false;
+  bool has_misrouted_ = false;
+  bool has_misrouted_control_ = false;
+  bool has_changed_reply_source_ = false;
   bool has_lost_or_delayed_ = false;
   std::vector<RecordedDatagram> recording_;
   /// Bit 0 applies to the next datagram.

@@ -85,8 +85,8 @@ void WireChecker::check_control_reply(const testing::Datagram& datagram) {
   cluster_.require(
       traffic_keys_.insert(keys.send_key).second && traffic_keys_.insert(keys.receive_key).second, "nonce",
       "connection {} repeats a traffic key", connections_.size());
-  connections_.push_back(
-      {datagram.destination, datagram.destination, cluster_.get_machine(datagram.source).generation});
+  connections_.push_back({datagram.destination, datagram.destination, datagram.source,
+                          cluster_.get_machine(datagram.source).generation});
 }
 
 void WireChecker::check_data(const testing::Datagram& datagram) {
@@ -95,7 +95,13 @@ void WireChecker::check_data(const testing::Datagram& datagram) {
   if (!opened) return;
   Connection& connection = connections_[opened->connection_index];
   const bool is_from_client = opened->header.type == DatagramType::kClientData;
-  if (is_from_client) connection.client = datagram.source;
+  if (is_from_client) {
+    connection.client = datagram.source;
+    cluster_.require(datagram.destination == connection.server || cluster_.may_impersonate_server,
+                     "server-identity",
+                     "the client of connection {} accepted the WELCOME of a server that it did not dial",
+                     opened->connection_index);
+  }
   check_mtu(datagram, cluster_.get_machine(is_from_client ? datagram.destination : connection.client));
   const std::uint64_t packet_number = opened->header.packet_number;
   const std::uint64_t previous_number = std::exchange(

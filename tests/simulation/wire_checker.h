@@ -41,6 +41,7 @@ class WireChecker {
     Address client;
     /// The source address of the HELLO, which a fault may have changed.
     Address reply_address;
+    Address server;
     std::uint32_t server_generation = 0;
     std::uint64_t client_packet_number = 0;
     std::uint64_t server_packet_number = 0;
