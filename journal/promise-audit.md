@@ -23,7 +23,7 @@ A separate script compared the histories of Restart and Rotation with the execut
 | Every call finishes once, with its own intact response or an error | Chaos | Held |
 | It finishes by its deadline, unless its thread cannot run | Chaos: 179,017 deadlines, at most 1.5 ms late; 322 unmeasured | Held |
 | `executed`, `not_executed` and resolutions are true; each `unknown` gets a resolution | Chaos: 41,891 unknown outcomes | Held |
-| A session stays within its slots and credits | Chaos: credit limit reached 146,580 times; Simulation | Held; see the open point below |
+| A session stays within its slots and credits | Chaos: credit limit reached 146,580 times; Simulation | Held in these records, but **not for calls that end during a transfer**; fixed below |
 | Overload queues or refuses, and loses nothing | Chaos: 83,655 `queue_full`; Simulation for server limits | Held |
 | No confirmed replicated update is lost or repeated | Chaos: 58.6M updates verified | Held |
 | 1% loss costs under 20% | The next section | **Missed for pipelined replicated calls**, then fixed |
@@ -79,8 +79,36 @@ Neither broke at-most-once execution. Each now has a test that failed before its
   reply is no longer held.
 - After a handler called `start_drain`, batched admission still ran further calls of its datagram.
 
-Open, from reading: a CANCEL has no answer of its own. A delayed PENDING or a second copy of fragment 0 can
-therefore free the credits of an abandoned call while its last pulls are in flight. The simulation allows this.
+## Credits of calls that end during a transfer
+
+The review also noted that a CANCEL has no answer of its own, so an older answer could pass for one. `CreditTest`
+later reproduced four cases. In each, the session counted no shared credit in use while fragments were in flight,
+which breaks promise 3.
+
+| Call | Answer that freed its credits |
+|---|---|
+| Abandoned while pulling | A delayed PENDING |
+| The same | A delayed copy of fragment 0, which freed the slot too |
+| Abandoned after an early pull | Fragment 0, ahead of the other fragments |
+| Refused while pushing | The REFUSAL of its first fragment |
+
+The last two need no reordering, against the first guess. The simulation had allowed all four. It now counts the
+fragments of an abandoned pull or a refused push until their echo, and the old behaviour fails 494 of 20,000 seeds.
+
+A frame that acknowledges CANCEL was considered, but the echo already proves that earlier packets were answered or
+lost. So such a call records the latest packet number, and keeps its slot and credits until that is echoed. The
+completion is not delayed; the slot returns about one round trip later.
+
+## Cost of a cancellation
+
+Each cancellation scanned the session's queues: 500,000 of them had not finished after 120 s. Binary search does not
+apply, because the ids of a `Client` are not ordered, and a permanent index would cost every call an insertion. The
+index is therefore built by the first cancellation that misses the slots, extended by later ones, and freed with its
+last call. The same test now takes 0.25 s. A call that is not in the index still costs a scan of the slots.
+
+Small calls on the virtual network took 2,427.0 instructions each under callgrind before this change, the credit fix and the
+check of the dialled server, and 2,429.5 after all three; they were not measured apart. Seven alternating loopback runs
+were too noisy to show a difference: 3.0M to 5.3M calls/s for both versions.
 
 ## Changed fault tests
 

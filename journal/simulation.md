@@ -50,12 +50,11 @@ gap did not fix the seed. It stays, because the gap is possible.
 
 ## Limits that the checks allow for
 
-- Servers share a key and have no identity. A datagram forwarded to another server, or reflected to the
-  server half of its sender, draws an authentic RESET or NOTICE, which can end the client's connection.
-  A RESET now does so only if the real server misses three probes, so misrouted client data excuses a
-  lost connection only beside loss or delay ([audit](promise-audit.md)).
-- If a copy of a HELLO has another source address and its WELCOME still reaches the client, that connection
-  is silent for 2 s, or until `give_up_timeout` if an echo was relayed too (seed 232229).
+- A datagram that reaches another server draws an authentic RESET or NOTICE. That excuses a lost connection only
+  if a control reply's source address was changed too, and for misrouted data only beside loss or delay.
+- If a copy of a HELLO has another source address, and both its WELCOME and an echo still reach the client, that
+  connection is silent until the client's `give_up_timeout` (seed 232229). The checker grants that time only once it has
+  seen the echo arrive. Before, any changed HELLO source granted 30 s, excused lost connections and waived the MTU.
 - A request still being pushed 500 ms after its key was retired is refused, as not executed.
 
 The first two need someone who reads traffic. Three seeds in a million reached them through reflection or
@@ -89,4 +88,52 @@ Four seeds failed. 415045: two key ids shared their hint byte, so every RESET ha
 fourth round now ignores the hint. 878260: a probe waited out a 600 ms pacing gap, and the server expired the
 connection; it now waits at most 32 ms. 232229: the allowance for a relayed HELLO had been tightened to 2 s by mistake,
 and is again as first written. 954834: misrouted copies carried a whole handshake and a request to another server,
-which ran the call once. That needs server identities, so the seed still fails and the check is unchanged.
+which ran the call once. The next section has its fix.
+
+The 32 ms did not cover the shortest `idle_timeout`, then 10 ms: at 30 ms, a path that loses every fragment still expired
+the connection under its call. A call may leave at half of the timeout, so the timeout must exceed 64 ms plus two probe
+timeouts, and values below 100 ms are now refused. Scaling the probe intervals to such a timeout was rejected,
+because it would let one server's option defeat the pacing of all its clients.
+
+## Calls on the wrong server
+
+The client accepted any WELCOME that repeated its nonce under the cluster key. The first four options were rejected by
+reasoning and not built.
+
+| Option | Verdict |
+|---|---|
+| A configured name or key per server | Not a default |
+| Mix the dialled address into the keys, or drop a HELLO for another address | Breaks destination NAT and proxies |
+| Accept answers only from the dialled address | Breaks multi-homed wildcard servers |
+| Learn the local address through `IP_PKTINFO` | A control message on every received datagram, for a fact that only handshakes need |
+| Accept either the server's signed statement that it listens there, or the dialled address as the source | Chosen |
+
+A wildcard server asks the kernel for the route of the dialled IP, and caches the answer for 10 ms. Without the signed
+statement, data must also come from the dialled address, so one forged source is not enough. A network that rewrites a
+whole connection in both directions is NAT, and no endpoint can tell the difference.
+
+Writing the tests found two more defects:
+
+- Another server that took over the port of a redirection ran the calls. The redirection now carries the incarnation.
+- With the handshake fixed, a network that copied every datagram to a nearer server still starved the client: that
+  server's RESET ended each new connection before its first echo. The first guess, that the three probes made RESET
+  safe, held only with calls in flight. A RESET of another incarnation now needs the server's source address.
+
+The simulation needed a million seeds to find the defect, because it waited for a handler to run. It now fails as soon
+as a client uses another server's WELCOME. Without the fix, 65 of 20,000 seeds fail; with it, none of 1,000,000.
+
+Between two network namespaces, both threads of a server on `[::]` were reachable on two IPv4 and two IPv6 addresses, and
+through nftables DNAT with a translated port.
+
+## Regression tests
+
+Seeds drift as the code changes, so each case has a scripted test. Each failed with the behaviour removed.
+
+| Case | Test |
+|---|---|
+| 954834 | `RoutingTest.ConnectionCopiedToAnotherServerRunsNothingThere` and four variants |
+| 415045 | `RotationTest.ResetReachesClientAlthoughUnknownKeyMatchesItsHint` |
+| 878260 | `ConnectionTest.PacedProbesKeepConnectionAliveAtShortestIdleTimeout` |
+| 232229 | `RoutingTest.ConnectionWithOneRelayedEchoEndsAtGiveUpTimeout` |
+| No echo for 2 s | `RoutingTest.ConnectionWithoutEchoIsReplacedAfterTwoSeconds` |
+| The hold score under loss ([audit](promise-audit.md#loss)) | `CompletionTest.FastDeferredHandlerNeedsOneReplyAfterSlowHandlers`: 20 replies, and 40 without the fix |
