@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <mutex>
+
+namespace crpc::detail {
+
+/// A thread-safe cache of blocks of 32 KiB to 64 MiB; other sizes pass through to operator new. The first
+/// write to a page costs more than receiving its contents, and an unwritten page costs nothing. Each size
+/// class therefore spans a factor of 4, so that messages of varying size reuse the same pages.
+class LargeBlockPool {
+ public:
+  /// `max_idle_bytes` bounds get_idle_bytes.
+  explicit LargeBlockPool(std::size_t max_idle_bytes) : max_idle_bytes_(max_idle_bytes) {}
+  LargeBlockPool(const LargeBlockPool&) = delete;
+  LargeBlockPool& operator=(const LargeBlockPool&) = delete;
+  ~LargeBlockPool();
+
+  void* allocate_block(std::size_t size);
+  /// `size` is the size that `block` was allocated with.
+  void free_block(void* block, std::size_t size) noexcept;
+
+  /// Returns the bytes that were in use once and are not now: cached blocks, and the tails of reused ones.
+  std::size_t get_idle_bytes();
+
+ private:
+  /// Precedes each recycled block.
+  struct Prefix {
+    Prefix* next;
+    /// The largest size that the block was allocated with.
+    std::size_t peak_bytes;
+  };
+
+  std::size_t max_idle_bytes_;
+  std::mutex mutex_;
+  std::size_t idle_bytes_ = 0;
+  std::array<Prefix*, 6> free_lists_{};
+};
+
+}  // namespace crpc::detail
