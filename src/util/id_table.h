@@ -4,6 +4,8 @@
 #include <memory>
 #include <vector>
 
+#include "util/prefetch.h"
+
 namespace crpc::detail {
 
 /// Owns up to 2^24 objects and issues their ids. An id is a random base plus a serial number and a table
@@ -36,6 +38,12 @@ class IdTable {
     const std::uint32_t index = get_index(id);
     Object* object = index < objects_.size() ? objects_[index].get() : nullptr;
     return object != nullptr && object->get_id() == id ? object : nullptr;
+  }
+
+  /// Prepares find_object. `id` may have any value.
+  [[gnu::always_inline]] void prefetch_entry(std::uint64_t id) const {
+    const std::uint32_t index = get_index(id);
+    if (index < objects_.size() && objects_[index]) prefetch_object(*objects_[index]);
   }
 
   void destroy_object(const Object& object) {

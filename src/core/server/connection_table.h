@@ -23,6 +23,7 @@ class ConnectionTable {
   void send_reset(const DataHeader& header, ByteView datagram, const Address& source);
 
   ServerConnection* find_connection(std::uint64_t id) const { return connections_.find_object(id); }
+  [[gnu::always_inline]] void prefetch_connection(std::uint64_t id) const { connections_.prefetch_entry(id); }
   /// Records an authenticated datagram, which confirms the connection and postpones its expiry.
   void record_activity(ServerConnection& connection, TimePoint now) {
     if (!connection.is_confirmed || connection.expiry_time < now + context_.options.tuning.idle_timeout) {

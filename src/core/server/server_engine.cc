@@ -30,6 +30,13 @@ ServerEngine::~ServerEngine() {
   mailbox_->close_mailbox();
 }
 
+void ServerEngine::prefetch_connections(std::span<const ReceivedTrain> trains) const {
+  for (const ReceivedTrain& train : trains) {
+    if (const auto* header = read_layout<DataHeader>(train.bytes))
+      connections_.prefetch_connection(header->connection_id);
+  }
+}
+
 void ServerEngine::handle_data(ByteView datagram, const ReceivedTrain& train, Duration queue_delay,
                                TimePoint now) {
   if (datagram.size() < kMinClientDatagramBytes) {

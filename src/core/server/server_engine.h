@@ -25,6 +25,8 @@ class ServerEngine {
   void handle_hello(ByteView datagram, const Address& source, TimePoint now) {
     connections_.handle_hello(datagram, source, now);
   }
+  /// Starts to load the connections that `trains` name.
+  void prefetch_connections(std::span<const ReceivedTrain> trains) const;
   /// Handles one datagram of `train`. `queue_delay` is the time that it waited behind other work.
   /// Consecutive datagrams of a connection share a reply, which stays open until end_reply.
   void handle_data(ByteView datagram, const ReceivedTrain& train, Duration queue_delay, TimePoint now);
