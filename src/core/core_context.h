@@ -28,9 +28,6 @@ class CoreContext {
   std::optional<ByteView> open_datagram(Channel& channel, const DataHeader& header, ByteView datagram,
                                         TimePoint now);
 
-  /// Exchanges the storage of that plaintext with `storage`, which has `tuning.mtu` bytes.
-  void swap_plaintext(std::unique_ptr<std::byte[]>& storage) { plaintext_.swap(storage); }
-
   /// Returns the body of a control datagram whose tag is valid under a key of the ring or under
   /// kInsecureKeyId; the caller checks which. Counts and rejects any other datagram.
   template <class Body>

@@ -150,7 +150,6 @@ bool EventLoop::receive_datagrams(TimePoint now) {
     }
     receive_horizon_ = std::max(receive_horizon_, train.arrival_time);
   }
-  if (server_) server_->execute_staged_datagram(trains.size() > 1 ? context_.clock->get_time() : now);
   return true;
 }
 

@@ -27,12 +27,6 @@ struct alignas(64) ServerSession {
   std::span<Slot> get_overflow_slots() const {
     return {overflow_slots.get(), overflow_slots ? std::size_t{1} << overflow_order : 0};
   }
-  /// Returns null if the slot has no storage yet.
-  const Slot* find_slot(std::uint32_t slot_index) const {
-    if (slot_index < kInlineSlotCount) return &inline_slots[slot_index];
-    const std::span<Slot> slots = get_overflow_slots();
-    return slot_index - kInlineSlotCount < slots.size() ? &slots[slot_index - kInlineSlotCount] : nullptr;
-  }
 };
 static_assert(sizeof(ServerSession) == 64);
 

@@ -22,8 +22,7 @@ ServerEngine::ServerEngine(CoreContext& context, std::shared_ptr<const ServerGro
       connections_(context, slots_, std::move(group), group_index),
       batch_delay_(context.options.tuning.max_batch_delay),
       replies_(context, slots_, connections_, batch_delay_),
-      dispatcher_(context, slots_, connections_, replies_, mailbox_),
-      staged_plaintext_(std::make_unique_for_overwrite<std::byte[]>(context.options.tuning.mtu)) {}
+      dispatcher_(context, slots_, connections_, replies_, mailbox_) {}
 
 ServerEngine::~ServerEngine() {
   // In this order: slots refer to deferred calls, which any thread may free once the mailbox is closed.
@@ -36,24 +35,6 @@ void ServerEngine::prefetch_connections(std::span<const ReceivedTrain> trains) c
     if (const auto* header = read_layout<DataHeader>(train.bytes))
       connections_.prefetch_connection(header->connection_id);
   }
-}
-
-bool ServerEngine::validate_frames(const ServerConnection& connection, ByteView frames) const {
-  const ServerSession* previous_session = nullptr;
-  return decode_client_frames(frames, [&](const auto& frame) {
-    if constexpr (requires { frame.key; }) {
-      const ServerSession* session = connection.find_session(frame.key.get_session_index());
-      // Only a session with several calls in a row is likely to be in the cache already.
-      if (session != std::exchange(previous_session, session) || session == nullptr) {
-        __builtin_prefetch(session);
-      } else if (const Slot* slot = session->find_slot(frame.key.get_slot_index())) {
-        __builtin_prefetch(slot->get_record());
-      }
-    }
-    if constexpr (std::is_same_v<decltype(frame), const RequestFrame&>) {
-      if (prefetch_callback_) prefetch_callback_(frame.method, get_payload(frame));
-    }
-  });
 }
 
 void ServerEngine::handle_data(ByteView datagram, const ReceivedTrain& train, Duration queue_delay,
@@ -70,34 +51,27 @@ void ServerEngine::handle_data(ByteView datagram, const ReceivedTrain& train, Du
     if (is_last_of_train) connections_.send_reset(header, datagram, train.source);
     return;
   }
-  __builtin_prefetch(connection->sessions.data());
   const std::optional<ByteView> frames = context_.open_datagram(connection->channel, header, datagram, now);
   if (!frames) return;
-  if (!validate_frames(*connection, *frames)) {
+  // This validation pass also overlaps the cache misses on the sessions.
+  const bool is_well_formed = decode_client_frames(*frames, [&](const auto& frame) {
+    if constexpr (requires { frame.key; })
+      __builtin_prefetch(connection->find_session(frame.key.get_session_index()));
+    if constexpr (std::is_same_v<decltype(frame), const RequestFrame&>) {
+      if (prefetch_callback_) prefetch_callback_(frame.method, get_payload(frame));
+    }
+  });
+  if (!is_well_formed) {
     ++context_.statistics.datagrams_malformed;
-    return;
-  }
-  execute_staged_datagram(now);
-  context_.swap_plaintext(staged_plaintext_);
-  staged_ = {header.connection_id, header.packet_number, *frames, train.arrival_time, queue_delay};
-}
-
-void ServerEngine::execute_staged_datagram(TimePoint now) {
-  const ByteView frames = std::exchange(staged_.frames, {});
-  if (frames.empty()) return;
-  // The preceding datagram may have closed the connection, or may have been a copy of this one.
-  ServerConnection* connection = connections_.find_connection(staged_.connection_id);
-  if (connection == nullptr || connection->channel.received_packets.is_received(staged_.packet_number)) {
-    ++context_.statistics.datagrams_stale;
     return;
   }
 
   // A probe that waited in the socket behind its cause needs no answer of its own. Answering those
   // would multiply the backlog of a stall.
   PacketWindow& packets = connection->channel.received_packets;
-  if (static_cast<FrameType>(frames.front()) == FrameType::kPadding &&
-      staged_.arrival_time < connection->last_reply_time && replies_.get_connection() != connection) {
-    packets.mark_received(staged_.packet_number);
+  if (static_cast<FrameType>(frames->front()) == FrameType::kPadding &&
+      train.arrival_time < connection->last_reply_time && replies_.get_connection() != connection) {
+    packets.mark_received(header.packet_number);
     return;
   }
 
@@ -105,12 +79,12 @@ void ServerEngine::execute_staged_datagram(TimePoint now) {
     replies_.begin_reply(*connection);
     answered_datagram_count_ = 0;
     connections_.record_activity(*connection, now);
-    batch_delay_.record_train(connection->last_reply_time, staged_.queue_delay, now);
+    batch_delay_.record_train(connection->last_reply_time, queue_delay, now);
   }
   ++answered_datagram_count_;
-  const bool is_open = dispatcher_.handle_frames(frames, staged_.arrival_time, now);
-  packets.mark_received(staged_.packet_number);
-  if (packets.get_highest() == staged_.packet_number) replies_.set_arrival_time(staged_.arrival_time);
+  const bool is_open = dispatcher_.handle_frames(*frames, train.arrival_time, now);
+  packets.mark_received(header.packet_number);
+  if (packets.get_highest() == header.packet_number) replies_.set_arrival_time(train.arrival_time);
   if (!is_open) {
     replies_.end_reply();
     connections_.remove_connection(*connection);

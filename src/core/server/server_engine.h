@@ -23,18 +23,13 @@ class ServerEngine {
   void set_prefetch_callback(PrefetchCallback callback) { prefetch_callback_ = std::move(callback); }
 
   void handle_hello(ByteView datagram, const Address& source, TimePoint now) {
-    execute_staged_datagram(now);
     connections_.handle_hello(datagram, source, now);
   }
   /// Starts to load the connections that `trains` name.
   void prefetch_connections(std::span<const ReceivedTrain> trains) const;
-  /// Decrypts, validates and stages one datagram of `train`, and executes the previously staged one. The
-  /// cache misses of the first thus overlap the work on the second. `queue_delay` is the time that the
-  /// datagram waited behind other work.
+  /// Handles one datagram of `train`. `queue_delay` is the time that it waited behind other work.
+  /// Consecutive datagrams of a connection share a reply, which stays open until end_reply.
   void handle_data(ByteView datagram, const ReceivedTrain& train, Duration queue_delay, TimePoint now);
-  /// Must follow the last handle_data of a batch. Consecutive datagrams of a connection share a reply, which
-  /// stays open until end_reply.
-  void execute_staged_datagram(TimePoint now);
   void end_reply() { replies_.end_reply(); }
 
   /// Sends deferred replies, ends the open reply and runs timers. Every datagram that arrived before
@@ -50,17 +45,6 @@ class ServerEngine {
   void list_connections(std::vector<ConnectionInfo>& output);
 
  private:
-  struct StagedDatagram {
-    std::uint64_t connection_id = 0;
-    std::uint64_t packet_number = 0;
-    /// Well-formed frames in staged_plaintext_. Empty if no datagram is staged.
-    ByteView frames;
-    TimePoint arrival_time;
-    Duration queue_delay{};
-  };
-
-  /// Returns whether `frames` are well-formed, and starts to load what executing them will read.
-  bool validate_frames(const ServerConnection& connection, ByteView frames) const;
   void schedule_retirement_notices();
   void send_retirement_notices(TimePoint now);
 
@@ -76,8 +60,6 @@ class ServerEngine {
   Duration notice_interval_{};
   CallDispatcher dispatcher_;
   PrefetchCallback prefetch_callback_;
-  StagedDatagram staged_;
-  std::unique_ptr<std::byte[]> staged_plaintext_;
 };
 
 }  // namespace crpc::detail
