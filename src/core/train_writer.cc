@@ -1,7 +1,6 @@
 #include "core/train_writer.h"
 
 #include <algorithm>
-#include "util/knob.h" //TR
 
 #include "core/transfer/fragments.h"
 
@@ -101,9 +100,7 @@ std::byte* TrainWriter::queue_train(const Address& destination, std::size_t byte
 
 void TrainWriter::flush_trains() {
   if (trains_.empty()) return;
-  long t0=KNOB(TR,0)?__rdtsc():0; //TR
   sink_.send_trains(trains_);
-  if(t0&&type_==DatagramType::kServerData){trs.c.tx+=__rdtsc()-t0;trs.c.txn++;trs.c.txm+=trains_.size();} //TR
   statistics_.bytes_sent += sealed_bytes_;
   trains_.clear();
   sealed_bytes_ = 0;

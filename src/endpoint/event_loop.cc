@@ -122,7 +122,6 @@ bool EventLoop::poll_once() {
   has_work |= client_.run_pending_work(receive_horizon_, now);
   context_.writer.flush_trains();
 
-  if(server_&&KNOB(TR,0)){long t=__rdtsc(); static long h,g,la; if(t-la>1000000){la=t; long a=1,b=2,c=3,d=4,e=5; _mm_lfence(); long s=__rdtsc(); for(int i=0;i<1000;i++)asm volatile("add %0,%0;add %1,%1;add %2,%2;add %3,%3;add %4,%4":"+r"(a),"+r"(b),"+r"(c),"+r"(d),"+r"(e)); _mm_lfence(); trs.c.alu+=std::min(5000l,long(__rdtsc()-s)); trs.c.n++;} trs.c.t=now.time_since_epoch().count(); if(!has_work)trs.c.idle+=t-trs.last; trs.c.gap=std::max(trs.c.gap,t-trs.last); trs.last=t; if(t-trs.t0>26000000){trs.c.calls=statistics_->handlers_run-h;h=statistics_->handlers_run; trs.c.dg=statistics_->datagrams_received-g;g=statistics_->datagrams_received; if(trs.c.trains)trs.v.push_back(trs.c); trs.c={};trs.t0=t;}} //TR
   poll_time_ = now;
   if (has_work) {
     is_spinning_useful_ = start_time - last_work_time_ < kMaxSpinDuration;
@@ -132,9 +131,7 @@ bool EventLoop::poll_once() {
 }
 
 bool EventLoop::receive_datagrams(TimePoint now) {
-  long t0=KNOB(TR,0)?__rdtsc():0; //TR
   const std::span<const ReceivedTrain> trains = transport_->receive_trains(now);
-  if(t0&&server_&&!trains.empty()){trs.c.rx+=__rdtsc()-t0;trs.c.rxn++;trs.c.rxm+=trains.size();} //TR
   if (trains.empty()) {
     receive_horizon_ = now;
     busy_start_time_ = TimePoint::max();

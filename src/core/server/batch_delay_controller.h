@@ -4,7 +4,6 @@
 #include <cstdint>
 
 #include "crpc/types.h"
-#include "util/knob.h"
 
 namespace crpc::detail {
 
@@ -43,17 +42,13 @@ class BatchDelayController {
   void record_train(TimePoint previous_time, Duration queue_delay, TimePoint now) {
     busy_connections_.record_activity(previous_time, now);
     active_connections_.record_activity(previous_time, now);
-    if(KNOB(TR,0)){trs.c.trains++; trs.c.d=delay_.count()/1000; trs.c.q+=queue_delay.count()/1000; trs.c.qmax=std::max(trs.c.qmax,queue_delay.count()/1000);} //TR
-    const Pol& p = pols[polidx(now.time_since_epoch().count()/kWin)];
     const Duration limit =
-        std::clamp(busy_connections_.count_others() * Duration(1000*p.lim), Duration::zero(), max_delay_);
-    const Duration target = delay_ < Duration(1000*p.knee) ? std::max(kTargetQueueDelay, delay_/p.div) : delay_ / 12;
-    const Duration error = std::min(queue_delay, p.maxs<10?target*p.maxs:Duration(1000*p.maxs)) - target;
-    delay_ = std::clamp(delay_ + error / p.gain, Duration::zero(), limit);
-    hint_ = std::min(limit, delay_ + std::min(queue_delay, delay_)*p.sc/100);
-    if (p.x) hint_ = std::min(hint_, std::max(delay_, Duration(1000*p.x)));
+        std::clamp(busy_connections_.count_others() * kMaxDelayPerConnection, Duration::zero(), max_delay_);
+    const Duration target = delay_ < kPreferredMaxDelay ? kTargetQueueDelay : delay_ / kOverloadTargetDivisor;
+    const Duration error = std::min(queue_delay, kMaxSample) - target;
+    delay_ = std::clamp(delay_ + error / kGainDivisor, Duration::zero(), limit);
   }
-  Duration hint_{};
+
   Duration get_delay() const { return delay_; }
 
   /// Returns the number of connections, less one, that sent something in the last tenth of a second.
