@@ -44,29 +44,33 @@ class BatchDelayController {
     active_connections_.record_activity(previous_time, now);
     const Duration limit =
         std::clamp(busy_connections_.count_others() * kMaxDelayPerConnection, Duration::zero(), max_delay_);
-    const Duration target = delay_ < kPreferredMaxDelay ? kTargetQueueDelay : delay_ / kOverloadTargetDivisor;
-    const Duration error = std::min(queue_delay, kMaxSample) - target;
-    delay_ = std::clamp(delay_ + error / kGainDivisor, Duration::zero(), limit);
+    const Duration target = std::max(kMinTargetQueueDelay, delay_ / kTargetDivisor);
+    delay_ = std::clamp(delay_ + std::min(queue_delay - target, kMaxError) / kGainDivisor, Duration::zero(),
+                        limit);
+    next_interval_ = std::clamp(delay_ + queue_delay, delay_, limit);
   }
 
+  /// Returns the interval for the sender of the latest train. It includes that train's wait, so that the next
+  /// one arrives after the trains that it waited for. A backlog thus ends within one interval.
+  Duration get_next_interval() const { return next_interval_; }
   Duration get_delay() const { return delay_; }
 
   /// Returns the number of connections, less one, that sent something in the last tenth of a second.
   std::int64_t count_other_connections() const { return active_connections_.count_others(); }
 
  private:
-  static constexpr Duration kTargetQueueDelay = std::chrono::microseconds(8);
-  /// The longest delay that keeps p99 under 1 ms at 1% loss. Only a long queue justifies more.
-  static constexpr Duration kPreferredMaxDelay = std::chrono::microseconds(840);
-  static constexpr std::int64_t kOverloadTargetDivisor = 12;
-  static constexpr Duration kMaxSample = std::chrono::microseconds(200);
+  // journal/pacing-policy.md compares these values with others.
+  static constexpr Duration kMinTargetQueueDelay = std::chrono::microseconds(8);
+  static constexpr std::int64_t kTargetDivisor = 16;
+  static constexpr Duration kMaxError = std::chrono::microseconds(100);
   static constexpr std::int64_t kGainDivisor = 64;
-  /// About three times the cost of one exchange. Beyond that, fewer datagrams would not shorten the
+  /// About four times the cost of one exchange. Beyond that, fewer datagrams would not shorten the
   /// queue: its cause is handler time or bulk data.
-  static constexpr Duration kMaxDelayPerConnection = std::chrono::microseconds(20);
+  static constexpr Duration kMaxDelayPerConnection = std::chrono::microseconds(28);
 
   Duration max_delay_;
   Duration delay_{};
+  Duration next_interval_{};
   ActivityCounter busy_connections_{std::chrono::milliseconds(4)};
   ActivityCounter active_connections_{std::chrono::milliseconds(100)};
 };

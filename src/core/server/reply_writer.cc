@@ -125,7 +125,7 @@ void ReplyWriter::write_echo_header(std::uint8_t flags, Duration delay) {
   const PacketWindow packets =
       resumed_reply_.key_count == 0 ? connection_->channel.received_packets : PacketWindow();
   const auto batch_delay_us =
-      static_cast<std::uint64_t>(batch_delay_.get_delay() / std::chrono::microseconds(1));
+      static_cast<std::uint64_t>(batch_delay_.get_next_interval() / std::chrono::microseconds(1));
   new (writer_.get_datagram_start()) EchoHeader{flags, packets.get_highest(), packets.get_recent_mask(),
                                                 encode_ticks<3>(delay), batch_delay_us};
 }

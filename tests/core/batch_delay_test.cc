@@ -1,0 +1,72 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "core/server/batch_delay_controller.h"
+
+namespace crpc::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Clients that send one train per interval to a server with a fixed time per train.
+class PacedServerModel {
+ public:
+  explicit PacedServerModel(std::size_t client_count) : service_times_(client_count) {
+    for (std::size_t client = 0; client < client_count; ++client) arrivals_.emplace(now_, client);
+  }
+
+  /// Serves `round_count` trains per client, and returns the longest queue delay.
+  Duration serve_rounds(std::size_t round_count, Duration train_duration) {
+    Duration max_queue_delay{};
+    for (std::size_t count = 0; count < round_count * service_times_.size(); ++count) {
+      const auto [arrival_time, client] = *arrivals_.begin();
+      arrivals_.erase(arrivals_.begin());
+      now_ = std::max(now_, arrival_time);
+      max_queue_delay = std::max(max_queue_delay, now_ - arrival_time);
+      controller.record_train(std::exchange(service_times_[client], now_), now_ - arrival_time, now_);
+      arrivals_.emplace(arrival_time + controller.get_next_interval(), client);
+      now_ += train_duration;
+    }
+    return max_queue_delay;
+  }
+
+  void pause_server(Duration duration) { now_ += duration; }
+
+  BatchDelayController controller{2ms};
+
+ private:
+  TimePoint now_{1s};
+  std::vector<TimePoint> service_times_;
+  std::multimap<TimePoint, std::size_t> arrivals_;
+};
+
+TEST(BatchDelayTest, DelayFollowsTheTimeToServeEveryClient) {
+  PacedServerModel model(75);
+  for (const Duration train_duration : {8us, 20us, 8us}) {
+    model.serve_rounds(300, train_duration);
+    EXPECT_GT(model.controller.get_delay(), 65 * train_duration);
+    EXPECT_LE(model.controller.get_delay(), 75 * train_duration);
+    EXPECT_LT(model.serve_rounds(10, train_duration), 8 * train_duration);
+  }
+}
+
+TEST(BatchDelayTest, BacklogOfAPauseEndsWithinOneInterval) {
+  PacedServerModel model(75);
+  model.serve_rounds(300, 10us);
+  model.pause_server(500us);
+  EXPECT_GT(model.serve_rounds(1, 10us), 500us);
+  EXPECT_LT(model.serve_rounds(100, 10us), 150us);
+}
+
+TEST(BatchDelayTest, OneClientIsNeverDelayed) {
+  PacedServerModel model(1);
+  EXPECT_GT(model.serve_rounds(100, 1ms), 1ms);
+  EXPECT_EQ(model.controller.get_next_interval(), 0ns);
+}
+
+}  // namespace
+}  // namespace crpc::detail
