@@ -138,7 +138,7 @@ bool EventLoop::receive_datagrams(TimePoint now) {
     return false;
   }
   busy_start_time_ = std::min(busy_start_time_, now);
-  if (server_) server_->prefetch_connections(trains);
+  if (server_ && trains.size() > 1) server_->prefetch_connections(trains);
   for (const ReceivedTrain& train : trains) {
     now = context_.clock->get_time();
     statistics_->bytes_received += train.bytes.size();

@@ -35,6 +35,15 @@ void ServerEngine::prefetch_connections(std::span<const ReceivedTrain> trains) c
     if (const auto* header = read_layout<DataHeader>(train.bytes))
       connections_.prefetch_connection(header->connection_id);
   }
+  // With one session, the path to the probable slot is known before decryption. The loads of successive
+  // iterations overlap.
+  for (const ReceivedTrain& train : trains) {
+    const auto* header = read_layout<DataHeader>(train.bytes);
+    const ServerConnection* connection =
+        header != nullptr ? connections_.find_connection(header->connection_id) : nullptr;
+    if (connection != nullptr && connection->sessions.size() == 1)
+      __builtin_prefetch(connection->sessions.front()->inline_slots.front().get_record());
+  }
 }
 
 void ServerEngine::handle_data(ByteView datagram, const ReceivedTrain& train, Duration queue_delay,
