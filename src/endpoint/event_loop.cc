@@ -175,11 +175,11 @@ void EventLoop::dispatch_datagram(ByteView datagram, const ReceivedTrain& train,
 }
 
 void EventLoop::run_once(Duration max_wait) {
-  if (poll_once()) return;
+  if (poll_once() || (options_.tuning.busy_poll && !wait_until_)) return;
   const TimePoint wake_time = std::min(get_next_deadline(), add_saturating(poll_time_, max_wait));
   if (wait_until_) {
     wait_until_(wake_time);
-  } else if (options_.tuning.busy_poll || wake_time <= poll_time_) {
+  } else if (wake_time <= poll_time_) {
     return;
   } else if (is_spinning_useful_ && poll_time_ - last_work_time_ < kMaxSpinDuration) {
     sched_yield();  // The peer may need this core.

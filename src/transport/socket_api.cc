@@ -2,6 +2,8 @@
 
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <cerrno>
 
@@ -10,7 +12,7 @@
 namespace crpc::detail {
 namespace {
 
-int encode_result(int result) { return result < 0 ? -errno : result; }
+int encode_result(ssize_t result) { return result < 0 ? -errno : static_cast<int>(result); }
 
 }  // namespace
 
@@ -28,22 +30,23 @@ int SocketApi::set_option(int descriptor, int level, int name, int value) {
   return encode_result(setsockopt(descriptor, level, name, &value, sizeof(value)));
 }
 
-// A single message uses the simplest system call that can carry it (journal/socket-api.md).
+// A single message uses the simplest system call that can carry it (journal/socket-api.md). The
+// calls bypass the libc wrappers, which pay for being cancellation points although nothing here blocks.
 int SocketApi::send_messages(int descriptor, std::span<mmsghdr> messages) {
   const msghdr& header = messages.front().msg_hdr;
   if (messages.size() > 1 || header.msg_controllen != 0) {
-    return encode_result(sendmmsg(descriptor, messages.data(), messages.size(), 0));
+    return encode_result(syscall(SYS_sendmmsg, descriptor, messages.data(), messages.size(), 0));
   }
-  const ssize_t size = sendto(descriptor, header.msg_iov->iov_base, header.msg_iov->iov_len, 0,
-                              static_cast<const sockaddr*>(header.msg_name), header.msg_namelen);
+  const ssize_t size = syscall(SYS_sendto, descriptor, header.msg_iov->iov_base, header.msg_iov->iov_len, 0,
+                               header.msg_name, header.msg_namelen);
   return size < 0 ? -errno : 1;
 }
 
 int SocketApi::receive_messages(int descriptor, std::span<mmsghdr> messages) {
   if (messages.size() > 1) {
-    return encode_result(recvmmsg(descriptor, messages.data(), messages.size(), 0, nullptr));
+    return encode_result(syscall(SYS_recvmmsg, descriptor, messages.data(), messages.size(), 0, nullptr));
   }
-  const ssize_t size = recvmsg(descriptor, &messages.front().msg_hdr, 0);
+  const ssize_t size = syscall(SYS_recvmsg, descriptor, &messages.front().msg_hdr, 0);
   if (size < 0) return -errno;
   messages.front().msg_len = static_cast<unsigned>(size);
   return 1;
