@@ -16,7 +16,7 @@ FULL_SCALE = 8
 
 def scale_fleet(thread_count: int, scale: float) -> Configuration:
     configuration = replace(
-        FLEET, server_threads=thread_count, max_client_threads=FLEET.max_client_threads * thread_count
+        FLEET, server_threads=thread_count, max_client_threads=round(FLEET.max_client_threads * scale) or 1
     )
     return configuration.with_flags(
         endpoints=round(FLEET_ENDPOINTS_PER_THREAD * scale),
@@ -36,8 +36,9 @@ def measure_scaling(benchmark: Benchmark) -> Table:
     return table
 
 
-def measure_capacity(handler_us: float, full_thread_count: int, benchmark: Benchmark) -> Table:
-    thread_count = min(full_thread_count, benchmark.get_max_server_threads())
+def measure_capacity(handler_us: float, full_thread_count: int, divisor: int, benchmark: Benchmark) -> Table:
+    """`divisor` reduces the threads, the endpoints, the replication and the target rate alike."""
+    thread_count = min(full_thread_count // divisor, benchmark.get_max_server_threads())
     share = thread_count / full_thread_count
     configuration = scale_fleet(thread_count, FULL_SCALE * share).with_flags(handler_us=handler_us)
     table = benchmark.measure_slo_rates(
@@ -48,7 +49,7 @@ def measure_capacity(handler_us: float, full_thread_count: int, benchmark: Bench
     if share < 1:
         table.notes.append(
             f"load and target are scaled down to {thread_count}/{full_thread_count}, "
-            "because the clients need half of the CPUs"
+            "to leave CPUs for the clients"
         )
     table.note_busy_clients()
     return table
@@ -56,6 +57,8 @@ def measure_capacity(handler_us: float, full_thread_count: int, benchmark: Bench
 
 CASES = {
     "scaling": measure_scaling,
-    "full": partial(measure_capacity, 0, 12),
-    "handler-2us": partial(measure_capacity, 2, 20),
+    "full": partial(measure_capacity, 0, 12, 1),
+    "handler-2us": partial(measure_capacity, 2, 20, 1),
+    "quarter": partial(measure_capacity, 0, 12, 4),
+    "quarter-handler-2us": partial(measure_capacity, 2, 20, 4),
 }
