@@ -19,8 +19,11 @@ class RttEstimator {
       smoothed_ = rtt;
       variation_ = rtt / 2;
     }
-    // One stall of the peer must not slow the recovery of the next dozens of losses.
-    const Duration error = std::min(rtt, 2 * get_probe_timeout()) - smoothed_;
+    // One stall of the peer must not slow the recovery of the next dozens of losses. An outlier
+    // that was sent after the previous one had arrived shows a lasting change instead.
+    const Duration limit = 2 * get_probe_timeout();
+    first_outlier_time_ = rtt > limit ? std::min(first_outlier_time_, now) : TimePoint::max();
+    const Duration error = (now - rtt >= first_outlier_time_ ? rtt : std::min(rtt, limit)) - smoothed_;
     variation_ += (std::chrono::abs(error) - variation_) / 8;
     smoothed_ += error / 8;
 
@@ -47,6 +50,7 @@ class RttEstimator {
   Duration current_minimum_ = Duration::max();
   Duration previous_minimum_ = Duration::max();
   TimePoint period_end_time_;
+  TimePoint first_outlier_time_ = TimePoint::max();
 };
 
 }  // namespace crpc::detail
