@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "core/congestion/delay_tail_estimator.h"
 #include "core/congestion/overflow_detector.h"
 #include "core/listen_address.h"
 #include "core/train_writer.h"
@@ -61,6 +62,7 @@ class CoreContext {
   BlockPool pool;
   OverflowDetector overflow_detector;
   ListenAddress listen_address;
+  DelayTailEstimator delay_tail;
 
  private:
   bool verify_control(ByteView datagram, std::size_t body_bytes);

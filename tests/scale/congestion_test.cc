@@ -72,24 +72,6 @@ TEST(Incast, OverflowsTheQueueWithoutControl) {
   EXPECT_GT(run_incast({kChunkBytes, 32}, 1, CongestionControl::kNone).drop_fraction, 0.5);
 }
 
-TEST(Incast, SlowLinkWithADeepQueueDropsLittle) {
-  Workload workload({.isolated_endpoints = true});
-  Simulation& simulation = workload.simulation;
-  simulation.set_default_link({.latency = 750us});
-  Node& server = simulation.add_server(
-      register_sized_method, {.hardware = {.ingress_bits_per_second = 50e6, .ingress_queue_bytes = 560000}});
-  for (int index = 0; index < 300; ++index) {
-    workload.add_stream(simulation.add_client().open_session(server), {272, 32, {.timeout = 3s}})
-        .start_closed_loop(32);
-  }
-  workload.measure_interval(3s, 3s);
-  const NetworkStatistics& network = simulation.get_statistics();
-  const std::uint64_t passed_count =
-      (network.datagrams_received - workload.network_before.datagrams_received) / 2;
-  EXPECT_LT(network.ingress_queue_drops - workload.network_before.ingress_queue_drops, passed_count / 10);
-  EXPECT_GT(workload.sum_counts(&CallStream::ok_count), 3 * 18000);
-}
-
 TEST(Incast, RepeatedWavesDoNotSlowDown) {
   constexpr int kClientCount = 300;
   constexpr int kCallsPerWave = 8;

@@ -31,8 +31,8 @@ ClientConnection::Link::Link(ClientConnection& connection, const Channel& opened
                              const Welcome& welcome, Duration initial_rtt)
     : channel(opened_channel),
       path(connection.context_.options.tuning.congestion_control, initial_rtt,
-           static_cast<std::uint32_t>(connection.id_ ^ welcome.connection_id),
-           connection.context_.statistics),
+           static_cast<std::uint32_t>(connection.id_ ^ welcome.connection_id), connection.context_.statistics,
+           connection.context_.delay_tail),
       exchange(connection.context_, connection.calls_, connection.peer_, connection, connection.id_, channel,
                path),
       builder(connection.context_, connection.calls_, connection.peer_, connection, connection.id_,

@@ -18,17 +18,19 @@ constexpr Duration kFixedTimeout = std::chrono::milliseconds(1);
 constexpr std::size_t kBulkQueueBytes = 3 * 62000;
 constexpr std::size_t kBulkQueueBytesBesideSmallCalls = 62000;
 constexpr std::size_t kBulkBytesPerNanosecond = 4;
+constexpr int kMaxPeerOrder = 13;
 
 /// Returns 1 us for each of the server's first 255 other clients, and half of that for larger numbers.
-Duration compute_probe_margin(unsigned peer_order) {
-  const int client_count = (1 << std::min(peer_order, 13U)) - 1;
-  return std::chrono::microseconds(std::max(std::min(client_count, 255), client_count / 2));
+Duration compute_probe_margin(int other_client_count) {
+  return std::chrono::microseconds(std::max(std::min(other_client_count, 255), other_client_count / 2));
 }
 
 }  // namespace
 
-Path::Path(CongestionControl control, Duration initial_rtt, std::uint32_t jitter_seed, Statistics& statistics)
+Path::Path(CongestionControl control, Duration initial_rtt, std::uint32_t jitter_seed, Statistics& statistics,
+           DelayTailEstimator& delay_tail)
     : statistics_(statistics),
+      delay_tail_(delay_tail),
       controller_(make_congestion_controller(control)),
       has_fixed_timer_(control == CongestionControl::kNone),
       rtt_(initial_rtt),
@@ -56,9 +58,15 @@ void Path::record_packet(TrafficClass traffic_class, std::size_t cost_bytes, Tim
   }
   if (probe_time_ == TimePoint::max()) {
     // A client that sends as soon as it is answered adds no load during a stall, and needs fast recovery.
-    probe_margin_ = std::clamp(now - last_echo_time_, Duration::zero(), max_probe_margin_);
-    probe_time_ = now + get_probe_timeout();
+    probe_margin_ =
+        std::clamp(now - last_echo_time_, Duration::zero(), compute_probe_margin(client_count_ - 1));
+    probe_time_ = now + compute_first_probe_timeout();
   }
+}
+
+Duration Path::compute_first_probe_timeout() const {
+  if (!is_long()) return get_probe_timeout();
+  return get_probe_timeout() + delay_tail_.compute_probe_delay(rtt_.get_base_rtt());
 }
 
 // A probe obeys pacing, but not for so long that the server could expire the connection.
@@ -68,7 +76,7 @@ TimePoint Path::get_probe_time() const {
 }
 
 void Path::record_probe(TimePoint now) {
-  ++probe_count_;
+  if (++probe_count_ == 1) first_probe_number_ = first_packet_number_ + packets_.size();
   const Duration timeout = get_probe_timeout();
   // The first three intervals are equal: a short burst of loss is still more likely than a stall.
   const Duration backoff = timeout * (std::int64_t{1} << (std::clamp(probe_count_, 2U, 18U) - 2));
@@ -80,7 +88,10 @@ void Path::record_probe(TimePoint now) {
 void Path::handle_echo(const EchoHeader& echo, bool has_local_overflow, TimePoint arrival_time) {
   has_overflow_ = has_local_overflow || (echo.flags & EchoHeader::kOverflowFlag) != 0;
   last_echo_time_ = arrival_time;
-  max_probe_margin_ = compute_probe_margin(echo.flags >> EchoHeader::kPeerOrderShift);
+  client_count_ = 1 << std::min(echo.flags >> EchoHeader::kPeerOrderShift, kMaxPeerOrder);
+  sender_count_ = has_local_overflow
+                      ? std::max(client_count_, static_cast<int>(statistics_.client_connections))
+                      : client_count_;
   const std::uint64_t echoed = echo.packet_number;
   if (echoed < highest_echoed_) {
     // A reordered echo can still cover packets that have left the mask of the later one.
@@ -107,6 +118,7 @@ void Path::handle_echo(const EchoHeader& echo, bool has_local_overflow, TimePoin
     if (packet.loss_time == TimePoint::max()) packet.loss_time = arrival_time + reorder_window_;
     unsampled_bytes_ += packet.cost_bytes;
   }
+  if (is_long()) update_delay_tail(echo, arrival_time);
   highest_echoed_ = echoed;
   probe_count_ = 0;
   silence_duration_ = {};
@@ -117,7 +129,17 @@ void Path::handle_echo(const EchoHeader& echo, bool has_local_overflow, TimePoin
       record_rtt_sample(packet, kTick * std::int64_t{echo.delay_ticks}, arrival_time);
   }
   const bool has_unechoed_packets = echoed < last_awaited_packet_number_;
-  probe_time_ = has_unechoed_packets ? arrival_time + get_probe_timeout() : TimePoint::max();
+  probe_time_ = has_unechoed_packets ? arrival_time + compute_first_probe_timeout() : TimePoint::max();
+}
+
+// A prompt echo of both the packet and its probe is ambiguous: the first answer was lost, or there was none.
+void Path::update_delay_tail(const EchoHeader& echo, TimePoint arrival_time) {
+  if (probe_count_ == 0) return delay_tail_.record_timely_packet();
+  const bool is_probe_late = echo.packet_number >= first_packet_number_ &&
+                             arrival_time > get_packet(echo.packet_number).send_time + get_probe_timeout();
+  if (echo.packet_number < first_probe_number_ || is_probe_late) return delay_tail_.record_late_packet();
+  const std::uint64_t distance = echo.packet_number - first_probe_number_ + 1;
+  if (distance < 64 && ((echo.received_mask >> distance) & 1) == 0) delay_tail_.record_lost_packet();
 }
 
 void Path::record_rtt_sample(const SentPacket& packet, Duration endpoint_delay, TimePoint arrival_time) {
@@ -135,7 +157,8 @@ void Path::record_rtt_sample(const SentPacket& packet, Duration endpoint_delay, 
        .endpoint_delay = endpoint_delay,
        .echoed_count = static_cast<double>(std::exchange(unsampled_bytes_, 0)) / kDatagramBytes,
        .is_window_limited = std::exchange(is_window_limited_, false),
-       .has_overflow = has_overflow_},
+       .has_overflow = has_overflow_,
+       .sender_count = sender_count_},
       rtt_);
   reorder_window_ -= reorder_window_ / 1024;
 }

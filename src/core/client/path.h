@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "core/congestion/congestion_controller.h"
+#include "core/congestion/delay_tail_estimator.h"
 #include "crpc/statistics.h"
 #include "util/ring_queue.h"
 #include "wire/datagram.h"
@@ -31,7 +32,8 @@ enum class TrafficClass : std::uint8_t { kSmall, kBulk };
 /// every arrived datagram has been handled, so a client that falls behind does not mistake that for loss.
 class Path {
  public:
-  Path(CongestionControl control, Duration initial_rtt, std::uint32_t jitter_seed, Statistics& statistics);
+  Path(CongestionControl control, Duration initial_rtt, std::uint32_t jitter_seed, Statistics& statistics,
+       DelayTailEstimator& delay_tail);
 
   /// Adds an item to the packet that record_packet records next.
   void record_item(const SentItem& item) {
@@ -122,14 +124,21 @@ class Path {
     return packets_[packet_number - first_packet_number_];
   }
   void record_rtt_sample(const SentPacket& packet, Duration endpoint_delay, TimePoint arrival_time);
+  bool is_long() const { return rtt_.get_base_rtt() >= DelayTailEstimator::kMinBaseRtt; }
+  /// `echo` names a new packet.
+  void update_delay_tail(const EchoHeader& echo, TimePoint arrival_time);
+  Duration compute_first_probe_timeout() const;
   void retire_packet();
   Duration add_jitter(Duration duration);
 
   Statistics& statistics_;
+  DelayTailEstimator& delay_tail_;
   std::unique_ptr<CongestionController> controller_;
   bool has_fixed_timer_;
   bool is_window_limited_ = false;
   bool has_overflow_ = false;
+  int client_count_ = 1;
+  int sender_count_ = 1;
   RttEstimator rtt_;
   std::minstd_rand jitter_source_;
 
@@ -137,6 +146,7 @@ class Path {
   RingQueue<SentItem> items_;
   std::uint64_t first_packet_number_ = 1;
   std::uint64_t last_awaited_packet_number_ = 0;
+  std::uint64_t first_probe_number_ = 0;
   std::uint64_t highest_echoed_ = 0;
   std::uint64_t highest_echoed_mask_ = 1;
   std::uint16_t open_item_count_ = 0;
@@ -151,7 +161,6 @@ class Path {
   Duration reorder_window_{};
   /// Grows with the number of clients of the server, whose probes after a short stall would prolong it.
   Duration probe_margin_{};
-  Duration max_probe_margin_{};
   TimePoint last_echo_time_;
   TimePoint echoed_send_time_;
   TimePoint departure_time_;

@@ -22,6 +22,8 @@ struct DelaySample {
   bool is_window_limited;
   /// Whether the OverflowDetector of either endpoint has seen heavy loss recently.
   bool has_overflow;
+  /// An upper estimate of the connections that share the overflowing queue.
+  int sender_count;
 };
 
 /// Sets the window and the pacing rate of one connection. This base class sets no limit.

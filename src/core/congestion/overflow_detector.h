@@ -27,7 +27,9 @@ class OverflowDetector {
     const double rate =
         static_cast<double>(byte_count_) / static_cast<double>((now - sample_start_time_).count() + 1);
     peak_rate_ = std::max(rate, has_recent_overflow() ? peak_rate_ : kMinPeakRate);
-    if (missing_count_ > kSampleCount / 12 || (has_recent_overflow() && rate > 0.7 * peak_rate_))
+    const bool has_heavy_loss = missing_count_ > kSampleCount / 12;
+    if (has_heavy_loss) renewal_end_time_ = now + kMaxRenewalDuration;
+    if (has_heavy_loss || (has_recent_overflow() && rate > 0.7 * peak_rate_ && now < renewal_end_time_))
       overflow_end_time_ = now + kOverflowDuration;
     sample_start_time_ = now;
     byte_count_ = 0;
@@ -42,8 +44,10 @@ class OverflowDetector {
   static constexpr int kSampleCount = 512;
   static constexpr std::uint64_t kMaxGap = 8;
   static constexpr Duration kOverflowDuration = std::chrono::milliseconds(500);
-  /// Rates are in bytes per nanosecond. This is 100 Mbit/s.
-  static constexpr double kMinPeakRate = 0.0125;
+  /// Rates are in bytes per nanosecond. This is 24 Mbit/s.
+  static constexpr double kMinPeakRate = 0.003;
+  /// The loss may have had another cause, and the steady rate may be the result of the verdict itself.
+  static constexpr Duration kMaxRenewalDuration = std::chrono::seconds(30);
 
   int received_count_ = 0;
   int missing_count_ = 0;
@@ -52,6 +56,7 @@ class OverflowDetector {
   TimePoint sample_start_time_;
   TimePoint last_packet_time_;
   TimePoint overflow_end_time_;
+  TimePoint renewal_end_time_;
 };
 
 }  // namespace crpc::detail

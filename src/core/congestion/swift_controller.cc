@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/congestion/base_rtt_filter.h"
 #include "core/congestion/congestion_controller.h"
 
 namespace crpc::detail {
@@ -35,13 +36,14 @@ constexpr double kMaxChange = 0.7;
 /// ignores delay. Yielding further would starve the connection, so the target rises instead.
 constexpr double kNoiseWindow = 4;
 constexpr double kNoiseDecay = 1.0 / 256;
-/// Above this round-trip time, delay is too noisy to steer a window below kNoiseWindow.
+/// Above this round-trip time, delay is too noisy to steer the smallest windows.
 constexpr double kMaxPreciseRtt = 1500;
 constexpr double kMaxQueueDelay = 2000;
-/// A queue that overflows at more than this unscaled delay is not jitter, but a slow link that cannot
-/// carry kNoiseWindow for every connection.
-constexpr double kSlowLinkDelay = 10000;
-constexpr double kSlowLinkNoiseWindow = 0.5;
+/// After a longer queue has overflowed, its senders share this many datagrams in flight equally.
+constexpr double kSharedFloor = 128;
+/// Smaller shares are paced by samples that are several round trips old, and the queue oscillates. Only
+/// loss justifies them.
+constexpr double kMinStableShare = 0.6;
 
 /// Loss counts as congestion above the first rate if a queue shows, and above the second even if not.
 constexpr double kToleratedLossWithQueue = 0.06;
@@ -50,18 +52,14 @@ constexpr double kVisibleQueueDelay = 25;
 constexpr double kLossRateGain = 1.0 / 32;
 constexpr double kLossGain = 2;
 
-/// A connection that starts behind a full queue takes that queue for the base round-trip time. After
-/// an overflow within its first samples it therefore phases its base in from zero, which drains the
-/// queue and reveals the true one.
-constexpr int kStartupSampleCount = 64;
-constexpr double kBaseRampTime = 300000;
-
 constexpr double kIdleWindow = 0.5;
 constexpr double kIdleDoublingTime = 4000;
 constexpr double kEndpointTarget = 2000;
 /// Shorter trains would cost a busy server more per call.
 constexpr double kMinEndpointWindow = 8;
 constexpr double kMaxBulkReserve = 64;
+/// Datagrams per microsecond, about 2 MB/s, that bulk keeps under any delay while no queue overflows.
+constexpr double kMinBulkRate = 0.0015;
 
 /// Swift-style control: one window for fabric delay and one for endpoint delay; the smaller applies.
 class SwiftController final : public CongestionController {
@@ -69,20 +67,13 @@ class SwiftController final : public CongestionController {
   SwiftController() { publish_limits(); }
 
   void record_delay(const DelaySample& sample, const RttEstimator& rtt) override {
-    if (startup_samples_left_ > 0 && --startup_samples_left_ > 0 && sample.has_overflow) {
-      startup_samples_left_ = 0;
-      base_ramp_start_time_ = sample.now;
+    if (base_rtt_filter_.record_sample(sample)) {
       fabric_window_ = std::min(fabric_window_, kIdleWindow);
       short_queue_rounds_ = 0;
     }
-    const bool is_ramping = sample.has_overflow && base_ramp_start_time_ != TimePoint{};
-    const double base_weight =
-        is_ramping ? std::min(1.0, to_microseconds(sample.now - base_ramp_start_time_) / kBaseRampTime) : 1;
-    const double base_rtt = base_weight * to_microseconds(rtt.get_base_rtt());
-    delay_scale_ = std::max(1.0, base_rtt / kReferenceRtt);
-    is_queue_shallow_ = sample.has_overflow && base_rtt + queue_delay_ * delay_scale_ < kMaxPreciseRtt;
-    is_link_slow_ =
-        sample.has_overflow && to_microseconds(sample.fabric_rtt - rtt.get_base_rtt()) > kSlowLinkDelay;
+    const double base_rtt = base_rtt_filter_.discount_rtt(sample, to_microseconds(rtt.get_base_rtt()));
+    update_scale_and_floor(sample, base_rtt,
+                           to_microseconds(std::min(sample.fabric_rtt, rtt.get_smoothed_rtt())));
     update_fabric_window(sample, (to_microseconds(sample.fabric_rtt) - base_rtt) / delay_scale_);
     update_endpoint_window(sample);
     publish_limits();
@@ -95,8 +86,7 @@ class SwiftController final : public CongestionController {
     const double excess = loss_rate_ - (has_queue ? kToleratedLossWithQueue : kToleratedLossWithoutQueue);
     if (lost_count == 0 || excess <= 0) return;
     short_queue_rounds_ = 0;
-    if (is_queue_shallow_ || fabric_window_ >= get_noise_window() ||
-        loss_rate_ > kToleratedLossWithoutQueue) {
+    if (fabric_window_ >= floor_window_ || loss_rate_ > kToleratedLossWithoutQueue) {
       scale_fabric_window(-std::min(kMaxChange, kLossGain * excess) * get_round_fraction(lost_count));
       publish_limits();
     }
@@ -113,15 +103,32 @@ class SwiftController final : public CongestionController {
   }
 
  private:
+  void update_scale_and_floor(const DelaySample& sample, double base_rtt, double current_rtt) {
+    delay_scale_ = std::max(1.0, base_rtt / kReferenceRtt);
+    min_bulk_window_ = sample.has_overflow ? 0 : kMinBulkRate * current_rtt;
+    if (!sample.has_overflow) {
+      // A longer path needs a larger window for the same rate.
+      floor_window_ = kNoiseWindow * delay_scale_;
+    } else if (current_rtt < kMaxPreciseRtt) {
+      floor_window_ = 0;
+    } else {
+      delay_scale_ = std::max(delay_scale_, current_rtt / kMaxPreciseRtt);
+      const double min_share = kMinStableShare / (1 + loss_rate_ / kToleratedLossWithQueue);
+      const double share = std::clamp(kSharedFloor / sample.sender_count, min_share, kNoiseWindow);
+      // A share below one datagram takes effect through pacing.
+      floor_window_ = share >= 1 ? share : share * kPacingPeriod * delay_scale_ / current_rtt;
+      fabric_window_ = std::max(fabric_window_, floor_window_);
+    }
+  }
+
   void update_fabric_window(const DelaySample& sample, double measured_delay) {
     queue_delay_ += (std::clamp(measured_delay, 1e-3, kMaxQueueDelay) - queue_delay_) / 4;
     const double round_fraction = get_round_fraction(sample.echoed_count);
-    noise_ = is_queue_shallow_ || noise_ < 1 ? 0 : noise_ * (1 - kNoiseDecay * round_fraction);
+    noise_ = sample.has_overflow || noise_ < 1 ? 0 : noise_ * (1 - kNoiseDecay * round_fraction);
     const double target = kBaseTarget + kFlowScaling / std::sqrt(fabric_window_);
-    // A longer path needs a larger window for the same rate.
-    const double noise_window = get_noise_window() * (sample.has_overflow ? 1 : delay_scale_);
-    const bool is_delay_noise = !is_queue_shallow_ && fabric_window_ < noise_window;
-    if (is_delay_noise && fabric_window_ > kPacedWindow && loss_rate_ < kToleratedLossWithQueue) {
+    const bool is_delay_noise = fabric_window_ < floor_window_;
+    if (is_delay_noise && !sample.has_overflow && fabric_window_ > kPacedWindow &&
+        loss_rate_ < kToleratedLossWithQueue) {
       noise_ = std::max(noise_, 2 * (queue_delay_ - kBaseTarget / 2));
     }
 
@@ -154,8 +161,6 @@ class SwiftController final : public CongestionController {
     }
   }
 
-  double get_noise_window() const { return is_link_slow_ ? kSlowLinkNoiseWindow : kNoiseWindow; }
-
   /// Returns the part of a round trip that `datagram_count` stands for.
   double get_round_fraction(double datagram_count) const {
     return std::min(1.0, datagram_count / fabric_window_);
@@ -170,10 +175,11 @@ class SwiftController final : public CongestionController {
     window_bytes_ = static_cast<std::size_t>(window * kDatagramBytes);
     // A quarter of the smallest endpoint window would starve bulk, although a full train costs the server
     // little.
-    const bool has_reserve = endpoint_window_ < fabric_window_ / 2 && loss_rate_ < kToleratedLossWithQueue;
-    bulk_reserve_bytes_ =
-        has_reserve ? static_cast<std::size_t>(std::min(fabric_window_ / 2, kMaxBulkReserve) * kDatagramBytes)
-                    : 0;
+    const double endpoint_reserve =
+        endpoint_window_ < fabric_window_ / 2 ? std::min(fabric_window_ / 2, kMaxBulkReserve) : 0;
+    const double reserve =
+        loss_rate_ < kToleratedLossWithQueue ? std::max(endpoint_reserve, min_bulk_window_) : 0;
+    bulk_reserve_bytes_ = static_cast<std::size_t>(reserve * kDatagramBytes);
     // A busy server pays per datagram, however short.
     min_cost_bytes_ =
         endpoint_window_ < 4 * kMinEndpointWindow ? static_cast<std::size_t>(kDatagramBytes) : 0;
@@ -185,15 +191,15 @@ class SwiftController final : public CongestionController {
   double endpoint_window_ = kMaxWindow;
   /// Starts high, so that a new connection doubles its window each round trip.
   double short_queue_rounds_ = kShortQueueRounds + kMaxChange / kAcceleration;
-  int startup_samples_left_ = kStartupSampleCount;
-  TimePoint base_ramp_start_time_;
+  BaseRttFilter base_rtt_filter_{kMaxPreciseRtt};
   double delay_scale_ = 1;
   double queue_delay_ = 0;
   /// The part of the delay that does not count as queue.
   double noise_ = 0;
   double loss_rate_ = 0;
-  bool is_queue_shallow_ = false;
-  bool is_link_slow_ = false;
+  /// Below this, neither delay nor moderate loss shrinks the fabric window.
+  double floor_window_ = kNoiseWindow;
+  double min_bulk_window_ = 0;
   TimePoint endpoint_decrease_time_;
 };
 
