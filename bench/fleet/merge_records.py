@@ -71,7 +71,7 @@ def summarize_servers(servers: list[list[ServerSample]], start: float, end: floa
         "server CPU": f"{total.cpu_seconds / total.unix_seconds:.0%}",
         "server machine CPU": f"{compute_ratio(total.machine_busy_ticks, total.machine_total_ticks):.0%}",
         "server MB": f"{max(sample.rss_bytes for sample in last_samples) / 1e6:.0f}",
-        "sessions": f"{max(sample.session_count for sample in last_samples):,.0f}",
+        "fewest sessions": f"{min(sample.session_count for sample in last_samples):,.0f}",
     }
 
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs `crpc-ledger load` and appends its results, without the per-server lists, as one line of JSON."""
+"""Runs a load generator and appends its results, without the per-server lists, as one line of JSON."""
 
 import argparse
 import json
@@ -18,16 +18,17 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path, help="receives client.jsonl")
     parser.add_argument("trial", help="a name that all clients of one measurement share")
-    parser.add_argument("command", nargs=argparse.REMAINDER, help="crpc-ledger load with its flags")
+    parser.add_argument("command", nargs=argparse.REMAINDER, help="crpc-ledger load or bench-udp-echo load")
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     client = subprocess.run([*arguments.command, "--json", "--quiet"], stdout=subprocess.PIPE, text=True)
     if client.stdout:
         results = json.loads(client.stdout)
+        counters = results.get("counters", dict.fromkeys(COUNTER_NAMES, 0))
         record = {"trial": arguments.trial,
                   "start_unix_seconds": results["start_ns"] / 1e9 + time.time() - time.monotonic(),
                   **{name: results[name] for name in RESULT_NAMES},
-                  **{name: results["counters"][name] for name in COUNTER_NAMES}}
+                  **{name: counters[name] for name in COUNTER_NAMES}}
         with (arguments.output_directory / "client.jsonl").open("a") as output:
             print(json.dumps(record), file=output)
     return client.returncode
