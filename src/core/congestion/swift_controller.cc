@@ -43,7 +43,7 @@ constexpr double kMaxQueueDelay = 2000;
 constexpr double kSharedFloor = 128;
 /// Smaller shares are paced by samples that are several round trips old, and the queue oscillates. Only
 /// loss justifies them.
-constexpr double kMinStableShare = 0;
+constexpr double kMinStableShare = 0.6;
 
 /// Loss counts as congestion above the first rate if a queue shows, and above the second even if not.
 constexpr double kToleratedLossWithQueue = 0.06;
