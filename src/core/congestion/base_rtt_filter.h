@@ -25,10 +25,10 @@ class BaseRttFilter {
     return true;
   }
 
-  double discount_rtt(const DelaySample& sample, double measured_rtt, double loss_rate) const {
+  double discount_rtt(const DelaySample& sample, double measured_rtt) const {
     if (!has_overflow_) return measured_rtt;
     // Many senders hold a queue even at their smallest windows, so draining cannot reveal the base.
-    if (!is_confirmed_ && loss_rate < 0.12 && sample.sender_count >= kMinSenderCount)
+    if (!is_confirmed_ && sample.sender_count >= kMinSenderCount)
       measured_rtt = std::min(measured_rtt, max_shared_rtt_);
     return measured_rtt * std::min(1.0, to_microseconds(sample.now - ramp_start_time_) / kRampTime);
   }

@@ -71,8 +71,7 @@ class SwiftController final : public CongestionController {
       fabric_window_ = std::min(fabric_window_, kIdleWindow);
       short_queue_rounds_ = 0;
     }
-    const double base_rtt =
-        base_rtt_filter_.discount_rtt(sample, to_microseconds(rtt.get_base_rtt()), loss_rate_);
+    const double base_rtt = base_rtt_filter_.discount_rtt(sample, to_microseconds(rtt.get_base_rtt()));
     update_scale_and_floor(sample, base_rtt,
                            to_microseconds(std::min(sample.fabric_rtt, rtt.get_smoothed_rtt())));
     update_fabric_window(sample, (to_microseconds(sample.fabric_rtt) - base_rtt) / delay_scale_);
