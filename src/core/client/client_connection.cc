@@ -167,8 +167,7 @@ bool ClientConnection::is_silent() const { return link_->path.get_probe_count() 
 // A server that asks for batching has little spare time, and back-to-back bulk trains would queue ahead
 // of the small calls of every other client.
 TimePoint ClientConnection::get_bulk_time() const {
-  return std::max(link_->path.get_departure_time(),
-                  last_bulk_time_ + std::max(batch_delay_, link_->path.get_bulk_gap()));
+  return std::max(link_->path.get_departure_time(), last_bulk_time_ + batch_delay_);
 }
 
 bool ClientConnection::needs_validation(TimePoint now) const {

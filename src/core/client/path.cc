@@ -49,7 +49,6 @@ void Path::record_packet(TrafficClass traffic_class, std::size_t cost_bytes, Tim
                       std::exchange(open_item_count_, 0), traffic_class, false});
   in_flight_bytes_[static_cast<std::size_t>(traffic_class)] += cost_bytes;
   if (traffic_class == TrafficClass::kBulk) shared_bulk_bytes_ -= std::min(shared_bulk_bytes_, cost_bytes);
-  if (traffic_class == TrafficClass::kBulk) stalled_bulk_bytes_ -= std::min(stalled_bulk_bytes_, cost_bytes);
   // The server does not answer an empty probe that its reply has overtaken.
   if (cost_bytes > 0) last_awaited_packet_number_ = first_packet_number_ + packets_.size() - 1;
   is_window_limited_ |= 2 * get_bytes_in_flight() >= get_window_bytes();
@@ -151,8 +150,6 @@ void Path::record_rtt_sample(const SentPacket& packet, Duration endpoint_delay, 
   endpoint_delay = std::min(endpoint_delay, kMaxDelaySample);
   rtt = fabric_rtt + endpoint_delay;
   rtt_.record_sample(rtt, fabric_rtt, arrival_time);
-  if (fabric_rtt > std::chrono::milliseconds(5) + 4 * rtt_.get_base_rtt())
-    stalled_bulk_bytes_ = std::size_t{16} << 20;
   controller_->record_delay(
       {.send_time = packet.send_time,
        .now = arrival_time,

@@ -100,10 +100,6 @@ class Path {
   /// Returns the bytes that `traffic_class` may put in flight. Each class keeps a quarter of the window.
   std::size_t get_free_window(TrafficClass traffic_class) const;
   std::size_t get_bulk_window() const;
-  /// Returns the least time between bulk trains.
-  Duration get_bulk_gap() const {
-    return shared_bulk_bytes_ > 0 && stalled_bulk_bytes_ > 0 ? 4 * rtt_.get_base_rtt() : Duration::zero();
-  }
   std::size_t get_bytes_in_flight() const { return in_flight_bytes_[0] + in_flight_bytes_[1]; }
   std::size_t get_window_bytes() const { return controller_->get_window_bytes(); }
   bool is_pacing() const { return controller_->is_pacing(); }
@@ -160,8 +156,6 @@ class Path {
   std::array<std::size_t, 2> in_flight_bytes_{};
   std::size_t unsampled_bytes_ = 0;
   std::size_t shared_bulk_bytes_ = 0;
-  /// The bulk bytes for which the latest stall of the path still counts.
-  std::size_t stalled_bulk_bytes_ = 0;
   std::size_t pulled_fragment_count_ = 0;
 
   Duration reorder_window_{};
