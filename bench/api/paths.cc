@@ -63,7 +63,6 @@ std::vector<Case> list_cases() {
       cases.push_back({.uses_client = true, .style = Style::kRing, .depth = depth, .message_bytes = bytes});
     }
   }
-  if (getenv("MORE")) for (unsigned depth : {8, 16, 32, 64, 128, 256}) for (std::size_t bytes : {33, 513, 1501, 2001, 3001}) cases.push_back({.depth = depth, .message_bytes = bytes});
   return cases;
 }
 

@@ -1,4 +1,3 @@
-#include "util/experiment.h"
 #include "crpc/buffer.h"
 
 #include <fmt/core.h>
@@ -37,7 +36,7 @@ Buffer Buffer::copy_from(ByteView bytes) {
 }
 
 void Buffer::release_reference() noexcept {
-  if (!(SWITCH(UNIQUE, 0) && header_->reference_count.load(std::memory_order_acquire) == 1) && header_->reference_count.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
+  if (header_->reference_count.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
   get_shared_pool().free_block(header_, sizeof(Header) + header_->size);
 }
 

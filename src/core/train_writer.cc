@@ -1,4 +1,3 @@
-#include "util/experiment.h"
 #include "core/train_writer.h"
 
 #include <algorithm>
@@ -65,7 +64,7 @@ std::uint64_t TrainWriter::end_train(TimePoint now) {
     std::byte* plaintext = plaintext_.get() + index * channel_->max_plaintext_bytes;
     const std::size_t size = index == last_index ? last_size : common_size;
     std::fill(plaintext + plaintext_sizes_[index], plaintext + size, std::byte{0});
-    const ByteView prefetched = get_fragment(SWITCH(SOURCE, 1) ? prefetch_range_ : ByteView{}, index, common_size);
+    const ByteView prefetched = get_fragment(prefetch_range_, index, common_size);
     for (std::size_t offset = 0; offset < prefetched.size(); offset += 64)
       __builtin_prefetch(&prefetched[offset], 0, 2);
     const std::uint64_t packet_number = channel_->next_packet_number++;
@@ -75,7 +74,6 @@ std::uint64_t TrainWriter::end_train(TimePoint now) {
     protector_.seal_packet(channel_->keys, packet_number, get_layout_bytes(*header), {plaintext, size},
                            output + sizeof(DataHeader));
   }
-  if (type_ == DatagramType::kClientData) COUNT("client", datagram_count_) else COUNT("server", datagram_count_)
   statistics_.datagrams_sent += datagram_count_;
 
   const std::uint64_t suffix = get_datagram_suffix({train, train_bytes});

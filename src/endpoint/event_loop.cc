@@ -1,4 +1,3 @@
-#include "util/experiment.h"
 #include "endpoint/event_loop.h"
 
 #include <fmt/core.h>
@@ -21,14 +20,6 @@ thread_local Endpoint* current_endpoint = nullptr;
 class SteadyClock final : public Clock {
  public:
   TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
-  TimePoint get_recent_time() const override {
-    if (!SWITCH(TSC, 1)) return get_time();
-    const std::uint64_t ticks = SWITCH(TSC, 1) == 2 ? (fake_ticks_ += 256) : __builtin_ia32_rdtsc();
-    if (ticks - ticks_ > 4096) ticks_ = ticks, time_ = get_time();
-    return time_;
-  }
-  mutable std::uint64_t ticks_ = 0, fake_ticks_ = 1 << 20;
-  mutable TimePoint time_;
 };
 
 void log_to_standard_error(LogLevel level, std::string_view message) {
@@ -116,7 +107,6 @@ bool EventLoop::poll_once() {
   waker_->prepare_poll();
   TimePoint now = context_.clock->get_time();
   const TimePoint start_time = now;
-  recorder_.record_count(now.time_since_epoch().count(), statistics_->calls_succeeded, statistics_->fragments_transferred - statistics_->fragment_retransmissions);
   bool has_work = receive_datagrams(now);
   if (tasks_.get_next_deadline() <= now) {
     if (server_) server_->end_reply();
@@ -159,11 +149,6 @@ bool EventLoop::receive_datagrams(TimePoint now) {
       dispatch_datagram(datagram, train, now);
     }
     receive_horizon_ = std::max(receive_horizon_, train.arrival_time);
-    if (SWITCH(FLUSH, 0) && train.bytes.size() >= 16384) {
-      if (server_) server_->end_reply();
-      if (SWITCH(FLUSH, 0) > 1) client_.run_pending_work(receive_horizon_, context_.clock->get_time());
-      context_.writer.flush_trains();
-    }
   }
   return true;
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "util/experiment.h"
 #include <atomic>
 #include <memory>
 
@@ -61,7 +60,6 @@ class EventLoop {
   /// Whether the previous idle period was short enough to spin through.
   bool is_spinning_useful_ = false;
   bool is_polling_ = false;
-  PhaseRecorder recorder_;
   std::atomic<bool> is_stop_requested_{false};
 };
 

@@ -1,4 +1,3 @@
-#include "util/experiment.h"
 #include "transport/udp_receiver.h"
 
 #include <fmt/format.h>
@@ -76,7 +75,6 @@ std::span<const ReceivedTrain> UdpReceiver::receive_trains(TimePoint now) {
   const std::size_t fitting_count =
       kTargetBatchBytes * message_count / std::max(batch_bytes, kTargetBatchBytes / 2);
   batch_limit_ = std::clamp(fitting_count, kMinBatchMessages, kMaxBatchMessages);
-  if (SWITCH(SINGLE, 0) && batch_bytes >= message_count * SWITCH(SINGLE, 0)) batch_limit_ = 1;
   return {trains_.data(), message_count};
 }
 

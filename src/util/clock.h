@@ -9,7 +9,6 @@ class Clock {
  public:
   virtual ~Clock() = default;
   virtual TimePoint get_time() const = 0;
-  virtual TimePoint get_recent_time() const { return get_time(); }
 };
 
 /// Returns `time + duration`, or TimePoint::max() if that overflows.

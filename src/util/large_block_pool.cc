@@ -1,7 +1,5 @@
-#include "util/experiment.h"
 #include "util/large_block_pool.h"
 
-#include <sys/mman.h>
 #include <algorithm>
 #include <bit>
 #include <new>
@@ -45,7 +43,6 @@ void* LargeBlockPool::allocate_block(std::size_t size) {
     return prefix + 1;
   }
   void* storage = ::operator new(sizeof(Prefix) + kHeaderBytes + (kFirstClassBytes << (2 * class_index)));
-  if (SWITCH(HUGE, 0) && class_index >= 3) madvise(reinterpret_cast<void*>(reinterpret_cast<std::size_t>(storage) & ~4095UL), kFirstClassBytes << (2 * class_index), MADV_HUGEPAGE);
   return new (storage) Prefix{nullptr, size} + 1;
 }
 

@@ -1,4 +1,3 @@
-#include "util/experiment.h"
 #include "core/client/call_exchange.h"
 
 #include <algorithm>
@@ -135,9 +134,9 @@ void CallExchange::start_pull(Call& call, std::size_t message_bytes) {
   const auto early_count = std::min<std::uint32_t>(std::exchange(call.early_pull_count, 0), pull_count);
   start_transfer(call, CallState::kPulling, {1, pull_count});
   call.transfer->response.emplace(message_bytes, channel_.get_fragment_bytes());
-  if (pull_count <= kShortTransferFragments || SWITCH(EARLY, 0)) {
+  if (pull_count <= kShortTransferFragments) {
     predicted_method_ = call.method;
-    predicted_pull_count_ = std::min(pull_count, kShortTransferFragments);
+    predicted_pull_count_ = pull_count;
   }
   if (early_count == 0) return;
   FragmentScheduler& scheduler = call.transfer->scheduler;

@@ -67,7 +67,7 @@ const Call& CallTable::create_call(ClientSession& session, CallId id, const Subm
     call.extras = context_.pool.create_object<CallExtras>(options.on_resolution, options.record_timing);
   }
   call.submit_time =
-      submission.submit_time != TimePoint{} ? submission.submit_time : context_.clock->get_recent_time();
+      submission.submit_time != TimePoint{} ? submission.submit_time : context_.clock->get_time();
   const Duration timeout = std::max(options.timeout, Duration::zero());
   call.deadline = std::clamp(options.deadline, call.submit_time, add_saturating(call.submit_time, timeout));
   deadlines_.insert_call(call);
@@ -223,7 +223,7 @@ inline void CallTable::destroy_call(Call& call) {
   release_session(session);
 }
 
-void CallTable::finish_call(Call& call, Completion&& completion, TimePoint now) {
+void CallTable::finish_call(Call& call, Completion completion, TimePoint now) {
   detach_call(call);
   report_outcome(call, completion, now);
   destroy_call(call);
@@ -246,7 +246,7 @@ void CallTable::fail_queued_calls(Peer& peer, Status status, const ErrorText& er
 bool CallTable::abandon_call(Call& call, Status status, const ErrorText& error, TimePoint now) {
   Completion completion{.status = status, .execution = infer_execution(call), .error = error};
   if (completion.execution == Execution::kNotExecuted) {
-    finish_call(call, Completion(completion), now);
+    finish_call(call, completion, now);
     return false;
   }
   if (completion.execution == Execution::kExecuted && call.extras != nullptr)

@@ -1,4 +1,3 @@
-#include "util/experiment.h"
 #include "core/client/client_connection.h"
 
 #include <fmt/core.h>
@@ -168,7 +167,7 @@ bool ClientConnection::is_silent() const { return link_->path.get_probe_count() 
 // A server that asks for batching has little spare time, and back-to-back bulk trains would queue ahead
 // of the small calls of every other client.
 TimePoint ClientConnection::get_bulk_time() const {
-  return std::max(link_->path.get_departure_time(), last_bulk_time_ + batch_delay_ * SWITCH(GAP, 1));
+  return std::max(link_->path.get_departure_time(), last_bulk_time_ + batch_delay_);
 }
 
 bool ClientConnection::needs_validation(TimePoint now) const {
@@ -291,7 +290,6 @@ const Transfer* ClientConnection::find_sendable_transfer(TimePoint now) const {
 void ClientConnection::send_bulk_train(std::size_t max_pull_bytes, TimePoint now) {
   paced_small_train_count_ = 0;
   last_bulk_time_ = now;
-  COUNT("delay/5us", batch_delay_.count() / 5000) COUNT("window/32K", link_->path.get_window_bytes() >> 15)
   link_->builder.send_bulk_train(max_pull_bytes, now);
 }
 

@@ -1,4 +1,3 @@
-#include "util/experiment.h"
 #include "core/client/datagram_builder.h"
 
 #include <algorithm>
@@ -81,7 +80,6 @@ bool DatagramBuilder::send_small_train(bool admits_calls, TimePoint now) {
   // Overdue releases go first, or a full window would postpone them for ever.
   if (now >= exchange_.release_time) write_releases();
   if (write_resend_queue() && admits_calls) write_queued_calls();
-  if (SWITCH(RELEASE, 1) && writer_.get_used_bytes() == 0) return false;
   write_releases();
   if (writer_.get_used_bytes() == 0) return false;
   end_train();
@@ -101,11 +99,10 @@ bool DatagramBuilder::write_resend_queue() {
 }
 
 void DatagramBuilder::write_queued_calls() {
-  const std::uint64_t end_sequence = last_sequence_ + (peer_.call_count + SWITCH(PARTS, 2) - 1) / SWITCH(PARTS, 2);
   while (!peer_.ready_sessions.empty()) {
     ClientSession& session = peer_.ready_sessions.front();
     for (std::uint32_t count = 0; count < kCallsPerSessionTurn && is_linked<ReadyTag>(session); ++count) {
-      if (last_sequence_ >= end_sequence || !admit_call(*session.get_ready_call())) {
+      if (!admit_call(*session.get_ready_call())) {
         if (count > 0) peer_.rotate_ready_sessions(session);
         return;
       }
@@ -230,10 +227,10 @@ bool DatagramBuilder::write_repetition(Call& call) {
   return true;
 }
 
-bool DatagramBuilder::reserve_fragments(Call& call, std::size_t fragment_bytes) {
+bool DatagramBuilder::reserve_fragments(Call& call) {
   return reserve_call_frame(*call.session, call.state == CallState::kPulling
                                                ? kFrameBytes<PullFrame>
-                                               : kFrameBytes<FragmentFrame> + fragment_bytes);
+                                               : kFrameBytes<FragmentFrame> + channel_.get_fragment_bytes());
 }
 
 void DatagramBuilder::write_fragment(const Call& call, std::uint32_t index) {
@@ -268,7 +265,6 @@ void DatagramBuilder::send_bulk_train(std::size_t max_pull_bytes, TimePoint now)
   const std::size_t train_bytes = std::min(window_bytes_, path_.get_bulk_window() / 2);
   auto fragment_budget = std::min(static_cast<std::uint32_t>(writer_.get_max_datagram_count()),
                                   count_fragments(train_bytes, fragment_bytes));
-  if (SWITCH(FIRST, 0) && path_.get_bytes_in_flight() == 0) fragment_budget = std::min<std::uint32_t>(fragment_budget, SWITCH(FIRST, 0));
   auto pull_budget = count_fragments(max_pull_bytes, fragment_bytes);
 
   auto& transfers = exchange_.transfers;
@@ -282,11 +278,6 @@ void DatagramBuilder::send_bulk_train(std::size_t max_pull_bytes, TimePoint now)
   for (Transfer& transfer : transfers) {
     if (!write_transfer(transfer, fragment_budget, pull_budget)) break;
   }
-  for (Transfer* transfer : tails_) {
-    std::uint32_t tail_budget = 1;
-    write_transfer(*transfer, tail_budget, pull_budget);
-  }
-  tails_.clear();
   if (writer_.get_used_bytes() > 0) end_train();
 }
 
@@ -294,22 +285,13 @@ bool DatagramBuilder::write_transfer(Transfer& transfer, std::uint32_t& fragment
                                      std::uint32_t& pull_budget) {
   Call& call = transfer.call;
   const bool is_pull = call.state == CallState::kPulling;
-  for (bool is_first = true; fragment_budget > 0; is_first = false) {
+  while (fragment_budget > 0) {
     const std::uint32_t max_count =
         std::min({count_sendable_fragments(transfer), fragment_budget, is_pull ? pull_budget : 1U});
     if (max_count == 0) return true;
+    if (!reserve_fragments(call)) return false;
     const bool is_last_new_fragment =
         !is_pull && transfer.scheduler.get_unsent_count() == 1 && transfer.scheduler.get_lost_count() == 0;
-    std::size_t fragment_bytes = channel_.get_fragment_bytes();
-    if (SWITCH(TAILS, 1) && is_last_new_fragment && 2 * ((call.request_bytes - 1) % fragment_bytes + 40) < fragment_bytes) {
-      fragment_bytes = call.request_bytes % fragment_bytes + kFrameBytes<PullFrame>;
-      if (!is_first) {
-        tails_.push_back(&transfer);
-        fragment_budget -= std::min(fragment_budget, 1 + exchange_.predict_pull_count(call.method));
-        return true;
-      }
-    }
-    if (!reserve_fragments(call, fragment_bytes)) return false;
     const FragmentRange range = transfer.scheduler.take_fragments(max_count);
     calls_.set_fragments_in_flight(call, transfer.scheduler.get_outstanding_count());
     if (is_pull) {

@@ -58,7 +58,7 @@ class DatagramBuilder {
   void write_request(const Call& call);
   /// Writes the request, POLL or CANCEL that the state of `call` asks for.
   bool write_repetition(Call& call);
-  bool reserve_fragments(Call& call, std::size_t fragment_bytes);
+  bool reserve_fragments(Call& call);
   void write_fragment(const Call& call, std::uint32_t index);
   void write_pull(const Call& call, FragmentRange range);
   bool write_transfer(Transfer& transfer, std::uint32_t& fragment_budget, std::uint32_t& pull_budget);
@@ -82,7 +82,6 @@ class DatagramBuilder {
   TimePoint now_;
   TrafficClass traffic_class_ = TrafficClass::kSmall;
   std::size_t window_bytes_ = 0;
-  std::vector<Transfer*> tails_;
   // Of the open datagram.
   std::size_t answer_bytes_ = 0;
   bool has_new_call_ = false;

@@ -1,4 +1,3 @@
-#include "util/experiment.h"
 #include "core/client/path.h"
 
 #include <bit>
@@ -193,7 +192,7 @@ bool Path::is_reset_current(const Reset& reset) const {
 }
 
 std::size_t Path::get_bulk_window() const {
-  const std::size_t queue_bytes = shared_bulk_bytes_ > 0 ? kBulkQueueBytesBesideSmallCalls : 62000 * SWITCH(TRAINS, 3);
+  const std::size_t queue_bytes = shared_bulk_bytes_ > 0 ? kBulkQueueBytesBesideSmallCalls : kBulkQueueBytes;
   const auto base_rtt_ns = static_cast<std::size_t>(rtt_.get_base_rtt().count());
   return std::min(std::max(get_window_bytes(), controller_->get_bulk_reserve_bytes()),
                   queue_bytes + kBulkBytesPerNanosecond * base_rtt_ns);

@@ -1,4 +1,3 @@
-#include "util/experiment.h"
 #include "core/server/call_dispatcher.h"
 
 #include <fmt/core.h>
@@ -118,9 +117,6 @@ bool CallDispatcher::handle_frames(ByteView frames, TimePoint arrival_time, Time
   InlineCall call(*this);
   inline_call_ = &call;
   decode_client_frames(frames, [this](const auto& frame) { handle_frame(frame); });
-  executed_sequence_ = 0;
-  for (const PullFrame& pull : tail_pulls_) handle_frame(pull);
-  tail_pulls_.clear();
   inline_call_ = nullptr;
   return !is_closed_;
 }
@@ -271,12 +267,8 @@ void CallDispatcher::handle_frame(const PullFrame& frame) {
     ++statistics_.datagrams_malformed;
     return;
   }
-  FragmentRange range{frame.first_fragment, frame.fragment_count};
-  if (SWITCH(TAILS, 1) && frame.key.sequence == executed_sequence_ && range.count > 0) {
-    --pulled_fragment_count_;
-    tail_pulls_.push_back({frame.key, range.first + --range.count, 1});
-  }
-  replies_.write_fragments(frame.key, *record->get_body<Buffer>(), range);
+  replies_.write_fragments(frame.key, *record->get_body<Buffer>(),
+                           {frame.first_fragment, frame.fragment_count});
 }
 
 void CallDispatcher::handle_frame(const PollFrame& frame) {
@@ -355,7 +347,6 @@ CallRecord& CallDispatcher::cache_failure(Slot& slot, const CallKey& key, const 
 
 CallRecord& CallDispatcher::cache_large_response(Slot& slot, const CallKey& key, const Reply& reply) {
   admitted_call_count_ = 0;
-  executed_sequence_ = key.sequence;
   const std::size_t response_bytes = reply.payload.size();
   const auto discard_response = [&](Status status, std::string_view limit_name,
                                     std::size_t limit) -> CallRecord& {

@@ -83,8 +83,6 @@ class CallDispatcher {
   TimePoint arrival_time_;
   TimePoint now_;
   std::uint32_t pulled_fragment_count_ = 0;
-  std::uint64_t executed_sequence_ = 0;
-  std::vector<PullFrame> tail_pulls_;
   bool is_closed_ = false;
   InlineCall* inline_call_ = nullptr;
   /// The session of the previous frame, or null.

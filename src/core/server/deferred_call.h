@@ -26,15 +26,17 @@ class ReplyMailbox {
   bool has_calls() const { return head_.load() != nullptr; }
   /// Appends the answered calls to `calls`.
   void take_calls(std::vector<DeferredCall*>& calls);
-  /// Frees the calls in the mailbox and every call pushed later. Only push_call and get_time may follow.
+  /// Frees the calls in the mailbox and every call pushed later.
   void close_mailbox();
   TimePoint get_time() const { return clock_->get_time(); }
 
  private:
+  void free_calls();
+
   std::shared_ptr<const Clock> clock_;
   std::function<void()> wake_endpoint_;
-  /// The latest DeferredCall, null, or `this` once the mailbox is closed.
-  alignas(64) std::atomic<void*> head_{nullptr};
+  std::atomic<bool> is_closed_{false};
+  std::atomic<DeferredCall*> head_{nullptr};
 };
 
 /// A call that was moved out of its handler. The application owns it until it answers; then the endpoint
@@ -72,10 +74,10 @@ class DeferredCall final : public CallContext {
   DeferredCall() = default;
   /// Copies `bytes` to the trailing bytes, or else makes `destination` hold them. Returns the new view.
   ByteView retain_bytes(ByteView bytes, const Buffer* storage, Buffer& destination);
+  void return_to_endpoint();
 
   std::shared_ptr<ReplyMailbox> mailbox_;
   DeferredCall* next_ = nullptr;
-  DeferredCall* earlier_call_ = nullptr;
   Address peer_address_;
   Buffer request_storage_;
   Buffer reply_storage_;

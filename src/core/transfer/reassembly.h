@@ -1,6 +1,5 @@
 #pragma once
 
-#include "util/experiment.h"
 #include <vector>
 
 #include "core/transfer/fragments.h"
@@ -28,11 +27,6 @@ class Reassembly {
     }
     if (!is_stored_[index]) {
       std::copy(payload.begin(), payload.end(), message_.data() + index * fragment_bytes_);
-      if (const long distance = SWITCH(AHEAD, 3)) {
-        const bool is_exclusive = SWITCH(EXCLUSIVE, 0);
-        const ByteView next = get_fragment(message_.get_view(), index + distance, fragment_bytes_);
-        for (std::size_t offset = 0; offset < next.size(); offset += 64) if (is_exclusive) asm volatile("prefetchw %0" : : "m"(next[offset])); else __builtin_prefetch(&next[offset], 1);
-      }
       is_stored_[index] = true;
       --missing_count_;
     }
