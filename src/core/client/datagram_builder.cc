@@ -80,8 +80,10 @@ bool DatagramBuilder::send_small_train(bool admits_calls, TimePoint now) {
   // Overdue releases go first, or a full window would postpone them for ever.
   if (now >= exchange_.release_time) write_releases();
   if (write_resend_queue() && admits_calls) write_queued_calls();
-  write_releases();
+  // Releases that are not due start no train. The first fragment of a request that was just admitted
+  // usually implies them.
   if (writer_.get_used_bytes() == 0) return false;
+  write_releases();
   end_train();
   return true;
 }
