@@ -16,4 +16,16 @@ template <class Object>
   __builtin_prefetch(bytes + sizeof(Object) - 1);
 }
 
+/// Starts to take ownership of the cache lines at `address` and every 64 bytes of the `byte_count` after it.
+[[gnu::always_inline]] inline void prefetch_for_write(const void* address, std::size_t byte_count) {
+  for (std::size_t offset = 0; offset < byte_count; offset += kCacheLineBytes) {
+    const std::byte* line = static_cast<const std::byte*>(address) + offset;
+#ifdef __x86_64__
+    asm volatile("prefetchw (%0)" : : "r"(line));  // Without -mprfchw the builtin only reads.
+#else
+    __builtin_prefetch(line, 1);
+#endif
+  }
+}
+
 }  // namespace crpc::detail

@@ -4,6 +4,7 @@
 
 #include "core/transfer/fragments.h"
 #include "crpc/buffer.h"
+#include "util/prefetch.h"
 #include "wire/frames.h"
 
 namespace crpc::detail {
@@ -27,6 +28,9 @@ class Reassembly {
     }
     if (!is_stored_[index]) {
       std::copy(payload.begin(), payload.end(), message_.data() + index * fragment_bytes_);
+      const ByteView later_fragment =
+          get_fragment(message_.get_view(), index + kPrefetchDistance, fragment_bytes_);
+      prefetch_for_write(later_fragment.data(), later_fragment.size());
       is_stored_[index] = true;
       --missing_count_;
     }
@@ -40,6 +44,9 @@ class Reassembly {
   Buffer share_message() const { return message_; }
 
  private:
+  /// In fragments. Decrypting them overlaps the cache misses of a message that exceeds the cache.
+  static constexpr std::size_t kPrefetchDistance = 3;
+
   Buffer message_;
   std::size_t fragment_bytes_;
   std::size_t missing_count_;
