@@ -29,6 +29,9 @@ enum class CallState : std::uint8_t {
   kPulling,    ///< Response fragments are moving.
 };
 
+/// A transfer of at most this many fragments overtakes longer ones of its priority.
+inline constexpr std::uint32_t kShortTransferFragments = 16;
+
 /// A large request that is being pushed, or a large response that is being pulled.
 struct Transfer : ListHook<TransferTag> {
   Transfer(Call& owner, FragmentRange fragments) : call(owner), scheduler(fragments) {}

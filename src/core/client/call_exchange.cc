@@ -13,8 +13,6 @@ constexpr Duration kLargeReleaseDelay = std::chrono::milliseconds(1);
 /// This many releases fill a datagram, so they need not wait for a call.
 constexpr std::size_t kFullReleaseCount = 140;
 constexpr Duration kMaxPollInterval = std::chrono::milliseconds(10);
-/// A transfer of at most this many fragments overtakes longer ones of its priority.
-constexpr std::uint32_t kShortTransferFragments = 16;
 
 }  // namespace
 

@@ -24,6 +24,22 @@ std::uint32_t count_sendable_fragments(const Transfer& transfer) {
                   own_credit_count + transfer.call.session->get_free_shared_credits());
 }
 
+/// True if the only fragment that `transfer` has waiting is the tail, or last fragment, of a request.
+bool is_tail_next(const Transfer& transfer) {
+  return transfer.scheduler.get_unsent_count() == 1 && transfer.scheduler.get_lost_count() == 0 &&
+         transfer.call.state == CallState::kPushing;
+}
+
+std::size_t get_tail_bytes(const Call& call, std::size_t fragment_bytes) {
+  return (call.request_bytes - 1) % fragment_bytes + 1;
+}
+
+/// True if padding the tail to a full datagram would add much to the size of the request.
+bool is_tail_packable(const Call& call, std::size_t fragment_bytes) {
+  return call.request_bytes <= kShortTransferFragments * fragment_bytes &&
+         2 * get_tail_bytes(call, fragment_bytes) < fragment_bytes;
+}
+
 }  // namespace
 
 void DatagramBuilder::begin_train(TrafficClass traffic_class, std::size_t window_bytes, TimePoint now) {
@@ -229,12 +245,6 @@ bool DatagramBuilder::write_repetition(Call& call) {
   return true;
 }
 
-bool DatagramBuilder::reserve_fragments(Call& call) {
-  return reserve_call_frame(*call.session, call.state == CallState::kPulling
-                                               ? kFrameBytes<PullFrame>
-                                               : kFrameBytes<FragmentFrame> + channel_.get_fragment_bytes());
-}
-
 void DatagramBuilder::write_fragment(const Call& call, std::uint32_t index) {
   const ByteView request = call.get_request();
   const ByteView fragment = get_fragment(request, index, channel_.get_fragment_bytes());
@@ -265,53 +275,79 @@ void DatagramBuilder::send_bulk_train(std::size_t max_pull_bytes, TimePoint now)
   begin_train(TrafficClass::kBulk, path_.get_free_window(TrafficClass::kBulk), now);
   // At least two trains fit the window, so that sender and receiver work at the same time.
   const std::size_t train_bytes = std::min(window_bytes_, path_.get_bulk_window() / 2);
-  auto fragment_budget = std::min(static_cast<std::uint32_t>(writer_.get_max_datagram_count()),
-                                  count_fragments(train_bytes, fragment_bytes));
-  auto pull_budget = count_fragments(max_pull_bytes, fragment_bytes);
+  BulkTrain train{std::min(static_cast<std::uint32_t>(writer_.get_max_datagram_count()),
+                           count_fragments(train_bytes, fragment_bytes)),
+                  count_fragments(max_pull_bytes, fragment_bytes)};
 
   auto& transfers = exchange_.transfers;
   if (++bulk_train_count_ % kOldestTransferPeriod == 0) {
     const auto is_older = [](const Transfer& left, const Transfer& right) {
       return left.call.sequence < right.call.sequence;
     };
-    write_transfer(*std::min_element(transfers.begin(), transfers.end(), is_older), fragment_budget,
-                   pull_budget);
+    write_transfer(*std::min_element(transfers.begin(), transfers.end(), is_older), train);
+    write_tails(train);
   }
   for (Transfer& transfer : transfers) {
-    if (!write_transfer(transfer, fragment_budget, pull_budget)) break;
+    if (transfer.scheduler.get_unsent_count() > kShortTransferFragments) write_tails(train);
+    if (!write_transfer(transfer, train)) break;
   }
+  write_tails(train);
   if (writer_.get_used_bytes() > 0) end_train();
 }
 
-bool DatagramBuilder::write_transfer(Transfer& transfer, std::uint32_t& fragment_budget,
-                                     std::uint32_t& pull_budget) {
-  Call& call = transfer.call;
+bool DatagramBuilder::write_transfer(Transfer& transfer, BulkTrain& train) {
+  const Call& call = transfer.call;
   const bool is_pull = call.state == CallState::kPulling;
-  while (fragment_budget > 0) {
-    const std::uint32_t max_count =
-        std::min({count_sendable_fragments(transfer), fragment_budget, is_pull ? pull_budget : 1U});
+  // A tail waits only behind its own request's fragments, so the next train does not postpone it again.
+  for (bool has_written = false; train.fragment_budget > 0; has_written = true) {
+    const std::uint32_t max_count = std::min(
+        {count_sendable_fragments(transfer), train.fragment_budget, is_pull ? train.pull_budget : 1U});
     if (max_count == 0) return true;
-    if (!reserve_fragments(call)) return false;
-    const bool is_last_new_fragment =
-        !is_pull && transfer.scheduler.get_unsent_count() == 1 && transfer.scheduler.get_lost_count() == 0;
-    const FragmentRange range = transfer.scheduler.take_fragments(max_count);
-    calls_.set_fragments_in_flight(call, transfer.scheduler.get_outstanding_count());
-    if (is_pull) {
-      write_pull(call, range);
-    } else {
-      write_fragment(call, range.first);
+    const bool is_tail = is_tail_next(transfer);
+    if (is_tail && has_written && is_tail_packable(call, channel_.get_fragment_bytes())) {
+      train.tails.push_back(&transfer);
+      train.fragment_budget -= std::min(train.fragment_budget, 1 + exchange_.predict_pull_count(call.method));
+      return true;
     }
-    if (!call.is_transmitted) record_first_transmission(call);
-    path_.record_item({call.get_key(), is_pull ? SentItem::Kind::kPull : SentItem::Kind::kPush,
-                       static_cast<std::uint16_t>(range.count), range.first});
-    fragment_budget -= range.count;
-    if (is_pull) pull_budget -= range.count;
-    if (is_last_new_fragment) {
-      write_early_pull(call);
-      fragment_budget -= std::min<std::uint32_t>(fragment_budget, call.early_pull_count);
-    }
+    const std::uint32_t count = write_next_fragments(transfer, max_count);
+    if (count == 0) return false;
+    train.fragment_budget -= std::min(train.fragment_budget, count + (is_tail ? call.early_pull_count : 0));
+    if (is_pull) train.pull_budget -= count;
   }
   return false;
+}
+
+inline std::uint32_t DatagramBuilder::write_next_fragments(Transfer& transfer, std::uint32_t max_count) {
+  Call& call = transfer.call;
+  const bool is_pull = call.state == CallState::kPulling;
+  const bool is_tail = is_tail_next(transfer);
+  std::size_t payload_bytes = channel_.get_fragment_bytes();
+  if (is_tail)
+    payload_bytes = std::min(payload_bytes, get_tail_bytes(call, payload_bytes) + kFrameBytes<PullFrame>);
+  if (!reserve_call_frame(*call.session,
+                          is_pull ? kFrameBytes<PullFrame> : kFrameBytes<FragmentFrame> + payload_bytes))
+    return 0;
+
+  const FragmentRange range = transfer.scheduler.take_fragments(max_count);
+  calls_.set_fragments_in_flight(call, transfer.scheduler.get_outstanding_count());
+  if (is_pull) {
+    write_pull(call, range);
+  } else {
+    write_fragment(call, range.first);
+  }
+  if (!call.is_transmitted) record_first_transmission(call);
+  path_.record_item({call.get_key(), is_pull ? SentItem::Kind::kPull : SentItem::Kind::kPush,
+                     static_cast<std::uint16_t>(range.count), range.first});
+  if (is_tail) write_early_pull(call);
+  return range.count;
+}
+
+void DatagramBuilder::write_tails(BulkTrain& train) {
+  for (Transfer* transfer : train.tails) {
+    // A later transfer may have taken the credit.
+    if (count_sendable_fragments(*transfer) > 0) write_next_fragments(*transfer, 1);
+  }
+  train.tails.clear();
 }
 
 // The copies are not recorded as items: the echo of the probe settles the originals.

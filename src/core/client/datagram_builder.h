@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
+
 #include "core/client/call_exchange.h"
 
 namespace crpc::detail {
@@ -35,6 +37,14 @@ class DatagramBuilder {
   std::uint64_t get_last_sequence() const { return last_sequence_; }
 
  private:
+  /// The state of send_bulk_train. The budgets are in fragments.
+  struct BulkTrain {
+    std::uint32_t fragment_budget;
+    std::uint32_t pull_budget;
+    /// Pushes whose short last fragment is already charged, and waits to share a datagram with others.
+    boost::container::static_vector<Transfer*, kMaxTrainDatagrams> tails;
+  };
+
   void begin_train(TrafficClass traffic_class, std::size_t window_bytes, TimePoint now);
   void end_packet();
   void end_train();
@@ -58,10 +68,13 @@ class DatagramBuilder {
   void write_request(const Call& call);
   /// Writes the request, POLL or CANCEL that the state of `call` asks for.
   bool write_repetition(Call& call);
-  bool reserve_fragments(Call& call);
   void write_fragment(const Call& call, std::uint32_t index);
   void write_pull(const Call& call, FragmentRange range);
-  bool write_transfer(Transfer& transfer, std::uint32_t& fragment_budget, std::uint32_t& pull_budget);
+  /// Returns false once the train is full.
+  bool write_transfer(Transfer& transfer, BulkTrain& train);
+  /// Pushes one fragment or pulls up to `max_count`. Returns their number, or zero if there is no room.
+  std::uint32_t write_next_fragments(Transfer& transfer, std::uint32_t max_count);
+  void write_tails(BulkTrain& train);
   bool write_probe_copy(const SentItem& item);
 
   CoreContext& context_;

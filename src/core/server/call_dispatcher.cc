@@ -111,12 +111,14 @@ bool CallDispatcher::handle_frames(ByteView frames, TimePoint arrival_time, Time
   arrival_time_ = arrival_time;
   now_ = now;
   pulled_fragment_count_ = 0;
+  large_response_sequence_ = 0;
   is_closed_ = false;
   admitted_call_count_ = 0;
   session_ = nullptr;
   InlineCall call(*this);
   inline_call_ = &call;
   decode_client_frames(frames, [this](const auto& frame) { handle_frame(frame); });
+  replies_.write_postponed_fragments();
   inline_call_ = nullptr;
   return !is_closed_;
 }
@@ -267,8 +269,15 @@ void CallDispatcher::handle_frame(const PullFrame& frame) {
     ++statistics_.datagrams_malformed;
     return;
   }
-  replies_.write_fragments(frame.key, *record->get_body<Buffer>(),
-                           {frame.first_fragment, frame.fragment_count});
+  const Buffer& response = *record->get_body<Buffer>();
+  FragmentRange range{frame.first_fragment, frame.fragment_count};
+  // An early pull usually ends with a short fragment. A repeated pull keeps its order, because a shallow
+  // queue would drop the end of the train every time.
+  if (frame.key.sequence == large_response_sequence_ && range.count > 0) {
+    --range.count;
+    replies_.postpone_fragment(frame.key, response, range.first + range.count);
+  }
+  replies_.write_fragments(frame.key, response, range);
 }
 
 void CallDispatcher::handle_frame(const PollFrame& frame) {
@@ -362,6 +371,7 @@ CallRecord& CallDispatcher::cache_large_response(Slot& slot, const CallKey& key,
     return discard_response(Status::kServerOverloaded, "max_server_memory_bytes",
                             context_.options.limits.max_server_memory_bytes);
   }
+  large_response_sequence_ = key.sequence;
   return slots_.store_body(slot, key.sequence, CallRecord::Kind::kLargeResponse,
                            reply.storage != nullptr ? *reply.storage : Buffer::copy_from(reply.payload));
 }

@@ -83,6 +83,8 @@ class CallDispatcher {
   TimePoint arrival_time_;
   TimePoint now_;
   std::uint32_t pulled_fragment_count_ = 0;
+  /// The latest call that got a large response.
+  std::uint64_t large_response_sequence_ = 0;
   bool is_closed_ = false;
   InlineCall* inline_call_ = nullptr;
   /// The session of the previous frame, or null.

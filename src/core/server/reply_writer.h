@@ -51,8 +51,24 @@ class ReplyWriter {
   }
   /// Writes the fragments of `range` that exist in `response`.
   void write_fragments(const CallKey& key, const Buffer& response, FragmentRange range);
+  /// Keeps a fragment for write_postponed_fragments, where short ones share datagrams.
+  void postpone_fragment(const CallKey& key, const Buffer& response, std::uint32_t index) {
+    postponed_fragments_.push_back({key, index, response});
+  }
+  /// Call it before the packet that pulled the fragments is marked as received.
+  void write_postponed_fragments() {
+    for (const auto& [key, index, response] : postponed_fragments_)
+      write_fragments(key, response, {index, 1});
+    postponed_fragments_.clear();
+  }
 
  private:
+  struct PostponedFragment {
+    CallKey key{};
+    std::uint32_t index = 0;
+    Buffer response;
+  };
+
   /// Returns false if the open reply must leave now.
   bool hold_reply(TimePoint now);
   void write_resumed_outcomes();
@@ -77,6 +93,7 @@ class ReplyWriter {
   /// Rises when held replies find their handlers finished, and falls when they do not.
   int hold_score_ = 0;
   std::uint32_t skipped_hold_count_ = 0;
+  std::vector<PostponedFragment> postponed_fragments_;
   HeldReplies held_replies_;
   /// The keys of a held reply that the open reply has yet to answer.
   HeldReply resumed_reply_;
