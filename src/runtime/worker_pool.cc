@@ -3,6 +3,9 @@
 #include <fmt/core.h>
 #include <pthread.h>
 
+#include <span>
+
+#include "crpc/endpoint.h"
 #include "runtime/adaptive_spinner.h"
 #include "util/exception_text.h"
 
@@ -11,6 +14,8 @@ namespace {
 
 /// How long one idle worker polls the queue before it blocks (journal/client-runtime.md).
 constexpr Duration kIdleSpinDuration = std::chrono::microseconds(50);
+/// Lets workers start while the endpoint still decodes a long train.
+constexpr std::size_t kMaxBatchCalls = 64;
 
 thread_local const WorkerPool* current_pool = nullptr;
 
@@ -66,6 +71,8 @@ class WorkerContext final : public CallContext {
   bool is_on_heap_;
 };
 
+void refuse_after_stop(ServerCall& call) { call.refuse("the server is stopping", Status::kServerDraining); }
+
 void run_handler(const Handler& handler, ServerCall call) {
   if (call.get_remaining_time() <= Duration::zero()) {
     call.refuse("the deadline expired while the call waited for a worker thread", Status::kTimeout);
@@ -87,7 +94,7 @@ void run_handler(const Handler& handler, ServerCall call) {
 
 Handler WorkerPool::wrap_handler(const Handler& handler) {
   const Handler* handlers = handlers_.emplace_back(thread_count_, handler).data();
-  return [this, handlers](ServerCall call) { enqueue_call(call, handlers); };
+  return [this, handlers](ServerCall call) { collect_call(call, handlers); };
 }
 
 void WorkerPool::start() {
@@ -98,42 +105,71 @@ void WorkerPool::start() {
 }
 
 void WorkerPool::stop() {
-  std::deque<QueuedCall> queued_calls;
+  std::deque<std::shared_ptr<Batch>> batches;
   {
     const std::lock_guard lock(mutex_);
     is_stopped_ = true;
-    queued_calls.swap(queue_);
+    batches.swap(queue_);
   }
   condition_.notify_all();
-  // A stopped pool refuses each call.
-  for (QueuedCall& queued : queued_calls) enqueue_call(queued.call, queued.handlers);
+  for (const std::shared_ptr<Batch>& batch : batches) {
+    while (QueuedCall* queued = batch->claim_call()) refuse_after_stop(queued->call);
+  }
   for (std::thread& thread : threads_) thread.join();
   threads_.clear();
 }
 
 bool WorkerPool::is_current() const { return current_pool == this; }
 
-void WorkerPool::enqueue_call(ServerCall& call, const Handler* handlers) {
-  // Deferring copies the request, so it happens outside the lock.
-  QueuedCall queued{std::move(call), handlers};
-  std::unique_lock lock(mutex_);
-  if (is_stopped_) {
-    lock.unlock();
-    queued.call.refuse("the server is stopping", Status::kServerDraining);
-  } else if (queue_.size() >= max_queued_calls_) {
-    lock.unlock();
-    queued.call.refuse(
-        fmt::format("the server's worker queue is full: max_queued_worker_calls is {}", max_queued_calls_),
-        Status::kServerOverloaded);
-  } else {
-    queue_.push_back(std::move(queued));
-    unlock_and_wake(lock);
-  }
+void WorkerPool::collect_call(ServerCall& call, const Handler* handlers) {
+  thread_local std::vector<QueuedCall> calls;  // An endpoint thread belongs to one Server.
+  if (calls.empty()) Endpoint::get_current()->post_task([this] { enqueue_calls(calls); });
+  calls.push_back({std::move(call), handlers});
+  if (calls.size() >= kMaxBatchCalls) enqueue_calls(calls);
 }
 
-std::optional<WorkerPool::QueuedCall> WorkerPool::dequeue_call() {
+void WorkerPool::enqueue_calls(std::vector<QueuedCall>& calls) {
+  if (calls.empty()) return;
+  auto batch = std::make_shared<Batch>();
+  batch->calls.reserve(calls.size());
+
   std::unique_lock lock(mutex_);
-  if (queue_.empty() && !is_wake_pending_) {
+  const bool is_stopped = is_stopped_;
+  const std::size_t queued_count =
+      trim_queue() ? batched_call_count_ - queue_.front()->count_claimed_calls() : 0;
+  const std::size_t accepted_count =
+      is_stopped ? 0 : std::min(calls.size(), max_queued_calls_ - queued_count);
+  for (QueuedCall& queued : std::span(calls).first(accepted_count)) batch->calls.push_back(std::move(queued));
+  batched_call_count_ += accepted_count;
+  if (accepted_count > 0) queue_.push_back(std::move(batch));
+  unlock_and_wake(lock);
+
+  for (QueuedCall& queued : std::span(calls).subspan(accepted_count)) {
+    if (is_stopped) {
+      refuse_after_stop(queued.call);
+    } else {
+      queued.call.refuse(
+          fmt::format("the server's worker queue is full: max_queued_worker_calls is {}", max_queued_calls_),
+          Status::kServerOverloaded);
+    }
+  }
+  calls.clear();
+}
+
+bool WorkerPool::trim_queue() {
+  if (!queue_.empty() && queue_.front()->count_claimed_calls() == queue_.front()->calls.size()) {
+    batched_call_count_ -= queue_.front()->calls.size();
+    queue_.pop_front();
+  }
+  has_queued_calls_.store(!queue_.empty(), std::memory_order_relaxed);
+  return !queue_.empty();
+}
+
+WorkerPool::QueuedCall* WorkerPool::dequeue_call(std::shared_ptr<Batch>& batch) {
+  if (QueuedCall* queued = batch ? batch->claim_call() : nullptr) return queued;
+  batch.reset();
+  std::unique_lock lock(mutex_);
+  if (!trim_queue() && !is_wake_pending_) {
     thread_local AdaptiveSpinner spinner;
     is_wake_pending_ = true;
     lock.unlock();
@@ -142,24 +178,26 @@ std::optional<WorkerPool::QueuedCall> WorkerPool::dequeue_call() {
     lock.lock();
     is_wake_pending_ = false;
   }
-  while (queue_.empty()) {
-    if (is_stopped_) return std::nullopt;
-    ++idle_worker_count_;
-    condition_.wait(lock);
-    --idle_worker_count_;
-    is_wake_pending_ = false;
+  QueuedCall* queued = nullptr;
+  while (queued == nullptr && !is_stopped_) {
+    if (trim_queue()) {
+      batch = queue_.front();
+      queued = batch->claim_call();
+    } else {
+      ++idle_worker_count_;
+      condition_.wait(lock);
+      --idle_worker_count_;
+      is_wake_pending_ = false;
+    }
   }
-  QueuedCall queued = std::move(queue_.front());
-  queue_.pop_front();
   unlock_and_wake(lock);
   return queued;
 }
 
 void WorkerPool::unlock_and_wake(std::unique_lock<std::mutex>& lock) {
   // Each woken worker wakes the next, so a batch of calls costs the endpoint thread one system call.
-  const bool should_wake = !queue_.empty() && idle_worker_count_ != 0 && !is_wake_pending_;
+  const bool should_wake = trim_queue() && idle_worker_count_ != 0 && !is_wake_pending_;
   if (should_wake) is_wake_pending_ = true;
-  has_queued_calls_.store(!queue_.empty(), std::memory_order_relaxed);
   lock.unlock();
   if (should_wake) condition_.notify_one();
 }
@@ -167,7 +205,8 @@ void WorkerPool::unlock_and_wake(std::unique_lock<std::mutex>& lock) {
 void WorkerPool::run_worker(std::size_t worker_index) {
   current_pool = this;
   pthread_setname_np(pthread_self(), "crpc-worker");
-  while (std::optional<QueuedCall> queued = dequeue_call()) {
+  std::shared_ptr<Batch> batch;
+  while (QueuedCall* queued = dequeue_call(batch)) {
     run_handler(queued->handlers[worker_index], std::move(queued->call));
   }
 }

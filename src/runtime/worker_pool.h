@@ -1,10 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <condition_variable>
 #include <deque>
+#include <memory>
 #include <mutex>
-#include <optional>
 #include <thread>
 #include <vector>
 
@@ -37,9 +38,30 @@ class WorkerPool {
     const Handler* handlers = nullptr;  ///< One copy per worker.
   };
 
-  void enqueue_call(ServerCall& call, const Handler* handlers);
-  /// Blocks until a call is queued. Returns nothing after stop.
-  std::optional<QueuedCall> dequeue_call();
+  /// Consecutive calls of one endpoint thread. Workers claim them one by one, without the mutex.
+  struct Batch {
+    /// Returns null once every call is claimed.
+    QueuedCall* claim_call() {
+      const std::size_t index = next_index.fetch_add(1, std::memory_order_relaxed);
+      return index < calls.size() ? &calls[index] : nullptr;
+    }
+    std::size_t count_claimed_calls() const {
+      return std::min(next_index.load(std::memory_order_relaxed), calls.size());
+    }
+
+    std::vector<QueuedCall> calls;
+    std::atomic<std::size_t> next_index{0};
+  };
+
+  /// Adds `call` to the calling endpoint's batch, which is queued when it is full or the poll ends.
+  void collect_call(ServerCall& call, const Handler* handlers);
+  /// Empties `calls`. Refuses those that exceed the queue's limit, or all after stop.
+  void enqueue_calls(std::vector<QueuedCall>& calls);
+  /// Blocks until it can claim a call, and sets `batch` to the call's owner. Returns null after stop.
+  QueuedCall* dequeue_call(std::shared_ptr<Batch>& batch);
+  /// Removes the oldest batch if all its calls are claimed, and returns whether a call is queued.
+  /// Requires the mutex.
+  bool trim_queue();
   /// Releases `lock`, and wakes a worker if a call is queued and no other worker is about to wake.
   void unlock_and_wake(std::unique_lock<std::mutex>& lock);
   void run_worker(std::size_t worker_index);
@@ -51,7 +73,10 @@ class WorkerPool {
 
   std::mutex mutex_;
   std::condition_variable condition_;
-  std::deque<QueuedCall> queue_;
+  /// Only the first batch has claimed calls.
+  std::deque<std::shared_ptr<Batch>> queue_;
+  /// The calls of `queue_`, claimed ones included.
+  std::size_t batched_call_count_ = 0;
   std::size_t idle_worker_count_ = 0;
   /// A worker is spinning or was notified, and will look at the queue.
   bool is_wake_pending_ = false;
