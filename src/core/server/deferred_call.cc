@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "util/prefetch.h"
+
 namespace crpc::detail {
 
 void ReplyMailbox::push_call(DeferredCall& call) {
@@ -18,8 +20,12 @@ void ReplyMailbox::push_call(DeferredCall& call) {
 }
 
 void ReplyMailbox::take_calls(std::vector<DeferredCall*>& calls) {
-  for (DeferredCall* call = head_.exchange(nullptr); call != nullptr; call = call->next_)
+  for (DeferredCall* call = head_.exchange(nullptr); call != nullptr; call = call->next_) {
+    // Another thread has read or written these lines, and the endpoint will reuse them.
+    prefetch_for_write(call, sizeof(DeferredCall) + 2 * kCacheLineBytes);
+    prefetch_for_write(call->earlier_link_, 1);
     calls.push_back(call);
+  }
 }
 
 void ReplyMailbox::close_mailbox() {
@@ -39,6 +45,7 @@ DeferredCall& DeferredCall::create_call(BlockPool& pool, const CallContext& sour
       std::max(kMinTrailingBytes, source.request_storage != nullptr ? 0 : source.request.size());
   auto* call = new (pool.allocate_block(sizeof(DeferredCall) + trailing_bytes)) DeferredCall;
   call->trailing_bytes_ = trailing_bytes;
+  call->earlier_link_ = mailbox->record_link(&call->next_);
   call->mailbox_ = std::move(mailbox);
   call->request = call->retain_bytes(source.request, source.request_storage, call->request_storage_);
   call->request_storage = call->request_storage_.empty() ? nullptr : &call->request_storage_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <functional>
 #include <memory>
@@ -29,6 +30,11 @@ class ReplyMailbox {
   /// Frees the calls in the mailbox and every call pushed later.
   void close_mailbox();
   TimePoint get_time() const { return clock_->get_time(); }
+  /// Records the address of a new call's list link, and returns that of a slightly older call. Calls tend
+  /// to be answered in order, so take_calls can prefetch ahead in its list. For the endpoint's thread.
+  const void* record_link(const void* link) {
+    return std::exchange(recent_links_[link_count_++ % recent_links_.size()], link);
+  }
 
  private:
   void free_calls();
@@ -36,7 +42,9 @@ class ReplyMailbox {
   std::shared_ptr<const Clock> clock_;
   std::function<void()> wake_endpoint_;
   std::atomic<bool> is_closed_{false};
-  std::atomic<DeferredCall*> head_{nullptr};
+  alignas(64) std::atomic<DeferredCall*> head_{nullptr};
+  alignas(64) std::array<const void*, 4> recent_links_{};
+  std::size_t link_count_ = 0;
 };
 
 /// A call that was moved out of its handler. The application owns it until it answers; then the endpoint
@@ -78,6 +86,8 @@ class DeferredCall final : public CallContext {
 
   std::shared_ptr<ReplyMailbox> mailbox_;
   DeferredCall* next_ = nullptr;
+  /// Only for prefetching: that call may be freed.
+  const void* earlier_link_ = nullptr;
   Address peer_address_;
   Buffer request_storage_;
   Buffer reply_storage_;
