@@ -58,7 +58,14 @@ struct Call : ListHook<QueueTag>, ListHook<DeadlineTag> {
   Call(ClientSession& owner, CallCallback&& completion_callback)
       : session(&owner), callback(std::move(completion_callback)) {}
 
-  CallKey get_key() const { return {slot_id, sequence}; }
+  CallKey get_key() const {
+    // Given the two fields, GCC stores them to the stack and stalls on loading them as one word.
+    const struct {
+      WireInteger<8> low;
+      WireInteger<1> high;
+    } words{slot_id | (sequence << 32), sequence >> 32};
+    return std::bit_cast<CallKey>(words);
+  }
   std::uint32_t get_slot_index() const { return slot_id & (kMaxSlotCount - 1); }
   std::size_t get_inline_bytes() const { return is_request_inline ? request_bytes : 0; }
   ByteView get_request() const {

@@ -223,7 +223,7 @@ inline void CallTable::destroy_call(Call& call) {
   release_session(session);
 }
 
-void CallTable::finish_call(Call& call, Completion completion, TimePoint now) {
+void CallTable::finish_call(Call& call, Completion&& completion, TimePoint now) {
   detach_call(call);
   report_outcome(call, completion, now);
   destroy_call(call);
@@ -246,7 +246,7 @@ void CallTable::fail_queued_calls(Peer& peer, Status status, const ErrorText& er
 bool CallTable::abandon_call(Call& call, Status status, const ErrorText& error, TimePoint now) {
   Completion completion{.status = status, .execution = infer_execution(call), .error = error};
   if (completion.execution == Execution::kNotExecuted) {
-    finish_call(call, completion, now);
+    finish_call(call, Completion(completion), now);
     return false;
   }
   if (completion.execution == Execution::kExecuted && call.extras != nullptr)

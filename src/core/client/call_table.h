@@ -39,7 +39,7 @@ class CallTable {
   void set_fragments_in_flight(Call& call, std::uint32_t fragment_count);
 
   /// Delivers the server's answer, as the completion or as the resolution, and frees the call.
-  void finish_call(Call& call, Completion completion, TimePoint now);
+  void finish_call(Call& call, Completion&& completion, TimePoint now);
   /// As finish_call, but the call keeps its slot and credits until a finish_call that reports nothing.
   void report_final_outcome(Call& call, Completion completion, TimePoint now);
   /// Frees the slot or queue entry of a call that the server will not answer. Its callback runs in
