@@ -67,7 +67,7 @@ const Call& CallTable::create_call(ClientSession& session, CallId id, const Subm
     call.extras = context_.pool.create_object<CallExtras>(options.on_resolution, options.record_timing);
   }
   call.submit_time =
-      submission.submit_time != TimePoint{} ? submission.submit_time : context_.clock->get_time();
+      submission.submit_time != TimePoint{} ? submission.submit_time : context_.clock->get_recent_time();
   const Duration timeout = std::max(options.timeout, Duration::zero());
   call.deadline = std::clamp(options.deadline, call.submit_time, add_saturating(call.submit_time, timeout));
   deadlines_.insert_call(call);
