@@ -22,6 +22,8 @@ constexpr ConnectionError kConnectionForgotten{Status::kSessionReset,
 constexpr Duration kUnconfirmedGiveUpTimeout = std::chrono::seconds(2);
 constexpr std::uint32_t kMaxPacedSmallTrains = 3;
 constexpr std::size_t kCompleteBatchBytes = 16384;
+/// Below this, a second train costs more than its overlap saves (journal/client-runtime.md).
+constexpr std::size_t kMinSplitBytes = 6000;
 /// Leaves more sequences than one train can use.
 constexpr std::uint64_t kRetirementSequence = kMaxSequence - (std::uint64_t{1} << 33);
 
@@ -162,6 +164,13 @@ bool ClientConnection::is_batch_complete() const {
              std::min(peer_.queued_inline_bytes, kCompleteBatchBytes);
 }
 
+// If one train carried all of the endpoint's calls to a server with spare time, the two would take turns
+// being idle.
+std::size_t ClientConnection::compute_train_call_limit() const {
+  if (batch_delay_ > Duration::zero() || peer_.queued_inline_bytes < kMinSplitBytes) return peer_.call_count;
+  return (context_.statistics.queued_calls + context_.statistics.slots_in_use + 1) / 2;
+}
+
 bool ClientConnection::is_silent() const { return link_->path.get_probe_count() >= kSilentProbeCount; }
 
 // A server that asks for batching has little spare time, and back-to-back bulk trains would queue ahead
@@ -239,7 +248,8 @@ void ClientConnection::send_small_train(TimePoint now) {
     send_bulk_train(link_->channel.get_fragment_bytes(), now);
     return;
   }
-  link_->builder.send_small_train(has_queued_calls() && is_validated(now), now);
+  link_->builder.send_small_train(has_queued_calls() && is_validated(now) ? compute_train_call_limit() : 0,
+                                  now);
   if (now >= batch_start_time_ + batch_delay_) truncated_train_count_ = 0;
   truncated_train_count_ = has_queued_calls() ? truncated_train_count_ + 1 : 0;
   batch_start_time_ = now;

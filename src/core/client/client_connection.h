@@ -98,6 +98,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   bool is_silent() const;
   /// True if queued calls should leave without waiting for the batch delay.
   bool is_batch_complete() const;
+  std::size_t compute_train_call_limit() const;
   bool has_queued_calls() const { return state_ == State::kEstablished && !peer_.ready_sessions.empty(); }
   TimePoint get_bulk_time() const;
   bool needs_validation(TimePoint now) const;

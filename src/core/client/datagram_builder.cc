@@ -91,11 +91,11 @@ inline bool DatagramBuilder::reserve_call_frame(ClientSession& session, std::siz
   return true;
 }
 
-bool DatagramBuilder::send_small_train(bool admits_calls, TimePoint now) {
+bool DatagramBuilder::send_small_train(std::size_t max_call_count, TimePoint now) {
   begin_train(TrafficClass::kSmall, path_.get_free_window(TrafficClass::kSmall), now);
   // Overdue releases go first, or a full window would postpone them for ever.
   if (now >= exchange_.release_time) write_releases();
-  if (write_resend_queue() && admits_calls) write_queued_calls();
+  if (write_resend_queue()) write_queued_calls(max_call_count);
   // Releases that are not due start no train. The first fragment of a request that was just admitted
   // usually implies them.
   if (writer_.get_used_bytes() == 0) return false;
@@ -116,11 +116,12 @@ bool DatagramBuilder::write_resend_queue() {
   return true;
 }
 
-void DatagramBuilder::write_queued_calls() {
+void DatagramBuilder::write_queued_calls(std::size_t max_call_count) {
+  const std::uint64_t max_sequence = last_sequence_ + max_call_count;
   while (!peer_.ready_sessions.empty()) {
     ClientSession& session = peer_.ready_sessions.front();
     for (std::uint32_t count = 0; count < kCallsPerSessionTurn && is_linked<ReadyTag>(session); ++count) {
-      if (!admit_call(*session.get_ready_call())) {
+      if (last_sequence_ == max_sequence || !admit_call(*session.get_ready_call())) {
         if (count > 0) peer_.rotate_ready_sessions(session);
         return;
       }

@@ -23,9 +23,9 @@ class DatagramBuilder {
         path_(path),
         exchange_(exchange) {}
 
-  /// Sends one train: retransmissions, then queued calls if `admits_calls`, then releases. Returns
-  /// whether it had anything to send.
-  bool send_small_train(bool admits_calls, TimePoint now);
+  /// Sends one train: retransmissions, then up to `max_call_count` queued calls, then releases.
+  /// Returns whether it had anything to send.
+  bool send_small_train(std::size_t max_call_count, TimePoint now);
   /// Sends one train of pushed fragments and pulls; the pulls ask for at most `max_pull_bytes`.
   void send_bulk_train(std::size_t max_pull_bytes, TimePoint now);
   /// Sends one datagram outside the window, with copies of the oldest unanswered frames or empty.
@@ -58,7 +58,7 @@ class DatagramBuilder {
   void write_frame(ByteView payload, const Fields&... fields);
 
   bool write_resend_queue();
-  void write_queued_calls();
+  void write_queued_calls(std::size_t max_call_count);
   void write_releases();
   /// Fails `call`, postpones it, starts its transfer or writes its request. False if there is no room.
   bool admit_call(Call& call);
