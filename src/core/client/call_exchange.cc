@@ -193,8 +193,8 @@ Call* CallExchange::find_unanswered_call(const SentItem& item) const {
   return call != nullptr && call->state == kStateByKind[static_cast<std::size_t>(item.kind)] ? call : nullptr;
 }
 
-inline std::optional<std::uint32_t> CallExchange::settle_item(const SentItem& item, bool is_received,
-                                                              bool is_overdue) {
+inline std::optional<std::size_t> CallExchange::settle_item(const SentItem& item, bool is_received,
+                                                            bool is_overdue) {
   if (item.kind == SentItem::Kind::kRelease && !is_received) {
     release_queue.push_back(item.key);
     release_time = std::min(release_time, path_.get_loss_time() + kLargeReleaseDelay);
@@ -213,8 +213,8 @@ inline std::optional<std::uint32_t> CallExchange::settle_item(const SentItem& it
 }
 
 // A pushed fragment is delivered if its packet was received, a pulled one if the reassembly has it.
-std::optional<std::uint32_t> CallExchange::settle_fragments(Call& call, const SentItem& item,
-                                                            bool is_received, bool is_overdue) {
+std::optional<std::size_t> CallExchange::settle_fragments(Call& call, const SentItem& item, bool is_received,
+                                                          bool is_overdue) {
   Transfer& transfer = *call.transfer;
   const auto is_delivered = [&](std::uint32_t index) {
     return transfer.response ? transfer.response->has_fragment(index) : is_received;

@@ -81,9 +81,10 @@ class CallExchange {
   void record_answer(const Call& call, std::size_t answer_bytes, TimePoint now);
   void start_pull(Call& call, std::size_t message_bytes);
   void start_transfer(Call& call, CallState state, FragmentRange fragments);
-  std::optional<std::uint32_t> settle_item(const SentItem& item, bool is_received, bool is_overdue);
-  std::optional<std::uint32_t> settle_fragments(Call& call, const SentItem& item, bool is_received,
-                                                bool is_overdue);
+  // GCC assembles an optional<uint32_t> on the stack, and stalls on loading it.
+  std::optional<std::size_t> settle_item(const SentItem& item, bool is_received, bool is_overdue);
+  std::optional<std::size_t> settle_fragments(Call& call, const SentItem& item, bool is_received,
+                                              bool is_overdue);
 
   CoreContext& context_;
   CallTable& calls_;
