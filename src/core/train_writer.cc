@@ -1,7 +1,6 @@
 #include "core/train_writer.h"
 
 #include <algorithm>
-#include "util/knob.h" //TR
 
 #include "core/transfer/fragments.h"
 
@@ -78,7 +77,7 @@ std::uint64_t TrainWriter::end_train(TimePoint now) {
   statistics_.datagrams_sent += datagram_count_;
 
   const std::uint64_t suffix = get_datagram_suffix({train, train_bytes});
-  flush_time_ = std::min(flush_time_, now + (KNOB(FD,0)?4*kFlushDelay:KNOB(F0,0)?Duration{}:kFlushDelay));
+  flush_time_ = std::min(flush_time_, now + kFlushDelay);
   if (now >= flush_time_ || sealed_bytes_ >= kFlushBytes) flush_trains();
   return suffix;
 }
@@ -101,9 +100,7 @@ std::byte* TrainWriter::queue_train(const Address& destination, std::size_t byte
 
 void TrainWriter::flush_trains() {
   if (trains_.empty()) return;
-  long t0=KNOB(TR,0)?__rdtsc():0; //TR
   sink_.send_trains(trains_);
-  if(t0&&type_==DatagramType::kServerData){trs.c.tx+=__rdtsc()-t0;trs.c.txn++;trs.c.txm+=trains_.size();} //TR
   statistics_.bytes_sent += sealed_bytes_;
   trains_.clear();
   sealed_bytes_ = 0;

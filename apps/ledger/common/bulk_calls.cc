@@ -1,6 +1,5 @@
 #include "common/bulk_calls.h"
 
-#include "../../../src/util/knob.h"
 namespace ledger {
 namespace {
 
@@ -13,8 +12,7 @@ struct VerificationTask {
   void operator()() {
     const bool is_intact = verifier.verify_slice();
     if (!is_intact || verifier.is_finished()) return callback(is_intact);
-    const long k=pols[polidx(std::chrono::steady_clock::now().time_since_epoch().count()/kWin)].knee-9000;
- auto*e=endpoint; e->schedule_task(k?e->get_batch_delay()*k/100:crpc::Duration{}, std::move(*this));
+    endpoint->schedule_task({}, std::move(*this));
   }
 };
 

@@ -2,7 +2,6 @@
 
 #include "common/bulk_calls.h"
 #include "workload/process.h"
-#include "../../../src/util/knob.h"
 
 namespace ledger {
 namespace {
@@ -266,7 +265,6 @@ void LoadThread::complete_call(const PendingCall& call, const crpc::CallResult& 
       history_.is_enabled() || !result.is_ok() ? read_clock() : poller_.get_completion_time();
   const CallSample sample{entry.endpoint_index, entry.server_index, call.arrival_time, now};
   ++results_.executions[static_cast<std::size_t>(result.execution)];
-  if (KNOB(LATE,0)) record_late(call.arrival_time.time_since_epoch().count(),(now-call.arrival_time).count());
   std::string_view status = "ok";
   if (!result.is_ok()) [[unlikely]] {
     status = to_string(result.status);

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "wire/frame_decoder.h"
-#include "util/knob.h"
 
 namespace crpc::detail {
 namespace {
@@ -154,15 +153,6 @@ bool ClientConnection::is_validated(TimePoint now) const {
   return reset_error_ == nullptr && send_time != TimePoint{} && now < send_time + link_->validity_period;
 }
 
-// The latency objective bounds the wait of the oldest call, not the interval, so the time before that
-// call arrived is free to add. A call that follows a whole idle interval leaves at once.
-TimePoint ClientConnection::get_batch_end_time() const {
-  const TimePoint interval_end_time = batch_start_time_ + batch_delay_;
-  if (peer_.first_queued_time >= interval_end_time) return interval_end_time;
-  const long y=pols[polidx(batch_start_time_.time_since_epoch().count()/kWin)].y;
-  return interval_end_time + std::clamp(peer_.first_queued_time - batch_start_time_, Duration::zero(), batch_delay_*y/100);
-}
-
 bool ClientConnection::is_batch_complete() const {
   if (peer_.queued_high_priority_count > 0) return true;
   // Calls that did not fit the window have already waited for one batch delay.
@@ -198,7 +188,7 @@ TimePoint ClientConnection::compute_small_train_time(TimePoint now) const {
   const CallExchange& exchange = link_->exchange;
   TimePoint time = exchange.resend_queue.empty() ? exchange.release_time : batch_start_time_;
   if (has_queued_calls() && is_validated(now)) {
-    time = std::min(time, is_batch_complete() ? batch_start_time_ : get_batch_end_time());
+    time = std::min(time, is_batch_complete() ? batch_start_time_ : batch_start_time_ + batch_delay_);
   }
   if (time == TimePoint::max() || is_silent() || link_->path.get_free_window(TrafficClass::kSmall) == 0)
     return TimePoint::max();

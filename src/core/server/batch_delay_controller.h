@@ -4,7 +4,6 @@
 #include <cstdint>
 
 #include "crpc/types.h"
-#include "util/knob.h"
 
 namespace crpc::detail {
 
@@ -43,14 +42,12 @@ class BatchDelayController {
   void record_train(TimePoint previous_time, Duration queue_delay, TimePoint now) {
     busy_connections_.record_activity(previous_time, now);
     active_connections_.record_activity(previous_time, now);
-    if(KNOB(TR,0)){trs.c.trains++; trs.c.d=delay_.count()/1000; trs.c.q+=queue_delay.count()/1000; trs.c.qmax=std::max(trs.c.qmax,queue_delay.count()/1000);} //TR
- const Pol& p = pols[polidx(now.time_since_epoch().count()/kWin)];
     const Duration limit =
-        std::clamp(busy_connections_.count_others() * Duration(1000*p.lim), Duration::zero(), max_delay_);
-    const Duration target = delay_>Duration(1000*p.knee)?delay_/12:std::max(Duration(1000*p.x), delay_ / p.div);
-    delay_ = std::clamp(delay_ + std::min(queue_delay - target, Duration(1000*p.maxs)) / p.gain, Duration::zero(),
+        std::clamp(busy_connections_.count_others() * kMaxDelayPerConnection, Duration::zero(), max_delay_);
+    const Duration target = std::max(kMinTargetQueueDelay, delay_ / kTargetDivisor);
+    delay_ = std::clamp(delay_ + std::min(queue_delay - target, kMaxError) / kGainDivisor, Duration::zero(),
                         limit);
-    next_interval_ = std::clamp(delay_ + queue_delay*p.sc/100, delay_, limit);
+    next_interval_ = std::clamp(delay_ + queue_delay, delay_, limit);
   }
 
   /// Returns the interval for the sender of the latest train. It includes that train's wait, so that the next
