@@ -2,32 +2,15 @@
 
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include <cerrno>
 
 #include "transport/neighbor_table.h"
 
-// ThreadSanitizer learns from the libc wrappers that a send precedes its receive. Raw system calls must
-// tell it. The symbols are weak because an application may use it with an uninstrumented library.
-// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
-extern "C" [[gnu::weak]] void __tsan_release(void* address);
-extern "C" [[gnu::weak]] void __tsan_acquire(void* address);
-// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
-
 namespace crpc::detail {
 namespace {
 
-char datagram_ordering_token;
-
-int encode_receive_result(ssize_t result) {
-  if (result < 0) return -errno;
-  if (__tsan_acquire != nullptr) __tsan_acquire(&datagram_ordering_token);
-  return static_cast<int>(result);
-}
-
-int encode_result(ssize_t result) { return result < 0 ? -errno : static_cast<int>(result); }
+int encode_result(int result) { return result < 0 ? -errno : result; }
 
 }  // namespace
 
@@ -45,26 +28,23 @@ int SocketApi::set_option(int descriptor, int level, int name, int value) {
   return encode_result(setsockopt(descriptor, level, name, &value, sizeof(value)));
 }
 
-// A single message uses the simplest system call that can carry it (journal/socket-api.md). The
-// calls bypass the libc wrappers, which pay for being cancellation points although nothing here blocks.
+// A single message uses the simplest system call that can carry it (journal/socket-api.md).
 int SocketApi::send_messages(int descriptor, std::span<mmsghdr> messages) {
-  if (__tsan_release != nullptr) __tsan_release(&datagram_ordering_token);
   const msghdr& header = messages.front().msg_hdr;
   if (messages.size() > 1 || header.msg_controllen != 0) {
-    return encode_result(syscall(SYS_sendmmsg, descriptor, messages.data(), messages.size(), 0));
+    return encode_result(sendmmsg(descriptor, messages.data(), messages.size(), 0));
   }
-  const ssize_t size = syscall(SYS_sendto, descriptor, header.msg_iov->iov_base, header.msg_iov->iov_len, 0,
-                               header.msg_name, header.msg_namelen);
+  const ssize_t size = sendto(descriptor, header.msg_iov->iov_base, header.msg_iov->iov_len, 0,
+                              static_cast<const sockaddr*>(header.msg_name), header.msg_namelen);
   return size < 0 ? -errno : 1;
 }
 
 int SocketApi::receive_messages(int descriptor, std::span<mmsghdr> messages) {
   if (messages.size() > 1) {
-    return encode_receive_result(
-        syscall(SYS_recvmmsg, descriptor, messages.data(), messages.size(), 0, nullptr));
+    return encode_result(recvmmsg(descriptor, messages.data(), messages.size(), 0, nullptr));
   }
-  const int size = encode_receive_result(syscall(SYS_recvmsg, descriptor, &messages.front().msg_hdr, 0));
-  if (size < 0) return size;
+  const ssize_t size = recvmsg(descriptor, &messages.front().msg_hdr, 0);
+  if (size < 0) return -errno;
   messages.front().msg_len = static_cast<unsigned>(size);
   return 1;
 }
