@@ -38,7 +38,15 @@ TEST_F(TrainTest, ConcurrentMessagesOfEveryTailSizeNeedNoRetransmission) {
   start_nodes();
   for (std::size_t message_bytes = 1380; message_bytes < 2900; ++message_bytes)
     run_echo_calls(3, message_bytes);
-  EXPECT_EQ(client->get_endpoint().get_statistics().fragment_retransmissions, 0U);
+  EXPECT_EQ(client->get_endpoint().get_statistics().fragment_retransmissions.get_value(), 0U);
+}
+
+TEST_F(TrainTest, HeldReplyLeavesNoFragmentUnechoed) {
+  start_nodes();
+  run_echo_calls(1, 1 << 20);
+  for (std::size_t index = 0; index < 16; ++index) submit_call(kDefer, make_payload(200'000, index));
+  wait_until([&] { return deferred_calls.size() == 16; });
+  EXPECT_EQ(client->get_endpoint().get_statistics().fragment_retransmissions.get_value(), 0U);
 }
 
 }  // namespace

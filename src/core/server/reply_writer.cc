@@ -12,6 +12,8 @@ constexpr Duration kMaxUnconditionalHoldDuration = std::chrono::microseconds(100
 constexpr int kMaxHoldScore = 16;
 /// While holding does not pay, every n-th reply is held anyway, to notice when it does again.
 constexpr std::uint32_t kHoldTrialPeriod = 64;
+/// An echo header covers 64 packets, and the reply that resumes a held one may answer 48 more.
+constexpr std::uint64_t kMaxHeldPacketCount = 16;
 
 }  // namespace
 
@@ -20,6 +22,7 @@ void ReplyWriter::begin_reply(ServerConnection& connection) {
   connection_ = &connection;
   arrival_time_.reset();
   has_deferral_ = false;
+  initial_packet_number_ = connection.channel.received_packets.get_highest();
   can_hold_ = connection.held_reply_serial == 0;
   if (!can_hold_) {
     resumed_reply_ = held_replies_.take_reply(connection);
@@ -49,6 +52,8 @@ void ReplyWriter::end_reply() {
 }
 
 bool ReplyWriter::hold_reply(TimePoint now) {
+  if (connection_->channel.received_packets.get_highest() - initial_packet_number_ > kMaxHeldPacketCount)
+    return false;
   HeldReply reply{connection_->id, now + std::max(kMinHoldDuration, batch_delay_.get_delay()), arrival_time_};
   bool is_holdable = true;
   bool has_final_answer = false;

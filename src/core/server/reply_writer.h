@@ -87,6 +87,8 @@ class ReplyWriter {
   const BatchDelayController& batch_delay_;
   ServerConnection* connection_ = nullptr;
   std::optional<TimePoint> arrival_time_;
+  /// The connection's highest packet when the reply began.
+  std::uint64_t initial_packet_number_ = 0;
   bool has_deferral_ = false;
   /// False if the open reply continues a held one, or echoes a PULL that came too early.
   bool can_hold_ = false;
