@@ -53,9 +53,49 @@ p50 in us with one call in flight.
 Wrong guesses:
 
 - Spinning on the worker queue's mutex was expected to raise the pipelined rate. It did not. The profile is led by futex
-  wake-ups and context switches. The pool is for handlers that block, so it keeps one plain queue.
+  wake-ups and context switches. Batches removed most of them from the endpoint thread (see below).
 - A 20 us idle spin in the Client's own loop gained nothing (blocking p50 14.0, 14.0, 17.2 with it), because
   `Endpoint::run_once` already spins. On one core it raised p99 from 57-89 us to 101-103 us. It was removed.
+
+## Pipelined calls on one connection
+
+One connection with 512 calls of 32 B reached 3.6M calls/s although a server core does 12M, and the worker pool reached 0.8M.
+Each gain below is that of the change by itself, as the median ratio of adjacent measurements. "Switched" variants alternate
+every 8.4 ms inside one run (commit 29f1f3b), and the brackets hold the 10th percentile of about 40 pairs. The others are 60 to
+80 alternating runs of 30 ms, with the median and the worst rate in M calls/s.
+
+| Change | Gain |
+|---|---|
+| A burst of 6 KB or more leaves as two trains, unless the server asks for batching or the endpoint has as many calls elsewhere. With one train, the two ends took turns being idle | 1.23: 3.88 (2.43) to 4.76 (2.62) |
+| Calls submitted within 4,096 cycles share a clock reading | switched: 1.09 (0.93) |
+| No store-forwarding stall on the call's key and completion | 1.05: 4.48 (3.28) to 4.76 (2.62) |
+| The same for the loss count of a sent item | 1.03: 4.76 (2.62) to 4.91 (3.41) |
+| An awaited result is copied once | switched: 1.05 (1.04) |
+| The endpoint queues a batch of up to 64 worker calls, which workers claim by an atomic increment | 2.2 in two pairs of 0.2 s: 0.70, 0.73 to 1.54, 1.63. One call in flight takes 0.3 to 0.7 us longer |
+| The endpoint prefetches answered calls for writing, and the list link of the fourth-older call | workers 1.17: 1.94 (0.97) to 2.42 (1.21). Deferred on the same thread 0.99 |
+
+| 512 x 32 B, M calls/s, median (worst) of 20 | ab190ec | 976844b |
+|---|---|---|
+| Callback | 3.60 (2.14) | 4.75 (3.14) |
+| Awaitable | 2.63 (1.93) | 3.64 (2.38) |
+| Deferred handler | 2.37 (1.79) | 3.64 (2.57) |
+| Worker pool | 0.84 (0.59) | 1.79 (1.33) |
+
+Shapes that the server limits did not move: 7 x 1,024 gave ratios of 0.99 and 1.03 in two series, 4 x 32 gave 0.99, and the
+latency of one call 1.00.
+
+| Dropped | Result |
+|---|---|
+| Two trains for short bursts too | switched: 0.84 at 8 x 33 B, 0.88 at 16 x 33 B, 0.92 at 8 x 513 B |
+| Three trains | switched: 0.96 (0.94) of two |
+| Reading the clock on every 17th call, without the cycle counter | switched: 1.11, against 1.09. A slow callback would shorten the next call's timeout |
+| A read prefetch of answered calls, which is what `__builtin_prefetch(address, 1)` emits without `-mprfchw` | switched: 1.00 to 1.09, against 1.07 to 1.36 for `prefetchw` |
+| Keeping the mailbox's reference count on the endpoint thread | 1.00, although that instruction had 10% of the thread's samples |
+| Worker batches of 16 or 256 | switched: 0.99, 1.02 |
+| No atomic decrement for a Buffer's last reference | switched: 1.01 |
+| Building a sent item inside its queue | 1.00 |
+
+The client's profile is now flat. An awaitable still costs four atomic operations and one allocation more than a callback.
 
 ## Result against the target
 

@@ -1,0 +1,79 @@
+# Messages of more than one datagram
+
+## Problem
+
+`bench/run bulk --peers` gave 14 to 22 Gbit/s against TCP's 22 to 50. An echo of 1,500 B took 25 us against 14 us for 1,300 B,
+and less than half the calls per second.
+
+A vCPU of the test machine (AMD EPYC, virtual) runs at full or half speed in phases, so separate runs differ by 2x. Commit
+29f1f3b therefore switches between two variants every 8.4 ms inside one run. A gain below is the ratio of adjacent periods:
+the median of about 40 pairs, and in brackets their 10th percentile. "Requests" and "responses" are one-way streams of
+`crpc-ledger`; "echo" is `crpc-bench-api`.
+
+## Where the time goes
+
+| Share of the core | Sender of 64 KB responses, saturated | Receiver of 4 MB responses, after the changes |
+|---|---|---|
+| Kernel | 61%: 53% in the send, which zeroes pages (11%) and runs loopback's receive path (15%) | 48%, of which 11% copies and much is idle polling |
+| AES-GCM | 21% | 19% |
+| Copy between message and plaintext | 6% | 2% |
+| Protocol and application | 10% | 13% |
+| The benchmark's verification | | 13% |
+
+The sender is the limit. Without any copy or protocol it would be 1.2 times as fast, and unencrypted TCP is 1.3 to 2.4 times
+as fast. Passing TCP needs a cheaper kernel send, not a cheaper library.
+
+## Kept
+
+| Change | Case | Gain |
+|---|---|---|
+| No train for releases that are not due. Admitting a large request sent the previous RELEASE alone, just before the fragment that implies it. A histogram of train lengths showed it: half of all trains had one datagram | echo, 1 x 1,500 B | 1.45 (1.43) |
+| | echo, 1 x 4 KB | 1.35 (1.34) |
+| | echo, 64 x 1,500 B | 1.15 (1.14) |
+| | 64 KB requests | 1.16 (1.12) |
+| Prefetch the reassembly buffer three fragments ahead. The profile had charged these store misses to `open_packet` | 4 MB requests | 1.18 (1.11) |
+| | 4 MB responses | 1.26 (1.20) |
+| | 64 KB, either direction | 1.00 (0.95) |
+| Pack short last fragments together, because a train pads every datagram to the longest | echo, 64 x 1,500 B | 1.31 (1.25) |
+| | echo, 32 x 2,001 B | 1.13 (1.01) |
+| | echo, 128 x 3,001 B | 1.15 (1.10) |
+
+The server also no longer holds its reply to more than 16 packets. With the next train, a held reply exceeded the 64 packets of
+an echo header, and the client resent fragments that had arrived: 52 in a simulation of 16 deferred requests of 200 KB, and
+now none. The rate of 512 KB requests did not change (0.99 in 25 pairs of separate runs).
+
+## Dropped
+
+| Option | Result |
+|---|---|
+| Scatter-gather GCM, straight from the message | In a microbenchmark, 145 ns per datagram against 135 for copy and seal (197 against 177 on a slower core) |
+| Seal in place; align the buffers to 64 bytes | 134 against 135 ns; 111 against 112 ns without the copy |
+| Answer and pull after each received train, not after the batch | 0.94 to 1.03 in four streams |
+| Receive one long train per system call | 0.97 to 1.01 |
+| Prefetch distance of 1 or 8 fragments | 0.97 to 1.00; 0.92 to 1.00 |
+| Four trains in flight, not three | 1.02 to 1.04. Six gave 1.01 for requests and 1.06 to 1.14 for responses. They would queue ahead of other clients' small calls |
+| Pull the first 16 fragments of a long response early | echo, 1 x 64 KB: 0.98 (0.91) |
+| A first train of 24 fragments, so that the receiver starts sooner | echo, 1 x 64 KB: 1.02 (0.86) |
+| Huge pages for large buffers | 4 MB responses in six pairs of runs: 13.8 (worst 11.6) against 16.4 (11.6) Gbit/s |
+
+Wrong guesses: that the two user-space copies were the main cost, and that the two ends mostly waited for each other.
+
+## Result
+
+Alternating separate runs of ab190ec and 976844b: the median of 15 to 20, and in brackets the worst.
+
+| Case | Before | After |
+|---|---|---|
+| echo, 1 x 1,500 B, calls/s | 39k (30k), p50 24.7 us | 54k (46k), p50 17.3 us |
+| echo, 64 x 1,500 B, calls/s | 318k (210k) | 430k (318k) |
+| echo, 64 x 64 KB, calls/s | 11.0k (7.7k) | 12.8k (9.3k) |
+| 64 KB requests, Gbit/s | 18.2 (11.2) | 22.3 (13.5) |
+| 512 KB requests | 15.7 (11.2) | 20.8 (13.2) |
+| 4 MB requests | 10.1 (7.7) | 12.1 (9.7) |
+| 64 KB responses | 15.9 (10.8) | 17.2 (12.3) |
+| 512 KB responses | 15.5 (10.8) | 18.1 (12.2) |
+| 4 MB responses | 20.1 (10.7) | 19.8 (14.1) |
+
+The prefetch's gain on 4 MB responses did not show in the median of this series. Against TCP the six streams reach 0.42 to 0.76
+(medians of three runs), so that target is missed. At 1% loss five of them kept more than 80% and one kept 65%, but three runs
+cannot separate that from the machine's variation: another kept 130%.
