@@ -70,14 +70,13 @@ every 8.4 ms inside one run (commit 29f1f3b), and the brackets hold the 10th per
 | Calls submitted within 4,096 cycles share a clock reading | switched: 1.09 (0.93) |
 | No store-forwarding stall on the call's key and completion | 1.05: 4.48 (3.28) to 4.76 (2.62) |
 | The same for the loss count of a sent item | 1.03: 4.76 (2.62) to 4.91 (3.41) |
-| An awaited result is copied once | switched: 1.05 (1.04) |
 | The endpoint queues a batch of up to 64 worker calls, which workers claim by an atomic increment | 2.2 in two pairs of 0.2 s: 0.70, 0.73 to 1.54, 1.63. One call in flight takes 0.3 to 0.7 us longer |
 | The endpoint prefetches answered calls for writing, and the list link of the fourth-older call | workers 1.17: 1.94 (0.97) to 2.42 (1.21). Deferred on the same thread 0.99 |
 
 | 512 x 32 B, M calls/s, median (worst) of 20 | ab190ec | 976844b |
 |---|---|---|
 | Callback | 3.60 (2.14) | 4.75 (3.14) |
-| Awaitable | 2.63 (1.93) | 3.64 (2.38) |
+| Awaitable, with the 5% of d0bce57 that was then reverted | 2.63 (1.93) | 3.64 (2.38) |
 | Deferred handler | 2.37 (1.79) | 3.64 (2.57) |
 | Worker pool | 0.84 (0.59) | 1.79 (1.33) |
 
@@ -87,6 +86,7 @@ latency of one call 1.00.
 | Dropped | Result |
 |---|---|
 | Two trains for short bursts too | switched: 0.84 at 8 x 33 B, 0.88 at 16 x 33 B, 0.92 at 8 x 513 B |
+| An awaitable borrows its result until `await_resume` (d0bce57) | switched: 1.05 (1.04), but wrong: a coroutine type whose executor resumes later read another call's response |
 | Three trains | switched: 0.96 (0.94) of two |
 | Reading the clock on every 17th call, without the cycle counter | switched: 1.11, against 1.09. A slow callback would shorten the next call's timeout |
 | A read prefetch of answered calls, which is what `__builtin_prefetch(address, 1)` emits without `-mprfchw` | switched: 1.00 to 1.09, against 1.07 to 1.36 for `prefetchw` |
@@ -95,7 +95,7 @@ latency of one call 1.00.
 | No atomic decrement for a Buffer's last reference | switched: 1.01 |
 | Building a sent item inside its queue | 1.00 |
 
-The client's profile is now flat. An awaitable still costs four atomic operations and one allocation more than a callback.
+The client's profile is now flat. An awaitable still costs seven atomic operations and one allocation more than a callback.
 
 ## Result against the target
 

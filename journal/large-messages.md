@@ -40,7 +40,8 @@ as fast. Passing TCP needs a cheaper kernel send, not a cheaper library.
 
 The server also no longer holds its reply to more than 16 packets. With the next train, a held reply exceeded the 64 packets of
 an echo header, and the client resent fragments that had arrived: 52 in a simulation of 16 deferred requests of 200 KB, and
-now none. The rate of 512 KB requests did not change (0.99 in 25 pairs of separate runs).
+now none. A loss-free stream of 512 KB requests resent 0.85% (worst 2.9%) and now 0.00% in each of 15 runs; its rate did not
+change (0.99 in 25 pairs of separate runs).
 
 ## Dropped
 

@@ -6,10 +6,6 @@ bool CallAwaitable::await_suspend(std::coroutine_handle<> coroutine) {
   const detail::Submission submission{
       .method = method_, .request = request_, .storage = storage_.empty() ? nullptr : &storage_};
   backend_->submit_call(submission, options_, [this, coroutine](const CallResult& result) {
-    if (rendezvous_.load(std::memory_order_acquire)) {
-      result_.emplace(result.get_completion());  // Borrowed until await_resume copies it.
-      return coroutine.resume();
-    }
     result_.emplace(result);
     if (rendezvous_.exchange(true, std::memory_order_acq_rel)) coroutine.resume();
   });
