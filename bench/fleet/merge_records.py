@@ -55,13 +55,13 @@ def summarize_clients(records: list[ClientRecord]) -> dict[str, str]:
 
 def summarize_servers(servers: list[list[ServerSample]], start: float, end: float) -> dict[str, str]:
     """Covers the servers that ran handlers, without a restart, between the Unix times `start` and `end`."""
-    changes, last_samples = [], []
+    changes, peaks = [], []
     for all_samples in servers:
         samples = [sample for sample in all_samples if start <= sample.unix_seconds <= end]
         run_counts = [sample.handler_runs for sample in samples]
         if len(set(run_counts)) > 1 and run_counts == sorted(run_counts):
             changes.append(ServerSample(*(last - first for first, last in zip(samples[0], samples[-1]))))
-            last_samples.append(samples[-1])
+            peaks.append(ServerSample(*map(max, zip(*samples))))
     if not changes:
         return {}
     total = ServerSample(*(sum(column) for column in zip(*changes)))
@@ -70,8 +70,8 @@ def summarize_servers(servers: list[list[ServerSample]], start: float, end: floa
         "runs/s per server": f"{total.handler_runs / total.unix_seconds:,.0f}",
         "server CPU": f"{total.cpu_seconds / total.unix_seconds:.0%}",
         "server machine CPU": f"{compute_ratio(total.machine_busy_ticks, total.machine_total_ticks):.0%}",
-        "server MB": f"{max(sample.rss_bytes for sample in last_samples) / 1e6:.0f}",
-        "fewest sessions": f"{min(sample.session_count for sample in last_samples):,.0f}",
+        "server MB": f"{max(sample.rss_bytes for sample in peaks) / 1e6:.0f}",
+        "fewest sessions": f"{min(sample.session_count for sample in peaks):,.0f}",
     }
 
 
