@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <utility>
+
 #include "scale/workload.h"
 
 namespace crpc::testing {
@@ -16,9 +18,9 @@ class LongPath : public ::testing::Test {
   /// Four such requests make a packet of 1,212 bytes.
   const CallShape small_call_{272, 32, {.timeout = 3s}};
 
-  void add_server(const LinkOptions& link, const HardwareOptions& hardware = {}) {
+  void add_server(const LinkOptions& link, const HardwareOptions& hardware = {}, const Tuning& tuning = {}) {
     simulation_.set_default_link(link);
-    server_ = &simulation_.add_server(register_sized_method, {.hardware = hardware});
+    server_ = &simulation_.add_server(register_sized_method, {.tuning = tuning, .hardware = hardware});
   }
 
   CallStream& add_client(const CallShape& shape, std::uint32_t slot_count = 32) {
@@ -126,6 +128,38 @@ TEST_F(LongPath, LossRestoresTheShortProbeTimeoutAfterStalls) {
   const double loss_free_goodput = measure_goodput(0s, 5s);
   simulation_.set_default_link({.latency = 750us, .faults = {.loss = 0.01}});
   EXPECT_GT(measure_goodput(0s, 5s), 0.9 * loss_free_goodput);
+}
+
+TEST_F(LongPath, LostRepliesBesideStallsKeepNinetyPercentOfTheRate) {
+  add_server({.latency = 250us});
+  start_clients(1, 1, 0ms);
+  CallStream& stream = workload_.streams.front();
+  measure_resends_under_stalls(40);
+  const std::uint64_t loss_free_count = std::exchange(stream.ok_count, 0);
+  simulation_.set_link(*server_, *clients_.front(), {.latency = 250us, .faults = {.loss = 0.01}});
+  measure_resends_under_stalls(40);
+  EXPECT_GT(10 * stream.ok_count, 9 * loss_free_count);
+}
+
+TEST_F(LongPath, PostponedProbeArrivesWithinTheShortestIdleTimeout) {
+  add_server({.latency = 750us}, {}, {.idle_timeout = 100ms});
+  CallStream& stream = add_client(small_call_);
+  for (int index = 0; index < 1200; ++index) {
+    stream.issue_call();
+    if (index % 30 == 28) {
+      server_->pause();
+      simulation_.run_for(80ms);
+      server_->resume();
+    }
+    simulation_.run_for(2ms);
+  }
+  simulation_.run_for(47ms);
+  simulation_.set_send_filter([is_first = true](const Datagram&) mutable {
+    return std::exchange(is_first, false) ? Verdict::kDrop : Verdict::kForward;
+  });
+  stream.issue_call();
+  simulation_.run_for(1s);
+  EXPECT_EQ(stream.ok_count, 1201U);
 }
 
 }  // namespace

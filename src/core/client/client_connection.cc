@@ -34,7 +34,7 @@ ClientConnection::Link::Link(ClientConnection& connection, const Channel& opened
     : channel(opened_channel),
       path(connection.context_.options.tuning.congestion_control, initial_rtt,
            static_cast<std::uint32_t>(connection.id_ ^ welcome.connection_id), connection.context_.statistics,
-           connection.context_.delay_tail),
+           connection.context_.delay_tail, std::chrono::milliseconds(std::uint32_t{welcome.idle_timeout_ms})),
       exchange(connection.context_, connection.calls_, connection.peer_, connection, connection.id_, channel,
                path),
       builder(connection.context_, connection.calls_, connection.peer_, connection, connection.id_,
@@ -134,6 +134,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
 
   PacketWindow& packets = link_->channel.received_packets;
   if (header.packet_number < packets.get_highest()) link_->path.record_reordering();
+  if (header.packet_number > packets.get_highest() + 1) link_->path.record_missing_reply();
   packets.mark_received(header.packet_number);
   reset_error_ = nullptr;
   batch_delay_ = std::min<Duration>(std::chrono::microseconds(std::uint16_t{echo->batch_delay_us}),

@@ -7,6 +7,9 @@ namespace {
 
 /// Short enough that calls succeed within 100 ms of a server's return.
 constexpr Duration kMaxProbeBackoff = std::chrono::milliseconds(32);
+/// These bound how long a first probe is postponed, so that one loss cannot expire the connection.
+constexpr Duration kMaxProbeDelay = std::chrono::milliseconds(64);
+constexpr int kProbeDelaysPerIdleTimeout = 16;
 /// A longer delay comes from a pause or a clock jump. As a first sample it would stall every timer.
 constexpr Duration kMaxDelaySample = std::chrono::milliseconds(250);
 /// IP, UDP, the data header and the tag.
@@ -28,13 +31,14 @@ Duration compute_probe_margin(int other_client_count) {
 }  // namespace
 
 Path::Path(CongestionControl control, Duration initial_rtt, std::uint32_t jitter_seed, Statistics& statistics,
-           DelayTailEstimator& delay_tail)
+           DelayTailEstimator& delay_tail, Duration idle_timeout)
     : statistics_(statistics),
       delay_tail_(delay_tail),
       controller_(make_congestion_controller(control)),
       has_fixed_timer_(control == CongestionControl::kNone),
       rtt_(initial_rtt),
-      jitter_source_(jitter_seed) {}
+      jitter_source_(jitter_seed),
+      max_probe_delay_(std::min(kMaxProbeDelay, idle_timeout / kProbeDelaysPerIdleTimeout)) {}
 
 Duration Path::add_jitter(Duration duration) {
   return duration / 2 + duration * static_cast<std::int64_t>(jitter_source_() % 1024) / 1024;
@@ -66,7 +70,8 @@ void Path::record_packet(TrafficClass traffic_class, std::size_t cost_bytes, Tim
 
 Duration Path::compute_first_probe_timeout() const {
   if (!is_long()) return get_probe_timeout();
-  return get_probe_timeout() + delay_tail_.compute_probe_delay(rtt_.get_base_rtt());
+  return get_probe_timeout() +
+         std::min(delay_tail_.compute_probe_delay(rtt_.get_base_rtt()), max_probe_delay_);
 }
 
 // A probe obeys pacing, but not for so long that the server could expire the connection.
@@ -132,7 +137,6 @@ void Path::handle_echo(const EchoHeader& echo, bool has_local_overflow, TimePoin
   probe_time_ = has_unechoed_packets ? arrival_time + compute_first_probe_timeout() : TimePoint::max();
 }
 
-// A prompt echo of both the packet and its probe is ambiguous: the first answer was lost, or there was none.
 void Path::update_delay_tail(const EchoHeader& echo, TimePoint arrival_time) {
   if (probe_count_ == 0) return delay_tail_.record_timely_packet();
   const bool is_probe_late = echo.packet_number >= first_packet_number_ &&

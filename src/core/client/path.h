@@ -33,7 +33,7 @@ enum class TrafficClass : std::uint8_t { kSmall, kBulk };
 class Path {
  public:
   Path(CongestionControl control, Duration initial_rtt, std::uint32_t jitter_seed, Statistics& statistics,
-       DelayTailEstimator& delay_tail);
+       DelayTailEstimator& delay_tail, Duration idle_timeout);
 
   /// Adds an item to the packet that record_packet records next.
   void record_item(const SentItem& item) {
@@ -57,6 +57,10 @@ class Path {
   void handle_echo(const EchoHeader& echo, bool has_local_overflow, TimePoint arrival_time);
   /// Widens the time that a packet may lag behind a later one before it counts as lost.
   void record_reordering();
+  /// The server's packet numbers have a gap. Call it before handle_echo.
+  void record_missing_reply() {
+    if (probe_count_ > 0 && is_long()) delay_tail_.record_lost_packet();
+  }
   /// True if `reset` was caused by a packet of this path that the server has not echoed.
   bool is_reset_current(const Reset& reset) const;
 
@@ -161,6 +165,7 @@ class Path {
   Duration reorder_window_{};
   /// Grows with the number of clients of the server, whose probes after a short stall would prolong it.
   Duration probe_margin_{};
+  Duration max_probe_delay_;
   TimePoint last_echo_time_;
   TimePoint echoed_send_time_;
   TimePoint departure_time_;

@@ -16,16 +16,15 @@ class DelayTailEstimator {
   void record_timely_packet() { scale_factor(1 - 1.0 / 4096); }
   /// The packet was echoed after its probe had left.
   void record_late_packet() { scale_factor(1.25); }
-  /// The echo of a probe showed that the packet was lost.
+  /// The echo of a probe showed that the packet or its reply was lost.
   void record_lost_packet() { scale_factor(0.25); }
 
   Duration compute_probe_delay(Duration base_rtt) const {
-    return std::min(std::chrono::duration_cast<Duration>((factor_ - 1) * base_rtt), kMaxProbeDelay);
+    return std::chrono::duration_cast<Duration>((factor_ - 1) * base_rtt);
   }
 
  private:
   static constexpr double kMaxFactor = 64;
-  static constexpr Duration kMaxProbeDelay = std::chrono::milliseconds(64);
 
   void scale_factor(double multiplier) { factor_ = std::clamp(factor_ * multiplier, 1.0, kMaxFactor); }
 
