@@ -143,6 +143,15 @@ TEST_F(AuditorTest, ReportsPullBeyondCredits) {
   expect_violation(kFirst.encode_pull(5, 1), "credits_exceeded");
 }
 
+TEST_F(AuditorTest, OvertakenPullTakesNoCredit) {
+  const std::uint64_t overtaken_number = ++packet_number;
+  send_to_server(kFirst.encode_request());
+  send_to_client(kFirst.encode_response(1));
+  auditor.audit_client_payload(overtaken_number, kFirst.encode_request() + kFirst.encode_pull(1, 2));
+  push_fragments(kSecond, 3);
+  expect_violation(kSecond.encode_fragment(3), "credits_exceeded");
+}
+
 TEST_F(AuditorTest, ReportsResponseOfAnotherCall) {
   send_to_server(kFirst.encode_request() + kSecond.encode_request());
   send_to_client(kFirst.encode_response(2));

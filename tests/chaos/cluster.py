@@ -89,9 +89,7 @@ class Cluster:
             self.stop_server(name, signal.SIGTERM)
         manifest = {
             "clients": [life for client in self.clients for life in client.lives],
-            "servers": [{"name": name, "events": f"{name}.events", "is_replicated": name == "primary",
-                         "lives": self.servers[name].lives, **self.servers[name].relay.collect_report()}
-                        for name in SERVER_FLAGS],
+            "servers": [self.servers[name].collect_manifest_entry() for name in SERVER_FLAGS],
         }
         (self._record_directory / "manifest.json").write_text(json.dumps(manifest))
 

@@ -107,6 +107,11 @@ class Server(Node):
                                             stdout=output, stderr=output)
         self._wait_until_ready(lambda: "listening" in self._output_path.read_text())
 
+    def collect_manifest_entry(self) -> dict[str, object]:
+        """Ends the relay."""
+        return {"name": self.name, "events": f"{self.name}.events", "lives": self.lives,
+                "is_replicated": "--replicate-to" in self._command, **self.relay.collect_report()}
+
 
 class Client(Node):
     def __init__(self, name: str, command: list[str], record_directory: Path,

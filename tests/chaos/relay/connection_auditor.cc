@@ -36,6 +36,9 @@ bool is_account_method(std::uint64_t method) { return method == 1 || method == 2
 }  // namespace
 
 void ConnectionAuditor::audit_client_payload(std::uint64_t packet_number, std::string_view payload) {
+  is_packet_late_ = packet_number <= highest_packet_number_;
+  highest_packet_number_ = std::max(highest_packet_number_, packet_number);
+  if (is_packet_late_) ++context_.findings.counts["late_client_packets"];
   for (ByteReader reader(payload); !reader.is_empty();) {
     switch (const std::uint64_t type = reader.read_integer(1)) {
       case kPadding:
@@ -126,7 +129,9 @@ void ConnectionAuditor::audit_request(Call* call, ByteReader& reader, bool is_fr
   if (call == nullptr) return;
   call->earliest_timeout = context_.now + budget - kMaxTransitTime;
   if (fragment_index == 0) record_request(*call, method, payload);
-  if (!is_fragment || call->is_answered || call->acknowledged_fragments.contains(fragment_index)) return;
+  if (!is_fragment || is_packet_late_ || call->is_answered ||
+      call->acknowledged_fragments.contains(fragment_index))
+    return;
   call->fragments_by_packet.emplace(packet_number, fragment_index);
   if (call->fragments_in_flight.insert(fragment_index).second) check_credits(*call);
 }
@@ -134,7 +139,7 @@ void ConnectionAuditor::audit_request(Call* call, ByteReader& reader, bool is_fr
 void ConnectionAuditor::audit_pull(Call* call, ByteReader& reader) {
   const std::uint64_t first_index = reader.read_integer(4);
   const std::uint64_t count = reader.read_integer(2);
-  if (call == nullptr) return;
+  if (call == nullptr || is_packet_late_) return;
   for (std::uint64_t index = first_index; index < first_index + count; ++index) {
     if (!call->response_fragments.contains(index)) call->fragments_in_flight.insert(index);
   }

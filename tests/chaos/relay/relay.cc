@@ -72,7 +72,7 @@ void Relay::set_partition(std::size_t link_index, bool drops_to_server, bool dro
 }
 
 void Relay::disconnect_clients(std::size_t link_index) {
-  for (auto& entry : links_.at(link_index).flows_by_client_port) entry.second.is_connected = false;
+  for (auto& entry : links_.at(link_index).flows_by_client) entry.second.is_connected = false;
 }
 
 int Relay::open_socket(const sockaddr_in& address, TrainHandler handler) {
@@ -154,11 +154,10 @@ bool Relay::mirror_port(Link& link, std::uint16_t port) {
 }
 
 Relay::Flow& Relay::find_or_create_flow(Link& link, const sockaddr_in& client_address) {
-  auto& flows = link.flows_by_client_port;
-  if (const auto position = flows.find(client_address.sin_port); position != flows.end())
-    return position->second;
-  Flow& flow =
-      flows.emplace(client_address.sin_port, Flow{client_address, -1, FlowAuditor(context_)}).first->second;
+  auto& flows = link.flows_by_client;
+  const std::pair key(client_address.sin_addr.s_addr, client_address.sin_port);
+  if (const auto position = flows.find(key); position != flows.end()) return position->second;
+  Flow& flow = flows.emplace(key, Flow{client_address, -1, FlowAuditor(context_)}).first->second;
   flow.upstream_socket =
       open_socket(make_address(link.ip, 0), [this, &link, &flow](const sockaddr_in& source, Train train) {
         forward_train(train, link.drops_to_client,

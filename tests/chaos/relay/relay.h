@@ -56,7 +56,7 @@ class Relay {
     bool drops_to_server = false;
     bool drops_to_client = false;
     std::map<std::uint16_t, int> sockets_by_port;
-    std::map<std::uint16_t, Flow> flows_by_client_port;
+    std::map<std::pair<in_addr_t, in_port_t>, Flow> flows_by_client;
   };
 
   using TrainHandler = std::function<void(const sockaddr_in& source, Train train)>;
