@@ -89,7 +89,7 @@ class Endpoint {
   TimePoint get_time() const;
   /// Returns the live numbers. Thread-safe.
   const Statistics& get_statistics() const;
-  /// Returns the interval that this server asks for between its clients' datagrams: zero unless it is
+  /// Returns how long this server asks its clients to collect calls: zero unless it is
   /// busy. A service can scale its own batching with it, such as a group commit.
   Duration get_batch_delay() const;
   std::vector<ConnectionInfo> list_connections() const;

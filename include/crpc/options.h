@@ -57,8 +57,8 @@ struct Tuning {
   /// Requested size of each socket buffer. The kernel caps it at net.core.rmem_max and wmem_max.
   std::size_t socket_buffer_bytes = std::size_t{4} << 20;
   CongestionControl congestion_control = CongestionControl::kSwift;
-  /// Longest interval that a busy server asks for, and that a client accepts, between the datagrams of
-  /// a connection. Zero disables batching by delay.
+  /// Longest wait of a call for others to share its datagram that a busy server asks for, and that a
+  /// client accepts. Zero disables batching by delay.
   Duration max_batch_delay = std::chrono::milliseconds(2);
   /// Server: forgets a connection that was silent for this long.
   Duration idle_timeout = std::chrono::seconds(60);

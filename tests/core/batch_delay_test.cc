@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/server/batch_delay_controller.h"
+#include "simulation_fixture.h"
 
 namespace crpc::detail {
 namespace {
@@ -66,6 +67,29 @@ TEST(BatchDelayTest, OneClientIsNeverDelayed) {
   PacedServerModel model(1);
   EXPECT_GT(model.serve_rounds(100, 1ms), 1ms);
   EXPECT_EQ(model.controller.get_next_interval(), 0ns);
+}
+
+using BatchTimingTest = test::SimulationTest;
+
+TEST_F(BatchTimingTest, DelayCountsFromOldestCallUnlessConnectionWasIdle) {
+  start_nodes({.hardware = {.cpu_per_train = 10us}});
+  connect_session();
+  std::vector<Session> sessions(40);
+  for (Session& other : sessions) other = add_client().open_session(*server);
+  for (int round = 0; round < 500; ++round) {
+    simulation.run_for(100us);
+    for (const Session& other : sessions)
+      other.call(test::kEcho, ByteView(), {}, [](const CallResult& /*result*/) {});
+  }
+  const auto measure_wait = [&] {
+    return run_call(test::kEcho, "", {.record_timing = true}).get_timing().paced;
+  };
+  EXPECT_EQ(measure_wait(), 0us);
+
+  simulation.run_for(150us);
+  const Duration batch_delay = client->get_endpoint().list_connections().at(0).batch_delay;
+  ASSERT_GT(batch_delay, 300us);
+  EXPECT_EQ(measure_wait(), batch_delay);
 }
 
 }  // namespace

@@ -74,6 +74,7 @@ const Call& CallTable::create_call(ClientSession& session, CallId id, const Subm
 
   ++session.reference_count;
   ++session.peer.call_count;
+  if (session.peer.queued_inline_bytes == 0) session.peer.first_queued_time = call.submit_time;
   session.queue.push_back(call);
   count_queued_call(call, 1);
   if (!is_linked<ReadyTag>(session)) update_readiness(session);

@@ -154,6 +154,14 @@ bool ClientConnection::is_validated(TimePoint now) const {
   return reset_error_ == nullptr && send_time != TimePoint{} && now < send_time + link_->validity_period;
 }
 
+// The batch delay counts from the oldest queued call, because the time before that call delays nobody. A
+// call that follows a whole idle interval leaves at once.
+TimePoint ClientConnection::get_batch_end_time() const {
+  const TimePoint interval_end_time = batch_start_time_ + batch_delay_;
+  if (peer_.first_queued_time >= interval_end_time) return interval_end_time;
+  return std::max(interval_end_time, peer_.first_queued_time + batch_delay_);
+}
+
 bool ClientConnection::is_batch_complete() const {
   if (peer_.queued_high_priority_count > 0) return true;
   // Calls that did not fit the window have already waited for one batch delay.
@@ -189,7 +197,7 @@ TimePoint ClientConnection::compute_small_train_time(TimePoint now) const {
   const CallExchange& exchange = link_->exchange;
   TimePoint time = exchange.resend_queue.empty() ? exchange.release_time : batch_start_time_;
   if (has_queued_calls() && is_validated(now)) {
-    time = std::min(time, is_batch_complete() ? batch_start_time_ : batch_start_time_ + batch_delay_);
+    time = std::min(time, is_batch_complete() ? batch_start_time_ : get_batch_end_time());
   }
   if (time == TimePoint::max() || is_silent() || link_->path.get_free_window(TrafficClass::kSmall) == 0)
     return TimePoint::max();

@@ -52,7 +52,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
 
   /// Returns the end of the batch delay and of the pacing gap before the current train.
   TimePoint get_paced_time() const {
-    return std::max(batch_start_time_ + batch_delay_, link_->path.get_departure_time());
+    return std::max(get_batch_end_time(), link_->path.get_departure_time());
   }
 
   /// Completes a call that holds a slot on this connection, and asks the server to resolve it.
@@ -96,6 +96,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   /// True while the server cannot have expired the connection.
   bool is_validated(TimePoint now) const;
   bool is_silent() const;
+  TimePoint get_batch_end_time() const;
   /// True if queued calls should leave without waiting for the batch delay.
   bool is_batch_complete() const;
   std::size_t compute_train_call_limit() const;

@@ -112,6 +112,7 @@ struct Peer {
   std::uint32_t max_credits = kMaxCreditCount;
 
   // Inputs of the decision whether waiting can improve batching.
+  TimePoint first_queued_time;  ///< When the queues last stopped being empty.
   std::size_t queued_inline_bytes = 0;
   std::size_t queued_high_priority_count = 0;
   std::size_t call_count = 0;

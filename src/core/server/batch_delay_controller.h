@@ -61,7 +61,7 @@ class BatchDelayController {
  private:
   // journal/pacing-policy.md compares these values with others.
   static constexpr Duration kMinTargetQueueDelay = std::chrono::microseconds(8);
-  static constexpr std::int64_t kTargetDivisor = 16;
+  static constexpr std::int64_t kTargetDivisor = 10;
   static constexpr Duration kMaxError = std::chrono::microseconds(100);
   static constexpr std::int64_t kGainDivisor = 64;
   /// About four times the cost of one exchange. Beyond that, fewer datagrams would not shorten the
