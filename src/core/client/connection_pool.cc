@@ -156,11 +156,16 @@ bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now) {
     if (connection == nullptr) break;
     due_connections.push_back(connection);
   }
+  // A lost connection returns its slots and credits. Its calls must complete before others use them.
+  const auto has_lost_connection = [this, lost_count = context_.statistics.connections_lost.get_value()] {
+    return context_.statistics.connections_lost.get_value() != lost_count;
+  };
   for (ClientConnection* connection : due_connections) {
     if (connection != due_connections.front()) now = context_.clock->get_time();
-    connection->run_due_work(receive_horizon, now);
+    if (!has_lost_connection()) connection->run_due_work(receive_horizon, now);
     update_connection(*connection, now);
   }
+  if (has_lost_connection()) return true;
 
   for (std::size_t count = 0; count < kMaxConnectionsPerPoll; ++count) {
     ClientConnection* connection = scheduler_.take_pulling_connection();
