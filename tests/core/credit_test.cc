@@ -82,5 +82,33 @@ TEST_F(CreditTest, RefusalIsReportedAtOnceButDoesNotFreeCreditsOfPush) {
   }
 }
 
+TEST_F(CreditTest, CallOfLostConnectionCompletesBeforeItsCreditsAreReused) {
+  const ClusterKey new_key = ClusterKey::parse_hex(std::string(64, '7'));
+  start_nodes({.credentials = Credentials({key, new_key})}, {.tuning = {.give_up_timeout = 100ms}},
+              {.slot_count = 4, .credit_count = 6});
+  connect_session();
+  // The type, key hint and connection id.
+  drop_filter = [header = find_last_datagram(DatagramType::kClientData).bytes.substr(0, 10)](
+                    const RecordedDatagram& datagram) { return datagram.bytes.starts_with(header); };
+  std::optional<std::uint64_t> credits_at_completion;
+  session.call(kEcho, as_bytes(make_payload(1 << 20)), {.timeout = 60s}, [&](const CallResult& result) {
+    EXPECT_EQ(result.status, Status::kSessionReset);
+    credits_at_completion = get_client_statistics().shared_credits_in_use;
+  });
+  wait_until([&] { return get_client_statistics().shared_credits_in_use == 2; });
+
+  client->set_credentials(Credentials({new_key, key}));
+  const TrackedCall& successor = submit_call(kEcho, make_payload(1 << 20), {.timeout = 60s});
+  // After each pause, both connections have work in the same poll.
+  while (!credits_at_completion) {
+    client->pause();
+    simulation.run_for(50ms);
+    client->resume();
+    simulation.run_for(1us);
+  }
+  EXPECT_EQ(credits_at_completion, 0U);
+  EXPECT_TRUE(wait_for_completion(successor).is_ok());
+}
+
 }  // namespace
 }  // namespace crpc::test
