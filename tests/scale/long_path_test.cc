@@ -83,6 +83,17 @@ TEST_P(SlowLink, ClientsShareItEquallyAndDropLittle) {
 
 INSTANTIATE_TEST_SUITE_P(StartIntervals, SlowLink, ::testing::Values(0, 10));
 
+// Foreign traffic halves the server's receive rate, which ends its overflow verdict while the queue is full.
+TEST_F(LongPath, SharesBecomeEqualAfterABurstOfForeignTraffic) {
+  add_server({.latency = 750us}, kSlowPort);
+  const std::vector<std::byte> payload(1400);
+  for (Duration delay = 1500ms; delay < 2490ms; delay += 450us)
+    simulation_.inject_datagram({server_->get_address(), server_->get_address(), payload}, delay);
+  start_clients(300, 32, 10ms);
+  EXPECT_GT(measure_goodput(3s, 4s), 0.9 * 50e6);
+  EXPECT_GT(workload_.compute_jain_index(), 0.9);
+}
+
 TEST_F(LongPath, ServersShareTheSlowLinkOfOneClient) {
   simulation_.set_default_link({.latency = 750us});
   Node& client = simulation_.add_client({.hardware = kSlowPort});
