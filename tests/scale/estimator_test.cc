@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "core/congestion/base_rtt_filter.h"
 #include "core/congestion/overflow_detector.h"
 #include "core/congestion/rtt_estimator.h"
 
@@ -40,6 +41,25 @@ Duration compute_timeout_after_outliers(Duration interval) {
 
 TEST(RttEstimator, ClipsTheSamplesOfOneStall) { EXPECT_LT(compute_timeout_after_outliers(1ms), 10ms); }
 TEST(RttEstimator, FollowsTheSecondLongRoundTrip) { EXPECT_GT(compute_timeout_after_outliers(50ms), 30ms); }
+
+TEST(BaseRttFilter, CapReturnsWithBackoffAfterAnOverflowHasEnded) {
+  BaseRttFilter filter(1500);
+  DelaySample sample{.now = TimePoint{1h}, .sender_count = 512};
+  const auto discount_after = [&](Duration interval, bool has_overflow) {
+    sample.now += interval;
+    sample.has_overflow = has_overflow;
+    filter.record_sample(sample);
+    return filter.discount_rtt(sample, 90000);
+  };
+  discount_after(0s, true);
+  EXPECT_EQ(discount_after(1s, true), 1500);
+  for (const Duration cap_delay : {500ms, 8000ms}) {
+    EXPECT_EQ(discount_after(1s, false), 90000);
+    discount_after(1s, true);
+    EXPECT_EQ(discount_after(cap_delay - 1ms, true), 90000);
+    EXPECT_EQ(discount_after(1ms, true), 1500);
+  }
+}
 
 }  // namespace
 }  // namespace crpc::detail
