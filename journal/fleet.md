@@ -43,15 +43,16 @@ to 48 ms, while the peak rose from 2.9M to 3.5M. Transfers still reach only half
 the controller ignored delay, and loss under 50%, once the window was 4. That makes 1,200 datagrams in flight
 for a queue of about 400.
 
-The floor is now 0.5 while the receiver reports overflow and the delay exceeds 10 ms, which jitter alone does
-not produce. `Incast.SlowLinkWithADeepQueueDropsLittle` fails without this.
+The floor became 0.5 while the receiver reports overflow and the delay exceeds 10 ms, which jitter alone does
+not produce.
 
 | Floor | Calls/s | Resent | p99 | Jain's index |
 |---|---|---|---|---|
 | 4 | 19.7k, 19.5k | 82%, 79% | 1.46, 1.46 s | 0.89, 0.93 |
 | 0.5 | 20.3k, 19.9k | 2.2%, 1.7% | 0.78, 0.70 s | 0.74, 0.70 |
 
-Fairness is the price, and it is unsolved. With 299 machines that started over 3 s, the index was 0.32. The
+Fairness was the price, until [equal shares](congestion-control.md#deep-queues-and-late-starters) replaced this rule.
+With 299 machines that started over 3 s, the index was 0.32. The
 probable cause is that connections which start behind the queue measure a base of 10 to 100 ms, and both the
 pacing period and the delay target scale with it. Heavy random loss also counts as overflow: at 10% loss the
 peak fell from 755k and 690k to 698k and 657k.
@@ -60,14 +61,72 @@ peak fell from 755k and 690k to 698k and 657k.
 
 - **HELLO and probe storms were expected and did not occur.** During 240,000 simultaneous handshakes, with first
   packets delayed by seconds, two sampled clients sent at most about 5,000 packets/s. The total rate held
-  through all faults. A restart of all 400 servers at once was not tried.
-- **Spurious probes remain.** Without loss, 4 to 9% of calls are resent beside transfers or at 1,000 machines,
-  because the delay's tail is far beyond four deviations.
+  through all faults. A restart of all servers is [different](#restart-of-all-servers).
+- **Spurious probes.** Without loss, 4 to 9% of calls were resent beside transfers or at 1,000 machines,
+  because the delay's tail is far beyond four deviations. [The first probe now waits for it](probe-storms.md#long-paths).
 - **Sparse open-loop traffic saturates early.** With 600 connections per server at 25 calls/s each, datagrams held
   1.6 calls, and p50 was 235 ms at 15,700 calls/s per server. A closed loop reached 52,000. The 2 ms limit on the
   batch delay cannot batch calls that are 40 ms apart. This was left unchanged.
 - **Lower batching was expected to explain the rate at 1,000 machines.** It fell only from 4.36 to 3.82 calls per
   datagram, while the network's cost per datagram rose 2.6 times.
+
+## Small calls beside transfers
+
+One 4 MiB transfer per client raises small-call p99 from 5 to 35 ms. The guess was a queue of bulk data, since the
+limit beside small calls allows for 32 Gbit/s times the base round trip, over 4 MB here. A trace showed otherwise: the
+delay was 2 to 6 ms, and then one link delivered nothing for 25 ms while the same client's other link went on.
+
+On 2 servers and 3 clients, two trials of 4 s each; ranges cover the clients:
+
+| Bulk sender | p99 ms | MB/s per client |
+|---|---|---|
+| Unchanged | 29-38 | 19-33 |
+| Window of 4 datagrams | 15-16, once 82 | 2-3 |
+| Window of 44 | 13-22 | 12-16 |
+| No segmentation offload | 28-36 | 9-16 |
+| MTU 1,400 | 32-34 | 22-32 |
+| 1 datagram per 100 us | 36-50 | 4-5 |
+| 4 per 400 us | 32-37 | 6-9 |
+| 8 per 1 ms | 25-30 | 6-8 |
+| 32 per 4 ms | 5-19 | 6-9 |
+| A full train per 6 ms | 5-11 | 9 |
+| No crpc: a UDP ping beside evenly paced UDP | 5-20; 12-122 | 10; 15 |
+
+Fine pacing, the usual remedy, was the worst: the stalls seem to follow the number of sends rather than the bytes in
+flight. Rules that act after a stall of 5 ms plus four base round trips then ran on 20 machines, two trials each:
+
+| Rule after a stall | p99 ms | MB/s in total |
+|---|---|---|
+| None | 35, 33 | 251, 228 |
+| One train in flight | 30, 32 | 154, 166 |
+| Trains two base round trips apart | 30, 31 | 180, 177 |
+| Four apart (commit 9533054) | 19, 19 | 94, 87 |
+| Four apart, with a reserve of two trains | 28, 28 | 165, 174 |
+| Six apart, with that reserve | 22, 17 | 132, 127 |
+| None, and the application offers 5 MB/s | 24, 24 | 63, 63 |
+| The transfers use TCP instead | 48, 56 | 410, 421 |
+
+None stayed. Halving p99 costs at least half of the transfer rate and still misses by far, and on a clean 5 ms path one
+stall would limit transfers to a few MB/s.
+
+## Transfers timed out
+
+On 1,000 machines 88 transfers timed out. They were spread over fast and slow clients alike, small-call p99.9 was
+190 ms, and 6 of the 400 servers had a saturated core. Delay in such a host's tunnel counts as fabric delay, so the window
+falls to its floor of 11 datagrams: 0.15 MB/s at 100 ms. A step from 1.2 to 100 ms reproduced the timeout in the simulator.
+
+While no queue overflows, bulk now keeps 1.5 datagrams per millisecond of round trip. The next run on 1,000 other machines
+had 4 timeouts, 2 of them over missing links. On 20 machines the rule changes nothing: 246 and 213 MB/s against 222 and 233.
+
+## Restart of all servers
+
+1,000 processes on 10 cores needed 19 s to restart their servers under 60,000 calls/s, and 4 s under 12,000. Probes and
+HELLOs back off only to 32 ms, so that calls resume within 100 ms of a server's return, and 600 clients share the cores
+with the starting servers. A cap that grows with the number of silent connections would remove the load, but would delay
+recovery on real hosts, for which 12,000 probes/s are little. It was not built.
+
+20 and 100 machines had no timeout. 1,000 had 5%, although most servers were back well within the timeout; two sampled
+servers were then 90% busy. The cause was not isolated.
 
 ## Invalid measurements
 
@@ -79,3 +138,7 @@ followed, and the check covers the records of both.
 
 Summing the clients' rates gave up to 18.8M calls/s where the servers ran 12.3M, since clients that start early
 or late have less competition. `merge_records.py` prints both rates and the spread of start times.
+
+The second run on 1,000 machines used one script with fixed start times, and left 30 s for each switch of conditions, which
+took 16 and 20 s. Its first rehearsal was invalid because the start time was unset. Session counts were too low while
+`merge_records.py` took a trial's last sample, which can follow the first client's exit; it now takes the peak.

@@ -39,3 +39,30 @@ it fixed at 850 and 750 us.
 
 Not sending into a nearly full window before the batch delay has passed showed no gain by itself (p50 4.5 against
 5.0 ms at 700,000/s). It stays because the delay has no effect on a window-limited client otherwise.
+
+## Long paths
+
+On separate machines a link stalls for 25 ms, and each stall made the first probe copy calls that were only late. A
+connection with 2.5 calls/s cannot learn such a tail, so the endpoint keeps one factor for all paths whose base round trip is
+at least 400 us. A late packet raises it and a lost one lowers it. Resent calls on 20 machines without loss, two trials each:
+
+| Variant | Light load | Beside transfers |
+|---|---|---|
+| None | 1.6%, 1.8% | 9.2%, 7.5% |
+| x 1.125 if late, x 0.5 if lost, decay of 1/2,048 per echo | 0.7%, 0.7% | 2.8%, 2.9% |
+| x 1.25, x 0.25, 1/4,096, and a late probe also counts (kept) | 0.3%, 0.2% | 0.8%, 0.8% |
+
+Latency and the peak rate did not change. On 1,000 machines the share fell from about 4% to 0.1%. At 1% loss the factor stays
+near one, so recovery is as fast as before and spurious resends return: 8% on 1,000 machines, of which 2% are needed.
+
+The first version had two defects. A lost reply did not count as loss, so stalls with 1% loss on the return path alone left 65%
+of the rate; a gap in the server's packet numbers now counts, which gives 99%. And a probe that waited 64 ms let a connection
+with an `idle_timeout` of 100 ms expire; the wait is now at most a sixteenth of that timeout.
+
+## A step in the delay
+
+When 5,000 connections start their load, the round trip steps from 1 ms to over 50 ms. Clipping each sample to twice the probe
+timeout made them probe for up to a second. An outlier that was sent after the previous one arrived is now taken whole; the
+samples of one stall are still clipped. In three alternating runs of `sparse`, resent calls fell from 6.3, 0.05 and 10.5% to
+none, and the rate rose from 84k, 77k and 81k to 100k, 98k and 83k. These runs included the long-path changes, which do not act on
+loopback.
