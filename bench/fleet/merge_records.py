@@ -61,7 +61,7 @@ def summarize_servers(servers: list[list[ServerSample]], start: float, end: floa
         run_counts = [sample.handler_runs for sample in samples]
         if len(set(run_counts)) > 1 and run_counts == sorted(run_counts):
             changes.append(ServerSample(*(last - first for first, last in zip(samples[0], samples[-1]))))
-            peaks.append(ServerSample(*map(max, zip(*samples))))
+            peaks.append(ServerSample(*(max(column) for column in zip(*samples))))
     if not changes:
         return {}
     total = ServerSample(*(sum(column) for column in zip(*changes)))
