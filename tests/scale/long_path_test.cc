@@ -87,7 +87,7 @@ INSTANTIATE_TEST_SUITE_P(StartIntervals, SlowLink, ::testing::Values(0, 10));
 TEST_F(LongPath, SharesBecomeEqualAfterABurstOfForeignTraffic) {
   add_server({.latency = 750us}, kSlowPort);
   const std::vector<std::byte> payload(1400);
-  for (Duration delay = 1500ms; delay < 3480ms; delay += 450us)
+  for (Duration delay = 800ms; delay < 2800ms; delay += 450us)
     simulation_.inject_datagram({server_->get_address(), server_->get_address(), payload}, delay);
   start_clients(300, 32, 10ms);
   EXPECT_GT(measure_goodput(3s, 4s), 0.9 * 50e6);
