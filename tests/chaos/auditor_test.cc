@@ -152,6 +152,17 @@ TEST_F(AuditorTest, OvertakenPullTakesNoCredit) {
   expect_violation(kSecond.encode_fragment(3), "credits_exceeded");
 }
 
+TEST_F(AuditorTest, RetransmissionTakesNoCreditOnceItsOvertakenOriginalIsEchoed) {
+  packet_number += 2;
+  send_to_server(kFirst.encode_fragment(2));
+  auditor.audit_client_payload(packet_number - 2, kFirst.encode_fragment(0));
+  auditor.audit_client_payload(packet_number - 1, kFirst.encode_fragment(1));
+  send_to_client(kFirst.encode_pending(), 7);
+  push_fragments(kFirst, 2);
+  push_fragments(kSecond, 3);
+  expect_violation(kSecond.encode_fragment(3), "credits_exceeded");
+}
+
 TEST_F(AuditorTest, ReportsResponseOfAnotherCall) {
   send_to_server(kFirst.encode_request() + kSecond.encode_request());
   send_to_client(kFirst.encode_response(2));

@@ -129,9 +129,7 @@ void ConnectionAuditor::audit_request(Call* call, ByteReader& reader, bool is_fr
   if (call == nullptr) return;
   call->earliest_timeout = context_.now + budget - kMaxTransitTime;
   if (fragment_index == 0) record_request(*call, method, payload);
-  if (!is_fragment || is_packet_late_ || call->is_answered ||
-      call->acknowledged_fragments.contains(fragment_index))
-    return;
+  if (!is_fragment || call->is_answered || call->acknowledged_fragments.contains(fragment_index)) return;
   call->fragments_by_packet.emplace(packet_number, fragment_index);
   if (call->fragments_in_flight.insert(fragment_index).second) check_credits(*call);
 }

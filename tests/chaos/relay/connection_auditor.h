@@ -90,7 +90,7 @@ class ConnectionAuditor {
   AuditContext& context_;
   std::uint16_t incarnation_index_;
   std::uint64_t highest_packet_number_ = 0;
-  /// The network duplicated or reordered the current client packet, so its credits may have been returned.
+  /// The network duplicated or reordered the current client packet, so its pulls may have ended.
   bool is_packet_late_ = false;
   std::unordered_map<std::uint32_t, Session> sessions_;
   std::unordered_map<std::uint32_t, Call> calls_by_slot_;
