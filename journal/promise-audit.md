@@ -2,7 +2,8 @@
 
 The authors of the library also wrote its tests. A model that wrote neither listed the promises of the README
 and the manual, recorded new runs, and reviewed the changed fault tests. All verdicts are model-labelled.
-The runs used loopback on a shared 32-vCPU AMD EPYC virtual machine.
+The runs used loopback on a shared 32-vCPU AMD EPYC virtual machine. The [last section](#audit-at-71653b0) has the latest
+verdicts, which include separate machines.
 
 ## Records
 
@@ -123,7 +124,7 @@ were too noisy to show a difference: 3.0M to 5.3M calls/s for both versions.
 | `FrameClient` waits 20 us longer | As strict. It is the documented hold in virtual time, and an unexpected answer has longer to appear. |
 | `ResetNeedsKeyAndUnansweredPacket` waits 1 ms before the valid RESET | As strict. Each forgery must still count as dropped, and the new assertion excludes a delayed effect. |
 
-## Check after the last library change
+## Check at 650df66
 
 Another model that wrote none of the code repeated the chaos run once, at 650df66. Its verdicts are
 model-labelled. Promise 4 was not measured again.
@@ -144,3 +145,100 @@ A review of two changes found no defect. The open point about CANCEL was not exa
   `count_sendable_fragments` checks independently of the window.
 - e5d7c36 sends the rest of a truncated batch earlier. Connection validation, the window and call admission
   still apply. Neither change touches duplicate detection, deadlines or completion.
+
+## Audit at 71653b0
+
+A further model that wrote none of the library listed the promises again, reviewed every change since 1dc138b, and
+recorded the runs in [Guarantees](../docs/guarantees.md#results). It proposed the fix for the fourth defect below.
+The verdicts are model-labelled. "Peak" stands for the three reduced records of 60 machines, and "Whole" for the whole one.
+
+| Promise | Evidence | Verdict |
+|---|---|---|
+| A handler runs at most once | Simulation, Chaos, Peak (598M runs), Whole | Held |
+| Never in a later life of its server | Simulation, Chaos (186 lives), Whole (312 lives) | Held |
+| Only on the dialled server | Simulation and `RoutingTest`; no real run misrouted | Held |
+| One completion, with its own intact response | All four; a test of awaitables | **Broken for some coroutine types**, then fixed |
+| By the deadline, unless the thread cannot run | Chaos: 443,741 deadlines, 303 unmeasured; 60 machines: 957,714 | Held |
+| `executed`, `not_executed` and resolutions are true | All four | Held |
+| Slots and credits | Simulation, Chaos, Whole | **Broken after a lost connection**, then fixed |
+| A call that ends during a transfer keeps its credits | Simulation only | Held |
+| Overload queues or refuses, and loses nothing | Chaos and Whole: 153,369 `queue_full` | Held |
+| 1% loss costs under 20% | Peak: 100%, 99%, 97%; see below | **Broken for lost replies beside stalls**, then fixed |
+| No confirmed replicated update is lost or repeated | Chaos; Whole, with four primaries whose backups shared their machines | Held |
+| A drained restart leaves no unknown outcome | Peak: 32 restarts, 24 of them at once; the only error was `server_draining` | Held |
+| Sessions reconnect by themselves | Peak: all 864 pairs had a success in the last 1.3 s of each run | Held |
+| Any legal `idle_timeout` works on a short path | A directed test | **Broken at 100 ms**, then fixed |
+| No repeated nonce, visible payload, amplification or datagram above the MTU | Simulation | Held |
+| Bulk keeps about 2 MB/s under delay without overflow | Peak: about 0.75 MB/s per transfer | **Not met** on saturated machines; the cause was not determined |
+| Forgery, replay, downgrade, rotation, key files, limits, threads, buffer lifetimes, silent idle connections, the tools | The 413 existing tests only | Passed |
+| Speed figures, the batch delay, installation and the demo | | Not audited |
+
+### Defects
+
+Each has a test that fails without its fix. The first three came from reading, and no fault test had caught them.
+
+| Defect | Reproduction | Fix |
+|---|---|---|
+| An awaitable borrowed its response until `await_resume`. A coroutine type with an executor calls that after the buffer has been reused. | The call "first" returned "other", the response of the next call. | 458aac1 |
+| Stalls postponed the first probe, and only a lost request shortened the delay again. | With a 25 ms stall every 250 ms and a 0.5 ms round trip, 1% loss of replies alone kept 65% of the rate. It now keeps 99%. | a2d912f |
+| That delay reached 64 ms, and a call may leave at half of the `idle_timeout`. | At 100 ms, one lost datagram gave `session_reset` and `unknown`. | a2d912f |
+| A timer ended a retiring connection, and its successor spent the credits in the same poll, before the failed calls completed. | Seed 295498 at 249f0eb, alone in a million: 16 fragments on 15 credits. | 80de5b3 |
+
+A library change shifts every seed, so a pass after the last fix proves little by itself. With only that fix applied, the
+seed's trace was identical up to the loss of the connection, and then passed.
+
+Reading found no defect in the handshake's address binding, the held credits, the worker pool's batches, the packed
+last fragments or `LargeBlockPool`. The shared clock reading can only make a deadline earlier, by about 2 us. Loss
+beside reordering or jitter was suspected too, but kept at least 93% in 72 simulated cases.
+
+### Changed tests
+
+All are at least as strict. Bugs were seeded into a copy at 249f0eb, with 40,000 seeds each.
+
+| Change | Evidence |
+|---|---|
+| The simulation counts abandoned and refused fragments | Not holding their credits fails 1,004 seeds. |
+| A misrouted datagram excuses nothing without a changed source; the MTU is always checked | Each new allowance implies an old one. Accepting any server's WELCOME fails 118 seeds, and any server's RESET 3. |
+| Two RESET tests forge the source address | One fails if a RESET is obeyed at once, and the other if its source is ignored. No seed catches the first bug any more, so that test is its only guard. |
+| `SlowLink` replaces the deep-queue incast test | It allows 2% drops instead of 10% and needs more goodput. The old test still passes. |
+| The burst of foreign traffic starts earlier and lasts longer | Both versions pass, and only the new one fails without the fix. |
+
+### A false alarm of the relay
+
+The first whole record had one `credits_exceeded`: 17 shared credits of 16. The audit had just changed the relay to skip
+packets that the network overtook, because a late pull can outlive its credits. Skipping late *pushes* was a mistake. The
+relay then missed the echo of a delayed original, and charged its needless retransmission.
+
+A relay that printed its last events caught 22 more cases at a higher load. 19 traces showed exactly that sequence, and the
+other three were the next frame after one of them. With the original rule for pushes restored, 17.4M datagrams gave no
+case, against 33 in 32.5M before. The whole run was then repeated with the same load and fault schedule. Only late pulls
+are skipped now, and the run on one machine had no late packet.
+
+### Loss on one machine
+
+One run of `bench/run loss --cpus 4-15`, without its nftables case, **missed the 80% bound for three workloads**. Its
+rates did not follow the loss: `sparse` kept 63% at 0.1% loss and 93% at 10%. As a control, the same processes kept
+running while an nftables rule switched 1% loss every 0.7 s, for 20 pairs of 0.4 s. With offload, that rule drops whole trains.
+
+| Workload | `bench/run`: median (worst pair) | Switched: total (worst pair) | Worst of two loss-free intervals | Switched, no offload: total |
+|---|---|---|---|---|
+| 1 x 1 | 96% (83%) | | | |
+| 4 x 32 | 105% (94%) | | | |
+| `dense` | 101% (**77%**) | 93% (70%) | 75% | 97% |
+| `sparse` | **63%** (**62%**) | 98% (81%) | 65% | 102% |
+| `fleet` | 103% (**63%**) | 101% (48%) | 40% | 97% |
+
+The loss-free rate alone varied by a factor of 1.7 to 4.5 within a run. The promise therefore holds on average, and this
+machine cannot show it for every pair.
+
+### Altered records
+
+| Record | One call was | Violation |
+|---|---|---|
+| Peak | logged twice; removed from the log | `ran_twice`; `execution_mismatch` |
+| Whole | of unknown outcome, and moved to the next life's log | `ran_in_later_life` |
+| Whole | logged twice; reported as `not_executed`; given another CRC | `ran_twice`; `not_executed_but_ran`; `wrong_bytes` |
+| Whole | completed late; twice; never | `missed_deadline`; `finished_twice`; `never_finished` |
+
+Not covered: credits and later lives on separate machines at peak load or after a server's power loss, and replication
+between separate machines.
