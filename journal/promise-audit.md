@@ -175,7 +175,7 @@ The verdicts are model-labelled. "Peak" stands for the three reduced records of 
 
 ### Defects
 
-Each has a test that fails without its fix. The first three came from reading, and no fault test had caught them.
+Each was reproduced, and now has a regression test. The first three came from reading, and no fault test had caught them.
 
 | Defect | Reproduction | Fix |
 |---|---|---|
