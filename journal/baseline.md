@@ -22,3 +22,8 @@ Two last attempts did not help:
 
 - A queue target that rises from a delay of 560 us: median p99 0.98 ms at 300k and 1.18 ms at 550k in the same series.
 - Commit "Count the batch delay from the oldest queued call": 211, 243, 88, 150k within the SLO against 184, 216, 107, 200k.
+
+After the [new pacing policy](pacing-policy.md#policies-alternated-within-one-run), which found the cause of this spread,
+series medians were 271k, 365k, 509k, 574k, 445k and 521k on idle machines, with the echo near 200k. A machine with
+AVX-512 VAES gave 606k (3.7x its echo) and, a minute later, 129k. `replicated` kept 67% of the rate in one series and 40% in the
+final one. The documents again give the series that had peers.

@@ -1,7 +1,7 @@
 # Who sets the interval between a client's datagrams
 
 A server pays about 6 us per train, so 75 clients must batch their calls before one core can serve them. Three
-policies were built:
+policies were built; the [last section](#policies-alternated-within-one-run) has the current controller:
 
 - **Server's hint** (chosen): the server integrates its queue delay against 8 us and sends one interval to all clients.
 - **Window only**: `--max-batch-delay-us 0`. Calls batch only while the congestion window is full.
@@ -65,3 +65,53 @@ Every median is lower, but the ranges overlap except far beyond the SLO. Six mor
 it: p99 was 24, 8.7, 15, 21, 100 and 87 ms with one train, and 14, 6.3, 2.1, 1.8, 124 and 1.0 ms with two.
 Two further series, with other targets and knees, ranked nothing else: their vCPUs waited for the host for 24% and 6%
 of their CPU time. The last column is from the first of them.
+
+## Policies alternated within one run
+
+The tables above rank little, and led to a wrong choice. A trace of every 10 ms showed why. The time to send one train
+follows the time of a register-only loop on the same thread: 5.1 us at 1,064 cycles, and 11.0 us at 2,167. The vCPU halves
+its speed for tens of milliseconds to seconds, presumably while its SMT sibling is busy, so each run measured its phases.
+Nine more 1 s runs of each of ten settings again ranked nothing.
+
+The new method switches the policy every 50 ms, in shuffled order, and counts the calls over 1 ms in the last 35 ms of each
+window. Commits 67cfeaf and fa89bc3 have the instrumentation. Cells are the percentage of windows within the SLO / the mean
+percentage of late calls, over 180 to 470 windows on an idle machine. Compare only within a column of one table.
+
+| Policy | 450k/s | 650k/s |
+|---|---|---|
+| Target 8 us up to a delay of 840 us; at most 20 us per connection (the old one) | 50 / 10.1 | 24 / 29.0 |
+| Target of 1/24 of the delay | 49 / 11.4 | 24 / 29.2 |
+| The same, and each reply adds its train's queue delay | 47 / 8.8 | 30 / 26.5 |
+| The same without the knee at 840 us; samples clipped at 3 targets; 28 us per connection | 51 / 7.5 | 25 / 25.4 |
+| The same with 1/16 (cde2820) | 51 / 7.6 | 27 / 23.5 |
+| 1/24, with the addition capped at a sum of 900 us | 54 / 10.3 | 27 / 27.0 |
+
+The old policy had three faults. Its delay sat at 840 us over a wide range of loads, so p99 was at the bound even with
+spare capacity. It integrated a queue that is itself an integral, so a short stall wound it up. And 20 us per connection
+capped the delay at 1.48 ms, which left 5 ms of queue in slow phases. Adding the train's own wait shifts that client's
+phase, and removes a backlog in one interval.
+
+Counting the delay from the oldest queued call had been tried and dropped ([baseline.md](baseline.md)). It could not
+win while the knee fixed the delay.
+
+| Target | Delay counted from | 200k/s | 330k/s | 450k/s | 600k/s | 650k/s |
+|---|---|---|---|---|---|---|
+| 1/16 | the previous train | 80 / 1.55 | 60 / 2.8 | 61 / 5.4 | 40 / 28.8 | 41 / 13.9 |
+| 1/16 | the oldest call, at most a quarter later | 86 / 0.75 | 68 / 2.4 | 64 / 4.7 | 39 / 29.2 | 47 / 10.4 |
+| 1/16 | the oldest call | 90 / 0.54 | 71 / 2.7 | 64 / 5.1 | | 45 / 11.7 |
+| 1/16 | the same, without the added queue delay | | | 58 / 8.9 | | 39 / 16.1 |
+| 1/32 | the oldest call | | | 54 / 9.3 | | 28 / 17.8 |
+| 1/10 | the previous train | 80 / 1.24 | 60 / 2.7 | | 38 / 29.9 | |
+| **1/10** | **the oldest call** (50546b1) | 87 / 0.64 | 73 / 1.7 | | | |
+| 1/10 | the same, with paced verification of chunks | 87 / 0.93 | 74 / 2.5 | | | |
+
+At 600k calls/s nine policies lay between 38 and 42%: no pacing serves that rate at half speed. On 12 threads at 3M and
+5M calls/s, seven policies held at most 1% of the windows, a minimum delay of 750 us among them.
+
+| Rate within the SLO, alternating on an idle machine | 1dc138b | After |
+|---|---|---|
+| `fleet`, against 51d00e1 | 134, 186, 292, 259, 582k | 426, 387, 384, 898, 714k |
+| `server` at a quarter size, against 51d00e1 | 0.82, 1.06, 0.93, 1.38, 1.04M | 1.71, 1.74, 1.23, 1.36, 1.43M |
+| `fleet`, against 50546b1 | 146, 253, 150k | 271, 720, 186k |
+
+These include the changes of [server-costs.md](server-costs.md).
