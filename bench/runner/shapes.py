@@ -11,7 +11,7 @@ BULK_BYTES_IN_FLIGHT = 2 << 20
 SMALLEST_CHUNK_BYTES = 64 << 10
 FLEET_ENDPOINTS_PER_THREAD = 75
 FLEET_SESSIONS_PER_ENDPOINT = 167
-# TCP's counterpart of crpc's adaptive batch delay of about 840 us. Targets compare with the best one.
+# TCP's counterpart of crpc's adaptive batch delay. Targets compare with the best one.
 TCP_WRITE_INTERVALS_US = (400, 840)
 
 FLEET = Configuration(
