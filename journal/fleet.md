@@ -57,6 +57,37 @@ probable cause is that connections which start behind the queue measure a base o
 pacing period and the delay target scale with it. Heavy random loss also counts as overflow: at 10% loss the
 peak fell from 755k and 690k to 698k and 657k.
 
+## Incast from 300 machines
+
+At a2d912f, 300 machines into 50 Mbit/s had a Jain index of 0.65. The
+[fix](congestion-control.md#paths-that-really-are-long), 71653b0, gave at least 0.96 in the simulator and from 12 machines.
+The trial was then repeated with the same client commands on 301 new machines. Each trial measures 6 s, from 4 s after the
+last start. Trials began 42 s apart, each with a new server process.
+
+| Library | Calls/s | Failed | Resent | Worst client's p99 | Calls/s per client | Clients above twice the mean | Jain's index |
+|---|---|---|---|---|---|---|---|
+| a2d912f | 17,734 | 96 | 3.7% | failed | 0-295 | 23 | 0.653 |
+| 71653b0, first trial | 16,899 | 0 | 1.4% | 1.9 s | 29-174 | 1 | 0.946 |
+| 71653b0, second trial | 17,327 | 0 | 4.2% | 2.3 s | 28-167 | 6 | 0.894 |
+
+The target of 0.9 is not met reliably. The versions did not alternate on the same machines, and the fix does not explain
+the absence of failures: 64 of the 96 were timeouts at a machine without a link, and 32 were `server_restarted` at one other.
+
+Shares still depend on the start order. Cells are mean calls/s of 30 consecutive clients:
+
+| Library | 1-30 | 31-60 | 61-90 | 91-120 | 121-150 | 151-180 | 181-210 | 211-240 | 241-270 | 271-300 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| a2d912f | 42 | 49 | 55 | 75 | 86 | 102 | 54 | 51 | 42 | 36 |
+| 71653b0, first trial | 60 | 58 | 62 | 64 | 68 | 63 | 42 | 44 | 50 | 50 |
+| 71653b0, second trial | 63 | 57 | 63 | 63 | 66 | 58 | 40 | 43 | 42 | 81 |
+
+The excess of clients 91 to 180 is gone. In both trials, clients 181 to 270 got about 30% less than earlier ones. In the
+second, the six fastest were among the last seven to start. Neither cause was isolated.
+
+A third trial ran, but its records were copied before all clients had finished, and the rest were lost. The 142 that remain,
+all from the first 191 clients, have no failure and an index of 0.93. That overstates the fairness: they took 10,364 of the
+server's 17,814 calls/s, so even equal shares among the other 158 would give only about 0.91.
+
 ## Other findings
 
 - **HELLO and probe storms were expected and did not occur.** During 240,000 simultaneous handshakes, with first
