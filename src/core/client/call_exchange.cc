@@ -16,8 +16,7 @@ constexpr Duration kMaxPollInterval = std::chrono::milliseconds(10);
 
 }  // namespace
 
-void CallExchange::handle_frames(const EchoHeader& echo, ByteView frames, TimePoint now) {
-  echoed_packet_number_ = std::max<std::uint64_t>(echoed_packet_number_, echo.packet_number);
+void CallExchange::handle_frames(ByteView frames, TimePoint now) {
   decode_server_frames(frames, [&](const auto& frame) {
     if (Call* call = find_call(frame.key)) handle_frame(*call, frame, now);
   });

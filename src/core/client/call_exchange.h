@@ -30,8 +30,8 @@ class CallExchange {
   /// Returns the call that still waits for the effect of `item`, or null.
   Call* find_unanswered_call(const SentItem& item) const;
 
-  /// Handles the well-formed frames that follow `echo`. Runs callbacks.
-  void handle_frames(const EchoHeader& echo, ByteView frames, TimePoint now);
+  /// Handles well-formed frames, after the path has handled their echo. Runs callbacks.
+  void handle_frames(ByteView frames, TimePoint now);
   /// Schedules again what the path considers lost.
   void detect_losses(TimePoint receive_horizon);
   /// Queries each waiting call whose poll time has passed.
@@ -75,7 +75,7 @@ class CallExchange {
   static void handle_frame(Call& call, const TimingFrame& frame, TimePoint now);
 
   bool has_unechoed_fragments(const Call& call) const {
-    return call.extras != nullptr && call.extras->awaited_packet_number > echoed_packet_number_;
+    return call.extras != nullptr && call.extras->awaited_packet_number > path_.get_highest_echoed();
   }
   /// Records that the handler of `call` has answered with a first frame of `answer_bytes`.
   void record_answer(const Call& call, std::size_t answer_bytes, TimePoint now);
@@ -94,7 +94,6 @@ class CallExchange {
   const Channel& channel_;
   Path& path_;
 
-  std::uint64_t echoed_packet_number_ = 0;
   MethodId predicted_method_ = 0;
   std::uint32_t predicted_pull_count_ = 0;
   CallList waiting_calls_;

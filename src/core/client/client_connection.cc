@@ -140,7 +140,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   batch_delay_ = std::min<Duration>(std::chrono::microseconds(std::uint16_t{echo->batch_delay_us}),
                                     context_.options.tuning.max_batch_delay);
   link_->path.handle_echo(*echo, context_.overflow_detector.has_recent_overflow(), arrival_time);
-  link_->exchange.handle_frames(*echo, plaintext->subspan(sizeof(EchoHeader)), now);
+  link_->exchange.handle_frames(plaintext->subspan(sizeof(EchoHeader)), now);
   link_->exchange.detect_losses(arrival_time);
   if (peer_.call_count == 0) idle_start_time_ = std::min(idle_start_time_, now);
 

@@ -98,6 +98,7 @@ class Path {
   Duration get_silence_duration() const { return silence_duration_; }
   /// True if the server echoes probes, but the latest packets with content or their answers were all lost.
   bool has_only_losses() const { return consecutive_loss_count_ >= 6; }
+  std::uint64_t get_highest_echoed() const { return highest_echoed_; }
   /// Returns when the latest echoed packet was sent, or TimePoint{}.
   TimePoint get_echoed_send_time() const { return echoed_send_time_; }
 
