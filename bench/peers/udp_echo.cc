@@ -13,7 +13,7 @@
 namespace bench {
 namespace {
 
-constexpr std::size_t kMaxTrainBytes = 65507;
+constexpr std::size_t kMaxBatchBytes = 65507;
 constexpr std::uint16_t kSegmentBytes = 1472;
 constexpr std::size_t kBatchSize = 32;
 
@@ -44,7 +44,7 @@ class EchoSlot {
   sockaddr_in peer_{};
   iovec vector_{};
   alignas(cmsghdr) char control_[CMSG_SPACE(sizeof(int))]{};
-  alignas(64) std::array<std::byte, kMaxTrainBytes> payload_{};
+  alignas(64) std::array<std::byte, kMaxBatchBytes> payload_{};
 };
 
 /// The path of an idle socket, where the single-message system calls answer sooner. Returns 0 or 1 messages.
@@ -114,7 +114,7 @@ class EchoClient final : public PeerClient {
       flow.socket.set_option(SOL_UDP, UDP_GRO, 1);
     }
     flow.bulk_calls.push_back(bulk);
-    send_train(flow, bulk.request->message.get_view(), kMaxTrainBytes);
+    send_train(flow, bulk.request->message.get_view(), kMaxBatchBytes);
   }
 
   bool poll_connections(crpc::TimePoint) override {
@@ -191,7 +191,7 @@ class EchoClient final : public PeerClient {
   std::deque<Flow> flows_;
   ledger::MessageEncoder encoder_;
   std::uint64_t datagram_count_ = 0;
-  alignas(64) std::array<std::byte, kMaxTrainBytes> buffer_{};
+  alignas(64) std::array<std::byte, kMaxBatchBytes> buffer_{};
 };
 
 }  // namespace

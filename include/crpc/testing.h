@@ -29,8 +29,8 @@ struct HardwareOptions {
   std::size_t receive_queue_bytes = std::size_t{4} << 20;
   /// Virtual time that one Endpoint::poll takes. Must be positive.
   Duration cpu_per_poll = std::chrono::nanoseconds(100);
-  /// Virtual time added for each received train, that is, datagrams that were sent and arrive together.
-  Duration cpu_per_train{};
+  /// Virtual time added for each received batch, that is, datagrams that were sent and arrive together.
+  Duration cpu_per_batch{};
   Duration cpu_per_datagram{};
 };
 

@@ -18,8 +18,8 @@ TrainWriter::TrainWriter(DatagramSink& sink, PacketProtector& protector, Statist
     : sink_(sink),
       protector_(protector),
       statistics_(statistics),
-      plaintext_(std::make_unique_for_overwrite<std::byte[]>(kMaxTrainBytes)),
-      sealed_(std::make_unique_for_overwrite<std::byte[]>(kFlushBytes + kMaxTrainBytes)) {}
+      plaintext_(std::make_unique_for_overwrite<std::byte[]>(kMaxBatchBytes)),
+      sealed_(std::make_unique_for_overwrite<std::byte[]>(kFlushBytes + kMaxBatchBytes)) {}
 
 void TrainWriter::begin_train(Channel& channel, DatagramType type) {
   channel_ = &channel;
@@ -28,7 +28,7 @@ void TrainWriter::begin_train(Channel& channel, DatagramType type) {
   prefetch_range_ = {};
   const std::size_t datagram_bytes =
       sizeof(DataHeader) + channel.max_plaintext_bytes + protector_.get_tag_bytes();
-  max_datagram_count_ = std::min(kMaxTrainDatagrams, kMaxTrainBytes / datagram_bytes);
+  max_datagram_count_ = std::min(kMaxBatchDatagrams, kMaxBatchBytes / datagram_bytes);
   open_datagram(plaintext_.get());
 }
 
@@ -100,7 +100,7 @@ std::byte* TrainWriter::queue_train(const Address& destination, std::size_t byte
 
 void TrainWriter::flush_trains() {
   if (trains_.empty()) return;
-  sink_.send_trains(trains_);
+  sink_.send_batches(trains_);
   statistics_.bytes_sent += sealed_bytes_;
   trains_.clear();
   sealed_bytes_ = 0;

@@ -8,7 +8,7 @@
 #include "core/channel.h"
 #include "crpc/statistics.h"
 #include "crypto/packet_protector.h"
-#include "wire/datagram_train.h"
+#include "wire/gso_batch.h"
 
 namespace crpc::detail {
 
@@ -68,9 +68,9 @@ class TrainWriter {
 
   std::unique_ptr<std::byte[]> sealed_;
   std::size_t sealed_bytes_ = 0;
-  std::vector<OutgoingTrain> trains_;
+  std::vector<OutgoingBatch> trains_;
   TimePoint flush_time_ = TimePoint::max();
-  std::array<std::uint16_t, kMaxTrainDatagrams> plaintext_sizes_{};
+  std::array<std::uint16_t, kMaxBatchDatagrams> plaintext_sizes_{};
 };
 
 }  // namespace crpc::detail

@@ -149,7 +149,7 @@ bool EventLoop::poll_once() {
 }
 
 bool EventLoop::receive_datagrams(TimePoint now) {
-  const std::span<const ReceivedTrain> trains = transport_->receive_trains(now);
+  const std::span<const ReceivedBatch> trains = transport_->receive_batches(now);
   if (trains.empty()) {
     receive_horizon_ = now;
     busy_start_time_ = TimePoint::max();
@@ -157,7 +157,7 @@ bool EventLoop::receive_datagrams(TimePoint now) {
   }
   busy_start_time_ = std::min(busy_start_time_, now);
   if (server_ && trains.size() > 1) server_->prefetch_connections(trains);
-  for (const ReceivedTrain& train : trains) {
+  for (const ReceivedBatch& train : trains) {
     now = context_.clock->get_time();
     statistics_->bytes_received += train.bytes.size();
     for (ByteView bytes = train.bytes; !bytes.empty();) {
@@ -171,7 +171,7 @@ bool EventLoop::receive_datagrams(TimePoint now) {
   return true;
 }
 
-void EventLoop::dispatch_datagram(ByteView datagram, const ReceivedTrain& train, TimePoint now) {
+void EventLoop::dispatch_datagram(ByteView datagram, const ReceivedBatch& train, TimePoint now) {
   const auto type = static_cast<DatagramType>(datagram.front());
   ConnectionPool& connections = client_.get_connections();
   if (type == DatagramType::kClientData && server_) {

@@ -37,7 +37,7 @@ class EventLoop {
 
   /// Returns whether any datagram arrived.
   bool receive_datagrams(TimePoint now);
-  void dispatch_datagram(ByteView datagram, const ReceivedTrain& train, TimePoint now);
+  void dispatch_datagram(ByteView datagram, const ReceivedBatch& train, TimePoint now);
 
   Endpoint& owner_;
   EndpointOptions options_;

@@ -86,21 +86,21 @@ VirtualNetwork::Link* VirtualNetwork::find_link(const Address& source, const Add
   return entry != links_.end() ? &entry->second : &hosts_[pair.second].default_link;
 }
 
-void VirtualNetwork::send_train(const Address& source, const OutgoingTrain& train, TimePoint departure_time,
+void VirtualNetwork::send_batch(const Address& source, const OutgoingBatch& batch, TimePoint departure_time,
                                 const bool& is_muted) {
-  // Consecutive datagrams with the same arrival time stay one train, as with receive offload.
-  VirtualTrain* open_train = nullptr;
-  visit_segments(train.bytes, train.segment_size, [&](ByteView bytes) {
+  // Consecutive datagrams with the same arrival time stay one batch, as with receive offload.
+  VirtualBatch* open_batch = nullptr;
+  visit_segments(batch.bytes, batch.segment_size, [&](ByteView bytes) {
     if (is_muted) return;
     ++statistics.datagrams_sent;
     statistics.bytes_sent += bytes.size();
-    const testing::Datagram datagram{source, train.destination, bytes};
+    const testing::Datagram datagram{source, batch.destination, bytes};
     bool is_dropped = false;
     if (const auto filter = send_filter) {
       const ScopedFlag inside(is_inside_filter_);
       is_dropped = (*filter)(datagram) == testing::Verdict::kDrop;
     }
-    Link* link = is_dropped ? nullptr : find_link(source, train.destination);
+    Link* link = is_dropped ? nullptr : find_link(source, batch.destination);
     FaultDecision decision{.drop = true};
     if (link != nullptr && bytes.size() + kPacketOverheadBytes <= link->mtu)
       decision = link->faults.decide_faults();
@@ -109,13 +109,13 @@ void VirtualNetwork::send_train(const Address& source, const OutgoingTrain& trai
       return;
     }
     const TimePoint base_time = departure_time + link->latency;
-    if (open_train != nullptr && open_train->arrival_time == base_time + decision.delay) {
-      open_train->bytes.insert(open_train->bytes.end(), bytes.begin(), bytes.end());
+    if (open_batch != nullptr && open_batch->arrival_time == base_time + decision.delay) {
+      open_batch->bytes.insert(open_batch->bytes.end(), bytes.begin(), bytes.end());
     } else {
-      open_train = &launch_train(datagram, base_time + decision.delay);
+      open_batch = &launch_batch(datagram, base_time + decision.delay);
     }
-    if (decision.corrupt) link->faults.corrupt_datagram(std::span(open_train->bytes).last(bytes.size()));
-    if (decision.duplicate) launch_train(datagram, base_time + decision.duplicate_delay);
+    if (decision.corrupt) link->faults.corrupt_datagram(std::span(open_batch->bytes).last(bytes.size()));
+    if (decision.duplicate) launch_batch(datagram, base_time + decision.duplicate_delay);
   });
 }
 
@@ -124,37 +124,37 @@ void VirtualNetwork::inject_datagram(const testing::Datagram& datagram, Duration
     throw Error(
         fmt::format("destination {} is not a node of the simulation", datagram.destination.to_string()));
   }
-  launch_train(datagram, add_saturating(scheduler_.get_time(), delay));
+  launch_batch(datagram, add_saturating(scheduler_.get_time(), delay));
 }
 
-VirtualTrain& VirtualNetwork::allocate_train(const testing::Datagram& datagram, TimePoint arrival_time) {
-  if (free_trains_.empty()) free_trains_.push_back(&trains_.emplace_back());
-  VirtualTrain& train = *free_trains_.back();
-  free_trains_.pop_back();
-  train.source = datagram.source;
-  train.destination = datagram.destination;
-  train.bytes.assign(datagram.bytes.begin(), datagram.bytes.end());
-  train.segment_size = std::max<std::size_t>(datagram.bytes.size(), 1);
-  train.arrival_time = arrival_time;
-  return train;
+VirtualBatch& VirtualNetwork::allocate_batch(const testing::Datagram& datagram, TimePoint arrival_time) {
+  if (free_batchs_.empty()) free_batchs_.push_back(&batchs_.emplace_back());
+  VirtualBatch& batch = *free_batchs_.back();
+  free_batchs_.pop_back();
+  batch.source = datagram.source;
+  batch.destination = datagram.destination;
+  batch.bytes.assign(datagram.bytes.begin(), datagram.bytes.end());
+  batch.segment_size = std::max<std::size_t>(datagram.bytes.size(), 1);
+  batch.arrival_time = arrival_time;
+  return batch;
 }
 
-VirtualTrain& VirtualNetwork::launch_train(const testing::Datagram& datagram, TimePoint arrival_time) {
-  VirtualTrain& train = allocate_train(datagram, arrival_time);
-  scheduler_.schedule_task(arrival_time, [this, &train] { pass_ingress(train); });
-  return train;
+VirtualBatch& VirtualNetwork::launch_batch(const testing::Datagram& datagram, TimePoint arrival_time) {
+  VirtualBatch& batch = allocate_batch(datagram, arrival_time);
+  scheduler_.schedule_task(arrival_time, [this, &batch] { pass_ingress(batch); });
+  return batch;
 }
 
-void VirtualNetwork::pass_ingress(VirtualTrain& train) {
-  Host& host = hosts_[get_host_index(train.destination)];
+void VirtualNetwork::pass_ingress(VirtualBatch& batch) {
+  Host& host = hosts_[get_host_index(batch.destination)];
   if (host.hardware.ingress_bits_per_second == 0) {
-    deliver_train(train);
+    deliver_batch(batch);
     return;
   }
   const double bytes_per_ns = host.hardware.ingress_bits_per_second / 8e9;
   const TimePoint now = scheduler_.get_time();
   host.ingress_idle_time = std::max(host.ingress_idle_time, now);
-  visit_segments(train.bytes, train.segment_size, [&](ByteView bytes) {
+  visit_segments(batch.bytes, batch.segment_size, [&](ByteView bytes) {
     const auto packet_bytes = static_cast<double>(bytes.size() + kPacketOverheadBytes);
     const double queued_bytes = static_cast<double>((host.ingress_idle_time - now).count()) * bytes_per_ns;
     if (queued_bytes > 0 &&
@@ -163,28 +163,28 @@ void VirtualNetwork::pass_ingress(VirtualTrain& train) {
       return;
     }
     host.ingress_idle_time += Duration(static_cast<Duration::rep>(packet_bytes / bytes_per_ns));
-    VirtualTrain& single = allocate_train({train.source, train.destination, bytes}, host.ingress_idle_time);
-    scheduler_.schedule_task(single.arrival_time, [this, &single] { deliver_train(single); });
+    VirtualBatch& single = allocate_batch({batch.source, batch.destination, bytes}, host.ingress_idle_time);
+    scheduler_.schedule_task(single.arrival_time, [this, &single] { deliver_batch(single); });
   });
-  release_train(train);
+  release_batch(batch);
 }
 
-void VirtualNetwork::deliver_train(VirtualTrain& train) {
-  train.arrival_time = scheduler_.get_time();
-  const auto& sockets = hosts_[get_host_index(train.destination)].sockets;
-  if (const auto entry = sockets.find(train.destination.port); entry != sockets.end()) {
-    if (entry->second->enqueue_train(train)) return;
-    visit_segments(train.bytes, train.segment_size, [&](ByteView) { ++statistics.receive_queue_drops; });
+void VirtualNetwork::deliver_batch(VirtualBatch& batch) {
+  batch.arrival_time = scheduler_.get_time();
+  const auto& sockets = hosts_[get_host_index(batch.destination)].sockets;
+  if (const auto entry = sockets.find(batch.destination.port); entry != sockets.end()) {
+    if (entry->second->enqueue_batch(batch)) return;
+    visit_segments(batch.bytes, batch.segment_size, [&](ByteView) { ++statistics.receive_queue_drops; });
   }
-  release_train(train);
+  release_batch(batch);
 }
 
-std::size_t VirtualNetwork::record_reception(const VirtualTrain& train) {
+std::size_t VirtualNetwork::record_reception(const VirtualBatch& batch) {
   std::size_t datagram_count = 0;
   const ScopedFlag inside(is_inside_filter_);
-  visit_segments(train.bytes, train.segment_size, [&](ByteView bytes) {
+  visit_segments(batch.bytes, batch.segment_size, [&](ByteView bytes) {
     ++datagram_count;
-    if (const auto observer = receive_observer) (*observer)({train.source, train.destination, bytes});
+    if (const auto observer = receive_observer) (*observer)({batch.source, batch.destination, bytes});
   });
   statistics.datagrams_received += datagram_count;
   return datagram_count;

@@ -12,12 +12,12 @@
 #include "crpc/testing.h"
 #include "testing/scheduler.h"
 #include "transport/fault_model.h"
-#include "wire/datagram_train.h"
+#include "wire/gso_batch.h"
 
 namespace crpc::detail {
 
-/// A train in flight or in a receive queue. VirtualNetwork owns and recycles these.
-struct VirtualTrain {
+/// A batch in flight or in a receive queue. VirtualNetwork owns and recycles these.
+struct VirtualBatch {
   Address source;
   Address destination;
   std::vector<std::byte> bytes;
@@ -27,8 +27,8 @@ struct VirtualTrain {
 
 class VirtualSocket {
  public:
-  /// Returns false if the receive queue is full. Otherwise the socket later releases `train`.
-  virtual bool enqueue_train(VirtualTrain& train) = 0;
+  /// Returns false if the receive queue is full. Otherwise the socket later releases `batch`.
+  virtual bool enqueue_batch(VirtualBatch& batch) = 0;
 
  protected:
   ~VirtualSocket() = default;
@@ -58,12 +58,12 @@ class VirtualNetwork {
 
   /// Sends at `departure_time`, which is not in the past. `is_muted` is read again after each call of the
   /// filter, which may crash the sender.
-  void send_train(const Address& source, const OutgoingTrain& train, TimePoint departure_time,
+  void send_batch(const Address& source, const OutgoingBatch& batch, TimePoint departure_time,
                   const bool& is_muted);
   void inject_datagram(const testing::Datagram& datagram, Duration delay);
-  /// Counts the datagrams of `train` as read and shows them to the observer. Returns their number.
-  std::size_t record_reception(const VirtualTrain& train);
-  void release_train(VirtualTrain& train) { free_trains_.push_back(&train); }
+  /// Counts the datagrams of `batch` as read and shows them to the observer. Returns their number.
+  std::size_t record_reception(const VirtualBatch& batch);
+  void release_batch(VirtualBatch& batch) { free_batchs_.push_back(&batch); }
 
   /// Held by pointer so that a filter or observer can replace itself while it runs.
   std::shared_ptr<const testing::DatagramFilter> send_filter;
@@ -91,10 +91,10 @@ class VirtualNetwork {
   Link create_link(const testing::LinkOptions& options);
   /// Returns null if the path is partitioned or leads to no host.
   Link* find_link(const Address& source, const Address& destination);
-  VirtualTrain& allocate_train(const testing::Datagram& datagram, TimePoint arrival_time);
-  VirtualTrain& launch_train(const testing::Datagram& datagram, TimePoint arrival_time);
-  void pass_ingress(VirtualTrain& train);
-  void deliver_train(VirtualTrain& train);
+  VirtualBatch& allocate_batch(const testing::Datagram& datagram, TimePoint arrival_time);
+  VirtualBatch& launch_batch(const testing::Datagram& datagram, TimePoint arrival_time);
+  void pass_ingress(VirtualBatch& batch);
+  void deliver_batch(VirtualBatch& batch);
 
   Scheduler& scheduler_;
   std::mt19937_64 random_;
@@ -103,8 +103,8 @@ class VirtualNetwork {
   std::deque<Host> hosts_;
   std::map<HostPair, Link> links_;
   std::set<HostPair> partitions_;
-  std::deque<VirtualTrain> trains_;
-  std::vector<VirtualTrain*> free_trains_;
+  std::deque<VirtualBatch> batchs_;
+  std::vector<VirtualBatch*> free_batchs_;
 };
 
 }  // namespace crpc::detail

@@ -24,7 +24,7 @@ void validate_node_options(const testing::NodeOptions& options) {
   require_at_least("ingress_bits_per_second", hardware.ingress_bits_per_second, 0.0);
   require_at_least<std::size_t>("receive_queue_bytes", hardware.receive_queue_bytes, 1);
   require_at_least<Duration::rep>("cpu_per_poll in ns", hardware.cpu_per_poll.count(), 1);
-  require_at_least<Duration::rep>("cpu_per_train in ns", hardware.cpu_per_train.count(), 0);
+  require_at_least<Duration::rep>("cpu_per_batch in ns", hardware.cpu_per_batch.count(), 0);
   require_at_least<Duration::rep>("cpu_per_datagram in ns", hardware.cpu_per_datagram.count(), 0);
 }
 

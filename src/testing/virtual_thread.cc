@@ -4,16 +4,16 @@
 
 namespace crpc::detail {
 namespace {
-constexpr std::size_t kMaxBatchTrains = 32;
+constexpr std::size_t kMaxBatchesPerRead = 32;
 }
 
 class VirtualThread::SocketTransport final : public Transport {
  public:
   explicit SocketTransport(VirtualThread& thread) : thread_(thread) {}
 
-  void send_trains(std::span<const OutgoingTrain> trains) override { thread_.send_trains(trains); }
-  std::span<const ReceivedTrain> receive_trains(TimePoint /*now*/) override {
-    return thread_.receive_trains();
+  void send_batches(std::span<const OutgoingBatch> batchs) override { thread_.send_batches(batchs); }
+  std::span<const ReceivedBatch> receive_batches(TimePoint /*now*/) override {
+    return thread_.receive_batches();
   }
   Address get_local_address() const override { return thread_.address_; }
   int get_file_descriptor() const override { return -1; }
@@ -44,7 +44,7 @@ void VirtualThread::terminate(bool mute) {
   is_muted_ = is_muted_ || mute;
   if (std::exchange(is_terminated_, true)) return;
   network_.unbind_socket(address_);
-  for (VirtualTrain* train : std::exchange(receive_queue_, {})) network_.release_train(*train);
+  for (VirtualBatch* batch : std::exchange(receive_queue_, {})) network_.release_batch(*batch);
   set_due_time(TimePoint::max());
 }
 
@@ -84,44 +84,44 @@ void VirtualThread::wait_until(TimePoint local_time) {
     throw Error("deadlock: an endpoint blocks without a timeout and no event is pending");
 }
 
-bool VirtualThread::enqueue_train(VirtualTrain& train) {
-  // Like the kernel, the socket accepts a train of any size while it is below its limit.
+bool VirtualThread::enqueue_batch(VirtualBatch& batch) {
+  // Like the kernel, the socket accepts a batch of any size while it is below its limit.
   if (queued_bytes_ >= node_.hardware.receive_queue_bytes) return false;
-  queued_bytes_ += train.bytes.size();
-  train.arrival_time += node_.clock_offset;
-  receive_queue_.push_back(&train);
+  queued_bytes_ += batch.bytes.size();
+  batch.arrival_time += node_.clock_offset;
+  receive_queue_.push_back(&batch);
   update_due_time();
   return true;
 }
 
-std::span<const ReceivedTrain> VirtualThread::receive_trains() {
+std::span<const ReceivedBatch> VirtualThread::receive_batches() {
   is_dropping_replies_ = false;
   if (endpoint_) handlers_run_before_poll_ = endpoint_->get_statistics().handlers_run;
-  for (VirtualTrain* train : batch_storage_) network_.release_train(*train);
+  for (VirtualBatch* batch : batch_storage_) network_.release_batch(*batch);
   batch_storage_.clear();
   batch_.clear();
-  while (!receive_queue_.empty() && batch_.size() < kMaxBatchTrains) {
-    VirtualTrain& train = *batch_storage_.emplace_back(receive_queue_.front());
+  while (!receive_queue_.empty() && batch_.size() < kMaxBatchesPerRead) {
+    VirtualBatch& batch = *batch_storage_.emplace_back(receive_queue_.front());
     receive_queue_.pop_front();
-    queued_bytes_ -= train.bytes.size();
-    batch_.push_back({train.source, train.bytes, train.segment_size, train.arrival_time});
-    const auto datagram_count = static_cast<Duration::rep>(network_.record_reception(train));
+    queued_bytes_ -= batch.bytes.size();
+    batch_.push_back({batch.source, batch.bytes, batch.segment_size, batch.arrival_time});
+    const auto datagram_count = static_cast<Duration::rep>(network_.record_reception(batch));
     busy_until_ =
-        get_cpu_time() + node_.hardware.cpu_per_train + node_.hardware.cpu_per_datagram * datagram_count;
+        get_cpu_time() + node_.hardware.cpu_per_batch + node_.hardware.cpu_per_datagram * datagram_count;
   }
   // The observer may have crashed the node.
   if (is_terminated_) batch_.clear();
   return batch_;
 }
 
-void VirtualThread::send_trains(std::span<const OutgoingTrain> trains) {
+void VirtualThread::send_batches(std::span<const OutgoingBatch> batchs) {
   if (node_.replies_to_drop > 0 && !is_dropping_replies_ && !is_terminated_ &&
       endpoint_->get_statistics().handlers_run != handlers_run_before_poll_) {
     --node_.replies_to_drop;
     is_dropping_replies_ = true;
   }
   if (is_dropping_replies_) return;
-  for (const OutgoingTrain& train : trains) network_.send_train(address_, train, get_cpu_time(), is_muted_);
+  for (const OutgoingBatch& batch : batchs) network_.send_batch(address_, batch, get_cpu_time(), is_muted_);
 }
 
 }  // namespace crpc::detail

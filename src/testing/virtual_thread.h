@@ -35,7 +35,7 @@ class VirtualThread final : public Scheduler::Actor, public VirtualSocket, publi
 
   void update_due_time() override;
   void run_step() override;
-  bool enqueue_train(VirtualTrain& train) override;
+  bool enqueue_batch(VirtualBatch& batch) override;
   TimePoint get_time() const override { return get_cpu_time() + node_.clock_offset; }
 
  private:
@@ -45,8 +45,8 @@ class VirtualThread final : public Scheduler::Actor, public VirtualSocket, publi
   TimePoint get_cpu_time() const { return std::max(scheduler_.get_time(), busy_until_); }
   TimePoint compute_due_time() const;
   void wait_until(TimePoint local_time);
-  std::span<const ReceivedTrain> receive_trains();
-  void send_trains(std::span<const OutgoingTrain> trains);
+  std::span<const ReceivedBatch> receive_batches();
+  void send_batches(std::span<const OutgoingBatch> batchs);
 
   VirtualNetwork& network_;
   Scheduler& scheduler_;
@@ -58,10 +58,10 @@ class VirtualThread final : public Scheduler::Actor, public VirtualSocket, publi
   bool is_dropping_replies_ = false;
   std::uint64_t handlers_run_before_poll_ = 0;
   TimePoint busy_until_;
-  std::deque<VirtualTrain*> receive_queue_;
+  std::deque<VirtualBatch*> receive_queue_;
   std::size_t queued_bytes_ = 0;
-  std::vector<VirtualTrain*> batch_storage_;
-  std::vector<ReceivedTrain> batch_;
+  std::vector<VirtualBatch*> batch_storage_;
+  std::vector<ReceivedBatch> batch_;
   std::unique_ptr<Endpoint> endpoint_;
 };
 

@@ -16,18 +16,18 @@ FaultInjectingTransport::FaultInjectingTransport(std::unique_ptr<Transport> inne
                                                  const FaultOptions& options, Statistics& statistics)
     : inner_(std::move(inner)), model_(options), statistics_(statistics) {}
 
-std::span<const ReceivedTrain> FaultInjectingTransport::receive_trains(TimePoint now) {
+std::span<const ReceivedBatch> FaultInjectingTransport::receive_batches(TimePoint now) {
   batch_.clear();
   released_.clear();
-  const std::span<const ReceivedTrain> trains = inner_->receive_trains(now);
-  for (const ReceivedTrain& train : trains) {
-    apply_faults(train);
-    now = std::max(now, train.arrival_time);
+  const std::span<const ReceivedBatch> batchs = inner_->receive_batches(now);
+  for (const ReceivedBatch& batch : batchs) {
+    apply_faults(batch);
+    now = std::max(now, batch.arrival_time);
   }
   release_datagrams(now);
-  // An empty batch would claim that `inner_` is drained, and reading until it is would be unbounded.
-  if (batch_.empty() && !trains.empty())
-    batch_.emplace_back(trains.back()).bytes = trains.back().bytes.first(0);
+  // An empty result would claim that `inner_` is drained, and reading until it is would be unbounded.
+  if (batch_.empty() && !batchs.empty())
+    batch_.emplace_back(batchs.back()).bytes = batchs.back().bytes.first(0);
   return batch_;
 }
 
@@ -35,33 +35,33 @@ TimePoint FaultInjectingTransport::get_next_deadline() const {
   return std::min(inner_->get_next_deadline(), delayed_.empty() ? TimePoint::max() : delayed_.begin()->first);
 }
 
-void FaultInjectingTransport::apply_faults(const ReceivedTrain& train) {
+void FaultInjectingTransport::apply_faults(const ReceivedBatch& batch) {
   std::size_t intact_offset = 0;
-  for (std::size_t offset = 0; offset < train.bytes.size(); offset += train.segment_size) {
+  for (std::size_t offset = 0; offset < batch.bytes.size(); offset += batch.segment_size) {
     const FaultDecision decision = model_.decide_faults();
     const ByteView datagram =
-        train.bytes.subspan(offset, std::min(train.segment_size, train.bytes.size() - offset));
+        batch.bytes.subspan(offset, std::min(batch.segment_size, batch.bytes.size() - offset));
     if (decision.drop || decision.corrupt || decision.delay > Duration{}) {
-      forward_range(train, intact_offset, offset);
+      forward_range(batch, intact_offset, offset);
       intact_offset = offset + datagram.size();
       if (decision.drop) {
         ++statistics_.injected_drops;
       } else {
-        delay_datagram(train.source, datagram, train.arrival_time + decision.delay, decision.corrupt);
+        delay_datagram(batch.source, datagram, batch.arrival_time + decision.delay, decision.corrupt);
       }
     }
     if (decision.duplicate) {
-      delay_datagram(train.source, datagram, train.arrival_time + decision.duplicate_delay,
+      delay_datagram(batch.source, datagram, batch.arrival_time + decision.duplicate_delay,
                      /*corrupt=*/false);
     }
   }
-  forward_range(train, intact_offset, train.bytes.size());
+  forward_range(batch, intact_offset, batch.bytes.size());
 }
 
-void FaultInjectingTransport::forward_range(const ReceivedTrain& train, std::size_t begin_offset,
+void FaultInjectingTransport::forward_range(const ReceivedBatch& batch, std::size_t begin_offset,
                                             std::size_t end_offset) {
   if (begin_offset == end_offset) return;
-  batch_.emplace_back(train).bytes = train.bytes.subspan(begin_offset, end_offset - begin_offset);
+  batch_.emplace_back(batch).bytes = batch.bytes.subspan(begin_offset, end_offset - begin_offset);
 }
 
 void FaultInjectingTransport::delay_datagram(const Address& source, ByteView datagram, TimePoint release_time,

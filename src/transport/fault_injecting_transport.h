@@ -12,7 +12,7 @@
 namespace crpc::detail {
 
 /// Applies a FaultModel to each datagram that another transport receives. Unaffected datagrams are not
-/// copied: a train is split around the affected ones.
+/// copied: a batch is split around the affected ones.
 class FaultInjectingTransport final : public Transport {
  public:
   /// Delayed datagrams beyond this much memory are dropped, as by a full queue.
@@ -22,10 +22,10 @@ class FaultInjectingTransport final : public Transport {
   FaultInjectingTransport(std::unique_ptr<Transport> inner, const FaultOptions& options,
                           Statistics& statistics);
 
-  std::span<const ReceivedTrain> receive_trains(TimePoint now) override;
+  std::span<const ReceivedBatch> receive_batches(TimePoint now) override;
   TimePoint get_next_deadline() const override;
 
-  void send_trains(std::span<const OutgoingTrain> trains) override { inner_->send_trains(trains); }
+  void send_batches(std::span<const OutgoingBatch> batchs) override { inner_->send_batches(batchs); }
   Address get_local_address() const override { return inner_->get_local_address(); }
   void validate_destination(const Address& destination) const override {
     inner_->validate_destination(destination);
@@ -39,15 +39,15 @@ class FaultInjectingTransport final : public Transport {
     std::vector<std::byte> bytes;
   };
 
-  void apply_faults(const ReceivedTrain& train);
-  void forward_range(const ReceivedTrain& train, std::size_t begin_offset, std::size_t end_offset);
+  void apply_faults(const ReceivedBatch& batch);
+  void forward_range(const ReceivedBatch& batch, std::size_t begin_offset, std::size_t end_offset);
   void delay_datagram(const Address& source, ByteView datagram, TimePoint release_time, bool corrupt);
   void release_datagrams(TimePoint now);
 
   std::unique_ptr<Transport> inner_;
   FaultModel model_;
   Statistics& statistics_;
-  std::vector<ReceivedTrain> batch_;
+  std::vector<ReceivedBatch> batch_;
   /// Keyed by release time. Equal keys keep their insertion order.
   std::multimap<TimePoint, DelayedDatagram> delayed_;
   std::size_t delayed_bytes_ = 0;

@@ -8,26 +8,26 @@ namespace {
 /// Bounds both the cost of reading the neighbor table and the time that a returned host stays blocked.
 constexpr Duration kRefreshInterval = std::chrono::milliseconds(20);
 /// Approximates the sk_buff and its shared info.
-constexpr std::size_t kTrainOverheadBytes = 1024;
+constexpr std::size_t kBatchOverheadBytes = 1024;
 
 }  // namespace
 
-std::span<const OutgoingTrain> SendBufferGuard::filter_trains(std::span<const OutgoingTrain> trains) {
-  for (const OutgoingTrain& train : trains) unchecked_bytes_ += train.bytes.size() + kTrainOverheadBytes;
+std::span<const OutgoingBatch> SendBufferGuard::filter_batchs(std::span<const OutgoingBatch> batchs) {
+  for (const OutgoingBatch& batch : batchs) unchecked_bytes_ += batch.bytes.size() + kBatchOverheadBytes;
   if (unchecked_bytes_ > socket_.get_send_queue_limit() / 8 || !blocked_hosts_.empty())
     refresh_blocked_hosts();
-  if (blocked_hosts_.empty()) return trains;
+  if (blocked_hosts_.empty()) return batchs;
 
-  permitted_trains_.clear();
-  for (const OutgoingTrain& train : trains) {
+  permitted_batchs_.clear();
+  for (const OutgoingBatch& batch : batchs) {
     if (std::binary_search(blocked_hosts_.begin(), blocked_hosts_.end(),
-                           Address{.ip = train.destination.ip})) {
-      statistics_.send_errors += count_datagrams(train);
+                           Address{.ip = batch.destination.ip})) {
+      statistics_.send_errors += count_datagrams(batch);
     } else {
-      permitted_trains_.push_back(train);
+      permitted_batchs_.push_back(batch);
     }
   }
-  return permitted_trains_;
+  return permitted_batchs_;
 }
 
 void SendBufferGuard::refresh_blocked_hosts() {

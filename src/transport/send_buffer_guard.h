@@ -6,14 +6,14 @@
 
 #include "crpc/statistics.h"
 #include "transport/udp_socket.h"
-#include "wire/datagram_train.h"
+#include "wire/gso_batch.h"
 
 namespace crpc::detail {
 
 /// Keeps dead hosts of the local subnet from filling the send buffer that all peers share.
 ///
 /// The kernel holds datagrams for up to 3 s while it waits for a host's link-layer address, and charges
-/// them to the socket. While over a quarter of the buffer is in use, trains to such hosts are dropped
+/// them to the socket. While over a quarter of the buffer is in use, batchs to such hosts are dropped
 /// instead. The kernel continues the resolution, so a host that returns is reached again.
 class SendBufferGuard {
  public:
@@ -21,8 +21,8 @@ class SendBufferGuard {
   SendBufferGuard(const UdpSocket& socket, Statistics& statistics)
       : socket_(socket), statistics_(statistics) {}
 
-  /// Returns the trains to send, valid until the next call. The others count as send errors.
-  std::span<const OutgoingTrain> filter_trains(std::span<const OutgoingTrain> trains);
+  /// Returns the batchs to send, valid until the next call. The others count as send errors.
+  std::span<const OutgoingBatch> filter_batchs(std::span<const OutgoingBatch> batchs);
 
  private:
   void refresh_blocked_hosts();
@@ -34,11 +34,11 @@ class SendBufferGuard {
   TimePoint next_refresh_time_;
   /// Sorted, with port and scope 0.
   std::vector<Address> blocked_hosts_;
-  std::vector<OutgoingTrain> permitted_trains_;
+  std::vector<OutgoingBatch> permitted_batchs_;
 };
 
-inline std::size_t count_datagrams(const OutgoingTrain& train) {
-  return train.bytes.empty() ? 0 : (train.bytes.size() - 1) / train.segment_size + 1;
+inline std::size_t count_datagrams(const OutgoingBatch& batch) {
+  return batch.bytes.empty() ? 0 : (batch.bytes.size() - 1) / batch.segment_size + 1;
 }
 
 }  // namespace crpc::detail

@@ -5,24 +5,24 @@
 
 #include "crpc/address.h"
 #include "crpc/types.h"
-#include "wire/datagram_train.h"
+#include "wire/gso_batch.h"
 
 namespace crpc::detail {
 
 /// Moves batches of datagrams. No member blocks, and one thread uses it at a time.
 class Transport : public DatagramSink {
  public:
-  /// Returns a bounded batch, valid until the next receive_trains. An empty batch means that nothing is
-  /// left to read. A train may have no bytes, but its `segment_size` is never zero. `now` is the time just
-  /// before the call, so an `arrival_time` may be later.
-  virtual std::span<const ReceivedTrain> receive_trains(TimePoint now) = 0;
+  /// Returns a bounded number of batches, valid until the next receive_batches. An empty result means that
+  /// nothing is left to read. A batch may have no bytes, but its `segment_size` is never zero. `now` is the
+  /// time just before the call, so an `arrival_time` may be later.
+  virtual std::span<const ReceivedBatch> receive_batches(TimePoint now) = 0;
 
   virtual Address get_local_address() const = 0;
   /// Throws Error if this transport can never send to `destination`, such as IPv6 from an IPv4 socket.
   virtual void validate_destination(const Address& /*destination*/) const {}
   /// Returns a descriptor that is readable when datagrams have arrived, or -1 if there is none.
   virtual int get_file_descriptor() const = 0;
-  /// Returns when receive_trains has work that the descriptor does not signal.
+  /// Returns when receive_batches has work that the descriptor does not signal.
   virtual TimePoint get_next_deadline() const { return TimePoint::max(); }
   /// Returns how many payload bytes of full-size datagrams the receive queue holds.
   virtual std::size_t get_receive_capacity() const = 0;

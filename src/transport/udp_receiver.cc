@@ -51,11 +51,11 @@ UdpReceiver::UdpReceiver(const UdpSocket& socket, Statistics& statistics)
 
 UdpReceiver::~UdpReceiver() { munmap(buffers_, kMappingBytes); }
 
-std::span<const ReceivedTrain> UdpReceiver::receive_trains(TimePoint now) {
+std::span<const ReceivedBatch> UdpReceiver::receive_batches(TimePoint now) {
   const int result = socket_.receive_messages({headers_.data(), batch_limit_});
   if (result <= 0) {
     timestamps_.record_drain(now);
-    // While messages arrive singly, a batch would delay each by a failed attempt to read a second one.
+    // While messages arrive singly, recvmmsg would delay each by a failed attempt to read a second one.
     if (std::exchange(messages_since_drain_, 0) == 1) batch_limit_ = 1;
     return {};
   }
@@ -66,7 +66,7 @@ std::span<const ReceivedTrain> UdpReceiver::receive_trains(TimePoint now) {
   std::size_t batch_bytes = 0;
   for (std::size_t index = 0; index < message_count; ++index) {
     decode_message(index, receive_time);
-    batch_bytes += trains_[index].bytes.size();
+    batch_bytes += batchs_[index].bytes.size();
     reset_header(index);
   }
   if (message_count < batch_limit_) timestamps_.record_drain(now);
@@ -75,7 +75,7 @@ std::span<const ReceivedTrain> UdpReceiver::receive_trains(TimePoint now) {
   const std::size_t fitting_count =
       kTargetBatchBytes * message_count / std::max(batch_bytes, kTargetBatchBytes / 2);
   batch_limit_ = std::clamp(fitting_count, kMinBatchMessages, kMaxBatchMessages);
-  return {trains_.data(), message_count};
+  return {batchs_.data(), message_count};
 }
 
 /// Returns the steady time. `earlier_time` is a previous reading of it.
@@ -98,21 +98,21 @@ void UdpReceiver::reset_header(std::size_t index) {
 
 void UdpReceiver::decode_message(std::size_t index, TimePoint receive_time) {
   const std::size_t size = headers_[index].msg_len;
-  ReceivedTrain& train = trains_[index];
-  train = {.source = decode_socket_address(storage_[index].source),
+  ReceivedBatch& batch = batchs_[index];
+  batch = {.source = decode_socket_address(storage_[index].source),
            .bytes = {buffers_ + index * kBufferStride, size},
            .segment_size = std::max<std::size_t>(size, 1),
            .arrival_time = receive_time};
-  // A train cannot represent a datagram of zero bytes, so the endpoint would not count it.
+  // A batch cannot represent a datagram of zero bytes, so the endpoint would not count it.
   if (size == 0) ++statistics_.datagrams_malformed;
 
   msghdr* header = &headers_[index].msg_hdr;
   for (cmsghdr* control = CMSG_FIRSTHDR(header); control != nullptr; control = CMSG_NXTHDR(header, control)) {
     if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
-      train.segment_size = static_cast<std::size_t>(std::max(read_control_value<int>(control), 1));
+      batch.segment_size = static_cast<std::size_t>(std::max(read_control_value<int>(control), 1));
     } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
       const auto timestamp = read_control_value<timespec>(control);
-      train.arrival_time =
+      batch.arrival_time =
           timestamps_.convert_timestamp(std::chrono::seconds(timestamp.tv_sec) + Duration(timestamp.tv_nsec));
     } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SO_RXQ_OVFL) {
       record_drop_count(read_control_value<std::uint32_t>(control));

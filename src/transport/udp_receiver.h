@@ -12,7 +12,7 @@
 #include "transport/socket_address.h"
 #include "transport/timestamp_converter.h"
 #include "transport/udp_socket.h"
-#include "wire/datagram_train.h"
+#include "wire/gso_batch.h"
 
 namespace crpc::detail {
 
@@ -21,7 +21,7 @@ class UdpReceiver {
  public:
   static constexpr std::size_t kMinBatchMessages = 4;
   static constexpr std::size_t kMaxBatchMessages = 32;
-  /// The message count adapts so that a batch stays near this size and fits the L2 cache.
+  /// The message count adapts so that one read stays near this size and fits the L2 cache.
   static constexpr std::size_t kTargetBatchBytes = std::size_t{256} << 10;
 
   /// `socket` and `statistics` outlive the receiver. Throws Error.
@@ -31,7 +31,7 @@ class UdpReceiver {
   ~UdpReceiver();
 
   /// See Transport.
-  std::span<const ReceivedTrain> receive_trains(TimePoint now);
+  std::span<const ReceivedBatch> receive_batches(TimePoint now);
 
  private:
   /// The timestamp, the GRO segment size and the drop count.
@@ -57,7 +57,7 @@ class UdpReceiver {
   TimestampConverter timestamps_;
   std::array<mmsghdr, kMaxBatchMessages> headers_{};
   std::array<MessageStorage, kMaxBatchMessages> storage_{};
-  std::array<ReceivedTrain, kMaxBatchMessages> trains_{};
+  std::array<ReceivedBatch, kMaxBatchMessages> batchs_{};
 };
 
 }  // namespace crpc::detail

@@ -15,12 +15,12 @@ namespace crpc::detail {
 namespace {
 
 /// Collects messages for sendmmsg on the stack, so that a thread's endpoints share the memory. Calls
-/// ErrorHandler with the train and the errno value of each message that the kernel refuses.
+/// ErrorHandler with the batch and the errno value of each message that the kernel refuses.
 template <class ErrorHandler>
-class SendBatch {
+class MessageVector {
  public:
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): add_message initializes what it uses.
-  SendBatch(const UdpSocket& socket, ErrorHandler handle_error)
+  MessageVector(const UdpSocket& socket, ErrorHandler handle_error)
       : socket_(socket), handle_error_(handle_error) {}
 
   void add_message(const Address& destination, ByteView bytes, std::size_t segment_size) {
@@ -54,7 +54,7 @@ class SendBatch {
       }
       const MessageStorage& failed = storage_[index++];
       const ByteView bytes(static_cast<const std::byte*>(failed.payload.iov_base), failed.payload.iov_len);
-      handle_error_(OutgoingTrain{decode_socket_address(failed.destination), bytes, failed.segment_size},
+      handle_error_(OutgoingBatch{decode_socket_address(failed.destination), bytes, failed.segment_size},
                     -result);
     }
     message_count_ = 0;
@@ -87,64 +87,64 @@ UdpSender::UdpSender(const UdpSocket& socket, const EndpointOptions& options, St
       mtu_(options.tuning.mtu),
       uses_segmentation_(socket.has_send_offload()) {}
 
-void UdpSender::send_trains(std::span<const OutgoingTrain> trains) {
-  trains = buffer_guard_.filter_trains(trains);
+void UdpSender::send_batches(std::span<const OutgoingBatch> batchs) {
+  batchs = buffer_guard_.filter_batchs(batchs);
   if (uses_segmentation_) {
-    send_segmented(trains);
+    send_segmented(batchs);
   } else {
-    send_unsegmented(trains);
+    send_unsegmented(batchs);
   }
 }
 
-void UdpSender::send_segmented(std::span<const OutgoingTrain> trains) {
-  SendBatch batch(socket_, [this](const OutgoingTrain& train, int error) {
+void UdpSender::send_segmented(std::span<const OutgoingBatch> batchs) {
+  MessageVector messages(socket_, [this](const OutgoingBatch& batch, int error) {
     // After EMSGSIZE, the shorter last datagram may still fit the path.
-    if ((error == EIO || error == EINVAL || error == EMSGSIZE) && train.bytes.size() > train.segment_size) {
-      retry_unsegmented(train, error);
+    if ((error == EIO || error == EINVAL || error == EMSGSIZE) && batch.bytes.size() > batch.segment_size) {
+      retry_unsegmented(batch, error);
     } else {
-      record_send_error(train, error);
+      record_send_error(batch, error);
     }
   });
-  for (const OutgoingTrain& train : trains) {
-    if (!train.bytes.empty()) batch.add_message(train.destination, train.bytes, train.segment_size);
+  for (const OutgoingBatch& batch : batchs) {
+    if (!batch.bytes.empty()) messages.add_message(batch.destination, batch.bytes, batch.segment_size);
   }
-  batch.flush_messages();
+  messages.flush_messages();
 }
 
-void UdpSender::send_unsegmented(std::span<const OutgoingTrain> trains) {
-  SendBatch batch(socket_,
-                  [this](const OutgoingTrain& train, int error) { record_send_error(train, error); });
-  for (const OutgoingTrain& train : trains) {
-    for (ByteView remaining = train.bytes; !remaining.empty();) {
-      const std::size_t size = std::min(remaining.size(), train.segment_size);
-      batch.add_message(train.destination, remaining.first(size), size);
+void UdpSender::send_unsegmented(std::span<const OutgoingBatch> batchs) {
+  MessageVector messages(socket_,
+                         [this](const OutgoingBatch& batch, int error) { record_send_error(batch, error); });
+  for (const OutgoingBatch& batch : batchs) {
+    for (ByteView remaining = batch.bytes; !remaining.empty();) {
+      const std::size_t size = std::min(remaining.size(), batch.segment_size);
+      messages.add_message(batch.destination, remaining.first(size), size);
       remaining = remaining.subspan(size);
     }
   }
-  batch.flush_messages();
+  messages.flush_messages();
 }
 
-void UdpSender::retry_unsegmented(const OutgoingTrain& train, int error) {
+void UdpSender::retry_unsegmented(const OutgoingBatch& batch, int error) {
   const std::uint64_t previous_error_count = statistics_.send_errors;
-  send_unsegmented({&train, 1});
+  send_unsegmented({&batch, 1});
   // If single datagrams fail too, the cause is the destination or the MTU, and other peers keep GSO.
   if (statistics_.send_errors != previous_error_count || !uses_segmentation_) return;
   uses_segmentation_ = false;
   log_(LogLevel::kInfo,
        fmt::format("a segmented send to {} failed ({}); {} continues without UDP segmentation offload",
-                   train.destination.to_string(), std::generic_category().message(error),
+                   batch.destination.to_string(), std::generic_category().message(error),
                    socket_.get_local_address().to_string()));
 }
 
-void UdpSender::record_send_error(const OutgoingTrain& train, int error) {
-  statistics_.send_errors += count_datagrams(train);
+void UdpSender::record_send_error(const OutgoingBatch& batch, int error) {
+  statistics_.send_errors += count_datagrams(batch);
   if (error != EMSGSIZE || has_mtu_warning_) return;
   has_mtu_warning_ = true;
   log_(
       LogLevel::kWarning,
       fmt::format("an IP packet of {} bytes exceeds the MTU of the path to {}; lower tuning.mtu, which is {}",
-                  train.segment_size + get_ip_udp_header_bytes(train.destination),
-                  train.destination.to_string(), mtu_));
+                  batch.segment_size + get_ip_udp_header_bytes(batch.destination),
+                  batch.destination.to_string(), mtu_));
 }
 
 }  // namespace crpc::detail

@@ -8,7 +8,7 @@
 #include "crpc/statistics.h"
 #include "transport/send_buffer_guard.h"
 #include "transport/udp_socket.h"
-#include "wire/datagram_train.h"
+#include "wire/gso_batch.h"
 
 namespace crpc::detail {
 
@@ -18,14 +18,14 @@ class UdpSender {
   /// `socket` and `statistics` outlive the sender.
   UdpSender(const UdpSocket& socket, const EndpointOptions& options, Statistics& statistics);
 
-  /// See DatagramSink. An error drops at most the train that caused it.
-  void send_trains(std::span<const OutgoingTrain> trains);
+  /// See DatagramSink. An error drops at most the batch that caused it.
+  void send_batches(std::span<const OutgoingBatch> batchs);
 
  private:
-  void send_segmented(std::span<const OutgoingTrain> trains);
-  void send_unsegmented(std::span<const OutgoingTrain> trains);
-  void retry_unsegmented(const OutgoingTrain& train, int error);
-  void record_send_error(const OutgoingTrain& train, int error);
+  void send_segmented(std::span<const OutgoingBatch> batchs);
+  void send_unsegmented(std::span<const OutgoingBatch> batchs);
+  void retry_unsegmented(const OutgoingBatch& batch, int error);
+  void record_send_error(const OutgoingBatch& batch, int error);
 
   const UdpSocket& socket_;
   Statistics& statistics_;

@@ -37,7 +37,7 @@ UdpSocket::UdpSocket(const EndpointOptions& options, SocketApi& api)
   set_required_option(SOL_SOCKET, SO_TIMESTAMPNS, "SO_TIMESTAMPNS", 1);
   set_required_option(SOL_SOCKET, SO_RXQ_OVFL, "SO_RXQ_OVFL", 1);
   if (options.tuning.offload) {
-    // A kernel without GSO ignores the control message and would send a train as one datagram.
+    // A kernel without GSO ignores the control message and would send a batch as one datagram.
     has_send_offload_ = api_.set_option(descriptor_.get(), SOL_UDP, UDP_SEGMENT, 0) == 0;
     // If this fails, datagrams arrive one per message.
     api_.set_option(descriptor_.get(), SOL_UDP, UDP_GRO, 1);

@@ -15,9 +15,9 @@ class UdpTransport final : public Transport {
                SocketApi& api = SocketApi::get_default())
       : socket_(options, api), sender_(socket_, options, statistics), receiver_(socket_, statistics) {}
 
-  void send_trains(std::span<const OutgoingTrain> trains) override { sender_.send_trains(trains); }
-  std::span<const ReceivedTrain> receive_trains(TimePoint now) override {
-    return receiver_.receive_trains(now);
+  void send_batches(std::span<const OutgoingBatch> batchs) override { sender_.send_batches(batchs); }
+  std::span<const ReceivedBatch> receive_batches(TimePoint now) override {
+    return receiver_.receive_batches(now);
   }
   Address get_local_address() const override { return socket_.get_local_address(); }
   void validate_destination(const Address& destination) const override {

@@ -72,7 +72,7 @@ TEST(BatchDelayTest, OneClientIsNeverDelayed) {
 using BatchTimingTest = test::SimulationTest;
 
 TEST_F(BatchTimingTest, DelayCountsFromOldestCallUnlessConnectionWasIdle) {
-  start_nodes({.hardware = {.cpu_per_train = 10us}});
+  start_nodes({.hardware = {.cpu_per_batch = 10us}});
   connect_session();
   std::vector<Session> sessions(40);
   for (Session& other : sessions) other = add_client().open_session(*server);

@@ -66,7 +66,7 @@ TEST_F(ObservabilityTest, BottleneckOfFullServerIsMemory) {
 }
 
 TEST_F(ObservabilityTest, BusyServerCausesBatchDelay) {
-  server = &add_server({.hardware = {.cpu_per_train = 10us}});
+  server = &add_server({.hardware = {.cpu_per_batch = 10us}});
   std::vector<Session> sessions;
   for (int count = 0; count < 40; ++count) {
     client = &add_client();

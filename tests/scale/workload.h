@@ -124,6 +124,6 @@ struct Workload {
 
 /// Roughly the processor time that kernel UDP costs.
 inline constexpr HardwareOptions kKernelCosts{
-    .cpu_per_poll = Duration(300), .cpu_per_train = Duration(4000), .cpu_per_datagram = Duration(400)};
+    .cpu_per_poll = Duration(300), .cpu_per_batch = Duration(4000), .cpu_per_datagram = Duration(400)};
 
 }  // namespace crpc::testing

@@ -28,7 +28,7 @@ ByteView get_request_body(const CallRecord& call) {
 
 /// Returns the longest virtual time that a poll can take: a timer cannot fire in the middle of one.
 Duration get_longest_poll(const testing::HardwareOptions& hardware) {
-  return hardware.cpu_per_poll + 32 * (hardware.cpu_per_train + 64 * hardware.cpu_per_datagram);
+  return hardware.cpu_per_poll + 32 * (hardware.cpu_per_batch + 64 * hardware.cpu_per_datagram);
 }
 
 }  // namespace

@@ -36,7 +36,7 @@ testing::HardwareOptions draw_hardware(Random& random) {
   }
   if (random.draw_event(0.2)) hardware.receive_queue_bytes = random.draw_log_uniform(3000, 212'992);
   if (random.draw_event(0.3)) {
-    hardware.cpu_per_train = random.draw_duration(1us, 50us);
+    hardware.cpu_per_batch = random.draw_duration(1us, 50us);
     hardware.cpu_per_datagram = 100ns;
   }
   return hardware;
@@ -100,9 +100,9 @@ void Cluster::start_machines(const std::function<void(Machine&, Endpoint&)>& on_
     const auto& [unused_credentials, limits, tuning, unused_log, thread_count, hardware] = machine.options;
     write_trace(
         "m{} server={} threads={} mtu={} idle_ms={} give_up_ms={} ingress_bps={} receive_queue={} "
-        "cpu_per_train_ns={}",
+        "cpu_per_batch_ns={}",
         index, is_server, thread_count, tuning.mtu, tuning.idle_timeout / 1ms, tuning.give_up_timeout / 1ms,
-        hardware.ingress_bits_per_second, hardware.receive_queue_bytes, hardware.cpu_per_train.count());
+        hardware.ingress_bits_per_second, hardware.receive_queue_bytes, hardware.cpu_per_batch.count());
     write_trace(
         "m{} limits: message={} queued_calls={} queued_bytes={} memory={} deferred={} connections={} "
         "unconfirmed={} sessions={} slots={} credits={}",

@@ -24,7 +24,7 @@ Fleet::Fleet(const FleetOptions& options) : simulation_({.seed = options.seed, .
   simulation_.set_default_link({.latency = 25us, .faults = {.loss = options.loss, .jitter = 10us}});
   // Receiving and answering one datagram costs about 6 us on kernel UDP.
   const testing::NodeOptions node_options{
-      .hardware = {.receive_queue_bytes = options.receive_queue_bytes, .cpu_per_train = 6us}};
+      .hardware = {.receive_queue_bytes = options.receive_queue_bytes, .cpu_per_batch = 6us}};
   const auto register_echo = [](Endpoint& endpoint) {
     endpoint.register_method(kEchoMethod, [](ServerCall call) { call.respond(call.request()); });
   };

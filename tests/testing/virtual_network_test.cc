@@ -52,7 +52,7 @@ struct EchoCluster {
 };
 
 TEST(VirtualNetworkTest, RoundTripIsLatenciesPlusCpuTime) {
-  EchoCluster cluster({.hardware = {.cpu_per_train = 50us}});
+  EchoCluster cluster({.hardware = {.cpu_per_batch = 50us}});
   cluster.simulation.set_default_link({.latency = 100us});
   cluster.simulation.set_link(cluster.server, cluster.client, {.latency = 300us});
   ASSERT_TRUE(cluster.call_echo().is_ok());

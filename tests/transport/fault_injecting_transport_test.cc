@@ -13,37 +13,37 @@ using ::testing::Ne;
 
 constexpr TimePoint kArrivalTime(1s);
 
-/// Returns the same train `remaining_count` times.
+/// Returns the same batch `remaining_count` times.
 struct RepeatingTransport final : Transport {
-  std::span<const ReceivedTrain> receive_trains(TimePoint /*now*/) override {
+  std::span<const ReceivedBatch> receive_batches(TimePoint /*now*/) override {
     if (remaining_count == 0) return {};
     --remaining_count;
-    return {&train, 1};
+    return {&batch, 1};
   }
-  void send_trains(std::span<const OutgoingTrain> /*trains*/) override {}
+  void send_batches(std::span<const OutgoingBatch> /*batchs*/) override {}
   Address get_local_address() const override { return {}; }
   int get_file_descriptor() const override { return -1; }
   std::size_t get_receive_capacity() const override { return 0; }
 
-  ReceivedTrain train;
+  ReceivedBatch batch;
   std::size_t remaining_count = 0;
 };
 
 class FaultInjection : public ::testing::Test {
  protected:
   FaultInjectingTransport make_transport(const FaultOptions& options, std::string_view text,
-                                         std::size_t segment_size, std::size_t train_count = 1) {
+                                         std::size_t segment_size, std::size_t batch_count = 1) {
     auto inner = std::make_unique<RepeatingTransport>();
-    inner->train = {{.port = 7}, as_bytes(text), segment_size, kArrivalTime};
-    inner->remaining_count = train_count;
+    inner->batch = {{.port = 7}, as_bytes(text), segment_size, kArrivalTime};
+    inner->remaining_count = batch_count;
     return {std::move(inner), options, statistics_};
   }
 
   static Datagrams drain_transport(Transport& transport, TimePoint now) {
     Datagrams datagrams;
-    for (auto trains = transport.receive_trains(now); !trains.empty();
-         trains = transport.receive_trains(now)) {
-      append_datagrams(trains, datagrams);
+    for (auto batchs = transport.receive_batches(now); !batchs.empty();
+         batchs = transport.receive_batches(now)) {
+      append_datagrams(batchs, datagrams);
     }
     return datagrams;
   }
@@ -51,7 +51,7 @@ class FaultInjection : public ::testing::Test {
   Statistics statistics_;
 };
 
-TEST_F(FaultInjection, LossSplitsATrainWithoutCopying) {
+TEST_F(FaultInjection, LossSplitsABatchWithoutCopying) {
   const std::string text = "aabbccddeeffgghhiijjk";
   for (std::uint64_t seed = 0; seed < 50; ++seed) {
     const FaultOptions options{.loss = 0.3, .seed = seed};
@@ -63,13 +63,13 @@ TEST_F(FaultInjection, LossSplitsATrainWithoutCopying) {
 
     statistics_.injected_drops.set_value(0);
     auto transport = make_transport(options, text, 2);
-    const auto trains = transport.receive_trains(kArrivalTime);
+    const auto batchs = transport.receive_batches(kArrivalTime);
     Datagrams received;
-    append_datagrams(trains, received);
+    append_datagrams(batchs, received);
     EXPECT_EQ(received, expected);
     EXPECT_EQ(statistics_.injected_drops, 11 - expected.size());
-    for (const ReceivedTrain& train : trains) {
-      EXPECT_EQ(as_text(train.bytes).data(), &text[text.find(as_text(train.bytes))]);
+    for (const ReceivedBatch& batch : batchs) {
+      EXPECT_EQ(as_text(batch.bytes).data(), &text[text.find(as_text(batch.bytes))]);
     }
   }
 }
@@ -87,12 +87,12 @@ TEST_F(FaultInjection, DelayedDatagramsArriveInOrderAtTheirReleaseTime) {
   EXPECT_EQ(transport.get_next_deadline(), kArrivalTime + 20us);
   text = "xxx";
 
-  const auto trains = transport.receive_trains(kArrivalTime + 1ms);
-  ASSERT_EQ(trains.size(), 2U);
-  EXPECT_EQ(as_text(trains[0].bytes), "aa");
-  EXPECT_EQ(as_text(trains[1].bytes), "b");
-  EXPECT_EQ(trains[1].source.port, 7);
-  EXPECT_EQ(trains[1].arrival_time, kArrivalTime + 20us);
+  const auto batchs = transport.receive_batches(kArrivalTime + 1ms);
+  ASSERT_EQ(batchs.size(), 2U);
+  EXPECT_EQ(as_text(batchs[0].bytes), "aa");
+  EXPECT_EQ(as_text(batchs[1].bytes), "b");
+  EXPECT_EQ(batchs[1].source.port, 7);
+  EXPECT_EQ(batchs[1].arrival_time, kArrivalTime + 20us);
   EXPECT_EQ(transport.get_next_deadline(), TimePoint::max());
 }
 

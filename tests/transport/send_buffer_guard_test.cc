@@ -29,8 +29,8 @@ TEST(SendBufferGuard, BlocksAHostOnlyWhileItIsUnresolvedAndTheBufferIsInUse) {
   const auto count_blocked_datagrams = [&] {
     std::this_thread::sleep_for(25ms);
     sender.statistics.send_errors.set_value(0);
-    sender.transport.send_trains({{{unresolved_peer.get_address(), as_bytes(text), 1000},
-                                   {live_peer.get_address(), as_bytes("a"), 1}}});
+    sender.transport.send_batches({{{unresolved_peer.get_address(), as_bytes(text), 1000},
+                                    {live_peer.get_address(), as_bytes("a"), 1}}});
     EXPECT_THAT(live_peer.receive_datagrams(1), ElementsAre("a"));
     return sender.statistics.send_errors.get_value();
   };
@@ -64,8 +64,8 @@ void send_to_dead_hosts() {
   }
   const std::string probe(1000, 'x');
   for (int round = 0; round < 300; ++round) {
-    for (const Address& host : dead_hosts) sender.send_train({.ip = host.ip, .port = 7400}, probe);
-    sender.send_train(live_peer.get_address(), "a");
+    for (const Address& host : dead_hosts) sender.send_batch({.ip = host.ip, .port = 7400}, probe);
+    sender.send_batch(live_peer.get_address(), "a");
     ASSERT_THAT(live_peer.receive_datagrams(1), ElementsAre("a")) << "round " << round;
   }
   EXPECT_THAT(read_unresolved_neighbors(), ::testing::UnorderedElementsAreArray(dead_hosts));

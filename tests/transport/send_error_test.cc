@@ -9,17 +9,17 @@ using ::testing::HasSubstr;
 
 class SendError : public ::testing::Test {
  protected:
-  void send_three_trains(const Address& second_destination) {
-    sender_.transport.send_trains({{{receiver_.get_address(), as_bytes("ab"), 1},
-                                    {second_destination, as_bytes("xx"), 1},
-                                    {receiver_.get_address(), as_bytes("cd"), 1}}});
+  void send_three_batchs(const Address& second_destination) {
+    sender_.transport.send_batches({{{receiver_.get_address(), as_bytes("ab"), 1},
+                                     {second_destination, as_bytes("xx"), 1},
+                                     {receiver_.get_address(), as_bytes("cd"), 1}}});
   }
 
-  void fail_second_train(int error) {
+  void fail_second_batch(int error) {
     api_.select_send_error = [error](const msghdr& message) {
       return *static_cast<const char*>(message.msg_iov->iov_base) == 'x' ? error : 0;
     };
-    send_three_trains(receiver_.get_address());
+    send_three_batchs(receiver_.get_address());
     EXPECT_THAT(receiver_.receive_datagrams(4), ElementsAre("a", "b", "c", "d")) << "errno " << error;
   }
 
@@ -27,7 +27,7 @@ class SendError : public ::testing::Test {
     api_.select_send_error = [error](const msghdr& message) { return is_segmented(message) ? error : 0; };
     for (const bool is_first_send : {true, false}) {
       api_.segmented_attempt_count = 0;
-      send_three_trains(receiver_.get_address());
+      send_three_batchs(receiver_.get_address());
       EXPECT_THAT(receiver_.receive_datagrams(6), ElementsAre("a", "b", "x", "x", "c", "d"));
       EXPECT_EQ(api_.segmented_attempt_count > 0, is_first_send);
     }
@@ -44,11 +44,11 @@ TEST_F(SendError, EioFallsBackToSingleDatagrams) { expect_segmentation_fallback(
 
 TEST_F(SendError, EinvalFallsBackToSingleDatagrams) { expect_segmentation_fallback(EINVAL); }
 
-TEST_F(SendError, DropsOnlyTheAffectedTrainAndKeepsSegmentation) {
+TEST_F(SendError, DropsOnlyTheAffectedBatchAndKeepsSegmentation) {
   for (const int error : {EINVAL, EIO, EAGAIN, ENOBUFS, EPERM, ENETUNREACH}) {
     sender_.statistics.send_errors.set_value(0);
     api_.segmented_attempt_count = 0;
-    fail_second_train(error);
+    fail_second_batch(error);
     EXPECT_EQ(sender_.statistics.send_errors, 2U);
     EXPECT_GE(api_.segmented_attempt_count, 3U);
   }
@@ -56,8 +56,8 @@ TEST_F(SendError, DropsOnlyTheAffectedTrainAndKeepsSegmentation) {
 }
 
 TEST_F(SendError, EmsgsizeWarnsOnceAndNamesTheOption) {
-  fail_second_train(EMSGSIZE);
-  fail_second_train(EMSGSIZE);
+  fail_second_batch(EMSGSIZE);
+  fail_second_batch(EMSGSIZE);
   EXPECT_EQ(sender_.statistics.send_errors, 4U);
   EXPECT_THAT(sender_.log, ElementsAre(AllOf(HasSubstr("tuning.mtu, which is 1500"),
                                              HasSubstr(receiver_.get_address().to_string()))));
@@ -65,7 +65,7 @@ TEST_F(SendError, EmsgsizeWarnsOnceAndNamesTheOption) {
 
 TEST_F(SendError, EmsgsizeKeepsAShortLastDatagram) {
   api_.select_send_error = [](const msghdr& message) { return message.msg_iov->iov_len > 1 ? EMSGSIZE : 0; };
-  sender_.send_train(receiver_.get_address(), "aabbc", 2);
+  sender_.send_batch(receiver_.get_address(), "aabbc", 2);
   EXPECT_THAT(receiver_.receive_datagrams(1), ElementsAre("c"));
   EXPECT_EQ(sender_.statistics.send_errors, 2U);
 }
@@ -74,7 +74,7 @@ TEST_F(SendError, DeadPeerDoesNotDisturbOthers) {
   TestSocket dead_peer;
   dead_peer.refuse_datagrams();
   for (int round = 0; round < 10; ++round) {
-    send_three_trains(dead_peer.get_address());
+    send_three_batchs(dead_peer.get_address());
     ASSERT_THAT(receiver_.receive_datagrams(4), ElementsAre("a", "b", "c", "d"));
   }
   EXPECT_EQ(sender_.statistics.send_errors, 0U);
@@ -84,9 +84,9 @@ TEST_F(SendError, DeadPeerDoesNotDisturbOthers) {
 
 TEST_F(SendError, ContinuesAfterAPartialSendOfTheRealKernel) {
   TestSocket sender;
-  sender.transport.send_trains({{{receiver_.get_address(), as_bytes("a"), 1},
-                                 {Address::resolve("127.0.0.1:0"), as_bytes("xxx"), 1},
-                                 {receiver_.get_address(), as_bytes("b"), 1}}});
+  sender.transport.send_batches({{{receiver_.get_address(), as_bytes("a"), 1},
+                                  {Address::resolve("127.0.0.1:0"), as_bytes("xxx"), 1},
+                                  {receiver_.get_address(), as_bytes("b"), 1}}});
   EXPECT_THAT(receiver_.receive_datagrams(2), ElementsAre("a", "b"));
   EXPECT_EQ(sender.statistics.send_errors, 3U);
 }

@@ -23,11 +23,11 @@ inline auto ThrowsErrorWith(const std::string& text) {
   return ::testing::ThrowsMessage<Error>(::testing::HasSubstr(text));
 }
 
-inline void append_datagrams(std::span<const ReceivedTrain> trains, Datagrams& datagrams) {
-  for (const ReceivedTrain& train : trains) {
-    ASSERT_GT(train.segment_size, 0U);
-    for (std::size_t offset = 0; offset < train.bytes.size(); offset += train.segment_size) {
-      datagrams.emplace_back(as_text(train.bytes).substr(offset, train.segment_size));
+inline void append_datagrams(std::span<const ReceivedBatch> batchs, Datagrams& datagrams) {
+  for (const ReceivedBatch& batch : batchs) {
+    ASSERT_GT(batch.segment_size, 0U);
+    for (std::size_t offset = 0; offset < batch.bytes.size(); offset += batch.segment_size) {
+      datagrams.emplace_back(as_text(batch.bytes).substr(offset, batch.segment_size));
     }
   }
 }
@@ -92,23 +92,23 @@ struct TestSocket {
     ASSERT_EQ(connect(transport.get_file_descriptor(), &address.generic, length), 0);
   }
 
-  void send_train(const Address& destination, std::string_view text, std::size_t segment_size = 1400) {
-    const OutgoingTrain train{destination, as_bytes(text), segment_size};
-    transport.send_trains({&train, 1});
+  void send_batch(const Address& destination, std::string_view text, std::size_t segment_size = 1400) {
+    const OutgoingBatch batch{destination, as_bytes(text), segment_size};
+    transport.send_batches({&batch, 1});
   }
 
-  std::span<const ReceivedTrain> wait_for_batch(int timeout_ms = 10000) {
+  std::span<const ReceivedBatch> wait_for_batch(int timeout_ms = 10000) {
     pollfd request{.fd = transport.get_file_descriptor(), .events = POLLIN};
     poll(&request, 1, timeout_ms);
-    return transport.receive_trains(get_steady_time());
+    return transport.receive_batches(get_steady_time());
   }
 
   Datagrams receive_datagrams(std::size_t expected_count) {
     Datagrams datagrams;
     while (datagrams.size() < expected_count) {
-      const auto trains = wait_for_batch();
-      if (trains.empty()) break;
-      append_datagrams(trains, datagrams);
+      const auto batchs = wait_for_batch();
+      if (batchs.empty()) break;
+      append_datagrams(batchs, datagrams);
     }
     return datagrams;
   }

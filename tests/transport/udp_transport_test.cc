@@ -22,33 +22,33 @@ bool has_ipv6_loopback() {
 
 void expect_round_trip(TestSocket& client, TestSocket& server, const Address& destination) {
   client.transport.validate_destination(destination);
-  client.send_train(destination, "request");
-  const auto trains = server.wait_for_batch();
-  ASSERT_EQ(trains.size(), 1U);
-  EXPECT_EQ(trains[0].source.is_ipv4(), destination.is_ipv4());
-  server.send_train(trains[0].source, "aabbc", 2);
+  client.send_batch(destination, "request");
+  const auto batchs = server.wait_for_batch();
+  ASSERT_EQ(batchs.size(), 1U);
+  EXPECT_EQ(batchs[0].source.is_ipv4(), destination.is_ipv4());
+  server.send_batch(batchs[0].source, "aabbc", 2);
   EXPECT_THAT(client.receive_datagrams(3), ElementsAre("aa", "bb", "c"));
 }
 
 TEST(UdpTransport, KeepsDatagramBoundariesWithAndWithoutOffload) {
   std::string text;
   Datagrams expected;
-  for (std::size_t index = 0; index < kMaxTrainDatagrams; ++index) {
-    text += expected.emplace_back(index + 1 < kMaxTrainDatagrams ? 1000 : 7, static_cast<char>(index));
+  for (std::size_t index = 0; index < kMaxBatchDatagrams; ++index) {
+    text += expected.emplace_back(index + 1 < kMaxBatchDatagrams ? 1000 : 7, static_cast<char>(index));
   }
   expected.emplace_back("last");
   for (const bool send_offload : {false, true}) {
     for (const bool receive_offload : {false, true}) {
       TestSocket sender("127.0.0.1:0", SocketApi::get_default(), {.offload = send_offload});
       TestSocket receiver("127.0.0.1:0", SocketApi::get_default(), {.offload = receive_offload});
-      sender.transport.send_trains({{{receiver.get_address(), as_bytes(text), 1000},
-                                     {receiver.get_address(), as_bytes("last"), 1000}}});
+      sender.transport.send_batches({{{receiver.get_address(), as_bytes(text), 1000},
+                                      {receiver.get_address(), as_bytes("last"), 1000}}});
       EXPECT_EQ(receiver.receive_datagrams(expected.size()), expected);
 
-      sender.send_train(receiver.get_address(), "aabb", 2);
-      const auto trains = receiver.wait_for_batch();
-      ASSERT_FALSE(trains.empty());
-      EXPECT_EQ(as_text(trains[0].bytes), send_offload && receive_offload ? "aabb" : "aa");
+      sender.send_batch(receiver.get_address(), "aabb", 2);
+      const auto batchs = receiver.wait_for_batch();
+      ASSERT_FALSE(batchs.empty());
+      EXPECT_EQ(as_text(batchs[0].bytes), send_offload && receive_offload ? "aabb" : "aa");
     }
   }
 }
@@ -90,14 +90,14 @@ TEST(UdpTransport, ArrivalTimeExcludesTimeInTheReceiveQueue) {
   bool has_queueing_delay = false;
   for (int attempt = 0; attempt < 1000 && !has_queueing_delay; ++attempt) {
     const TimePoint send_time = get_steady_time();
-    socket.send_train(socket.get_address(), "a");
+    socket.send_batch(socket.get_address(), "a");
     std::this_thread::sleep_for(5ms);
     const TimePoint read_time = get_steady_time();
-    const auto trains = socket.wait_for_batch();
-    ASSERT_EQ(trains.size(), 1U);
-    ASSERT_GE(trains[0].arrival_time, send_time);
-    ASSERT_LE(trains[0].arrival_time, get_steady_time());
-    has_queueing_delay = trains[0].arrival_time < read_time - 4ms;
+    const auto batchs = socket.wait_for_batch();
+    ASSERT_EQ(batchs.size(), 1U);
+    ASSERT_GE(batchs[0].arrival_time, send_time);
+    ASSERT_LE(batchs[0].arrival_time, get_steady_time());
+    has_queueing_delay = batchs[0].arrival_time < read_time - 4ms;
   }
   EXPECT_TRUE(has_queueing_delay);
 }
@@ -107,7 +107,7 @@ TEST(UdpTransport, CountsAnEmptyDatagramAsMalformed) {
   SocketAddress address{};
   const socklen_t length = encode_socket_address(socket.get_address(), address);
   ASSERT_EQ(sendto(socket.transport.get_file_descriptor(), "", 0, 0, &address.generic, length), 0);
-  socket.send_train(socket.get_address(), "a");
+  socket.send_batch(socket.get_address(), "a");
   EXPECT_THAT(socket.receive_datagrams(1), ElementsAre("a"));
   EXPECT_EQ(socket.statistics.datagrams_malformed, 1U);
 }
@@ -124,7 +124,7 @@ TEST(UdpTransport, CappedBufferWarnsOnceAndHoldsItsStatedCapacity) {
   const std::size_t datagram_count = receiver.transport.get_receive_capacity() / datagram.size();
   EXPECT_GE(datagram_count, 92U);
   for (std::size_t index = 0; index < datagram_count; ++index) {
-    sender.send_train(receiver.get_address(), datagram, datagram.size());
+    sender.send_batch(receiver.get_address(), datagram, datagram.size());
   }
   EXPECT_EQ(receiver.receive_datagrams(datagram_count).size(), datagram_count);
 }
@@ -134,12 +134,12 @@ TEST(UdpTransport, CountsReceiveBufferOverflows) {
   TestSocket receiver("127.0.0.1:0", SocketApi::get_default(), {.socket_buffer_bytes = 16384});
   Datagrams received;
   for (std::size_t round = 1; round <= 2; ++round) {
-    for (int index = 0; index < 199; ++index) sender.send_train(receiver.get_address(), "burst");
-    for (auto trains = receiver.wait_for_batch(); !trains.empty(); trains = receiver.wait_for_batch(50)) {
-      append_datagrams(trains, received);
+    for (int index = 0; index < 199; ++index) sender.send_batch(receiver.get_address(), "burst");
+    for (auto batchs = receiver.wait_for_batch(); !batchs.empty(); batchs = receiver.wait_for_batch(50)) {
+      append_datagrams(batchs, received);
     }
     // The kernel reports drops with the next datagram that it queues.
-    sender.send_train(receiver.get_address(), "report");
+    sender.send_batch(receiver.get_address(), "report");
     append_datagrams(receiver.wait_for_batch(), received);
     EXPECT_LT(received.size(), round * 200);
     EXPECT_EQ(received.size() + receiver.statistics.kernel_receive_drops, round * 200);
@@ -181,12 +181,12 @@ TEST(UdpTransport, AdaptsTheBatchSizeToTheBacklog) {
 
 TEST(UdpTransport, UnusedReceiveBuffersAreNotResident) {
   TestSocket socket;
-  socket.send_train(socket.get_address(), "a");
-  const auto trains = socket.wait_for_batch();
-  ASSERT_EQ(trains.size(), 1U);
+  socket.send_batch(socket.get_address(), "a");
+  const auto batchs = socket.wait_for_batch();
+  ASSERT_EQ(batchs.size(), 1U);
   constexpr std::size_t kBufferBytes = UdpReceiver::kMaxBatchMessages * 65536;
   std::vector<unsigned char> page_flags(kBufferBytes / static_cast<std::size_t>(getpagesize()));
-  ASSERT_EQ(mincore(const_cast<std::byte*>(trains[0].bytes.data()), kBufferBytes, page_flags.data()), 0);
+  ASSERT_EQ(mincore(const_cast<std::byte*>(batchs[0].bytes.data()), kBufferBytes, page_flags.data()), 0);
   EXPECT_EQ(std::count(page_flags.begin(), page_flags.end(), 1), 1);
 }
 
@@ -195,14 +195,14 @@ TEST(OpenTransport, InjectsFaultsIntoReceivedDatagramsOnly) {
   Statistics statistics;
   const auto transport = open_transport(
       {.listen = "127.0.0.1:0", .faults = {.loss = 1}, .log = [](LogLevel, std::string_view) {}}, statistics);
-  const OutgoingTrain train{peer.get_address(), as_bytes("ab"), 1};
-  transport->send_trains({&train, 1});
+  const OutgoingBatch batch{peer.get_address(), as_bytes("ab"), 1};
+  transport->send_batches({&batch, 1});
   EXPECT_THAT(peer.receive_datagrams(2), ElementsAre("a", "b"));
 
-  peer.send_train(transport->get_local_address(), "abc", 1);
+  peer.send_batch(transport->get_local_address(), "abc", 1);
   const TimePoint deadline = get_steady_time() + 10s;
   while (statistics.injected_drops < 3 && get_steady_time() < deadline) {
-    transport->receive_trains(get_steady_time());
+    transport->receive_batches(get_steady_time());
   }
   EXPECT_EQ(statistics.injected_drops, 3U);
 }

@@ -63,7 +63,7 @@ class ConnectionScheduler {
     }
   };
 
-  bool can_pull() const { return get_free_pull_bytes() >= std::min(kMaxTrainBytes, max_pulled_bytes_ / 2); }
+  bool can_pull() const { return get_free_pull_bytes() >= std::min(kMaxBatchBytes, max_pulled_bytes_ / 2); }
 
   static ClientConnection* take_front(BulkList& list) {
     if (list.empty()) return nullptr;

@@ -209,7 +209,7 @@ inline void DatagramBuilder::write_request(const Call& call) {
 
 void DatagramBuilder::write_early_pull(Call& call) {
   const std::size_t fragment_bytes = channel_.get_fragment_bytes();
-  const std::size_t free_bytes = std::min(window_bytes_, kMaxTrainDatagrams * fragment_bytes);
+  const std::size_t free_bytes = std::min(window_bytes_, kMaxBatchDatagrams * fragment_bytes);
   const std::uint32_t count = exchange_.predict_pull_count(call.method);
   if (count == 0 || count > call.session->get_free_shared_credits() ||
       answer_bytes_ + count * fragment_bytes > free_bytes ||

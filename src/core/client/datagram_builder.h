@@ -42,7 +42,7 @@ class DatagramBuilder {
     std::uint32_t fragment_budget;
     std::uint32_t pull_budget;
     /// Pushes whose short last fragment is already charged, and waits to share a datagram with others.
-    boost::container::static_vector<Transfer*, kMaxTrainDatagrams> tails;
+    boost::container::static_vector<Transfer*, kMaxBatchDatagrams> tails;
   };
 
   void begin_train(TrafficClass traffic_class, std::size_t window_bytes, TimePoint now);

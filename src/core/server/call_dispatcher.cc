@@ -264,7 +264,7 @@ void CallDispatcher::handle_frame(const PullFrame& frame) {
   if (record != nullptr && record->kind == CallRecord::Kind::kRunning) replies_.prevent_hold();
   if (record == nullptr || record->kind != CallRecord::Kind::kLargeResponse) return;
   pulled_fragment_count_ += frame.fragment_count;
-  if (pulled_fragment_count_ > kMaxTrainDatagrams ||
+  if (pulled_fragment_count_ > kMaxBatchDatagrams ||
       frame.fragment_count > get_connection().find_session(frame.key.get_session_index())->credit_count) {
     ++statistics_.datagrams_malformed;
     return;

@@ -30,14 +30,14 @@ ServerEngine::~ServerEngine() {
   mailbox_->close_mailbox();
 }
 
-void ServerEngine::prefetch_connections(std::span<const ReceivedTrain> trains) const {
-  for (const ReceivedTrain& train : trains) {
+void ServerEngine::prefetch_connections(std::span<const ReceivedBatch> trains) const {
+  for (const ReceivedBatch& train : trains) {
     if (const auto* header = read_layout<DataHeader>(train.bytes))
       connections_.prefetch_connection(header->connection_id);
   }
   // With one session, the path to the probable slot is known before decryption. The loads of successive
   // iterations overlap.
-  for (const ReceivedTrain& train : trains) {
+  for (const ReceivedBatch& train : trains) {
     const auto* header = read_layout<DataHeader>(train.bytes);
     const ServerConnection* connection =
         header != nullptr ? connections_.find_connection(header->connection_id) : nullptr;
@@ -46,7 +46,7 @@ void ServerEngine::prefetch_connections(std::span<const ReceivedTrain> trains) c
   }
 }
 
-void ServerEngine::handle_data(ByteView datagram, const ReceivedTrain& train, Duration queue_delay,
+void ServerEngine::handle_data(ByteView datagram, const ReceivedBatch& train, Duration queue_delay,
                                TimePoint now) {
   if (datagram.size() < kMinClientDatagramBytes) {
     ++context_.statistics.datagrams_malformed;

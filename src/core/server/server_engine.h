@@ -26,10 +26,10 @@ class ServerEngine {
     connections_.handle_hello(datagram, source, now);
   }
   /// Starts to load the connections that `trains` name.
-  void prefetch_connections(std::span<const ReceivedTrain> trains) const;
+  void prefetch_connections(std::span<const ReceivedBatch> trains) const;
   /// Handles one datagram of `train`. `queue_delay` is the time that it waited behind other work.
   /// Consecutive datagrams of a connection share a reply, which stays open until end_reply.
-  void handle_data(ByteView datagram, const ReceivedTrain& train, Duration queue_delay, TimePoint now);
+  void handle_data(ByteView datagram, const ReceivedBatch& train, Duration queue_delay, TimePoint now);
   void end_reply() { replies_.end_reply(); }
 
   /// Sends deferred replies, ends the open reply and runs timers. Every datagram that arrived before

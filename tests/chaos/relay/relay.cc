@@ -86,12 +86,12 @@ int Relay::open_socket(const sockaddr_in& address, TrainHandler handler) {
   const int buffer_bytes = 4 << 20;
   setsockopt(descriptor, SOL_UDP, UDP_GRO, &is_enabled, sizeof is_enabled);
   setsockopt(descriptor, SOL_SOCKET, SO_RCVBUF, &buffer_bytes, sizeof buffer_bytes);
-  watch_descriptor(descriptor,
-                   [this, descriptor, handler = std::move(handler)] { receive_trains(descriptor, handler); });
+  watch_descriptor(
+      descriptor, [this, descriptor, handler = std::move(handler)] { receive_batches(descriptor, handler); });
   return descriptor;
 }
 
-void Relay::receive_trains(int socket, const TrainHandler& handler) {
+void Relay::receive_batches(int socket, const TrainHandler& handler) {
   for (int count = 0; count < kMaxTrainsPerSocket; ++count) {
     sockaddr_in source{};
     SocketMessage message(source, buffer_.data(), buffer_.size());

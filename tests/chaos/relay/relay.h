@@ -63,7 +63,7 @@ class Relay {
 
   /// Returns -1 if the port is in use.
   int open_socket(const sockaddr_in& address, TrainHandler handler);
-  void receive_trains(int socket, const TrainHandler& handler);
+  void receive_batches(int socket, const TrainHandler& handler);
   static void send_train(int socket, sockaddr_in destination, Train train);
   static void audit_train(Flow& flow, Train train);
 
