@@ -128,9 +128,9 @@ void VirtualNetwork::inject_datagram(const testing::Datagram& datagram, Duration
 }
 
 VirtualBatch& VirtualNetwork::allocate_batch(const testing::Datagram& datagram, TimePoint arrival_time) {
-  if (free_batchs_.empty()) free_batchs_.push_back(&batchs_.emplace_back());
-  VirtualBatch& batch = *free_batchs_.back();
-  free_batchs_.pop_back();
+  if (free_batches_.empty()) free_batches_.push_back(&batches_.emplace_back());
+  VirtualBatch& batch = *free_batches_.back();
+  free_batches_.pop_back();
   batch.source = datagram.source;
   batch.destination = datagram.destination;
   batch.bytes.assign(datagram.bytes.begin(), datagram.bytes.end());

@@ -63,7 +63,7 @@ class VirtualNetwork {
   void inject_datagram(const testing::Datagram& datagram, Duration delay);
   /// Counts the datagrams of `batch` as read and shows them to the observer. Returns their number.
   std::size_t record_reception(const VirtualBatch& batch);
-  void release_batch(VirtualBatch& batch) { free_batchs_.push_back(&batch); }
+  void release_batch(VirtualBatch& batch) { free_batches_.push_back(&batch); }
 
   /// Held by pointer so that a filter or observer can replace itself while it runs.
   std::shared_ptr<const testing::DatagramFilter> send_filter;
@@ -103,8 +103,8 @@ class VirtualNetwork {
   std::deque<Host> hosts_;
   std::map<HostPair, Link> links_;
   std::set<HostPair> partitions_;
-  std::deque<VirtualBatch> batchs_;
-  std::vector<VirtualBatch*> free_batchs_;
+  std::deque<VirtualBatch> batches_;
+  std::vector<VirtualBatch*> free_batches_;
 };
 
 }  // namespace crpc::detail

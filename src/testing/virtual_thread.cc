@@ -11,7 +11,7 @@ class VirtualThread::SocketTransport final : public Transport {
  public:
   explicit SocketTransport(VirtualThread& thread) : thread_(thread) {}
 
-  void send_batches(std::span<const OutgoingBatch> batchs) override { thread_.send_batches(batchs); }
+  void send_batches(std::span<const OutgoingBatch> batches) override { thread_.send_batches(batches); }
   std::span<const ReceivedBatch> receive_batches(TimePoint /*now*/) override {
     return thread_.receive_batches();
   }
@@ -114,14 +114,14 @@ std::span<const ReceivedBatch> VirtualThread::receive_batches() {
   return batch_;
 }
 
-void VirtualThread::send_batches(std::span<const OutgoingBatch> batchs) {
+void VirtualThread::send_batches(std::span<const OutgoingBatch> batches) {
   if (node_.replies_to_drop > 0 && !is_dropping_replies_ && !is_terminated_ &&
       endpoint_->get_statistics().handlers_run != handlers_run_before_poll_) {
     --node_.replies_to_drop;
     is_dropping_replies_ = true;
   }
   if (is_dropping_replies_) return;
-  for (const OutgoingBatch& batch : batchs) network_.send_batch(address_, batch, get_cpu_time(), is_muted_);
+  for (const OutgoingBatch& batch : batches) network_.send_batch(address_, batch, get_cpu_time(), is_muted_);
 }
 
 }  // namespace crpc::detail

@@ -46,7 +46,7 @@ class VirtualThread final : public Scheduler::Actor, public VirtualSocket, publi
   TimePoint compute_due_time() const;
   void wait_until(TimePoint local_time);
   std::span<const ReceivedBatch> receive_batches();
-  void send_batches(std::span<const OutgoingBatch> batchs);
+  void send_batches(std::span<const OutgoingBatch> batches);
 
   VirtualNetwork& network_;
   Scheduler& scheduler_;

@@ -6,7 +6,7 @@
 namespace crpc::detail {
 namespace {
 
-constexpr std::size_t kMaxReleasedPerBatch = 256;
+constexpr std::size_t kMaxReleasedPerRead = 256;
 /// Approximates the map node and the allocator's headers.
 constexpr std::size_t kDelayedOverheadBytes = 128;
 
@@ -17,18 +17,18 @@ FaultInjectingTransport::FaultInjectingTransport(std::unique_ptr<Transport> inne
     : inner_(std::move(inner)), model_(options), statistics_(statistics) {}
 
 std::span<const ReceivedBatch> FaultInjectingTransport::receive_batches(TimePoint now) {
-  batch_.clear();
+  batches_.clear();
   released_.clear();
-  const std::span<const ReceivedBatch> batchs = inner_->receive_batches(now);
-  for (const ReceivedBatch& batch : batchs) {
+  const std::span<const ReceivedBatch> batches = inner_->receive_batches(now);
+  for (const ReceivedBatch& batch : batches) {
     apply_faults(batch);
     now = std::max(now, batch.arrival_time);
   }
   release_datagrams(now);
   // An empty result would claim that `inner_` is drained, and reading until it is would be unbounded.
-  if (batch_.empty() && !batchs.empty())
-    batch_.emplace_back(batchs.back()).bytes = batchs.back().bytes.first(0);
-  return batch_;
+  if (batches_.empty() && !batches.empty())
+    batches_.emplace_back(batches.back()).bytes = batches.back().bytes.first(0);
+  return batches_;
 }
 
 TimePoint FaultInjectingTransport::get_next_deadline() const {
@@ -61,7 +61,7 @@ void FaultInjectingTransport::apply_faults(const ReceivedBatch& batch) {
 void FaultInjectingTransport::forward_range(const ReceivedBatch& batch, std::size_t begin_offset,
                                             std::size_t end_offset) {
   if (begin_offset == end_offset) return;
-  batch_.emplace_back(batch).bytes = batch.bytes.subspan(begin_offset, end_offset - begin_offset);
+  batches_.emplace_back(batch).bytes = batch.bytes.subspan(begin_offset, end_offset - begin_offset);
 }
 
 void FaultInjectingTransport::delay_datagram(const Address& source, ByteView datagram, TimePoint release_time,
@@ -78,10 +78,10 @@ void FaultInjectingTransport::delay_datagram(const Address& source, ByteView dat
 }
 
 void FaultInjectingTransport::release_datagrams(TimePoint now) {
-  while (!delayed_.empty() && delayed_.begin()->first <= now && released_.size() < kMaxReleasedPerBatch) {
+  while (!delayed_.empty() && delayed_.begin()->first <= now && released_.size() < kMaxReleasedPerRead) {
     auto& [release_time, datagram] = *delayed_.begin();
     const ByteView bytes = released_.emplace_back(std::move(datagram.bytes));
-    batch_.push_back({datagram.source, bytes, bytes.size(), release_time});
+    batches_.push_back({datagram.source, bytes, bytes.size(), release_time});
     delayed_bytes_ -= bytes.size() + kDelayedOverheadBytes;
     delayed_.erase(delayed_.begin());
   }

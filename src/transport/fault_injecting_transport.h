@@ -25,7 +25,7 @@ class FaultInjectingTransport final : public Transport {
   std::span<const ReceivedBatch> receive_batches(TimePoint now) override;
   TimePoint get_next_deadline() const override;
 
-  void send_batches(std::span<const OutgoingBatch> batchs) override { inner_->send_batches(batchs); }
+  void send_batches(std::span<const OutgoingBatch> batches) override { inner_->send_batches(batches); }
   Address get_local_address() const override { return inner_->get_local_address(); }
   void validate_destination(const Address& destination) const override {
     inner_->validate_destination(destination);
@@ -47,11 +47,11 @@ class FaultInjectingTransport final : public Transport {
   std::unique_ptr<Transport> inner_;
   FaultModel model_;
   Statistics& statistics_;
-  std::vector<ReceivedBatch> batch_;
+  std::vector<ReceivedBatch> batches_;
   /// Keyed by release time. Equal keys keep their insertion order.
   std::multimap<TimePoint, DelayedDatagram> delayed_;
   std::size_t delayed_bytes_ = 0;
-  /// Owns the bytes of the released datagrams in `batch_`.
+  /// Owns the bytes of the released datagrams in `batches_`.
   std::vector<std::vector<std::byte>> released_;
 };
 

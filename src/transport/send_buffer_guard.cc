@@ -12,22 +12,22 @@ constexpr std::size_t kBatchOverheadBytes = 1024;
 
 }  // namespace
 
-std::span<const OutgoingBatch> SendBufferGuard::filter_batchs(std::span<const OutgoingBatch> batchs) {
-  for (const OutgoingBatch& batch : batchs) unchecked_bytes_ += batch.bytes.size() + kBatchOverheadBytes;
+std::span<const OutgoingBatch> SendBufferGuard::filter_batches(std::span<const OutgoingBatch> batches) {
+  for (const OutgoingBatch& batch : batches) unchecked_bytes_ += batch.bytes.size() + kBatchOverheadBytes;
   if (unchecked_bytes_ > socket_.get_send_queue_limit() / 8 || !blocked_hosts_.empty())
     refresh_blocked_hosts();
-  if (blocked_hosts_.empty()) return batchs;
+  if (blocked_hosts_.empty()) return batches;
 
-  permitted_batchs_.clear();
-  for (const OutgoingBatch& batch : batchs) {
+  permitted_batches_.clear();
+  for (const OutgoingBatch& batch : batches) {
     if (std::binary_search(blocked_hosts_.begin(), blocked_hosts_.end(),
                            Address{.ip = batch.destination.ip})) {
       statistics_.send_errors += count_datagrams(batch);
     } else {
-      permitted_batchs_.push_back(batch);
+      permitted_batches_.push_back(batch);
     }
   }
-  return permitted_batchs_;
+  return permitted_batches_;
 }
 
 void SendBufferGuard::refresh_blocked_hosts() {

@@ -13,7 +13,7 @@ namespace crpc::detail {
 /// Keeps dead hosts of the local subnet from filling the send buffer that all peers share.
 ///
 /// The kernel holds datagrams for up to 3 s while it waits for a host's link-layer address, and charges
-/// them to the socket. While over a quarter of the buffer is in use, batchs to such hosts are dropped
+/// them to the socket. While over a quarter of the buffer is in use, batches to such hosts are dropped
 /// instead. The kernel continues the resolution, so a host that returns is reached again.
 class SendBufferGuard {
  public:
@@ -21,8 +21,8 @@ class SendBufferGuard {
   SendBufferGuard(const UdpSocket& socket, Statistics& statistics)
       : socket_(socket), statistics_(statistics) {}
 
-  /// Returns the batchs to send, valid until the next call. The others count as send errors.
-  std::span<const OutgoingBatch> filter_batchs(std::span<const OutgoingBatch> batchs);
+  /// Returns the batches to send, valid until the next call. The others count as send errors.
+  std::span<const OutgoingBatch> filter_batches(std::span<const OutgoingBatch> batches);
 
  private:
   void refresh_blocked_hosts();
@@ -34,7 +34,7 @@ class SendBufferGuard {
   TimePoint next_refresh_time_;
   /// Sorted, with port and scope 0.
   std::vector<Address> blocked_hosts_;
-  std::vector<OutgoingBatch> permitted_batchs_;
+  std::vector<OutgoingBatch> permitted_batches_;
 };
 
 inline std::size_t count_datagrams(const OutgoingBatch& batch) {

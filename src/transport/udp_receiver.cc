@@ -17,7 +17,7 @@ namespace {
 constexpr std::size_t kBufferBytes = 65536;
 /// An odd number of extra cache lines maps the start of each buffer to different cache sets.
 constexpr std::size_t kBufferStride = kBufferBytes + std::size_t{23} * 64;
-constexpr std::size_t kMappingBytes = kBufferStride * UdpReceiver::kMaxBatchMessages;
+constexpr std::size_t kMappingBytes = kBufferStride * UdpReceiver::kMaxReadMessages;
 
 /// Only the pages that the kernel copies a datagram into become resident.
 std::byte* map_buffers() {
@@ -42,7 +42,7 @@ Value read_control_value(const cmsghdr* control) {
 
 UdpReceiver::UdpReceiver(const UdpSocket& socket, Statistics& statistics)
     : socket_(socket), statistics_(statistics), buffers_(map_buffers()) {
-  for (std::size_t index = 0; index < kMaxBatchMessages; ++index) {
+  for (std::size_t index = 0; index < kMaxReadMessages; ++index) {
     storage_[index].payload = {buffers_ + index * kBufferStride, kBufferBytes};
     reset_header(index);
   }
@@ -52,30 +52,30 @@ UdpReceiver::UdpReceiver(const UdpSocket& socket, Statistics& statistics)
 UdpReceiver::~UdpReceiver() { munmap(buffers_, kMappingBytes); }
 
 std::span<const ReceivedBatch> UdpReceiver::receive_batches(TimePoint now) {
-  const int result = socket_.receive_messages({headers_.data(), batch_limit_});
+  const int result = socket_.receive_messages({headers_.data(), message_limit_});
   if (result <= 0) {
     timestamps_.record_drain(now);
     // While messages arrive singly, recvmmsg would delay each by a failed attempt to read a second one.
-    if (std::exchange(messages_since_drain_, 0) == 1) batch_limit_ = 1;
+    if (std::exchange(messages_since_drain_, 0) == 1) message_limit_ = 1;
     return {};
   }
 
   const TimePoint receive_time = read_clocks(now);
   const auto message_count = static_cast<std::size_t>(result);
   messages_since_drain_ += message_count;
-  std::size_t batch_bytes = 0;
+  std::size_t read_bytes = 0;
   for (std::size_t index = 0; index < message_count; ++index) {
     decode_message(index, receive_time);
-    batch_bytes += batchs_[index].bytes.size();
+    read_bytes += batches_[index].bytes.size();
     reset_header(index);
   }
-  if (message_count < batch_limit_) timestamps_.record_drain(now);
+  if (message_count < message_limit_) timestamps_.record_drain(now);
 
   // Sizes are unknown before the call, so the limit grows only while a backlog of small messages lasts.
   const std::size_t fitting_count =
-      kTargetBatchBytes * message_count / std::max(batch_bytes, kTargetBatchBytes / 2);
-  batch_limit_ = std::clamp(fitting_count, kMinBatchMessages, kMaxBatchMessages);
-  return {batchs_.data(), message_count};
+      kTargetReadBytes * message_count / std::max(read_bytes, kTargetReadBytes / 2);
+  message_limit_ = std::clamp(fitting_count, kMinReadMessages, kMaxReadMessages);
+  return {batches_.data(), message_count};
 }
 
 /// Returns the steady time. `earlier_time` is a previous reading of it.
@@ -98,7 +98,7 @@ void UdpReceiver::reset_header(std::size_t index) {
 
 void UdpReceiver::decode_message(std::size_t index, TimePoint receive_time) {
   const std::size_t size = headers_[index].msg_len;
-  ReceivedBatch& batch = batchs_[index];
+  ReceivedBatch& batch = batches_[index];
   batch = {.source = decode_socket_address(storage_[index].source),
            .bytes = {buffers_ + index * kBufferStride, size},
            .segment_size = std::max<std::size_t>(size, 1),

@@ -19,10 +19,10 @@ namespace crpc::detail {
 /// The receive path of UdpTransport.
 class UdpReceiver {
  public:
-  static constexpr std::size_t kMinBatchMessages = 4;
-  static constexpr std::size_t kMaxBatchMessages = 32;
+  static constexpr std::size_t kMinReadMessages = 4;
+  static constexpr std::size_t kMaxReadMessages = 32;
   /// The message count adapts so that one read stays near this size and fits the L2 cache.
-  static constexpr std::size_t kTargetBatchBytes = std::size_t{256} << 10;
+  static constexpr std::size_t kTargetReadBytes = std::size_t{256} << 10;
 
   /// `socket` and `statistics` outlive the receiver. Throws Error.
   UdpReceiver(const UdpSocket& socket, Statistics& statistics);
@@ -51,13 +51,13 @@ class UdpReceiver {
   const UdpSocket& socket_;
   Statistics& statistics_;
   std::byte* buffers_;
-  std::size_t batch_limit_ = kMinBatchMessages;
+  std::size_t message_limit_ = kMinReadMessages;
   std::size_t messages_since_drain_ = 0;
   std::uint32_t last_drop_count_ = 0;
   TimestampConverter timestamps_;
-  std::array<mmsghdr, kMaxBatchMessages> headers_{};
-  std::array<MessageStorage, kMaxBatchMessages> storage_{};
-  std::array<ReceivedBatch, kMaxBatchMessages> batchs_{};
+  std::array<mmsghdr, kMaxReadMessages> headers_{};
+  std::array<MessageStorage, kMaxReadMessages> storage_{};
+  std::array<ReceivedBatch, kMaxReadMessages> batches_{};
 };
 
 }  // namespace crpc::detail

@@ -87,16 +87,16 @@ UdpSender::UdpSender(const UdpSocket& socket, const EndpointOptions& options, St
       mtu_(options.tuning.mtu),
       uses_segmentation_(socket.has_send_offload()) {}
 
-void UdpSender::send_batches(std::span<const OutgoingBatch> batchs) {
-  batchs = buffer_guard_.filter_batchs(batchs);
+void UdpSender::send_batches(std::span<const OutgoingBatch> batches) {
+  batches = buffer_guard_.filter_batches(batches);
   if (uses_segmentation_) {
-    send_segmented(batchs);
+    send_segmented(batches);
   } else {
-    send_unsegmented(batchs);
+    send_unsegmented(batches);
   }
 }
 
-void UdpSender::send_segmented(std::span<const OutgoingBatch> batchs) {
+void UdpSender::send_segmented(std::span<const OutgoingBatch> batches) {
   MessageVector messages(socket_, [this](const OutgoingBatch& batch, int error) {
     // After EMSGSIZE, the shorter last datagram may still fit the path.
     if ((error == EIO || error == EINVAL || error == EMSGSIZE) && batch.bytes.size() > batch.segment_size) {
@@ -105,16 +105,16 @@ void UdpSender::send_segmented(std::span<const OutgoingBatch> batchs) {
       record_send_error(batch, error);
     }
   });
-  for (const OutgoingBatch& batch : batchs) {
+  for (const OutgoingBatch& batch : batches) {
     if (!batch.bytes.empty()) messages.add_message(batch.destination, batch.bytes, batch.segment_size);
   }
   messages.flush_messages();
 }
 
-void UdpSender::send_unsegmented(std::span<const OutgoingBatch> batchs) {
+void UdpSender::send_unsegmented(std::span<const OutgoingBatch> batches) {
   MessageVector messages(socket_,
                          [this](const OutgoingBatch& batch, int error) { record_send_error(batch, error); });
-  for (const OutgoingBatch& batch : batchs) {
+  for (const OutgoingBatch& batch : batches) {
     for (ByteView remaining = batch.bytes; !remaining.empty();) {
       const std::size_t size = std::min(remaining.size(), batch.segment_size);
       messages.add_message(batch.destination, remaining.first(size), size);

@@ -19,11 +19,11 @@ class UdpSender {
   UdpSender(const UdpSocket& socket, const EndpointOptions& options, Statistics& statistics);
 
   /// See DatagramSink. An error drops at most the batch that caused it.
-  void send_batches(std::span<const OutgoingBatch> batchs);
+  void send_batches(std::span<const OutgoingBatch> batches);
 
  private:
-  void send_segmented(std::span<const OutgoingBatch> batchs);
-  void send_unsegmented(std::span<const OutgoingBatch> batchs);
+  void send_segmented(std::span<const OutgoingBatch> batches);
+  void send_unsegmented(std::span<const OutgoingBatch> batches);
   void retry_unsegmented(const OutgoingBatch& batch, int error);
   void record_send_error(const OutgoingBatch& batch, int error);
 

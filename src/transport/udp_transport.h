@@ -15,7 +15,7 @@ class UdpTransport final : public Transport {
                SocketApi& api = SocketApi::get_default())
       : socket_(options, api), sender_(socket_, options, statistics), receiver_(socket_, statistics) {}
 
-  void send_batches(std::span<const OutgoingBatch> batchs) override { sender_.send_batches(batchs); }
+  void send_batches(std::span<const OutgoingBatch> batches) override { sender_.send_batches(batches); }
   std::span<const ReceivedBatch> receive_batches(TimePoint now) override {
     return receiver_.receive_batches(now);
   }

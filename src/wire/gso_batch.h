@@ -33,7 +33,7 @@ class DatagramSink {
  public:
   virtual ~DatagramSink() = default;
   /// Sends or drops each batch before it returns. The protocol recovers a dropped batch as loss.
-  virtual void send_batches(std::span<const OutgoingBatch> batchs) = 0;
+  virtual void send_batches(std::span<const OutgoingBatch> batches) = 0;
 };
 
 }  // namespace crpc::detail

@@ -20,7 +20,7 @@ struct RepeatingTransport final : Transport {
     --remaining_count;
     return {&batch, 1};
   }
-  void send_batches(std::span<const OutgoingBatch> /*batchs*/) override {}
+  void send_batches(std::span<const OutgoingBatch> /*batches*/) override {}
   Address get_local_address() const override { return {}; }
   int get_file_descriptor() const override { return -1; }
   std::size_t get_receive_capacity() const override { return 0; }
@@ -41,9 +41,9 @@ class FaultInjection : public ::testing::Test {
 
   static Datagrams drain_transport(Transport& transport, TimePoint now) {
     Datagrams datagrams;
-    for (auto batchs = transport.receive_batches(now); !batchs.empty();
-         batchs = transport.receive_batches(now)) {
-      append_datagrams(batchs, datagrams);
+    for (auto batches = transport.receive_batches(now); !batches.empty();
+         batches = transport.receive_batches(now)) {
+      append_datagrams(batches, datagrams);
     }
     return datagrams;
   }
@@ -63,12 +63,12 @@ TEST_F(FaultInjection, LossSplitsABatchWithoutCopying) {
 
     statistics_.injected_drops.set_value(0);
     auto transport = make_transport(options, text, 2);
-    const auto batchs = transport.receive_batches(kArrivalTime);
+    const auto batches = transport.receive_batches(kArrivalTime);
     Datagrams received;
-    append_datagrams(batchs, received);
+    append_datagrams(batches, received);
     EXPECT_EQ(received, expected);
     EXPECT_EQ(statistics_.injected_drops, 11 - expected.size());
-    for (const ReceivedBatch& batch : batchs) {
+    for (const ReceivedBatch& batch : batches) {
       EXPECT_EQ(as_text(batch.bytes).data(), &text[text.find(as_text(batch.bytes))]);
     }
   }
@@ -87,12 +87,12 @@ TEST_F(FaultInjection, DelayedDatagramsArriveInOrderAtTheirReleaseTime) {
   EXPECT_EQ(transport.get_next_deadline(), kArrivalTime + 20us);
   text = "xxx";
 
-  const auto batchs = transport.receive_batches(kArrivalTime + 1ms);
-  ASSERT_EQ(batchs.size(), 2U);
-  EXPECT_EQ(as_text(batchs[0].bytes), "aa");
-  EXPECT_EQ(as_text(batchs[1].bytes), "b");
-  EXPECT_EQ(batchs[1].source.port, 7);
-  EXPECT_EQ(batchs[1].arrival_time, kArrivalTime + 20us);
+  const auto batches = transport.receive_batches(kArrivalTime + 1ms);
+  ASSERT_EQ(batches.size(), 2U);
+  EXPECT_EQ(as_text(batches[0].bytes), "aa");
+  EXPECT_EQ(as_text(batches[1].bytes), "b");
+  EXPECT_EQ(batches[1].source.port, 7);
+  EXPECT_EQ(batches[1].arrival_time, kArrivalTime + 20us);
   EXPECT_EQ(transport.get_next_deadline(), TimePoint::max());
 }
 

@@ -75,7 +75,7 @@ class KernelFaultCall : public ::testing::Test {
   }
 
   void expect_timeout_on_small_mtu_path(ScriptedSocketApi& api, int error) {
-    // A network drops single datagrams, not whole batchs.
+    // A network drops single datagrams, not whole batches.
     api.has_offload = error != ScriptedSocketApi::kSilentDrop;
     api.select_send_error = [error](const msghdr& message) {
       return message.msg_iov->iov_len > 1372 ? error : 0;

@@ -9,7 +9,7 @@ using ::testing::HasSubstr;
 
 class SendError : public ::testing::Test {
  protected:
-  void send_three_batchs(const Address& second_destination) {
+  void send_three_batches(const Address& second_destination) {
     sender_.transport.send_batches({{{receiver_.get_address(), as_bytes("ab"), 1},
                                      {second_destination, as_bytes("xx"), 1},
                                      {receiver_.get_address(), as_bytes("cd"), 1}}});
@@ -19,7 +19,7 @@ class SendError : public ::testing::Test {
     api_.select_send_error = [error](const msghdr& message) {
       return *static_cast<const char*>(message.msg_iov->iov_base) == 'x' ? error : 0;
     };
-    send_three_batchs(receiver_.get_address());
+    send_three_batches(receiver_.get_address());
     EXPECT_THAT(receiver_.receive_datagrams(4), ElementsAre("a", "b", "c", "d")) << "errno " << error;
   }
 
@@ -27,7 +27,7 @@ class SendError : public ::testing::Test {
     api_.select_send_error = [error](const msghdr& message) { return is_segmented(message) ? error : 0; };
     for (const bool is_first_send : {true, false}) {
       api_.segmented_attempt_count = 0;
-      send_three_batchs(receiver_.get_address());
+      send_three_batches(receiver_.get_address());
       EXPECT_THAT(receiver_.receive_datagrams(6), ElementsAre("a", "b", "x", "x", "c", "d"));
       EXPECT_EQ(api_.segmented_attempt_count > 0, is_first_send);
     }
@@ -74,7 +74,7 @@ TEST_F(SendError, DeadPeerDoesNotDisturbOthers) {
   TestSocket dead_peer;
   dead_peer.refuse_datagrams();
   for (int round = 0; round < 10; ++round) {
-    send_three_batchs(dead_peer.get_address());
+    send_three_batches(dead_peer.get_address());
     ASSERT_THAT(receiver_.receive_datagrams(4), ElementsAre("a", "b", "c", "d"));
   }
   EXPECT_EQ(sender_.statistics.send_errors, 0U);

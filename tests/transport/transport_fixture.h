@@ -23,8 +23,8 @@ inline auto ThrowsErrorWith(const std::string& text) {
   return ::testing::ThrowsMessage<Error>(::testing::HasSubstr(text));
 }
 
-inline void append_datagrams(std::span<const ReceivedBatch> batchs, Datagrams& datagrams) {
-  for (const ReceivedBatch& batch : batchs) {
+inline void append_datagrams(std::span<const ReceivedBatch> batches, Datagrams& datagrams) {
+  for (const ReceivedBatch& batch : batches) {
     ASSERT_GT(batch.segment_size, 0U);
     for (std::size_t offset = 0; offset < batch.bytes.size(); offset += batch.segment_size) {
       datagrams.emplace_back(as_text(batch.bytes).substr(offset, batch.segment_size));
@@ -106,9 +106,9 @@ struct TestSocket {
   Datagrams receive_datagrams(std::size_t expected_count) {
     Datagrams datagrams;
     while (datagrams.size() < expected_count) {
-      const auto batchs = wait_for_batch();
-      if (batchs.empty()) break;
-      append_datagrams(batchs, datagrams);
+      const auto batches = wait_for_batch();
+      if (batches.empty()) break;
+      append_datagrams(batches, datagrams);
     }
     return datagrams;
   }

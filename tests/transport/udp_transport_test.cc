@@ -23,10 +23,10 @@ bool has_ipv6_loopback() {
 void expect_round_trip(TestSocket& client, TestSocket& server, const Address& destination) {
   client.transport.validate_destination(destination);
   client.send_batch(destination, "request");
-  const auto batchs = server.wait_for_batch();
-  ASSERT_EQ(batchs.size(), 1U);
-  EXPECT_EQ(batchs[0].source.is_ipv4(), destination.is_ipv4());
-  server.send_batch(batchs[0].source, "aabbc", 2);
+  const auto batches = server.wait_for_batch();
+  ASSERT_EQ(batches.size(), 1U);
+  EXPECT_EQ(batches[0].source.is_ipv4(), destination.is_ipv4());
+  server.send_batch(batches[0].source, "aabbc", 2);
   EXPECT_THAT(client.receive_datagrams(3), ElementsAre("aa", "bb", "c"));
 }
 
@@ -46,9 +46,9 @@ TEST(UdpTransport, KeepsDatagramBoundariesWithAndWithoutOffload) {
       EXPECT_EQ(receiver.receive_datagrams(expected.size()), expected);
 
       sender.send_batch(receiver.get_address(), "aabb", 2);
-      const auto batchs = receiver.wait_for_batch();
-      ASSERT_FALSE(batchs.empty());
-      EXPECT_EQ(as_text(batchs[0].bytes), send_offload && receive_offload ? "aabb" : "aa");
+      const auto batches = receiver.wait_for_batch();
+      ASSERT_FALSE(batches.empty());
+      EXPECT_EQ(as_text(batches[0].bytes), send_offload && receive_offload ? "aabb" : "aa");
     }
   }
 }
@@ -93,11 +93,11 @@ TEST(UdpTransport, ArrivalTimeExcludesTimeInTheReceiveQueue) {
     socket.send_batch(socket.get_address(), "a");
     std::this_thread::sleep_for(5ms);
     const TimePoint read_time = get_steady_time();
-    const auto batchs = socket.wait_for_batch();
-    ASSERT_EQ(batchs.size(), 1U);
-    ASSERT_GE(batchs[0].arrival_time, send_time);
-    ASSERT_LE(batchs[0].arrival_time, get_steady_time());
-    has_queueing_delay = batchs[0].arrival_time < read_time - 4ms;
+    const auto batches = socket.wait_for_batch();
+    ASSERT_EQ(batches.size(), 1U);
+    ASSERT_GE(batches[0].arrival_time, send_time);
+    ASSERT_LE(batches[0].arrival_time, get_steady_time());
+    has_queueing_delay = batches[0].arrival_time < read_time - 4ms;
   }
   EXPECT_TRUE(has_queueing_delay);
 }
@@ -135,8 +135,8 @@ TEST(UdpTransport, CountsReceiveBufferOverflows) {
   Datagrams received;
   for (std::size_t round = 1; round <= 2; ++round) {
     for (int index = 0; index < 199; ++index) sender.send_batch(receiver.get_address(), "burst");
-    for (auto batchs = receiver.wait_for_batch(); !batchs.empty(); batchs = receiver.wait_for_batch(50)) {
-      append_datagrams(batchs, received);
+    for (auto batches = receiver.wait_for_batch(); !batches.empty(); batches = receiver.wait_for_batch(50)) {
+      append_datagrams(batches, received);
     }
     // The kernel reports drops with the next datagram that it queues.
     sender.send_batch(receiver.get_address(), "report");
@@ -182,11 +182,11 @@ TEST(UdpTransport, AdaptsTheBatchSizeToTheBacklog) {
 TEST(UdpTransport, UnusedReceiveBuffersAreNotResident) {
   TestSocket socket;
   socket.send_batch(socket.get_address(), "a");
-  const auto batchs = socket.wait_for_batch();
-  ASSERT_EQ(batchs.size(), 1U);
-  constexpr std::size_t kBufferBytes = UdpReceiver::kMaxBatchMessages * 65536;
+  const auto batches = socket.wait_for_batch();
+  ASSERT_EQ(batches.size(), 1U);
+  constexpr std::size_t kBufferBytes = UdpReceiver::kMaxReadMessages * 65536;
   std::vector<unsigned char> page_flags(kBufferBytes / static_cast<std::size_t>(getpagesize()));
-  ASSERT_EQ(mincore(const_cast<std::byte*>(batchs[0].bytes.data()), kBufferBytes, page_flags.data()), 0);
+  ASSERT_EQ(mincore(const_cast<std::byte*>(batches[0].bytes.data()), kBufferBytes, page_flags.data()), 0);
   EXPECT_EQ(std::count(page_flags.begin(), page_flags.end(), 1), 1);
 }
 
