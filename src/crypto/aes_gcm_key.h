@@ -24,6 +24,7 @@ using GcmNonce = std::array<std::byte, 16>;
 /// set_key precedes every other call.
 class AesGcmKey {
  public:
+  /// Throws Error if the cipher is not available on this processor or fails its self-test.
   void set_key(const TrafficKey& key);
   /// Compares in constant time.
   bool has_key(const TrafficKey& key) const;

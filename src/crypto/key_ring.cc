@@ -1,7 +1,7 @@
 #include "crypto/key_ring.h"
 
 #include <endian.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <openssl/crypto.h>
 
 #include <algorithm>

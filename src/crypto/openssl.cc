@@ -1,6 +1,6 @@
 #include "crypto/openssl.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <openssl/core_names.h>
 #include <openssl/err.h>
 #include <openssl/kdf.h>
@@ -36,7 +36,7 @@ void derive_hkdf(ByteView key, ByteView info, std::span<std::byte> output) {
                 "HKDF-SHA256");
 }
 
-Hmac::Hmac(ByteView key) {
+Hmac::Hmac(ByteView key) : key_(key.begin(), key.end()) {
   const OpensslPointer<EVP_MAC, EVP_MAC_free> hmac(EVP_MAC_fetch(nullptr, OSSL_MAC_NAME_HMAC, nullptr));
   check_openssl(hmac != nullptr, "HMAC lookup");
   context_.reset(EVP_MAC_CTX_new(hmac.get()));
@@ -46,12 +46,14 @@ Hmac::Hmac(ByteView key) {
                 "HMAC-SHA256 key setup");
 }
 
+Hmac::~Hmac() { OPENSSL_cleanse(key_.data(), key_.size()); }
+
 Hmac::Digest Hmac::compute_digest(ByteView message) {
   Digest digest;
   std::size_t digest_bytes = 0;
-  // A null key restarts from the precomputed state.
+  // With a null key, OpenSSL 3.0.0 to 3.0.2 report success without resetting the context.
   check_openssl(
-      EVP_MAC_init(context_.get(), nullptr, 0, nullptr) == 1 &&
+      EVP_MAC_init(context_.get(), as_unsigned(key_.data()), key_.size(), nullptr) == 1 &&
           EVP_MAC_update(context_.get(), as_unsigned(message.data()), message.size()) == 1 &&
           EVP_MAC_final(context_.get(), as_unsigned(digest.data()), &digest_bytes, digest.size()) == 1,
       "HMAC-SHA256");

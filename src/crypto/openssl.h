@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "crpc/types.h"
 
@@ -30,15 +31,19 @@ void check_openssl(bool succeeded, const char* operation);
 /// Fills `output` with HKDF-SHA256 (RFC 5869) of `key` and `info`, with no salt.
 void derive_hkdf(ByteView key, ByteView info, std::span<std::byte> output);
 
-/// HMAC-SHA256 under one key, whose two padded blocks are hashed only once.
+/// HMAC-SHA256 under one key, with a reused context.
 class Hmac {
  public:
   using Digest = std::array<std::byte, 32>;
 
   explicit Hmac(ByteView key);
+  Hmac(Hmac&&) noexcept = default;
+  ~Hmac();
+
   Digest compute_digest(ByteView message);
 
  private:
+  std::vector<std::byte> key_;
   OpensslPointer<EVP_MAC_CTX, EVP_MAC_CTX_free> context_;
 };
 

@@ -11,8 +11,12 @@ namespace crpc::detail {
 /// Seals and opens the data datagrams of one endpoint: AES-128-GCM with the packet number as nonce or,
 /// in insecure mode, a CRC32C that depends on the traffic key. It caches a bounded number of expanded
 /// keys. Input and output never overlap.
+///
+/// Keys are updated without signalling: both peers derive a packet's key from the traffic key and the high
+/// bits of the packet number (KeyPhase). A sealed packet's number is below 2^54.
 class PacketProtector {
  public:
+  /// Throws Error if AES-GCM is required and not available.
   explicit PacketProtector(bool is_insecure);
   ~PacketProtector();
 

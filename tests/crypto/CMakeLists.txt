@@ -1,6 +1,13 @@
 crpc_add_test(crypto_test OpenSSL::Crypto $<TARGET_NAME_IF_EXISTS:IPSecMB::IPSecMB>)
 target_compile_definitions(crypto_test PRIVATE $<TARGET_PROPERTY:crpc,COMPILE_DEFINITIONS>)
 
+if(CRPC_USE_IPSEC_MB)
+  add_executable(ipsec_mb_failure_test ipsec_mb_failures.cc)
+  target_link_libraries(ipsec_mb_failure_test PRIVATE crpc::crpc IPSecMB::IPSecMB GTest::gmock GTest::gtest_main)
+  target_link_options(ipsec_mb_failure_test PRIVATE LINKER:--wrap=init_mb_mgr_auto,--wrap=imb_get_errno)
+  gtest_discover_tests(ipsec_mb_failure_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+endif()
+
 find_package(benchmark QUIET)
 if(benchmark_FOUND)
   add_executable(crypto_benchmark crypto_benchmark.cc)

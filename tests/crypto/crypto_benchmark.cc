@@ -30,6 +30,26 @@ BENCHMARK(seal_packets)
     ->ArgsProduct({{0, 1}, {96, 500, 1440}, {1}})
     ->ArgsProduct({{0}, {500}, {150, 1200, 10000, 200000}});
 
+/// Opens one datagram per iteration. A forged one has the packet number of another key phase.
+void open_packets(benchmark::State& state) {
+  PacketProtector protector(/*is_insecure=*/false);
+  const std::vector<std::byte> header(16);
+  std::vector<std::byte> plaintext(state.range(0));
+  std::vector<std::byte> sealed(plaintext.size() + protector.get_tag_bytes());
+  const bool is_forged = state.range(1) != 0;
+  ConnectionKeys keys;
+  fill_from_system_entropy(keys.send_key);
+  keys.receive_key = keys.send_key;
+  protector.seal_packet(keys, 1, header, plaintext, sealed.data());
+  const std::uint64_t packet_number = is_forged ? 1 << KeyPhase::kPacketNumberBits : 1;
+  while (state.KeepRunning()) {
+    if (protector.open_packet(keys, packet_number, header, sealed, plaintext.data()) == is_forged) {
+      state.SkipWithError("open_packet returned the wrong result");
+    }
+  }
+}
+BENCHMARK(open_packets)->ArgNames({"bytes", "forged"})->ArgsProduct({{96, 500, 1440}, {0, 1}});
+
 void compute_control_tags(benchmark::State& state) {
   const KeyRing ring(ClusterKey::generate());
   const std::vector<std::byte> message(96);

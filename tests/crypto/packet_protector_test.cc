@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <optional>
 #include <random>
 #include <vector>
@@ -15,7 +16,8 @@ namespace {
 
 using Bytes = std::vector<std::byte>;
 
-constexpr std::uint64_t kPacketNumber = 0x0102030405060708;
+constexpr std::uint64_t kPacketNumber = 0x030405060708;
+constexpr std::uint64_t kPacketsPerPhase = 1 << 22;
 const ByteView kHeader = as_bytes("header");
 const ByteView kPlaintext = as_bytes("debit 100");
 
@@ -33,12 +35,13 @@ std::optional<std::string> open_bytes(PacketProtector& protector, ConnectionKeys
   return std::string(as_text(plaintext));
 }
 
-/// The reference implementation: a new OpenSSL context for each packet.
-Bytes seal_with_openssl(const TrafficKey& key, ByteView header, ByteView plaintext,
-                        std::uint64_t packet_number) {
+/// The nonce is the little-endian `number` and then four bytes of value `padding`.
+Bytes encrypt_with_openssl(ByteView key, ByteView header, ByteView plaintext, std::uint64_t number,
+                           unsigned char padding) {
   std::array<unsigned char, 12> nonce{};
+  nonce.fill(padding);
   for (std::size_t index = 0; index < 8; ++index)
-    nonce[index] = static_cast<unsigned char>(packet_number >> (8 * index));
+    nonce[index] = static_cast<unsigned char>(number >> (8 * index));
   Bytes sealed(plaintext.size() + 16);
   unsigned char* tag = as_unsigned(&sealed[plaintext.size()]);
   const OpensslPointer<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context(EVP_CIPHER_CTX_new());
@@ -53,13 +56,22 @@ Bytes seal_with_openssl(const TrafficKey& key, ByteView header, ByteView plainte
   return sealed;
 }
 
+/// The reference implementation: a new key derivation and OpenSSL context for each packet.
+Bytes seal_with_openssl(const TrafficKey& key, ByteView header, ByteView plaintext,
+                        std::uint64_t packet_number) {
+  const std::uint64_t phase = packet_number / kPacketsPerPhase;
+  const Bytes derived_key = encrypt_with_openssl(key, {}, Bytes(16), phase, 0xff);
+  return encrypt_with_openssl(phase == 0 ? ByteView(key) : ByteView(derived_key).first(16), header, plaintext,
+                              packet_number, 0);
+}
+
 // The expected values were computed with the crypto module of Node.js and a bitwise CRC32C.
 TEST(PacketProtector, MatchesKnownAnswers) {
   ConnectionKeys keys{.send_key = make_sequence<16>(0)};
   PacketProtector secure(/*is_insecure=*/false);
-  EXPECT_EQ(format_hex(seal_bytes(secure, keys)), "c25edd39196476e28df5cd4786fb98edace41d17f3ba3ecedb");
+  EXPECT_EQ(format_hex(seal_bytes(secure, keys)), "c5cc56edaa85834002b8e45c108753462ef26a0d7ac1d49d62");
   PacketProtector insecure(/*is_insecure=*/true);
-  EXPECT_EQ(format_hex(seal_bytes(insecure, keys)), "646562697420313030e8003202");
+  EXPECT_EQ(format_hex(seal_bytes(insecure, keys)), "6465626974203130308f0c652f");
 }
 
 TEST(PacketProtector, MatchesTestCases1And2OfTheGcmSpecification) {
@@ -76,7 +88,7 @@ TEST(PacketProtector, InteroperatesWithOpensslAtEveryLength) {
   std::mt19937_64 generator(1);
   for (Bytes plaintext; plaintext.size() <= 9000; plaintext.push_back(static_cast<std::byte>(generator()))) {
     SCOPED_TRACE(plaintext.size());
-    const std::uint64_t packet_number = generator();
+    const std::uint64_t packet_number = generator() >> (10 + plaintext.size() % 53);
     const Bytes header(generator() % 40, std::byte{0xa5});
     ASSERT_EQ(as_text(seal_bytes(protector, keys, header, plaintext, packet_number)),
               as_text(seal_with_openssl(keys.send_key, header, plaintext, packet_number)));
@@ -98,9 +110,59 @@ TEST(PacketProtector, UsesTheRightKeyAfterEvictionErasureAndTransferBetweenProte
       protector.erase_keys(keys);
       keys.send_key = make_traffic_key(++key_count);
     }
-    ASSERT_EQ(seal_bytes(protector, keys),
-              seal_with_openssl(keys.send_key, kHeader, kPlaintext, kPacketNumber));
+    const std::uint64_t packet_number = generator() % (3 * kPacketsPerPhase);
+    ASSERT_EQ(seal_bytes(protector, keys, kHeader, kPlaintext, packet_number),
+              seal_with_openssl(keys.send_key, kHeader, kPlaintext, packet_number));
   }
+}
+
+class KeyUpdateTest : public ::testing::Test {
+ protected:
+  Bytes seal_packet(std::uint64_t packet_number) {
+    return seal_bytes(protector_, client_, kHeader, kPlaintext, packet_number);
+  }
+  bool open_packet(ByteView sealed, std::uint64_t packet_number) {
+    return open_bytes(protector_, server_, kHeader, sealed, packet_number) == as_text(kPlaintext);
+  }
+  std::string format_server_keys() const { return format_hex(std::as_bytes(std::span(&server_, 1))); }
+
+  PacketProtector protector_{/*is_insecure=*/false};
+  ConnectionKeys client_{make_traffic_key(1), make_traffic_key(2)};
+  ConnectionKeys server_{client_.receive_key, client_.send_key};
+};
+
+TEST_F(KeyUpdateTest, TrafficKeyProtectsOnlyTheFirstPhase) {
+  for (const std::uint64_t number : {kPacketsPerPhase - 1, kPacketsPerPhase, 2 * kPacketsPerPhase}) {
+    const Bytes sealed = encrypt_with_openssl(client_.send_key, kHeader, kPlaintext, number, 0);
+    EXPECT_EQ(seal_packet(number) == sealed, number < kPacketsPerPhase) << number;
+    EXPECT_EQ(open_packet(sealed, number), number < kPacketsPerPhase) << number;
+  }
+}
+
+TEST_F(KeyUpdateTest, OpensPacketsReorderedAcrossPhaseBoundaries) {
+  std::vector<std::pair<std::uint64_t, Bytes>> packets;
+  for (const std::uint64_t phase : {1, 2, 3, 1000}) {
+    for (std::uint64_t number = phase * kPacketsPerPhase - 8; number < phase * kPacketsPerPhase + 8; ++number)
+      packets.emplace_back(number, seal_packet(number));
+    std::shuffle(packets.end() - 16, packets.end(), std::mt19937(phase));
+  }
+  for (int pass = 0; pass < 2; ++pass) {
+    for (const auto& [number, sealed] : packets) EXPECT_TRUE(open_packet(sealed, number)) << number;
+  }
+}
+
+TEST_F(KeyUpdateTest, OnlyAnAuthenticPacketOfALaterPhaseChangesTheReceiver) {
+  const Bytes old_packet = seal_packet(1);
+  ASSERT_TRUE(open_packet(seal_packet(2 * kPacketsPerPhase), 2 * kPacketsPerPhase));
+  const std::string initial_keys = format_server_keys();
+  for (std::uint64_t phase = 0; phase <= KeyCache::kMaxEntries; ++phase)
+    ASSERT_FALSE(open_packet(old_packet, phase * kPacketsPerPhase));
+  ASSERT_TRUE(open_packet(old_packet, 1));
+  // A lookup of an evicted key would change its cache hint.
+  ASSERT_TRUE(open_packet(seal_packet(2 * kPacketsPerPhase + 1), 2 * kPacketsPerPhase + 1));
+  EXPECT_EQ(format_server_keys(), initial_keys);
+  ASSERT_TRUE(open_packet(seal_packet(3 * kPacketsPerPhase), 3 * kPacketsPerPhase));
+  EXPECT_NE(format_server_keys(), initial_keys);
 }
 
 class PacketProtectorModeTest : public ::testing::TestWithParam<bool> {
