@@ -1,6 +1,9 @@
 find_package(Threads REQUIRED GLOBAL)
 find_package(fmt REQUIRED GLOBAL)
-find_package(Boost 1.74 REQUIRED GLOBAL)
+find_package(Boost REQUIRED GLOBAL)
+include(${PROJECT_SOURCE_DIR}/cmake/dependency_versions.cmake)
+crpc_check_version(fmt "${fmt_VERSION}")
+crpc_check_version(Boost "${Boost_VERSION}")
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS
      api/*.cc core/*.cc endpoint/*.cc runtime/*.cc transport/*.cc util/*.cc wire/*.cc)

@@ -1,6 +1,8 @@
-find_package(OpenSSL 3 REQUIRED COMPONENTS Crypto GLOBAL)
+find_package(OpenSSL REQUIRED COMPONENTS Crypto GLOBAL)
 find_package(ISAL REQUIRED GLOBAL)
 find_package(IPSecMB QUIET GLOBAL)
+crpc_check_version(OpenSSL "${OPENSSL_VERSION}")
+crpc_check_version(ISA-L "${ISAL_VERSION}")
 
 option(CRPC_USE_IPSEC_MB "Use intel-ipsec-mb (x86-64 only) for AES-GCM instead of OpenSSL" ${IPSecMB_FOUND})
 
@@ -9,6 +11,7 @@ target_link_libraries(crpc PRIVATE OpenSSL::Crypto ISAL::ISAL)
 target_compile_definitions(crpc PRIVATE CRPC_USE_IPSEC_MB=$<BOOL:${CRPC_USE_IPSEC_MB}>)
 if(CRPC_USE_IPSEC_MB)
   find_package(IPSecMB REQUIRED GLOBAL)
+  crpc_check_version(intel-ipsec-mb "${IPSecMB_VERSION}" "-DCRPC_USE_IPSEC_MB=OFF builds without it.")
   target_sources(crpc PRIVATE aes_gcm_key_ipsec_mb.cc)
   target_link_libraries(crpc PRIVATE IPSecMB::IPSecMB)
   message(STATUS "crpc: AES-GCM from intel-ipsec-mb")
