@@ -10,13 +10,8 @@ constexpr crpc::MethodId kReverse = 1;
 crpc::Task<> forward_call(crpc::Session backend, crpc::ServerCall call) {
   const crpc::CallOptions options{.deadline = call.get_deadline()};
   const crpc::CallResult result = co_await backend.call(call.get_method(), call.request(), options);
-  if (result.is_ok()) {
-    call.respond(result.response());
-  } else if (result.execution == crpc::Execution::kNotExecuted) {
-    call.refuse(result.get_error_message());
-  } else {
-    call.fail(result.get_error_message());
-  }
+  // The caller learns what the gateway knows: executed, not executed, or Status::kOutcomeUnknown.
+  call.forward_result(result);
 }
 
 crpc::Task<std::string> reverse_text(crpc::Session session, std::string text) {
@@ -39,9 +34,8 @@ int main() {
   crpc::Server gateway({.listen = "127.0.0.1:0", .thread_count = 2, .credentials = key});
   gateway.run_on_endpoints([&](crpc::Endpoint& endpoint, std::size_t /*thread_index*/) {
     const crpc::Session session = endpoint.open_session(backend.get_local_address());
-    endpoint.register_method(kReverse, [session](crpc::ServerCall call) {
-      crpc::spawn_task(forward_call(session, std::move(call)));
-    });
+    endpoint.register_method(
+        kReverse, [session](crpc::ServerCall call) { return forward_call(session, std::move(call)); });
   });
   gateway.start();
 

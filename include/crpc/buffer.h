@@ -32,7 +32,8 @@ class Buffer {
   std::byte* data() const { return header_ != nullptr ? reinterpret_cast<std::byte*>(header_ + 1) : nullptr; }
   std::size_t size() const { return header_ != nullptr ? header_->size : 0; }
   bool empty() const { return header_ == nullptr; }
-  ByteView get_view() const { return {data(), size()}; }
+  ByteView get_view() const& { return {data(), size()}; }
+  ByteView get_view() const&& = delete;  // The view would dangle: store the Buffer in a variable.
 
  private:
   struct Header {

@@ -8,11 +8,12 @@
 #include <utility>
 
 #include "crpc/call_result.h"
+#include "crpc/detail/coroutine_traits.h"
 
 namespace crpc {
 
-/// A move-only holder for any callable that takes a CallResult. A callable of up to kInlineBytes is
-/// stored without allocation.
+/// A move-only holder for any callable that takes a CallResult and is not a coroutine. A callable of up
+/// to kInlineBytes is stored without allocation.
 class CallCallback {
  public:
   static constexpr std::size_t kInlineBytes = 48;
@@ -20,7 +21,7 @@ class CallCallback {
   CallCallback() noexcept {}  // NOLINT(modernize-use-equals-default): leaves storage_ uninitialized.
 
   template <class Function>
-  requires(!std::same_as<Function, CallCallback> && std::invocable<Function&, CallResult>)
+  requires(!std::same_as<Function, CallCallback> && detail::NonCoroutineFunction<Function, CallResult>)
       CallCallback(Function function) {  // NOLINT(google-explicit-constructor)
     if constexpr (sizeof(Function) <= kInlineBytes && alignof(Function) <= alignof(void*)) {
       store_object(std::move(function));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 
@@ -11,10 +12,25 @@ namespace crpc {
 /// Orders the large messages of a connection. A kHigh call also does not wait for batching.
 enum class Priority : std::uint8_t { kLow, kNormal, kHigh };
 
+/// A call's timeout, which records whether the application has set it.
+class Timeout : public SaturatingDuration {
+ public:
+  constexpr Timeout() : SaturatingDuration(std::chrono::seconds(1)), is_default_(true) {}
+  template <class Rep, class Period>
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  constexpr Timeout(std::chrono::duration<Rep, Period> value) : SaturatingDuration(value) {}
+
+  constexpr bool is_default() const { return is_default_; }
+
+ private:
+  bool is_default_ = false;
+};
+
 struct CallOptions {
-  /// Counts from submission, so it includes connecting and queueing.
-  Duration timeout = std::chrono::seconds(1);
-  /// The earlier of `timeout` and `deadline` applies. A nested call passes ServerCall::get_deadline().
+  /// Counts from submission, so it includes connecting and queueing. The default, 1 s, applies only to a
+  /// call without a `deadline`.
+  Timeout timeout;
+  /// If `timeout` is set too, the earlier applies. A nested call passes ServerCall::get_deadline().
   TimePoint deadline = TimePoint::max();
   Priority priority = Priority::kNormal;
   /// Fills CallResult::get_timing(). Off by default because it costs two clock readings on the server
@@ -22,9 +38,26 @@ struct CallOptions {
   bool record_timing = false;
   /// Runs once, on the endpoint's thread, if and only if the call completed with Execution::kUnknown.
   /// It receives the server's final answer (kExecuted with the response, or kNotExecuted), or kUnknown
-  /// again if the connection was lost first.
+  /// again if the connection was lost first. It runs after the call's callback has returned. Nothing can
+  /// order it after a blocking call on another thread, so call_blocking of a Client throws Error if it is
+  /// set: use `track_resolution` there.
   std::function<void(const CallResult&)> on_resolution;
+  /// For a blocking or awaited call: enables CallResult::get_resolution(). Off by default because it
+  /// allocates, and makes the client fetch a late response; turn it on for calls that are not idempotent
+  /// (journal/api-safety.md).
+  bool track_resolution = false;
 };
+
+namespace detail {
+
+/// Returns the deadline of a call: `submit_time` or later, and TimePoint::max() for none.
+inline TimePoint compute_deadline(const CallOptions& options, TimePoint submit_time) {
+  const TimePoint deadline = std::max(options.deadline, submit_time);
+  if (deadline != TimePoint::max() && options.timeout.is_default()) return deadline;
+  return submit_time + std::clamp<Duration>(options.timeout, Duration::zero(), deadline - submit_time);
+}
+
+}  // namespace detail
 
 struct SessionOptions {
   /// Calls in flight: 1 to 4,096. A lower limit of the server applies instead.

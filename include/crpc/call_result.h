@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 
 #include "crpc/buffer.h"
@@ -18,7 +19,11 @@ struct CallTiming {
   std::uint32_t retransmission_count = 0;
 };
 
+class Resolution;
+
 namespace detail {
+
+class ResolutionState;
 
 /// An error message that is formatted only when it is read. `format` is a string literal that may use
 /// {value} and {limit}.
@@ -50,6 +55,8 @@ class CallResult {
       : status(completion.status), execution(completion.execution), completion_(completion) {}
   CallResult(const CallResult& other);
   CallResult& operator=(const CallResult& other);
+  CallResult(CallResult&& other) noexcept;
+  CallResult& operator=(CallResult&& other) noexcept;
   ~CallResult() = default;
 
   Status status;
@@ -57,20 +64,27 @@ class CallResult {
 
   bool is_ok() const { return status == Status::kOk; }
   /// Returns the response, or no bytes after an error. The view lives as long as this object.
-  ByteView response() const { return is_ok() ? completion_.payload : ByteView{}; }
+  ByteView response() const& { return is_ok() ? completion_.payload : ByteView{}; }
+  ByteView response() const&& = delete;  // The view would dangle: store the CallResult in a variable.
   /// Returns the response as a Buffer. A response of more than one datagram is not copied.
   Buffer share_response() const;
   /// Returns the cause of the failure with the value and limit concerned, or "" after success.
   std::string get_error_message() const;
   CallTiming get_timing() const { return completion_.timing != nullptr ? *completion_.timing : CallTiming{}; }
+  /// Returns the final outcome of a blocking or awaited call, which follows if this one is unknown. The
+  /// handle is empty without CallOptions::track_resolution.
+  Resolution get_resolution() const;
 
   /// For adapters that forward a result to a CallCallback.
   const detail::Completion& get_completion() const { return completion_; }
 
  private:
+  friend class detail::ResolutionState;
+
   detail::Completion completion_;
   Buffer payload_storage_;
   Buffer timing_storage_;
+  std::shared_ptr<detail::ResolutionState> resolution_;
 };
 
 }  // namespace crpc

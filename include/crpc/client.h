@@ -46,6 +46,10 @@ class Client {
     return open_session(Address::resolve(server), options);
   }
 
+  /// True in a child process that inherited this object through fork. There its sessions refuse calls with
+  /// Status::kClosed, its other members throw Error, and its destructor runs no callback.
+  bool is_inherited() const;
+
   /// Calls Endpoint::set_credentials on every thread. Blocking.
   void set_credentials(const Credentials& credentials);
 

@@ -20,7 +20,11 @@ class EventLoop;
 
 /// One socket and its event loop: a client, a server or both. One thread at a time may use an endpoint
 /// and its sessions, except for the members marked thread-safe. Handlers and callbacks run inside poll;
-/// they may use every member except those that poll and the destructor.
+/// they may use every member except those that poll and the destructor. While a thread runs the endpoint,
+/// the other members throw Error on other threads.
+///
+/// In a child process, an endpoint inherited through fork sends nothing: its sessions refuse calls with
+/// Status::kClosed, its members throw Error or do nothing, and its destructor runs no callback.
 class Endpoint {
  public:
   /// Opens the socket. Throws Error.
@@ -53,7 +57,7 @@ class Endpoint {
   bool poll();
   /// Polls once. If the endpoint is idle, it then blocks until a datagram, a timer, wake or `max_wait`.
   /// It may return earlier, so call it in a loop.
-  void run_once(Duration max_wait = Duration::max());
+  void run_once(SaturatingDuration max_wait = Duration::max());
   /// Runs the event loop until stop.
   void run();
   /// Makes the current or next run return. Thread-safe and async-signal-safe.
@@ -63,7 +67,9 @@ class Endpoint {
   /// Runs `task` inside a later poll. Thread-safe. The destructor discards tasks that have not run.
   void post_task(std::function<void()> task);
   /// Runs `task` inside the first poll after `delay`.
-  void schedule_task(Duration delay, std::function<void()> task);
+  void schedule_task(SaturatingDuration delay, std::function<void()> task);
+  void post_task(detail::CoroutineFunction auto) = delete;                          // Use spawn_task.
+  void schedule_task(SaturatingDuration, detail::CoroutineFunction auto) = delete;  // Use spawn_task.
 
   /// For a foreign event loop: call poll when this descriptor is readable or at get_next_deadline.
   int get_file_descriptor();
@@ -95,6 +101,11 @@ class Endpoint {
   std::vector<ConnectionInfo> list_connections() const;
 
  private:
+  friend class detail::EventLoop;
+
+  /// Throws Error if another thread runs the endpoint, or if it was inherited through fork.
+  detail::EventLoop& get_loop() const;
+
   std::unique_ptr<detail::EventLoop> loop_;
 };
 

@@ -39,7 +39,8 @@ enum class Dispatch : std::uint8_t {
 };
 
 /// A server with one address, several endpoint threads and a worker pool. Members are thread-safe,
-/// except register_method. Those marked as blocking throw Error on an endpoint thread.
+/// except register_method. Those marked as blocking throw Error on an endpoint thread. A child process can
+/// only stop and destroy a server that it inherited through fork, which does not affect the parent.
 class Server {
  public:
   /// Binds the sockets. Throws Error.
@@ -52,6 +53,10 @@ class Server {
   /// Each thread gets its own copy of `handler`, and the copies run concurrently. Throws Error after
   /// start, if `method` is already registered, or if it is reserved (0xFF00 and above).
   void register_method(MethodId method, Handler handler, Dispatch dispatch = Dispatch::kInline);
+  /// Each thread would modify its own copy of a `mutable` handler's state. Capture shared state by reference,
+  /// or register a handler on each endpoint in run_on_endpoints.
+  template <detail::MutableFunction<ServerCall> Function>
+  void register_method(MethodId, Function, Dispatch = {}) = delete;  // The handler must not be mutable.
 
   /// Starts the threads and returns. Throws Error if the server was started or stopped before.
   void start();
@@ -60,7 +65,7 @@ class Server {
   void stop();
   /// Refuses new calls as not executed, and waits until every handler has answered and every client has
   /// closed its connection. Returns false if `timeout` or stop comes first. Call stop next. Blocking.
-  bool drain(Duration timeout);
+  bool drain(SaturatingDuration timeout);
 
   /// Calls Endpoint::set_credentials on every thread. Blocking.
   void set_credentials(const Credentials& credentials);
@@ -70,6 +75,7 @@ class Server {
   void run_on_endpoints(const std::function<void(Endpoint& endpoint, std::size_t thread_index)>& task);
   /// Runs `task` later on one endpoint thread. Returns false, and discards `task`, after stop.
   bool post_task(std::size_t thread_index, std::function<void(Endpoint& endpoint)> task);
+  bool post_task(std::size_t, detail::CoroutineFunction<Endpoint&> auto) = delete;  // Use spawn_task.
 
   std::size_t get_thread_count() const;
   /// Returns the address that clients connect to, with the port that was bound.

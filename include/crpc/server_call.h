@@ -1,12 +1,17 @@
 #pragma once
 
+#include <algorithm>
 #include <concepts>
 #include <functional>
+#include <memory>
+#include <optional>
 #include <string_view>
 #include <utility>
 
 #include "crpc/address.h"
 #include "crpc/buffer.h"
+#include "crpc/call_result.h"
+#include "crpc/detail/coroutine_traits.h"
 #include "crpc/status.h"
 #include "crpc/types.h"
 
@@ -41,12 +46,25 @@ class CallContext {
   ~CallContext() = default;
 };
 
+/// Ends a call that was destroyed without an answer.
+void drop_unanswered_call(CallContext& context) noexcept;
+/// Runs `destroy_handler` inside a catch block. The calls that it drops fail with the exception's message.
+void fail_dropped_calls(const std::function<void()>& destroy_handler);
+
+#if defined(__SANITIZE_ADDRESS__)
+#define CRPC_HAS_ADDRESS_SANITIZER 1
+#elif defined(__has_feature)
+#define CRPC_HAS_ADDRESS_SANITIZER __has_feature(address_sanitizer)
+#else
+#define CRPC_HAS_ADDRESS_SANITIZER 0
+#endif
+
 }  // namespace detail
 
-/// One received call. Answer it once, with respond, fail or refuse; afterwards the object is empty, its
-/// request is invalid and its other members throw Error. To answer later, from any thread, move it out
-/// of the handler: the first move must happen on the handler's thread, and copies a small request.
-/// Destroying an unanswered call answers it with Status::kHandlerError.
+/// One received call. Answer it once, with respond, fail, refuse, report_unknown_outcome or forward_result;
+/// afterwards the object is empty, its request is invalid and its other members throw Error. To answer later,
+/// from any thread, move it out of the handler: the first move must happen on the handler's thread, and
+/// copies a small request. Destroying an unanswered call answers it with Status::kHandlerError.
 class ServerCall {
  public:
   ServerCall() = default;
@@ -55,20 +73,34 @@ class ServerCall {
   ServerCall& operator=(ServerCall&& other) noexcept {
     ServerCall moved(std::move(other));
     std::swap(context_, moved.context_);
+    request_copy_.reset();
     return *this;
   }
   ~ServerCall() {
-    if (context_ != nullptr) context_->drop_call();
+    if (context_ != nullptr) detail::drop_unanswered_call(*context_);
   }
 
   /// True until the call is answered or moved from.
   explicit operator bool() const { return context_ != nullptr; }
 
-  ByteView request() const { return get_context().request; }
+  /// The view is valid until this object is answered, moved from or destroyed.
+  ByteView request() const {
+    const detail::CallContext& context = get_context();
+#if CRPC_HAS_ADDRESS_SANITIZER
+    if (context.request_storage == nullptr) {
+      if (!request_copy_) {
+        request_copy_ = std::make_unique<std::byte[]>(context.request.size());
+        std::copy(context.request.begin(), context.request.end(), request_copy_.get());
+      }
+      return {request_copy_.get(), context.request.size()};
+    }
+#endif
+    return context.request;
+  }
   /// Returns the request as a Buffer. A request of more than one datagram is not copied.
   Buffer share_request() const {
     const Buffer* storage = get_context().request_storage;
-    return storage != nullptr ? *storage : Buffer::copy_from(request());
+    return storage != nullptr ? *storage : Buffer::copy_from(get_context().request);
   }
   MethodId get_method() const { return get_context().method; }
   Address get_peer() const { return *get_context().peer; }
@@ -79,20 +111,33 @@ class ServerCall {
   bool is_cancelled() const { return get_context().is_cancelled(); }
 
   /// Copies `response` and sends it.
-  void respond(ByteView response) { take_context().send_reply({.payload = response}); }
+  void respond(ByteView response) { send_reply({.payload = response}); }
   /// Sends a large response without copying it.
-  void respond(const Buffer& response) {
-    take_context().send_reply({.payload = response.get_view(), .storage = &response});
-  }
+  void respond(const Buffer& response) { send_reply({.payload = response.get_view(), .storage = &response}); }
   /// Answers with Status::kHandlerError and Execution::kExecuted. `message` is cut at 400 bytes.
   void fail(std::string_view message) {
-    take_context().send_reply({Status::kHandlerError, Execution::kExecuted, as_bytes(message)});
+    send_reply({Status::kHandlerError, Execution::kExecuted, as_bytes(message)});
   }
   /// Answers with Execution::kNotExecuted, which lets the client issue the call again. Use it only if
   /// the call has had no effect.
   void refuse(std::string_view message, Status status = Status::kUnavailable) {
-    if (status == Status::kOk) throw Error("ServerCall::refuse: status must not be kOk");
-    take_context().send_reply({status, Execution::kNotExecuted, as_bytes(message)});
+    if (status == Status::kOk || status == Status::kOutcomeUnknown)
+      throw Error("ServerCall::refuse: status must not be kOk or kOutcomeUnknown");
+    send_reply({status, Execution::kNotExecuted, as_bytes(message)});
+  }
+  /// Answers with Status::kOutcomeUnknown and Execution::kUnknown: the call may or may not have taken effect,
+  /// as after a nested call with an unknown outcome. The answer is final, so the resolution is unknown too.
+  void report_unknown_outcome(std::string_view message) {
+    send_reply({Status::kOutcomeUnknown, Execution::kUnknown, as_bytes(message)});
+  }
+  /// Answers with the response or error of a nested call, and keeps its Execution. Use it only if the
+  /// nested call is this call's only effect.
+  void forward_result(const CallResult& result);
+
+  /// For adapters that forward a reply.
+  void send_reply(const detail::Reply& reply) {
+    const std::unique_ptr<std::byte[]> request_copy = std::move(request_copy_);
+    take_context().send_reply(reply);
   }
 
  private:
@@ -109,23 +154,61 @@ class ServerCall {
   }
 
   detail::CallContext* context_ = nullptr;
+  /// Set only under AddressSanitizer, which cannot detect a stale view of the reused receive buffer. It is
+  /// always declared, so that a program and the library agree on the layout.
+  mutable std::unique_ptr<std::byte[]> request_copy_;
 };
 
 /// See Endpoint::set_prefetch_callback.
 using PrefetchCallback = std::function<void(MethodId method, ByteView request)>;
 
-/// Holds any copyable callable that takes a ServerCall, and constructs that argument in place.
+namespace detail {
+
+/// Runs a coroutine handler to its end. It owns `function` and `call` meanwhile, so that the
+/// coroutine's captures and reference parameters stay valid.
+template <class Function>
+DetachedTask run_coroutine_handler(std::shared_ptr<Function> function, ServerCall call) {
+  std::optional<std::invoke_result_t<Function&, ServerCall>> task;
+  try {
+    task.emplace((*function)(std::move(call)));
+    auto& started_task = *task;
+    co_await started_task;
+  } catch (...) {
+    fail_dropped_calls([&] {
+      task.reset();
+      call = ServerCall();
+    });
+  }
+}
+
+template <class Function, class... Arguments>
+concept TaskFunction = std::same_as<std::invoke_result_t<Function&, Arguments...>, Task<>>;
+
+}  // namespace detail
+
+/// Holds any copyable callable that takes a ServerCall, and constructs that argument in place. A coroutine
+/// must return Task<>; it starts at once, and its captures live until it ends.
 class Handler {
  public:
   Handler() = default;
 
   template <class Function>
-  requires(!std::same_as<Function, Handler> && std::invocable<Function&, ServerCall>)
+  requires(!std::same_as<Function, Handler> && detail::NonCoroutineFunction<Function, ServerCall>)
       Handler(Function function)  // NOLINT(google-explicit-constructor)
       : function_([function = std::move(function)](detail::CallContext& context) mutable {
           function(ServerCall(context));
-        }) {}
+        }),
+        is_mutable_(detail::MutableFunction<Function, ServerCall>) {}
 
+  template <detail::TaskFunction<ServerCall> Function>
+  Handler(Function function)  // NOLINT(google-explicit-constructor)
+      : function_([function = std::make_shared<Function>(std::move(function))](detail::CallContext& context) {
+          detail::run_coroutine_handler(function, ServerCall(context));
+        }),
+        is_mutable_(detail::MutableFunction<Function, ServerCall>) {}
+
+  /// True if the callable may modify its own members, so that several threads cannot run it.
+  bool is_mutable() const { return is_mutable_; }
   explicit operator bool() const { return static_cast<bool>(function_); }
   void invoke(detail::CallContext& context) const { function_(context); }
   /// Passes `call` on to this handler without deferring it.
@@ -133,6 +216,7 @@ class Handler {
 
  private:
   std::function<void(detail::CallContext&)> function_;
+  bool is_mutable_ = false;
 };
 
 }  // namespace crpc

@@ -1,33 +1,34 @@
 #pragma once
 
-#include <atomic>
 #include <coroutine>
 #include <functional>
 #include <memory>
-#include <optional>
 #include <utility>
 
 #include "crpc/call_callback.h"
 #include "crpc/call_options.h"
 #include "crpc/detail/session_backend.h"
+#include "crpc/resolution.h"
 
 namespace crpc {
 
 /// The result of Session::call without a callback. `co_await` submits the call and resumes the
-/// coroutine where a callback would run. A request passed as a view must stay valid until then.
-class [[nodiscard]] CallAwaitable {
+/// coroutine on the endpoint's thread, after a refusal too. Once the endpoint is destroyed it does not
+/// suspend, so a loop that repeats calls must stop at Status::kClosed. A request passed as a view must stay
+/// valid until it is awaited. If the suspended coroutine is destroyed, the call continues and its result is
+/// discarded.
+class [[nodiscard]] CallAwaitable : public detail::ResultAwaiter {
  public:
   CallAwaitable(std::shared_ptr<detail::SessionBackend> backend, MethodId method, ByteView request,
-                Buffer storage, CallOptions options)
+                Buffer storage, const CallOptions& options)
       : backend_(std::move(backend)),
         method_(method),
         request_(request),
         storage_(std::move(storage)),
-        options_(std::move(options)) {}
+        options_(options) {}
 
-  bool await_ready() const noexcept { return false; }
   bool await_suspend(std::coroutine_handle<> coroutine);
-  CallResult await_resume() const { return *result_; }
+  CallResult await_resume();
 
  private:
   std::shared_ptr<detail::SessionBackend> backend_;
@@ -35,18 +36,17 @@ class [[nodiscard]] CallAwaitable {
   ByteView request_;
   Buffer storage_;
   CallOptions options_;
-  std::optional<CallResult> result_;
-  /// Set by the first of await_suspend and the callback to finish; the second resumes the coroutine.
-  std::atomic<bool> rendezvous_{false};
+  std::shared_ptr<detail::ResolutionState> resolution_;
 };
 
 /// A handle to a stream of unordered calls to one server, with its own slots, credits and queue. Copies
 /// refer to the same session. Calls in progress continue after the last handle is destroyed.
 ///
-/// A session of a Client is thread-safe. A session of an Endpoint belongs to that endpoint's thread.
+/// A session of a Client is thread-safe. A session of an Endpoint belongs to that endpoint's thread: its
+/// members throw Error while another thread runs the endpoint.
 class Session {
  public:
-  /// An empty handle, which can only be assigned to.
+  /// An empty handle, whose other members throw Error.
   Session() = default;
   explicit Session(std::shared_ptr<detail::SessionBackend> backend) : backend_(std::move(backend)) {}
   explicit operator bool() const { return backend_ != nullptr; }
@@ -56,49 +56,56 @@ class Session {
   /// the calling thread before this function returns. A callback that resubmits must stop at
   /// Status::kClosed, which every later call gets too.
   CallId call(MethodId method, ByteView request, const CallOptions& options, CallCallback callback) const {
-    return backend_->submit_call({.method = method, .request = request}, options, std::move(callback));
+    return get_backend().submit_call({.method = method, .request = request}, options, std::move(callback));
   }
   /// As above, without copying a large request.
   CallId call(MethodId method, const Buffer& request, const CallOptions& options,
               CallCallback callback) const {
-    return backend_->submit_call({.method = method, .request = request.get_view(), .storage = &request},
-                                 options, std::move(callback));
+    return get_backend().submit_call({.method = method, .request = request.get_view(), .storage = &request},
+                                     options, std::move(callback));
   }
 
   CallAwaitable call(MethodId method, ByteView request, const CallOptions& options = kDefaultOptions) const {
-    return {backend_, method, request, Buffer(), options};
+    return {share_backend(), method, request, Buffer(), options};
   }
   CallAwaitable call(MethodId method, const Buffer& request,
                      const CallOptions& options = kDefaultOptions) const {
-    return {backend_, method, request.get_view(), request, options};
+    return {share_backend(), method, request.get_view(), request, options};
   }
 
   /// Submits the call and waits for it; a session of an Endpoint runs the event loop meanwhile. Inside
   /// a callback or an inline handler it fails at once with Status::kWouldDeadlock.
   CallResult call_blocking(MethodId method, ByteView request, const CallOptions& options = {}) const {
-    return backend_->call_blocking({.method = method, .request = request}, options);
+    return submit_and_wait({.method = method, .request = request}, options);
   }
   CallResult call_blocking(MethodId method, const Buffer& request, const CallOptions& options = {}) const {
-    return backend_->call_blocking({.method = method, .request = request.get_view(), .storage = &request},
-                                   options);
+    return submit_and_wait({.method = method, .request = request.get_view(), .storage = &request}, options);
   }
 
   /// Completes the call with Status::kCancelled, unless it completes otherwise first.
-  void cancel(CallId id) const { backend_->cancel_call(id); }
+  void cancel(CallId id) const { get_backend().cancel_call(id); }
 
   /// Runs `callback` once, on the endpoint's thread, when the queue can accept a request of
   /// `request_bytes` or the session is closed. The capacity is not reserved.
   void notify_on_capacity(std::size_t request_bytes, std::function<void()> callback) const {
-    backend_->notify_on_capacity(request_bytes, std::move(callback));
+    get_backend().notify_on_capacity(request_bytes, std::move(callback));
   }
+  void notify_on_capacity(std::size_t, detail::CoroutineFunction auto) const = delete;  // Use spawn_task.
 
   /// Completes every current and later call of the session with Status::kClosed.
-  void close() const { backend_->close_session(); }
+  void close() const { get_backend().close_session(); }
 
   /// For adapters that forward calls to a session.
-  detail::SessionBackend& get_backend() const { return *backend_; }
+  detail::SessionBackend& get_backend() const { return *share_backend(); }
 
  private:
+  const std::shared_ptr<detail::SessionBackend>& share_backend() const {
+    if (!backend_) throw_empty_error();
+    return backend_;
+  }
+  [[noreturn]] static void throw_empty_error();
+  CallResult submit_and_wait(const detail::Submission& submission, const CallOptions& options) const;
+
   static inline const CallOptions kDefaultOptions{};
 
   std::shared_ptr<detail::SessionBackend> backend_;

@@ -42,7 +42,7 @@ class LatencyHistogram {
     const auto value = static_cast<std::uint64_t>(std::clamp<std::int64_t>(duration.count(), 0, kMaxValue));
     const auto shift = static_cast<std::uint64_t>(std::bit_width(value >> (kPrecisionBits + 1)));
     ++buckets_[(shift << kPrecisionBits) + (value >> shift)];
-    sum_ns_ += value;
+    add_to_sum(value);
   }
 
   LatencyHistogram& operator+=(const LatencyHistogram& other);
@@ -52,7 +52,9 @@ class LatencyHistogram {
   std::uint64_t get_count() const;
   /// Counts the samples in buckets that end at or below `limit`.
   std::uint64_t count_at_most(Duration limit) const;
-  Duration get_sum() const { return Duration(sum_ns_.get_value()); }
+  /// Saturates at 292 years. get_sum_seconds does not.
+  Duration get_sum() const;
+  double get_sum_seconds() const;
   /// Returns the upper bound of the bucket that holds `quantile` (0 to 1), or zero without samples.
   Duration get_quantile(double quantile) const;
 
@@ -60,11 +62,20 @@ class LatencyHistogram {
   static constexpr unsigned kPrecisionBits = 6;
   static constexpr unsigned kValueBits = 37;
   static constexpr std::int64_t kMaxValue = (std::int64_t{1} << kValueBits) - 1;
+  /// In nanoseconds, 5 million samples of 1 ms per second would overflow 63 bits in 21 days. In this unit
+  /// they overflow 64 bits in 7,000 years.
+  static constexpr std::uint64_t kSumUnitNs = 1 << 16;
 
   static Duration get_upper_bound(std::size_t bucket_index);
+  void add_to_sum(std::uint64_t nanoseconds) {
+    nanoseconds += sum_remainder_ns_;
+    sum_units_ += nanoseconds / kSumUnitNs;
+    sum_remainder_ns_.set_value(nanoseconds % kSumUnitNs);
+  }
 
   std::array<Counter, (kValueBits - kPrecisionBits + 1) << kPrecisionBits> buckets_;
-  Counter sum_ns_;
+  Counter sum_units_;
+  Counter sum_remainder_ns_;
 };
 
 /// Calls X(name, Prometheus type, description) for each number in Statistics.

@@ -11,7 +11,7 @@ enum class Status : std::uint8_t {
   kTimeout = 1,
   kCancelled = 2,
   kQueueFull = 3,         ///< The client's queue is at its limit.
-  kServerOverloaded = 4,  ///< The server is at a memory, table or queue limit.
+  kServerOverloaded = 4,  ///< The server is at a memory, table or queue limit. Never executed.
   kServerDraining = 5,
   kUnavailable = 6,  ///< The service refused the call; see ServerCall::refuse.
   kUnknownMethod = 7,
@@ -23,18 +23,22 @@ enum class Status : std::uint8_t {
   kClosed = 13,  ///< The session was closed, or its Endpoint or Client destroyed.
   kAuthenticationFailed = 14,
   kIncompatiblePeer = 15,
-  kWouldDeadlock = 16,   ///< A blocking call was made on an endpoint thread.
-  kInvalidMessage = 17,  ///< A typed request or response did not parse.
+  kWouldDeadlock = 16,      ///< A blocking call was made on an endpoint thread.
+  kInvalidMessage = 17,     ///< A typed request or response did not parse.
+  kOutcomeUnknown = 18,     ///< The handler called ServerCall::report_unknown_outcome.
+  kResourceExhausted = 19,  ///< The client could not open the session or allocate the call.
+  kPermissionDenied = 20,   ///< The server does not allow this caller to use the method.
 };
 
 /// What the client knows about the handler, independently of Status.
 enum class Execution : std::uint8_t {
   kExecuted = 0,     ///< The handler ran, once.
   kNotExecuted = 1,  ///< The handler did not run and never will. The call is safe to issue again.
-  kUnknown = 2,      ///< The handler may have run or may still run, at most once.
+  kUnknown = 2,      ///< The call may have taken effect or may still do so, at most once.
 };
 
-/// Returns the snake_case name, such as "ok" or "server_restarted".
+/// Returns the snake_case name, such as "ok" or "server_restarted", or "unrecognized" for a value that
+/// this version does not define.
 std::string_view to_string(Status status);
 /// Returns "executed", "not_executed" or "unknown".
 std::string_view to_string(Execution execution);

@@ -8,6 +8,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "crpc/detail/coroutine_traits.h"
 #include "crpc/endpoint.h"
 
 namespace crpc {
@@ -27,22 +28,12 @@ struct TaskValue<void> {
   static void take_value() {}
 };
 
-/// A coroutine that starts at once and frees itself.
-struct DetachedTask {
-  struct promise_type {
-    DetachedTask get_return_object() { return {}; }
-    std::suspend_never initial_suspend() noexcept { return {}; }
-    std::suspend_never final_suspend() noexcept { return {}; }
-    void return_void() {}
-    void unhandled_exception() { std::terminate(); }
-  };
-};
-
 }  // namespace detail
 
 /// A coroutine that starts when it is awaited, once, or passed to spawn_task or sync_wait. It has no
-/// scheduler: after `co_await session.call(...)` it continues on the endpoint's thread.
-template <class Value = void>
+/// scheduler: after `co_await session.call(...)` it continues on the endpoint's thread. Destroying a
+/// suspended task discards the result of the call that it awaits.
+template <class Value>
 class [[nodiscard]] Task {
  public:
   struct promise_type : detail::TaskValue<Value> {
@@ -74,7 +65,12 @@ class [[nodiscard]] Task {
     if (coroutine_) coroutine_.destroy();
   }
 
-  bool await_ready() const noexcept { return false; }
+  /// Throws Error if the task was moved from or has been started.
+  bool await_ready() const {
+    if (!coroutine_ || coroutine_.promise().continuation)
+      throw Error("a Task can be started only once, and not after it was moved from");
+    return false;
+  }
   bool await_suspend(std::coroutine_handle<> continuation) {
     promise_type& promise = coroutine_.promise();
     promise.continuation = continuation;
@@ -125,6 +121,7 @@ inline void spawn_task(Task<> task) { detail::run_detached(std::move(task)); }
 template <class Value>
 Value sync_wait(Task<Value> task) {
   detail::check_blocking_allowed("sync_wait");
+  task.await_ready();
   std::promise<void> completion;
   const std::future<void> future = completion.get_future();
   detail::run_and_notify(task, [completion = std::move(completion)]() mutable { completion.set_value(); });
@@ -136,7 +133,9 @@ Value sync_wait(Task<Value> task) {
 template <class Value>
 Value sync_wait(Endpoint& endpoint, Task<Value> task) {
   detail::check_blocking_allowed("sync_wait");
+  task.await_ready();
   bool is_complete = false;
+  endpoint.poll();  // If this thread cannot run `endpoint`, this throws before the task starts.
   // The task may end on another thread.
   detail::run_and_notify(task, [&] { endpoint.post_task([&is_complete] { is_complete = true; }); });
   while (!is_complete) endpoint.run_once();

@@ -9,8 +9,10 @@
 #include <type_traits>
 #include <utility>
 
+#include "crpc/detail/plain_message.h"
 #include "crpc/server_call.h"
 #include "crpc/session.h"
+#include "crpc/task.h"
 
 namespace crpc {
 
@@ -22,26 +24,25 @@ namespace crpc {
 ///
 /// encode_message directly follows get_encoded_size, and `output` has that size.
 template <class Message>
-struct Codec;
+struct Codec {
+  static_assert(
+      sizeof(Message) == 0,
+      "this message type needs a specialization of crpc::Codec: it is not trivially copyable, or it "
+      "may hold a pointer, a view such as std::string_view, or a union (see crpc::BytewiseCodec)");
+};
 
-namespace detail {
-
-/// Excludes pointers and views such as std::string_view, whose bytes mean nothing to the peer.
+/// Sends the object representation, so both peers need the same layout and byte order. Decoding checks only
+/// the size. An empty struct has no bytes. Derive a Codec from it for a type that holds no pointer, but that
+/// the compiler cannot check: one with a union, a constructor that is not constexpr or, in Clang, a
+/// bit-field. Clang sends the padding of such a type as it is.
 template <class Message>
-concept PlainMessage = std::is_trivially_copyable_v<Message> && !std::is_pointer_v<Message> &&
-                       !std::ranges::enable_borrowed_range<Message>;
-
-}  // namespace detail
-
-/// Sends the object representation, padding included, so both peers need the same layout and byte order.
-/// Decoding checks only the size. An empty struct has no bytes.
-template <detail::PlainMessage Message>
-struct Codec<Message> {
+requires std::is_trivially_copyable_v<Message>
+struct BytewiseCodec {
   static constexpr std::size_t kSize = std::is_empty_v<Message> ? 0 : sizeof(Message);
 
   static std::size_t get_encoded_size(const Message& /*message*/) { return kSize; }
   static void encode_message(const Message& message, std::span<std::byte> output) {
-    if constexpr (kSize != 0) std::memcpy(output.data(), &message, kSize);
+    if constexpr (kSize != 0) detail::copy_without_padding(message, output.data());
   }
   static bool decode_message(ByteView input, Message& message) {
     if (input.size() != kSize) return false;
@@ -49,6 +50,10 @@ struct Codec<Message> {
     return true;
   }
 };
+
+/// A trivially copyable type without pointers, views and unions. Its padding is sent as zeros.
+template <detail::PlainMessage Message>
+struct Codec<Message> : BytewiseCodec<Message> {};
 
 template <>
 struct Codec<std::string> {
@@ -70,6 +75,7 @@ struct TypedResult {
   Response response{};  ///< Value-initialized after an error.
   std::string error_message;
   CallTiming timing;
+  Resolution resolution;  ///< See CallResult::get_resolution and Method::decode_result.
 
   bool is_ok() const { return status == Status::kOk; }
 };
@@ -111,8 +117,10 @@ inline std::string format_parse_error(const std::string& message_kind, MethodId 
 
 template <class Response>
 TypedResult<Response> decode_result(MethodId method, const CallResult& result) {
-  TypedResult<Response> typed{
-      .status = result.status, .execution = result.execution, .timing = result.get_timing()};
+  TypedResult<Response> typed{.status = result.status,
+                              .execution = result.execution,
+                              .timing = result.get_timing(),
+                              .resolution = result.get_resolution()};
   if (!result.is_ok()) {
     typed.error_message = result.get_error_message();
   } else if (!Codec<Response>::decode_message(result.response(), typed.response)) {
@@ -168,6 +176,7 @@ class TypedCall {
   void refuse(std::string_view message, Status status = Status::kUnavailable) {
     call_->refuse(message, status);
   }
+  void report_unknown_outcome(std::string_view message) { call_->report_unknown_outcome(message); }
 
   /// For the peer, the deadline and cancellation.
   const ServerCall& get_call() const { return *call_; }
@@ -211,27 +220,71 @@ struct Method {
         [&](const auto& bytes) { return session.call_blocking(id, bytes, options); }));
   }
 
-  /// Decodes an untyped result, such as the argument of CallOptions::on_resolution.
+  /// Decodes an untyped result, such as a resolution.
   TypedResult<Response> decode_result(const CallResult& result) const {
     return detail::decode_result<Response>(id, result);
   }
 
   /// Registers `handler` on a Server or an Endpoint; `dispatch` is a Server's optional Dispatch. The
-  /// handler is either `Response(Request)` or `void(Request, TypedCall<Response>)`.
+  /// handler is `Response(Request)`, `void(Request, TypedCall<Response>)`, or a coroutine of either form that
+  /// returns a Task.
   template <class Service, class Function, class... DispatchArgument>
   void register_handler(Service& service, Function handler, DispatchArgument... dispatch) const {
-    auto decoder = [handler = std::move(handler)](ServerCall call) mutable {
-      Request request{};
-      if (!Codec<Request>::decode_message(call.request(), request)) {
-        call.refuse(detail::format_parse_error("request", call.get_method(), call.request()),
-                    Status::kInvalidMessage);
-      } else if constexpr (std::invocable<Function&, Request>) {
-        TypedCall<Response>(call).respond(handler(std::move(request)));
-      } else {
-        handler(std::move(request), TypedCall<Response>(call));
+    if constexpr (detail::MutableFunction<Function, Request> ||
+                  detail::MutableFunction<Function, Request, TypedCall<Response>>) {
+      auto decoder = [handler = std::move(handler)](ServerCall&& call) mutable {
+        return run_handler(handler, call);
+      };
+      service.register_method(id, std::move(decoder), dispatch...);
+    } else {
+      auto decoder = [handler = std::move(handler)](ServerCall&& call) {
+        // The cast is for a `mutable` lambda without captures.
+        return run_handler(const_cast<Function&>(handler), call);
+      };
+      service.register_method(id, std::move(decoder), dispatch...);
+    }
+  }
+
+ private:
+  /// Refuses `call` if its request does not parse.
+  static bool decode_request(ServerCall& call, Request& request) {
+    if (Codec<Request>::decode_message(call.request(), request)) return true;
+    call.refuse(detail::format_parse_error("request", call.get_method(), call.request()),
+                Status::kInvalidMessage);
+    return false;
+  }
+
+  template <detail::NonCoroutineFunction<Request> Function>
+  static void run_handler(Function& handler, ServerCall& call) {
+    if (Request request{}; decode_request(call, request))
+      TypedCall<Response>(call).respond(handler(std::move(request)));
+  }
+  template <detail::NonCoroutineFunction<Request, TypedCall<Response>> Function>
+  requires(!std::invocable<Function&, Request>) static void run_handler(Function& handler, ServerCall& call) {
+    if (Request request{}; decode_request(call, request))
+      handler(std::move(request), TypedCall<Response>(call));
+  }
+  /// Handler keeps both arguments alive until the coroutine ends.
+  template <class Function>
+  requires detail::CoroutineFunction<Function, Request> ||
+      detail::CoroutineFunction<Function, Request, TypedCall<Response>>
+  static Task<> run_handler(Function& handler, ServerCall& call) {
+    Request request{};
+    if (!decode_request(call, request)) co_return;
+    TypedCall<Response> typed_call(call);
+    if constexpr (std::invocable<Function&, Request>) {
+      auto task = handler(std::move(request));
+      typed_call.respond(co_await task);
+    } else {
+      std::optional task(handler(std::move(request), std::move(typed_call)));
+      try {
+        auto& started_task = *task;
+        co_await started_task;
+      } catch (...) {
+        detail::fail_dropped_calls([&task] { task.reset(); });
+        throw;
       }
-    };
-    service.register_method(id, std::move(decoder), dispatch...);
+    }
   }
 };
 

@@ -1,6 +1,7 @@
 #include "crpc/buffer.h"
 
 #include <fmt/core.h>
+#include <pthread.h>
 
 #include <algorithm>
 
@@ -18,6 +19,11 @@ LargeBlockPool& get_shared_pool() {
   // Never destroyed: static Buffers may be released after it.
   static auto* const pool = new LargeBlockPool(kMaxIdleBytes);
   return *pool;
+}
+
+[[gnu::constructor]] void register_fork_handlers() {
+  const auto unlock_pool = [] { get_shared_pool().get_mutex().unlock(); };
+  pthread_atfork([] { get_shared_pool().get_mutex().lock(); }, unlock_pool, unlock_pool);
 }
 
 }  // namespace

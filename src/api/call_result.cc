@@ -15,6 +15,7 @@ CallResult& CallResult::operator=(const CallResult& other) {
   status = other.status;
   execution = other.execution;
   completion_ = other.completion_;
+  resolution_ = other.resolution_;
   payload_storage_ =
       completion_.storage != nullptr ? *completion_.storage : Buffer::copy_from(completion_.payload);
   completion_.payload = payload_storage_.get_view();
@@ -23,6 +24,23 @@ CallResult& CallResult::operator=(const CallResult& other) {
     timing_storage_ = Buffer(sizeof(CallTiming));
     completion_.timing = new (timing_storage_.data()) CallTiming(*completion_.timing);
   }
+  return *this;
+}
+
+CallResult::CallResult(CallResult&& other) noexcept : CallResult(other.completion_) {
+  *this = std::move(other);
+}
+
+CallResult& CallResult::operator=(CallResult&& other) noexcept {
+  const bool is_borrowed = other.completion_.storage != &other.payload_storage_;
+  if (is_borrowed || this == &other) return *this = other;
+  status = other.status;
+  execution = other.execution;
+  completion_ = std::exchange(other.completion_, {.status = status, .execution = execution});
+  completion_.storage = &payload_storage_;
+  payload_storage_ = std::move(other.payload_storage_);
+  timing_storage_ = std::move(other.timing_storage_);
+  resolution_ = std::move(other.resolution_);
   return *this;
 }
 

@@ -29,7 +29,7 @@ void append_histogram(std::string& output, std::string_view name, std::string_vi
   fmt::format_to(
       sink,
       "crpc_{0}_seconds_bucket{{le=\"+Inf\"}} {1}\ncrpc_{0}_seconds_sum {2}\ncrpc_{0}_seconds_count {1}\n",
-      name, histogram.get_count(), std::chrono::duration<double>(histogram.get_sum()).count());
+      name, histogram.get_count(), histogram.get_sum_seconds());
 }
 
 }  // namespace
@@ -41,14 +41,26 @@ Duration LatencyHistogram::get_upper_bound(std::size_t bucket_index) {
 
 LatencyHistogram& LatencyHistogram::operator+=(const LatencyHistogram& other) {
   for (std::size_t index = 0; index < buckets_.size(); ++index) buckets_[index] += other.buckets_[index];
-  sum_ns_ += other.sum_ns_;
+  sum_units_ += other.sum_units_;
+  add_to_sum(other.sum_remainder_ns_);
   return *this;
 }
 
 LatencyHistogram& LatencyHistogram::operator-=(const LatencyHistogram& other) {
   for (std::size_t index = 0; index < buckets_.size(); ++index) buckets_[index] -= other.buckets_[index];
-  sum_ns_ -= other.sum_ns_;
+  sum_units_ -= other.sum_units_ + 1;
+  add_to_sum(kSumUnitNs - other.sum_remainder_ns_);
   return *this;
+}
+
+Duration LatencyHistogram::get_sum() const {
+  const std::uint64_t unit_count = sum_units_;
+  if (unit_count > Duration::max().count() / kSumUnitNs) return Duration::max();
+  return Duration(unit_count * kSumUnitNs + sum_remainder_ns_);
+}
+
+double LatencyHistogram::get_sum_seconds() const {
+  return (static_cast<double>(sum_units_) * kSumUnitNs + static_cast<double>(sum_remainder_ns_)) / 1e9;
 }
 
 std::uint64_t LatencyHistogram::get_count() const { return count_at_most(Duration::max()); }

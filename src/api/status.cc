@@ -22,9 +22,13 @@ std::string_view to_string(Status status) {
                               "authentication_failed",
                               "incompatible_peer",
                               "would_deadlock",
-                              "invalid_message"};
-  static_assert(kNames.size() == static_cast<std::size_t>(Status::kInvalidMessage) + 1);
-  return kNames.at(static_cast<std::size_t>(status));
+                              "invalid_message",
+                              "outcome_unknown",
+                              "resource_exhausted",
+                              "permission_denied"};
+  static_assert(kNames.size() == static_cast<std::size_t>(Status::kPermissionDenied) + 1);
+  const auto index = static_cast<std::size_t>(status);
+  return index < kNames.size() ? kNames[index] : "unrecognized";
 }
 
 std::string_view to_string(Execution execution) {

@@ -10,68 +10,83 @@ Endpoint::Endpoint(const EndpointOptions& options, detail::Environment&& environ
     : loop_(std::make_unique<detail::EventLoop>(*this, options, std::move(environment))) {}
 
 // Destruction from the endpoint's own callback terminates the program, with a message.
-Endpoint::~Endpoint() { loop_->shut_down(); }
+Endpoint::~Endpoint() {
+  if (!loop_->is_inherited()) {
+    loop_->shut_down();
+    return;
+  }
+  loop_->close_inherited_descriptors();
+  detail::retain_inherited_object(loop_.release());
+}
+
+detail::EventLoop& Endpoint::get_loop() const {
+  loop_->fork_detector_.check_not_inherited("Endpoint");
+  loop_->ownership_.check_access();
+  return *loop_;
+}
 
 Endpoint* Endpoint::get_current() { return detail::EventLoop::get_current_endpoint(); }
 
 void Endpoint::set_prefetch_callback(PrefetchCallback callback) {
-  loop_->get_server().set_prefetch_callback(std::move(callback));
+  get_loop().get_server().set_prefetch_callback(std::move(callback));
 }
 
 void Endpoint::register_method(MethodId method, Handler handler) {
-  loop_->get_server().register_method(method, std::move(handler));
+  get_loop().get_server().register_method(method, std::move(handler));
 }
 
 Session Endpoint::open_session(const Address& server, const SessionOptions& options) {
-  loop_->transport_->validate_destination(server);
+  get_loop().transport_->validate_destination(server);
   auto backend =
-      std::make_shared<detail::EndpointSession>(*loop_, loop_->client_.open_session(server, options));
+      detail::EndpointSession::create_session(*loop_, loop_->client_.open_session(server, options));
   loop_->sessions_.push_back(*backend);
   return Session(std::move(backend));
 }
 
-bool Endpoint::poll() { return loop_->poll_once(); }
+bool Endpoint::poll() { return get_loop().poll_once(); }
 
-void Endpoint::run_once(Duration max_wait) { loop_->run_once(max_wait); }
+void Endpoint::run_once(SaturatingDuration max_wait) { get_loop().run_once(max_wait); }
 
 void Endpoint::run() {
+  const detail::ThreadOwnership::Scope ownership_scope(get_loop().ownership_);
   while (!loop_->is_stop_requested_.load()) run_once();
   loop_->is_stop_requested_.store(false);
 }
 
 void Endpoint::stop() {
-  loop_->is_stop_requested_.store(true);
-  wake();
+  loop_->waker_->publish_and_wake([this] { loop_->is_stop_requested_.store(true); });
 }
 
-void Endpoint::wake() { loop_->waker_->wake_endpoint(); }
+void Endpoint::wake() {
+  loop_->waker_->publish_and_wake([] {});
+}
 
 void Endpoint::post_task(std::function<void()> task) {
-  loop_->tasks_.post_task(std::move(task));
-  wake();
+  loop_->fork_detector_.check_not_inherited("Endpoint");
+  loop_->post_task(std::move(task));
 }
 
-void Endpoint::schedule_task(Duration delay, std::function<void()> task) {
-  loop_->tasks_.schedule_task(detail::add_saturating(get_time(), delay), std::move(task));
+void Endpoint::schedule_task(SaturatingDuration delay, std::function<void()> task) {
+  get_loop().tasks_.schedule_task(detail::add_saturating(get_time(), delay), std::move(task));
 }
 
 int Endpoint::get_file_descriptor() {
-  return loop_->waker_->get_combined_descriptor(loop_->transport_->get_file_descriptor());
+  return get_loop().waker_->get_combined_descriptor(loop_->transport_->get_file_descriptor());
 }
 
 int Endpoint::get_socket_descriptor() const { return loop_->transport_->get_file_descriptor(); }
 
-TimePoint Endpoint::get_next_deadline() const { return loop_->get_next_deadline(); }
+TimePoint Endpoint::get_next_deadline() const { return get_loop().get_next_deadline(); }
 
-Duration Endpoint::get_batch_delay() const { return loop_->get_server().get_batch_delay(); }
+Duration Endpoint::get_batch_delay() const { return get_loop().get_server().get_batch_delay(); }
 
-void Endpoint::start_drain() { loop_->get_server().start_drain(); }
+void Endpoint::start_drain() { get_loop().get_server().start_drain(); }
 
-bool Endpoint::is_drained() const { return loop_->get_server().is_drained(); }
+bool Endpoint::is_drained() const { return get_loop().get_server().is_drained(); }
 
 void Endpoint::set_credentials(const Credentials& credentials) {
   validate_options(EndpointOptions{.credentials = credentials});
-  if (credentials.is_insecure() != loop_->options_.credentials.is_insecure()) {
+  if (credentials.is_insecure() != get_loop().options_.credentials.is_insecure()) {
     throw Error("set_credentials cannot change a running endpoint between cluster keys and insecure");
   }
   loop_->context_.key_ring = detail::KeyRing(credentials);
@@ -88,7 +103,7 @@ const Statistics& Endpoint::get_statistics() const { return *loop_->statistics_;
 
 std::vector<ConnectionInfo> Endpoint::list_connections() const {
   std::vector<ConnectionInfo> connections;
-  loop_->client_.get_connections().list_connections(connections, get_time());
+  get_loop().client_.get_connections().list_connections(connections, get_time());
   if (loop_->server_) loop_->server_->list_connections(connections);
   return connections;
 }

@@ -4,49 +4,95 @@
 
 namespace crpc::detail {
 
+std::shared_ptr<EndpointSession> EndpointSession::create_session(EventLoop& loop, ClientSession& session) {
+  const auto destroy_on_endpoint_thread = [](EndpointSession* pointer) {
+    std::unique_ptr<EndpointSession> backend(pointer);
+    EventLoop* const owner = backend->loop_;
+    if (owner == nullptr) return;
+    if (owner->is_inherited()) {
+      retain_inherited_object(backend.release());
+    } else if (owner->get_ownership().is_owned_by_other_thread()) {
+      owner->post_task([backend = std::shared_ptr(std::move(backend))] {});
+    }
+  };
+  return {new EndpointSession(loop, session), destroy_on_endpoint_thread};
+}
+
 EndpointSession::~EndpointSession() {
   if (loop_ != nullptr) loop_->get_client().release_session(session_);
+}
+
+inline EventLoop* EndpointSession::get_loop() const {
+  if (loop_ == nullptr || loop_->is_inherited()) [[unlikely]]
+    return nullptr;
+  loop_->get_ownership().check_access();
+  return loop_;
 }
 
 CallId EndpointSession::submit_call(const Submission& submission, const CallOptions& options,
                                     CallCallback&& callback) {
   if (!callback) throw Error("Session::call: the callback is empty");
-  if (loop_ != nullptr)
-    return loop_->get_client().submit_call(session_, submission, options, std::move(callback));
-  callback.invoke({.status = kEndpointDestroyed.status,
+  if (EventLoop* loop = get_loop()) [[likely]]
+    return loop->get_client().submit_call(session_, submission, options, std::move(callback));
+  callback.invoke({.status = Status::kClosed,
                    .execution = Execution::kNotExecuted,
-                   .error = kEndpointDestroyed.text});
+                   .error = loop_ != nullptr ? kSessionInherited : kEndpointDestroyed.text});
   return ~CallId{0};
 }
 
 CallResult EndpointSession::call_blocking(const Submission& submission, const CallOptions& options) {
-  if (EventLoop::get_current_endpoint() != nullptr) {
+  EventLoop* const loop = get_loop();  // A callback may destroy the last handle of this session.
+  if (loop != nullptr && EventLoop::get_current_endpoint() != nullptr) {
     return CallResult(
         Completion{.status = Status::kWouldDeadlock,
                    .execution = Execution::kNotExecuted,
                    .error = {"a blocking call was made inside a handler or callback of an endpoint"}});
   }
+  CallOptions ordered_options = options;
+  if (options.on_resolution) {
+    // The poll that completes the call may also resolve it, before this function has returned.
+    ordered_options.on_resolution = [loop, callback = options.on_resolution](const CallResult& resolution) {
+      if (!loop->post_continuation([callback, resolution] { callback(resolution); })) callback(resolution);
+    };
+  }
   std::optional<CallResult> result;
-  submit_call(submission, options, [&result](const CallResult& completed) { result.emplace(completed); });
-  EventLoop* const loop = loop_;  // A callback may destroy the last handle of this session.
+  submit_call(submission, ordered_options,
+              [&result](const CallResult& completed) { result.emplace(completed); });
+  // A caller that repeats a refused call must let the event loop run, or the refusals never end.
+  if (result && loop != nullptr) loop->run_once(std::chrono::microseconds(1));
   while (!result) loop->run_once(Duration::max());
-  return *result;
+  return std::move(*result);
 }
 
 void EndpointSession::cancel_call(CallId id) {
-  if (loop_ != nullptr) loop_->get_client().cancel_call(session_, id);
+  if (EventLoop* loop = get_loop()) loop->get_client().cancel_call(session_, id);
 }
 
 void EndpointSession::notify_on_capacity(std::size_t request_bytes, std::function<void()> callback) {
-  if (loop_ != nullptr) {
-    loop_->get_client().notify_on_capacity(session_, request_bytes, std::move(callback));
+  if (EventLoop* loop = get_loop()) {
+    loop->get_client().notify_on_capacity(session_, request_bytes, std::move(callback));
   } else {
     callback();
   }
 }
 
 void EndpointSession::close_session() {
-  if (loop_ != nullptr) loop_->get_client().close_session(session_);
+  if (EventLoop* loop = get_loop()) loop->get_client().close_session(session_);
+}
+
+bool EndpointSession::post_continuation(std::function<void()> continuation) {
+  EventLoop* const loop = get_loop();
+  return loop != nullptr && loop->post_continuation(std::move(continuation));
+}
+
+void EndpointSession::run_loop_until(const std::function<bool()>& condition, Duration timeout) {
+  if (EventLoop* loop = get_loop()) {
+    const TimePoint deadline = add_saturating(loop->get_time(), timeout);
+    while (!condition()) {
+      loop->run_once(deadline - loop->get_time());
+      if (loop->get_time() >= deadline) break;
+    }
+  }
 }
 
 }  // namespace crpc::detail

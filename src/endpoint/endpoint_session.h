@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "crpc/detail/session_backend.h"
 #include "util/intrusive_list.h"
 
@@ -8,11 +10,17 @@ namespace crpc::detail {
 class EventLoop;
 struct ClientSession;
 
+inline constexpr ErrorText kSessionInherited{
+    "the session was inherited through fork: the child process must create its own Client or Endpoint"};
+
 /// The backend of a session that an Endpoint opened. It may outlive the endpoint.
 class EndpointSession final : public SessionBackend, public ListHook<EndpointSession> {
  public:
   EndpointSession(EventLoop& loop, ClientSession& session) : loop_(&loop), session_(session) {}
   ~EndpointSession() override;
+
+  /// The last reference may be released on any thread.
+  static std::shared_ptr<EndpointSession> create_session(EventLoop& loop, ClientSession& session);
 
   void detach_from_loop() { loop_ = nullptr; }
 
@@ -22,8 +30,15 @@ class EndpointSession final : public SessionBackend, public ListHook<EndpointSes
   void cancel_call(CallId id) override;
   void notify_on_capacity(std::size_t request_bytes, std::function<void()> callback) override;
   void close_session() override;
+  bool post_continuation(std::function<void()> continuation) override;
+  bool has_own_thread() const override { return false; }
+  void run_loop_until(const std::function<bool()>& condition, Duration timeout) override;
 
  private:
+  /// Returns null if the endpoint was destroyed or inherited through fork. Throws Error if another thread
+  /// runs it.
+  EventLoop* get_loop() const;
+
   EventLoop* loop_;
   ClientSession& session_;
 };

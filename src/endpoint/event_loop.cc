@@ -2,11 +2,13 @@
 
 #include <fmt/core.h>
 #include <sched.h>
+#include <unistd.h>
 
 #include <cstdio>
 
 #include "transport/local_route.h"
 #include "transport/open_transport.h"
+#include "util/assert.h"
 
 namespace crpc::detail {
 namespace {
@@ -64,7 +66,9 @@ EndpointOptions complete_options(EndpointOptions options) {
 /// Marks the period in which the loop may run application code.
 class EventLoop::PollScope {
  public:
-  explicit PollScope(EventLoop& loop) : loop_(loop), previous_endpoint_(current_endpoint) {
+  explicit PollScope(EventLoop& loop)
+      : loop_(loop), ownership_scope_(loop.ownership_), previous_endpoint_(current_endpoint) {
+    loop.fork_detector_.check_not_inherited("Endpoint");
     if (loop.is_polling_)
       throw Error("an Endpoint cannot be polled or destroyed by its own handler, callback or task");
     loop.is_polling_ = true;
@@ -79,6 +83,7 @@ class EventLoop::PollScope {
 
  private:
   EventLoop& loop_;
+  ThreadOwnership::Scope ownership_scope_;
   Endpoint* previous_endpoint_;
 };
 
@@ -102,18 +107,43 @@ EventLoop::EventLoop(Endpoint& owner, const EndpointOptions& options, Environmen
 }
 
 EventLoop::~EventLoop() {
+  waker_->wait_for_producers();
   for (EndpointSession& session : sessions_) session.detach_from_loop();
   sessions_.clear();
 }
 
 void EventLoop::shut_down() {
   const PollScope scope(*this);
+  is_shut_down_ = true;
   client_.shut_down();
+  // These may submit calls, which are now refused.
+  if (run_continuations()) client_.shut_down();
   if (server_) server_->run_pending_work(receive_horizon_);
   context_.writer.flush_trains();
 }
 
 Endpoint* EventLoop::get_current_endpoint() { return current_endpoint; }
+
+void EventLoop::close_inherited_descriptors() {
+  CRPC_ASSERT(is_inherited());
+  close(transport_->get_file_descriptor());
+  waker_->close_descriptors();
+}
+
+void EventLoop::post_task(std::function<void()> task) {
+  waker_->publish_and_wake([&] { tasks_.post_task(std::move(task)); });
+}
+
+bool EventLoop::post_continuation(std::function<void()> continuation) {
+  if (!is_shut_down_) continuations_.push_back(std::move(continuation));
+  return !is_shut_down_;
+}
+
+bool EventLoop::run_continuations() {
+  if (continuations_.empty()) return false;
+  for (const auto& continuation : std::exchange(continuations_, {})) context_.run_callback(continuation);
+  return true;
+}
 
 ServerEngine& EventLoop::get_server() const {
   if (!server_) throw Error("this endpoint is a client only: EndpointOptions::listen is empty");
@@ -123,9 +153,10 @@ ServerEngine& EventLoop::get_server() const {
 bool EventLoop::poll_once() {
   const PollScope scope(*this);
   waker_->prepare_poll();
+  bool has_work = run_continuations();
   TimePoint now = context_.clock->get_time();
   const TimePoint start_time = now;
-  bool has_work = receive_datagrams(now);
+  has_work |= receive_datagrams(now);
   if (tasks_.get_next_deadline() <= now) {
     if (server_) server_->end_reply();
     context_.writer.flush_trains();
@@ -193,6 +224,7 @@ void EventLoop::dispatch_datagram(ByteView datagram, const ReceivedBatch& train,
 }
 
 void EventLoop::run_once(Duration max_wait) {
+  const ThreadOwnership::Scope ownership_scope(ownership_);
   if (poll_once() || (options_.tuning.busy_poll && !wait_until_)) return;
   const TimePoint wake_time = std::min(get_next_deadline(), add_saturating(poll_time_, max_wait));
   if (wait_until_) {
@@ -208,6 +240,7 @@ void EventLoop::run_once(Duration max_wait) {
 }
 
 TimePoint EventLoop::get_next_deadline() const {
+  if (!continuations_.empty()) return TimePoint{};
   return std::min({client_.get_next_deadline(), server_ ? server_->get_next_deadline() : TimePoint::max(),
                    tasks_.get_next_deadline(), transport_->get_next_deadline()});
 }

@@ -9,7 +9,9 @@
 #include "endpoint/endpoint_session.h"
 #include "endpoint/environment.h"
 #include "endpoint/task_queue.h"
+#include "endpoint/thread_ownership.h"
 #include "endpoint/waker.h"
+#include "util/fork_detector.h"
 
 namespace crpc::detail {
 
@@ -20,7 +22,18 @@ class EventLoop {
   ~EventLoop();
 
   static Endpoint* get_current_endpoint();
+  static EventLoop& get_loop(Endpoint& endpoint) { return *endpoint.loop_; }
 
+  bool is_inherited() const { return fork_detector_.is_inherited(); }
+  /// Closes the descriptors in a child process, so that it does not keep the parent's port bound.
+  void close_inherited_descriptors();
+  ThreadOwnership& get_ownership() { return ownership_; }
+  /// See Endpoint::post_task.
+  void post_task(std::function<void()> task);
+  /// See SessionBackend::post_continuation.
+  bool post_continuation(std::function<void()> continuation);
+
+  TimePoint get_time() const { return owner_.get_time(); }
   bool poll_once();
   void run_once(Duration max_wait);
   TimePoint get_next_deadline() const;
@@ -35,10 +48,14 @@ class EventLoop {
   friend class crpc::Endpoint;
   class PollScope;
 
+  /// Returns whether there were any.
+  bool run_continuations();
   /// Returns whether any datagram arrived.
   bool receive_datagrams(TimePoint now);
   void dispatch_datagram(ByteView datagram, const ReceivedBatch& train, TimePoint now);
 
+  const ForkDetector fork_detector_;
+  ThreadOwnership ownership_;
   Endpoint& owner_;
   EndpointOptions options_;
   std::unique_ptr<Statistics> statistics_;
@@ -49,6 +66,7 @@ class EventLoop {
   ClientEngine client_;
   std::unique_ptr<ServerEngine> server_;
   TaskQueue tasks_;
+  std::vector<std::function<void()>> continuations_;
   IntrusiveList<EndpointSession, EndpointSession> sessions_;
 
   /// Every datagram that arrived before this time has been handled.
@@ -60,6 +78,7 @@ class EventLoop {
   /// Whether the previous idle period was short enough to spin through.
   bool is_spinning_useful_ = false;
   bool is_polling_ = false;
+  bool is_shut_down_ = false;
   std::atomic<bool> is_stop_requested_{false};
 };
 

@@ -7,9 +7,14 @@
 #include <array>
 #include <string>
 #include <system_error>
+#include <thread>
 
 namespace crpc::detail {
 namespace {
+
+/// While the process is at its descriptor limit, no thread can wake the endpoint, so it polls at this
+/// interval.
+constexpr Duration kMaxWaitWithoutEvent = std::chrono::milliseconds(1);
 
 int check_result(int result, const std::string& function_name) {
   if (result < 0) throw Error(function_name + " failed: " + std::system_category().message(errno));
@@ -18,9 +23,18 @@ int check_result(int result, const std::string& function_name) {
 
 }  // namespace
 
-void Waker::open_event() {
-  if (!event_.is_open())
-    event_ = FileDescriptor(check_result(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd"));
+bool Waker::open_event() {
+  if (!event_.is_open()) event_ = FileDescriptor(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+  return event_.is_open();
+}
+
+void Waker::close_descriptors() {
+  event_ = FileDescriptor();
+  epoll_ = FileDescriptor();
+}
+
+void Waker::wait_for_producers() const {
+  while (producer_count_.load(std::memory_order_acquire) != 0) std::this_thread::yield();
 }
 
 void Waker::wake_endpoint() {
@@ -28,7 +42,8 @@ void Waker::wake_endpoint() {
   // fence orders the caller's publication before this load.
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (state_.load(std::memory_order_relaxed) == State::kNotified) return;
-  if (state_.exchange(State::kNotified) == State::kBlocked) eventfd_write(event_.get(), 1);
+  if (state_.exchange(State::kNotified) == State::kBlocked && !fork_detector_.is_inherited())
+    eventfd_write(event_.get(), 1);
 }
 
 bool Waker::clear_event() {
@@ -46,8 +61,10 @@ void Waker::rearm_descriptor() {
 
 void Waker::wait_for_event(int socket, Duration timeout) {
   if (std::exchange(has_consumed_wake_, false)) return;
-  open_event();
-  if (epoll_.is_open() || state_.exchange(State::kBlocked) != State::kNotified) {
+  const bool has_event = open_event();
+  if (!has_event) timeout = std::min(timeout, kMaxWaitWithoutEvent);
+  if (epoll_.is_open() ||
+      state_.exchange(has_event ? State::kBlocked : State::kRunning) != State::kNotified) {
     std::array<pollfd, 2> descriptors{{{event_.get(), POLLIN, 0}, {socket, POLLIN, 0}}};
     const timespec limit{timeout / std::chrono::seconds(1), (timeout % std::chrono::seconds(1)).count()};
     ppoll(descriptors.data(), descriptors.size(), timeout == Duration::max() ? nullptr : &limit, nullptr);
@@ -60,7 +77,7 @@ void Waker::wait_for_event(int socket, Duration timeout) {
 
 int Waker::get_combined_descriptor(int socket) {
   if (!epoll_.is_open()) {
-    open_event();
+    check_result(open_event() ? 0 : -1, "eventfd");
     FileDescriptor epoll(check_result(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
     for (const int descriptor : {event_.get(), socket}) {
       epoll_event interest{.events = EPOLLIN};

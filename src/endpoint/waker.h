@@ -5,6 +5,7 @@
 
 #include "crpc/types.h"
 #include "util/file_descriptor.h"
+#include "util/fork_detector.h"
 
 namespace crpc::detail {
 
@@ -13,6 +14,21 @@ class Waker {
  public:
   /// Thread-safe and async-signal-safe. Makes a system call only if the endpoint may be blocked.
   void wake_endpoint();
+  /// Runs `publish` and then wake_endpoint. What it publishes may make the endpoint's thread destroy the
+  /// endpoint, which therefore calls wait_for_producers first.
+  template <class Function>
+  void publish_and_wake(Function publish) {
+    producer_count_.fetch_add(1, std::memory_order_relaxed);
+    try {
+      publish();
+    } catch (...) {
+      producer_count_.fetch_sub(1, std::memory_order_release);
+      throw;
+    }
+    wake_endpoint();
+    producer_count_.fetch_sub(1, std::memory_order_release);
+  }
+  void wait_for_producers() const;
 
   /// Call it before each poll. Work that was published before a wake is visible afterwards.
   void prepare_poll() {
@@ -23,21 +39,24 @@ class Waker {
   /// Returns one descriptor for the socket and for wakes. From then on the endpoint counts as blocked
   /// between polls.
   int get_combined_descriptor(int socket);
+  void close_descriptors();
 
  private:
   enum class State : std::uint8_t { kRunning, kBlocked, kNotified };
 
-  /// An endpoint that never blocks needs no event descriptor.
-  void open_event();
+  /// An endpoint that never blocks needs no event descriptor. Returns false, with errno set, on failure.
+  bool open_event();
   void rearm_descriptor();
   /// Returns whether the event was set.
   bool clear_event();
 
+  const ForkDetector fork_detector_;
   FileDescriptor event_;
   FileDescriptor epoll_;
   /// prepare_poll has cleared a wake since the previous wait.
   bool has_consumed_wake_ = false;
   alignas(64) std::atomic<State> state_{State::kRunning};
+  alignas(64) std::atomic<std::uint32_t> producer_count_{0};
 };
 
 }  // namespace crpc::detail

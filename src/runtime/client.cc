@@ -42,9 +42,17 @@ Client::Client(const ClientOptions& options) : state_(std::make_unique<State>(op
 }
 
 // Callbacks that run during stop may still use this object.
-Client::~Client() { state_->threads.stop(); }
+Client::~Client() {
+  if (state_->threads.is_inherited()) {
+    state_->threads.close_inherited_descriptors();
+    detail::retain_inherited_object(state_.release());
+  } else {
+    state_->threads.stop();
+  }
+}
 
 Session Client::open_session(const Address& server, const SessionOptions& options) {
+  state_->threads.check_not_inherited();
   validate_options(options);
   // The endpoint thread opens the session later, where an exception could not reach the caller.
   if (server.port == 0 || (state_->is_ipv4_only && !server.is_ipv4())) {
@@ -53,6 +61,8 @@ Session Client::open_session(const Address& server, const SessionOptions& option
   }
   return detail::make_proxy_session(state_->assign_thread(server), server, options);
 }
+
+bool Client::is_inherited() const { return state_->threads.is_inherited(); }
 
 void Client::set_credentials(const Credentials& credentials) { state_->threads.set_credentials(credentials); }
 

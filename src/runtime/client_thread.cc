@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <new>
 
-#include "endpoint/environment.h"
+#include "endpoint/event_loop.h"
 #include "runtime/refusal_delivery.h"
+#include "util/assert.h"
+#include "util/exception_text.h"
 
 namespace crpc::detail {
 namespace {
@@ -31,7 +33,6 @@ struct ClientThread::CallRecord {
   SessionTarget* target;
   CallId id;
   TimePoint submit_time;
-  Duration timeout;
   TimePoint deadline;
   MethodId method;
   std::uint16_t inline_request_bytes;
@@ -61,7 +62,29 @@ CallId ClientThread::submit_call(SessionTarget& target, const Submission& submis
   if (is_finishing_) return refuse_call(Status::kClosed, kClientDestroyed, callback);
   Submission numbered = submission;
   numbered.id = make_call_id(CallOrigin::kEndpointThread, ++direct_call_count_);
-  return get_session(target).get_backend().submit_call(numbered, options, std::move(callback));
+  submit_to_endpoint(target, numbered, options, callback);
+  return numbered.id;
+}
+
+inline void ClientThread::submit_to_endpoint(SessionTarget& target, const Submission& submission,
+                                             const CallOptions& options, CallCallback& callback) {
+  CRPC_ASSERT(is_current());
+  try {
+    get_session(target).get_backend().submit_call(submission, options, std::move(callback));
+  } catch (...) {
+    if (!callback) throw;  // NOLINT(bugprone-use-after-move): a backend that throws may not have taken it.
+    fail_submission(callback, describe_current_exception());
+  }
+}
+
+void ClientThread::fail_submission(CallCallback& callback, std::string message) {
+  refused_call_count_.fetch_add(1, std::memory_order_relaxed);
+  const auto complete_call = [callback = std::make_shared<CallCallback>(std::move(callback)),
+                              message = std::move(message)] {
+    callback->invoke({Status::kResourceExhausted, Execution::kNotExecuted, as_bytes(message)});
+  };
+  const bool is_posted = EventLoop::get_loop(get_endpoint()).post_continuation(complete_call);
+  CRPC_ASSERT(is_posted);
 }
 
 CallId ClientThread::refuse_call(Status status, const ErrorText& error, CallCallback& callback) {
@@ -118,8 +141,7 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
                                       &target,
                                       id,
                                       submit_time,
-                                      options.timeout,
-                                      options.deadline,
+                                      compute_deadline(options, submit_time),
                                       submission.method,
                                       static_cast<std::uint16_t>(inline_request.size()),
                                       options.priority,
@@ -142,11 +164,19 @@ bool ClientThread::post_after_calls(std::function<void()> task) {
   });
 }
 
-bool ClientThread::post_session_task(SessionTarget& target, std::function<void(const Session&)> task) {
-  return post_after_calls([this, &target, task = std::move(task)] { task(get_session(target)); });
+bool ClientThread::post_session_task(SessionTarget& target, std::function<void(SessionTarget&)> task) {
+  return post_after_calls([this, &target, task = std::move(task)] { task(target); });
+}
+
+bool ClientThread::post_continuation(std::function<void()> continuation) {
+  // Unlike post_task, this also works between request_stop and the end of the loop.
+  if (is_current() && !is_finishing_ && !is_inherited())
+    return EventLoop::get_loop(get_endpoint()).post_continuation(std::move(continuation));
+  return post_task([continuation = std::move(continuation)](Endpoint&) { continuation(); });
 }
 
 void ClientThread::release_target(std::shared_ptr<SessionTarget> target) {
+  if (is_inherited()) return retain_inherited_object(new std::shared_ptr(std::move(target)));
   if (post_after_calls([target] { target->session = Session(); })) return;
   const std::lock_guard lock(retired_targets_mutex_);
   retired_targets_.push_back(std::move(target));
@@ -193,7 +223,7 @@ void ClientThread::forward_calls_until(std::uint64_t position) {
 
 void ClientThread::forward_call(CallRecord& record) {
   auto* suffix = reinterpret_cast<std::byte*>(&record + 1);
-  CallOptions options{record.timeout, record.deadline, record.priority, record.record_timing};
+  CallOptions options{Duration::max(), record.deadline, record.priority, record.record_timing};
   Buffer storage;
   if (record.has_extension) {
     CallExtension* extension = std::launder(reinterpret_cast<CallExtension*>(suffix));
@@ -209,12 +239,15 @@ void ClientThread::forward_call(CallRecord& record) {
     submission.storage = &storage;
     buffered_request_bytes_ -= storage.size();
   }
-  get_session(*record.target).get_backend().submit_call(submission, options, std::move(record.callback));
+  submit_to_endpoint(*record.target, submission, options, record.callback);
   std::destroy_at(&record);
 }
 
 const Session& ClientThread::get_session(SessionTarget& target) {
-  if (!target.session) target.session = get_endpoint().open_session(target.server, target.options);
+  if (!target.session) [[unlikely]] {
+    target.session = get_endpoint().open_session(target.server, target.options);
+    if (target.is_closed) target.session.close();
+  }
   return target.session;
 }
 

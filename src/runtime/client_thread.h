@@ -15,6 +15,7 @@ struct SessionTarget {
   Session session;  ///< Opened on first use.
   Address server;
   SessionOptions options;
+  bool is_closed = false;
 };
 
 /// An endpoint thread that takes calls from other threads through a ring. Public members are
@@ -29,8 +30,11 @@ class ClientThread final : public EndpointThread {
   CallId refuse_call(Status status, const ErrorText& error, CallCallback& callback);
 
   /// Runs `task` on the endpoint thread after every call submitted so far has reached the endpoint. It
-  /// needs no space in the ring. Returns false after request_stop.
-  bool post_session_task(SessionTarget& target, std::function<void(const Session&)> task);
+  /// needs no space in the ring. The session is empty if no call has opened it. Returns false after
+  /// request_stop.
+  bool post_session_task(SessionTarget& target, std::function<void(SessionTarget&)> task);
+  /// See SessionBackend::post_continuation.
+  bool post_continuation(std::function<void()> continuation);
   /// Frees `target` once no call in the ring and no task refers to it.
   void release_target(std::shared_ptr<SessionTarget> target);
 
@@ -42,6 +46,10 @@ class ClientThread final : public EndpointThread {
 
   CallId enqueue_call(SessionTarget& target, const Submission& submission, const CallOptions& options,
                       CallCallback& callback);
+  /// Completes the call with Status::kResourceExhausted if the endpoint throws.
+  void submit_to_endpoint(SessionTarget& target, const Submission& submission, const CallOptions& options,
+                          CallCallback& callback);
+  void fail_submission(CallCallback& callback, std::string message);
   bool post_after_calls(std::function<void()> task);
 
   void run_iteration() override;

@@ -6,7 +6,8 @@
 
 #include <system_error>
 
-#include "endpoint/environment.h"
+#include "endpoint/event_loop.h"
+#include "runtime/start_thread.h"
 
 namespace crpc::detail {
 namespace {
@@ -36,8 +37,7 @@ EndpointThread::EndpointThread(const EndpointOptions& options, Environment&& env
     : endpoint_(std::make_unique<Endpoint>(options, std::move(environment))) {}
 
 void EndpointThread::start(const std::string& name, std::optional<int> cpu) {
-  thread_ = std::jthread([self = shared_from_this()] { self->run_event_loop(); });
-  pthread_setname_np(thread_.native_handle(), name.c_str());
+  thread_ = start_thread(name, [self = shared_from_this()] { self->run_event_loop(); });
   if (!cpu) return;
   cpu_set_t cpu_set;
   CPU_ZERO(&cpu_set);
@@ -47,6 +47,10 @@ void EndpointThread::start(const std::string& name, std::optional<int> cpu) {
     throw Error(fmt::format("cpus contains {}, which is not available to this process: {}", *cpu,
                             std::generic_category().message(error)));
   }
+}
+
+void EndpointThread::close_inherited_descriptors() {
+  if (endpoint_) EventLoop::get_loop(*endpoint_).close_inherited_descriptors();
 }
 
 void EndpointThread::request_stop() {
@@ -67,6 +71,7 @@ void EndpointThread::join() {
 }
 
 bool EndpointThread::post_task(EndpointTask task) {
+  if (is_inherited()) return false;
   const std::lock_guard lock(mutex_);
   if (accepts_tasks_) endpoint_->post_task([this, task = std::move(task)] { task(*endpoint_); });
   return accepts_tasks_;
@@ -84,8 +89,11 @@ void EndpointThread::wake_endpoint() {
 
 void EndpointThread::run_event_loop() {
   current_thread = this;
-  while (is_running_) run_iteration();
-  finish_work();
+  {
+    const ThreadOwnership::Scope ownership_scope(EventLoop::get_loop(*endpoint_).get_ownership());
+    while (is_running_) run_iteration();
+    finish_work();
+  }
   destroy_endpoint();
   if (previous_orphaned_thread_.joinable()) previous_orphaned_thread_.join();
 }

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "crpc/endpoint.h"
+#include "util/fork_detector.h"
 
 namespace crpc::detail {
 
@@ -25,18 +26,22 @@ class EndpointThread : public std::enable_shared_from_this<EndpointThread> {
   /// True if the calling thread runs any event loop, and therefore must not block.
   static bool is_any_current() { return current_thread != nullptr || Endpoint::get_current() != nullptr; }
   bool is_current() const { return current_thread == this; }
+  /// If this is true, the thread does not exist and `mutex_` may be locked for ever.
+  bool is_inherited() const { return fork_detector_.is_inherited(); }
+  void close_inherited_descriptors();
 
   /// For the thread itself, or for the owner before start.
   Endpoint& get_endpoint() { return *endpoint_; }
 
-  /// Throws Error if the thread cannot be pinned to `cpu`; it then runs unpinned.
+  /// Throws Error if the thread cannot be created, or cannot be pinned to `cpu`; it then runs unpinned.
   void start(const std::string& name, std::optional<int> cpu);
   /// Ends the thread after the tasks that were posted before.
   void request_stop();
   /// Waits until the endpoint is destroyed. On the thread itself it returns at once.
   void join();
 
-  /// Returns false after request_stop. Otherwise `task` runs, in order, if the thread is ever started.
+  /// Returns false after request_stop or fork. Otherwise `task` runs, in order, if the thread is ever
+  /// started.
   bool post_task(EndpointTask task);
   virtual void add_statistics(Statistics& total) const;
 
@@ -52,6 +57,7 @@ class EndpointThread : public std::enable_shared_from_this<EndpointThread> {
 
   static inline thread_local const EndpointThread* current_thread = nullptr;
 
+  const ForkDetector fork_detector_;
   /// Guards the next three members against other threads.
   mutable std::mutex mutex_;
   std::unique_ptr<Endpoint> endpoint_;

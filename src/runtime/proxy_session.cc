@@ -6,6 +6,7 @@
 
 #include <optional>
 
+#include "endpoint/endpoint_session.h"
 #include "runtime/adaptive_spinner.h"
 #include "runtime/refusal_delivery.h"
 
@@ -35,7 +36,7 @@ class ResultWaiter {
         state_.compare_exchange_strong(expected, kBlocked)) {
       while (!is_ready()) syscall(SYS_futex, &state_, FUTEX_WAIT_PRIVATE, kBlocked, nullptr);
     }
-    return *result_;
+    return std::move(*result_);
   }
 
  private:
@@ -58,6 +59,8 @@ class ProxySession final : public SessionBackend {
   CallId submit_call(const Submission& submission, const CallOptions& options,
                      CallCallback&& callback) override {
     if (!callback) throw Error("Session::call: the callback is empty");
+    if (thread_->is_inherited()) [[unlikely]]
+      return thread_->refuse_call(Status::kClosed, kSessionInherited, callback);
     if (is_closed_.load(std::memory_order_relaxed)) {
       return thread_->refuse_call(Status::kClosed, {"the session was closed"}, callback);
     }
@@ -68,7 +71,7 @@ class ProxySession final : public SessionBackend {
     const ImmediateRefusalScope scope;
     ResultWaiter waiter;
     CallCallback callback = [&waiter](const CallResult& result) { waiter.set_result(result); };
-    if (EndpointThread::is_any_current()) {
+    if (EndpointThread::is_any_current() && !thread_->is_inherited()) {
       thread_->refuse_call(Status::kWouldDeadlock,
                            {"call_blocking was called on an endpoint thread; use a callback or co_await"},
                            callback);
@@ -79,22 +82,35 @@ class ProxySession final : public SessionBackend {
   }
 
   void cancel_call(CallId id) override {
-    thread_->post_session_task(*target_, [id](const Session& session) { session.cancel(id); });
+    thread_->post_session_task(*target_, [id](SessionTarget& target) {
+      if (target.session) target.session.cancel(id);
+    });
   }
 
   void notify_on_capacity(std::size_t request_bytes, std::function<void()> callback) override {
     // When the task runs, the calls that filled the ring have left it.
     const bool is_posted =
-        thread_->post_session_task(*target_, [request_bytes, callback](const Session& session) {
-          session.notify_on_capacity(request_bytes, callback);
+        thread_->post_session_task(*target_, [request_bytes, callback](SessionTarget& target) {
+          if (!target.session) return callback();
+          target.session.notify_on_capacity(request_bytes, callback);
         });
     if (!is_posted) callback();
   }
 
   void close_session() override {
     if (is_closed_.exchange(true)) return;
-    thread_->post_session_task(*target_, [](const Session& session) { session.close(); });
+    thread_->post_session_task(*target_, [](SessionTarget& target) {
+      target.is_closed = true;
+      if (target.session) target.session.close();
+    });
   }
+
+  bool post_continuation(std::function<void()> continuation) override {
+    return thread_->post_continuation(std::move(continuation));
+  }
+
+  bool has_own_thread() const override { return true; }
+  void run_loop_until(const std::function<bool()>& /*condition*/, Duration /*timeout*/) override {}
 
  private:
   const std::shared_ptr<ClientThread> thread_;

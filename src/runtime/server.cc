@@ -78,7 +78,14 @@ Server::Server(const ServerOptions& options) : state_(std::make_unique<State>(op
   }
 }
 
-Server::~Server() { stop(); }
+Server::~Server() {
+  if (state_->threads.is_inherited()) {
+    state_->threads.close_inherited_descriptors();
+    detail::retain_inherited_object(state_.release());
+  } else {
+    stop();
+  }
+}
 
 void Server::register_method(MethodId method, Handler handler, Dispatch dispatch) {
   if (!state_->is_in_setup)
@@ -88,12 +95,17 @@ void Server::register_method(MethodId method, Handler handler, Dispatch dispatch
         fmt::format("method {} is reserved: method ids must be below {}", method, kFirstReservedMethod));
   }
   if (!handler) throw Error(fmt::format("the handler of method {} is empty", method));
+  if (handler.is_mutable()) {
+    throw Error(fmt::format(
+        "the handler of method {} is mutable: each thread would modify its own copy of the state", method));
+  }
   if (dispatch == Dispatch::kWorkerPool) handler = state_->workers.wrap_handler(handler);
   for (const auto& thread : state_->threads.get_threads())
     thread->get_endpoint().register_method(method, handler);
 }
 
 void Server::start() {
+  state_->threads.check_not_inherited();
   const std::lock_guard lock(state_->lifecycle_mutex);
   if (!state_->is_in_setup.exchange(false)) throw Error("Server::start was called after start or stop");
   try {
@@ -106,6 +118,7 @@ void Server::start() {
 }
 
 void Server::stop() {
+  if (state_->threads.is_inherited()) return;
   const auto& threads = state_->threads.get_threads();
   if (state_->workers.is_current() ||
       std::any_of(threads.begin(), threads.end(), [](const auto& thread) { return thread->is_current(); })) {
@@ -115,7 +128,7 @@ void Server::stop() {
   state_->stop_threads();
 }
 
-bool Server::drain(Duration timeout) {
+bool Server::drain(SaturatingDuration timeout) {
   const TimePoint deadline = detail::add_saturating(std::chrono::steady_clock::now(), timeout);
   // Thread 0 is first, so that it redirects no client to a thread that is already draining.
   state_->threads.run_on_endpoints("drain", [](Endpoint& endpoint, std::size_t) { endpoint.start_drain(); });
@@ -142,6 +155,7 @@ void Server::run_on_endpoints(const std::function<void(Endpoint&, std::size_t)>&
 }
 
 bool Server::post_task(std::size_t thread_index, std::function<void(Endpoint&)> task) {
+  state_->threads.check_not_inherited();
   detail::check_option_range("thread_index", thread_index, 0, get_thread_count() - 1);
   return state_->threads.get_threads()[thread_index]->post_task(std::move(task));
 }

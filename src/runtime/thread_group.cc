@@ -48,6 +48,7 @@ void ThreadGroup::stop() {
 
 void ThreadGroup::run_on_endpoints(std::string_view function_name,
                                    const std::function<void(Endpoint&, std::size_t)>& task) {
+  check_not_inherited();
   check_blocking_allowed(fmt::format("{}::{}", owner_name_, function_name));
   if (const std::lock_guard lock(setup_mutex_); is_in_setup_) {
     for (std::size_t index = 0; index < threads_.size(); ++index)
@@ -77,6 +78,7 @@ void ThreadGroup::set_credentials(const Credentials& credentials) {
 }
 
 Statistics ThreadGroup::get_statistics() const {
+  check_not_inherited();
   Statistics total;
   for (const auto& thread : threads_) thread->add_statistics(total);
   return total;

@@ -40,6 +40,12 @@ class ThreadGroup {
   void add_thread(std::shared_ptr<EndpointThread> thread) { threads_.push_back(std::move(thread)); }
   const std::vector<std::shared_ptr<EndpointThread>>& get_threads() const { return threads_; }
 
+  bool is_inherited() const { return fork_detector_.is_inherited(); }
+  void check_not_inherited() const { fork_detector_.check_not_inherited(owner_name_); }
+  void close_inherited_descriptors() {
+    for (const auto& thread : threads_) thread->close_inherited_descriptors();
+  }
+
   /// The owner serializes start and stop.
   void start();
   void stop();
@@ -53,6 +59,7 @@ class ThreadGroup {
   std::vector<ConnectionInfo> list_connections();
 
  private:
+  const ForkDetector fork_detector_;
   const std::string owner_name_;
   const std::vector<int> cpus_;
   std::vector<std::shared_ptr<EndpointThread>> threads_;

@@ -1,12 +1,12 @@
 #include "runtime/worker_pool.h"
 
 #include <fmt/core.h>
-#include <pthread.h>
 
 #include <span>
 
 #include "crpc/endpoint.h"
 #include "runtime/adaptive_spinner.h"
+#include "runtime/start_thread.h"
 #include "util/exception_text.h"
 
 namespace crpc::detail {
@@ -37,15 +37,7 @@ class WorkerContext final : public CallContext {
   }
 
   void send_reply(const Reply& reply) override {
-    if (reply.execution == Execution::kNotExecuted) {
-      call_.refuse(as_text(reply.payload), reply.status);
-    } else if (reply.status != Status::kOk) {
-      call_.fail(as_text(reply.payload));
-    } else if (reply.storage != nullptr) {
-      call_.respond(*reply.storage);
-    } else {
-      call_.respond(reply.payload);
-    }
+    call_.send_reply(reply);
     drop_call();
   }
   void drop_call() noexcept override {
@@ -100,7 +92,7 @@ Handler WorkerPool::wrap_handler(const Handler& handler) {
 void WorkerPool::start() {
   if (handlers_.empty()) return;
   for (std::size_t index = 0; index < thread_count_; ++index) {
-    threads_.emplace_back([this, index] { run_worker(index); });
+    threads_.push_back(start_thread("crpc-worker", [this, index] { run_worker(index); }));
   }
 }
 
@@ -115,7 +107,6 @@ void WorkerPool::stop() {
   for (const std::shared_ptr<Batch>& batch : batches) {
     while (QueuedCall* queued = batch->claim_call()) refuse_after_stop(queued->call);
   }
-  for (std::thread& thread : threads_) thread.join();
   threads_.clear();
 }
 
@@ -204,7 +195,6 @@ void WorkerPool::unlock_and_wake(std::unique_lock<std::mutex>& lock) {
 
 void WorkerPool::run_worker(std::size_t worker_index) {
   current_pool = this;
-  pthread_setname_np(pthread_self(), "crpc-worker");
   std::shared_ptr<Batch> batch;
   while (QueuedCall* queued = dequeue_call(batch)) {
     run_handler(queued->handlers[worker_index], std::move(queued->call));

@@ -69,7 +69,7 @@ class WorkerPool {
   const std::size_t thread_count_;
   const std::size_t max_queued_calls_;
   std::deque<std::vector<Handler>> handlers_;
-  std::vector<std::thread> threads_;
+  std::vector<std::jthread> threads_;
 
   std::mutex mutex_;
   std::condition_variable condition_;

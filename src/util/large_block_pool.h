@@ -23,6 +23,8 @@ class LargeBlockPool {
 
   /// Returns the bytes that were in use once and are not now: cached blocks, and the tails of reused ones.
   std::size_t get_idle_bytes();
+  /// For fork handlers, so that a child never inherits the mutex in the locked state.
+  std::mutex& get_mutex() { return mutex_; }
 
  private:
   /// Precedes each recycled block.

@@ -124,9 +124,7 @@ struct FailureFrame {
   Execution execution;
   WireInteger<2> payload_bytes;
 
-  bool is_valid() const {
-    return status != Status::kOk && status <= Status::kInvalidMessage && execution < Execution::kUnknown;
-  }
+  bool is_valid() const { return status != Status::kOk && execution <= Execution::kUnknown; }
 };
 
 enum class RefusalReason : std::uint8_t {

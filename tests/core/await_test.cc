@@ -15,7 +15,7 @@ TEST_F(AwaitTest, ResultOutlivesCallbackWhenExecutorResumesLater) {
   ASSERT_TRUE(first_call.await_suspend(std::noop_coroutine()));
   simulation.run_for(1ms);
   ASSERT_THAT(run_call(kEcho, "other"), HasResponse("other"));
-  EXPECT_EQ(as_text(first_call.await_resume().response()), "first");
+  EXPECT_THAT(first_call.await_resume(), HasResponse("first"));
 }
 
 }  // namespace

@@ -32,7 +32,8 @@ TEST_F(LimitsTest, LargestMessagePassesFaultyLinkAndOneMoreByteIsRefused) {
       {.faults = {.loss = 0.01, .duplicate = 0.01, .corrupt = 0.01, .reorder = 0.01}});
   start_nodes();
   std::string payload = make_payload(16 << 20);
-  EXPECT_TRUE(as_text(run_call(kEcho, payload, {.timeout = 60s}).response()) == payload);
+  const CallResult result = run_call(kEcho, payload, {.timeout = 60s});
+  EXPECT_TRUE(as_text(result.response()) == payload);
   EXPECT_EQ(execution_count, 1U);
   payload += 'x';
   EXPECT_THAT(run_call(kEcho, payload),

@@ -64,7 +64,8 @@ class Replication : public LedgerFixture {
   std::int64_t read_balance(const ServerProcess& server) {
     std::optional<Response> response;
     EXPECT_TRUE(wait_until([&] {
-      response = decode_response({}, call_server(client, server, {}).response());
+      const crpc::CallResult result = call_server(client, server, {});
+      response = decode_response({}, result.response());
       return response.has_value();
     }));
     return response ? response->balance : -1;
@@ -149,8 +150,8 @@ TEST_F(Replication, SnapshotOfSeveralChunksTravelsInBothDirections) {
     expected_digest += compute_update_digest(account, account + 1);
   }
   const crpc::Session session = client.open_session(backup.get_address());
-  const auto status = parse_value<BackupStatus>(
-      session.call_blocking(kStatusMethod, crpc::ByteView(), {kTestTimeout}).response());
+  const crpc::CallResult result = session.call_blocking(kStatusMethod, crpc::ByteView(), {kTestTimeout});
+  const auto status = parse_value<BackupStatus>(result.response());
   ASSERT_TRUE(
       session.call_blocking(kCommitMethod, encode_records({status.primary_id}, records), {kTestTimeout})
           .is_ok());

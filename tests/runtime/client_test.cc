@@ -234,9 +234,9 @@ TEST_F(ClientTest, DestructionCompletesCallsAndSessionsRemainUsable) {
                });
   const ServerCall call = deferred_calls.take_value();
   client.reset();
-  EXPECT_THAT(results.take_values(0),
+  EXPECT_THAT(results.take_current_values(),
               ElementsAre(HasOutcome(Status::kClosed, Execution::kUnknown), IsRefusal(Status::kClosed)));
-  EXPECT_EQ(resolutions.get_count(), 1);
+  EXPECT_EQ(resolutions.take_current_values().size(), 1);
 
   EXPECT_THAT(call_text(kEcho, ""), AllOf(IsRefusal(Status::kClosed), HasErrorText("destroyed")));
   bool is_notified = false;

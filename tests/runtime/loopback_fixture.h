@@ -78,9 +78,15 @@ class Collector {
     const std::lock_guard lock(mutex_);
     return values_.size();
   }
-  /// Waits for at least `count` values and removes all of them.
+  /// Waits for `count` values and removes them. A further value fails the test.
   std::vector<Value> take_values(std::size_t count) {
     if (!wait_until([&] { return get_count() >= count; })) throw std::runtime_error("timeout in take_values");
+    const std::lock_guard lock(mutex_);
+    EXPECT_EQ(values_.size(), count) << "more values than expected, such as a second completion";
+    return std::exchange(values_, {});
+  }
+  /// Removes the values without waiting.
+  std::vector<Value> take_current_values() {
     const std::lock_guard lock(mutex_);
     return std::exchange(values_, {});
   }
@@ -110,6 +116,14 @@ class ThreadBlocker {
 
 class LoopbackTest : public ::testing::Test {
  protected:
+  /// A test takes every result that it expects, so one that remains is a second completion.
+  void TearDown() override {
+    blocker.release_thread();
+    client.reset();
+    EXPECT_THAT(results.take_current_values(), ::testing::IsEmpty());
+    EXPECT_THAT(resolutions.take_current_values(), ::testing::IsEmpty());
+  }
+
   /// Creates the server without starting it. `listen` and `credentials` have defaults.
   void create_server(ServerOptions options = {}) {
     if (options.listen.empty()) options.listen = "127.0.0.1:0";

@@ -51,7 +51,7 @@ TEST_F(OperationsTest, RollingRestartUnderLoadHasNoUnknownOutcome) {
     wait_for_progress();
   }
   callers.clear();
-  EXPECT_THAT(failures.take_values(0),
+  EXPECT_THAT(failures.take_current_values(),
               Each(::testing::Field(&CallResult::execution, Execution::kNotExecuted)));
   EXPECT_EQ(echo_count, success_count);
 }
@@ -90,7 +90,7 @@ TEST_F(OperationsTest, KeyRotationUnderLoadFailsNoCallAndRetiresTheOldKey) {
   EXPECT_TRUE(wait_until([&] { return !session.call_blocking(kPingMethod, ByteView{}).is_ok(); }));
   wait_for_progress();
   callers.clear();
-  EXPECT_THAT(failures.take_values(0), ::testing::IsEmpty());
+  EXPECT_THAT(failures.take_current_values(), ::testing::IsEmpty());
 
   EXPECT_FALSE(session.call_blocking(kEcho, ByteView{}, {.timeout = 200ms}).is_ok());
   client.emplace(ClientOptions{.credentials = key});

@@ -166,7 +166,7 @@ TEST_F(WorkerPoolTest, RunsHandlersConcurrently) {
       [&](ServerCall call) {
         ++running_count;
         EXPECT_TRUE(wait_until([&] { return running_count == 4; }));
-        call.respond(call_text(kEcho, "blocking nested call").response());
+        call.forward_result(call_text(kEcho, "blocking nested call"));
       },
       {.worker_thread_count = 4});
   for (int index = 0; index < 4; ++index) submit_text(kCustom, "");
@@ -225,6 +225,7 @@ TEST_F(WorkerPoolTest, CancelledAndExpiredCallsAreNotExecuted) {
   blocker.release_thread();
   EXPECT_THAT(resolutions.take_values(2),
               Each(::testing::Field(&CallResult::execution, Execution::kNotExecuted)));
+  EXPECT_THAT(results.take_value(), HasResponse("running"));
 }
 
 TEST_F(WorkerPoolTest, StopRefusesQueuedCallsAndFinishesRunningOnes) {

@@ -64,7 +64,7 @@ TEST_F(TaskTest, ClientDestructionResumesSpawnedTasks) {
   spawn_task(collect_result(session, kDefer, results));
   const ServerCall call = deferred_calls.take_value();
   client.reset();
-  EXPECT_THAT(results.take_values(0), ElementsAre(HasOutcome(Status::kClosed, Execution::kUnknown)));
+  EXPECT_THAT(results.take_current_values(), ElementsAre(HasOutcome(Status::kClosed, Execution::kUnknown)));
 }
 
 TEST_F(TaskTest, SyncWaitThrowsOnAnEndpointThread) {

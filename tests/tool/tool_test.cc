@@ -155,7 +155,7 @@ TEST_F(ToolTest, PrintsStatisticsAndConnectionsOfAllThreads) {
   create_server({.thread_count = 3});
   start_and_connect();
   submit_text(kDefer, "");
-  const ServerCall call = deferred_calls.take_value();
+  ServerCall call = deferred_calls.take_value();
   EXPECT_THAT(run_on_server("stats", "").output,
               AllOf(HasSubstr("\ncrpc_deferred_calls 1\n"), HasSubstr("le=\"+Inf\"")));
   EXPECT_EQ(run_on_server("stats", "--json").parse_json()["metrics"]["crpc_deferred_calls"], 1);
@@ -164,6 +164,8 @@ TEST_F(ToolTest, PrintsStatisticsAndConnectionsOfAllThreads) {
   EXPECT_EQ(report.at("is_truncated"), false);
   // The deferred call and the tool's own call sort first.
   for (const int index : {0, 1}) EXPECT_EQ(report.at("connections").at(index).at("limited_by"), "handler");
+  call.respond(ByteView{});
+  EXPECT_THAT(results.take_value(), HasResponse(""));
 }
 
 }  // namespace

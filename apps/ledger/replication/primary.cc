@@ -71,7 +71,8 @@ void Primary::check_backup() try {
 }
 
 void Primary::synchronize_replicas() {
-  const auto backup = parse_value<BackupStatus>(call_backup(kStatusMethod, {}).get_view());
+  const crpc::Buffer status = call_backup(kStatusMethod, {});
+  const auto backup = parse_value<BackupStatus>(status.get_view());
   if (backup.account_count != table_.get_account_count()) {
     throw crpc::Error(
         fmt::format("it has --accounts {}; expected {}", backup.account_count, table_.get_account_count()));

@@ -20,12 +20,20 @@ struct Submission {
 class SessionBackend {
  public:
   virtual ~SessionBackend() = default;
+  /// Once another thread can run `callback`, the arguments and this object may be destroyed.
   virtual CallId submit_call(const Submission& submission, const CallOptions& options,
                              CallCallback&& callback) = 0;
   virtual CallResult call_blocking(const Submission& submission, const CallOptions& options) = 0;
   virtual void cancel_call(CallId id) = 0;
   virtual void notify_on_capacity(std::size_t request_bytes, std::function<void()> callback) = 0;
   virtual void close_session() = 0;
+  /// Runs `continuation` on the endpoint's thread, in a later poll or when the endpoint is destroyed.
+  /// Returns false, and discards it, if that destruction has begun.
+  virtual bool post_continuation(std::function<void()> continuation) = 0;
+  /// True if the event loop runs concurrently with a blocking caller, as that of a Client does.
+  virtual bool has_own_thread() const = 0;
+  /// Runs the event loop until `condition` holds or `timeout` passes. Requires !has_own_thread().
+  virtual void run_loop_until(const std::function<bool()>& condition, Duration timeout) = 0;
 };
 
 }  // namespace crpc::detail

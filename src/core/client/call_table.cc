@@ -68,8 +68,7 @@ const Call& CallTable::create_call(ClientSession& session, CallId id, const Subm
   }
   call.submit_time =
       submission.submit_time != TimePoint{} ? submission.submit_time : context_.clock->get_recent_time();
-  const Duration timeout = std::max(options.timeout, Duration::zero());
-  call.deadline = std::clamp(options.deadline, call.submit_time, add_saturating(call.submit_time, timeout));
+  call.deadline = compute_deadline(options, call.submit_time);
   deadlines_.insert_call(call);
 
   ++session.reference_count;

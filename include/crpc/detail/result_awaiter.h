@@ -1,0 +1,48 @@
+#pragma once
+
+#include <atomic>
+#include <coroutine>
+#include <memory>
+#include <optional>
+
+#include "crpc/call_callback.h"
+
+namespace crpc::detail {
+
+class SessionBackend;
+
+/// The part of an awaitable that receives a CallResult and resumes the coroutine. It may be destroyed
+/// while it waits, though not concurrently with the resumption.
+class ResultAwaiter {
+ public:
+  ResultAwaiter() = default;
+  ResultAwaiter(const ResultAwaiter&) = delete;
+  ResultAwaiter& operator=(const ResultAwaiter&) = delete;
+  ~ResultAwaiter() {
+    if (link_ != nullptr) link_->store(nullptr, std::memory_order_release);
+  }
+
+  bool await_ready() const noexcept { return false; }
+
+ protected:
+  /// Passes a callback to `start`. Returns false if it ran inside `start`. Otherwise it resumes
+  /// `coroutine`, which on another thread may destroy this object before this function returns.
+  template <class Function>
+  bool start_operation(std::coroutine_handle<> coroutine, Function start);
+  /// Resumes the coroutine in a later poll. Returns false if `backend` has no event loop any more.
+  bool resume_later(SessionBackend& backend);
+  CallResult take_result() { return std::move(*result_); }
+
+ private:
+  /// Points to the awaiter until that is destroyed. The pending callback owns it.
+  using Link = std::atomic<ResultAwaiter*>;
+
+  /// Frees `link`, and returns its awaiter or null.
+  static ResultAwaiter* consume_link(Link* link);
+
+  Link* link_ = nullptr;
+  std::coroutine_handle<> coroutine_;
+  std::optional<CallResult> result_;
+};
+
+}  // namespace crpc::detail

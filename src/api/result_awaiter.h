@@ -1,0 +1,49 @@
+#pragma once
+
+#include "crpc/detail/result_awaiter.h"
+#include "crpc/detail/session_backend.h"
+
+namespace crpc::detail {
+
+/// The link of the awaiter whose start_operation is running on this thread, until its callback runs there.
+inline constinit thread_local const void* starting_link = nullptr;
+
+template <class Function>
+bool ResultAwaiter::start_operation(std::coroutine_handle<> coroutine, Function start) {
+  if (link_ != nullptr) throw Error("two coroutines await the same awaitable");
+  coroutine_ = coroutine;
+  Link* const link = link_ = new Link(this);
+  const void* const outer_link = std::exchange(starting_link, link);
+  try {
+    start([link](const CallResult& result) {
+      const bool is_synchronous = starting_link == link;
+      if (is_synchronous) starting_link = nullptr;
+      if (ResultAwaiter* awaiter = consume_link(link)) {
+        awaiter->result_.emplace(result);
+        if (!is_synchronous) awaiter->coroutine_.resume();
+      }
+    });
+  } catch (...) {
+    if (std::exchange(starting_link, outer_link) != nullptr) consume_link(link);
+    throw;
+  }
+  return std::exchange(starting_link, outer_link) != nullptr;
+}
+
+inline ResultAwaiter* ResultAwaiter::consume_link(Link* link) {
+  ResultAwaiter* const awaiter = link->load(std::memory_order_acquire);
+  if (awaiter != nullptr) awaiter->link_ = nullptr;
+  delete link;
+  return awaiter;
+}
+
+inline bool ResultAwaiter::resume_later(SessionBackend& backend) {
+  Link* const link = link_ = new Link(this);
+  const bool is_posted = backend.post_continuation([link] {
+    if (const ResultAwaiter* awaiter = consume_link(link)) awaiter->coroutine_.resume();
+  });
+  if (!is_posted) consume_link(link);
+  return is_posted;
+}
+
+}  // namespace crpc::detail
