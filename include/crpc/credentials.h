@@ -8,9 +8,16 @@
 
 namespace crpc {
 
-/// A 256-bit secret shared by the endpoints of a cluster.
+/// Throws Error unless `name` has 1 to 63 ASCII letters, digits and characters of "._-:/@". The message does
+/// not contain `name`, which could be a misplaced key.
+void validate_key_name(std::string_view name);
+
+/// A 256-bit secret shared by a server and some of its clients.
 struct ClusterKey {
   std::array<std::byte, 32> bytes{};
+  /// On a server, the identity of the callers that use this key; see ServerCall::get_identity. It is
+  /// optional and case-sensitive, several keys may share it, and it is never transmitted.
+  std::string name{};
 
   static ClusterKey generate();
   /// Parses 64 hexadecimal digits. Throws Error, whose message never contains key material.
@@ -24,11 +31,15 @@ struct ClusterKey {
 class Credentials {
  public:
   Credentials() = default;
-  Credentials(const ClusterKey& key) : keys_{key} {}  // NOLINT(google-explicit-constructor)
-  /// New outgoing connections use the first key. Every key is accepted.
-  explicit Credentials(std::vector<ClusterKey> keys) : keys_(std::move(keys)) {}
+  Credentials(const ClusterKey& key) { add_key(key); }  // NOLINT(google-explicit-constructor)
+  /// New outgoing connections use the first key. Every key is accepted. Throws Error if a name is invalid or
+  /// a key is listed under two names.
+  explicit Credentials(const std::vector<ClusterKey>& keys) {
+    for (const ClusterKey& key : keys) add_key(key);
+  }
 
-  /// Reads a key file: one key of 64 hexadecimal digits per line. Throws Error.
+  /// Reads a key file. A line has a key of 64 hexadecimal digits and an optional name. `#` at the start of a
+  /// line or after whitespace starts a comment. Throws Error.
   static Credentials load_file(const std::string& path);
 
   /// No authentication and no encryption; datagrams carry a CRC32C.
@@ -42,6 +53,8 @@ class Credentials {
   const std::vector<ClusterKey>& get_keys() const { return keys_; }
 
  private:
+  void add_key(const ClusterKey& key);
+
   std::vector<ClusterKey> keys_;
   bool is_insecure_ = false;
 };

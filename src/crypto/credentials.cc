@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 #include <cerrno>
 #include <charconv>
 #include <cstdio>
@@ -22,6 +24,9 @@ namespace {
 constexpr std::size_t kKeyDigits = 2 * sizeof(ClusterKey::bytes);
 constexpr std::size_t kMaxKeyFileBytes = 65536;
 constexpr mode_t kKeyFileMode = 0600;
+/// Less than kKeyDigits, so that a second key on a line cannot become a name and appear in metrics.
+constexpr std::size_t kMaxNameBytes = 63;
+constexpr std::string_view kWhitespace = " \t\r\n";
 
 [[noreturn]] void throw_file_error(std::string_view action, const std::string& path, int error_number) {
   throw Error(fmt::format("cannot {} key file '{}': {}", action, path,
@@ -29,13 +34,13 @@ constexpr mode_t kKeyFileMode = 0600;
 }
 
 std::string_view trim_whitespace(std::string_view text) {
-  constexpr std::string_view kWhitespace = " \t\r\n";
   const std::size_t first = text.find_first_not_of(kWhitespace);
   if (first == std::string_view::npos) return {};
   return text.substr(first, text.find_last_not_of(kWhitespace) - first + 1);
 }
 
-/// Returns the text of a key file without its byte order mark. `path` may name a pipe, which has no size.
+/// Returns the text of a key file with LF line endings and without its byte order mark. `path` may name a
+/// pipe, which has no size.
 std::string read_key_file(const std::string& path) {
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), "re"), std::fclose);
   if (!file) throw_file_error("open", path, errno);
@@ -50,10 +55,35 @@ std::string read_key_file(const std::string& path) {
   }
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());
+  boost::replace_all(text, "\r\n", "\n");
+  std::replace(text.begin(), text.end(), '\r', '\n');
   return text;
 }
 
+/// A `#` inside a word starts no comment: "team#1" and "team#2" must not both become "team".
+std::string_view remove_comment(std::string_view line) {
+  return line.substr(0, line.starts_with('#') ? 0 : std::min(line.find(" #"), line.find("\t#")));
+}
+
+ClusterKey parse_key_line(std::string_view line) {
+  const std::size_t key_end = line.find_first_of(kWhitespace, line.find_first_not_of(kWhitespace));
+  ClusterKey key = ClusterKey::parse_hex(line.substr(0, key_end));
+  if (key_end != std::string_view::npos) key.name = trim_whitespace(line.substr(key_end));
+  return key;
+}
+
 }  // namespace
+
+void validate_key_name(std::string_view name) {
+  if (name.empty() || name.size() > kMaxNameBytes)
+    throw Error(fmt::format("the key name has {} bytes; expected 1 to {}", name.size(), kMaxNameBytes));
+  const std::size_t invalid_index =
+      name.find_first_not_of("abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-:/@");
+  if (invalid_index != std::string_view::npos) {
+    throw Error(fmt::format("character {} of the key name is not an ASCII letter, a digit or one of ._-:/@",
+                            invalid_index + 1));
+  }
+}
 
 ClusterKey ClusterKey::generate() {
   ClusterKey key;
@@ -83,7 +113,8 @@ ClusterKey ClusterKey::parse_hex(std::string_view text) {
 }
 
 void ClusterKey::save_file(const std::string& path) const {
-  const std::string line = fmt::format("{:02x}\n", fmt::join(bytes, ""));
+  if (!name.empty()) validate_key_name(name);
+  const std::string line = fmt::format("{:02x}{}{}\n", fmt::join(bytes, ""), name.empty() ? "" : " ", name);
   const detail::FileDescriptor file(
       open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, kKeyFileMode));
   if (!file.is_open()) throw_file_error("create", path, errno);
@@ -96,23 +127,33 @@ void ClusterKey::save_file(const std::string& path) const {
   }
 }
 
+void Credentials::add_key(const ClusterKey& key) {
+  if (!key.name.empty()) validate_key_name(key.name);
+  for (const ClusterKey& other : keys_) {
+    if (other.bytes == key.bytes && other.name != key.name)
+      throw Error(fmt::format("one key is listed under two names, '{}' and '{}'", other.name, key.name));
+  }
+  keys_.push_back(key);
+}
+
 Credentials Credentials::load_file(const std::string& path) {
   std::istringstream lines(read_key_file(path));
-  std::vector<ClusterKey> keys;
+  Credentials credentials;
   std::string line;
   for (std::size_t line_number = 1; std::getline(lines, line); ++line_number) {
-    if (trim_whitespace(line).empty()) continue;
+    const std::string_view content = remove_comment(line);
+    if (trim_whitespace(content).empty()) continue;
     try {
-      keys.push_back(ClusterKey::parse_hex(line));
+      credentials.add_key(parse_key_line(content));
     } catch (const Error& error) {
       throw Error(fmt::format("key file '{}', line {}: {}", path, line_number, error.what()));
     }
   }
-  if (keys.empty()) {
+  if (credentials.keys_.empty()) {
     throw Error(fmt::format("key file '{}' contains no key; expected {} hexadecimal digits per line", path,
                             kKeyDigits));
   }
-  return Credentials(std::move(keys));
+  return credentials;
 }
 
 }  // namespace crpc

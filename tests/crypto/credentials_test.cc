@@ -37,6 +37,13 @@ class KeyFileTest : public ::testing::Test {
     return keys;
   }
 
+  std::vector<std::string> load_names() const {
+    const Credentials credentials = Credentials::load_file(path_);
+    std::vector<std::string> names;
+    for (const ClusterKey& key : credentials.get_keys()) names.push_back(key.name);
+    return names;
+  }
+
   /// Compares the whole message, which also shows that it contains no key material. "{}" is the path.
   void expect_load_error(std::string_view expected) const {
     EXPECT_THAT([&] { load_keys(); },
@@ -83,6 +90,46 @@ TEST_F(KeyFileTest, IgnoresLineEndingsWhitespaceAndAByteOrderMark) {
   }
 }
 
+TEST_F(KeyFileTest, ReadsNamesAndSkipsComments) {
+  for (const char* layout :
+       {"{} Gateway-1\n{}", "# keys\r\n{}\tGateway-1\t# new\r\n  # old\r\n{} # no name\r\n",
+        "\xEF\xBB\xBF# keys\r{}   Gateway-1 #1\r{} \r"}) {
+    write_file(fmt::format(fmt::runtime(layout), kFirstKey, kSecondKey));
+    EXPECT_THAT(load_keys(), ElementsAre(kFirstKey, kSecondKey)) << layout;
+    EXPECT_THAT(load_names(), ElementsAre("Gateway-1", "")) << layout;
+  }
+  write_file("#" + kFirstKey + " revoked\n" + kSecondKey);
+  EXPECT_THAT(load_keys(), ElementsAre(kSecondKey));
+}
+
+TEST_F(KeyFileTest, SavesOnlyAValidName) {
+  ClusterKey key = ClusterKey::generate();
+  key.name = "two words";
+  EXPECT_THROW(key.save_file(path_), Error);
+  EXPECT_THROW(Credentials{key}, Error);
+  key.name = "spiffe://example.org/gateway";
+  key.save_file(path_);
+  EXPECT_THAT(load_names(), ElementsAre(key.name));
+}
+
+TEST_F(KeyFileTest, RejectsAnAmbiguousNameWithoutPrintingIt) {
+  write_file(kFirstKey + " " + kSecondKey);
+  expect_load_error("key file '{}', line 1: the key name has 64 bytes; expected 1 to 63");
+  for (const char* name : {"team#1", "team 1", "team,1", "team\xC3\xA9"}) {
+    write_file(kFirstKey + " " + name);
+    expect_load_error(
+        "key file '{}', line 1: character 5 of the key name is not an ASCII letter, a digit or one of "
+        "._-:/@");
+  }
+}
+
+TEST_F(KeyFileTest, AllowsTwoKeysPerNameButOneNamePerKey) {
+  write_file(kFirstKey + " gateway\n" + kSecondKey + " gateway");
+  EXPECT_THAT(load_names(), ElementsAre("gateway", "gateway"));
+  write_file(kFirstKey + " gateway\n" + kFirstKey + " analytics");
+  expect_load_error("key file '{}', line 2: one key is listed under two names, 'gateway' and 'analytics'");
+}
+
 TEST_F(KeyFileTest, IgnoresLetterCase) {
   write_file(fmt::format("{:02X}", fmt::join(make_sequence<32>(0xe0), "")));
   EXPECT_THAT(load_keys(), ElementsAre(kSecondKey));
@@ -91,12 +138,14 @@ TEST_F(KeyFileTest, IgnoresLetterCase) {
 TEST_F(KeyFileTest, NamesTheLineOfAKeyWithTheWrongLength) {
   write_file(kFirstKey + "\n\n" + kSecondKey.substr(1));
   expect_load_error("key file '{}', line 3: the cluster key has 63 hexadecimal digits; expected 64");
+  write_file(kFirstKey.substr(0, 10) + " " + kFirstKey.substr(10));
+  expect_load_error("key file '{}', line 1: the cluster key has 10 hexadecimal digits; expected 64");
   write_file(kFirstKey + kSecondKey);
   expect_load_error("key file '{}', line 1: the cluster key has 128 hexadecimal digits; expected 64");
 }
 
 TEST_F(KeyFileTest, NamesTheColumnOfAnInvalidCharacter) {
-  for (const char character : {'g', ' ', '-', '\0', '\xff'}) {
+  for (const char character : {'g', '#', '-', '\0', '\xff'}) {
     write_file("  " + kFirstKey.substr(0, 10) + character + kFirstKey.substr(11));
     expect_load_error(
         "key file '{}', line 1: the cluster key has a character that is not a hexadecimal digit at column "

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "crpc/method_id.h"
 #include "runtime/loopback_fixture.h"
 
 namespace crpc::test {
@@ -66,6 +67,27 @@ TEST_F(ToolTest, KeygenCreatesAPrivateFileAndNeverOverwrites) {
   const std::string content = read_file("new.key");
   EXPECT_EQ(run_tool("keygen new.key").exit_code, 2);
   EXPECT_EQ(read_file("new.key"), content);
+}
+
+TEST_F(ToolTest, KeygenWritesTheName) {
+  EXPECT_EQ(run_tool("keygen new.key --name 'two words'").exit_code, 2);
+  EXPECT_EQ(run_tool("keygen new.key --name gateway").exit_code, 0);
+  EXPECT_EQ(Credentials::load_file(directory / "new.key").get_keys().at(0).name, "gateway");
+}
+
+TEST_F(ToolTest, PrintsTheVersion) {
+  const ToolResult result = run_tool("--version");
+  EXPECT_EQ(result.exit_code, 0);
+  EXPECT_THAT(result.output, ::testing::MatchesRegex("crpc [0-9]+\\.[0-9]+\\.[0-9]+\n"));
+}
+
+TEST_F(ToolTest, CallsAMethodByName) {
+  create_server();
+  server->register_method(derive_method_id("bank.Shard/Debit"),
+                          [](ServerCall call) { call.respond(as_bytes("debited")); });
+  start_and_connect();
+  EXPECT_THAT(run_on_server("call", "bank.Shard/Debit").output, HasSubstr("debited"));
+  EXPECT_THAT(run_on_server("call", "/bank.Shard/Debit").output, HasSubstr("debited"));
 }
 
 TEST_F(ToolTest, InvalidInputIsNamedAndSendsNoCall) {

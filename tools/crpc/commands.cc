@@ -230,7 +230,9 @@ ExitCode run_stats(const Arguments& arguments) {
 }
 
 ExitCode run_keygen(const Arguments& arguments) {
-  crpc::ClusterKey::generate().save_file(arguments.key_path);
+  crpc::ClusterKey key = crpc::ClusterKey::generate();
+  key.name = arguments.key_name;
+  key.save_file(arguments.key_path);
   if (arguments.prints_json) {
     print_json({{"status", "ok"}, {"key_file", arguments.key_path}});
   } else {

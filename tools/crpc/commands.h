@@ -12,6 +12,7 @@ enum ExitCode : int { kSuccess = 0, kCallFailed = 1, kInvalidInput = 2, kOutcome
 struct Arguments {
   std::string server;
   std::string key_path;
+  std::string key_name;
   bool is_insecure = false;
   bool prints_json = false;
   std::uint32_t timeout_ms = 1000;

@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "commands.h"
+#include "crpc/method_id.h"
 #include "output.h"
 
 namespace crpc_tool {
@@ -23,13 +24,16 @@ Exit codes:
 
 /// Unlike the conversion of CLI11, this reads "010" as 10, not as octal.
 crpc::MethodId parse_method_id(std::string_view text) {
+  if (text.find('/') != std::string_view::npos)
+    return crpc::derive_method_id(text.substr(text.starts_with('/') ? 1 : 0));
   const bool is_hexadecimal = text.starts_with("0x") || text.starts_with("0X");
   const char* end = text.data() + text.size();
   crpc::MethodId method = 0;
   const auto parsed =
       std::from_chars(text.data() + (is_hexadecimal ? 2 : 0), end, method, is_hexadecimal ? 16 : 10);
   if (parsed.ec != std::errc{} || parsed.ptr != end) {
-    throw crpc::Error(fmt::format("method is {}, but must be a number from 0 to 65535", text));
+    throw crpc::Error(
+        fmt::format("method is {}, but must be a number from 0 to 65535 or package.Service/Method", text));
   }
   return method;
 }
@@ -68,7 +72,7 @@ void add_call_options(CLI::App& command, Arguments& arguments) {
   command
       .add_option_function<std::string>(
           "method", [&arguments](const std::string& text) { arguments.method = parse_method_id(text); },
-          "Method id, 0 to 65535: decimal, or hexadecimal after 0x")
+          "Method id, 0 to 65535: decimal, or hexadecimal after 0x; or package.Service/Method")
       ->type_name("ID")
       ->required();
   auto* text = command.add_option("--text", arguments.request_text,
@@ -89,6 +93,7 @@ void add_call_options(CLI::App& command, Arguments& arguments) {
 int run_command(int argc, char** argv, Arguments& arguments) {
   CLI::App app("Calls and inspects crpc servers, and creates cluster keys.", "crpc");
   app.footer(kHelpFooter)->require_subcommand(0, 1);
+  app.set_version_flag("--version", "crpc " CRPC_VERSION);
   CLI::App* ping =
       add_client_command(app, "ping", "Check that a server answers, and measure the latency", arguments);
   add_ping_options(*ping, arguments);
@@ -99,6 +104,7 @@ int run_command(int argc, char** argv, Arguments& arguments) {
   stats->add_flag("--connections", arguments.lists_connections, "List the connections and what limits each");
   CLI::App* keygen = add_command(app, "keygen", "Create a key file with mode 0600", arguments);
   keygen->add_option("file", arguments.key_path, "The file to create; it must not exist")->required();
+  keygen->add_option("--name", arguments.key_name, "The identity of the key's holders");
 
   try {
     app.parse(argc, argv);
