@@ -89,6 +89,7 @@ class LatencyHistogram {
   X(datagrams_stale, counter, "Datagrams dropped as duplicates or because their connection is unknown")   \
   X(kernel_receive_drops, counter, "Receive buffer overflows reported by the kernel")                     \
   X(send_errors, counter, "Datagrams that the kernel refused to send")                                    \
+  X(gso_fallbacks, counter, "Times that segmentation offload was turned off for a path")                  \
   X(injected_drops, counter, "Datagrams dropped by fault injection")                                      \
   X(calls_submitted, counter, "Calls submitted by the application")                                       \
   X(calls_succeeded, counter, "Calls completed with a response")                                          \

@@ -32,6 +32,8 @@ struct HardwareOptions {
   /// Virtual time added for each received batch, that is, datagrams that were sent and arrive together.
   Duration cpu_per_batch{};
   Duration cpu_per_datagram{};
+  /// The MTU of the node's routes, at which path MTU discovery starts.
+  std::uint32_t mtu = 1500;
 };
 
 struct NodeOptions {

@@ -157,6 +157,7 @@ bool EventLoop::poll_once() {
   TimePoint now = context_.clock->get_time();
   const TimePoint start_time = now;
   has_work |= receive_datagrams(now);
+  transport_->take_path_errors();
   if (tasks_.get_next_deadline() <= now) {
     if (server_) server_->end_reply();
     context_.writer.flush_trains();

@@ -4,8 +4,11 @@
 
 namespace crpc::detail {
 namespace {
+
 constexpr std::size_t kMaxBatchesPerRead = 32;
-}
+constexpr std::uint16_t kFirstEphemeralPort = 32768;
+
+}  // namespace
 
 class VirtualThread::SocketTransport final : public Transport {
  public:
@@ -16,7 +19,9 @@ class VirtualThread::SocketTransport final : public Transport {
     return thread_.receive_batches();
   }
   Address get_local_address() const override { return thread_.address_; }
-  int get_file_descriptor() const override { return -1; }
+  std::uint32_t read_route_mtu(const Address& /*destination*/) override { return thread_.node_.hardware.mtu; }
+  std::uint16_t open_source_port() override { return thread_.open_source_port(); }
+  void close_source_port(std::uint16_t port) override { thread_.close_source_port(port); }
   std::size_t get_receive_capacity() const override { return thread_.node_.hardware.receive_queue_bytes; }
 
  private:
@@ -44,8 +49,23 @@ void VirtualThread::terminate(bool mute) {
   is_muted_ = is_muted_ || mute;
   if (std::exchange(is_terminated_, true)) return;
   network_.unbind_socket(address_);
+  while (!source_ports_.empty()) close_source_port(*source_ports_.begin());
   for (VirtualBatch* batch : std::exchange(receive_queue_, {})) network_.release_batch(*batch);
   set_due_time(TimePoint::max());
+}
+
+std::uint16_t VirtualThread::open_source_port() {
+  const auto port = static_cast<std::uint16_t>(kFirstEphemeralPort | node_.opened_port_count++);
+  if (is_terminated_ || !node_.ephemeral_ports.insert(port).second) return 0;
+  source_ports_.insert(port);
+  network_.bind_socket({.ip = address_.ip, .port = port}, *this);
+  return port;
+}
+
+void VirtualThread::close_source_port(std::uint16_t port) {
+  if (source_ports_.erase(port) == 0) return;
+  node_.ephemeral_ports.erase(port);
+  network_.unbind_socket({.ip = address_.ip, .port = port});
 }
 
 TimePoint VirtualThread::compute_due_time() const {
@@ -104,7 +124,9 @@ std::span<const ReceivedBatch> VirtualThread::receive_batches() {
     VirtualBatch& batch = *batch_storage_.emplace_back(receive_queue_.front());
     receive_queue_.pop_front();
     queued_bytes_ -= batch.bytes.size();
-    batch_.push_back({batch.source, batch.bytes, batch.segment_size, batch.arrival_time});
+    const LocalAddress destination{.port = batch.destination.port == address_.port ? std::uint16_t{0}
+                                                                                   : batch.destination.port};
+    batch_.push_back({batch.source, batch.bytes, batch.segment_size, batch.arrival_time, destination});
     const auto datagram_count = static_cast<Duration::rep>(network_.record_reception(batch));
     busy_until_ =
         get_cpu_time() + node_.hardware.cpu_per_batch + node_.hardware.cpu_per_datagram * datagram_count;
@@ -121,7 +143,11 @@ void VirtualThread::send_batches(std::span<const OutgoingBatch> batches) {
     is_dropping_replies_ = true;
   }
   if (is_dropping_replies_) return;
-  for (const OutgoingBatch& batch : batches) network_.send_batch(address_, batch, get_cpu_time(), is_muted_);
+  for (const OutgoingBatch& batch : batches) {
+    const std::uint16_t port = batch.source.port;
+    network_.send_batch({.ip = address_.ip, .port = port != 0 ? port : address_.port}, batch, get_cpu_time(),
+                        is_muted_);
+  }
 }
 
 }  // namespace crpc::detail

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "crpc/testing.h"
@@ -16,6 +17,8 @@ struct NodeState {
   Duration clock_offset{};
   bool is_paused = false;
   std::size_t replies_to_drop = 0;
+  std::size_t opened_port_count = 0;
+  std::set<std::uint16_t> ephemeral_ports;
 };
 
 /// One endpoint with its virtual socket, clock and CPU.
@@ -45,6 +48,8 @@ class VirtualThread final : public Scheduler::Actor, public VirtualSocket, publi
   TimePoint get_cpu_time() const { return std::max(scheduler_.get_time(), busy_until_); }
   TimePoint compute_due_time() const;
   void wait_until(TimePoint local_time);
+  std::uint16_t open_source_port();
+  void close_source_port(std::uint16_t port);
   std::span<const ReceivedBatch> receive_batches();
   void send_batches(std::span<const OutgoingBatch> batches);
 
@@ -52,6 +57,7 @@ class VirtualThread final : public Scheduler::Actor, public VirtualSocket, publi
   Scheduler& scheduler_;
   NodeState& node_;
   Address address_;
+  std::set<std::uint16_t> source_ports_;
   bool is_terminated_ = false;
   bool is_muted_ = false;
   bool is_blocked_ = false;

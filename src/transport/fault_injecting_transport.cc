@@ -47,11 +47,11 @@ void FaultInjectingTransport::apply_faults(const ReceivedBatch& batch) {
       if (decision.drop) {
         ++statistics_.injected_drops;
       } else {
-        delay_datagram(batch.source, datagram, batch.arrival_time + decision.delay, decision.corrupt);
+        delay_datagram(batch, datagram, batch.arrival_time + decision.delay, decision.corrupt);
       }
     }
     if (decision.duplicate) {
-      delay_datagram(batch.source, datagram, batch.arrival_time + decision.duplicate_delay,
+      delay_datagram(batch, datagram, batch.arrival_time + decision.duplicate_delay,
                      /*corrupt=*/false);
     }
   }
@@ -64,14 +64,14 @@ void FaultInjectingTransport::forward_range(const ReceivedBatch& batch, std::siz
   batches_.emplace_back(batch).bytes = batch.bytes.subspan(begin_offset, end_offset - begin_offset);
 }
 
-void FaultInjectingTransport::delay_datagram(const Address& source, ByteView datagram, TimePoint release_time,
-                                             bool corrupt) {
+void FaultInjectingTransport::delay_datagram(const ReceivedBatch& batch, ByteView datagram,
+                                             TimePoint release_time, bool corrupt) {
   const std::size_t charged_bytes = datagram.size() + kDelayedOverheadBytes;
   if (delayed_bytes_ + charged_bytes > kMaxDelayedBytes) {
     ++statistics_.injected_drops;
     return;
   }
-  DelayedDatagram copy{source, {datagram.begin(), datagram.end()}};
+  DelayedDatagram copy{batch.source, batch.destination, {datagram.begin(), datagram.end()}};
   if (corrupt) model_.corrupt_datagram(copy.bytes);
   delayed_.emplace_hint(delayed_.end(), release_time, std::move(copy));
   delayed_bytes_ += charged_bytes;
@@ -81,7 +81,7 @@ void FaultInjectingTransport::release_datagrams(TimePoint now) {
   while (!delayed_.empty() && delayed_.begin()->first <= now && released_.size() < kMaxReleasedPerRead) {
     auto& [release_time, datagram] = *delayed_.begin();
     const ByteView bytes = released_.emplace_back(std::move(datagram.bytes));
-    batches_.push_back({datagram.source, bytes, bytes.size(), release_time});
+    batches_.push_back({datagram.source, bytes, bytes.size(), release_time, datagram.destination});
     delayed_bytes_ -= bytes.size() + kDelayedOverheadBytes;
     delayed_.erase(delayed_.begin());
   }

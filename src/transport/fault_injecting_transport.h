@@ -26,6 +26,14 @@ class FaultInjectingTransport final : public Transport {
   TimePoint get_next_deadline() const override;
 
   void send_batches(std::span<const OutgoingBatch> batches) override { inner_->send_batches(batches); }
+  std::uint32_t read_route_mtu(const Address& destination) override {
+    return inner_->read_route_mtu(destination);
+  }
+  std::uint16_t open_source_port() override { return inner_->open_source_port(); }
+  void close_source_port(std::uint16_t port) override { inner_->close_source_port(port); }
+  std::vector<PathError> take_path_errors() override { return inner_->take_path_errors(); }
+  int get_source_port_descriptor() const override { return inner_->get_source_port_descriptor(); }
+  void close_inherited_descriptors() override { inner_->close_inherited_descriptors(); }
   Address get_local_address() const override { return inner_->get_local_address(); }
   void validate_destination(const Address& destination) const override {
     inner_->validate_destination(destination);
@@ -36,12 +44,13 @@ class FaultInjectingTransport final : public Transport {
  private:
   struct DelayedDatagram {
     Address source;
+    LocalAddress destination;
     std::vector<std::byte> bytes;
   };
 
   void apply_faults(const ReceivedBatch& batch);
   void forward_range(const ReceivedBatch& batch, std::size_t begin_offset, std::size_t end_offset);
-  void delay_datagram(const Address& source, ByteView datagram, TimePoint release_time, bool corrupt);
+  void delay_datagram(const ReceivedBatch& batch, ByteView datagram, TimePoint release_time, bool corrupt);
   void release_datagrams(TimePoint now);
 
   std::unique_ptr<Transport> inner_;

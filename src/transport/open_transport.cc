@@ -7,8 +7,9 @@
 
 namespace crpc::detail {
 
-std::unique_ptr<Transport> open_transport(const EndpointOptions& options, Statistics& statistics) {
-  auto transport = std::make_unique<UdpTransport>(options, statistics);
+std::unique_ptr<Transport> open_transport(const EndpointOptions& options, Statistics& statistics,
+                                          SocketGroup* group) {
+  auto transport = std::make_unique<UdpTransport>(options, statistics, SocketApi::get_default(), group);
   if (!options.faults.is_enabled()) return transport;
   return std::make_unique<FaultInjectingTransport>(std::move(transport), options.faults, statistics);
 }

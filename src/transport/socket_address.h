@@ -31,11 +31,17 @@ inline socklen_t encode_socket_address(const Address& address, SocketAddress& ou
   return sizeof(output.ipv6);
 }
 
+inline std::array<std::uint8_t, 16> map_ipv4_address(in_addr input) {
+  std::array<std::uint8_t, 16> ip{};
+  std::memcpy(ip.data(), kIpv4MappedPrefix.data(), kIpv4MappedPrefix.size());
+  std::memcpy(&ip[kIpv4MappedPrefix.size()], &input, sizeof(input));
+  return ip;
+}
+
 inline Address decode_socket_address(const SocketAddress& input) {
   Address address;
   if (input.generic.sa_family == AF_INET) {
-    std::memcpy(address.ip.data(), kIpv4MappedPrefix.data(), kIpv4MappedPrefix.size());
-    std::memcpy(&address.ip[kIpv4MappedPrefix.size()], &input.ipv4.sin_addr, sizeof(in_addr));
+    address.ip = map_ipv4_address(input.ipv4.sin_addr);
     address.port = ntohs(input.ipv4.sin_port);
   } else {
     std::memcpy(address.ip.data(), &input.ipv6.sin6_addr, sizeof(in6_addr));

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "transport/neighbor_table.h"
+#include "transport/route_lookup.h"
 
 namespace crpc::detail {
 namespace {
@@ -53,6 +54,8 @@ int SocketApi::read_send_queue_bytes(int descriptor) {
   int queued_bytes = 0;
   return ioctl(descriptor, SIOCOUTQ, &queued_bytes) < 0 ? -errno : queued_bytes;
 }
+
+std::uint32_t SocketApi::read_route_mtu(const Address& destination) { return look_up_route_mtu(destination); }
 
 std::vector<Address> SocketApi::list_unresolved_neighbors() { return read_unresolved_neighbors(); }
 

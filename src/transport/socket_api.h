@@ -27,6 +27,8 @@ class SocketApi {
   virtual int receive_messages(int descriptor, std::span<mmsghdr> messages);
   /// Returns the send buffer space that is in use.
   virtual int read_send_queue_bytes(int descriptor);
+  /// See look_up_route_mtu.
+  virtual std::uint32_t read_route_mtu(const Address& destination);
   /// See read_unresolved_neighbors.
   virtual std::vector<Address> list_unresolved_neighbors();
 

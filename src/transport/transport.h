@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <span>
+#include <vector>
 
 #include "crpc/address.h"
 #include "crpc/types.h"
@@ -17,11 +18,19 @@ class Transport : public DatagramSink {
   /// time just before the call, so an `arrival_time` may be later.
   virtual std::span<const ReceivedBatch> receive_batches(TimePoint now) = 0;
 
+  /// Returns a bounded number of the errors that sends and receives have found since the last call.
+  virtual std::vector<PathError> take_path_errors() { return {}; }
+
   virtual Address get_local_address() const = 0;
   /// Throws Error if this transport can never send to `destination`, such as IPv6 from an IPv4 socket.
   virtual void validate_destination(const Address& /*destination*/) const {}
-  /// Returns a descriptor that is readable when datagrams have arrived, or -1 if there is none.
-  virtual int get_file_descriptor() const = 0;
+  /// Returns the main socket, or -1 if there is none.
+  virtual int get_file_descriptor() const { return -1; }
+  /// Returns a descriptor that is readable when datagrams have arrived at a further source port. It is -1
+  /// until the first open_source_port, and constant afterwards.
+  virtual int get_source_port_descriptor() const { return -1; }
+  /// For a child process, which then neither uses nor destroys the transport.
+  virtual void close_inherited_descriptors() {}
   /// Returns when receive_batches has work that the descriptor does not signal.
   virtual TimePoint get_next_deadline() const { return TimePoint::max(); }
   /// Returns how many payload bytes of full-size datagrams the receive queue holds.

@@ -10,6 +10,8 @@
 #include <system_error>
 #include <utility>
 
+#include "transport/control_message.h"
+
 namespace crpc::detail {
 namespace {
 
@@ -31,17 +33,10 @@ std::byte* map_buffers() {
   return static_cast<std::byte*>(mapping);
 }
 
-template <class Value>
-Value read_control_value(const cmsghdr* control) {
-  Value value{};
-  std::memcpy(&value, CMSG_DATA(control), sizeof(value));
-  return value;
-}
-
 }  // namespace
 
-UdpReceiver::UdpReceiver(const UdpSocket& socket, Statistics& statistics)
-    : socket_(socket), statistics_(statistics), buffers_(map_buffers()) {
+UdpReceiver::UdpReceiver(const UdpSocket& socket, PathErrorQueue& errors, Statistics& statistics)
+    : socket_(socket), errors_(errors), statistics_(statistics), buffers_(map_buffers()) {
   for (std::size_t index = 0; index < kMaxReadMessages; ++index) {
     storage_[index].payload = {buffers_ + index * kBufferStride, kBufferBytes};
     reset_header(index);
@@ -51,31 +46,50 @@ UdpReceiver::UdpReceiver(const UdpSocket& socket, Statistics& statistics)
 
 UdpReceiver::~UdpReceiver() { munmap(buffers_, kMappingBytes); }
 
-std::span<const ReceivedBatch> UdpReceiver::receive_batches(TimePoint now) {
-  const int result = socket_.receive_messages({headers_.data(), message_limit_});
-  if (result <= 0) {
+std::span<const ReceivedBatch> UdpReceiver::receive_batches(
+    TimePoint now, std::span<const UdpSocket* const> further_sockets) {
+  const std::size_t socket_limit =
+      further_sockets.empty() ? message_limit_
+                              : std::min(message_limit_, kMaxReadMessages / (further_sockets.size() + 1));
+  std::size_t message_count = read_socket(socket_, 0, socket_limit, now);
+  for (const UdpSocket* socket : further_sockets)
+    message_count += read_socket(*socket, message_count, socket_limit, now);
+  if (message_count == 0) {
     timestamps_.record_drain(now);
     // While messages arrive singly, recvmmsg would delay each by a failed attempt to read a second one.
     if (std::exchange(messages_since_drain_, 0) == 1) message_limit_ = 1;
     return {};
   }
 
-  const TimePoint receive_time = read_clocks(now);
-  const auto message_count = static_cast<std::size_t>(result);
   messages_since_drain_ += message_count;
   std::size_t read_bytes = 0;
-  for (std::size_t index = 0; index < message_count; ++index) {
-    decode_message(index, receive_time);
-    read_bytes += batches_[index].bytes.size();
-    reset_header(index);
-  }
-  if (message_count < message_limit_) timestamps_.record_drain(now);
+  for (std::size_t index = 0; index < message_count; ++index) read_bytes += batches_[index].bytes.size();
+  if (message_count < socket_limit) timestamps_.record_drain(now);
 
   // Sizes are unknown before the call, so the limit grows only while a backlog of small messages lasts.
   const std::size_t fitting_count =
       kTargetReadBytes * message_count / std::max(read_bytes, kTargetReadBytes / 2);
   message_limit_ = std::clamp(fitting_count, kMinReadMessages, kMaxReadMessages);
   return {batches_.data(), message_count};
+}
+
+std::size_t UdpReceiver::read_socket(const UdpSocket& socket, std::size_t first_index, std::size_t max_count,
+                                     TimePoint now) {
+  const std::span headers = std::span(headers_).subspan(first_index, max_count);
+  int result = socket.receive_messages(headers);
+  if (result < 0 && result != -EAGAIN) {
+    errors_.read_socket_errors(socket);
+    result = socket.receive_messages(headers);
+    if (result < 0 && result != -EAGAIN) errors_.read_socket_errors(socket);
+  }
+  if (result <= 0) return 0;
+  const TimePoint receive_time = read_clocks(now);
+  const auto message_count = static_cast<std::size_t>(result);
+  for (std::size_t index = first_index; index < first_index + message_count; ++index) {
+    decode_message(socket, index, receive_time);
+    reset_header(index);
+  }
+  return message_count;
 }
 
 /// Returns the steady time. `earlier_time` is a previous reading of it.
@@ -96,13 +110,14 @@ void UdpReceiver::reset_header(std::size_t index) {
                              .msg_controllen = kControlBytes};
 }
 
-void UdpReceiver::decode_message(std::size_t index, TimePoint receive_time) {
+void UdpReceiver::decode_message(const UdpSocket& socket, std::size_t index, TimePoint receive_time) {
   const std::size_t size = headers_[index].msg_len;
   ReceivedBatch& batch = batches_[index];
   batch = {.source = decode_socket_address(storage_[index].source),
            .bytes = {buffers_ + index * kBufferStride, size},
            .segment_size = std::max<std::size_t>(size, 1),
-           .arrival_time = receive_time};
+           .arrival_time = receive_time,
+           .destination = {.port = &socket == &socket_ ? std::uint16_t{0} : socket.get_local_address().port}};
   // A batch cannot represent a datagram of zero bytes, so the endpoint would not count it.
   if (size == 0) ++statistics_.datagrams_malformed;
 
@@ -115,17 +130,13 @@ void UdpReceiver::decode_message(std::size_t index, TimePoint receive_time) {
       batch.arrival_time =
           timestamps_.convert_timestamp(std::chrono::seconds(timestamp.tv_sec) + Duration(timestamp.tv_nsec));
     } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SO_RXQ_OVFL) {
-      record_drop_count(read_control_value<std::uint32_t>(control));
+      statistics_.kernel_receive_drops += socket.count_new_drops(read_control_value<std::uint32_t>(control));
+    } else if (control->cmsg_level == SOL_IP && control->cmsg_type == IP_PKTINFO) {
+      batch.destination.ip = map_ipv4_address(read_control_value<in_pktinfo>(control).ipi_addr);
+    } else if (control->cmsg_level == SOL_IPV6 && control->cmsg_type == IPV6_PKTINFO) {
+      batch.destination.ip = std::to_array(read_control_value<in6_pktinfo>(control).ipi6_addr.s6_addr);
     }
   }
-}
-
-/// `drop_count` is cumulative and wraps. Datagrams queued by different cores may report it out of order.
-void UdpReceiver::record_drop_count(std::uint32_t drop_count) {
-  const auto increase = static_cast<std::int32_t>(drop_count - last_drop_count_);
-  if (increase <= 0) return;
-  statistics_.kernel_receive_drops += static_cast<std::uint64_t>(increase);
-  last_drop_count_ = drop_count;
 }
 
 }  // namespace crpc::detail

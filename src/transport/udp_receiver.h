@@ -9,6 +9,7 @@
 #include <span>
 
 #include "crpc/statistics.h"
+#include "transport/path_error_queue.h"
 #include "transport/socket_address.h"
 #include "transport/timestamp_converter.h"
 #include "transport/udp_socket.h"
@@ -24,18 +25,21 @@ class UdpReceiver {
   /// The message count adapts so that one read stays near this size and fits the L2 cache.
   static constexpr std::size_t kTargetReadBytes = std::size_t{256} << 10;
 
-  /// `socket` and `statistics` outlive the receiver. Throws Error.
-  UdpReceiver(const UdpSocket& socket, Statistics& statistics);
+  /// The arguments outlive the receiver. Throws Error.
+  UdpReceiver(const UdpSocket& socket, PathErrorQueue& errors, Statistics& statistics);
   UdpReceiver(const UdpReceiver&) = delete;
   UdpReceiver& operator=(const UdpReceiver&) = delete;
   ~UdpReceiver();
 
-  /// See Transport.
-  std::span<const ReceivedBatch> receive_batches(TimePoint now);
+  /// See Transport. It reads the main socket and then `further_sockets`, which are at most kMaxReadMessages
+  /// / 2.
+  std::span<const ReceivedBatch> receive_batches(TimePoint now,
+                                                 std::span<const UdpSocket* const> further_sockets);
 
  private:
-  /// The timestamp, the GRO segment size and the drop count.
-  static constexpr std::size_t kControlBytes = CMSG_SPACE(sizeof(timespec)) + 2 * CMSG_SPACE(sizeof(int));
+  /// The timestamp, the GRO segment size, the drop count and the destination address.
+  static constexpr std::size_t kControlBytes =
+      CMSG_SPACE(sizeof(timespec)) + 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo));
 
   struct MessageStorage {
     iovec payload;
@@ -43,17 +47,19 @@ class UdpReceiver {
     alignas(cmsghdr) std::array<std::byte, kControlBytes> control;
   };
 
+  /// Fills at most `max_count` batches from `first_index` on, and returns their number.
+  std::size_t read_socket(const UdpSocket& socket, std::size_t first_index, std::size_t max_count,
+                          TimePoint now);
   TimePoint read_clocks(TimePoint earlier_time);
   void reset_header(std::size_t index);
-  void decode_message(std::size_t index, TimePoint receive_time);
-  void record_drop_count(std::uint32_t drop_count);
+  void decode_message(const UdpSocket& socket, std::size_t index, TimePoint receive_time);
 
   const UdpSocket& socket_;
+  PathErrorQueue& errors_;
   Statistics& statistics_;
   std::byte* buffers_;
   std::size_t message_limit_ = kMinReadMessages;
   std::size_t messages_since_drain_ = 0;
-  std::uint32_t last_drop_count_ = 0;
   TimestampConverter timestamps_;
   std::array<mmsghdr, kMaxReadMessages> headers_{};
   std::array<MessageStorage, kMaxReadMessages> storage_{};

@@ -3,37 +3,39 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "crpc/options.h"
 #include "crpc/statistics.h"
+#include "transport/path_error_queue.h"
 #include "transport/send_buffer_guard.h"
 #include "transport/udp_socket.h"
 #include "wire/gso_batch.h"
 
 namespace crpc::detail {
 
-/// The send path of UdpTransport.
+/// The send path of one socket.
 class UdpSender {
  public:
-  /// `socket` and `statistics` outlive the sender.
-  UdpSender(const UdpSocket& socket, const EndpointOptions& options, Statistics& statistics);
+  /// `socket`, `errors` and `statistics` outlive the sender.
+  UdpSender(const UdpSocket& socket, const EndpointOptions& options, PathErrorQueue& errors,
+            Statistics& statistics);
 
   /// See DatagramSink. An error drops at most the batch that caused it.
   void send_batches(std::span<const OutgoingBatch> batches);
 
  private:
-  void send_segmented(std::span<const OutgoingBatch> batches);
-  void send_unsegmented(std::span<const OutgoingBatch> batches);
+  bool can_segment(const OutgoingBatch& batch) const;
   void retry_unsegmented(const OutgoingBatch& batch, int error);
   void record_send_error(const OutgoingBatch& batch, int error);
 
   const UdpSocket& socket_;
+  PathErrorQueue& errors_;
   Statistics& statistics_;
+  /// Sorted destinations, with port and scope 0, whose route refuses GSO batches, such as one through IPsec.
+  std::vector<Address> hosts_without_gso_;
   SendBufferGuard buffer_guard_;
   LogCallback log_;
-  std::uint32_t mtu_;
-  bool uses_segmentation_;
-  bool has_mtu_warning_ = false;
 };
 
 }  // namespace crpc::detail

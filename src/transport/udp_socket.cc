@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "transport/socket_address.h"
+#include "util/ip_address.h"
 
 namespace crpc::detail {
 namespace {
@@ -26,16 +27,18 @@ std::size_t estimate_packet_charge(std::size_t mtu) { return std::bit_ceil(mtu +
 }  // namespace
 
 UdpSocket::UdpSocket(const EndpointOptions& options, SocketApi& api)
-    : api_(api), local_address_(options.listen.empty() ? Address{} : Address::resolve(options.listen)) {
-  open_descriptor(options.listen.empty());
+    : UdpSocket(options, api, options.listen.empty() ? Address{} : Address::resolve(options.listen),
+                options.listen.empty() ? Role::kClient : Role::kServer) {}
+
+UdpSocket::UdpSocket(const EndpointOptions& options, SocketApi& api, const Address& address, Role role)
+    : api_(api), local_address_(address) {
+  open_descriptor(role);
   if (!local_address_.is_ipv4()) {
     set_required_option(IPPROTO_IPV6, IPV6_V6ONLY, "IPV6_V6ONLY", 0);
     set_required_option(IPPROTO_IPV6, IPV6_MTU_DISCOVER, "IPV6_MTU_DISCOVER", IPV6_PMTUDISC_DO);
   }
-  // IP_RECVERR stays off: with it, an ICMP error from one peer fails the next send to any other.
   set_required_option(IPPROTO_IP, IP_MTU_DISCOVER, "IP_MTU_DISCOVER", IP_PMTUDISC_DO);
-  set_required_option(SOL_SOCKET, SO_TIMESTAMPNS, "SO_TIMESTAMPNS", 1);
-  set_required_option(SOL_SOCKET, SO_RXQ_OVFL, "SO_RXQ_OVFL", 1);
+  enable_control_messages(role);
   if (options.tuning.offload) {
     // A kernel without GSO ignores the control message and would send a batch as one datagram.
     has_send_offload_ = api_.set_option(descriptor_.get(), SOL_UDP, UDP_SEGMENT, 0) == 0;
@@ -43,12 +46,29 @@ UdpSocket::UdpSocket(const EndpointOptions& options, SocketApi& api)
     api_.set_option(descriptor_.get(), SOL_UDP, UDP_GRO, 1);
   }
   configure_buffers(options);
+  if (role == Role::kSharingServer) allow_port_sharing();
   bind_address();
 }
 
-void UdpSocket::open_descriptor(bool is_client_only) {
+void UdpSocket::allow_port_sharing() { set_required_option(SOL_SOCKET, SO_REUSEPORT, "SO_REUSEPORT", 1); }
+
+// Emulators and sandboxes refuse some of these options. Calls work without any of them.
+void UdpSocket::enable_control_messages(Role role) {
+  const auto enable_option = [this](int level, int name) {
+    api_.set_option(descriptor_.get(), level, name, 1);
+  };
+  enable_option(SOL_SOCKET, SO_TIMESTAMPNS);
+  enable_option(SOL_SOCKET, SO_RXQ_OVFL);
+  enable_option(SOL_IP, IP_RECVERR);
+  const bool is_ipv4 = local_address_.is_ipv4();
+  if (!is_ipv4) enable_option(SOL_IPV6, IPV6_RECVERR);
+  if (role != Role::kClient && is_wildcard_address(local_address_))
+    enable_option(is_ipv4 ? SOL_IP : SOL_IPV6, is_ipv4 ? IP_PKTINFO : IPV6_RECVPKTINFO);
+}
+
+void UdpSocket::open_descriptor(Role role) {
   int result = api_.open_socket(local_address_.is_ipv4() ? AF_INET : AF_INET6);
-  if (result == -EAFNOSUPPORT && is_client_only) {
+  if (result == -EAFNOSUPPORT && role == Role::kClient) {
     local_address_ = Address::resolve("0.0.0.0:0");
     result = api_.open_socket(AF_INET);
   }

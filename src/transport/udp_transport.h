@@ -1,5 +1,9 @@
 #pragma once
 
+#include <memory>
+
+#include "transport/socket_group.h"
+#include "transport/source_port_set.h"
 #include "transport/transport.h"
 #include "transport/udp_receiver.h"
 #include "transport/udp_sender.h"
@@ -7,28 +11,38 @@
 
 namespace crpc::detail {
 
-/// One unconnected UDP socket with batched system calls, GSO and GRO (journal/socket-api.md).
+/// Unconnected UDP sockets with batched system calls, GSO and GRO (journal/socket-api.md).
 class UdpTransport final : public Transport {
  public:
-  /// `options.log` is set. `statistics` and `api` outlive the transport. Throws Error.
+  /// `options.log` is set. `statistics` and `api` outlive the transport. With `group`, the main socket is the
+  /// next one of that group. Throws Error.
   UdpTransport(const EndpointOptions& options, Statistics& statistics,
-               SocketApi& api = SocketApi::get_default())
-      : socket_(options, api), sender_(socket_, options, statistics), receiver_(socket_, statistics) {}
+               SocketApi& api = SocketApi::get_default(), SocketGroup* group = nullptr);
 
-  void send_batches(std::span<const OutgoingBatch> batches) override { sender_.send_batches(batches); }
-  std::span<const ReceivedBatch> receive_batches(TimePoint now) override {
-    return receiver_.receive_batches(now);
+  void send_batches(std::span<const OutgoingBatch> batches) override;
+  std::uint32_t read_route_mtu(const Address& destination) override {
+    return socket_->read_route_mtu(destination);
   }
-  Address get_local_address() const override { return socket_.get_local_address(); }
+  std::uint16_t open_source_port() override { return source_ports_.open_port(); }
+  void close_source_port(std::uint16_t port) override { source_ports_.close_port(port); }
+
+  std::span<const ReceivedBatch> receive_batches(TimePoint now) override;
+  std::vector<PathError> take_path_errors() override { return errors_.take_errors(); }
+  Address get_local_address() const override { return socket_->get_local_address(); }
   void validate_destination(const Address& destination) const override {
-    socket_.validate_destination(destination);
+    socket_->validate_destination(destination);
   }
-  int get_file_descriptor() const override { return socket_.get_file_descriptor(); }
-  std::size_t get_receive_capacity() const override { return socket_.get_receive_capacity(); }
+  int get_file_descriptor() const override { return socket_->get_file_descriptor(); }
+  int get_source_port_descriptor() const override { return source_ports_.get_descriptor(); }
+  void close_inherited_descriptors() override;
+  TimePoint get_next_deadline() const override { return errors_.is_empty() ? TimePoint::max() : TimePoint{}; }
+  std::size_t get_receive_capacity() const override { return socket_->get_receive_capacity(); }
 
  private:
-  UdpSocket socket_;
+  std::shared_ptr<const UdpSocket> socket_;
+  PathErrorQueue errors_;
   UdpSender sender_;
+  SourcePortSet source_ports_;
   UdpReceiver receiver_;
 };
 

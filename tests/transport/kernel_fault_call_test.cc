@@ -157,10 +157,7 @@ TEST_F(KernelFaultCall, PathThatDropsFullSizeResponsesGivesATimeout) {
   expect_timeout_on_small_mtu_path(server_api_, ScriptedSocketApi::kSilentDrop);
 }
 
-TEST_F(KernelFaultCall, EmsgsizeGivesATimeoutAndAWarning) {
-  expect_timeout_on_small_mtu_path(client_api_, EMSGSIZE);
-  EXPECT_THAT(log_, Contains(HasSubstr("lower tuning.mtu")).Times(1));
-}
+TEST_F(KernelFaultCall, EmsgsizeGivesATimeout) { expect_timeout_on_small_mtu_path(client_api_, EMSGSIZE); }
 
 TEST_F(KernelFaultCall, EmsgsizeOnTheServerDoesNotBlockSmallResponses) {
   expect_timeout_on_small_mtu_path(server_api_, EMSGSIZE);

@@ -55,12 +55,32 @@ TEST_F(SendError, DropsOnlyTheAffectedBatchAndKeepsSegmentation) {
   EXPECT_THAT(sender_.log, ElementsAre());
 }
 
-TEST_F(SendError, EmsgsizeWarnsOnceAndNamesTheOption) {
-  fail_second_batch(EMSGSIZE);
-  fail_second_batch(EMSGSIZE);
-  EXPECT_EQ(sender_.statistics.send_errors, 4U);
-  EXPECT_THAT(sender_.log, ElementsAre(AllOf(HasSubstr("tuning.mtu, which is 1500"),
-                                             HasSubstr(receiver_.get_address().to_string()))));
+TEST_F(SendError, ReportsEachDistinctCauseWithItsDestination) {
+  for (const int error : {EMSGSIZE, EMSGSIZE, EAGAIN, EPERM, ENETUNREACH}) fail_second_batch(error);
+  const Address address = receiver_.get_address();
+  EXPECT_EQ(sender_.transport.get_next_deadline(), TimePoint{});
+  EXPECT_THAT(sender_.transport.take_path_errors(),
+              ElementsAre(PathError{address, PathError::Cause::kPacketTooBig},
+                          PathError{address, PathError::Cause::kLocalFirewall},
+                          PathError{address, PathError::Cause::kNoRoute}));
+  EXPECT_EQ(sender_.transport.get_next_deadline(), TimePoint::max());
+}
+
+TEST_F(SendError, RefusedGsoBatchKeepsSegmentationForOtherHosts) {
+  expect_segmentation_fallback(EIO);
+  EXPECT_EQ(sender_.statistics.gso_fallbacks, 1U);
+  const TestSocket other_host("127.0.0.2:0");
+  sender_.send_batch(other_host.get_address(), "ab", 1);
+  EXPECT_GT(api_.segmented_attempt_count, 0U);
+}
+
+TEST_F(SendError, BatchWithoutGsoLeavesAsSingleDatagrams) {
+  sender_.transport.send_batches({{{.destination = receiver_.get_address(),
+                                    .bytes = as_bytes("ab"),
+                                    .segment_size = 1,
+                                    .allows_gso = false}}});
+  EXPECT_THAT(receiver_.receive_datagrams(2), ElementsAre("a", "b"));
+  EXPECT_EQ(api_.segmented_attempt_count, 0U);
 }
 
 TEST_F(SendError, EmsgsizeKeepsAShortLastDatagram) {
@@ -78,8 +98,22 @@ TEST_F(SendError, DeadPeerDoesNotDisturbOthers) {
     ASSERT_THAT(receiver_.receive_datagrams(4), ElementsAre("a", "b", "c", "d"));
   }
   EXPECT_EQ(sender_.statistics.send_errors, 0U);
+  sender_.wait_for_batch(0);
+  EXPECT_THAT(sender_.transport.take_path_errors(),
+              ElementsAre(PathError{dead_peer.get_address(), PathError::Cause::kPortClosed}));
   pollfd request{.fd = sender_.transport.get_file_descriptor(), .events = POLLIN};
   EXPECT_EQ(poll(&request, 1, 0), 0);
+}
+
+TEST_F(SendError, IcmpErrorDoesNotHideAQueuedDatagram) {
+  TestSocket client("");
+  const TestSocket dead_peer;
+  dead_peer.refuse_datagrams();
+  receiver_.send_batch({.ip = receiver_.get_address().ip, .port = client.get_address().port}, "a");
+  client.send_batch(dead_peer.get_address(), "x");
+  EXPECT_THAT(client.receive_datagrams(1), ElementsAre("a"));
+  EXPECT_THAT(client.transport.take_path_errors(),
+              ElementsAre(PathError{dead_peer.get_address(), PathError::Cause::kPortClosed}));
 }
 
 TEST_F(SendError, ContinuesAfterAPartialSendOfTheRealKernel) {

@@ -32,7 +32,10 @@ inline void append_datagrams(std::span<const ReceivedBatch> batches, Datagrams& 
   }
 }
 
-inline bool is_segmented(const msghdr& message) { return message.msg_controllen != 0; }
+inline bool is_segmented(const msghdr& message) {
+  return message.msg_controllen != 0 &&
+         static_cast<const cmsghdr*>(message.msg_control)->cmsg_level == IPPROTO_UDP;
+}
 
 /// The real system calls, with the failures of other kernels and configurations.
 class ScriptedSocketApi final : public SocketApi {
@@ -42,6 +45,7 @@ class ScriptedSocketApi final : public SocketApi {
 
   bool has_ipv6 = true;
   bool has_offload = true;
+  bool has_timestamps = true;
   int max_buffer_bytes = 1 << 30;
   /// Returns the errno value for a message, or 0 to send it.
   std::function<int(const msghdr&)> select_send_error = [](const msghdr&) { return 0; };
@@ -53,6 +57,8 @@ class ScriptedSocketApi final : public SocketApi {
 
   int set_option(int descriptor, int level, int name, int value) override {
     if (level == IPPROTO_UDP && !has_offload) return -ENOPROTOOPT;
+    if (level == SOL_SOCKET && (name == SO_TIMESTAMPNS || name == SO_RXQ_OVFL) && !has_timestamps)
+      return -ENOPROTOOPT;
     const bool is_buffer_size = level == SOL_SOCKET && (name == SO_RCVBUF || name == SO_SNDBUF);
     return SocketApi::set_option(descriptor, level, name,
                                  is_buffer_size ? std::min(value, max_buffer_bytes) : value);
@@ -77,11 +83,11 @@ class ScriptedSocketApi final : public SocketApi {
 struct TestSocket {
   /// The default buffer size is below every kernel's default limit, so nothing is logged.
   explicit TestSocket(const std::string& listen = "127.0.0.1:0", SocketApi& api = SocketApi::get_default(),
-                      const Tuning& tuning = {.socket_buffer_bytes = 200000})
+                      const Tuning& tuning = {.socket_buffer_bytes = 200000}, SocketGroup* group = nullptr)
       : transport({.listen = listen,
                    .tuning = tuning,
                    .log = [this](LogLevel, std::string_view message) { log.emplace_back(message); }},
-                  statistics, api) {}
+                  statistics, api, group) {}
 
   Address get_address() const { return transport.get_local_address(); }
 

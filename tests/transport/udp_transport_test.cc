@@ -63,10 +63,68 @@ TEST(UdpTransport, ClientReachesBothIpVersions) {
   }
 }
 
-TEST(UdpTransport, WorksOnAKernelWithoutIpv6OrOffload) {
+TEST(UdpTransport, WildcardSocketCanReplyFromTheDialledAddress) {
+  for (const std::string listen : {"0.0.0.0:0", "[::]:0"}) {
+    if (listen == "[::]:0" && !has_ipv6_loopback()) continue;
+    TestSocket server(listen);
+    TestSocket client;
+    const Address dialled{.ip = Address::resolve("127.0.0.2:0").ip, .port = server.get_address().port};
+    client.send_batch(dialled, "request");
+    const auto requests = server.wait_for_batch();
+    ASSERT_EQ(requests.size(), 1U);
+    server.transport.send_batches({{{requests[0].source, as_bytes("ab"), 1, requests[0].destination}}});
+    const auto replies = client.wait_for_batch();
+    ASSERT_EQ(replies.size(), 1U);
+    EXPECT_EQ(replies[0].source, dialled);
+  }
+}
+
+TEST(UdpTransport, FurtherSourcePortSendsAndReceivesUntilItIsClosed) {
+  TestSocket client("");
+  TestSocket server;
+  const std::uint16_t port = client.transport.open_source_port();
+  const std::array<OutgoingBatch, 2> batches{
+      {{server.get_address(), as_bytes("a"), 1, {.port = port}}, {server.get_address(), as_bytes("b"), 1}}};
+  client.transport.send_batches(batches);
+  EXPECT_THAT(server.receive_datagrams(2), ElementsAre("a", "b"));
+
+  server.send_batch({.ip = server.get_address().ip, .port = port}, "reply");
+  pollfd request{.fd = client.transport.get_source_port_descriptor(), .events = POLLIN};
+  ASSERT_EQ(poll(&request, 1, 10000), 1);
+  const auto replies = client.wait_for_batch(0);
+  ASSERT_EQ(replies.size(), 1U);
+  EXPECT_EQ(replies[0].destination.port, port);
+
+  client.transport.close_source_port(port);
+  client.transport.send_batches(batches);
+  EXPECT_THAT(server.receive_datagrams(1), ElementsAre("b"));
+}
+
+TEST(SocketGroup, SteersByThreadIndexEvenAfterAMemberIsDestroyed) {
+  constexpr std::size_t kSocketCount = 3;
+  const auto group = std::make_shared<SocketGroup>(kSocketCount);
+  std::vector<std::unique_ptr<TestSocket>> members(kSocketCount);
+  for (auto& member : members)
+    member = std::make_unique<TestSocket>("127.0.0.1:0", SocketApi::get_default(), Tuning{}, group.get());
+  const Address address = members[0]->get_address();
+  members[0].reset();
+  TestSocket client;
+  for (const std::size_t index : {1, 2, 4, 5, 253, 254}) {
+    const std::string datagram{'x', static_cast<char>(index)};
+    client.send_batch(address, datagram + datagram, datagram.size());
+    EXPECT_THAT(members[index % kSocketCount]->receive_datagrams(2), ElementsAre(datagram, datagram));
+  }
+
+  const auto second_group = std::make_shared<SocketGroup>(kSocketCount);
+  EXPECT_THAT([&] { TestSocket(address.to_string(), SocketApi::get_default(), {}, second_group.get()); },
+              ThrowsErrorWith("Address already in use"));
+}
+
+TEST(UdpTransport, WorksOnAKernelWithoutIpv6OffloadOrTimestamps) {
   ScriptedSocketApi api;
   api.has_ipv6 = false;
   api.has_offload = false;
+  api.has_timestamps = false;
   TestSocket client("", api);
   TestSocket server("127.0.0.1:0", api);
   expect_round_trip(client, server, server.get_address());

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "transport/udp_socket.h"
+
+namespace crpc::detail {
+
+/// The sockets of a server's threads, which share one port through SO_REUSEPORT. The kernel delivers a
+/// datagram to the socket whose index is the datagram's thread index modulo the socket count.
+///
+/// The sockets close together, because closing one would renumber the others. Owned by a std::shared_ptr.
+class SocketGroup : public std::enable_shared_from_this<SocketGroup> {
+ public:
+  explicit SocketGroup(std::size_t socket_count) : socket_count_(socket_count) {}
+
+  /// Opens the socket with the next index, on `options.listen`. The result keeps the group alive. Throws
+  /// Error.
+  std::shared_ptr<const UdpSocket> open_socket(const EndpointOptions& options, SocketApi& api);
+
+ private:
+  void attach_steering_program() const;
+
+  std::size_t socket_count_;
+  std::deque<UdpSocket> sockets_;
+};
+
+}  // namespace crpc::detail
