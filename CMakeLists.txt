@@ -3,6 +3,7 @@ project(crpc VERSION 0.1.0 DESCRIPTION "At-most-once RPC over UDP for datacenter
 
 option(CRPC_BUILD_PROGRAMS "Build crpc-ledger, the crpc tool, examples and benchmarks" ${PROJECT_IS_TOP_LEVEL})
 option(CRPC_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
+option(CRPC_BUILD_PYTHON "Build the Python package; pip sets this" OFF)
 
 if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
@@ -24,6 +25,7 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU" AND CMAKE_CXX_COMPILER_VERSION VERSION_L
 endif()
 
 add_subdirectory(src)
+add_subdirectory(bindings)
 
 if(CRPC_BUILD_TESTS)
   enable_testing()

@@ -18,6 +18,12 @@ write_basic_package_version_file(package/crpcConfigVersion.cmake COMPATIBILITY S
 install(EXPORT crpcTargets NAMESPACE crpc:: DESTINATION ${package_directory})
 install(DIRECTORY ${PROJECT_BINARY_DIR}/package/ cmake/modules DESTINATION ${package_directory})
 
+# The C API has a package of its own, which needs neither a C++ compiler nor the dependencies' headers.
+install(TARGETS crpc_c EXPORT crpc-cConfig INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+install(EXPORT crpc-cConfig NAMESPACE crpc:: DESTINATION ${package_directory}-c)
+install(FILES ${PROJECT_BINARY_DIR}/package/crpcConfigVersion.cmake DESTINATION ${package_directory}-c
+        RENAME crpc-cConfigVersion.cmake)
+
 # Paths relative to the .pc files keep the installed tree relocatable.
 file(RELATIVE_PATH pkg_config_includedir ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig ${CMAKE_INSTALL_FULL_INCLUDEDIR})
 set(CPACK_DEBIAN_PACKAGE_DEPENDS "libfmt-dev, libisal-dev, libssl-dev")
@@ -27,6 +33,7 @@ if(CRPC_USE_IPSEC_MB)
   string(APPEND CPACK_DEBIAN_PACKAGE_DEPENDS ", libipsec-mb-dev")
 endif()
 configure_file(cmake/crpc.pc.in pkgconfig/crpc.pc @ONLY)
+configure_file(cmake/crpc-c.pc.in pkgconfig/crpc-c.pc @ONLY)
 configure_file(cmake/crpc-testing.pc.in pkgconfig/crpc-testing.pc @ONLY)
 install(DIRECTORY ${PROJECT_BINARY_DIR}/pkgconfig TYPE LIB)
 
@@ -34,6 +41,6 @@ set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The crpc authors")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
-set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "Static libraries, headers, the crpc tool and the crpc-ledger service.")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "C++ and C libraries, headers, the crpc tool and the crpc-ledger service.")
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 include(CPack)

@@ -1,0 +1,4 @@
+add_subdirectory(c)
+if(CRPC_BUILD_PYTHON)
+  add_subdirectory(python)
+endif()

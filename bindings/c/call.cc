@@ -1,0 +1,143 @@
+// Calls and results of the C API.
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "crpc/resolution.h"
+#include "handles.h"
+
+using crpc::c::catch_errors;
+using crpc::c::create_handle;
+using crpc::c::require_argument;
+
+namespace {
+
+crpc::ByteView make_request_view(const void* request, std::size_t request_size) {
+  if (request_size == 0) return {};
+  return {static_cast<const std::byte*>(require_argument(request, "request")), request_size};
+}
+
+crpc::CallOptions copy_options(const crpc_call_options* options) {
+  return options != nullptr ? options->value : crpc::CallOptions{};
+}
+
+auto wrap_callback(crpc_result_callback callback, void* user_data) {
+  return [callback, user_data](const crpc::CallResult& result) {
+    const crpc_result borrowed_result{crpc::CallResult(result.get_completion())};
+    callback(&borrowed_result, user_data);
+  };
+}
+
+}  // namespace
+
+// The names are string literals, so they end in a null character.
+const char* crpc_status_get_name(crpc_status status) {
+  if (!std::in_range<std::uint8_t>(status)) return "unrecognized";
+  return to_string(static_cast<crpc::Status>(status)).data();
+}
+
+const char* crpc_execution_get_name(crpc_execution execution) {
+  if (execution < CRPC_EXECUTION_EXECUTED || execution > CRPC_EXECUTION_UNKNOWN) return "unrecognized";
+  return to_string(static_cast<crpc::Execution>(execution)).data();
+}
+
+crpc_error* crpc_call_options_create(crpc_call_options** options) {
+  return create_handle(options, "options", [] { return crpc::CallOptions{}; });
+}
+
+void crpc_call_options_set_timeout_ns(crpc_call_options* options, int64_t timeout_ns) {
+  options->value.timeout = crpc::Duration(timeout_ns);
+}
+
+void crpc_call_options_set_deadline_ns(crpc_call_options* options, int64_t deadline_ns) {
+  options->value.deadline = crpc::TimePoint(crpc::Duration(deadline_ns));
+}
+
+crpc_error* crpc_call_options_set_priority(crpc_call_options* options, crpc_priority priority) {
+  static_assert(CRPC_PRIORITY_LOW == static_cast<int>(crpc::Priority::kLow) &&
+                CRPC_PRIORITY_HIGH == static_cast<int>(crpc::Priority::kHigh));
+  return catch_errors([&] {
+    if (priority < CRPC_PRIORITY_LOW || priority > CRPC_PRIORITY_HIGH) {
+      throw crpc::Error(fmt::format("priority is {}, but must be a CRPC_PRIORITY constant", priority));
+    }
+    require_argument(options, "options")->value.priority = static_cast<crpc::Priority>(priority);
+  });
+}
+
+void crpc_call_options_destroy(crpc_call_options* options) { delete options; }
+
+crpc_error* crpc_session_call_blocking(crpc_session* session, uint16_t method, const void* request,
+                                       size_t request_size, const crpc_call_options* options,
+                                       crpc_result** result) {
+  return create_handle(result, "result", [&] {
+    crpc::CallOptions call_options = copy_options(options);
+    call_options.track_resolution = true;
+    return require_argument(session, "session")
+        ->value.call_blocking(method, make_request_view(request, request_size), call_options);
+  });
+}
+
+crpc_error* crpc_session_call(crpc_session* session, uint16_t method, const void* request,
+                              size_t request_size, const crpc_call_options* options,
+                              crpc_result_callback on_result, crpc_result_callback on_resolution,
+                              void* user_data, crpc_call_id* call_id) {
+  crpc_call_id submitted_id = 0;
+  crpc_error* error = catch_errors([&] {
+    crpc::CallOptions call_options = copy_options(options);
+    if (on_resolution != nullptr) call_options.on_resolution = wrap_callback(on_resolution, user_data);
+    submitted_id = require_argument(session, "session")
+                       ->value.call(method, make_request_view(request, request_size), call_options,
+                                    wrap_callback(require_argument(on_result, "on_result"), user_data));
+  });
+  if (call_id != nullptr) *call_id = submitted_id;
+  return error;
+}
+
+crpc_error* crpc_session_cancel(crpc_session* session, crpc_call_id call_id) {
+  return catch_errors([&] { require_argument(session, "session")->value.cancel(call_id); });
+}
+
+crpc_status crpc_result_get_status(const crpc_result* result) {
+  return static_cast<crpc_status>(result->value.status);
+}
+
+crpc_execution crpc_result_get_execution(const crpc_result* result) {
+  return static_cast<crpc_execution>(result->value.execution);
+}
+
+const void* crpc_result_get_response(const crpc_result* result, size_t* response_size) {
+  const crpc::ByteView response = result->value.response();
+  *response_size = response.size();
+  // memcpy and memcmp do not accept a null pointer, even with a size of 0.
+  return response.empty() ? static_cast<const void*>("") : response.data();
+}
+
+const char* crpc_result_get_error_message(const crpc_result* result) {
+  try {
+    const std::lock_guard lock(result->error_message_mutex);
+    if (!result->error_message) result->error_message = result->value.get_error_message();
+    return result->error_message->c_str();
+  } catch (const std::exception&) {
+    return "out of memory while formatting the error message";
+  }
+}
+
+crpc_error* crpc_result_wait_for_resolution(const crpc_result* result, int64_t timeout_ns,
+                                            crpc_result** resolution) {
+  return create_handle(resolution, "resolution", [&] {
+    const crpc::Resolution handle = require_argument(result, "result")->value.get_resolution();
+    if (!handle) {
+      throw crpc::Error(
+          "`result` is not from crpc_session_call_blocking; crpc_session_call reports the final outcome to "
+          "`on_resolution`");
+    }
+    return handle.wait_for_result(crpc::Duration(timeout_ns));
+  });
+}
+
+crpc_error* crpc_result_copy(const crpc_result* result, crpc_result** copy) {
+  return create_handle(copy, "copy", [&] { return require_argument(result, "result")->value; });
+}
+
+void crpc_result_destroy(crpc_result* result) { delete result; }

@@ -1,0 +1,137 @@
+// Errors, credentials, clients and sessions of the C API.
+
+#include "handles.h"
+
+using crpc::c::catch_errors;
+using crpc::c::create_handle;
+using crpc::c::require_argument;
+
+namespace {
+
+crpc_error out_of_memory_error{"out of memory"};
+
+}  // namespace
+
+crpc_error* crpc::c::make_error(const char* message) noexcept {
+  try {
+    return new crpc_error{message};
+  } catch (const std::bad_alloc&) {
+    return &out_of_memory_error;
+  }
+}
+
+const char* crpc_get_version() { return CRPC_VERSION; }
+
+const char* crpc_error_get_message(const crpc_error* error) { return error->message.c_str(); }
+
+void crpc_error_destroy(crpc_error* error) {
+  if (error != &out_of_memory_error) delete error;
+}
+
+crpc_error* crpc_credentials_load_file(const char* path, crpc_credentials** credentials) {
+  return create_handle(credentials, "credentials",
+                       [&] { return crpc::Credentials::load_file(require_argument(path, "path")); });
+}
+
+crpc_error* crpc_credentials_parse_hex(const char* text, crpc_credentials** credentials) {
+  return create_handle(credentials, "credentials",
+                       [&] { return crpc::ClusterKey::parse_hex(require_argument(text, "text")); });
+}
+
+crpc_error* crpc_credentials_make_insecure(crpc_credentials** credentials) {
+  return create_handle(credentials, "credentials", crpc::Credentials::make_insecure);
+}
+
+void crpc_credentials_destroy(crpc_credentials* credentials) { delete credentials; }
+
+crpc_error* crpc_client_options_create(crpc_client_options** options) {
+  return create_handle(options, "options", [] { return crpc::ClientOptions{}; });
+}
+
+void crpc_client_options_set_thread_count(crpc_client_options* options, size_t thread_count) {
+  options->value.thread_count = thread_count;
+}
+
+void crpc_client_options_set_max_message_bytes(crpc_client_options* options, size_t max_message_bytes) {
+  options->value.limits.max_message_bytes = max_message_bytes;
+}
+
+void crpc_client_options_set_busy_poll(crpc_client_options* options, bool busy_poll) {
+  options->value.tuning.busy_poll = busy_poll;
+}
+
+void crpc_client_options_set_log_callback(crpc_client_options* options, crpc_log_callback callback,
+                                          void* user_data) {
+  static_assert(CRPC_LOG_INFO == static_cast<int>(crpc::LogLevel::kInfo) &&
+                CRPC_LOG_ERROR == static_cast<int>(crpc::LogLevel::kError));
+  options->value.log = nullptr;
+  if (callback == nullptr) return;
+  // std::function stores two pointers without allocating.
+  options->value.log = [callback, user_data](crpc::LogLevel level, std::string_view message) {
+    callback(static_cast<crpc_log_level>(level), std::string(message).c_str(), user_data);
+  };
+}
+
+crpc_error* crpc_client_options_set_faults(crpc_client_options* options, const char* faults) {
+  return catch_errors([&] {
+    require_argument(options, "options")->value.faults =
+        crpc::FaultOptions::parse(require_argument(faults, "faults"));
+  });
+}
+
+void crpc_client_options_destroy(crpc_client_options* options) { delete options; }
+
+crpc_error* crpc_client_create(const crpc_credentials* credentials, const crpc_client_options* options,
+                               crpc_client** client) {
+  return create_handle(client, "client", [&] {
+    crpc::ClientOptions client_options = options != nullptr ? options->value : crpc::ClientOptions{};
+    client_options.credentials = require_argument(credentials, "credentials")->value;
+    return crpc::Client(client_options);
+  });
+}
+
+crpc_error* crpc_client_set_credentials(crpc_client* client, const crpc_credentials* credentials) {
+  return catch_errors([&] {
+    require_argument(client, "client")
+        ->value.set_credentials(require_argument(credentials, "credentials")->value);
+  });
+}
+
+void crpc_client_destroy(crpc_client* client) { delete client; }
+
+crpc_error* crpc_session_options_create(crpc_session_options** options) {
+  return create_handle(options, "options", [] { return crpc::SessionOptions{}; });
+}
+
+void crpc_session_options_set_slot_count(crpc_session_options* options, uint32_t slot_count) {
+  options->value.slot_count = slot_count;
+}
+
+void crpc_session_options_set_credit_count(crpc_session_options* options, uint32_t credit_count) {
+  options->value.credit_count = credit_count;
+}
+
+void crpc_session_options_set_max_queued_calls(crpc_session_options* options, uint32_t max_queued_calls) {
+  options->value.max_queued_calls = max_queued_calls;
+}
+
+void crpc_session_options_set_pin_incarnation(crpc_session_options* options, bool pin_incarnation) {
+  options->value.pin_incarnation = pin_incarnation;
+}
+
+void crpc_session_options_destroy(crpc_session_options* options) { delete options; }
+
+crpc_error* crpc_client_open_session(crpc_client* client, const char* server,
+                                     const crpc_session_options* options, crpc_session** session) {
+  return create_handle(session, "session", [&] {
+    return require_argument(client, "client")
+        ->value.open_session(require_argument(server, "server"),
+                             options != nullptr ? options->value : crpc::SessionOptions{});
+  });
+}
+
+crpc_error* crpc_session_close(crpc_session* session) {
+  return catch_errors([&] { require_argument(session, "session")->value.close(); });
+}
+
+void crpc_session_destroy(crpc_session* session) { delete session; }

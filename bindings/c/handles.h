@@ -1,0 +1,87 @@
+#pragma once
+
+// The objects behind the opaque types of crpc_c.h, and the conversion of exceptions to crpc_error.
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "crpc/client.h"
+#include "crpc/crpc_c.h"
+
+// NOLINTBEGIN(readability-identifier-naming): crpc_c.h declares these names.
+
+struct crpc_error {
+  std::string message;
+};
+
+struct crpc_credentials {
+  crpc::Credentials value;
+};
+
+struct crpc_client_options {
+  crpc::ClientOptions value;
+};
+
+struct crpc_client {
+  crpc::Client value;
+};
+
+struct crpc_session_options {
+  crpc::SessionOptions value;
+};
+
+struct crpc_session {
+  crpc::Session value;
+};
+
+struct crpc_call_options {
+  crpc::CallOptions value;
+};
+
+struct crpc_result {
+  crpc::CallResult value;
+  /// Formatted on first use, because most results are never asked for it.
+  mutable std::optional<std::string> error_message;
+  mutable std::mutex error_message_mutex;
+};
+
+// NOLINTEND(readability-identifier-naming)
+
+namespace crpc::c {
+
+/// Returns a static error if there is no memory for a new one.
+crpc_error* make_error(const char* message) noexcept;
+
+/// Runs `function`, and returns its exception as an error.
+template <class Function>
+crpc_error* catch_errors(Function function) noexcept {
+  try {
+    function();
+    return nullptr;
+  } catch (const std::exception& exception) {
+    return make_error(exception.what());
+  } catch (...) {
+    return make_error("an exception that is not a std::exception was thrown");
+  }
+}
+
+/// Returns `pointer`, or throws Error if it is null.
+template <class Pointer>
+Pointer require_argument(Pointer pointer, const char* name) {
+  if (pointer == nullptr) throw Error(std::string("the argument `") + name + "` must not be NULL");
+  return pointer;
+}
+
+/// Stores in `*output` a new handle whose value `make_value` returns. The handle is allocated first, so that
+/// nothing can fail after `make_value` has had its effect.
+template <class Handle, class Function>
+crpc_error* create_handle(Handle** output, const char* output_name, Function make_value) {
+  return catch_errors([&] {
+    *require_argument(output, output_name) = nullptr;
+    *output = new Handle{make_value()};
+  });
+}
+
+}  // namespace crpc::c

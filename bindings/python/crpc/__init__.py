@@ -1,0 +1,21 @@
+"""Client for crpc: at-most-once RPC over UDP.
+
+    session = crpc.Client(credentials=crpc.Credentials.load_file("cluster.key")).open_session("host:7400")
+    result = session.call_blocking(method, request, timeout=0.02)  # Or: await session.call(...)
+"""
+
+from . import _native
+from ._call import Call
+from ._client import Client, Credentials
+from ._enums import Execution, Priority, Status
+from ._errors import Error, ExecutedError, NotExecutedError, UnknownOutcomeError
+from ._native import derive_method_id
+from ._result import CallResult
+from ._session import BoundMethod, Session
+
+__version__ = _native.VERSION
+
+__all__ = [
+    "BoundMethod", "Call", "CallResult", "Client", "Credentials", "Error", "ExecutedError", "Execution",
+    "NotExecutedError", "Priority", "Session", "Status", "UnknownOutcomeError", "derive_method_id",
+]

@@ -1,0 +1,87 @@
+"""Credentials and clients."""
+
+from __future__ import annotations
+
+import atexit
+import os
+
+from . import _native
+from ._process_local import ProcessLocal
+from ._session import Session
+
+# Exit handlers run in reverse order, so those registered after `import crpc` can still make calls.
+atexit.register(_native.close_all_clients)
+
+
+class Credentials(ProcessLocal):
+    """The keys of a client, or the explicit choice to have none."""
+
+    def __init__(self, native_credentials: _native.Credentials) -> None:
+        if not isinstance(native_credentials, _native.Credentials):
+            raise TypeError("create Credentials with load_file, parse_hex or make_insecure")
+        self._native_credentials = native_credentials
+
+    @staticmethod
+    def load_file(path: str | os.PathLike[str]) -> Credentials:
+        """Reads a key file. New connections use its first key. Raises Error."""
+        return Credentials(_native.Credentials.load_file(path))
+
+    @staticmethod
+    def parse_hex(text: str) -> Credentials:
+        """Parses one key of 64 hexadecimal digits. Raises Error."""
+        return Credentials(_native.Credentials.parse_hex(text))
+
+    @staticmethod
+    def make_insecure() -> Credentials:
+        """No authentication and no encryption."""
+        return Credentials(_native.Credentials.make_insecure())
+
+
+def _unwrap_credentials(credentials: Credentials) -> _native.Credentials:
+    if not isinstance(credentials, Credentials):
+        raise TypeError(f"credentials must be a crpc.Credentials, not {type(credentials).__name__}")
+    return credentials._native_credentials
+
+
+class Client(ProcessLocal):
+    """A thread-safe client with its own threads and one connection per server.
+
+    An option that is None has the default of the C++ library. A value out of range raises Error.
+    """
+
+    def __init__(self, credentials: Credentials, *, thread_count: int | None = None,
+                 max_message_bytes: int | None = None, busy_poll: bool = False,
+                 faults: str | None = None) -> None:
+        self._native_client = _native.Client(
+            _unwrap_credentials(credentials), thread_count, max_message_bytes, busy_poll, faults)
+
+    def open_session(self, server: str, *, slot_count: int | None = None, credit_count: int | None = None,
+                     max_queued_calls: int | None = None, pin_incarnation: bool = False) -> Session:
+        """`server` is "10.0.0.1:7400", "[::1]:7400" or "host:7400". The first call connects. Raises Error."""
+        return Session(self._native_client.open_session(
+            server, slot_count, credit_count, max_queued_calls, pin_incarnation))
+
+    def set_credentials(self, credentials: Credentials) -> None:
+        """Replaces the keys."""
+        self._native_client.set_credentials(_unwrap_credentials(credentials))
+
+    def get_statistics(self) -> dict[str, int]:
+        """Returns the counters and gauges by name."""
+        return self._native_client.get_statistics()
+
+    def format_prometheus(self) -> str:
+        """Returns every metric in the Prometheus text exposition format."""
+        return self._native_client.format_prometheus()
+
+    def close(self) -> None:
+        """Completes every call with Status.CLOSED and closes the connections.
+
+        This also happens when the client, its sessions and their calls are unreferenced, and at exit.
+        """
+        self._native_client.close()
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()

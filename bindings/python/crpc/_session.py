@@ -1,0 +1,94 @@
+"""Sessions, and methods with typed messages."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Generic, TypeVar
+
+from . import _native
+from ._call import Call, wait_or_cancel, wait_or_cancel_blocking
+from ._enums import Priority
+from ._process_local import ProcessLocal
+from ._result import CallResult, Response
+
+Request = TypeVar("Request")
+BytesLike = bytes | bytearray | memoryview
+
+
+class Session(ProcessLocal):
+    """A thread-safe stream of unordered calls to one server. It keeps its Client alive."""
+
+    def __init__(self, native_session: _native.Session) -> None:
+        self._native_session = native_session
+
+    def call_blocking(self, method: int, request: BytesLike, *, timeout: float | None = None,
+                      deadline: float | None = None, priority: Priority = Priority.NORMAL,
+                      ) -> CallResult[bytes]:
+        """Submits a call and waits for its result. Other threads run meanwhile.
+
+        `timeout` is in seconds, and `deadline` is a value of time.monotonic(). The earlier applies; with
+        neither, the timeout is 1 s. Ctrl-C cancels the call, which may still have taken effect.
+        """
+        pending = self._native_session.start_call(method, request, timeout, deadline, priority)
+        return wait_or_cancel_blocking(Call(pending, bytes))
+
+    async def call(self, method: int, request: BytesLike, *, timeout: float | None = None,
+                   deadline: float | None = None, priority: Priority = Priority.NORMAL,
+                   ) -> CallResult[bytes]:
+        """The asyncio form of call_blocking.
+
+        Cancelling the task cancels the call, which may still have taken effect. To learn whether it did, use
+        start_call.
+        """
+        pending = self._native_session.start_call(method, request, timeout, deadline, priority)
+        return await wait_or_cancel(Call(pending, bytes))
+
+    def start_call(self, method: int, request: BytesLike, *, timeout: float | None = None,
+                   deadline: float | None = None, priority: Priority = Priority.NORMAL,
+                   ) -> Call[bytes]:
+        """Submits a call without waiting for it. The parameters are those of call_blocking."""
+        pending = self._native_session.start_call(method, request, timeout, deadline, priority)
+        return Call(pending, bytes)
+
+    def close(self) -> None:
+        """Completes every current and later call of the session with Status.CLOSED."""
+        self._native_session.close()
+
+    def __enter__(self) -> Session:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+
+class BoundMethod(ProcessLocal, Generic[Request, Response]):
+    """One method of a session, with functions that convert its messages. Its calls are those of Session.
+
+    If `decode_response` raises an exception, the result has Status.INVALID_MESSAGE and Execution.EXECUTED.
+    """
+
+    def __init__(self, session: Session, method: int, encode_request: Callable[[Request], BytesLike],
+                 decode_response: Callable[[bytes], Response]) -> None:
+        self.method_id = method
+        self._native_session = session._native_session
+        self._encode_request = encode_request
+        self._decode_response = decode_response
+
+    def call_blocking(self, request: Request, *, timeout: float | None = None,
+                      deadline: float | None = None, priority: Priority = Priority.NORMAL,
+                      ) -> CallResult[Response]:
+        return wait_or_cancel_blocking(self.start_call(
+            request, timeout=timeout, deadline=deadline, priority=priority))
+
+    async def call(self, request: Request, *, timeout: float | None = None,
+                   deadline: float | None = None, priority: Priority = Priority.NORMAL,
+                   ) -> CallResult[Response]:
+        return await wait_or_cancel(self.start_call(
+            request, timeout=timeout, deadline=deadline, priority=priority))
+
+    def start_call(self, request: Request, *, timeout: float | None = None,
+                   deadline: float | None = None, priority: Priority = Priority.NORMAL,
+                   ) -> Call[Response]:
+        pending = self._native_session.start_call(
+            self.method_id, self._encode_request(request), timeout, deadline, priority)
+        return Call(pending, self._decode_response)

@@ -1,0 +1,75 @@
+#include "arguments.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+namespace crpc::python {
+namespace {
+
+/// A value of time.time() is at least 50 years ahead of the monotonic clock, which starts at boot.
+constexpr std::chrono::years kMaxDeadlineDistance(10);
+
+[[noreturn]] void throw_type_error(py::handle value, std::string_view name, std::string_view expected_type) {
+  throw py::type_error(
+      fmt::format("{} must be {}, not {}", name, expected_type, Py_TYPE(value.ptr())->tp_name));
+}
+
+/// Takes the result of a function of the Python API that returns a new reference or sets an exception.
+template <class Object>
+Object take_reference(PyObject* object) {
+  if (object == nullptr) throw py::error_already_set();
+  return py::reinterpret_steal<Object>(object);
+}
+
+}  // namespace
+
+std::uint64_t convert_integer(py::handle value, std::string_view name, std::uint64_t maximum) {
+  if (!PyIndex_Check(value.ptr())) throw_type_error(value, name, "an integer");
+  const auto integer = take_reference<py::int_>(PyNumber_Index(value.ptr()));
+  if (integer < py::int_(0) || integer > py::int_(maximum)) {
+    throw py::value_error(
+        fmt::format("{} is {}, but must be from 0 to {}", name, std::string(py::repr(integer)), maximum));
+  }
+  return integer.cast<std::uint64_t>();
+}
+
+Duration convert_duration(py::handle value, std::string_view name) {
+  if (!PyNumber_Check(value.ptr())) throw_type_error(value, name, "a number of seconds");
+  const double seconds = take_reference<py::float_>(PyNumber_Float(value.ptr()));
+  if (std::isnan(seconds))
+    throw py::value_error(fmt::format("{} is NaN, but must be a number of seconds", name));
+  return SaturatingDuration(std::chrono::duration<double>(seconds));
+}
+
+TimePoint convert_deadline(py::handle value) {
+  const TimePoint deadline(convert_duration(value, "deadline"));
+  if (deadline != TimePoint::max() && deadline > std::chrono::steady_clock::now() + kMaxDeadlineDistance) {
+    throw py::value_error(
+        fmt::format("deadline is {}, more than {} years from now; it must be based on time.monotonic()",
+                    std::string(py::repr(value)), kMaxDeadlineDistance.count()));
+  }
+  return deadline;
+}
+
+std::string convert_text(py::handle value, std::string_view name) {
+  if (!PyUnicode_Check(value.ptr())) throw_type_error(value, name, "a str");
+  return py::reinterpret_borrow<py::str>(value);
+}
+
+std::string convert_path(py::handle value) {
+  PyObject* path = nullptr;
+  PyUnicode_FSConverter(value.ptr(), &path);
+  return take_reference<py::bytes>(path);
+}
+
+py::str decode_text(std::string_view text) {
+  return take_reference<py::str>(PyUnicode_DecodeUTF8(text.data(), std::ssize(text), "backslashreplace"));
+}
+
+BytesArgument::BytesArgument(py::handle value, std::string_view name) {
+  if (!PyObject_CheckBuffer(value.ptr())) throw_type_error(value, name, "a bytes-like object");
+  if (PyObject_GetBuffer(value.ptr(), &buffer_, PyBUF_SIMPLE) != 0) throw py::error_already_set();
+}
+
+}  // namespace crpc::python

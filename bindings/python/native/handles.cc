@@ -1,0 +1,124 @@
+#include "handles.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+namespace crpc::python {
+namespace {
+
+/// Bounds the reaction time to Ctrl-C. EINTR would not do: a signal can be delivered to another thread, or
+/// just before the wait begins.
+constexpr Duration kSignalCheckInterval = std::chrono::milliseconds(20);
+
+/// Releases the GIL for its lifetime.
+class GilRelease {
+ public:
+  GilRelease() = default;
+  GilRelease(const GilRelease&) = delete;
+  GilRelease& operator=(const GilRelease&) = delete;
+  ~GilRelease() {
+    try {
+      PyEval_RestoreThread(thread_state_);
+    } catch (...) {
+      // A finalizing interpreter ends daemon threads here with pthread_exit. With py::gil_scoped_release the
+      // stack unwinding would abort the process. The thread blocks instead, as it does from Python 3.14 on.
+      while (true) pause();
+    }
+  }
+
+ private:
+  PyThreadState* thread_state_ = PyEval_SaveThread();
+};
+
+std::vector<std::weak_ptr<ClientHandle>> open_clients;
+
+}  // namespace
+
+std::shared_ptr<ClientHandle> ClientHandle::create_client(const ClientOptions& options) {
+  auto client = std::make_shared<ClientHandle>(options);
+  std::erase_if(open_clients, [](const auto& reference) { return reference.expired(); });
+  open_clients.push_back(client);
+  return client;
+}
+
+void ClientHandle::close_all_clients() {
+  for (const auto& reference : std::exchange(open_clients, {})) {
+    if (const auto client = reference.lock()) client->close();
+  }
+}
+
+void ClientHandle::check_process() const {
+  if (client_ && client_->is_inherited()) {
+    throw Error(
+        "this crpc.Client was inherited through fork, for example by multiprocessing, and belongs to the "
+        "parent process; create a new Client in the child process");
+  }
+}
+
+std::shared_ptr<Client> ClientHandle::share_client() const {
+  check_process();
+  if (!client_) throw Error("the Client is closed");
+  return client_;
+}
+
+Session ClientHandle::open_session(const std::string& server, const SessionOptions& options) const {
+  const std::shared_ptr<Client> client = share_client();
+  const GilRelease gil_release;
+  return client->open_session(server, options);
+}
+
+void ClientHandle::set_credentials(const Credentials& credentials) const {
+  const std::shared_ptr<Client> client = share_client();
+  const GilRelease gil_release;
+  client->set_credentials(credentials);
+}
+
+void ClientHandle::close() {
+  if (!client_ || client_->is_inherited()) return;
+  std::shared_ptr<Client> client = std::move(client_);
+  const GilRelease gil_release;
+  client.reset();
+}
+
+ResultHandle::ResultHandle(SessionHandle session, MethodId method, ByteView request, CallOptions options)
+    : session_(std::move(session)) {
+  session_.client->check_process();
+  options.on_resolution = [state = state_](const CallResult& result) {
+    state->resolution.set_result(result);
+  };
+  call_id_ = session_.session.call(method, request, options, [state = state_](const CallResult& result) {
+    state->result.set_result(result);
+  });
+}
+
+void ResultHandle::cancel_call() const {
+  if (!get_pending_result().is_ready()) session_.session.cancel(call_id_);
+}
+
+ResultHandle ResultHandle::get_resolution() const {
+  ResultHandle resolution = *this;
+  resolution.pending_result_ = &state_->resolution;
+  return resolution;
+}
+
+PendingResult& ResultHandle::get_pending_result() const {
+  session_.client->check_process();
+  return *pending_result_;
+}
+
+bool ResultHandle::wait_until_ready(Duration timeout) const {
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  while (!get_pending_result().is_ready()) {
+    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+    const Duration elapsed = std::chrono::steady_clock::now() - start_time;
+    if (elapsed >= timeout) return false;
+    const GilRelease gil_release;
+    pending_result_->wait_for(std::min(timeout - elapsed, kSignalCheckInterval));
+  }
+  return true;
+}
+
+}  // namespace crpc::python

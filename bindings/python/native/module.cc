@@ -1,0 +1,140 @@
+// Defines the module crpc._native, whose interface is in crpc/_native.pyi.
+
+#include <pybind11/stl.h>
+
+#include "crpc/method_id.h"
+#include "handles.h"
+
+namespace crpc::python {
+namespace {
+
+void register_error_translator() {
+  // The reference is never released, because the translator stays registered until the process exits.
+  static const py::handle error_type =
+      py::object(py::module_::import("crpc._errors").attr("Error")).release();
+  py::register_local_exception_translator([](std::exception_ptr exception) {
+    try {
+      std::rethrow_exception(std::move(exception));
+    } catch (const Error& error) {
+      PyErr_SetObject(error_type.ptr(), decode_text(error.what()).ptr());
+    }
+  });
+}
+
+void define_credentials(py::module_& module) {
+  py::class_<Credentials>(module, "Credentials", py::module_local())
+      .def_static("load_file", [](py::handle path) { return Credentials::load_file(convert_path(path)); })
+      .def_static(
+          "parse_hex",
+          [](py::handle text) { return Credentials(ClusterKey::parse_hex(convert_text(text, "text"))); })
+      .def_static("make_insecure", &Credentials::make_insecure);
+}
+
+std::shared_ptr<ClientHandle> create_client(const Credentials& credentials, py::handle thread_count,
+                                            py::handle max_message_bytes, bool busy_poll, py::handle faults) {
+  ClientOptions options{.credentials = credentials};
+  set_integer_option(options.thread_count, thread_count, "thread_count");
+  set_integer_option(options.limits.max_message_bytes, max_message_bytes, "max_message_bytes");
+  options.tuning.busy_poll = busy_poll;
+  if (!faults.is_none()) options.faults = FaultOptions::parse(convert_text(faults, "faults"));
+  return ClientHandle::create_client(options);
+}
+
+SessionHandle open_session(const std::shared_ptr<ClientHandle>& client, py::handle server,
+                           py::handle slot_count, py::handle credit_count, py::handle max_queued_calls,
+                           bool pin_incarnation) {
+  SessionOptions options{.pin_incarnation = pin_incarnation};
+  set_integer_option(options.slot_count, slot_count, "slot_count");
+  set_integer_option(options.credit_count, credit_count, "credit_count");
+  set_integer_option(options.max_queued_calls, max_queued_calls, "max_queued_calls");
+  return {client, client->open_session(convert_text(server, "server"), options)};
+}
+
+py::dict get_statistics(const ClientHandle& client) {
+  const Statistics statistics = client.get_statistics();
+  py::dict values;
+#define CRPC_ADD_METRIC(name, type, description) values[#name] = std::uint64_t{statistics.name};
+  CRPC_FOR_EACH_METRIC(CRPC_ADD_METRIC)
+#undef CRPC_ADD_METRIC
+  return values;
+}
+
+void define_client(py::module_& module) {
+  py::class_<ClientHandle, std::shared_ptr<ClientHandle>>(module, "Client")
+      .def(py::init(&create_client))
+      .def("open_session", &open_session)
+      .def("set_credentials", &ClientHandle::set_credentials)
+      .def("get_statistics", &get_statistics)
+      .def("format_prometheus",
+           [](const ClientHandle& client) { return format_prometheus(client.get_statistics()); })
+      .def("close", &ClientHandle::close);
+  module.def("close_all_clients", &ClientHandle::close_all_clients);
+}
+
+ResultHandle start_call(const SessionHandle& session, py::handle method, py::handle request,
+                        py::handle timeout, py::handle deadline, py::handle priority) {
+  const auto method_id =
+      static_cast<MethodId>(convert_integer(method, "method", std::numeric_limits<MethodId>::max()));
+  CallOptions options;
+  if (!timeout.is_none()) options.timeout = convert_duration(timeout, "timeout");
+  if (!deadline.is_none()) options.deadline = convert_deadline(deadline);
+  options.priority =
+      static_cast<Priority>(convert_integer(priority, "priority", static_cast<int>(Priority::kHigh)));
+  return {session, method_id, BytesArgument(request, "request").get_view(), std::move(options)};
+}
+
+void define_session(py::module_& module) {
+  py::class_<SessionHandle>(module, "Session")
+      .def("start_call", &start_call)
+      .def("close", [](const SessionHandle& handle) { handle.session.close(); });
+}
+
+py::object get_result_fields(const ResultHandle& handle) {
+  if (!handle.get_pending_result().is_ready()) return py::none();
+  const CallResult& result = handle.get_pending_result().get_result();
+  return py::make_tuple(to_string(result.status), to_string(result.execution),
+                        py::bytes(as_text(result.response())), decode_text(result.get_error_message()));
+}
+
+void define_result(py::module_& module) {
+  py::class_<CompletionQueue, std::shared_ptr<CompletionQueue>>(module, "CompletionQueue")
+      .def(py::init())
+      .def("get_descriptor", &CompletionQueue::get_descriptor)
+      .def("take_tokens", &CompletionQueue::take_tokens);
+
+  py::class_<ResultHandle>(module, "PendingResult")
+      .def("get_fields", &get_result_fields)
+      .def("wait_for_fields",
+           [](const ResultHandle& handle, py::handle timeout) {
+             handle.wait_until_ready(timeout.is_none() ? Duration::max()
+                                                       : convert_duration(timeout, "timeout"));
+             return get_result_fields(handle);
+           })
+      .def("add_listener",
+           [](const ResultHandle& handle, std::shared_ptr<CompletionQueue> queue, std::uint64_t token) {
+             handle.get_pending_result().add_listener(std::move(queue), token);
+           })
+      .def("remove_listener",
+           [](const ResultHandle& handle, const CompletionQueue& queue, std::uint64_t token) {
+             handle.get_pending_result().remove_listener(queue, token);
+           })
+      .def("get_resolution", &ResultHandle::get_resolution)
+      .def("cancel_call", &ResultHandle::cancel_call);
+}
+
+}  // namespace
+
+PYBIND11_MODULE(_native, module) {
+  module.attr("VERSION") = CRPC_VERSION;
+  module.def(
+      "derive_method_id",
+      [](py::handle full_name) { return derive_method_id(convert_text(full_name, "full_name")); },
+      "Returns the id that generated stubs use for a name such as 'bank.Shard/Debit'.");
+  register_error_translator();
+  define_credentials(module);
+  define_result(module);
+  define_session(module);
+  define_client(module);
+}
+
+}  // namespace crpc::python

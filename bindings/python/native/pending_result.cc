@@ -1,0 +1,77 @@
+#include "pending_result.h"
+
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+#include <system_error>
+#include <utility>
+
+#include "runtime/adaptive_spinner.h"
+
+namespace crpc::python {
+namespace {
+
+/// Covers a round trip within a datacenter (journal/bindings.md).
+constexpr Duration kSpinDuration = std::chrono::microseconds(100);
+
+}  // namespace
+
+CompletionQueue::CompletionQueue() : descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  if (descriptor_ < 0) {
+    throw Error("cannot create an eventfd for the event loop: " + std::generic_category().message(errno));
+  }
+}
+
+CompletionQueue::~CompletionQueue() { close(descriptor_); }
+
+void CompletionQueue::push_token(std::uint64_t token) {
+  std::unique_lock lock(mutex_);
+  tokens_.push_back(token);
+  const bool was_empty = tokens_.size() == 1;
+  lock.unlock();
+  if (was_empty) eventfd_write(descriptor_, 1);
+}
+
+std::vector<std::uint64_t> CompletionQueue::take_tokens() {
+  // The descriptor is reset first, so that a token pushed after the exchange makes it readable again.
+  eventfd_t counter = 0;
+  eventfd_read(descriptor_, &counter);
+  const std::lock_guard lock(mutex_);
+  return std::exchange(tokens_, {});
+}
+
+void PendingResult::set_result(const CallResult& result) {
+  result_.emplace(result);
+  std::unique_lock lock(mutex_);
+  is_ready_.store(true, std::memory_order_release);
+  const std::vector<Listener> listeners = std::exchange(listeners_, {});
+  lock.unlock();
+  ready_condition_.notify_all();
+  for (const Listener& listener : listeners) listener.queue->push_token(listener.token);
+}
+
+bool PendingResult::wait_for(Duration timeout) {
+  thread_local detail::AdaptiveSpinner spinner;
+  const auto has_result = [this] { return is_ready(); };
+  if (spinner.spin_until(kSpinDuration, has_result)) return true;
+  std::unique_lock lock(mutex_);
+  return ready_condition_.wait_for(lock, timeout, has_result);
+}
+
+void PendingResult::add_listener(std::shared_ptr<CompletionQueue> queue, std::uint64_t token) {
+  const std::lock_guard lock(mutex_);
+  if (is_ready()) {
+    queue->push_token(token);
+  } else {
+    listeners_.push_back({std::move(queue), token});
+  }
+}
+
+void PendingResult::remove_listener(const CompletionQueue& queue, std::uint64_t token) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(listeners_, [&](const Listener& listener) {
+    return listener.queue.get() == &queue && listener.token == token;
+  });
+}
+
+}  // namespace crpc::python

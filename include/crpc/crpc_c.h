@@ -1,0 +1,196 @@
+/* The C API of the crpc client (docs/c.md). It needs C99 and links with -lcrpc_c.
+ *
+ * A function that can fail returns NULL, or a crpc_error that the caller destroys; its output parameter is
+ * then NULL or 0. Such a function reports a NULL argument as an error. The destroy functions ignore NULL, and
+ * the others require valid arguments. Text and bytes are copied before a function returns.
+ *
+ * Clients and sessions are thread-safe. Any other object may be read by several threads at once. */
+
+#ifndef CRPC_CRPC_C_H
+#define CRPC_CRPC_C_H
+
+/* NOLINTBEGIN(modernize-*,readability-identifier-naming): this header follows the conventions of C. */
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef struct crpc_error crpc_error;
+typedef struct crpc_credentials crpc_credentials;
+typedef struct crpc_client_options crpc_client_options;
+typedef struct crpc_client crpc_client;
+typedef struct crpc_session_options crpc_session_options;
+typedef struct crpc_session crpc_session;
+typedef struct crpc_call_options crpc_call_options;
+typedef struct crpc_result crpc_result;
+
+/* How a call completed. A later library may return further values. */
+typedef int32_t crpc_status;
+enum {
+  CRPC_STATUS_OK = 0,
+  CRPC_STATUS_TIMEOUT = 1,
+  CRPC_STATUS_CANCELLED = 2,
+  CRPC_STATUS_QUEUE_FULL = 3,
+  CRPC_STATUS_SERVER_OVERLOADED = 4,
+  CRPC_STATUS_SERVER_DRAINING = 5,
+  CRPC_STATUS_UNAVAILABLE = 6,
+  CRPC_STATUS_UNKNOWN_METHOD = 7,
+  CRPC_STATUS_REQUEST_TOO_LARGE = 8,
+  CRPC_STATUS_RESPONSE_TOO_LARGE = 9,
+  CRPC_STATUS_HANDLER_ERROR = 10,
+  CRPC_STATUS_SESSION_RESET = 11,
+  CRPC_STATUS_SERVER_RESTARTED = 12,
+  CRPC_STATUS_CLOSED = 13,
+  CRPC_STATUS_AUTHENTICATION_FAILED = 14,
+  CRPC_STATUS_INCOMPATIBLE_PEER = 15,
+  CRPC_STATUS_WOULD_DEADLOCK = 16,
+  CRPC_STATUS_INVALID_MESSAGE = 17,
+  CRPC_STATUS_OUTCOME_UNKNOWN = 18,
+  CRPC_STATUS_RESOURCE_EXHAUSTED = 19,
+  CRPC_STATUS_PERMISSION_DENIED = 20
+};
+
+/* What the client knows about the handler, independently of the status. */
+typedef int32_t crpc_execution;
+enum {
+  CRPC_EXECUTION_EXECUTED = 0,     /* The handler ran, once. */
+  CRPC_EXECUTION_NOT_EXECUTED = 1, /* It did not run and never will. The call is safe to issue again. */
+  CRPC_EXECUTION_UNKNOWN = 2       /* The call may have taken effect or may still do so, at most once. */
+};
+
+/* Orders the large messages of a connection. A call of high priority also does not wait for batching. */
+typedef int32_t crpc_priority;
+enum { CRPC_PRIORITY_LOW = 0, CRPC_PRIORITY_NORMAL = 1, CRPC_PRIORITY_HIGH = 2 };
+
+typedef int32_t crpc_log_level;
+enum { CRPC_LOG_INFO = 0, CRPC_LOG_WARNING = 1, CRPC_LOG_ERROR = 2 };
+
+/* Identifies a call within its session. Never 0. */
+typedef uint64_t crpc_call_id;
+
+/* Callbacks run on the client's threads. They must return normally and should not block. `result` and
+ * `message` are valid until the callback returns. */
+typedef void (*crpc_result_callback)(const crpc_result* result, void* user_data);
+typedef void (*crpc_log_callback)(crpc_log_level level, const char* message, void* user_data);
+
+/* These return static strings, such as "0.1.0", "server_restarted" and "not_executed". */
+const char* crpc_get_version(void);
+const char* crpc_status_get_name(crpc_status status);
+const char* crpc_execution_get_name(crpc_execution execution);
+
+/* Errors: an invalid argument or a failed set-up. A failed call is not an error; it has a crpc_result. */
+
+const char* crpc_error_get_message(const crpc_error* error);
+void crpc_error_destroy(crpc_error* error);
+
+/* Credentials */
+
+crpc_error* crpc_credentials_load_file(const char* path, crpc_credentials** credentials);
+/* `text` is one key of 64 hexadecimal digits. */
+crpc_error* crpc_credentials_parse_hex(const char* text, crpc_credentials** credentials);
+/* No authentication and no encryption. */
+crpc_error* crpc_credentials_make_insecure(crpc_credentials** credentials);
+void crpc_credentials_destroy(crpc_credentials* credentials);
+
+/* Clients. The options have the defaults and ranges of docs/configuration.md, which crpc_client_create
+ * checks. */
+
+crpc_error* crpc_client_options_create(crpc_client_options** options);
+void crpc_client_options_set_thread_count(crpc_client_options* options, size_t thread_count);
+void crpc_client_options_set_max_message_bytes(crpc_client_options* options, size_t max_message_bytes);
+void crpc_client_options_set_busy_poll(crpc_client_options* options, bool busy_poll);
+/* Without a callback, warnings and errors go to standard error. */
+void crpc_client_options_set_log_callback(crpc_client_options* options, crpc_log_callback callback,
+                                          void* user_data);
+/* For tests: injects faults, such as "loss=0.01", into received datagrams. */
+crpc_error* crpc_client_options_set_faults(crpc_client_options* options, const char* faults);
+void crpc_client_options_destroy(crpc_client_options* options);
+
+/* Opens the sockets and starts the threads. `options` may be NULL. */
+crpc_error* crpc_client_create(const crpc_credentials* credentials, const crpc_client_options* options,
+                               crpc_client** client);
+/* Replaces the keys. It blocks, so it fails inside a callback. */
+crpc_error* crpc_client_set_credentials(crpc_client* client, const crpc_credentials* credentials);
+/* Completes every call with CRPC_STATUS_CLOSED and closes the connections. Unless it is called from a
+ * callback, every callback has returned when it does. Sessions may outlive the client and refuse every call.
+ */
+void crpc_client_destroy(crpc_client* client);
+
+/* Sessions */
+
+crpc_error* crpc_session_options_create(crpc_session_options** options);
+void crpc_session_options_set_slot_count(crpc_session_options* options, uint32_t slot_count);
+void crpc_session_options_set_credit_count(crpc_session_options* options, uint32_t credit_count);
+void crpc_session_options_set_max_queued_calls(crpc_session_options* options, uint32_t max_queued_calls);
+void crpc_session_options_set_pin_incarnation(crpc_session_options* options, bool pin_incarnation);
+void crpc_session_options_destroy(crpc_session_options* options);
+
+/* `server` is "10.0.0.1:7400", "[::1]:7400" or "host:7400". The first call establishes the connection.
+ * `options` may be NULL. */
+crpc_error* crpc_client_open_session(crpc_client* client, const char* server,
+                                     const crpc_session_options* options, crpc_session** session);
+/* Completes every current and later call of the session with CRPC_STATUS_CLOSED. */
+crpc_error* crpc_session_close(crpc_session* session);
+/* Frees the handle. Calls in progress continue. */
+void crpc_session_destroy(crpc_session* session);
+
+/* Calls. One crpc_call_options can serve any number of calls. */
+
+crpc_error* crpc_call_options_create(crpc_call_options** options);
+/* Counts from submission. A call with neither a timeout nor a deadline times out after 1 s. */
+void crpc_call_options_set_timeout_ns(crpc_call_options* options, int64_t timeout_ns);
+/* `deadline_ns` is a time of CLOCK_MONOTONIC. If a timeout is set too, the earlier applies. */
+void crpc_call_options_set_deadline_ns(crpc_call_options* options, int64_t deadline_ns);
+crpc_error* crpc_call_options_set_priority(crpc_call_options* options, crpc_priority priority);
+void crpc_call_options_destroy(crpc_call_options* options);
+
+/* Submits a call and waits for its result, which the caller destroys. After an error, nothing was submitted.
+ * Inside a callback the result is CRPC_STATUS_WOULD_DEADLOCK. `options` may be NULL. */
+crpc_error* crpc_session_call_blocking(crpc_session* session, uint16_t method, const void* request,
+                                       size_t request_size, const crpc_call_options* options,
+                                       crpc_result** result);
+
+/* Submits a call. After an error, nothing was submitted and no callback runs. Otherwise `on_result` runs
+ * exactly once, by the deadline; for a call that is refused locally, possibly on the calling thread.
+ *
+ * If and only if that result has CRPC_EXECUTION_UNKNOWN, `on_resolution` runs once afterwards, with the
+ * server's final answer or, if the connection was lost first, with CRPC_EXECUTION_UNKNOWN again.
+ *
+ * `options`, `on_resolution` and `call_id` may be NULL. The callbacks may run before `call_id` is written. */
+crpc_error* crpc_session_call(crpc_session* session, uint16_t method, const void* request,
+                              size_t request_size, const crpc_call_options* options,
+                              crpc_result_callback on_result, crpc_result_callback on_resolution,
+                              void* user_data, crpc_call_id* call_id);
+
+/* Completes the call with CRPC_STATUS_CANCELLED, unless it completes otherwise first. */
+crpc_error* crpc_session_cancel(crpc_session* session, crpc_call_id call_id);
+
+/* Results. A returned pointer is valid as long as `result`. */
+
+crpc_status crpc_result_get_status(const crpc_result* result);
+crpc_execution crpc_result_get_execution(const crpc_result* result);
+/* Returns the response and writes its size, which is 0 unless the status is CRPC_STATUS_OK. Never NULL. */
+const void* crpc_result_get_response(const crpc_result* result, size_t* response_size);
+/* Returns the cause of the failure, or "" after success. */
+const char* crpc_result_get_error_message(const crpc_result* result);
+/* Waits for the final outcome of a blocking call, which the caller destroys: after CRPC_EXECUTION_UNKNOWN,
+ * what `on_resolution` would receive, and otherwise a copy of `result`. After `timeout_ns` the outcome is
+ * CRPC_STATUS_TIMEOUT with CRPC_EXECUTION_UNKNOWN, and the function can be called on `result` again. */
+crpc_error* crpc_result_wait_for_resolution(const crpc_result* result, int64_t timeout_ns,
+                                            crpc_result** resolution);
+/* Makes a result that the caller destroys, such as one that outlives a callback. */
+crpc_error* crpc_result_copy(const crpc_result* result, crpc_result** copy);
+/* Not for the argument of a callback. */
+void crpc_result_destroy(crpc_result* result);
+
+#ifdef __cplusplus
+}
+#endif
+
+/* NOLINTEND(modernize-*,readability-identifier-naming) */
+
+#endif

@@ -1,0 +1,298 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <condition_variable>
+#include <future>
+#include <thread>
+
+#include "crpc/crpc_c.h"
+#include "test_service.h"
+
+namespace test_service {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr const char* kKey = "000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f";
+constexpr crpc::Duration kLongTimeout = 60s;
+
+template <class Handle>
+using Owned = std::unique_ptr<Handle, void (*)(Handle*)>;
+
+/// Destroys `error` and returns its message, or "" for no error.
+std::string take_message(crpc_error* error) {
+  const Owned<crpc_error> owner(error, crpc_error_destroy);
+  return error != nullptr ? crpc_error_get_message(error) : "";
+}
+
+/// Calls `create` with `arguments` and an output parameter. Throws if it returns an error.
+template <class Handle>
+Owned<Handle> create_owned(void (*destroy)(Handle*), auto create, auto... arguments) {
+  Handle* handle = nullptr;
+  if (crpc_error* error = create(arguments..., &handle)) throw std::runtime_error(take_message(error));
+  return {handle, destroy};
+}
+
+std::string get_response(const crpc_result* result) {
+  std::size_t size = 0;
+  const void* response = crpc_result_get_response(result, &size);
+  return {static_cast<const char*>(response), size};
+}
+
+/// Returns "status/execution/response".
+std::string format_result(const crpc_result* result) {
+  return std::string(crpc_status_get_name(crpc_result_get_status(result))) + "/" +
+         crpc_execution_get_name(crpc_result_get_execution(result)) + "/" + get_response(result);
+}
+
+/// The `user_data` of a callback that records its results.
+class ResultLog {
+ public:
+  static void record_result(const crpc_result* result, void* user_data) {
+    auto& log = *static_cast<ResultLog*>(user_data);
+    const std::lock_guard lock(log.mutex_);
+    log.results_.push_back(create_owned(crpc_result_destroy, crpc_result_copy, result));
+    log.condition_.notify_all();
+  }
+
+  /// Returns every result, once there are at least `result_count`.
+  std::vector<std::string> wait_for_results(std::size_t result_count) {
+    std::unique_lock lock(mutex_);
+    condition_.wait_for(lock, kLongTimeout, [&] { return results_.size() >= result_count; });
+    std::vector<std::string> texts;
+    texts.reserve(results_.size());
+    for (const auto& result : results_) texts.push_back(format_result(result.get()));
+    return texts;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::vector<Owned<crpc_result>> results_;
+};
+
+class CApiTest : public testing::Test {
+ public:
+  CApiTest() {
+    register_methods(server);
+    server.start();
+    crpc_call_options_set_timeout_ns(options.get(), kLongTimeout.count());
+  }
+
+  Owned<crpc_session> open_session(const crpc_session_options* session_options = nullptr) {
+    return create_owned(crpc_session_destroy, crpc_client_open_session, client.get(),
+                        server.get_local_address().to_string().c_str(), session_options);
+  }
+
+  Owned<crpc_result> call_blocking(crpc::MethodId method, std::string_view request = {}) {
+    return create_owned(crpc_result_destroy, crpc_session_call_blocking, session.get(), method,
+                        request.data(), request.size(), options.get());
+  }
+
+  /// Records the result and the resolution in `log`.
+  crpc_call_id submit_call(crpc::MethodId method, std::string_view request) {
+    crpc_call_id id = 0;
+    EXPECT_EQ(
+        take_message(crpc_session_call(session.get(), method, request.data(), request.size(), options.get(),
+                                       ResultLog::record_result, ResultLog::record_result, &log, &id)),
+        "");
+    return id;
+  }
+
+  void wait_for_held_calls(std::string_view expected_counts) {
+    const auto deadline = std::chrono::steady_clock::now() + kLongTimeout;
+    while (get_response(call_blocking(kCountHeld).get()) != expected_counts) {
+      ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+      std::this_thread::sleep_for(1ms);
+    }
+  }
+
+  ResultLog log;
+  crpc::Server server{{.listen = "127.0.0.1:0", .credentials = crpc::ClusterKey::parse_hex(kKey)}};
+  Owned<crpc_credentials> credentials =
+      create_owned(crpc_credentials_destroy, crpc_credentials_parse_hex, kKey);
+  Owned<crpc_client> client =
+      create_owned(crpc_client_destroy, crpc_client_create, credentials.get(), nullptr);
+  Owned<crpc_session> session = open_session();
+  Owned<crpc_call_options> options = create_owned(crpc_call_options_destroy, crpc_call_options_create);
+};
+
+TEST_F(CApiTest, BlockingAndCallbackCallsReturnTheResponse) {
+  std::size_t call_count = 0;
+  for (const std::string& request : {std::string(), std::string("a\0b", 3), std::string(300'000, 'x')}) {
+    EXPECT_EQ(format_result(call_blocking(kEcho, request).get()), "ok/executed/" + request);
+    EXPECT_NE(submit_call(kEcho, request), 0);
+    EXPECT_EQ(log.wait_for_results(++call_count).back(), "ok/executed/" + request);
+  }
+}
+
+TEST_F(CApiTest, FailedCallsAreResultsWithAMessage) {
+  for (const auto& [method, expected] : {std::pair{kFail, "handler_error/executed/"},
+                                         {kRefuse, "unavailable/not_executed/"},
+                                         {kReportUnknown, "outcome_unknown/unknown/"}}) {
+    const auto result = call_blocking(method, "the cause");
+    EXPECT_EQ(format_result(result.get()), expected);
+    EXPECT_THAT(crpc_result_get_error_message(result.get()), HasSubstr("the cause"));
+  }
+  EXPECT_STREQ(crpc_result_get_error_message(call_blocking(kEcho).get()), "");
+}
+
+TEST_F(CApiTest, TimeoutAndDeadlineReachTheServer) {
+  const auto get_remaining_ms = [&] {
+    return std::stoi(get_response(call_blocking(kGetRemainingTime).get()));
+  };
+  EXPECT_NEAR(get_remaining_ms(), 60'000, 10'000);
+
+  timespec now{};
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  crpc_call_options_set_deadline_ns(options.get(), (now.tv_sec + 30) * 1'000'000'000);
+  EXPECT_NEAR(get_remaining_ms(), 30'000, 10'000);
+
+  crpc_call_options_set_deadline_ns(options.get(), INT64_MIN);
+  EXPECT_EQ(format_result(call_blocking(kEcho).get()), "timeout/not_executed/");
+  crpc_call_options_set_deadline_ns(options.get(), INT64_MAX);
+  crpc_call_options_set_timeout_ns(options.get(), INT64_MAX);
+  EXPECT_EQ(format_result(call_blocking(kEcho).get()), "ok/executed/");
+}
+
+TEST_F(CApiTest, CancelledCallIsResolvedAfterItsResult) {
+  const crpc_call_id id = submit_call(kHold, "debit");
+  wait_for_held_calls("1 0");
+  EXPECT_EQ(take_message(crpc_session_cancel(session.get(), id)), "");
+  wait_for_held_calls("1 1");
+  call_blocking(kRelease);
+  EXPECT_THAT(log.wait_for_results(2), ElementsAre("cancelled/unknown/", "ok/executed/debit"));
+}
+
+TEST_F(CApiTest, BlockingCallIsResolvedThroughItsResult) {
+  call_blocking(kEcho);
+  // Without options, the timeout is 1 s.
+  const auto result = create_owned(crpc_result_destroy, crpc_session_call_blocking, session.get(), kHold,
+                                   "debit", 5, nullptr);
+  const auto resolve_outcome = [&](crpc::Duration timeout) {
+    return format_result(
+        create_owned(crpc_result_destroy, crpc_result_wait_for_resolution, result.get(), timeout.count())
+            .get());
+  };
+  EXPECT_EQ(format_result(result.get()), "timeout/unknown/");
+  EXPECT_EQ(resolve_outcome(1ms), "timeout/unknown/");
+  call_blocking(kRelease);
+  EXPECT_EQ(resolve_outcome(kLongTimeout), "ok/executed/debit");
+}
+
+TEST_F(CApiTest, DestroyingTheClientCompletesCallsAndLeavesSessionsValid) {
+  submit_call(kHold, "debit");
+  wait_for_held_calls("1 0");
+  client.reset();
+  EXPECT_THAT(log.wait_for_results(0), ElementsAre("closed/unknown/", "closed/unknown/"));
+  EXPECT_EQ(format_result(call_blocking(kEcho).get()), "closed/not_executed/");
+}
+
+TEST_F(CApiTest, CallsOutliveTheSessionHandleButNotClose) {
+  submit_call(kHold, "debit");
+  session = open_session();
+  wait_for_held_calls("1 0");
+  call_blocking(kRelease);
+  EXPECT_THAT(log.wait_for_results(1), ElementsAre("ok/executed/debit"));
+  EXPECT_EQ(take_message(crpc_session_close(session.get())), "");
+  EXPECT_EQ(format_result(call_blocking(kEcho).get()), "closed/not_executed/");
+}
+
+TEST_F(CApiTest, BlockingInsideACallbackIsReported) {
+  std::packaged_task<void()> task([&] {
+    EXPECT_EQ(format_result(call_blocking(kEcho).get()), "would_deadlock/not_executed/");
+    EXPECT_THAT(take_message(crpc_client_set_credentials(client.get(), credentials.get())),
+                HasSubstr("blocks"));
+  });
+  const auto run_task = [](const crpc_result* result, void* user_data) {
+    crpc_result* resolution = nullptr;
+    EXPECT_THAT(take_message(crpc_result_wait_for_resolution(result, 0, &resolution)),
+                HasSubstr("on_resolution"));
+    (*static_cast<decltype(task)*>(user_data))();
+  };
+  std::future<void> future = task.get_future();
+  ASSERT_EQ(take_message(crpc_session_call(session.get(), kEcho, nullptr, 0, nullptr, run_task, nullptr,
+                                           &task, nullptr)),
+            "");
+  future.wait();
+  client.reset();
+  future.get();
+}
+
+TEST_F(CApiTest, SetCredentialsReplacesTheKey) {
+  const auto wrong_credentials =
+      create_owned(crpc_credentials_destroy, crpc_credentials_parse_hex, std::string(64, 'f').c_str());
+  client = create_owned(crpc_client_destroy, crpc_client_create, wrong_credentials.get(), nullptr);
+  EXPECT_EQ(take_message(crpc_client_set_credentials(client.get(), credentials.get())), "");
+  session = open_session();
+  EXPECT_EQ(format_result(call_blocking(kEcho).get()), "ok/executed/");
+}
+
+TEST_F(CApiTest, OptionsReachTheLibrary) {
+  const auto client_options = create_owned(crpc_client_options_destroy, crpc_client_options_create);
+  const auto create_client = [&] {
+    client = create_owned(crpc_client_destroy, crpc_client_create, credentials.get(), client_options.get());
+  };
+  crpc_client_options_set_max_message_bytes(client_options.get(), 2000);
+  create_client();
+  session = open_session();
+  EXPECT_EQ(format_result(call_blocking(kEcho, std::string(2001, 'x')).get()),
+            "request_too_large/not_executed/");
+
+  EXPECT_EQ(take_message(crpc_client_options_set_faults(client_options.get(), "loss=1")), "");
+  create_client();
+  session = open_session();
+  crpc_call_options_set_timeout_ns(options.get(), 50'000'000);
+  EXPECT_EQ(format_result(call_blocking(kEcho).get()), "timeout/not_executed/");
+
+  crpc_client_options_set_thread_count(client_options.get(), 0);
+  EXPECT_THAT(create_client, testing::ThrowsMessage<std::runtime_error>(HasSubstr("thread_count is 0")));
+  for (const auto& [set_option, name] : {std::pair{&crpc_session_options_set_slot_count, "slot_count"},
+                                         {&crpc_session_options_set_credit_count, "credit_count"},
+                                         {&crpc_session_options_set_max_queued_calls, "max_queued_calls"}}) {
+    const auto session_options = create_owned(crpc_session_options_destroy, crpc_session_options_create);
+    set_option(session_options.get(), UINT32_MAX);
+    EXPECT_THAT([&] { open_session(session_options.get()); },
+                testing::ThrowsMessage<std::runtime_error>(HasSubstr(std::string(name) + " is 4294967295")));
+  }
+}
+
+TEST_F(CApiTest, ErrorsNameTheirCauseAndClearTheOutput) {
+  crpc_credentials* new_credentials = credentials.get();
+  EXPECT_THAT(take_message(crpc_credentials_load_file("missing.key", &new_credentials)),
+              HasSubstr("missing.key"));
+  EXPECT_EQ(new_credentials, nullptr);
+  EXPECT_THAT(take_message(crpc_credentials_parse_hex("abc", &new_credentials)), HasSubstr("64"));
+  EXPECT_THAT(take_message(crpc_credentials_load_file(nullptr, &new_credentials)), HasSubstr("`path`"));
+  EXPECT_THAT(take_message(crpc_credentials_make_insecure(nullptr)), HasSubstr("`credentials`"));
+
+  crpc_session* new_session = session.get();
+  EXPECT_THAT(take_message(crpc_client_open_session(client.get(), "127.0.0.1", nullptr, &new_session)),
+              HasSubstr("127.0.0.1"));
+  EXPECT_EQ(new_session, nullptr);
+  EXPECT_THAT(take_message(crpc_call_options_set_priority(options.get(), 3)), HasSubstr("priority is 3"));
+
+  crpc_result* result = nullptr;
+  EXPECT_THAT(take_message(crpc_session_call_blocking(session.get(), kHold, nullptr, 1, nullptr, &result)),
+              HasSubstr("`request`"));
+  EXPECT_THAT(take_message(crpc_session_call_blocking(session.get(), kHold, "", 0, nullptr, nullptr)),
+              HasSubstr("`result`"));
+  crpc_call_id id = 1;
+  EXPECT_THAT(
+      take_message(crpc_session_call(session.get(), kHold, "", 0, nullptr, nullptr, nullptr, nullptr, &id)),
+      HasSubstr("`on_result`"));
+  EXPECT_EQ(id, 0);
+  EXPECT_EQ(get_response(call_blocking(kCountHeld).get()), "0 0");
+}
+
+TEST(CApiNamesTest, UndefinedValuesAreUnrecognized) {
+  for (const int value : {-1, 200, 256}) {
+    EXPECT_STREQ(crpc_status_get_name(value), "unrecognized");
+    EXPECT_STREQ(crpc_execution_get_name(value), "unrecognized");
+  }
+}
+
+}  // namespace
+}  // namespace test_service

@@ -1,0 +1,168 @@
+"""Blocking calls, their results and their arguments."""
+
+import ast
+import math
+import pickle
+import re
+import time
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import crpc
+from crpc import Execution, Status
+from server import (ECHO, FAIL, GET_REMAINING_TIME, HOLD, LONG_TIMEOUT, REFUSE, RELEASE, REPORT_UNKNOWN,
+                    Server)
+
+INCLUDE_DIRECTORY = Path(__file__).parents[3] / "include" / "crpc"
+
+
+def test_response_equals_request(session: crpc.Session) -> None:
+    for request in b"", b"a\0\xff", bytes(range(256)) * 16384:
+        result = session.call_blocking(ECHO, request, timeout=LONG_TIMEOUT, priority=crpc.Priority.HIGH)
+        assert (result.status, result.execution, result.error_message) == (Status.OK, Execution.EXECUTED, "")
+        assert result.response == request
+    assert session.call_blocking(ECHO, memoryview(b"abcd")[1:3], timeout=math.inf).response == b"bc"
+
+
+def test_request_is_copied_at_submission(session: crpc.Session) -> None:
+    request = bytearray(b"a" * 100_000)
+    call = session.start_call(ECHO, request, timeout=LONG_TIMEOUT)
+    request[:] = b"b"
+    assert call.wait_for_result_blocking().response == b"a" * 100_000
+
+
+def test_host_name_is_resolved(client: crpc.Client, server: Server) -> None:
+    session = client.open_session(server.address.replace("127.0.0.1", "localhost"))
+    assert session.call_blocking(ECHO, b"a", timeout=LONG_TIMEOUT).response == b"a"
+
+
+@pytest.mark.parametrize("method, status, execution, error_type", [
+    (FAIL, "handler_error", "executed", crpc.ExecutedError),
+    (REFUSE, "unavailable", "not_executed", crpc.NotExecutedError),
+    (REPORT_UNKNOWN, "outcome_unknown", "unknown", crpc.UnknownOutcomeError),
+])
+def test_each_execution_has_its_own_exception(session: crpc.Session, method: int, status: str, execution: str,
+                                              error_type: type[Exception]) -> None:
+    result = session.call_blocking(method, "café ".encode() + b"\xff", timeout=LONG_TIMEOUT)
+    assert result.status == status and result.execution == execution
+    assert "café \\xff" in result.error_message
+    with pytest.raises(error_type, match=f"status {status}, execution {execution}: .*café") as raised:
+        result.response
+    other_types = {crpc.Error, crpc.ExecutedError, crpc.NotExecutedError, crpc.UnknownOutcomeError}
+    assert not isinstance(raised.value, tuple(other_types - {error_type}))
+    assert str(pickle.loads(pickle.dumps(raised.value))) == str(raised.value)
+    with pytest.raises(TypeError, match="no truth value"):
+        bool(result)
+
+
+def test_unknown_outcome_is_resolved(session: crpc.Session, server: Server) -> None:
+    result = session.call_blocking(HOLD, b"debit")
+    assert (result.status, result.execution) == (Status.TIMEOUT, Execution.UNKNOWN)
+    assert result.resolve_outcome_blocking(timeout=0.01).execution is Execution.UNKNOWN
+    with pytest.raises(crpc.Error, match="resolve the original"):
+        pickle.loads(pickle.dumps(result)).resolve_outcome_blocking()
+    server.call_method(RELEASE)
+    resolved_result = result.resolve_outcome_blocking()
+    assert resolved_result.response == b"debit"
+    assert resolved_result.resolve_outcome_blocking() is resolved_result
+
+
+def test_cancelled_call_reports_whether_it_was_transmitted(client: crpc.Client, server: Server) -> None:
+    session = client.open_session(server.address, slot_count=1)
+    transmitted_call = session.start_call(HOLD, b"", timeout=LONG_TIMEOUT)
+    server.wait_for_held_calls(1)
+    queued_call = session.start_call(HOLD, b"", timeout=LONG_TIMEOUT)
+    for call, execution in (queued_call, Execution.NOT_EXECUTED), (transmitted_call, Execution.UNKNOWN):
+        call.cancel()
+        result = call.wait_for_result_blocking()
+        assert (result.status, result.execution) == (Status.CANCELLED, execution)
+
+
+def test_earlier_of_timeout_and_deadline_reaches_the_server(session: crpc.Session) -> None:
+    for timeout, deadline_distance, expected_seconds in (20, 60, 20), (60, 20, 20), (None, 40, 40):
+        deadline = time.monotonic() + deadline_distance
+        result = session.call_blocking(GET_REMAINING_TIME, b"", timeout=timeout, deadline=deadline)
+        assert int(result.response) / 1000 == pytest.approx(expected_seconds, abs=9)
+    result = session.call_blocking(ECHO, b"", deadline=time.monotonic() - 1)
+    assert (result.status, result.execution) == (Status.TIMEOUT, Execution.NOT_EXECUTED)
+
+
+def test_invalid_call_arguments_are_named_and_submit_nothing(client: crpc.Client, server: Server) -> None:
+    session = client.open_session(server.address)
+    cases: list[tuple[dict[str, Any], type[Exception], str]] = [
+        ({"method": 65536}, ValueError, "method is 65536, but must be from 0 to 65535"),
+        ({"method": -1}, ValueError, "method is -1"),
+        ({"method": 1.5}, TypeError, "method must be an integer, not float"),
+        ({"request": "secret"}, TypeError, "request must be a bytes-like object, not str"),
+        ({"request": memoryview(b"secret")[::2]}, BufferError, "contiguous"),
+        ({"timeout": math.nan}, ValueError, "timeout is NaN"),
+        ({"timeout": "1"}, TypeError, "timeout must be a number of seconds, not str"),
+        ({"deadline": time.time() + 1}, ValueError, r"time\.monotonic"),
+        ({"priority": 3}, ValueError, "priority is 3"),
+    ]
+    for arguments, error_type, message in cases:
+        arguments = {"method": ECHO, "request": b"secret", **arguments}
+        with pytest.raises(error_type, match=message) as raised:
+            session.call_blocking(**arguments)
+        assert "secret" not in str(raised.value)
+    session.call_blocking(ECHO, b"", timeout=LONG_TIMEOUT)
+    assert client.get_statistics()["calls_submitted"] == 1
+    assert re.search(r"^crpc_calls_submitted\w* 1$", client.format_prometheus(), re.MULTILINE)
+
+
+def test_setup_errors_name_their_cause(client: crpc.Client, server: Server, tmp_path: Path) -> None:
+    with pytest.raises(crpc.Error, match="missing.key"):
+        crpc.Credentials.load_file(tmp_path / "missing.key")
+    with pytest.raises(crpc.Error, match="64"):
+        crpc.Credentials.parse_hex("abc")
+    with pytest.raises(TypeError, match="credentials must be a crpc.Credentials, not str"):
+        crpc.Client("cluster.key")  # type: ignore[arg-type]
+    with pytest.raises(crpc.Error, match="thread_count is 0"):
+        crpc.Client(crpc.Credentials.make_insecure(), thread_count=0)
+    with pytest.raises(crpc.Error, match="127.0.0.1"):
+        client.open_session("127.0.0.1")
+    for name in "slot_count", "credit_count", "max_queued_calls":
+        options: dict[str, Any] = {name: 2**32 - 1}
+        with pytest.raises(crpc.Error, match=f"{name} is 4294967295"):
+            client.open_session(server.address, **options)
+
+
+def test_request_beyond_the_limit_is_refused(server: Server) -> None:
+    session = crpc.Client(server.credentials, max_message_bytes=2000).open_session(server.address)
+    result = session.call_blocking(ECHO, bytes(2001))
+    assert (result.status, result.execution) == (Status.REQUEST_TOO_LARGE, Execution.NOT_EXECUTED)
+
+
+def test_set_credentials_replaces_the_key(server: Server) -> None:
+    client = crpc.Client(crpc.Credentials.parse_hex("f" * 64))
+    client.set_credentials(server.credentials)
+    session = client.open_session(server.address)
+    assert session.call_blocking(ECHO, b"a", timeout=LONG_TIMEOUT).response == b"a"
+
+
+@pytest.mark.parametrize("enumeration", [Status, Execution])
+def test_enumerations_match_in_all_three_languages(enumeration: type[Status] | type[Execution]) -> None:
+    type_name = enumeration.__name__
+    cpp_header = (INCLUDE_DIRECTORY / "status.h").read_text()
+    definition = cpp_header.split(f"enum class {type_name} ")[1].split("};")[0]
+    expected = [(re.sub(r"\B([A-Z])", r"_\1", name).upper(), value)
+                for name, value in re.findall(r"\bk(\w+) = (\d+)", definition)]
+    c_header = (INCLUDE_DIRECTORY / "crpc_c.h").read_text()
+    assert re.findall(rf"CRPC_{type_name.upper()}_(\w+) = (\d+)", c_header) == expected
+    assert dict(enumeration.__members__) == {name: name.lower() for name, _ in expected}
+
+
+def test_type_stubs_declare_the_extension_module() -> None:
+    def check_names(node: ast.Module | ast.ClassDef, value: object) -> None:
+        definitions = [child for child in node.body if isinstance(child, (ast.ClassDef, ast.FunctionDef))]
+        assert ({child.name for child in definitions} - {"__init__"}
+                == {name for name in vars(value) if name[0] != "_" and callable(getattr(value, name))})
+        for child in definitions:
+            if isinstance(child, ast.ClassDef):
+                check_names(child, getattr(value, child.name))
+
+    package_directory = Path(crpc.__file__).parent
+    assert (package_directory / "py.typed").exists()
+    check_names(ast.parse((package_directory / "_native.pyi").read_text()), crpc._native)

@@ -1,0 +1,137 @@
+"""The GIL, signals, object lifetimes, interpreter exit and fork."""
+
+import asyncio
+import multiprocessing
+import pickle
+import signal
+import subprocess
+import sys
+import textwrap
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+import pytest
+
+import crpc
+from crpc import Execution, Status
+from server import ECHO, HOLD, LONG_TIMEOUT, RELEASE, Server, wait_until
+
+
+@contextmanager
+def start_script(server: Server, script: str) -> Iterator["subprocess.Popen[str]"]:
+    """Runs `script` in a new interpreter, with the variable `session`."""
+    prologue = (f"import crpc\ncredentials = crpc.Credentials.load_file({str(server.key_file)!r})\n"
+                f"session = crpc.Client(credentials=credentials).open_session({server.address!r})\n")
+    with subprocess.Popen([sys.executable, "-c", prologue + textwrap.dedent(script)], text=True,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def test_waiting_releases_the_gil(session: crpc.Session, server: Server) -> None:
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(session.call_blocking, HOLD, b"debit", timeout=LONG_TIMEOUT)
+        server.wait_for_held_calls(1)
+        server.call_method(RELEASE)
+        assert future.result().response == b"debit"
+
+
+@pytest.mark.parametrize("statement", [f"session.call_blocking({HOLD}, b'', timeout=1000)",
+                                       f"asyncio.run(session.call({HOLD}, b'', timeout=1000))"])
+def test_ctrl_c_interrupts_and_cancels_a_call(server: Server, statement: str) -> None:
+    with start_script(server, f"""
+        import asyncio, signal
+        signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job inherits SIG_IGN.
+        try:
+            {statement}
+        except KeyboardInterrupt:
+            input()
+            print(session.call_blocking({ECHO}, b'usable', timeout={LONG_TIMEOUT}).response.decode())
+    """) as process:
+        server.wait_for_held_calls(1)
+        process.send_signal(signal.SIGINT)
+        server.wait_for_held_calls(1, cancelled_count=1)
+        assert process.communicate("\n", LONG_TIMEOUT)[0] == "usable\n"
+
+
+def test_exit_closes_the_connection_while_daemon_threads_call(server: Server) -> None:
+    with start_script(server, f"""
+        import atexit, threading
+
+        def repeat_call(session, method):
+            while True:
+                session.call_blocking(method, b'', timeout=1000)
+
+        for method in {HOLD}, {ECHO}, {ECHO}:
+            threading.Thread(target=repeat_call, args=(session, method), daemon=True).start()
+        atexit.register(lambda: print(session.call_blocking({ECHO}, b'', timeout={LONG_TIMEOUT}).status))
+        input()
+    """) as process:
+        server.wait_for_held_calls(1)
+        wait_until(lambda: server.count_connections() == 1)
+        assert process.communicate("\n", LONG_TIMEOUT)[0] == "ok\n"
+        assert process.returncode == 0
+    wait_until(lambda: server.count_connections() == 0)
+
+
+def test_last_reference_closes_the_connection(server: Server) -> None:
+    call = crpc.Client(server.credentials).open_session(server.address).start_call(HOLD, b"a", timeout=1000)
+    server.wait_for_held_calls(1)
+    server.call_method(RELEASE)
+    result = call.wait_for_result_blocking()
+    wait_until(lambda: server.count_connections() == 1)
+    del call
+    wait_until(lambda: server.count_connections() == 0)
+    assert result.response == b"a"
+
+
+def test_close_completes_calls(client: crpc.Client, session: crpc.Session, server: Server) -> None:
+    call = session.start_call(HOLD, b"", timeout=LONG_TIMEOUT)
+    server.wait_for_held_calls(1)
+    client.close()
+    result = call.wait_for_result_blocking().resolve_outcome_blocking()
+    assert (result.status, result.execution) == (Status.CLOSED, Execution.UNKNOWN)
+    result = session.call_blocking(ECHO, b"")
+    assert (result.status, result.execution) == (Status.CLOSED, Execution.NOT_EXECUTED)
+    with pytest.raises(crpc.Error, match="the Client is closed"):
+        client.open_session(server.address)
+
+
+def test_inherited_client_raises_in_the_child(client: crpc.Client, session: crpc.Session,
+                                              server: Server) -> None:
+    call = session.start_call(HOLD, b"parent", timeout=2 * LONG_TIMEOUT)
+    server.wait_for_held_calls(1)
+    operations: list[Callable[[], object]] = [
+        lambda: session.call_blocking(ECHO, b""),
+        lambda: asyncio.run(session.call(ECHO, b"")),
+        lambda: client.open_session(server.address),
+        client.get_statistics,
+        call.wait_for_result_blocking,
+        call.cancel,
+    ]
+
+    def run_child() -> None:
+        for operation in operations:
+            with pytest.raises(crpc.Error, match="inherited through fork.*create a new Client"):
+                operation()
+        session.close()
+        client.close()
+        assert server.call_method(ECHO) == ""
+
+    child = multiprocessing.get_context("fork").Process(target=run_child, daemon=True)
+    child.start()
+    child.join(LONG_TIMEOUT)
+    assert child.exitcode == 0
+    server.call_method(RELEASE)
+    assert call.wait_for_result_blocking().response == b"parent"
+
+
+def test_only_results_can_be_sent_to_another_process(client: crpc.Client, session: crpc.Session) -> None:
+    call = session.start_call(ECHO, b"a", timeout=LONG_TIMEOUT)
+    for value in client, session, call, crpc.BoundMethod(session, ECHO, str.encode, bytes.decode):
+        with pytest.raises(TypeError, match="create a new Client in each process"):
+            pickle.dumps(value)
+    assert pickle.loads(pickle.dumps(call.wait_for_result_blocking())).response == b"a"

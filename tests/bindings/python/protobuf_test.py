@@ -1,0 +1,117 @@
+"""Stubs that protoc generates with the package's plugin, which must be on PATH."""
+
+import asyncio
+import importlib
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+import crpc
+import crpc.protobuf
+from crpc import Execution, Status
+from server import ECHO, HOLD, LONG_TIMEOUT, RELEASE, Server
+
+PROTO_FILES = {
+    "bank/money-types.proto": """
+        syntax = "proto2";
+        message Money { message Amount { optional int64 cents = 1; } }
+        message Receipt { required string id = 2; }""",
+    "bank/shard.proto": """
+        syntax = "proto3";
+        package bank.v1;
+        import "bank/money-types.proto";
+        message Debit { optional int64 cents = 1; }
+        service Empty {}
+        service Shard {
+          rpc Unregistered(Debit) returns (Debit);
+          rpc Echo(Debit) returns (.Money.Amount);
+          rpc import(Debit) returns (Debit);
+        }""",
+}
+
+
+def run_protoc(directory: Path, files: dict[str, str]) -> "subprocess.CompletedProcess[str]":
+    for name, text in files.items():
+        (directory / name).parent.mkdir(exist_ok=True)
+        (directory / name).write_text(text)
+    return subprocess.run(["protoc", "--python_out=.", "--crpc_python_out=.", *files], cwd=directory,
+                          capture_output=True, text=True)
+
+
+@pytest.fixture(scope="module")
+def generated(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SimpleNamespace]:
+    """The names that the generated modules define."""
+    directory = tmp_path_factory.mktemp("generated")
+    process = run_protoc(directory, PROTO_FILES)
+    assert (process.returncode, process.stderr) == (0, "")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.syspath_prepend(directory)
+        modules = map(importlib.import_module, ["bank.money_types_pb2", "bank.shard_pb2", "bank.shard_crpc"])
+        yield SimpleNamespace(**{name: value for module in modules for name, value in vars(module).items()})
+
+
+def test_stub_uses_the_method_ids_of_cpp(generated: SimpleNamespace, session: crpc.Session) -> None:
+    shard = generated.ShardClient(session)
+    request, expected = generated.Debit(cents=7), generated.Money.Amount(cents=7)
+    assert shard.Echo.call_blocking(request, timeout=LONG_TIMEOUT).response == expected
+    assert asyncio.run(shard.Echo.call(request, timeout=LONG_TIMEOUT)).response == expected
+    assert shard.Unregistered.call_blocking(request, timeout=LONG_TIMEOUT).status is Status.UNKNOWN_METHOD
+    assert getattr(shard, "import").method_id == crpc.derive_method_id("bank.v1.Shard/import")
+
+
+def test_request_of_another_type_is_refused(generated: SimpleNamespace, session: crpc.Session) -> None:
+    with pytest.raises(TypeError, match="request must be a Debit, not Amount"):
+        generated.ShardClient(session).Echo.call_blocking(generated.Money.Amount(cents=7))
+
+
+@pytest.mark.filterwarnings("ignore:Unexpected end-group tag")
+def test_invalid_response_is_reported_as_executed(generated: SimpleNamespace, session: crpc.Session) -> None:
+    class RawRequest(bytes):
+        def SerializeToString(self) -> bytes:
+            return self
+
+    method = crpc.protobuf.bind_method(session, ECHO, RawRequest, generated.Receipt)
+    assert method.call_blocking(RawRequest(b"\x12\x01a"), timeout=LONG_TIMEOUT).response.id == "a"
+    # Truncated, without the required field, and with bytes after an end-group tag.
+    for payload in b"\x12\x01", b"", b"\x12\x01a\x0cabc":
+        result = method.call_blocking(RawRequest(payload), timeout=LONG_TIMEOUT)
+        assert (result.status, result.execution) == (Status.INVALID_MESSAGE, Execution.EXECUTED)
+        with pytest.raises(crpc.ExecutedError, match=rf"response \({len(payload)} bytes\) does not parse"):
+            result.response
+
+
+def test_resolution_is_decoded(generated: SimpleNamespace, session: crpc.Session, server: Server) -> None:
+    method = crpc.protobuf.bind_method(session, HOLD, generated.Debit, generated.Debit)
+    call = method.start_call(generated.Debit(cents=7), timeout=LONG_TIMEOUT)
+    server.wait_for_held_calls(1)
+    call.cancel()
+    result = call.wait_for_result_blocking()
+    assert result.execution is Execution.UNKNOWN
+    server.call_method(RELEASE)
+    assert result.resolve_outcome_blocking().response.cents == 7
+
+
+def find_colliding_methods() -> tuple[str, str]:
+    names_by_id: dict[int, str] = {}
+    while True:
+        name = f"Method{len(names_by_id)}"
+        other_name = names_by_id.setdefault(crpc.derive_method_id(f"Service/{name}"), name)
+        if other_name != name:
+            return other_name, name
+
+
+def test_unsupported_service_is_refused(tmp_path: Path) -> None:
+    first, second = find_colliding_methods()
+    for methods, message in [
+        ("rpc Watch(M) returns (stream M);", "Service/Watch is a streaming method"),
+        ("rpc Get(None) returns (M);", "'None' is not a Python identifier"),
+        (f"rpc {first}(M) returns (M); rpc {second}(M) returns (M);",
+         f"Service/{first} and Service/{second} have the same id"),
+    ]:
+        text = f'syntax = "proto3"; message M {{}} message None {{}} service Service {{ {methods} }}'
+        process = run_protoc(tmp_path, {"service.proto": text})
+        assert process.returncode != 0 and message in process.stderr
+        assert not (tmp_path / "service_crpc.py").exists()

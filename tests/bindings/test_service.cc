@@ -1,0 +1,41 @@
+#include "test_service.h"
+
+#include <algorithm>
+#include <iostream>
+
+namespace test_service {
+
+using crpc::as_bytes;
+using crpc::as_text;
+using crpc::ServerCall;
+
+void register_methods(crpc::Server& server) {
+  for (const crpc::MethodId method : {kEcho, kDerivedEcho}) {
+    server.register_method(method, [](ServerCall call) { call.respond(call.request()); });
+  }
+  server.register_method(kLogRequest, [](ServerCall call) {
+    std::cout << as_text(call.request()) << std::endl;
+    call.respond(call.request());
+  });
+
+  const auto held_calls = std::make_shared<std::vector<ServerCall>>();
+  server.register_method(kHold, [held_calls](ServerCall call) { held_calls->push_back(std::move(call)); });
+  server.register_method(kRelease, [held_calls](ServerCall call) {
+    for (ServerCall& held_call : std::exchange(*held_calls, {})) held_call.respond(held_call.share_request());
+    call.respond(crpc::ByteView());
+  });
+  server.register_method(kCountHeld, [held_calls](ServerCall call) {
+    const auto cancelled_count = std::ranges::count_if(*held_calls, &ServerCall::is_cancelled);
+    call.respond(as_bytes(std::to_string(held_calls->size()) + " " + std::to_string(cancelled_count)));
+  });
+
+  server.register_method(kFail, [](ServerCall call) { call.fail(as_text(call.request())); });
+  server.register_method(kRefuse, [](ServerCall call) { call.refuse(as_text(call.request())); });
+  server.register_method(kReportUnknown,
+                         [](ServerCall call) { call.report_unknown_outcome(as_text(call.request())); });
+  server.register_method(kGetRemainingTime, [](ServerCall call) {
+    call.respond(as_bytes(std::to_string(call.get_remaining_time() / std::chrono::milliseconds(1))));
+  });
+}
+
+}  // namespace test_service

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "crpc/method_id.h"
+#include "crpc/server.h"
+
+// The service that the tests of both bindings call. python/server.py has the same ids.
+namespace test_service {
+
+inline constexpr crpc::MethodId kEcho = 1;
+/// Writes the request as a line to standard output, and then responds with it.
+inline constexpr crpc::MethodId kLogRequest = 2;
+/// Stays unanswered until kRelease.
+inline constexpr crpc::MethodId kHold = 3;
+/// Responds to each held call with its request.
+inline constexpr crpc::MethodId kRelease = 4;
+/// Responds with the number of held calls and the number of those that are cancelled, such as "2 1".
+inline constexpr crpc::MethodId kCountHeld = 5;
+/// These three use the request as the error message.
+inline constexpr crpc::MethodId kFail = 6;
+inline constexpr crpc::MethodId kRefuse = 7;
+inline constexpr crpc::MethodId kReportUnknown = 8;
+/// Responds with the milliseconds until the call's deadline.
+inline constexpr crpc::MethodId kGetRemainingTime = 9;
+/// kEcho under the id of a generated stub.
+inline constexpr crpc::MethodId kDerivedEcho = crpc::derive_method_id("bank.v1.Shard/Echo");
+
+/// `server` must have one thread.
+void register_methods(crpc::Server& server);
+
+}  // namespace test_service
