@@ -5,9 +5,10 @@ import json
 import secrets
 import signal
 import socket
+import subprocess
 from pathlib import Path
 
-from nodes import Client, Node, Relay, Server
+from nodes import Client, ClusterError, Node, Relay, Server
 
 DATAGRAM_FAULTS = "loss=0.01,duplicate=0.01,corrupt=0.002,reorder=0.01"
 SESSION_LIMITS = ["--slots", "8", "--credits", "24"]
@@ -15,9 +16,12 @@ SERVER_FLAGS = {
     "threaded": "--threads 3",
     "single": "--threads 1 --idle-timeout-ms 400",
     "primary": "--threads 2",
-    "backup": "--threads 2 --backup",
+    "backup": "--threads 2",
 }
 CALLED_SERVERS = [name for name in SERVER_FLAGS if name != "backup"]
+# The relay through which the backup calls the primary. The relay "primary" enforces SESSION_LIMITS.
+REVERSE_RELAY = "backup-to-primary"
+RELAY_NAMES = [*SERVER_FLAGS, REVERSE_RELAY]
 CLIENT_FLAGS = {
     # More calls than slots, beside bulk calls and session churn.
     "closed-loop": "--threads 2 --depth 10 --timeout-ms 150 --slow-fraction 0.0002 --slow-handler-us 5000 "
@@ -40,6 +44,7 @@ class Cluster:
                  congestion_control: str) -> None:
         self.servers: dict[str, Server] = {}
         self.clients: list[Client] = []
+        self._relays: dict[str, Relay] = {}
         self._binary_directory = binary_directory.resolve()
         self._record_directory = record_directory
         self._congestion_control = congestion_control
@@ -53,8 +58,10 @@ class Cluster:
     def start_processes(self, session_count: int) -> None:
         self._key_path.touch(0o600)
         self._key_path.write_text(secrets.token_hex(32))
+        self._start_relay(REVERSE_RELAY, "primary")
         for name in reversed(SERVER_FLAGS):
             self._add_server(name).start_process()
+        self._initialize_ledger()
         client_ids = itertools.count(1)
         for link_index, (name, flags) in enumerate(CLIENT_FLAGS.items()):
             addresses = [self._format_link(server, link_index) for server in CALLED_SERVERS]
@@ -74,6 +81,13 @@ class Cluster:
         self.servers[name].stop_process(signal_number)
         if name == "primary":
             self.servers["backup"].relay.send_command("disconnect 0")
+        if name == "backup":
+            self._relays[REVERSE_RELAY].send_command("disconnect 0")
+
+    def set_partition(self, name: str, link_index: int, drops_to_server: bool, drops_to_client: bool) -> None:
+        self._relays[name].send_command(f"partition {link_index} {drops_to_server:d} {drops_to_client:d}")
+        if name == "backup":
+            self._relays[REVERSE_RELAY].send_command(f"partition 0 {drops_to_client:d} {drops_to_server:d}")
 
     def wait_for_service(self, name: str) -> None:
         self.servers["primary" if name == "backup" else name].relay.wait_for_confirmed_call()
@@ -86,46 +100,65 @@ class Cluster:
             client.wait_for_completions()
             self.stop_client(link_index, signal.SIGTERM)
         for name in SERVER_FLAGS:
-            self.stop_server(name, signal.SIGTERM)
+            # The backup holds the only copy by now, and would outlast SIGTERM.
+            self.stop_server(name, signal.SIGQUIT if name == "backup" else signal.SIGTERM)
+        server_entries = [self.servers[name].collect_manifest_entry() for name in SERVER_FLAGS]
+        reverse_entry = {"name": REVERSE_RELAY, "events": f"{REVERSE_RELAY}.events", "lives": [],
+                         "is_replicated": False, **self._relays[REVERSE_RELAY].collect_report()}
         manifest = {
             "clients": [life for client in self.clients for life in client.lives],
-            "servers": [self.servers[name].collect_manifest_entry() for name in SERVER_FLAGS],
+            "servers": [*server_entries, reverse_entry],
         }
         (self._record_directory / "manifest.json").write_text(json.dumps(manifest))
 
     def close(self) -> None:
         """Kills the processes that still run."""
-        servers = self.servers.values()
-        owners: list[Node | Relay] = [*(server.relay for server in servers), *self.clients, *servers]
+        owners: list[Node | Relay] = [*self._relays.values(), *self.clients, *self.servers.values()]
         for owner in owners:
             if owner.process:
                 owner.process.kill()
                 owner.process.wait()
         self._reservation.close()
 
-    def _add_server(self, name: str) -> Server:
-        server_ip = self._format_ip(name, len(CLIENT_FLAGS))
-        relay = Relay(name, [
-            str(self._binary_directory / "chaos-relay"), "--server-ip", server_ip, "--port", str(self._port),
+    def _start_relay(self, name: str, server_name: str) -> Relay:
+        self._relays[name] = Relay(name, [
+            str(self._binary_directory / "chaos-relay"), "--server-ip", self._format_server_ip(server_name),
             "--link-ips", *(self._format_ip(name, index) for index in range(len(CLIENT_FLAGS))),
             "--key-file", str(self._key_path), "--events", str(self._record_directory / f"{name}.events"),
-            "--seed", str(next(self._seeds)), *([] if name == "backup" else SESSION_LIMITS)])
-        command = self._build_ledger_command(
-            f"serve --listen {server_ip}:{self._port} --drain-timeout-ms 300 {SERVER_FLAGS[name]}")
+            "--port", str(self._port), "--seed", str(next(self._seeds)),
+            *(SESSION_LIMITS if name in CALLED_SERVERS else [])])
+        self._relays[name].send_command("status")
+        return self._relays[name]
+
+    def _add_server(self, name: str) -> Server:
+        relay = self._start_relay(name, name)
+        command = self._build_ledger_command(f"serve --listen {self._format_server_ip(name)}:{self._port} "
+                                             f"--drain-timeout-ms 300 {SERVER_FLAGS[name]}")
         if name == "primary":
             command += ["--replicate-to", self._format_link("backup", 0)]
+        if name == "backup":
+            command += ["--backup-of", self._format_link(REVERSE_RELAY, 0)]
         self.servers[name] = Server(name, command, self._record_directory, relay)
-        relay.send_command("status")
         return self.servers[name]
+
+    def _initialize_ledger(self) -> None:
+        exit_code = subprocess.call([
+            self._binary_directory / "crpc-ledger", "initialize", "--key-file", self._key_path,
+            "--server", f"{self._format_server_ip('primary')}:{self._port}", "--timeout-ms", "60000"])
+        if exit_code != 0:
+            raise ClusterError(f"crpc-ledger initialize exited with {exit_code}")
 
     def _build_ledger_command(self, arguments: str) -> list[str]:
         return [str(self._binary_directory / "crpc-ledger"), *arguments.split(), "--accounts", "20000",
                 "--key-file", str(self._key_path), "--faults", DATAGRAM_FAULTS,
                 "--congestion-control", self._congestion_control, "--seed", str(next(self._seeds))]
 
-    def _format_ip(self, server_name: str, host_index: int) -> str:
-        host = 1 + 10 * list(SERVER_FLAGS).index(server_name) + host_index
+    def _format_server_ip(self, server_name: str) -> str:
+        return self._format_ip(server_name, len(CLIENT_FLAGS))
+
+    def _format_ip(self, relay_name: str, host_index: int) -> str:
+        host = 1 + 10 * RELAY_NAMES.index(relay_name) + host_index
         return f"127.{self._port >> 8}.{self._port & 255}.{host}"
 
-    def _format_link(self, server_name: str, link_index: int) -> str:
-        return f"{self._format_ip(server_name, link_index)}:{self._port}"
+    def _format_link(self, relay_name: str, link_index: int) -> str:
+        return f"{self._format_ip(relay_name, link_index)}:{self._port}"

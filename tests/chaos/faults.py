@@ -12,7 +12,8 @@ from typing import TextIO
 from cluster import CALLED_SERVERS, CLIENT_FLAGS, SERVER_FLAGS, Cluster
 
 CONCURRENT_FAULT_COUNT = 2
-PARTITION_DIRECTIONS = {"partition": "1 1", "drop_to_server": "1 0", "drop_to_client": "0 1"}
+PARTITION_DIRECTIONS = {"partition": (True, True), "drop_to_server": (True, False),
+                        "drop_to_client": (False, True)}
 STOP_SIGNALS = {"kill": signal.SIGKILL, "terminate": signal.SIGTERM}
 PROCESS_ACTIONS = ["pause", *STOP_SIGNALS]
 COMBINATIONS = [(action, target) for action in PROCESS_ACTIONS for target in CLIENT_FLAGS] + \
@@ -69,9 +70,10 @@ class FaultInjector:
                 self._restart_server(fault)
 
     def _partition_links(self, fault: Fault) -> None:
-        for directions, seconds in ((PARTITION_DIRECTIONS[fault.action], fault.seconds), ("0 0", 0)):
+        phases = [(PARTITION_DIRECTIONS[fault.action], fault.seconds), ((False, False), 0.0)]
+        for directions, seconds in phases:
             for link_index in fault.link_indexes:
-                self._cluster.servers[fault.target].relay.send_command(f"partition {link_index} {directions}")
+                self._cluster.set_partition(fault.target, link_index, *directions)
             time.sleep(seconds)
 
     def _apply_client_fault(self, fault: Fault) -> None:

@@ -75,7 +75,7 @@ class Node(ABC):
         process = self._get_running_process()
         process.send_signal(signal_number)
         wait_until(lambda: process.poll() is not None, f"{self.name} to exit on {signal_number.name}")
-        expected_exit_code = -signal.SIGKILL if signal_number == signal.SIGKILL else 0
+        expected_exit_code = {signal.SIGKILL: -signal.SIGKILL, signal.SIGQUIT: 1}.get(signal_number, 0)
         if process.returncode != expected_exit_code or "Sanitizer" in self._output_path.read_text():
             raise self._make_exit_error(process.returncode)
 

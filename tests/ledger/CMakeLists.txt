@@ -1,5 +1,5 @@
 if(TARGET crpc-ledger)
-  crpc_add_test(ledger_test ledger_commands)
+  crpc_add_test(ledger_test ledger_commands crpc::testing)
   target_compile_definitions(ledger_test PRIVATE LEDGER_EXECUTABLE="$<TARGET_FILE:crpc-ledger>")
   add_dependencies(ledger_test crpc-ledger)
 endif()

@@ -23,7 +23,10 @@ inline constexpr crpc::Duration kTestTimeout = 60s;
 /// A `serve` process that keeps its address across restarts.
 class ServerProcess {
  public:
-  explicit ServerProcess(Arguments arguments) : arguments_(std::move(arguments)) { start_process(); }
+  ServerProcess(Arguments arguments, std::string address)
+      : arguments_(std::move(arguments)), address_(std::move(address)) {
+    start_process();
+  }
 
   void start_process() {
     process_.emplace(LEDGER_EXECUTABLE, join_arguments({"serve", "--listen", address_}, arguments_));
@@ -33,6 +36,11 @@ class ServerProcess {
   void pause_process() {
     process_->send_signal(SIGSTOP);
     waitpid(process_->get_pid(), nullptr, WUNTRACED);
+  }
+  void resume_process() { process_->send_signal(SIGCONT); }
+  void restart_process() {
+    kill_process();
+    start_process();
   }
   /// Sends SIGTERM and returns the final statistics.
   nlohmann::json stop_process() {
@@ -51,7 +59,7 @@ class ServerProcess {
 
  private:
   Arguments arguments_;
-  std::string address_ = "127.0.0.1:0";
+  std::string address_;
   std::optional<ChildProcess> process_;
 };
 
@@ -66,8 +74,9 @@ class LedgerFixture : public testing::Test {
   }
   ~LedgerFixture() override { std::filesystem::remove_all(directory); }
 
-  ServerProcess start_server(const Arguments& arguments = {}) {
-    return ServerProcess(join_arguments({"--key-file", directory / "key", "--workers=4"}, arguments));
+  ServerProcess start_server(const Arguments& arguments = {}, const std::string& address = "127.0.0.1:0") {
+    return ServerProcess(join_arguments({"--key-file", directory / "key", "--workers=4"}, arguments),
+                         address);
   }
   ChildProcess start_load(const std::string& servers, const Arguments& arguments) {
     return {LEDGER_EXECUTABLE, join_arguments({"load", "--key-file", directory / "key", "--servers", servers,

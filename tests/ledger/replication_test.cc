@@ -55,9 +55,32 @@ class AccountChecker {
 
 class Replication : public LedgerFixture {
  protected:
-  ServerProcess start_replica(const Arguments& arguments = {}) {
+  void SetUp() override { ASSERT_EQ(run_initialize(primary), 0); }
+
+  ServerProcess start_replica(const Arguments& arguments, const std::string& address = "127.0.0.1:0") {
     return start_server(
-        join_arguments({"--threads=2", "--faults=loss=0.01,duplicate=0.01,reorder=0.01"}, arguments));
+        join_arguments({"--threads=2", "--faults=loss=0.01,duplicate=0.01,reorder=0.01"}, arguments),
+        address);
+  }
+  ServerProcess start_primary() {
+    const std::string address = primary_port_reservation->get_local_address().to_string();
+    primary_port_reservation.reset();
+    return start_replica({"--replicate-to", backup.get_address()}, address);
+  }
+
+  /// Returns the exit code.
+  int run_initialize(const ServerProcess& server, crpc::Duration timeout = kTestTimeout) {
+    return ChildProcess(LEDGER_EXECUTABLE, {"initialize", "--server", server.get_address(), "--key-file",
+                                            directory / "key", "--timeout-ms", std::to_string(timeout / 1ms)})
+        .wait_for_exit();
+  }
+
+  /// Returns whether `server`, which has received SIGTERM, keeps running through several exit checks.
+  static bool is_exit_postponed(ServerProcess& server) {
+    for (int check_index = 0; check_index < 3; ++check_index) {
+      if (server.query_statistics().contains("drained")) return false;
+    }
+    return true;
   }
 
   /// Repeats a lookup until it succeeds.
@@ -81,8 +104,11 @@ class Replication : public LedgerFixture {
     return execution;
   }
 
-  ServerProcess backup = start_replica();
-  ServerProcess primary = start_replica({"--replicate-to", backup.get_address()});
+  std::unique_ptr<crpc::Endpoint> primary_port_reservation =
+      std::make_unique<crpc::Endpoint>(crpc::EndpointOptions{.listen = "127.0.0.1:0", .credentials = key});
+  ServerProcess backup =
+      start_replica({"--backup-of", primary_port_reservation->get_local_address().to_string()});
+  ServerProcess primary = start_primary();
 };
 
 TEST_F(Replication, KillingEitherReplicaUnderLoadLosesAndRepeatsNothing) {
@@ -116,7 +142,7 @@ TEST_F(Replication, KillingEitherReplicaUnderLoadLosesAndRepeatsNothing) {
       EXPECT_FALSE(run_checkers(400ms, 20));
     }
     replica.kill_process();
-    if (round % 3 == 2) backup.get_process().send_signal(SIGCONT);
+    if (round % 3 == 2) backup.resume_process();
     EXPECT_FALSE(run_checkers(round * 5ms, 20));
     replica.start_process();
     ASSERT_TRUE(run_checkers(kTestTimeout, 20)) << "round " << round;
@@ -136,7 +162,11 @@ TEST_F(Replication, RollingRestartKeepsEveryUpdateAndLeavesNoUnknownOutcome) {
   const auto results = finish_load(load);
   EXPECT_EQ(results["executions"]["unknown"], 0) << results["error_examples"];
   EXPECT_EQ(results["balance_digest"], primary.stop_process()["balance_digest"]);
-  EXPECT_EQ(results["balance_digest"], backup.stop_process()["balance_digest"]);
+  backup.get_process().send_signal(SIGQUIT);
+  const auto statistics = backup.get_process().read_json();
+  EXPECT_EQ(results["balance_digest"], statistics["balance_digest"]);
+  EXPECT_EQ(statistics["drained"], false);
+  EXPECT_EQ(backup.get_process().wait_for_exit(), 1);
 }
 
 TEST_F(Replication, SnapshotOfSeveralChunksTravelsInBothDirections) {
@@ -150,11 +180,13 @@ TEST_F(Replication, SnapshotOfSeveralChunksTravelsInBothDirections) {
     expected_digest += compute_update_digest(account, account + 1);
   }
   const crpc::Session session = client.open_session(backup.get_address());
-  const crpc::CallResult result = session.call_blocking(kStatusMethod, crpc::ByteView(), {kTestTimeout});
-  const auto status = parse_value<BackupStatus>(result.response());
-  ASSERT_TRUE(
-      session.call_blocking(kCommitMethod, encode_records({status.primary_id}, records), {kTestTimeout})
-          .is_ok());
+  const crpc::CallResult result =
+      session.call_blocking(kStatusMethod, crpc::ByteView(), {.timeout = kTestTimeout});
+  const auto status = parse_value<ReplicaStatus>(result.response());
+  ASSERT_TRUE(session
+                  .call_blocking(kCommitMethod, encode_records({status.peer_id, status.process_id}, records),
+                                 {kTestTimeout})
+                  .is_ok());
 
   for (ServerProcess* replica : {&primary, &backup, &primary}) {
     replica->kill_process();
@@ -169,7 +201,7 @@ TEST_F(Replication, LookupDoesNotShowAnUpdateThatTheBackupLacks) {
   backup.pause_process();
   ASSERT_EQ(execute_credit(primary, 100ms), crpc::Execution::kUnknown);
   EXPECT_FALSE(call_server(client, primary, {}, 100ms).is_ok());
-  backup.get_process().send_signal(SIGCONT);
+  backup.resume_process();
   const std::int64_t balance = read_balance(primary);
   primary.kill_process();
   EXPECT_EQ(read_balance(backup), balance);
@@ -182,7 +214,7 @@ TEST_F(Replication, RestartedPrimaryRefusesCallsUntilItHasCaughtUp) {
   primary.start_process();
   crpc::Endpoint new_client({.credentials = key});
   EXPECT_EQ(call_server(new_client, primary, {}).status, crpc::Status::kUnavailable);
-  backup.get_process().send_signal(SIGCONT);
+  backup.resume_process();
   EXPECT_EQ(read_balance(primary), kInitialBalance + kCredit.amount);
 }
 
@@ -192,39 +224,124 @@ TEST_F(Replication, StoppingPrimaryFirstCompletesARestartedBackup) {
   backup.kill_process();
   backup.start_process();
   primary.get_process().send_signal(SIGTERM);
-  primary.get_process().send_signal(SIGCONT);
+  primary.resume_process();
   EXPECT_EQ(primary.get_process().wait_for_exit(), 0);
   EXPECT_EQ(read_balance(backup), kInitialBalance + kCredit.amount);
 }
 
-TEST_F(Replication, SupersededPrimaryConfirmsNothing) {
+TEST_F(Replication, SecondPrimaryCannotTakeOverFromAPausedOne) {
   ASSERT_EQ(execute_credit(primary), crpc::Execution::kExecuted);
   primary.pause_process();
-  ServerProcess replacement = start_replica({"--replicate-to", backup.get_address()});
-  ASSERT_EQ(execute_credit(replacement), crpc::Execution::kExecuted);
-  primary.get_process().send_signal(SIGCONT);
-  for (int attempt = 0; attempt < 3; ++attempt)
-    EXPECT_FALSE(call_server(client, primary, kCredit, 200ms).is_ok());
-  EXPECT_EQ(read_balance(backup), kInitialBalance + 2 * kCredit.amount);
+  const ServerProcess second_primary = start_replica({"--replicate-to", backup.get_address()});
+  EXPECT_EQ(call_server(client, second_primary, kCredit).status, crpc::Status::kUnavailable);
+  backup.kill_process();
+  primary.resume_process();
+  backup.start_process();
+  EXPECT_EQ(read_balance(primary), kInitialBalance + kCredit.amount);
+  EXPECT_EQ(call_server(client, second_primary, {}).status, crpc::Status::kUnavailable);
+}
+
+TEST_F(Replication, EmptySecondPrimaryAndRestartedBackupCreateNoLedger) {
+  ASSERT_EQ(execute_credit(primary), crpc::Execution::kExecuted);
+  backup.kill_process();
+  primary.pause_process();  // So that the second primary reaches the new backup first.
+  backup.start_process();
+  const ServerProcess second_primary = start_replica({"--replicate-to", backup.get_address()});
+  ASSERT_EQ(call_server(client, second_primary, {}).status, crpc::Status::kUnavailable);
+  EXPECT_EQ(run_initialize(second_primary, 100ms), 1);
+  primary.resume_process();
+  EXPECT_EQ(read_balance(primary), kInitialBalance + kCredit.amount);
+}
+
+TEST_F(Replication, ReplicaWithTheOnlyCopyExitsOnlyAfterTheOtherHasIt) {
+  ASSERT_EQ(execute_credit(primary), crpc::Execution::kExecuted);
+  for (const auto& [holder, peer] : {std::pair(&primary, &backup), std::pair(&backup, &primary)}) {
+    holder->pause_process();
+    peer->restart_process();
+    peer->pause_process();
+    holder->resume_process();
+    holder->get_process().send_signal(SIGTERM);
+    ASSERT_TRUE(is_exit_postponed(*holder));
+    peer->resume_process();
+    holder->stop_process();
+    holder->start_process();
+    EXPECT_EQ(read_balance(primary), kInitialBalance + kCredit.amount);
+  }
+}
+
+TEST_F(Replication, BackupFailureDuringTheDrainPostponesTheExit) {
+  ASSERT_EQ(execute_credit(primary), crpc::Execution::kExecuted);
+  // A slow lookup prolongs the drain, which has begun once another call is refused.
+  MessageEncoder encoder;
+  client.open_session(primary.get_address())
+      .call(kSlowAccountMethod,
+            encoder.encode_fields(Request{.is_slow = 1, .handler_ns = 2'000'000'000}, kHeaderBytes),
+            {.timeout = kTestTimeout}, [](const crpc::CallResult&) {});
+  read_balance(primary);
+  primary.get_process().send_signal(SIGTERM);
+  ASSERT_TRUE(
+      wait_until([&] { return call_server(client, primary, {}).status == crpc::Status::kServerDraining; }));
+  backup.kill_process();
+  ASSERT_TRUE(is_exit_postponed(primary));
+  backup.start_process();
+  primary.stop_process();
+  EXPECT_EQ(read_balance(backup), kInitialBalance + kCredit.amount);
+}
+
+TEST_F(Replication, SigtermToBothReplicasStopsOneAtATime) {
+  ASSERT_EQ(execute_credit(primary), crpc::Execution::kExecuted);
+  for (ServerProcess* replica : {&primary, &backup}) replica->get_process().send_signal(SIGTERM);
+  ASSERT_TRUE(
+      wait_until([&] { return primary.get_process().has_output() || backup.get_process().has_output(); }));
+  ServerProcess& first = primary.get_process().has_output() ? primary : backup;
+  ServerProcess& second = &first == &primary ? backup : primary;
+  first.stop_process();
+  ASSERT_TRUE(is_exit_postponed(second));
+  first.start_process();
+  second.stop_process();
+  second.start_process();
+  EXPECT_EQ(read_balance(primary), kInitialBalance + kCredit.amount);
+}
+
+TEST_F(Replication, ReadinessNeedsAFreshAnswer) {
+  ASSERT_TRUE(wait_until([&] { return primary.query_statistics()["ready"] == true; }));
+  backup.kill_process();
+  EXPECT_EQ(primary.query_statistics()["ready"], false);
+  backup.start_process();
+  EXPECT_TRUE(wait_until([&] { return backup.query_statistics()["ready"] == true; }));
+}
+
+TEST_F(Replication, LossOfBothCopiesIsReportedUntilANewInitialize) {
+  ASSERT_EQ(execute_credit(primary), crpc::Execution::kExecuted);
+  primary.kill_process();
+  backup.restart_process();
+  primary.start_process();
+  ASSERT_TRUE(wait_until([&] {
+    const crpc::CallResult result = call_server(client, primary, {});
+    EXPECT_FALSE(result.is_ok());
+    return result.is_ok() || result.get_error_message().find("both copies were lost") != std::string::npos;
+  }));
+  ASSERT_EQ(run_initialize(primary), 0);
+  EXPECT_EQ(read_balance(primary), kInitialBalance);
 }
 
 TEST_F(Replication, RolesProtectExistingData) {
-  read_balance(primary);
+  EXPECT_EQ(run_initialize(primary), 1);
   EXPECT_THAT(call_server(client, backup, kCredit).get_error_message(), testing::HasSubstr("lookups only"));
-  EXPECT_EQ(call_server(client, start_server({"--backup"}), {}).status, crpc::Status::kUnavailable);
 
-  ServerProcess standalone = start_server();
-  ASSERT_EQ(execute_credit(standalone), crpc::Execution::kExecuted);
-  ServerProcess smaller = start_server({"--accounts=10"});
-  ServerProcess incomplete = start_server();
-  ASSERT_TRUE(client.open_session(incomplete.get_address())
-                  .call_blocking(kAttachMethod, view_value(AttachRequest{0, 1, 0}), {kTestTimeout})
-                  .is_ok());
-  for (const ServerProcess* target : {&standalone, &smaller, &incomplete}) {
-    EXPECT_EQ(call_server(client, start_server({"--replicate-to", target->get_address()}), {}).status,
-              crpc::Status::kUnavailable);
-  }
-  EXPECT_EQ(read_balance(standalone), kInitialBalance + kCredit.amount);
+  const ServerProcess standalone = start_server();
+  EXPECT_EQ(run_initialize(standalone), 1);
+  const auto expect_refusal = [&](const Arguments& arguments, std::string_view expected_text) {
+    const ServerProcess server = start_server(arguments);
+    EXPECT_TRUE(wait_until([&] {
+      return call_server(client, server, {}).get_error_message().find(expected_text) != std::string::npos;
+    })) << expected_text;
+    EXPECT_EQ(run_initialize(server), 1) << expected_text;
+  };
+  expect_refusal({"--replicate-to", standalone.get_address()}, "one with --backup-of");
+  expect_refusal({"--backup-of", backup.get_address()}, "one with --backup-of");
+  expect_refusal({"--backup-of", primary.get_address(), "--accounts=10"}, "differ in --accounts");
+  expect_refusal({"--backup-of", primary.get_address()}, "has not found this process");
 }
 
 }  // namespace

@@ -92,18 +92,12 @@ class Cluster {
       key_file_.emplace(create_key_file(), "cannot open the temporary key file");
       key_path = fmt::format("/proc/self/fd/{}", key_file_->get_number());
     }
-    common_arguments_.push_back(command.is_insecure ? "--insecure" : format_flag("key-file", key_path));
+    credential_argument_ = command.is_insecure ? "--insecure" : format_flag("key-file", key_path);
+    common_arguments_.push_back(credential_argument_);
   }
 
   void start_servers() {
-    std::vector<Arguments> arguments(command_.server_count);
-    if (command_.is_replicated) {
-      for (Arguments& server_arguments : arguments) {
-        ChildProcess& backup = start_process(backups_, {"serve", "--listen=127.0.0.1:0", "--backup"});
-        server_arguments.push_back(format_flag("replicate-to", backup.read_listen_address()));
-      }
-    }
-    // Chunks travel in a ring, so each server's port is reserved until that server starts.
+    // Backups and chunk senders need the address of a server before it starts, so its port is reserved.
     std::deque<crpc::Endpoint> reservations;
     for (std::uint32_t index = 0; index < command_.server_count; ++index) {
       reservations.emplace_back(crpc::EndpointOptions{.listen = "127.0.0.1:0",
@@ -112,14 +106,21 @@ class Cluster {
       addresses_.push_back(reservations.back().get_local_address().to_string());
     }
     for (std::uint32_t index = 0; index < command_.server_count; ++index) {
+      Arguments arguments{"serve", format_flag("listen", addresses_[index]),
+                          format_flag("chunk-peers", addresses_[(index + 1) % addresses_.size()]),
+                          format_flag("chunk-rate", command_.chunk_rate)};
+      if (command_.is_replicated) {
+        const std::string backup_address = start_server(
+            backups_, {"serve", "--listen=127.0.0.1:0", format_flag("backup-of", addresses_[index])});
+        arguments.push_back(format_flag("replicate-to", backup_address));
+      }
       reservations.pop_front();
-      start_process(servers_,
-                    join_arguments({"serve", format_flag("listen", addresses_[index]),
-                                    format_flag("chunk-peers", addresses_[(index + 1) % addresses_.size()]),
-                                    format_flag("chunk-rate", command_.chunk_rate), "--workers=1",
-                                    "--drain-timeout-ms=200"},
-                                   arguments[index]))
-          .read_listen_address();
+      start_server(servers_, arguments);
+      if (command_.is_replicated) {
+        ChildProcess(executable_, {"initialize", format_flag("server", addresses_[index]),
+                                   credential_argument_, "--timeout-ms=60000"})
+            .read_line("initialized");
+      }
     }
   }
 
@@ -163,11 +164,17 @@ class Cluster {
     const Reports clients = collect_final_reports(clients_);
     signal_processes(servers_, SIGTERM);
     const Reports servers = collect_final_reports(servers_);
-    signal_processes(backups_, SIGTERM);
+    signal_processes(backups_, SIGQUIT);  // Each holds the only copy now, and would outlast SIGTERM.
     return summarize_cluster(clients, servers, collect_final_reports(backups_));
   }
 
  private:
+  /// Returns the address on which the new process listens.
+  std::string start_server(Processes& group, const Arguments& arguments) {
+    return start_process(group, join_arguments(arguments, {"--workers=1", "--drain-timeout-ms=200"}))
+        .read_listen_address();
+  }
+
   ChildProcess& start_process(Processes& group, Arguments arguments) {
     const std::size_t index = backups_.size() + servers_.size() + clients_.size();
     arguments.push_back(format_flag("seed", command_.seed + index));
@@ -178,6 +185,7 @@ class Cluster {
   const ClusterCommand& command_;
   std::string executable_ = std::filesystem::read_symlink("/proc/self/exe");
   std::optional<Descriptor> key_file_;
+  std::string credential_argument_;
   Arguments common_arguments_;
   std::vector<std::string> addresses_;
   Processes backups_;

@@ -14,7 +14,8 @@ namespace {
 sigset_t make_control_signal_set() {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP, SIGUSR1}) sigaddset(&signals, signal_number);
+  for (const int signal_number : {SIGINT, SIGTERM, SIGQUIT, SIGHUP, SIGUSR1})
+    sigaddset(&signals, signal_number);
   return signals;
 }
 
@@ -45,7 +46,8 @@ int wait_for_signal(crpc::Duration timeout) {
 }
 
 bool is_termination_signal(int signal_number) {
-  return signal_number == SIGINT || signal_number == SIGTERM || signal_number == SIGHUP;
+  return signal_number == SIGINT || signal_number == SIGTERM || signal_number == SIGQUIT ||
+         signal_number == SIGHUP;
 }
 
 }  // namespace ledger

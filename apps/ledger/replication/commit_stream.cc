@@ -7,22 +7,22 @@ constexpr std::size_t kMaxBatchRecords = 64;
 constexpr std::uint32_t kMaxOutstandingBatches = 512;
 constexpr crpc::Duration kRetryDelay = std::chrono::milliseconds(5);
 
-CommitStream::CommitStream(Primary& primary, crpc::Endpoint& endpoint)
-    : primary_(primary),
+CommitStream::CommitStream(Replica& replica, crpc::Endpoint& endpoint)
+    : replica_(replica),
       endpoint_(endpoint),
-      session_(endpoint.open_session(primary.get_backup_address(), {.slot_count = kMaxOutstandingBatches})),
+      session_(
+          endpoint.open_session(replica.get_options().peer_address, {.slot_count = kMaxOutstandingBatches})),
       open_batch_(allocate_batch()) {}
 
 const char* CommitStream::admit_call() const {
-  if (!primary_.is_synchronized() || failed_batch_count_ > 0)
-    return "the primary is not synchronized with its backup";
+  if (failed_batch_count_ > 0) return "the backup has not confirmed earlier calls";
   if (outstanding_batch_count_ >= kMaxOutstandingBatches)
     return "the primary's queue of unconfirmed batches is full";
   return nullptr;
 }
 
 void CommitStream::execute_call(crpc::ServerCall& call, const Request& request) {
-  const auto [response, record] = primary_.get_table().apply_request(request);
+  const auto [response, record] = replica_.get_table().apply_request(request);
   open_batch_->records.push_back(record);
   open_batch_->replies.push_back({std::move(call), response, request.response_bytes});
   if (open_batch_->records.size() == kMaxBatchRecords) return flush_open_batch();
@@ -53,8 +53,8 @@ void CommitStream::flush_open_batch() {
 
 // The session is not pinned: a restarted backup refuses commits until it has this primary's snapshot.
 void CommitStream::send_batch(Batch& batch) {
-  session_.call(kCommitMethod, encode_records({.primary_id = primary_.get_id()}, batch.records),
-                {.timeout = kBackupTimeout, .priority = crpc::Priority::kHigh},
+  session_.call(kCommitMethod, encode_records(replica_.make_records_header(), batch.records),
+                {.timeout = kPeerTimeout, .priority = crpc::Priority::kHigh},
                 [this, &batch](const crpc::CallResult& result) { complete_batch(batch, result.status); });
 }
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "crpc/endpoint.h"
-#include "replication/primary.h"
+#include "replication/replica.h"
 
 namespace ledger {
 
@@ -13,7 +13,7 @@ namespace ledger {
 /// debits, which would otherwise show an unconfirmed update. Must outlive the endpoint.
 class CommitStream {
  public:
-  CommitStream(Primary& primary, crpc::Endpoint& endpoint);
+  CommitStream(Replica& replica, crpc::Endpoint& endpoint);
 
   /// Returns why a new call must be refused, or null if it may run.
   const char* admit_call() const;
@@ -38,7 +38,7 @@ class CommitStream {
   void send_batch(Batch& batch);
   void complete_batch(Batch& batch, crpc::Status status);
 
-  Primary& primary_;
+  Replica& replica_;
   crpc::Endpoint& endpoint_;
   crpc::Session session_;
   MessageEncoder encoder_;

@@ -12,33 +12,41 @@
 // account, so records may be repeated, reordered and mixed with a snapshot that is taken under load.
 namespace ledger {
 
-inline constexpr crpc::MethodId kStatusMethod = 16;      ///< Empty request; returns BackupStatus.
-inline constexpr crpc::MethodId kAttachMethod = 17;      ///< AttachRequest.
+inline constexpr crpc::MethodId kStatusMethod = 16;      ///< Empty request; returns ReplicaStatus.
+inline constexpr crpc::MethodId kInitializeMethod = 17;  ///< Empty request and response.
 inline constexpr crpc::MethodId kCommitMethod = 18;      ///< RecordsHeader and records.
-inline constexpr crpc::MethodId kWriteChunkMethod = 19;  ///< RecordsHeader and records.
-inline constexpr crpc::MethodId kReadChunkMethod = 20;  ///< RecordsHeader; returns RecordsHeader and records.
+inline constexpr crpc::MethodId kReadChunkMethod = 19;   ///< ChunkRequest; returns records.
 
-/// How much of the confirmed data a replica holds.
-enum class ReplicaState : std::uint32_t { kEmpty, kPartial, kComplete };
+/// A peer that does not answer within this time counts as unavailable.
+inline constexpr crpc::Duration kPeerTimeout = std::chrono::milliseconds(500);
 
-struct BackupStatus {
-  std::uint64_t primary_id = 0;  ///< The random id of the attached primary process, or 0.
+enum class Role : std::uint8_t { kPrimary, kBackup };
+
+/// How much of the confirmed data a replica holds. It never decreases within a process.
+enum class DataState : std::uint8_t { kEmpty, kPartial, kComplete };
+
+struct ReplicaStatus {
+  std::uint64_t process_id = 0;  ///< Random and nonzero.
+  std::uint64_t peer_id = 0;     ///< The process_id of the accepted peer, or 0.
   std::uint32_t account_count = 0;
-  ReplicaState state = ReplicaState::kEmpty;
+  Role role = Role::kPrimary;
+  DataState data_state = DataState::kEmpty;
+  std::uint8_t is_synchronized = 0;
+  std::uint8_t is_stopping = 0;
 };
 
-/// A compare-and-swap of the backup's primary_id. It fences off every late request of an earlier primary,
-/// that primary's own AttachRequest included.
-struct AttachRequest {
-  std::uint64_t expected_primary_id = 0;
-  std::uint64_t primary_id = 0;
-  std::uint64_t is_new_ledger = 0;  ///< Nonzero if both replicas are empty, and therefore complete.
-};
-
+/// Names both processes of an exchange of records. The receiver refuses it unless the sender is its accepted
+/// peer, which fences off the late requests of an earlier process.
 struct RecordsHeader {
-  std::uint64_t primary_id = 0;
-  /// Where the next snapshot chunk starts; the account count in the last chunk. Unused in a commit.
-  std::uint64_t next_account = 0;
+  std::uint64_t sender_id = 0;
+  std::uint64_t receiver_id = 0;
+};
+
+/// Requests the updated accounts in [first_account, end_account).
+struct ChunkRequest {
+  RecordsHeader header;
+  std::uint32_t first_account = 0;
+  std::uint32_t end_account = 0;
 };
 
 struct [[gnu::packed]] AccountRecord {
@@ -49,6 +57,7 @@ struct [[gnu::packed]] AccountRecord {
 
 template <class Value>
 crpc::ByteView view_value(const Value& value) {
+  static_assert(std::has_unique_object_representations_v<Value>, "Value must have no padding");
   return std::as_bytes(std::span(&value, 1));
 }
 

@@ -4,8 +4,6 @@
 
 namespace ledger {
 
-constexpr std::size_t kMaxChunkBytes = std::size_t{4} << 20;
-
 std::int64_t VersionedTable::lock_account(std::uint32_t account) {
   for (unsigned attempt = 1;; ++attempt) {
     const std::int64_t version = versions_[account].exchange(-1, std::memory_order_acquire);
@@ -22,9 +20,9 @@ std::pair<Response, AccountRecord> VersionedTable::apply_request(const Request& 
   return {response, {request.account, version, response.balance}};
 }
 
-void VersionedTable::merge_records(crpc::ByteView message) {
-  for (std::size_t offset = sizeof(RecordsHeader); offset < message.size(); offset += sizeof(AccountRecord)) {
-    const auto record = parse_value<AccountRecord>(message.subspan(offset));
+void VersionedTable::merge_records(crpc::ByteView records) {
+  for (std::size_t offset = 0; offset < records.size(); offset += sizeof(AccountRecord)) {
+    const auto record = parse_value<AccountRecord>(records.subspan(offset));
     const std::uint32_t account = record.account;
     if (account >= get_account_count()) {
       throw crpc::Error(
@@ -39,18 +37,18 @@ void VersionedTable::merge_records(crpc::ByteView message) {
   }
 }
 
-crpc::Buffer VersionedTable::read_chunk(RecordsHeader header) {
-  constexpr std::size_t kMaxRecords = (kMaxChunkBytes - sizeof header) / sizeof(AccountRecord);
+std::vector<AccountRecord> VersionedTable::read_records(std::uint32_t first_account,
+                                                        std::uint32_t end_account) {
   std::vector<AccountRecord> records;
-  for (; header.next_account < get_account_count() && records.size() < kMaxRecords; ++header.next_account) {
-    const auto account = static_cast<std::uint32_t>(header.next_account);
+  for (std::uint32_t account = first_account; account < std::min(end_account, get_account_count());
+       ++account) {
     if (versions_[account].load() == 0) continue;
     const std::int64_t version = lock_account(account);
     const std::int64_t balance = accounts_.get_balance(account);
     unlock_account(account, version);
     records.push_back({account, version, balance});
   }
-  return encode_records(header, records);
+  return records;
 }
 
 }  // namespace ledger

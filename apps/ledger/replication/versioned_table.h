@@ -1,6 +1,7 @@
 #pragma once
 
-#include "crpc/buffer.h"
+#include <vector>
+
 #include "replication/protocol.h"
 #include "workload/account_table.h"
 
@@ -17,11 +18,11 @@ class VersionedTable {
 
   /// Applies `request`, whose account exists. Returns the response and the account state that it reveals.
   std::pair<Response, AccountRecord> apply_request(const Request& request);
-  /// Stores each record of `message` (a RecordsHeader and records) that has a higher version than its
-  /// account. Throws crpc::Error if the message is malformed.
-  void merge_records(crpc::ByteView message);
-  /// Returns up to 4 MiB: a RecordsHeader and the updated accounts from `header.next_account` on.
-  crpc::Buffer read_chunk(RecordsHeader header);
+  /// Stores each AccountRecord of `records` that has a higher version than its account. Throws crpc::Error
+  /// if a record is truncated or its account does not exist.
+  void merge_records(crpc::ByteView records);
+  /// Returns the updated accounts in [first_account, end_account).
+  std::vector<AccountRecord> read_records(std::uint32_t first_account, std::uint32_t end_account);
 
  private:
   /// Returns the account's version.

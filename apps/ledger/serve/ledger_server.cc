@@ -1,53 +1,82 @@
 #include "serve/ledger_server.h"
 
+#include <future>
+#include <random>
+#include <thread>
+
 #include "common/bulk_calls.h"
 #include "common/clock.h"
+#include "common/console.h"
 #include "common/counters.h"
 #include "workload/load_recorder.h"
 #include "workload/process.h"
 
 namespace ledger {
+namespace {
+
+/// Returns null unless `command` has --replicate-to or --backup-of.
+std::unique_ptr<Replica> create_replica(const ServeCommand& command, AccountTable& accounts) {
+  const bool is_primary = !command.backup_address.empty();
+  if (!is_primary && command.primary_address.empty()) return nullptr;
+  std::random_device device;
+  return std::make_unique<Replica>(
+      accounts, ReplicaOptions{.role = is_primary ? Role::kPrimary : Role::kBackup,
+                               .peer_address = crpc::Address::resolve(is_primary ? command.backup_address
+                                                                                 : command.primary_address),
+                               .process_id = std::uniform_int_distribution<std::uint64_t>(1)(device)});
+}
+
+/// Calls the member `check` of `replica` on endpoint thread 0, and waits for the argument of its callback.
+template <class Result, class Check>
+Result run_replica_check(crpc::Server& server, Replica& replica, Check check) {
+  const auto promise = std::make_shared<std::promise<Result>>();
+  std::future<Result> future = promise->get_future();
+  server.post_task(0, [&replica, check, promise](crpc::Endpoint& endpoint) {
+    (replica.*check)(endpoint, [promise](const Result& result) { promise->set_value(result); });
+  });
+  return future.get();
+}
+
+}  // namespace
 
 LedgerServer::LedgerServer(const ServeCommand& command)
     : command_(command),
       endpoint_options_(make_endpoint_options(command.endpoint, command.process)),
       accounts_(command.account_count, command.process.thread_count > 1),
-      threads_(command.process.thread_count),
-      server_({.listen = command.listen,
-               .thread_count = command.process.thread_count,
-               .credentials = endpoint_options_.credentials,
-               .cpus = command.process.cpus,
-               .worker_thread_count = command.worker_count,
-               .tuning = endpoint_options_.tuning,
-               .faults = endpoint_options_.faults}) {
+      replica_(create_replica(command, accounts_)),
+      threads_(command.process.thread_count) {
   if (!command.execution_log_path.empty()) execution_log_.emplace(command.execution_log_path);
-  if (command.backup_address.empty()) {
-    backup_.emplace(accounts_, command.is_backup).register_methods(server_);
-  } else {
-    primary_.emplace(accounts_, crpc::Address::resolve(command.backup_address), endpoint_options_);
+  for (ThreadState& thread : threads_) {
+    thread.account_handler.emplace(accounts_, replica_.get(), execution_log_ ? &*execution_log_ : nullptr,
+                                   command.handler_time);
   }
-  server_.register_method(kPingMethod, [](crpc::ServerCall call) { call.respond(crpc::ByteView()); });
-  server_.register_method(
-      kSlowAccountMethod, [this](crpc::ServerCall call) { handle_slow_call(call); },
-      crpc::Dispatch::kWorkerPool);
-  server_.run_on_endpoints(
-      [this](crpc::Endpoint& endpoint, std::size_t index) { set_up_thread(endpoint, threads_[index]); });
+  create_server(command.listen);
   if (!command.chunk_peers.empty() && command.chunk_rate > 0) start_chunk_senders();
   start_time_ = read_clock();
-  server_.start();
+  server_->start();
 }
 
-void LedgerServer::set_up_thread(crpc::Endpoint& endpoint, ThreadState& thread) {
-  if (execution_log_) thread.log_writer.emplace(*execution_log_);
-  if (primary_) thread.commit_stream = std::make_unique<CommitStream>(*primary_, endpoint);
-  // A smaller table stays in the processor's cache.
-  constexpr std::uint32_t kMinPrefetchedAccountCount = 50000;
-  if (accounts_.get_account_count() >= kMinPrefetchedAccountCount) {
-    endpoint.set_prefetch_callback(
-        [this](crpc::MethodId method, crpc::ByteView request) { prefetch_account(method, request); });
-  }
-  endpoint.register_method(kAccountMethod,
-                           [this, &thread](crpc::ServerCall call) { handle_account_call(thread, call); });
+void LedgerServer::create_server(const std::string& listen) {
+  server_ = std::make_unique<crpc::Server>(crpc::ServerOptions{.listen = listen,
+                                                               .thread_count = command_.process.thread_count,
+                                                               .credentials = endpoint_options_.credentials,
+                                                               .cpus = command_.process.cpus,
+                                                               .worker_thread_count = command_.worker_count,
+                                                               .tuning = endpoint_options_.tuning,
+                                                               .faults = endpoint_options_.faults});
+  server_->register_method(kPingMethod, [](crpc::ServerCall call) { call.respond(crpc::ByteView()); });
+  server_->register_method(
+      kSlowAccountMethod, [this](crpc::ServerCall call) { handle_slow_call(call); },
+      crpc::Dispatch::kWorkerPool);
+  server_->run_on_endpoints(
+      [this](crpc::Endpoint& endpoint, std::size_t index) { set_up_thread(endpoint, index); });
+}
+
+void LedgerServer::set_up_thread(crpc::Endpoint& endpoint, std::size_t thread_index) {
+  ThreadState& thread = threads_[thread_index];
+  thread.account_handler->attach_endpoint(endpoint);
+  if (replica_ && thread_index == 0)
+    peer_monitor_.emplace(*replica_, endpoint, PeerMonitorOptions{.log = log_message});
   endpoint.register_method(kBulkMethod, [this, &thread, &endpoint](crpc::ServerCall call) {
     handle_bulk_call(thread, endpoint, call);
   });
@@ -59,54 +88,28 @@ void LedgerServer::start_chunk_senders() {
                  crpc::Address::resolve);
   chunks_ = build_bulk_requests(command_.chunk_bytes, {kHeaderBytes, kHeaderBytes});
   Random seeds(command_.process.seed, get_address().port);
-  server_.run_on_endpoints([&](crpc::Endpoint& endpoint, std::size_t index) {
+  server_->run_on_endpoints([&](crpc::Endpoint& endpoint, std::size_t index) {
     threads_[index].chunk_sender = std::make_unique<ChunkSender>(
         endpoint, peers, chunks_, command_.chunk_rate / command_.process.thread_count, seeds.draw_bits(),
         threads_[index].chunk_counters);
   });
 }
 
-void LedgerServer::prefetch_account(crpc::MethodId method, crpc::ByteView message) {
-  if (method != kAccountMethod || message.size() < kHeaderBytes) return;
-  const std::uint32_t account = load_value<Request>(message).account;
-  if (account >= accounts_.get_account_count()) return;
-  accounts_.prefetch_account(account);
-  if (primary_) primary_->get_table().prefetch_version(account);
-}
-
-void LedgerServer::handle_account_call(ThreadState& thread, crpc::ServerCall& call) {
-  const std::optional<Request> request = decode_request(call.request());
-  if (!request) return reject_request(thread, call);
-  const char* refusal = thread.commit_stream ? thread.commit_stream->admit_call()
-                                             : backup_->admit_operation(request->operation);
-  if (refusal != nullptr) return call.refuse(refusal);
-  if (thread.log_writer && !thread.log_writer->append_call_id(request->call_id)) {
-    return call.refuse(fmt::system_error(errno, "cannot extend the execution log").what());
-  }
-
-  ++thread.handler_run_count;
-  spin_for(command_.handler_time + crpc::Duration(request->is_slow != 0 ? 0 : request->handler_ns));
-  if (thread.commit_stream && request->account < accounts_.get_account_count()) {
-    return thread.commit_stream->execute_call(call, *request);
-  }
-  call.respond(thread.encoder.encode_fields(accounts_.apply_request(*request), request->response_bytes));
-}
-
 // The worker only sleeps. An endpoint thread applies the call, so a one-thread server needs no atomics.
 void LedgerServer::handle_slow_call(crpc::ServerCall& call) {
   if (const auto request = decode_request(call.request()))
     std::this_thread::sleep_for(crpc::Duration(request->handler_ns));
-  server_.post_task(0, [this, deferred = std::make_shared<crpc::ServerCall>(std::move(call))](
-                           crpc::Endpoint&) { handle_account_call(threads_.front(), *deferred); });
+  server_->post_task(0, [this, deferred = std::make_shared<crpc::ServerCall>(std::move(call))](
+                            crpc::Endpoint&) { threads_.front().account_handler->handle_call(*deferred); });
 }
 
 void LedgerServer::handle_bulk_call(ThreadState& thread, crpc::Endpoint& endpoint, crpc::ServerCall& call) {
   const std::optional<BulkFields> fields = decode_bulk_header(call.request());
-  if (!fields) return reject_request(thread, call);
+  if (!fields) return thread.account_handler->reject_request(call);
   const auto deferred = std::make_shared<crpc::ServerCall>(std::move(call));
   verify_in_slices(endpoint, deferred->share_request(),
                    [this, &thread, &endpoint, deferred, fields](bool is_intact) {
-                     if (!is_intact) return reject_request(thread, *deferred);
+                     if (!is_intact) return thread.account_handler->reject_request(*deferred);
                      thread.received_chunk_bytes += deferred->request().size();
                      send_bulk_response(endpoint, deferred, *fields);
                    });
@@ -119,41 +122,61 @@ void LedgerServer::send_bulk_response(crpc::Endpoint& endpoint, const std::share
   endpoint.schedule_task({}, [this, &endpoint, call, fields] { send_bulk_response(endpoint, call, fields); });
 }
 
-void LedgerServer::reject_request(ThreadState& thread, crpc::ServerCall& call) {
-  ++thread.invalid_request_count;
-  call.refuse(fmt::format("the request of {} bytes is not a valid ledger message", call.request().size()),
-              crpc::Status::kInvalidMessage);
+bool LedgerServer::is_waiting_for_backup() const {
+  if (!replica_ || replica_->get_options().role != Role::kPrimary) return false;
+  const PairState state = replica_->get_pair_state();
+  return state != PairState::kSynchronized && state != PairState::kUninitialized;
+}
+
+bool LedgerServer::check_readiness() {
+  return !replica_ || run_replica_check<bool>(*server_, *replica_, &Replica::check_readiness);
+}
+
+std::string LedgerServer::check_exit() {
+  return replica_ ? run_replica_check<std::string>(*server_, *replica_, &Replica::check_exit) : "";
 }
 
 void LedgerServer::set_credentials(const crpc::Credentials& credentials) {
-  server_.set_credentials(credentials);
-  if (primary_) primary_->set_credentials(credentials);
+  server_->set_credentials(credentials);
+  endpoint_options_.credentials = credentials;
 }
 
-bool LedgerServer::shut_down(crpc::Duration timeout) {
-  server_.run_on_endpoints([this](crpc::Endpoint&, std::size_t index) {
+bool LedgerServer::drain_calls(crpc::Duration timeout) {
+  server_->run_on_endpoints([this](crpc::Endpoint&, std::size_t index) {
     if (threads_[index].chunk_sender) threads_[index].chunk_sender->stop_sending();
   });
-  const bool is_drained = server_.drain(timeout);
-  server_.stop();
-  return is_drained;
+  return server_->drain(timeout);
+}
+
+void LedgerServer::restart_server() {
+  const std::string listen = get_address().to_string();
+  // An exception must not end the process, which may hold the only copy of the ledger.
+  while (true) {
+    try {
+      server_->stop();
+      create_server(listen);
+      return server_->start();
+    } catch (const crpc::Error& error) {
+      log_message(fmt::format("cannot serve {} again; retrying in 1 s: {}", listen, error.what()));
+      std::this_thread::sleep_for(std::chrono::seconds(1));
+    }
+  }
 }
 
 nlohmann::json LedgerServer::collect_statistics() const {
   CountsByName totals;
   for (const ThreadState& thread : threads_) {
-    add_counts(totals, {{"handler_runs", thread.handler_run_count},
-                        {"invalid_requests", thread.invalid_request_count},
+    add_counts(totals, {{"handler_runs", thread.account_handler->get_run_count()},
+                        {"invalid_requests", thread.account_handler->get_invalid_request_count()},
                         {"chunk_bytes_due", thread.chunk_counters.due_bytes},
                         {"chunk_bytes_sent", thread.chunk_counters.sent_bytes},
                         {"chunk_errors", thread.chunk_counters.error_count},
                         {"chunk_bytes_received", thread.received_chunk_bytes}});
   }
   CounterTotals counters;
-  counters.add_statistics(server_.get_statistics());
+  counters.add_statistics(server_->get_statistics());
   nlohmann::json result = get_memory_usage();
   result.update(totals);
-  result["ready"] = is_ready();
   result["uptime_seconds"] = to_seconds(read_clock() - start_time_);
   result["cpu_seconds"] = get_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID);
   result["counters"] = counters.to_json();

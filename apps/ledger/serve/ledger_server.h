@@ -5,10 +5,9 @@
 #include <optional>
 
 #include "crpc/server.h"
-#include "replication/backup.h"
-#include "replication/commit_stream.h"
+#include "replication/peer_monitor.h"
+#include "serve/account_handler.h"
 #include "serve/chunk_sender.h"
-#include "serve/execution_log.h"
 #include "serve/serve_command.h"
 
 namespace ledger {
@@ -19,12 +18,20 @@ class LedgerServer {
   /// Starts serving. Throws on a set-up failure.
   explicit LedgerServer(const ServeCommand& command);
 
-  crpc::Address get_address() const { return server_.get_local_address(); }
-  /// False while a primary is not synchronized with its backup.
-  bool is_ready() const { return !primary_ || primary_->is_synchronized(); }
+  crpc::Address get_address() const { return server_->get_local_address(); }
+  /// True for a primary that is neither synchronized nor known to need `crpc-ledger initialize`.
+  bool is_waiting_for_backup() const;
+  /// These two call the Replica member of the same name and block for up to kPeerTimeout. A server without
+  /// replication is always ready and may always exit.
+  bool check_readiness();
+  std::string check_exit();
   void set_credentials(const crpc::Credentials& credentials);
-  /// Drains and stops the server. Returns false if the drain reached `timeout`.
-  bool shut_down(crpc::Duration timeout);
+
+  /// Returns false if the drain reached `timeout`.
+  bool drain_calls(crpc::Duration timeout);
+  /// Reverses drain_calls: serves the same data at the same address, as a new incarnation.
+  void restart_server();
+  void stop_server() { server_->stop(); }
 
   nlohmann::json collect_statistics() const;
   std::uint64_t compute_balance_digest() const { return accounts_.compute_digest(); }
@@ -32,39 +39,32 @@ class LedgerServer {
  private:
   /// Written by one endpoint thread. The counters may be read by any thread.
   struct alignas(64) ThreadState {
-    MessageEncoder encoder;
-    crpc::Counter handler_run_count;
-    std::optional<ExecutionLog::Writer> log_writer;
-    std::unique_ptr<CommitStream> commit_stream;
+    std::optional<AccountHandler> account_handler;
     std::unique_ptr<ChunkSender> chunk_sender;
     ChunkSender::Counters chunk_counters;
     crpc::Counter received_chunk_bytes;
-    crpc::Counter invalid_request_count;
   };
 
-  void set_up_thread(crpc::Endpoint& endpoint, ThreadState& thread);
+  void create_server(const std::string& listen);
+  void set_up_thread(crpc::Endpoint& endpoint, std::size_t thread_index);
   void start_chunk_senders();
-  void prefetch_account(crpc::MethodId method, crpc::ByteView message);
-  void handle_account_call(ThreadState& thread, crpc::ServerCall& call);
   void handle_slow_call(crpc::ServerCall& call);
   void handle_bulk_call(ThreadState& thread, crpc::Endpoint& endpoint, crpc::ServerCall& call);
   void send_bulk_response(crpc::Endpoint& endpoint, const std::shared_ptr<crpc::ServerCall>& call,
                           const BulkFields& fields);
-  static void reject_request(ThreadState& thread, crpc::ServerCall& call);
 
   ServeCommand command_;
   crpc::EndpointOptions endpoint_options_;
   AccountTable accounts_;
   std::optional<ExecutionLog> execution_log_;
-  /// Exactly one of these two is set.
-  std::optional<Primary> primary_;
-  std::optional<Backup> backup_;
+  std::unique_ptr<Replica> replica_;
+  std::optional<PeerMonitor> peer_monitor_;
   BulkResponseCache bulk_responses_;
   std::vector<BulkRequest> chunks_;
   std::deque<ThreadState> threads_;
   crpc::TimePoint start_time_;
   /// Last, so that its threads end before the other members are destroyed.
-  crpc::Server server_;
+  std::unique_ptr<crpc::Server> server_;
 };
 
 }  // namespace ledger

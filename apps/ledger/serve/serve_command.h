@@ -18,14 +18,14 @@ struct ServeCommand {
   std::uint32_t worker_count = 16;
   std::string execution_log_path;
   std::string backup_address;
-  bool is_backup = false;
+  std::string primary_address;
   std::vector<std::string> chunk_peers;
   double chunk_rate = 50e6;
   SizeRange chunk_bytes{64U << 10, 4U << 20};
   crpc::Duration drain_timeout = std::chrono::seconds(2);
 };
 
-/// Serves until SIGTERM or SIGINT and returns the exit code. Throws on a set-up failure.
+/// Serves until SIGTERM, SIGINT or SIGQUIT and returns the exit code. Throws on a set-up failure.
 int run_serve(const ServeCommand& command);
 
 }  // namespace ledger

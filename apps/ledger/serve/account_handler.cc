@@ -1,0 +1,59 @@
+#include "serve/account_handler.h"
+
+namespace ledger {
+
+AccountHandler::AccountHandler(AccountTable& accounts, Replica* replica, ExecutionLog* execution_log,
+                               crpc::Duration handler_time)
+    : accounts_(accounts), replica_(replica), handler_time_(handler_time) {
+  if (execution_log != nullptr) log_writer_.emplace(*execution_log);
+}
+
+void AccountHandler::attach_endpoint(crpc::Endpoint& endpoint) {
+  if (replica_ != nullptr) {
+    replica_->register_methods(endpoint);
+    if (replica_->get_options().role == Role::kPrimary)
+      commit_stream_ = std::make_unique<CommitStream>(*replica_, endpoint);
+  }
+  // A smaller table stays in the processor's cache.
+  constexpr std::uint32_t kMinPrefetchedAccountCount = 50000;
+  if (accounts_.get_account_count() >= kMinPrefetchedAccountCount) {
+    endpoint.set_prefetch_callback(
+        [this](crpc::MethodId method, crpc::ByteView request) { prefetch_account(method, request); });
+  }
+  endpoint.register_method(kAccountMethod, [this](crpc::ServerCall call) { handle_call(call); });
+}
+
+void AccountHandler::prefetch_account(crpc::MethodId method, crpc::ByteView message) {
+  if (method != kAccountMethod || message.size() < kHeaderBytes) return;
+  const std::uint32_t account = load_value<Request>(message).account;
+  if (account >= accounts_.get_account_count()) return;
+  accounts_.prefetch_account(account);
+  if (commit_stream_) replica_->get_table().prefetch_version(account);
+}
+
+void AccountHandler::handle_call(crpc::ServerCall& call) {
+  const std::optional<Request> request = decode_request(call.request());
+  if (!request) return reject_request(call);
+  if (replica_ != nullptr) {
+    const char* refusal = replica_->admit_operation(request->operation);
+    if (refusal == nullptr && commit_stream_) refusal = commit_stream_->admit_call();
+    if (refusal != nullptr) return call.refuse(refusal);
+  }
+  if (log_writer_ && !log_writer_->append_call_id(request->call_id)) {
+    return call.refuse(fmt::system_error(errno, "cannot extend the execution log").what());
+  }
+
+  ++run_count_;
+  spin_for(handler_time_ + crpc::Duration(request->is_slow != 0 ? 0 : request->handler_ns));
+  if (commit_stream_ && request->account < accounts_.get_account_count())
+    return commit_stream_->execute_call(call, *request);
+  call.respond(encoder_.encode_fields(accounts_.apply_request(*request), request->response_bytes));
+}
+
+void AccountHandler::reject_request(crpc::ServerCall& call) {
+  ++invalid_request_count_;
+  call.refuse(fmt::format("the request of {} bytes is not a valid ledger message", call.request().size()),
+              crpc::Status::kInvalidMessage);
+}
+
+}  // namespace ledger
