@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace crpc {
 
@@ -15,8 +16,10 @@ struct Address {
   std::uint32_t scope_id = 0;
   std::uint16_t port = 0;
 
-  /// Parses "10.0.0.1:7400", "[::1]:7400" or "host:7400". A host name blocks on the resolver and
-  /// prefers IPv4. Throws Error.
+  /// Parses "10.0.0.1:7400", "[::1]:7400" or "host:7400". A host name blocks on the resolver. Addresses
+  /// with a route come first, and among equals IPv4. The result is not empty. Throws Error.
+  static std::vector<Address> resolve_all(std::string_view text);
+  /// Returns the first result of resolve_all.
   static Address resolve(std::string_view text);
 
   bool is_ipv4() const;

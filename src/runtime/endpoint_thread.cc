@@ -7,7 +7,7 @@
 #include <system_error>
 
 #include "endpoint/event_loop.h"
-#include "runtime/start_thread.h"
+#include "util/start_thread.h"
 
 namespace crpc::detail {
 namespace {

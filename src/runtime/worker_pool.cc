@@ -6,8 +6,8 @@
 
 #include "crpc/endpoint.h"
 #include "runtime/adaptive_spinner.h"
-#include "runtime/start_thread.h"
 #include "util/exception_text.h"
+#include "util/start_thread.h"
 
 namespace crpc::detail {
 namespace {

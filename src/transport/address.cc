@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "crpc/types.h"
+#include "transport/route_lookup.h"
 #include "transport/socket_address.h"
 #include "transport/text_parsing.h"
 
@@ -36,7 +37,7 @@ void validate_plain_host(std::string_view text, const std::string& host) {
   }
 }
 
-Address resolve_host(std::string_view text, std::string host) {
+std::vector<Address> resolve_host(std::string_view text, std::string host) {
   addrinfo hints{.ai_socktype = SOCK_DGRAM};
   const bool is_bracketed = host.starts_with('[') && host.ends_with(']');
   if (is_bracketed) {
@@ -56,18 +57,23 @@ Address resolve_host(std::string_view text, std::string host) {
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(results, freeaddrinfo);
 
-  const addrinfo* selected = results;
-  while (selected != nullptr && selected->ai_family != AF_INET) selected = selected->ai_next;
-  if (selected == nullptr) selected = owner.get();
-  detail::SocketAddress socket_address{};
-  std::memcpy(&socket_address, selected->ai_addr,
-              std::min<std::size_t>(selected->ai_addrlen, sizeof(socket_address)));
-  return detail::decode_socket_address(socket_address);
+  std::vector<Address> addresses;
+  for (const addrinfo* result = results; result != nullptr; result = result->ai_next) {
+    detail::SocketAddress socket_address{};
+    std::memcpy(&socket_address, result->ai_addr,
+                std::min<std::size_t>(result->ai_addrlen, sizeof(socket_address)));
+    const Address address = detail::decode_socket_address(socket_address);
+    if (std::find(addresses.begin(), addresses.end(), address) == addresses.end())
+      addresses.push_back(address);
+  }
+  return addresses;
 }
 
 }  // namespace
 
-Address Address::resolve(std::string_view text) {
+Address Address::resolve(std::string_view text) { return resolve_all(text).front(); }
+
+std::vector<Address> Address::resolve_all(std::string_view text) {
   text = detail::strip_whitespace(text);
   if (text.size() > kMaxAddressBytes) {
     throw Error(
@@ -85,9 +91,15 @@ Address Address::resolve(std::string_view text) {
   if (!port)
     throw_invalid_address(text, fmt::format("port \"{}\" is not a number from 0 to 65535", port_text));
 
-  Address address = resolve_host(text, std::string(text.substr(0, separator)));
-  address.port = *port;
-  return address;
+  std::vector<Address> addresses = resolve_host(text, std::string(text.substr(0, separator)));
+  for (Address& address : addresses) address.port = *port;
+  if (addresses.size() > 1) {
+    std::stable_partition(addresses.begin(), addresses.end(),
+                          [](const Address& address) { return address.is_ipv4(); });
+    std::stable_partition(addresses.begin(), addresses.end(),
+                          [](const Address& address) { return detail::look_up_route_mtu(address) != 0; });
+  }
+  return addresses;
 }
 
 bool Address::is_ipv4() const {

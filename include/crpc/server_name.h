@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "crpc/address.h"
+
+namespace crpc {
+
+/// What a session dials: an address, a list of addresses, or a host name with its current addresses. A
+/// session uses one of them at a time, and tries the others while that one does not answer.
+///
+/// Thread-safe. Copies share the results of the resolver, so many sessions need only one lookup.
+class ServerName {
+ public:
+  ServerName(const Address& address = {}) : address_(address) {}  // NOLINT(google-explicit-constructor)
+  /// `addresses` is in order of preference. Throws Error if it is empty.
+  explicit ServerName(std::vector<Address> addresses);
+  /// Accepts what Address::resolve_all does, and blocks likewise. Throws Error.
+  static ServerName resolve(std::string_view text);
+
+  /// Returns the latest addresses, of which there is at least one.
+  std::vector<Address> get_addresses() const;
+  /// Resolves a host name again on a background thread, unless a lookup is running or has just ended. If the
+  /// lookup fails, the addresses stay.
+  void start_refresh() const;
+  /// Equal strings mean the same server.
+  std::string to_string() const;
+
+ private:
+  struct State;
+
+  /// Used if `state_` is null.
+  Address address_;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace crpc

@@ -1,0 +1,1 @@
+crpc_add_test(path_test crpc::testing)
