@@ -10,12 +10,13 @@ crpc_add_example(coroutine)
 crpc_add_example(typed)
 crpc_add_example(transfer crpc::testing)
 
-# The README's program, exactly as printed.
+# The README's program, exactly as printed and with every warning of -Wall and -Wextra.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/README.md)
 file(READ ${PROJECT_SOURCE_DIR}/README.md readme)
 string(REGEX MATCH "```cpp([^`]*)```" code_block "${readme}")
 file(CONFIGURE OUTPUT readme.cc CONTENT "${CMAKE_MATCH_1}" @ONLY)
 crpc_add_example(readme)
+target_compile_options(crpc-example-readme PRIVATE -Wmissing-field-initializers -Werror $<$<CXX_COMPILER_ID:GNU>:-Wrestrict>)
 
 find_package(Boost 1.70 QUIET)
 if(Boost_FOUND)
@@ -23,10 +24,7 @@ if(Boost_FOUND)
   crpc_add_example(prometheus Boost::headers)
 endif()
 
-find_package(Protobuf QUIET)
-if(Protobuf_FOUND AND Protobuf_PROTOC_EXECUTABLE)
-  crpc_add_example(protobuf protobuf::libprotobuf)
-  protobuf_generate_cpp(generated_sources generated_headers balance.proto)
-  target_sources(crpc-example-protobuf PRIVATE ${generated_sources} ${generated_headers})
-  target_include_directories(crpc-example-protobuf SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+if(TARGET crpc::protoc-gen-crpc)
+  crpc_generate_stubs(balance_stubs PROTOS balance.proto)
+  crpc_add_example(protobuf balance_stubs)
 endif()

@@ -1,33 +1,33 @@
-// A typed method whose messages are Protocol Buffers.
+// A service and its client, generated from balance.proto by crpc_generate_stubs.
 #include <crpc/crpc.h>
-#include <crpc/protobuf.h>
 
 #include <iostream>
 
-#include "balance.pb.h"
+#include "balance.crpc.h"
 
-constexpr crpc::Method<example::BalanceRequest, example::BalanceResponse> kGetBalance{1};
+struct Accounts {
+  example::BalanceResponse get_balance(const example::BalanceRequest& request) const {
+    example::BalanceResponse response;
+    response.set_balance_cents(request.account() == "savings" ? savings_cents : 0);
+    return response;
+  }
+
+  std::int64_t savings_cents = 1250;
+};
 
 int main() {
   const crpc::ClusterKey key = crpc::ClusterKey::generate();
 
+  Accounts accounts;
   crpc::Server server({.listen = "127.0.0.1:0", .credentials = key});
-  kGetBalance.register_handler(server, [](const example::BalanceRequest& request) {
-    example::BalanceResponse response;
-    response.set_balance_cents(request.account() == "savings" ? 1250 : 0);
-    return response;
-  });
+  example::AccountsService::register_methods(server, accounts);
   server.start();
 
   crpc::Client client({.credentials = key});
-  const crpc::Session session = client.open_session(server.get_local_address());
+  const example::AccountsClient stub(client.open_session(server.get_local_address()));
   example::BalanceRequest request;
   request.set_account("savings");
-  const auto result = kGetBalance.call_blocking(session, request);
+  const auto result = stub.get_balance_blocking(request);
   std::cout << "balance: " << result.response.balance_cents() << '\n';
-
-  // Bytes that do not parse are refused before the handler runs.
-  const crpc::CallResult malformed = session.call_blocking(kGetBalance.id, crpc::as_bytes("\xff"));
-  std::cout << malformed.get_error_message() << '\n';
-  return result.response.balance_cents() == 1250 && malformed.status == crpc::Status::kInvalidMessage ? 0 : 1;
+  return result.response.balance_cents() == 1250 ? 0 : 1;
 }

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "crpc/call_result.h"
+#include "crpc/metadata.h"
 #include "crpc/types.h"
 
 namespace crpc {
@@ -29,7 +30,7 @@ class Timeout : public SaturatingDuration {
 struct CallOptions {
   /// Counts from submission, so it includes connecting and queueing. The default, 1 s, applies only to a
   /// call without a `deadline`.
-  Timeout timeout;
+  Timeout timeout{};
   /// If `timeout` is set too, the earlier applies. A nested call passes ServerCall::get_deadline().
   TimePoint deadline = TimePoint::max();
   Priority priority = Priority::kNormal;
@@ -41,11 +42,13 @@ struct CallOptions {
   /// again if the connection was lost first. It runs after the call's callback has returned. Nothing can
   /// order it after a blocking call on another thread, so call_blocking of a Client throws Error if it is
   /// set: use `track_resolution` there.
-  std::function<void(const CallResult&)> on_resolution;
+  std::function<void(const CallResult&)> on_resolution{};
   /// For a blocking or awaited call: enables CallResult::get_resolution(). Off by default because it
   /// allocates, and makes the client fetch a late response; turn it on for calls that are not idempotent
   /// (journal/api-safety.md).
   bool track_resolution = false;
+  /// A Metadata object, or ServerCall::get_metadata() in a nested call. Session::call copies it.
+  MetadataView metadata{};
 };
 
 namespace detail {

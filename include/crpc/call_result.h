@@ -39,10 +39,11 @@ struct ErrorText {
 struct Completion {
   Status status = Status::kOk;
   Execution execution = Execution::kExecuted;
-  ByteView payload;                 ///< The response, or the server's error message.
+  ByteView payload{};               ///< The response, or the server's error message.
   const Buffer* storage = nullptr;  ///< If set, holds exactly `payload`.
   const CallTiming* timing = nullptr;
-  ErrorText error;
+  ErrorText error{};
+  std::uint32_t error_code = 0;
 };
 
 }  // namespace detail
@@ -70,6 +71,8 @@ class CallResult {
   Buffer share_response() const;
   /// Returns the cause of the failure with the value and limit concerned, or "" after success.
   std::string get_error_message() const;
+  /// Returns the code that the handler passed to ServerCall::fail or refuse, or 0.
+  std::uint32_t get_error_code() const { return completion_.error_code; }
   CallTiming get_timing() const { return completion_.timing != nullptr ? *completion_.timing : CallTiming{}; }
   /// Returns the final outcome of a blocking or awaited call, which follows if this one is unknown. The
   /// handle is empty without CallOptions::track_resolution.

@@ -13,19 +13,19 @@ namespace crpc {
 struct ClientOptions {
   /// Endpoint threads: 1 to 256. Each server address is assigned to one of them, round-robin.
   std::size_t thread_count = 1;
-  Credentials credentials;
+  Credentials credentials{};
   /// Endpoint thread `i` is pinned to `cpus[i % cpus.size()]`. If empty, no thread is pinned.
-  std::vector<int> cpus;
+  std::vector<int> cpus{};
   /// Size of each thread's submission ring: a power of two from 16 KiB to 1 GiB. A call occupies about
   /// 150 bytes plus a small request. With the ring full, a call is refused with Status::kQueueFull.
   std::size_t ring_bytes = std::size_t{4} << 20;
   /// Applies to each endpoint thread.
-  Limits limits;
-  Tuning tuning;
+  Limits limits{};
+  Tuning tuning{};
   /// Each endpoint thread derives its own seed from `faults.seed`.
-  FaultOptions faults;
+  FaultOptions faults{};
   /// If empty, warnings and errors go to standard error.
-  LogCallback log;
+  LogCallback log{};
 };
 
 /// A client with its own endpoint threads and one connection per server. The client and its sessions

@@ -39,8 +39,8 @@ class Endpoint {
   /// Returns the endpoint whose handler, callback or task is running on this thread, or null.
   static Endpoint* get_current();
 
-  /// Throws Error if `method` is already registered.
-  void register_method(MethodId method, Handler handler);
+  /// Throws Error if `method` is already registered, and for Dispatch::kWorkerPool.
+  void register_method(MethodId method, Handler handler, const MethodOptions& options = {});
   /// `callback` sees each single-datagram request before any handler of its datagram runs, so that it can
   /// prefetch what the handler will read and the cache misses overlap. It also sees duplicates and requests
   /// that are then refused, so it must have no other effect. It must not throw or use the endpoint.

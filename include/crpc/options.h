@@ -8,6 +8,7 @@
 
 #include "crpc/credentials.h"
 #include "crpc/fault_options.h"
+#include "crpc/method_options.h"
 #include "crpc/types.h"
 
 namespace crpc {
@@ -69,13 +70,14 @@ struct Tuning {
 struct EndpointOptions {
   /// The address to serve, such as "0.0.0.0:7400"; port 0 selects a free port. If empty, the endpoint
   /// is a client only.
-  std::string listen;
-  Credentials credentials;
-  Limits limits;
-  Tuning tuning;
-  FaultOptions faults;
+  std::string listen{};
+  Credentials credentials{};
+  Limits limits{};
+  Tuning tuning{};
+  FaultOptions faults{};
   /// If empty, warnings and errors go to standard error.
-  LogCallback log;
+  LogCallback log{};
+  Interceptor interceptor{};
 };
 
 /// Throws Error if a value is out of range or the credentials are missing.

@@ -13,29 +13,25 @@ namespace crpc {
 
 struct ServerOptions {
   /// The address to serve, such as "0.0.0.0:7400"; port 0 selects a free port.
-  std::string listen;
+  std::string listen{};
   /// Endpoint threads: 1 to 256. Each thread after the first binds a free port of the same IP address.
   std::size_t thread_count = 1;
-  Credentials credentials;
+  Credentials credentials{};
   /// Endpoint thread `i` is pinned to `cpus[i % cpus.size()]`. If empty, no thread is pinned.
-  std::vector<int> cpus;
+  std::vector<int> cpus{};
   /// Threads for Dispatch::kWorkerPool: 1 to 4,096. They start only if a method uses the pool.
   std::size_t worker_thread_count = 4;
   /// Calls that wait for a worker. Beyond this a call is refused with Status::kServerOverloaded.
   std::size_t max_queued_worker_calls = 4096;
   /// Applies to each endpoint thread.
-  Limits limits;
-  Tuning tuning;
+  Limits limits{};
+  Tuning tuning{};
   /// Each endpoint thread derives its own seed from `faults.seed`.
-  FaultOptions faults;
+  FaultOptions faults{};
   /// If empty, warnings and errors go to standard error.
-  LogCallback log;
-};
-
-/// Where a handler runs.
-enum class Dispatch : std::uint8_t {
-  kInline,      ///< On the endpoint thread that received the call. The handler must not block.
-  kWorkerPool,  ///< On a worker thread. The handler may block.
+  LogCallback log{};
+  /// Each endpoint thread runs its own copy, for the built-in methods too.
+  Interceptor interceptor{};
 };
 
 /// A server with one address, several endpoint threads and a worker pool. Members are thread-safe,
@@ -52,11 +48,16 @@ class Server {
 
   /// Each thread gets its own copy of `handler`, and the copies run concurrently. Throws Error after
   /// start, if `method` is already registered, or if it is reserved (0xFF00 and above).
-  void register_method(MethodId method, Handler handler, Dispatch dispatch = Dispatch::kInline);
+  void register_method(MethodId method, Handler handler, MethodOptions options = {});
+  void register_method(MethodId method, Handler handler, Dispatch dispatch) {
+    register_method(method, std::move(handler), MethodOptions{.dispatch = dispatch});
+  }
   /// Each thread would modify its own copy of a `mutable` handler's state. Capture shared state by reference,
   /// or register a handler on each endpoint in run_on_endpoints.
   template <detail::MutableFunction<ServerCall> Function>
-  void register_method(MethodId, Function, Dispatch = {}) = delete;  // The handler must not be mutable.
+  void register_method(MethodId, Function, MethodOptions = {}) = delete;  // The handler must not be mutable.
+  template <detail::MutableFunction<ServerCall> Function>
+  void register_method(MethodId, Function, Dispatch) = delete;  // The handler must not be mutable.
 
   /// Starts the threads and returns. Throws Error if the server was started or stopped before.
   void start();

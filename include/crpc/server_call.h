@@ -12,6 +12,7 @@
 #include "crpc/buffer.h"
 #include "crpc/call_result.h"
 #include "crpc/detail/coroutine_traits.h"
+#include "crpc/metadata.h"
 #include "crpc/status.h"
 #include "crpc/types.h"
 
@@ -23,6 +24,7 @@ struct Reply {
   Execution execution = Execution::kExecuted;
   ByteView payload;                 ///< The response, or an error message.
   const Buffer* storage = nullptr;  ///< If set, holds exactly `payload`.
+  std::uint32_t error_code = 0;
 };
 
 /// The implementation behind ServerCall: on the dispatcher's stack at first, on the heap once moved.
@@ -38,7 +40,9 @@ class CallContext {
 
   ByteView request;
   const Buffer* request_storage = nullptr;
+  ByteView metadata;
   const Address* peer = nullptr;
+  std::string_view identity;  ///< Has static storage duration.
   TimePoint deadline;
   MethodId method = 0;
 
@@ -104,6 +108,11 @@ class ServerCall {
   }
   MethodId get_method() const { return get_context().method; }
   Address get_peer() const { return *get_context().peer; }
+  /// Returns the name that this server's credentials give to the caller's key, or "" for a key without a name
+  /// and on an insecure server. The view stays valid until the process exits.
+  std::string_view get_identity() const { return get_context().identity; }
+  /// Returns CallOptions::metadata of the caller. The view is valid as long as that of request().
+  MetadataView get_metadata() const { return MetadataView(get_context().metadata); }
   TimePoint get_deadline() const { return get_context().deadline; }
   Duration get_remaining_time() const { return get_deadline() - get_context().get_time(); }
   /// True once the client has cancelled or timed out, or its connection is gone. The call must still be
@@ -114,25 +123,30 @@ class ServerCall {
   void respond(ByteView response) { send_reply({.payload = response}); }
   /// Sends a large response without copying it.
   void respond(const Buffer& response) { send_reply({.payload = response.get_view(), .storage = &response}); }
-  /// Answers with Status::kHandlerError and Execution::kExecuted. `message` is cut at 400 bytes.
-  void fail(std::string_view message) {
-    send_reply({Status::kHandlerError, Execution::kExecuted, as_bytes(message)});
+  /// Answers with Status::kHandlerError and Execution::kExecuted. `message` is cut at 400 bytes. The
+  /// application defines `error_code`; see CallResult::get_error_code.
+  void fail(std::string_view message, std::uint32_t error_code = 0) {
+    send_reply({Status::kHandlerError, Execution::kExecuted, as_bytes(message), nullptr, error_code});
   }
   /// Answers with Execution::kNotExecuted, which lets the client issue the call again. Use it only if
   /// the call has had no effect.
-  void refuse(std::string_view message, Status status = Status::kUnavailable) {
+  void refuse(std::string_view message, Status status = Status::kUnavailable, std::uint32_t error_code = 0) {
     if (status == Status::kOk || status == Status::kOutcomeUnknown)
       throw Error("ServerCall::refuse: status must not be kOk or kOutcomeUnknown");
-    send_reply({status, Execution::kNotExecuted, as_bytes(message)});
+    send_reply({status, Execution::kNotExecuted, as_bytes(message), nullptr, error_code});
   }
   /// Answers with Status::kOutcomeUnknown and Execution::kUnknown: the call may or may not have taken effect,
   /// as after a nested call with an unknown outcome. The answer is final, so the resolution is unknown too.
   void report_unknown_outcome(std::string_view message) {
     send_reply({Status::kOutcomeUnknown, Execution::kUnknown, as_bytes(message)});
   }
-  /// Answers with the response or error of a nested call, and keeps its Execution. Use it only if the
-  /// nested call is this call's only effect.
+  /// Answers with the response or error of a nested call, and keeps its Execution and error code. Use it only
+  /// if the nested call is this call's only effect.
   void forward_result(const CallResult& result);
+
+  /// Runs `observer` with the answer, on the thread that answers or drops this call, before the answer is
+  /// sent. An exception that leaves it terminates the process.
+  void add_reply_observer(std::function<void(const CallResult&)> observer);
 
   /// For adapters that forward a reply.
   void send_reply(const detail::Reply& reply) {

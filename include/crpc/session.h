@@ -3,6 +3,7 @@
 #include <coroutine>
 #include <functional>
 #include <memory>
+#include <stop_token>
 #include <utility>
 
 #include "crpc/call_callback.h"
@@ -11,6 +12,9 @@
 #include "crpc/resolution.h"
 
 namespace crpc {
+namespace detail {
+inline const std::stop_token kNoStopToken;
+}  // namespace detail
 
 /// The result of Session::call without a callback. `co_await` submits the call and resumes the
 /// coroutine on the endpoint's thread, after a refusal too. Once the endpoint is destroyed it does not
@@ -20,22 +24,37 @@ namespace crpc {
 class [[nodiscard]] CallAwaitable : public detail::ResultAwaiter {
  public:
   CallAwaitable(std::shared_ptr<detail::SessionBackend> backend, MethodId method, ByteView request,
-                Buffer storage, const CallOptions& options)
+                Buffer storage, const CallOptions& options, const std::stop_token& stop_token)
       : backend_(std::move(backend)),
         method_(method),
         request_(request),
         storage_(std::move(storage)),
-        options_(options) {}
+        options_(options),
+        stop_token_(stop_token) {
+    if (options.metadata.empty()) return;
+    metadata_ = Buffer::copy_from(options.metadata.get_bytes());
+    options_.metadata = MetadataView(metadata_.get_view());
+  }
 
   bool await_suspend(std::coroutine_handle<> coroutine);
   CallResult await_resume();
 
  private:
+  template <class Response>
+  friend class TypedAwaitable;
+  struct StopRegistration;
+
+  CallId submit_call(CallCallback&& callback);
+  void submit_stoppable_call(CallCallback&& callback);
+
   std::shared_ptr<detail::SessionBackend> backend_;
   MethodId method_;
   ByteView request_;
   Buffer storage_;
+  Buffer metadata_;
   CallOptions options_;
+  std::stop_token stop_token_;
+  std::shared_ptr<StopRegistration> stop_registration_;
   std::shared_ptr<detail::ResolutionState> resolution_;
 };
 
@@ -66,11 +85,21 @@ class Session {
   }
 
   CallAwaitable call(MethodId method, ByteView request, const CallOptions& options = kDefaultOptions) const {
-    return {share_backend(), method, request, Buffer(), options};
+    return {share_backend(), method, request, Buffer(), options, detail::kNoStopToken};
   }
   CallAwaitable call(MethodId method, const Buffer& request,
                      const CallOptions& options = kDefaultOptions) const {
-    return {share_backend(), method, request.get_view(), request, options};
+    return {share_backend(), method, request.get_view(), request, options, detail::kNoStopToken};
+  }
+  /// As above. A stop request has the effect and the thread safety of cancel; if it precedes `co_await`, the
+  /// call is not submitted.
+  CallAwaitable call(MethodId method, ByteView request, const CallOptions& options,
+                     const std::stop_token& stop_token) const {
+    return {share_backend(), method, request, Buffer(), options, stop_token};
+  }
+  CallAwaitable call(MethodId method, const Buffer& request, const CallOptions& options,
+                     const std::stop_token& stop_token) const {
+    return {share_backend(), method, request.get_view(), request, options, stop_token};
   }
 
   /// Submits the call and waits for it; a session of an Endpoint runs the event loop meanwhile. Inside

@@ -95,6 +95,7 @@ class LatencyHistogram {
   X(calls_succeeded, counter, "Calls completed with a response")                                          \
   X(calls_failed, counter, "Calls completed with an error")                                               \
   X(calls_unknown, counter, "Calls completed with unknown execution")                                     \
+  X(calls_retried, counter, "Calls submitted again by a retrying session")                                \
   X(calls_transmitted, counter, "Calls transmitted at least once")                                        \
   X(call_datagrams_sent, counter, "Datagrams that carried the first transmission of a small request")     \
   X(retransmissions, counter, "Copies of small requests after the first, probes included")                \

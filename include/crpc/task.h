@@ -14,6 +14,9 @@
 namespace crpc {
 namespace detail {
 
+template <class Awaitable>
+class ChildTask;
+
 template <class Value>
 struct TaskValue {
   void return_value(Value returned) { value.emplace(std::move(returned)); }
@@ -84,6 +87,9 @@ class [[nodiscard]] Task {
   }
 
  private:
+  template <class Awaitable>
+  friend class detail::ChildTask;
+
   explicit Task(std::coroutine_handle<promise_type> coroutine) : coroutine_(coroutine) {}
 
   std::coroutine_handle<promise_type> coroutine_;

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "crpc/detail/plain_message.h"
+#include "crpc/method_options.h"
 #include "crpc/server_call.h"
 #include "crpc/session.h"
 #include "crpc/task.h"
@@ -73,9 +74,10 @@ struct TypedResult {
   Status status = Status::kOk;
   Execution execution = Execution::kExecuted;
   Response response{};  ///< Value-initialized after an error.
-  std::string error_message;
-  CallTiming timing;
-  Resolution resolution;  ///< See CallResult::get_resolution and Method::decode_result.
+  std::string error_message{};
+  CallTiming timing{};
+  Resolution resolution{};       ///< See CallResult::get_resolution and Method::decode_result.
+  std::uint32_t error_code = 0;  ///< See CallResult::get_error_code.
 
   bool is_ok() const { return status == Status::kOk; }
 };
@@ -93,6 +95,10 @@ class EncodedMessage {
       buffer_ = Buffer(size_);
       Codec<Message>::encode_message(message, {buffer_.data(), size_});
     }
+  }
+
+  ByteView get_view() const {
+    return size_ <= kInlineBytes ? ByteView(inline_bytes_.data(), size_) : buffer_.get_view();
   }
 
   /// Calls `function` with a ByteView or a Buffer.
@@ -120,7 +126,8 @@ TypedResult<Response> decode_result(MethodId method, const CallResult& result) {
   TypedResult<Response> typed{.status = result.status,
                               .execution = result.execution,
                               .timing = result.get_timing(),
-                              .resolution = result.get_resolution()};
+                              .resolution = result.get_resolution(),
+                              .error_code = result.get_error_code()};
   if (!result.is_ok()) {
     typed.error_message = result.get_error_message();
   } else if (!Codec<Response>::decode_message(result.response(), typed.response)) {
@@ -138,13 +145,17 @@ template <class Response>
 class [[nodiscard]] TypedAwaitable {
  public:
   template <class Request>
-  TypedAwaitable(const Session& session, MethodId method, const Request& request, const CallOptions& options)
+  TypedAwaitable(const Session& session, MethodId method, const Request& request, const CallOptions& options,
+                 const std::stop_token& stop_token)
       : method_(method), request_(request), awaitable_(request_.visit_bytes([&](const auto& bytes) {
-          return session.call(method, bytes, options);
+          return session.call(method, bytes, options, stop_token);
         })) {}
 
   bool await_ready() const noexcept { return false; }
-  bool await_suspend(std::coroutine_handle<> coroutine) { return awaitable_.await_suspend(coroutine); }
+  bool await_suspend(std::coroutine_handle<> coroutine) {
+    awaitable_.request_ = request_.get_view();  // This object may have been moved.
+    return awaitable_.await_suspend(coroutine);
+  }
   TypedResult<Response> await_resume() {
     return detail::decode_result<Response>(method_, awaitable_.await_resume());
   }
@@ -172,14 +183,15 @@ class TypedCall {
   void respond(const Response& response) {
     detail::EncodedMessage(response).visit_bytes([this](const auto& bytes) { call_->respond(bytes); });
   }
-  void fail(std::string_view message) { call_->fail(message); }
-  void refuse(std::string_view message, Status status = Status::kUnavailable) {
-    call_->refuse(message, status);
+  void fail(std::string_view message, std::uint32_t error_code = 0) { call_->fail(message, error_code); }
+  void refuse(std::string_view message, Status status = Status::kUnavailable, std::uint32_t error_code = 0) {
+    call_->refuse(message, status, error_code);
   }
   void report_unknown_outcome(std::string_view message) { call_->report_unknown_outcome(message); }
 
-  /// For the peer, the deadline and cancellation.
+  /// For the identity, the metadata, the deadline and cancellation.
   const ServerCall& get_call() const { return *call_; }
+  ServerCall& get_call() { return *call_; }
 
  private:
   ServerCall deferred_call_;
@@ -195,6 +207,8 @@ class TypedCall {
 template <class Request, class Response>
 struct Method {
   MethodId id;
+  /// The default of MethodOptions::name.
+  std::string_view name{};
 
   /// As Session::call, with a callback that takes a TypedResult<Response>.
   template <std::invocable<TypedResult<Response>> Callback>
@@ -206,9 +220,9 @@ struct Method {
         [&](const auto& bytes) { return session.call(id, bytes, options, std::move(decoder)); });
   }
 
-  TypedAwaitable<Response> call(const Session& session, const Request& request,
-                                const CallOptions& options) const {
-    return {session, id, request, options};
+  TypedAwaitable<Response> call(const Session& session, const Request& request, const CallOptions& options,
+                                const std::stop_token& stop_token = detail::kNoStopToken) const {
+    return {session, id, request, options, stop_token};
   }
   TypedAwaitable<Response> call(const Session& session, const Request& request) const {
     return call(session, request, CallOptions{});
@@ -225,23 +239,48 @@ struct Method {
     return detail::decode_result<Response>(id, result);
   }
 
-  /// Registers `handler` on a Server or an Endpoint; `dispatch` is a Server's optional Dispatch. The
-  /// handler is `Response(Request)`, `void(Request, TypedCall<Response>)`, or a coroutine of either form that
-  /// returns a Task.
-  template <class Service, class Function, class... DispatchArgument>
-  void register_handler(Service& service, Function handler, DispatchArgument... dispatch) const {
+  /// Registers `handler` on a Server or an Endpoint. The handler is `Response(Request)`,
+  /// `void(Request, TypedCall<Response>)`, or a coroutine of either form that returns a Task.
+  template <class Service, class Function>
+  void register_handler(Service& service, Function handler, MethodOptions options = {}) const {
+    if (options.name.empty()) options.name = name;
     if constexpr (detail::MutableFunction<Function, Request> ||
                   detail::MutableFunction<Function, Request, TypedCall<Response>>) {
       auto decoder = [handler = std::move(handler)](ServerCall&& call) mutable {
         return run_handler(handler, call);
       };
-      service.register_method(id, std::move(decoder), dispatch...);
+      service.register_method(id, std::move(decoder), options);
     } else {
       auto decoder = [handler = std::move(handler)](ServerCall&& call) {
         // The cast is for a `mutable` lambda without captures.
         return run_handler(const_cast<Function&>(handler), call);
       };
-      service.register_method(id, std::move(decoder), dispatch...);
+      service.register_method(id, std::move(decoder), options);
+    }
+  }
+  template <class Service, class Function>
+  void register_handler(Service& service, Function handler, Dispatch dispatch) const {
+    register_handler(service, std::move(handler), MethodOptions{.dispatch = dispatch});
+  }
+
+  /// As register_handler, for a member function of `object`, which must outlive `service`.
+  template <class Service, class Object, class Member>
+  void register_member(Service& service, Object& object, Member member,
+                       const MethodOptions& options = {}) const {
+    if constexpr (std::invocable<Member, Object&, Request>) {
+      const auto handler = [&object, member](Request&& request) {
+        return (object.*member)(std::move(request));
+      };
+      register_handler(service, handler, options);
+    } else {
+      const auto handler = [&object, member](Request&& request, TypedCall<Response>&& call) {
+        if constexpr (detail::CoroutineFunction<Member, Object&, Request, TypedCall<Response>>) {
+          return (object.*member)(std::move(request), std::move(call));
+        } else {  // A move would defer the call.
+          return (object.*member)(std::move(request), TypedCall<Response>(call.get_call()));
+        }
+      };
+      register_handler(service, handler, options);
     }
   }
 

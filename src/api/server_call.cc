@@ -8,7 +8,49 @@ namespace {
 /// Set while a coroutine handler that threw is destroyed.
 constinit thread_local const std::string* exception_message = nullptr;
 
+/// Forwards to another context and shows its reply to an observer.
+class ObservedContext final : public detail::CallContext {
+ public:
+  ObservedContext(CallContext& context, std::function<void(const CallResult&)> observer)
+      : CallContext(context), context_(&context), observer_(std::move(observer)) {}
+
+  void send_reply(const detail::Reply& reply) override {
+    const std::unique_ptr<ObservedContext> self(this);
+    notify_observer(reply);
+    context_->send_reply(reply);
+  }
+  void drop_call() noexcept override {
+    const std::unique_ptr<ObservedContext> self(this);
+    notify_observer(
+        {Status::kHandlerError, Execution::kExecuted, as_bytes("handler threw or dropped the call")});
+    context_->drop_call();
+  }
+  CallContext* defer_call() override {
+    context_ = context_->defer_call();
+    return &CallContext::operator=(*context_);
+  }
+  bool is_cancelled() const override { return context_->is_cancelled(); }
+  TimePoint get_time() const override { return context_->get_time(); }
+
+ private:
+  void notify_observer(const detail::Reply& reply) const noexcept {
+    observer_(CallResult({.status = reply.status,
+                          .execution = reply.execution,
+                          .payload = reply.payload,
+                          .storage = reply.storage,
+                          .error_code = reply.error_code}));
+  }
+
+  CallContext* context_;
+  std::function<void(const CallResult&)> observer_;
+};
+
 }  // namespace
+
+void ServerCall::add_reply_observer(std::function<void(const CallResult&)> observer) {
+  if (!observer) throw Error("ServerCall::add_reply_observer: the observer is empty");
+  context_ = new ObservedContext(get_context(), std::move(observer));
+}
 
 void detail::drop_unanswered_call(CallContext& context) noexcept {
   if (exception_message == nullptr) return context.drop_call();
@@ -26,10 +68,11 @@ void ServerCall::forward_result(const CallResult& result) {
   if (result.is_ok()) {
     send_reply({.payload = result.response(), .storage = result.get_completion().storage});
   } else if (result.execution == Execution::kNotExecuted) {
-    refuse(result.get_error_message());
+    refuse(result.get_error_message(), Status::kUnavailable, result.get_error_code());
   } else if (result.execution == Execution::kExecuted) {
     // The status tells a handler that failed from one whose response was lost.
-    send_reply({result.status, Execution::kExecuted, as_bytes(result.get_error_message())});
+    send_reply({result.status, Execution::kExecuted, as_bytes(result.get_error_message()), nullptr,
+                result.get_error_code()});
   } else {
     report_unknown_outcome(result.get_error_message());
   }

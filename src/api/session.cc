@@ -5,14 +5,42 @@
 
 namespace crpc {
 
-bool CallAwaitable::await_suspend(std::coroutine_handle<> coroutine) {
+struct CallAwaitable::StopRegistration {
+  std::optional<std::stop_callback<std::function<void()>>> callback;
+};
+
+CallId CallAwaitable::submit_call(CallCallback&& callback) {
   const detail::Submission submission{
       .method = method_, .request = request_, .storage = storage_.empty() ? nullptr : &storage_};
-  const bool is_pending = start_operation(coroutine, [&](CallCallback&& callback) {
-    if (!options_.track_resolution) return backend_->submit_call(submission, options_, std::move(callback));
-    CallOptions options = options_;
-    resolution_ = detail::ResolutionState::track_call(backend_, options);
-    return backend_->submit_call(submission, options, std::move(callback));
+  if (!options_.track_resolution) return backend_->submit_call(submission, options_, std::move(callback));
+  CallOptions options = options_;
+  resolution_ = detail::ResolutionState::track_call(backend_, options);
+  return backend_->submit_call(submission, options, std::move(callback));
+}
+
+void CallAwaitable::submit_stoppable_call(CallCallback&& callback) {
+  if (stop_token_.stop_requested()) {
+    if (CallOptions options = options_; options.track_resolution)
+      resolution_ = detail::ResolutionState::track_call(backend_, options);
+    return callback.invoke({.status = Status::kCancelled,
+                            .execution = Execution::kNotExecuted,
+                            .error = {"a stop was requested before the call was awaited"}});
+  }
+  // After the submission, another thread may destroy this object.
+  const auto registration = stop_registration_ = std::make_shared<StopRegistration>();
+  const std::stop_token stop_token = stop_token_;
+  auto backend = backend_;
+  const CallId id = submit_call(std::move(callback));
+  registration->callback.emplace(stop_token, [backend = std::move(backend), id] {
+    // The cancellation may resume the coroutine, which destroys this function.
+    std::shared_ptr(backend)->cancel_call(id);
+  });
+}
+
+bool CallAwaitable::await_suspend(std::coroutine_handle<> coroutine) {
+  const bool is_pending = start_operation(coroutine, [this](CallCallback&& callback) {
+    if (stop_token_.stop_possible()) return submit_stoppable_call(std::move(callback));
+    submit_call(std::move(callback));
   });
   // A coroutine that repeats a refused call must let the event loop run, or the refusals never end.
   return is_pending || resume_later(*std::shared_ptr(backend_));

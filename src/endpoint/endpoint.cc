@@ -1,5 +1,6 @@
 #include "crpc/endpoint.h"
 
+#include "api/guarded_handler.h"
 #include "endpoint/event_loop.h"
 
 namespace crpc {
@@ -31,7 +32,10 @@ void Endpoint::set_prefetch_callback(PrefetchCallback callback) {
   get_loop().get_server().set_prefetch_callback(std::move(callback));
 }
 
-void Endpoint::register_method(MethodId method, Handler handler) {
+void Endpoint::register_method(MethodId method, Handler handler, const MethodOptions& options) {
+  if (options.dispatch != Dispatch::kInline)
+    throw Error("Dispatch::kWorkerPool needs a Server: an Endpoint has no worker threads");
+  handler = detail::make_guarded_handler(std::move(handler), options, get_loop().options_.interceptor);
   get_loop().get_server().register_method(method, std::move(handler));
 }
 

@@ -85,6 +85,10 @@ bool EndpointSession::post_continuation(std::function<void()> continuation) {
   return loop != nullptr && loop->post_continuation(std::move(continuation));
 }
 
+TimePoint EndpointSession::get_time() const {
+  return loop_ != nullptr ? loop_->get_time() : std::chrono::steady_clock::now();
+}
+
 void EndpointSession::run_loop_until(const std::function<bool()>& condition, Duration timeout) {
   if (EventLoop* loop = get_loop()) {
     const TimePoint deadline = add_saturating(loop->get_time(), timeout);

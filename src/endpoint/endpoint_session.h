@@ -33,6 +33,7 @@ class EndpointSession final : public SessionBackend, public ListHook<EndpointSes
   bool post_continuation(std::function<void()> continuation) override;
   bool has_own_thread() const override { return false; }
   void run_loop_until(const std::function<bool()>& condition, Duration timeout) override;
+  TimePoint get_time() const override;
 
  private:
   /// Returns null if the endpoint was destroyed or inherited through fork. Throws Error if another thread

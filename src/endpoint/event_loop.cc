@@ -116,6 +116,7 @@ void EventLoop::shut_down() {
   const PollScope scope(*this);
   is_shut_down_ = true;
   client_.shut_down();
+  tasks_.take_shutdown_tasks(continuations_);
   // These may submit calls, which are now refused.
   if (run_continuations()) client_.shut_down();
   if (server_) server_->run_pending_work(receive_horizon_);

@@ -22,6 +22,8 @@ class EventLoop {
   ~EventLoop();
 
   static Endpoint* get_current_endpoint();
+  /// Requires a current endpoint.
+  static EventLoop& get_current() { return get_loop(*get_current_endpoint()); }
   static EventLoop& get_loop(Endpoint& endpoint) { return *endpoint.loop_; }
 
   bool is_inherited() const { return fork_detector_.is_inherited(); }
@@ -32,6 +34,15 @@ class EventLoop {
   void post_task(std::function<void()> task);
   /// See SessionBackend::post_continuation.
   bool post_continuation(std::function<void()> continuation);
+  /// Runs `task` at `time` or when the endpoint is destroyed. Returns nothing, and discards `task`, if that
+  /// destruction has begun.
+  std::optional<TimerId> start_timer(TimePoint time, std::function<void()> task) {
+    if (is_shut_down_) return std::nullopt;
+    return tasks_.schedule_task(time, std::move(task), true);
+  }
+  /// A timer that is due in the current poll may still run.
+  void cancel_timer(TimerId id) { tasks_.cancel_task(id); }
+  CoreContext& get_context() { return context_; }
 
   TimePoint get_time() const { return owner_.get_time(); }
   bool poll_once();

@@ -27,7 +27,7 @@ CallId make_call_id(CallOrigin origin, std::uint64_t number) {
 
 }  // namespace
 
-/// A call in the ring. A CallExtension, if any, and then the inline request follow it.
+/// A call in the ring. A CallExtension, if any, the inline request and the metadata follow it.
 struct ClientThread::CallRecord {
   CallCallback callback;
   SessionTarget* target;
@@ -45,6 +45,7 @@ struct ClientThread::CallRecord {
 struct ClientThread::CallExtension {
   Buffer request;
   std::function<void(const CallResult&)> on_resolution;
+  std::size_t metadata_bytes;
 };
 
 ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_bytes)
@@ -52,7 +53,7 @@ ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_byte
       limits_(options.limits),
       is_busy_polling_(options.tuning.busy_poll),
       ring_(ring_bytes) {
-  static_assert(sizeof(CallRecord) + sizeof(CallExtension) + kMaxInlineRequestBytes <=
+  static_assert(sizeof(CallRecord) + sizeof(CallExtension) + kMaxInlineRequestBytes + kMaxMetadataBytes <=
                 RecordRing::kMaxRecordBytes);
 }
 
@@ -100,7 +101,8 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
   const TimePoint submit_time = std::chrono::steady_clock::now();
   ByteView inline_request = submission.request;
   // Everything that can throw precedes the reservation, because an uncommitted record blocks the ring.
-  CallExtension extension{.on_resolution = options.on_resolution};
+  const ByteView metadata = options.metadata.get_bytes();
+  CallExtension extension{.on_resolution = options.on_resolution, .metadata_bytes = metadata.size()};
   if (const std::size_t size = inline_request.size(); size > kMaxInlineRequestBytes) {
     if (size > limits_.max_message_bytes) {
       return refuse_call(Status::kRequestTooLarge,
@@ -120,10 +122,11 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
         submission.storage != nullptr ? *submission.storage : Buffer::copy_from(inline_request);
     inline_request = {};
   }
-  const bool has_extension = !extension.request.empty() || extension.on_resolution;
+  const bool has_extension = !extension.request.empty() || extension.on_resolution || !metadata.empty();
   const std::size_t request_offset = sizeof(CallRecord) + (has_extension ? sizeof(CallExtension) : 0);
 
-  const RecordRing::Reservation reservation = ring_.reserve_record(request_offset + inline_request.size());
+  const RecordRing::Reservation reservation =
+      ring_.reserve_record(request_offset + inline_request.size() + metadata.size());
   if (reservation.record == nullptr) {
     if (ring_.is_closed()) return refuse_call(Status::kClosed, kClientDestroyed, callback);
     return refuse_call(
@@ -150,6 +153,7 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
   if (has_extension) {
     if (!extension.request.empty()) buffered_request_bytes_ += extension.request.size();
     new (reservation.record + sizeof(CallRecord)) CallExtension(std::move(extension));
+    std::copy(metadata.begin(), metadata.end(), reservation.record + request_offset + inline_request.size());
   }
   std::copy(inline_request.begin(), inline_request.end(), reservation.record + request_offset);
   ring_.commit_record(reservation);
@@ -229,8 +233,9 @@ void ClientThread::forward_call(CallRecord& record) {
     CallExtension* extension = std::launder(reinterpret_cast<CallExtension*>(suffix));
     storage = std::move(extension->request);
     options.on_resolution = std::move(extension->on_resolution);
-    std::destroy_at(extension);
     suffix += sizeof(CallExtension);
+    options.metadata = MetadataView({suffix + record.inline_request_bytes, extension->metadata_bytes});
+    std::destroy_at(extension);
   }
   Submission submission{
       record.method, {suffix, record.inline_request_bytes}, nullptr, record.id, record.submit_time};

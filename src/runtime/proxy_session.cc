@@ -1,52 +1,11 @@
 #include "runtime/proxy_session.h"
 
-#include <linux/futex.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-
-#include <optional>
-
 #include "endpoint/endpoint_session.h"
-#include "runtime/adaptive_spinner.h"
 #include "runtime/refusal_delivery.h"
+#include "runtime/result_waiter.h"
 
 namespace crpc::detail {
 namespace {
-
-/// Covers a round trip within a datacenter (journal/client-runtime.md).
-constexpr Duration kResultSpinDuration = std::chrono::microseconds(100);
-
-/// Passes one result to a waiting thread, on whose stack it lives. It uses a futex directly because the
-/// waiter may destroy it before the wake-up is sent, which std::atomic::notify_one does not allow.
-class ResultWaiter {
- public:
-  void set_result(const CallResult& result) {
-    result_.emplace(result);
-    void* futex_address = &state_;
-    if (state_.exchange(kReady, std::memory_order_release) == kBlocked) {
-      syscall(SYS_futex, futex_address, FUTEX_WAKE_PRIVATE, 1);
-    }
-  }
-
-  CallResult wait_for_result() {
-    thread_local AdaptiveSpinner spinner;
-    const auto is_ready = [this] { return state_.load(std::memory_order_acquire) == kReady; };
-    std::uint32_t expected = kPending;
-    if (!is_ready() && !spinner.spin_until(kResultSpinDuration, is_ready) &&
-        state_.compare_exchange_strong(expected, kBlocked)) {
-      while (!is_ready()) syscall(SYS_futex, &state_, FUTEX_WAIT_PRIVATE, kBlocked, nullptr);
-    }
-    return std::move(*result_);
-  }
-
- private:
-  static constexpr std::uint32_t kPending = 0;
-  static constexpr std::uint32_t kBlocked = 1;
-  static constexpr std::uint32_t kReady = 2;
-
-  std::atomic<std::uint32_t> state_{kPending};
-  std::optional<CallResult> result_;
-};
 
 class ProxySession final : public SessionBackend {
  public:
@@ -111,6 +70,7 @@ class ProxySession final : public SessionBackend {
 
   bool has_own_thread() const override { return true; }
   void run_loop_until(const std::function<bool()>& /*condition*/, Duration /*timeout*/) override {}
+  TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
 
  private:
   const std::shared_ptr<ClientThread> thread_;

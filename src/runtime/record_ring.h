@@ -13,7 +13,7 @@ namespace crpc::detail {
 class RecordRing {
  public:
   /// Records have the alignment of std::uint64_t.
-  static constexpr std::size_t kMaxRecordBytes = 2040;
+  static constexpr std::size_t kMaxRecordBytes = 3064;
 
   struct Reservation {
     std::byte* record = nullptr;  ///< Null if the ring is full or closed.

@@ -64,6 +64,7 @@ Server::Server(const ServerOptions& options) : state_(std::make_unique<State>(op
   std::string listen = options.listen;
   for (std::size_t index = 0; index < options.thread_count; ++index) {
     EndpointOptions endpoint_options = detail::make_endpoint_options(options, index);
+    endpoint_options.interceptor = options.interceptor;
     endpoint_options.listen = listen;
     const auto thread = std::make_shared<detail::EndpointThread>(
         endpoint_options,
@@ -87,7 +88,7 @@ Server::~Server() {
   }
 }
 
-void Server::register_method(MethodId method, Handler handler, Dispatch dispatch) {
+void Server::register_method(MethodId method, Handler handler, MethodOptions options) {
   if (!state_->is_in_setup)
     throw Error(fmt::format("cannot register method {} after Server::start or Server::stop", method));
   if (method >= kFirstReservedMethod) {
@@ -99,9 +100,10 @@ void Server::register_method(MethodId method, Handler handler, Dispatch dispatch
     throw Error(fmt::format(
         "the handler of method {} is mutable: each thread would modify its own copy of the state", method));
   }
-  if (dispatch == Dispatch::kWorkerPool) handler = state_->workers.wrap_handler(handler);
+  if (std::exchange(options.dispatch, Dispatch::kInline) == Dispatch::kWorkerPool)
+    handler = state_->workers.wrap_handler(handler);
   for (const auto& thread : state_->threads.get_threads())
-    thread->get_endpoint().register_method(method, handler);
+    thread->get_endpoint().register_method(method, handler, options);
 }
 
 void Server::start() {

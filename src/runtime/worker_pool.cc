@@ -26,7 +26,9 @@ class WorkerContext final : public CallContext {
   WorkerContext(ServerCall call, bool is_on_heap)
       : call_(std::move(call)), peer_address_(call_.get_peer()), is_on_heap_(is_on_heap) {
     request = call_.request();
+    metadata = call_.get_metadata().get_bytes();
     peer = &peer_address_;
+    identity = call_.get_identity();
     deadline = call_.get_deadline();
     method = call_.get_method();
     if (request.size() > kMaxCopiedRequestBytes) {

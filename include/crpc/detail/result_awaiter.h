@@ -16,7 +16,10 @@ class SessionBackend;
 class ResultAwaiter {
  public:
   ResultAwaiter() = default;
-  ResultAwaiter(const ResultAwaiter&) = delete;
+  /// Throws Error if a coroutine awaits `other`.
+  ResultAwaiter(ResultAwaiter&& other) {  // NOLINT(performance-noexcept-move-constructor)
+    if (other.link_ != nullptr) throw Error("an awaitable cannot be moved while a coroutine awaits it");
+  }
   ResultAwaiter& operator=(const ResultAwaiter&) = delete;
   ~ResultAwaiter() {
     if (link_ != nullptr) link_->store(nullptr, std::memory_order_release);

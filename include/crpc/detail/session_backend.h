@@ -34,6 +34,8 @@ class SessionBackend {
   virtual bool has_own_thread() const = 0;
   /// Runs the event loop until `condition` holds or `timeout` passes. Requires !has_own_thread().
   virtual void run_loop_until(const std::function<bool()>& condition, Duration timeout) = 0;
+  /// Reads the clock of the session's endpoint.
+  virtual TimePoint get_time() const = 0;
 };
 
 }  // namespace crpc::detail

@@ -20,3 +20,7 @@ foreach(linkage static shared)
   add_executable(${linkage}_consumer main.cc)
   target_link_libraries(${linkage}_consumer PRIVATE ${linkage}_echo)
 endforeach()
+
+crpc_generate_stubs(echo_stubs PROTOS stubs/echo.proto)
+add_executable(stub_consumer stubs/main.cc)
+target_link_libraries(stub_consumer PRIVATE echo_stubs)

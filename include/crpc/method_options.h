@@ -1,0 +1,53 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <functional>
+#include <initializer_list>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace crpc {
+
+class ServerCall;
+
+/// Where a handler runs.
+enum class Dispatch : std::uint8_t {
+  kInline,      ///< On the endpoint thread that received the call. The handler must not block.
+  kWorkerPool,  ///< On a worker thread of a Server. The handler may block.
+};
+
+/// The callers of a method, by ServerCall::get_identity.
+class IdentitySet {
+ public:
+  /// Contains every caller.
+  IdentitySet() = default;
+  /// Contains only `names`, and so no caller if it is empty. Throws Error for an invalid key name.
+  IdentitySet(std::vector<std::string> names);  // NOLINT(google-explicit-constructor)
+  IdentitySet(std::initializer_list<std::string> names) : IdentitySet(std::vector(names)) {}
+
+  bool is_restricted() const { return is_restricted_; }
+  bool contains(std::string_view identity) const {
+    return !is_restricted_ || std::find(names_.begin(), names_.end(), identity) != names_.end();
+  }
+
+ private:
+  std::vector<std::string> names_;
+  bool is_restricted_ = false;
+};
+
+struct MethodOptions {
+  /// Labels the method in the server's metrics and error messages.
+  std::string name{};
+  Dispatch dispatch = Dispatch::kInline;
+  /// Other callers get Status::kPermissionDenied with Execution::kNotExecuted.
+  IdentitySet allowed_identities{};
+};
+
+/// Runs on the endpoint's thread for each call that `allowed_identities` admits, before the handler or the
+/// worker queue. The handler runs unless the interceptor answers `call`, moves it or throws; an exception
+/// refuses the call with Status::kHandlerError. To see the outcome, use ServerCall::add_reply_observer.
+using Interceptor = std::function<void(ServerCall& call)>;
+
+}  // namespace crpc

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+
+#include "crpc/session.h"
+
+namespace crpc {
+
+struct RetryOptions {
+  /// Attempts of one call, the first included: at least 1.
+  std::uint32_t max_attempts = 10;
+  /// The delay before a retry is uniformly distributed between half the backoff and the backoff, which starts
+  /// at `initial_backoff` and doubles up to `max_backoff`.
+  SaturatingDuration initial_backoff = std::chrono::milliseconds(2);
+  SaturatingDuration max_backoff = std::chrono::milliseconds(500);
+  /// The session's retry budget is a token bucket that starts full, with `budget_burst` tokens. Each call
+  /// adds `budget_ratio` tokens and each retry takes one.
+  double budget_ratio = 0.1;
+  std::uint32_t budget_burst = 1000;
+  /// How long a call with an unknown outcome waits for its resolution, also beyond its deadline.
+  SaturatingDuration resolution_timeout = std::chrono::seconds(1);
+};
+
+/// Throws Error if a value is out of range.
+void validate_options(const RetryOptions& options);
+
+/// Returns a session that submits its calls to `session`, and repeats one only after Execution::kNotExecuted
+/// with a transient status. So the handler still runs at most once. All attempts share the call's deadline.
+///
+/// A call completes with the result of its last attempt or, if that is unknown, with its resolution: at the
+/// latest `resolution_timeout` after the deadline. Cancelling or closing ends the backoff and that wait.
+/// The result has the thread safety of `session`, and closing it closes `session`. Throws Error.
+Session make_retrying_session(const Session& session, const RetryOptions& options = {});
+
+}  // namespace crpc

@@ -1,0 +1,244 @@
+#include <mutex>
+#include <unordered_map>
+
+#include "endpoint/event_loop.h"
+#include "runtime/endpoint_thread.h"
+#include "runtime/refusal_delivery.h"
+#include "runtime/result_waiter.h"
+#include "runtime/retry_policy.h"
+
+namespace crpc {
+namespace detail {
+namespace {
+
+/// A call with everything that another attempt needs.
+struct RetriedCall {
+  CallId id = 0;
+  MethodId method = 0;
+  Buffer request;
+  Buffer metadata;
+  CallOptions options;
+  CallCallback callback;
+
+  /// The id of the latest attempt in the wrapped session. The session's mutex guards it.
+  CallId attempt_id = 0;
+
+  // After the first attempt is submitted, only the endpoint's thread uses these.
+  std::uint32_t attempt_count = 0;
+  /// The result of the latest attempt, from its completion to the next attempt.
+  std::optional<CallResult> result;
+  /// Ends the backoff, or the wait for a resolution.
+  std::optional<TimerId> timer;
+  /// Status::kCancelled or Status::kClosed once the application has ended the call.
+  Status abort_status = Status::kOk;
+};
+
+using CallPointer = std::shared_ptr<RetriedCall>;
+
+class RetryingSession final : public SessionBackend, public std::enable_shared_from_this<RetryingSession> {
+ public:
+  RetryingSession(const Session& session, const RetryOptions& options)
+      : session_(session),
+        backend_(session.get_backend()),
+        resolution_timeout_(options.resolution_timeout),
+        policy_(options) {}
+
+  CallId submit_call(const Submission& submission, const CallOptions& options,
+                     CallCallback&& callback) override {
+    if (!callback || fork_detector_.is_inherited())
+      return backend_.submit_call(submission, options, std::move(callback));
+    const auto self = shared_from_this();
+    const auto call = std::make_shared<RetriedCall>();
+    call->method = submission.method;
+    call->request =
+        submission.storage != nullptr ? *submission.storage : Buffer::copy_from(submission.request);
+    call->metadata = Buffer::copy_from(options.metadata.get_bytes());
+    call->options = options;
+    call->options.timeout = Duration::max();
+    call->options.deadline = compute_deadline(options, get_time());
+    call->options.metadata = MetadataView(call->metadata.get_view());
+    call->callback = std::move(callback);
+    {
+      const std::lock_guard lock(mutex_);
+      policy_.record_call();
+      call->id = ++call_count_;
+      calls_.emplace(call->id, call);
+    }
+    try {
+      start_attempt(call);
+    } catch (...) {
+      remove_call(*call);
+      throw;
+    }
+    return call->id;
+  }
+
+  CallResult call_blocking(const Submission& submission, const CallOptions& options) override {
+    if (EndpointThread::is_any_current()) return backend_.call_blocking(submission, options);  // Refuses.
+    const auto self = shared_from_this();
+    const ImmediateRefusalScope scope;
+    ResultWaiter waiter;
+    submit_call(submission, options, [&waiter](const CallResult& result) { waiter.set_result(result); });
+    if (!has_own_thread()) run_loop_until([&waiter] { return waiter.is_ready(); }, Duration::max());
+    return waiter.wait_for_result();
+  }
+
+  void cancel_call(CallId id) override {
+    if (fork_detector_.is_inherited()) return;
+    std::unique_lock lock(mutex_);
+    const auto entry = calls_.find(id);
+    if (entry == calls_.end()) return;
+    const CallPointer call = entry->second;
+    lock.unlock();
+    post_continuation([self = shared_from_this(), call] { self->abort_call(call, Status::kCancelled); });
+  }
+
+  void close_session() override {
+    const auto self = shared_from_this();
+    backend_.close_session();
+    post_continuation([self] {
+      std::unique_lock lock(self->mutex_);
+      const auto calls = self->calls_;
+      lock.unlock();
+      for (const auto& [id, call] : calls) self->abort_call(call, Status::kClosed);
+    });
+  }
+
+  void notify_on_capacity(std::size_t request_bytes, std::function<void()> callback) override {
+    backend_.notify_on_capacity(request_bytes, std::move(callback));
+  }
+  bool post_continuation(std::function<void()> continuation) override {
+    return backend_.post_continuation(std::move(continuation));
+  }
+  bool has_own_thread() const override { return backend_.has_own_thread(); }
+  void run_loop_until(const std::function<bool()>& condition, Duration timeout) override {
+    backend_.run_loop_until(condition, timeout);
+  }
+  TimePoint get_time() const override { return backend_.get_time(); }
+
+ private:
+  void start_attempt(const CallPointer& call) {
+    const bool is_first = ++call->attempt_count == 1;
+    call->result.reset();
+    CallOptions options = call->options;
+    options.on_resolution = [self = shared_from_this(), call](const CallResult& resolution) {
+      self->handle_resolution(call, resolution);
+    };
+    const CallId attempt_id = backend_.submit_call(
+        {.method = call->method, .request = call->request.get_view(), .storage = &call->request}, options,
+        [self = shared_from_this(), call](const CallResult& result) { self->handle_result(call, result); });
+    const std::lock_guard lock(mutex_);
+    // The endpoint's thread may have started the second attempt already.
+    if (!is_first || call->attempt_id == 0) call->attempt_id = attempt_id;
+  }
+
+  /// After a local refusal this runs on the submitting thread.
+  void handle_result(const CallPointer& call, const CallResult& result) {
+    const bool is_unknown = result.execution == Execution::kUnknown;
+    if (is_unknown ? call->abort_status != Status::kOk : !RetryPolicy::is_retryable(result))
+      return complete_call(*call, result.get_completion());
+    call->result = result;
+    // A resolution can arrive, and replace an unknown result, before the continuation runs.
+    const bool is_posted = post_continuation([self = shared_from_this(), call, execution = result.execution] {
+      if (call->callback && call->result->execution == execution) self->start_wait(call);
+    });
+    if (!is_posted) complete_call(*call, result.get_completion());
+  }
+
+  void handle_resolution(const CallPointer& call, const CallResult& resolution) {
+    if (call->callback && resolution.execution != Execution::kUnknown) {
+      cancel_timer(*call);
+      return handle_result(call, resolution);
+    }
+    // A later poll orders this after the callback, and after the return of a blocking call.
+    const auto report_resolution = [call, resolution] { call->options.on_resolution(resolution); };
+    const bool must_report = call->options.on_resolution && !post_continuation(report_resolution);
+    if (call->callback) complete_call(*call, call->result->get_completion());
+    if (must_report) report_resolution();
+  }
+
+  void start_wait(const CallPointer& call) {
+    if (call->abort_status != Status::kOk) return end_wait(call);
+    EventLoop& loop = EventLoop::get_current();
+    const TimePoint now = loop.get_time();
+    std::optional<Duration> delay = resolution_timeout_;
+    if (call->result->execution == Execution::kNotExecuted) {
+      const std::lock_guard lock(mutex_);
+      delay = policy_.reserve_retry(call->attempt_count, call->options.deadline - now,
+                                    loop.get_context().entropy);
+    }
+    if (!delay) return complete_call(*call, call->result->get_completion());
+    call->timer = loop.start_timer(add_saturating(now, *delay), [self = shared_from_this(), call] {
+      if (std::exchange(call->timer, std::nullopt)) self->end_wait(call);
+    });
+    if (!call->timer) complete_call(*call, call->result->get_completion());
+  }
+
+  void end_wait(const CallPointer& call) {
+    if (call->result->execution == Execution::kUnknown) {
+      complete_call(*call, call->result->get_completion());
+    } else if (call->abort_status != Status::kOk) {
+      complete_call(*call, {.status = call->abort_status, .execution = Execution::kNotExecuted});
+    } else {
+      ++EventLoop::get_current().get_context().statistics.calls_retried;
+      try {
+        start_attempt(call);
+      } catch (...) {
+        if (!call->callback) throw;
+        const std::string message = describe_current_exception();
+        complete_call(*call, {.status = Status::kResourceExhausted,
+                              .execution = Execution::kNotExecuted,
+                              .payload = as_bytes(message)});
+      }
+    }
+  }
+
+  void abort_call(const CallPointer& call, Status status) {
+    std::unique_lock lock(mutex_);
+    // Without an id, the submitting thread still uses the call.
+    if (!calls_.contains(call->id) || call->attempt_id == 0) return;
+    const CallId attempt_id = call->attempt_id;
+    lock.unlock();
+    call->abort_status = status;
+    if (call->timer) {
+      end_wait(call);
+    } else if (status == Status::kCancelled) {
+      backend_.cancel_call(attempt_id);
+    }
+  }
+
+  void complete_call(RetriedCall& call, const Completion& completion) {
+    remove_call(call);
+    cancel_timer(call);
+    CallCallback(std::move(call.callback)).invoke(completion);
+  }
+
+  static void cancel_timer(RetriedCall& call) {
+    if (call.timer) EventLoop::get_current().cancel_timer(*std::exchange(call.timer, std::nullopt));
+  }
+
+  void remove_call(const RetriedCall& call) {
+    const std::lock_guard lock(mutex_);
+    calls_.erase(call.id);
+  }
+
+  const Session session_;
+  SessionBackend& backend_;
+  const Duration resolution_timeout_;
+  const ForkDetector fork_detector_;
+
+  std::mutex mutex_;
+  RetryPolicy policy_;
+  std::unordered_map<CallId, CallPointer> calls_;
+  CallId call_count_ = 0;
+};
+
+}  // namespace
+}  // namespace detail
+
+Session make_retrying_session(const Session& session, const RetryOptions& options) {
+  validate_options(options);
+  return Session(std::make_shared<detail::RetryingSession>(session, options));
+}
+
+}  // namespace crpc

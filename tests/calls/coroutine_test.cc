@@ -1,0 +1,98 @@
+#include "core/simulation_fixture.h"
+#include "crpc/crpc.h"
+
+namespace crpc::test {
+namespace {
+
+class CoroutineTest : public SimulationTest {
+ protected:
+  CoroutineTest() { start_nodes(); }
+
+  template <class Awaitable>
+  auto await_result(Awaitable awaitable) {
+    return std::get<0>(sync_wait(client->get_endpoint(), when_all(std::move(awaitable))));
+  }
+  std::int64_t get_elapsed_ms() const { return (simulation.get_time() - start_time) / 1ms; }
+
+  const TimePoint start_time = simulation.get_time();
+  std::stop_source stop_source;
+};
+
+Task<> throw_after_delay(Session session, Duration delay, const char* message) {
+  co_await sleep_for(session, delay);
+  throw Error(message);
+}
+
+Task<> record_sleep(Session session, Duration delay, std::vector<bool>& results) {
+  const bool has_elapsed = co_await sleep_for(session, delay);
+  results.push_back(has_elapsed);
+}
+
+TEST_F(CoroutineTest, WhenAllRunsItsArgumentsConcurrently) {
+  const auto [first, result, second] = await_result(
+      when_all(sleep_for(session, 30ms), session.call(kEcho, as_bytes("a")), sleep_for(session, 20ms)));
+  EXPECT_TRUE(first && second);
+  EXPECT_THAT(result, HasResponse("a"));
+  EXPECT_EQ(get_elapsed_ms(), 30);
+}
+
+TEST_F(CoroutineTest, WhenAllKeepsTheOrderOfAVector) {
+  constexpr Method<std::string, std::string> kTypedEcho{kEcho};
+  std::vector<TypedAwaitable<std::string>> awaitables;
+  // NOLINTNEXTLINE(performance-inefficient-vector-operation): growth moves the awaitables.
+  for (std::size_t index = 0; index < 50; ++index)
+    awaitables.push_back(kTypedEcho.call(session, make_payload(5000 - 100 * index)));
+  const auto results = await_result(when_all(std::move(awaitables)));
+  ASSERT_EQ(results.size(), 50U);
+  for (std::size_t index = 0; index < 50; ++index)
+    EXPECT_EQ(results[index].response, make_payload(5000 - 100 * index));
+  EXPECT_THAT(await_result(when_all(std::vector<Task<int>>())), IsEmpty());
+}
+
+TEST_F(CoroutineTest, WhenAllWaitsForAllBeforeItRethrows) {
+  const auto await_all = [&] {
+    await_result(when_all(throw_after_delay(session, 2ms, "first"), throw_after_delay(session, 1ms, "second"),
+                          sleep_for(session, 9ms)));
+  };
+  EXPECT_THAT(await_all, match_error("first"));
+  EXPECT_EQ(get_elapsed_ms(), 9);
+}
+
+TEST_F(CoroutineTest, StopRequestCancelsAnAwaitedCallAndASleep) {
+  client->get_endpoint().schedule_task(5ms, [&] { stop_source.request_stop(); });
+  const auto [result, has_elapsed] =
+      await_result(when_all(session.call(kDefer, ByteView(), {}, stop_source.get_token()),
+                            sleep_for(session, 1h, stop_source.get_token())));
+  EXPECT_THAT(result, HasError(Status::kCancelled, Execution::kUnknown, ""));
+  EXPECT_FALSE(has_elapsed);
+  EXPECT_EQ(get_elapsed_ms(), 5);
+  wait_until([&] { return deferred_calls.at(0).is_cancelled(); });
+}
+
+TEST_F(CoroutineTest, EarlierStopRequestKeepsACallFromBeingSubmitted) {
+  stop_source.request_stop();
+  const CallResult result =
+      await_result(session.call(kEcho, ByteView(), {.track_resolution = true}, stop_source.get_token()));
+  EXPECT_THAT(result, match_refusal(Status::kCancelled, "stop"));
+  EXPECT_THAT(result.get_resolution().wait_for_result(1s), match_refusal(Status::kCancelled, "stop"));
+  EXPECT_FALSE(await_result(sleep_for(session, 1h, stop_source.get_token())));
+  EXPECT_EQ(get_client_statistics().calls_submitted, 0U);
+}
+
+TEST_F(CoroutineTest, DestroyingTheEndpointEndsASleep) {
+  std::vector<bool> results;
+  spawn_task(record_sleep(session, Duration::max(), results));
+  simulation.run_for(1s);
+  spawn_task(record_sleep(session, 1s, results));
+  EXPECT_THAT(results, IsEmpty());
+  client->crash();
+  spawn_task(record_sleep(session, 1s, results));
+  EXPECT_THAT(results, ElementsAre(false, false, false));
+}
+
+TEST_F(CoroutineTest, SleepNeedsASessionOutsideAnEndpointThread) {
+  EXPECT_THAT([&] { await_result(sleep_for(1ms)); }, match_error("pass a session"));
+}
+
+}  // namespace
+}  // namespace crpc::test

@@ -1,0 +1,215 @@
+#include "crpc/retry.h"
+
+#include <set>
+
+#include "core/simulation_fixture.h"
+#include "crpc/task.h"
+
+namespace crpc::test {
+namespace {
+
+class RetryTest : public SimulationTest {
+ protected:
+  /// kCustom refuses its first `refusal_count` calls, and then responds with the request.
+  void start_retrying(const RetryOptions& options = {}, const SessionOptions& session_options = {}) {
+    start_nodes({}, {}, session_options);
+    server->get_endpoint().register_method(kCustom, [this](ServerCall call) {
+      attempt_times.push_back(simulation.get_time());
+      if (attempt_times.size() <= refusal_count) return call.refuse("busy", refusal_status);
+      call.respond(call.request());
+    });
+    connect_session();
+    session = make_retrying_session(session, options);
+  }
+
+  std::size_t refusal_count = SIZE_MAX;
+  Status refusal_status = Status::kUnavailable;
+  std::vector<TimePoint> attempt_times;
+};
+
+TEST_F(RetryTest, BackoffDoublesUpToItsLimitWithJitter) {
+  start_retrying({.max_attempts = 30, .initial_backoff = 10ms, .max_backoff = 50ms});
+  refusal_count = 29;
+  EXPECT_THAT(run_call(kCustom, "debit", {.timeout = 10s}), HasResponse("debit"));
+  ASSERT_EQ(attempt_times.size(), 30U);
+  std::set<std::int64_t> delays_ms;
+  Duration backoff = 10ms;
+  for (std::size_t index = 1; index < attempt_times.size(); ++index) {
+    const Duration delay = attempt_times[index] - attempt_times[index - 1];
+    EXPECT_GE(delay, backoff / 2);
+    EXPECT_LE(delay, backoff + 1ms);
+    delays_ms.insert(delay / 1ms);
+    backoff = std::min<Duration>(2 * backoff, 50ms);
+  }
+  EXPECT_GT(delays_ms.size(), 8U);
+  EXPECT_EQ(get_client_statistics().calls_retried, 29U);
+}
+
+TEST_F(RetryTest, KeepsItsOwnCopyOfALargeRequest) {
+  start_retrying();
+  refusal_count = 2;
+  const TrackedCall& call = submit_call(kCustom, make_payload(50000));
+  EXPECT_THAT(wait_for_completion(call), HasResponse(make_payload(50000)));
+}
+
+TEST_F(RetryTest, RetriesBlockingAndAwaitedCalls) {
+  start_retrying();
+  refusal_count = 2;
+  EXPECT_THAT(session.call_blocking(kCustom, as_bytes("a")), HasResponse("a"));
+  refusal_count = 5;
+  const auto await_call = [&]() -> Task<CallResult> {
+    co_return co_await session.call(kCustom, as_bytes("b"));
+  };
+  EXPECT_THAT(sync_wait(client->get_endpoint(), await_call()), HasResponse("b"));
+  EXPECT_EQ(attempt_times.size(), 6U);
+}
+
+TEST_F(RetryTest, StopsAtMaxAttempts) {
+  start_retrying({.max_attempts = 3});
+  EXPECT_THAT(run_call(kCustom, ""), match_refusal(Status::kUnavailable, "busy"));
+  EXPECT_EQ(attempt_times.size(), 3U);
+}
+
+TEST_F(RetryTest, StopsBeforeTheDeadline) {
+  start_retrying({.max_attempts = 1000, .initial_backoff = 10ms, .max_backoff = 10ms});
+  const TimePoint start_time = simulation.get_time();
+  EXPECT_EQ(run_call(kCustom, "", {.timeout = 100ms}).execution, Execution::kNotExecuted);
+  EXPECT_GE(simulation.get_time() - start_time, 90ms);
+  EXPECT_LE(attempt_times.back() - start_time, 100ms);
+  EXPECT_LE(simulation.get_time() - start_time, 101ms);
+}
+
+TEST_F(RetryTest, BudgetLimitsRetriesToItsBurstAndRatio) {
+  start_retrying({.budget_ratio = 0.25, .budget_burst = 5});
+  for (int index = 0; index <= 40; ++index) EXPECT_EQ(run_call(kCustom, "").status, Status::kUnavailable);
+  EXPECT_EQ(attempt_times.size(), 41U + 5 + 10);
+}
+
+TEST_F(RetryTest, RepeatsNeitherAPermanentRefusalNorAnExecutedCall) {
+  start_retrying();
+  refusal_status = Status::kPermissionDenied;
+  EXPECT_THAT(run_call(kCustom, ""), match_refusal(Status::kPermissionDenied, "busy"));
+  const TrackedCall& call = start_deferred_call();
+  deferred_calls[0].send_reply({Status::kUnavailable, Execution::kExecuted});
+  EXPECT_EQ(wait_for_completion(call).execution, Execution::kExecuted);
+  EXPECT_EQ(get_client_statistics().calls_retried, 0U);
+}
+
+TEST_F(RetryTest, RetriesALocalRefusal) {
+  start_retrying({}, {.slot_count = 1, .max_queued_calls = 2});
+  for (int index = 0; index < 8; ++index) submit_call(kEcho, "a");
+  for (const TrackedCall& call : calls) wait_for_completion(call);
+  EXPECT_EQ(execution_count, 8U);
+  EXPECT_GT(get_client_statistics().calls_retried, 0U);
+}
+
+TEST_F(RetryTest, CompletesWithTheResolutionAfterATimeout) {
+  start_retrying();
+  const TrackedCall& call = start_deferred_call("", {.timeout = 10ms});
+  simulation.run_for(200ms);
+  EXPECT_THAT(call.completions, IsEmpty());
+  deferred_calls[0].respond(as_bytes("late"));
+  EXPECT_THAT(wait_for_completion(call), HasResponse("late"));
+  EXPECT_EQ(execution_count, 1U);
+}
+
+TEST_F(RetryTest, ResolvesALostRequestAsNotExecuted) {
+  start_retrying();
+  simulation.partition_one_way(*client, *server);
+  simulation.schedule_task(50ms, [&] { simulation.heal_partitions(); });
+  EXPECT_EQ(run_call(kEcho, "", {.timeout = 10ms}).execution, Execution::kNotExecuted);
+  simulation.run_for(2s);
+  EXPECT_EQ(execution_count, 0U);
+}
+
+TEST_F(RetryTest, ReportsUnknownAtTheResolutionTimeoutAndTheResolutionLater) {
+  start_retrying({.resolution_timeout = 50ms});
+  const TimePoint start_time = simulation.get_time();
+  const TrackedCall& call = start_deferred_call("", {.timeout = 10ms});
+  EXPECT_THAT(wait_for_completion(call), HasError(Status::kTimeout, Execution::kUnknown, ""));
+  EXPECT_EQ((simulation.get_time() - start_time) / 10ms, 6);
+  deferred_calls[0].respond(as_bytes("late"));
+  EXPECT_THAT(wait_for_resolution(call), HasResponse("late"));
+}
+
+TEST_F(RetryTest, NeverRepeatsACallThatMayHaveRun) {
+  start_retrying();
+  const TrackedCall& call = start_deferred_call("", {.timeout = 60s});
+  server->restart();
+  EXPECT_THAT(wait_for_completion(call), HasError(Status::kServerRestarted, Execution::kUnknown, ""));
+  simulation.run_for(5s);
+  EXPECT_EQ(execution_count, 1U);
+}
+
+TEST_F(RetryTest, CancelCloseAndDestructionEndEveryPhase) {
+  for (const std::string_view action : {"cancel", "close", "destroy"}) {
+    start_retrying({.initial_backoff = 10s, .max_backoff = 10s, .resolution_timeout = 10s});
+    const TrackedCall& backing_off_call = submit_call(kCustom, "", {.timeout = 60s});
+    const TrackedCall& running_call = start_deferred_call("", {.timeout = 60s});
+    const TrackedCall& resolving_call = start_deferred_call("", {.timeout = 10ms});
+    simulation.run_for(50ms);
+    const TimePoint start_time = simulation.get_time();
+    if (action == "close") session.close();
+    if (action == "destroy") client->crash();
+    if (action == "cancel") {
+      for (const CallId id : {backing_off_call.id, running_call.id, resolving_call.id}) session.cancel(id);
+    }
+    const Status expected = action == "cancel" ? Status::kCancelled : Status::kClosed;
+    EXPECT_THAT(wait_for_completion(backing_off_call), match_refusal(expected, "")) << action;
+    EXPECT_THAT(wait_for_completion(running_call), HasError(expected, Execution::kUnknown, "")) << action;
+    EXPECT_EQ(wait_for_completion(resolving_call).execution, Execution::kUnknown) << action;
+    EXPECT_LT(simulation.get_time() - start_time, 1ms) << action;
+    simulation.run_for(20s);
+  }
+  EXPECT_EQ(attempt_times.size(), 3U);
+}
+
+TEST_F(RetryTest, OutcomesAreTrueUnderLossRefusalsCancellationsAndRestarts) {
+  std::mt19937 random(1);
+  std::multiset<std::string> executions;
+  testing::Node& shard = simulation.add_server(
+      [&](Endpoint& endpoint) {
+        endpoint.register_method(kCustom, [&](ServerCall call) {
+          if (random() % 2 == 0) return call.refuse("busy");
+          executions.emplace(as_text(call.request()));
+          call.respond(call.request());
+        });
+      },
+      {.credentials = key});
+  session =
+      make_retrying_session(add_client().open_session(shard), {.budget_ratio = 2, .resolution_timeout = 2ms});
+  simulation.set_default_link({.faults = {.loss = 0.2, .duplicate = 0.1, .reorder = 0.1}});
+  for (int index = 0; index < 3000; ++index) {
+    submit_call(kCustom, std::to_string(index), {.timeout = 100us * (1 + random() % 300)});
+    if (random() % 10 == 0) session.cancel(calls[index - random() % std::min(index + 1, 10)].id);
+    if (index % 500 == 250) shard.restart();
+    simulation.run_for(500us);
+  }
+  std::map<Execution, int> outcome_counts;
+  for (const TrackedCall& call : calls) ++outcome_counts[wait_for_completion(call).execution];
+  simulation.run_for(1s);
+  shard.crash();
+  for (std::size_t index = 0; index < calls.size(); ++index) {
+    const TrackedCall& call = calls[index];
+    const Execution execution = (call.resolutions.empty() ? call.completions : call.resolutions)[0].execution;
+    EXPECT_GE(executions.count(std::to_string(index)), execution == Execution::kExecuted ? 1U : 0U) << index;
+    EXPECT_LE(executions.count(std::to_string(index)), execution == Execution::kNotExecuted ? 0U : 1U)
+        << index;
+  }
+  EXPECT_EQ(outcome_counts.size(), 3U);
+}
+
+TEST_F(RetryTest, RejectsInvalidArguments) {
+  EXPECT_THAT([&] { make_retrying_session(session); }, match_error("Session is empty"));
+  start_nodes();
+  const std::pair<RetryOptions, std::string> cases[] = {{{.max_attempts = 0}, "max_attempts is 0"},
+                                                        {{.initial_backoff = 0s}, "initial_backoff"},
+                                                        {{.max_backoff = 1us}, "max_backoff"},
+                                                        {{.budget_ratio = NAN}, "budget_ratio"},
+                                                        {{.resolution_timeout = -1s}, "resolution_timeout"}};
+  for (const auto& entry : cases)
+    EXPECT_THAT([&] { make_retrying_session(session, entry.first); }, match_error(entry.second));
+}
+
+}  // namespace
+}  // namespace crpc::test

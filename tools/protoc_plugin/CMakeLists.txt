@@ -1,0 +1,11 @@
+find_package(Protobuf QUIET)
+if(TARGET protobuf::libprotoc AND EXISTS ${Protobuf_INCLUDE_DIR}/google/protobuf/compiler/plugin.h)
+  add_executable(protoc-gen-crpc main.cc stub_generator.cc)
+  add_executable(crpc::protoc-gen-crpc ALIAS protoc-gen-crpc)
+  target_include_directories(protoc-gen-crpc PRIVATE ${PROJECT_SOURCE_DIR}/include)
+  target_link_libraries(protoc-gen-crpc PRIVATE protobuf::libprotoc protobuf::libprotobuf Boost::headers fmt::fmt)
+  if(NOT PROJECT_IS_TOP_LEVEL)  # Built only if the parent project calls crpc_generate_stubs.
+    set_target_properties(protoc-gen-crpc PROPERTIES EXCLUDE_FROM_ALL ON)
+  endif()
+endif()
+include(crpcGenerateStubs)

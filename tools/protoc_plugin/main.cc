@@ -1,0 +1,45 @@
+// protoc-gen-crpc: writes NAME.crpc.h, with typed client and server classes for the services of NAME.proto.
+#include <google/protobuf/compiler/code_generator.h>
+#include <google/protobuf/compiler/plugin.h>
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream.h>
+
+#include <memory>
+
+#include "crpc/types.h"
+#include "stub_generator.h"
+
+namespace {
+
+namespace protobuf = google::protobuf;
+
+class Generator final : public protobuf::compiler::CodeGenerator {
+ public:
+  std::uint64_t GetSupportedFeatures() const override { return FEATURE_PROTO3_OPTIONAL; }
+
+  bool Generate(const protobuf::FileDescriptor* file, const std::string& parameter,
+                protobuf::compiler::GeneratorContext* context, std::string* error) const override {
+    try {
+      if (!parameter.empty())
+        throw crpc::Error("unknown option '" + parameter + "': the plugin has no options");
+      std::vector<const protobuf::FileDescriptor*> files;
+      context->ListParsedFiles(&files);
+      crpc_plugin::check_method_ids(files);
+      const std::string header = crpc_plugin::generate_header(*file);
+      const std::unique_ptr<protobuf::io::ZeroCopyOutputStream> output(
+          context->Open(protobuf::compiler::StripProto(file->name()) + ".crpc.h"));
+      protobuf::io::CodedOutputStream(output.get()).WriteString(header);
+      return true;
+    } catch (const crpc::Error& exception) {
+      *error = exception.what();
+      return false;
+    }
+  }
+};
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const Generator generator;
+  return protobuf::compiler::PluginMain(argc, argv, &generator);
+}
