@@ -68,7 +68,7 @@ struct SessionOptions {
   /// Fragments in flight: `slot_count` to 65,535. Each slot owns one credit, and large messages share
   /// the rest. Zero selects `slot_count` + 1,024. A lower limit of the server applies instead.
   std::uint32_t credit_count = 0;
-  /// Calls that wait for transmission. Beyond this a call is refused with Status::kQueueFull.
+  /// Calls that wait for a slot. Beyond this a call is refused with Status::kQueueFull.
   std::uint32_t max_queued_calls = 4096;
   /// Binds the session to the first server incarnation that it sends a call to. After that server
   /// restarts, every call fails with Status::kServerRestarted.

@@ -14,9 +14,10 @@ namespace crpc {
 struct CallTiming {
   Duration queued{};   ///< Waiting for a connection, a slot or the congestion window.
   Duration paced{};    ///< Waiting for the datagram's departure time.
-  Duration network{};  ///< First transmission to completion, less `handler`.
+  Duration network{};  ///< First transmission to completion, less `server_queued` and `handler`.
   Duration handler{};  ///< Handler start to its reply, as measured by the server.
   std::uint32_t retransmission_count = 0;
+  Duration server_queued{};  ///< Arrival in the server's socket to the handler's start.
 };
 
 class Resolution;

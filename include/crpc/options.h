@@ -27,12 +27,14 @@ struct Limits {
   /// Largest request or response: at most 1 GiB. The lower value of the two peers applies.
   std::size_t max_message_bytes = std::size_t{16} << 20;
 
-  /// Client: calls that wait for transmission, over all sessions.
+  /// Client: calls that wait for a slot, over all sessions.
   std::size_t max_queued_calls = std::size_t{1} << 18;
-  /// Client: request bytes that wait for transmission, over all sessions.
+  /// Client: request bytes that wait for a slot, over all sessions.
   std::size_t max_queued_bytes = std::size_t{256} << 20;
+  /// Client: large responses that are being received. Further ones wait in the server.
+  std::size_t max_response_memory_bytes = std::size_t{256} << 20;
 
-  /// Server: reassembly buffers, requests of deferred calls and cached responses.
+  /// Server: reassembly buffers, requests of deferred calls, retained responses and sequence windows.
   std::size_t max_server_memory_bytes = std::size_t{512} << 20;
   /// Server: calls whose handler has returned without answering.
   std::size_t max_deferred_calls = std::size_t{1} << 16;
@@ -40,8 +42,7 @@ struct Limits {
   std::size_t max_connections = std::size_t{1} << 20;
   /// Server: connections that have sent nothing since their handshake. The oldest is replaced.
   std::size_t max_unconfirmed_connections = std::size_t{1} << 14;
-  /// Server: sessions, over all connections.
-  std::size_t max_sessions = std::size_t{1} << 22;
+  /// Server: the limits that it sets for its clients' sessions.
   std::uint32_t max_slots_per_session = 4096;
   std::uint32_t max_credits_per_session = 16384;
 };

@@ -45,6 +45,7 @@ class CallContext {
   std::string_view identity;  ///< Has static storage duration.
   TimePoint deadline;
   MethodId method = 0;
+  std::uint32_t key_id = 0;  ///< Of the cluster key that the caller has used.
 
  protected:
   ~CallContext() = default;

@@ -101,22 +101,24 @@ class LatencyHistogram {
   X(retransmissions, counter, "Copies of small requests after the first, probes included")                \
   X(fragments_transferred, counter, "Fragments pushed or pulled, retransmissions included")               \
   X(fragment_retransmissions, counter, "Fragments pushed or pulled again")                                \
-  X(probes_sent, counter, "Datagrams sent because the probe timer expired")                               \
+  X(probes_sent, counter, "Datagrams sent because the PTO expired")                                       \
   X(handshakes_completed, counter, "Outgoing connections established")                                    \
   X(connections_lost, counter, "Outgoing connections ended by a reset, a restart or the give-up timeout") \
-  X(queued_calls, gauge, "Calls that wait for transmission")                                              \
-  X(queued_bytes, gauge, "Request bytes that wait for transmission")                                      \
+  X(queued_calls, gauge, "Calls that wait for a slot")                                                    \
+  X(queued_bytes, gauge, "Request bytes that wait for a slot")                                            \
   X(slots_in_use, gauge, "Client slots held by calls; each includes one credit")                          \
   X(shared_credits_in_use, gauge, "Credits held by fragments beyond the one credit of each slot")         \
+  X(response_memory_bytes, gauge, "Bytes counted against max_response_memory_bytes")                      \
   X(client_connections, gauge, "Outgoing connections")                                                    \
   X(client_sessions, gauge, "Sessions opened by this endpoint and not yet freed")                         \
   X(handlers_run, counter, "Handler invocations")                                                         \
-  X(calls_refused, counter, "Calls that the server recorded as not executed")                             \
+  X(handlers_failed, counter,                                                                             \
+    "Handlers that failed, threw, dropped their call or reported an unknown outcome")                     \
+  X(calls_refused, counter, "Calls that the server or a handler refused as not executed")                 \
   X(duplicate_requests, counter, "Requests recognized as duplicates")                                     \
   X(resets_sent, counter, "RESET datagrams sent")                                                         \
   X(connections_expired, counter, "Incoming connections forgotten after the idle timeout")                \
   X(server_connections, gauge, "Incoming connections, unconfirmed ones included")                         \
-  X(server_sessions, gauge, "Sessions of incoming connections")                                           \
   X(server_memory_bytes, gauge, "Bytes counted against max_server_memory_bytes")                          \
   X(deferred_calls, gauge, "Calls whose handler has not answered yet")
 
@@ -128,7 +130,7 @@ struct Statistics {
 
   /// Client: submission to completion, for successful calls.
   LatencyHistogram call_latency;
-  /// Client: one sample per answered datagram train.
+  /// Client: one sample per acknowledged GSO batch.
   LatencyHistogram round_trip_time;
   /// Server: arrival in the socket to departure of the answer, inline handlers included.
   LatencyHistogram server_delay;

@@ -30,6 +30,10 @@ enum class Status : std::uint8_t {
   kPermissionDenied = 20,   ///< The server does not allow this caller to use the method.
 };
 
+namespace detail {
+inline constexpr Status kLastStatus = Status::kPermissionDenied;
+}  // namespace detail
+
 /// What the client knows about the handler, independently of Status.
 enum class Execution : std::uint8_t {
   kExecuted = 0,     ///< The handler ran, once.

@@ -43,7 +43,7 @@ void validate_options(const EndpointOptions& options) {
   check_range("max_deferred_calls", limits.max_deferred_calls, 1, kLargestLimit);
   check_range("max_connections", limits.max_connections, 1, std::size_t{1} << 24);
   check_range("max_unconfirmed_connections", limits.max_unconfirmed_connections, 1, std::size_t{1} << 24);
-  check_range("max_sessions", limits.max_sessions, 1, kLargestLimit);
+  check_range("max_response_memory_bytes", limits.max_response_memory_bytes, 1, kLargestLimit);
   check_range("max_slots_per_session", limits.max_slots_per_session, 1, detail::kMaxSlotCount);
   check_range("max_credits_per_session", limits.max_credits_per_session, limits.max_slots_per_session,
               detail::kMaxCreditCount);

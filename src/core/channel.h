@@ -7,8 +7,24 @@
 #include "crypto/connection_keys.h"
 #include "wire/datagram.h"
 #include "wire/frames.h"
+#include "wire/gso_batch.h"
 
 namespace crpc::detail {
+
+/// A byte range starts in the rest of a datagram only if at least this much of it fits.
+inline constexpr std::size_t kMinFragmentBytes = 64;
+
+/// Returns the message bytes of a PUSH or DATA frame that fills `plaintext_bytes`. One credit covers them.
+constexpr std::size_t compute_fragment_bytes(std::size_t plaintext_bytes) {
+  static_assert(sizeof(ClientHeader) + kFrameBytes<PushFrame> == sizeof(AckHeader) + kFrameBytes<DataFrame>);
+  return plaintext_bytes - sizeof(AckHeader) - kFrameBytes<DataFrame>;
+}
+
+/// Returns how many datagrams with a full fragment fit one GSO batch, under any tag size.
+constexpr std::size_t count_batch_fragments(std::size_t fragment_bytes) {
+  constexpr std::size_t kOverheadBytes = sizeof(DataHeader) + sizeof(AckHeader) + kFrameBytes<DataFrame> + 16;
+  return std::min(kMaxBatchDatagrams, kMaxBatchBytes / (fragment_bytes + kOverheadBytes));
+}
 
 /// What either side of a connection needs to exchange data datagrams.
 struct Channel {
@@ -19,26 +35,43 @@ struct Channel {
   Address address;
   KeyId key_id = kInsecureKeyId;
   std::uint32_t max_message_bytes = 0;
-  /// The agreed datagram size, less the header and the tag.
+  /// The limit that the handshake set for both directions.
+  std::uint16_t max_datagram_bytes = 0;
+  /// The size of the datagrams that this side now sends, less the header and the tag. It may change between
+  /// any two GSO batches.
   std::uint16_t max_plaintext_bytes = 0;
+  /// The latest ClientHeader::datagram_limit. The client may change it at any time.
+  std::uint16_t reply_datagram_limit = 0;
+  std::uint8_t thread_index = 0;
+  bool uses_gso = true;
 
-  void set_datagram_limit(std::size_t max_datagram_bytes, std::size_t tag_bytes) {
-    max_plaintext_bytes = static_cast<std::uint16_t>(max_datagram_bytes - sizeof(DataHeader) - tag_bytes);
+  /// Applies the result of the handshake.
+  void initialize_limits(std::uint16_t datagram_bytes, std::size_t tag_bytes) {
+    max_datagram_bytes = datagram_bytes;
+    reply_datagram_limit = datagram_bytes;
+    set_datagram_limit(datagram_bytes, tag_bytes);
   }
 
-  /// Returns the largest message that is not fragmented.
+  void set_datagram_limit(std::size_t datagram_bytes, std::size_t tag_bytes) {
+    max_plaintext_bytes = compute_plaintext_bytes(datagram_bytes, tag_bytes);
+  }
+
+  /// `datagram_limit` may have ClientHeader::kNoGsoFlag.
+  std::uint16_t compute_plaintext_bytes(std::size_t datagram_limit, std::size_t tag_bytes) const {
+    const std::size_t datagram_bytes = std::clamp<std::size_t>(datagram_limit % ClientHeader::kNoGsoFlag,
+                                                               kMinDatagramLimit, max_datagram_bytes);
+    return static_cast<std::uint16_t>(datagram_bytes - sizeof(DataHeader) - tag_bytes);
+  }
+
+  /// Returns the largest payload that this side sends as an entry of a run.
   std::size_t get_small_message_limit() const {
-    return std::min<std::size_t>(max_message_bytes, get_payload_limit<RequestFrame>());
+    static_assert(sizeof(ClientHeader) + sizeof(RequestEntry) <= sizeof(AckHeader) + sizeof(AnswerEntry));
+    constexpr std::size_t kOverheadBytes =
+        sizeof(AckHeader) + kFrameBytes<AnswersFrame> + sizeof(AnswerEntry);
+    return std::min(
+        {std::size_t{max_message_bytes}, kMaxSmallMessageBytes, max_plaintext_bytes - kOverheadBytes});
   }
-  std::size_t get_fragment_bytes() const { return get_payload_limit<FragmentFrame>(); }
-
- private:
-  // Both directions use the same limits: a client's OPEN frame takes the space of the echo header.
-  static_assert(kFrameBytes<OpenFrame> <= sizeof(EchoHeader));
-  template <class Frame>
-  std::size_t get_payload_limit() const {
-    return max_plaintext_bytes - sizeof(EchoHeader) - kFrameBytes<Frame>;
-  }
+  std::size_t get_fragment_bytes() const { return compute_fragment_bytes(max_plaintext_bytes); }
 };
 
 }  // namespace crpc::detail

@@ -17,29 +17,32 @@ CoreContext::CoreContext(const EndpointOptions& endpoint_options, Statistics& en
       key_ring(options.credentials),
       protector(options.credentials.is_insecure()),
       writer(sink, protector, statistics),
-      pool(kMaxPooledBytes),
-      plaintext_(std::make_unique_for_overwrite<std::byte[]>(options.tuning.mtu)) {}
+      pool(kMaxPooledBytes) {}
 
 std::optional<ByteView> CoreContext::open_datagram(Channel& channel, const DataHeader& header,
-                                                   ByteView datagram, TimePoint now) {
+                                                   ByteView datagram, PlaintextBuffer& output) {
   const ByteView sealed = datagram.subspan(sizeof(DataHeader));
   const std::size_t tag_bytes = protector.get_tag_bytes();
-  if (sealed.size() < tag_bytes || sealed.size() - tag_bytes > channel.max_plaintext_bytes) {
+  if (sealed.size() < tag_bytes || datagram.size() > channel.max_datagram_bytes) {
     ++statistics.datagrams_malformed;
     return std::nullopt;
   }
   if (!protector.open_packet(channel.keys, header.packet_number, get_layout_bytes(header), sealed,
-                             plaintext_.get())) {
+                             output.bytes.data())) {
     ++statistics.datagrams_unauthenticated;
     return std::nullopt;
   }
-  if (channel.received_packets.is_received(header.packet_number)) {
+  return ByteView(output.bytes.data(), sealed.size() - tag_bytes);
+}
+
+bool CoreContext::accept_packet(const Channel& channel, std::uint64_t packet_number, std::size_t byte_count,
+                                TimePoint now) {
+  if (channel.received_packets.is_received(packet_number)) {
     ++statistics.datagrams_stale;
-    return std::nullopt;
+    return false;
   }
-  overflow_detector.record_packet(header.packet_number, channel.received_packets.get_highest(),
-                                  datagram.size(), now);
-  return ByteView(plaintext_.get(), sealed.size() - tag_bytes);
+  overflow_detector.record_packet(packet_number, channel.received_packets.get_highest(), byte_count, now);
+  return true;
 }
 
 bool CoreContext::verify_control(ByteView datagram, std::size_t body_bytes) {

@@ -3,10 +3,10 @@
 #include <memory>
 #include <optional>
 
+#include "core/batch_writer.h"
 #include "core/congestion/delay_tail_estimator.h"
 #include "core/congestion/overflow_detector.h"
 #include "core/listen_address.h"
-#include "core/train_writer.h"
 #include "crpc/options.h"
 #include "crypto/key_ring.h"
 #include "util/block_pool.h"
@@ -16,6 +16,11 @@
 
 namespace crpc::detail {
 
+/// Holds the plaintext of any datagram.
+struct alignas(64) PlaintextBuffer {
+  std::array<std::byte, kMaxMtu> bytes;
+};
+
 /// What the client and server halves of an endpoint share. The clock, the entropy source and the sink
 /// are injected, so the core is deterministic.
 class CoreContext {
@@ -24,10 +29,13 @@ class CoreContext {
   CoreContext(const EndpointOptions& endpoint_options, Statistics& endpoint_statistics, DatagramSink& sink,
               std::shared_ptr<const Clock> endpoint_clock, EntropySource entropy_source);
 
-  /// Authenticates a data datagram and returns its plaintext, valid until the next call. Counts and
-  /// rejects a forged or repeated datagram. The caller marks the packet as received.
+  /// Authenticates a data datagram and returns its plaintext, which is in `output`. Counts and rejects a
+  /// forged datagram.
   std::optional<ByteView> open_datagram(Channel& channel, const DataHeader& header, ByteView datagram,
-                                        TimePoint now);
+                                        PlaintextBuffer& output);
+  /// Counts and rejects an authentic packet that was received before. The caller marks it as received.
+  bool accept_packet(const Channel& channel, std::uint64_t packet_number, std::size_t byte_count,
+                     TimePoint now);
 
   /// Returns the body of a control datagram whose tag is valid under a key of the ring or under
   /// kInsecureKeyId; the caller checks which. Counts and rejects any other datagram.
@@ -58,7 +66,7 @@ class CoreContext {
   EntropySource entropy;
   KeyRing key_ring;
   PacketProtector protector;
-  TrainWriter writer;
+  BatchWriter writer;
   BlockPool pool;
   OverflowDetector overflow_detector;
   ListenAddress listen_address;
@@ -66,8 +74,6 @@ class CoreContext {
 
  private:
   bool verify_control(ByteView datagram, std::size_t body_bytes);
-
-  std::unique_ptr<std::byte[]> plaintext_;
 };
 
 static_assert(sizeof(Reset) + kControlTagBytes <= kMinClientDatagramBytes, "no amplification");

@@ -120,7 +120,7 @@ void EventLoop::shut_down() {
   // These may submit calls, which are now refused.
   if (run_continuations()) client_.shut_down();
   if (server_) server_->run_pending_work(receive_horizon_);
-  context_.writer.flush_trains();
+  context_.writer.flush_batches();
 }
 
 Endpoint* EventLoop::get_current_endpoint() { return current_endpoint; }
@@ -161,17 +161,17 @@ bool EventLoop::poll_once() {
   transport_->take_path_errors();
   if (tasks_.get_next_deadline() <= now) {
     if (server_) server_->end_reply();
-    context_.writer.flush_trains();
+    context_.writer.flush_batches();
     for (const TaskQueue::Task& task : tasks_.take_due_tasks(now)) context_.run_callback(task);
     has_work = true;
   }
   if (server_) has_work |= server_->run_pending_work(receive_horizon_);
   if (has_work) {
-    context_.writer.flush_trains();
+    context_.writer.flush_batches();
     now = context_.clock->get_time();
   }
   has_work |= client_.run_pending_work(receive_horizon_, now);
-  context_.writer.flush_trains();
+  context_.writer.flush_batches();
 
   poll_time_ = now;
   if (has_work) {
@@ -182,44 +182,44 @@ bool EventLoop::poll_once() {
 }
 
 bool EventLoop::receive_datagrams(TimePoint now) {
-  const std::span<const ReceivedBatch> trains = transport_->receive_batches(now);
-  if (trains.empty()) {
+  const std::span<const ReceivedBatch> batches = transport_->receive_batches(now);
+  if (batches.empty()) {
     receive_horizon_ = now;
     busy_start_time_ = TimePoint::max();
     return false;
   }
   busy_start_time_ = std::min(busy_start_time_, now);
-  if (server_ && trains.size() > 1) server_->prefetch_connections(trains);
-  for (const ReceivedBatch& train : trains) {
+  if (server_ && batches.size() > 1) server_->prefetch_connections(batches);
+  for (const ReceivedBatch& batch : batches) {
     now = context_.clock->get_time();
-    statistics_->bytes_received += train.bytes.size();
-    for (ByteView bytes = train.bytes; !bytes.empty();) {
-      const ByteView datagram = bytes.first(std::min(bytes.size(), train.segment_size));
+    statistics_->bytes_received += batch.bytes.size();
+    for (ByteView bytes = batch.bytes; !bytes.empty();) {
+      const ByteView datagram = bytes.first(std::min(bytes.size(), batch.segment_size));
       bytes = bytes.subspan(datagram.size());
       ++statistics_->datagrams_received;
-      dispatch_datagram(datagram, train, now);
+      dispatch_datagram(datagram, batch, now);
     }
-    receive_horizon_ = std::max(receive_horizon_, train.arrival_time);
+    receive_horizon_ = std::max(receive_horizon_, batch.arrival_time);
   }
   return true;
 }
 
-void EventLoop::dispatch_datagram(ByteView datagram, const ReceivedBatch& train, TimePoint now) {
+void EventLoop::dispatch_datagram(ByteView datagram, const ReceivedBatch& batch, TimePoint now) {
   const auto type = static_cast<DatagramType>(datagram.front());
   ConnectionPool& connections = client_.get_connections();
   if (type == DatagramType::kClientData && server_) {
     // The time to wake up from blocking is not queueing, so it must not cause batching.
-    server_->handle_data(datagram, train, now - std::max(train.arrival_time, busy_start_time_), now);
+    server_->handle_data(datagram, batch, now - std::max(batch.arrival_time, busy_start_time_), now);
   } else if (type == DatagramType::kServerData) {
-    connections.handle_data(datagram, train.source, train.arrival_time, now);
+    connections.handle_data(datagram, batch.source, batch.arrival_time, now);
   } else if (type == DatagramType::kHello && server_) {
-    server_->handle_hello(datagram, train.source, now);
+    server_->handle_hello(datagram, batch.source, now);
   } else if (type == DatagramType::kWelcome) {
-    connections.handle_welcome(datagram, train.source, train.arrival_time, now);
+    connections.handle_welcome(datagram, batch.source, batch.arrival_time, now);
   } else if (type == DatagramType::kNotice) {
-    connections.handle_notice(datagram, train.source, now);
+    connections.handle_notice(datagram, batch.source, now);
   } else if (type == DatagramType::kReset) {
-    connections.handle_reset(datagram, train.source, now);
+    connections.handle_reset(datagram, batch.source, now);
   } else {
     ++statistics_->datagrams_malformed;
   }

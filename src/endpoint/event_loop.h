@@ -63,7 +63,7 @@ class EventLoop {
   bool run_continuations();
   /// Returns whether any datagram arrived.
   bool receive_datagrams(TimePoint now);
-  void dispatch_datagram(ByteView datagram, const ReceivedBatch& train, TimePoint now);
+  void dispatch_datagram(ByteView datagram, const ReceivedBatch& batch, TimePoint now);
 
   const ForkDetector fork_detector_;
   ThreadOwnership ownership_;

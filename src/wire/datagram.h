@@ -11,7 +11,9 @@
 
 namespace crpc::detail {
 
-inline constexpr std::uint8_t kProtocolVersion = 1;
+inline constexpr std::uint8_t kProtocolVersion = 2;
+/// One bit per optional feature. A connection uses those that both peers set; none is defined yet.
+inline constexpr std::uint8_t kSupportedFeatures = 0;
 
 enum class DatagramType : std::uint8_t {
   kHello = 0x01,
@@ -40,7 +42,8 @@ struct Welcome {
   WireInteger<8> connection_id;
   WireInteger<8> incarnation;
   std::uint8_t version;
-  WireInteger<2> endpoint_index;
+  std::uint8_t features;
+  std::uint8_t thread_index;
   WireInteger<2> port;  ///< Zero for the server's own address.
   WireInteger<2> max_datagram_bytes;
   WireInteger<4> max_message_bytes;
@@ -63,7 +66,8 @@ struct Hello {
   /// The address of the session, also after a redirection.
   std::array<std::uint8_t, 16> dialled_ip;
   WireInteger<2> dialled_port;
-  std::array<std::byte, 25> padding;
+  std::uint8_t features;
+  std::array<std::byte, 24> padding;
 };
 
 enum class NoticeReason : std::uint8_t {
@@ -89,10 +93,10 @@ struct Notice {
 struct Reset {
   ControlHeader header;
   WireInteger<8> connection_id;
-  WireInteger<6> packet_number;
+  WireInteger<5> packet_number;
   WireInteger<8> datagram_suffix;
   WireInteger<8> incarnation;
-  WireInteger<2> endpoint_index;
+  std::uint8_t thread_index;
 };
 
 static_assert(sizeof(Hello) == sizeof(Welcome) && sizeof(Hello) >= sizeof(Notice), "no amplification");
@@ -100,13 +104,26 @@ static_assert(sizeof(Hello) == sizeof(Welcome) && sizeof(Hello) >= sizeof(Notice
 /// The cleartext start of a data datagram.
 struct DataHeader {
   DatagramType type;
+  std::uint8_t thread_index;     ///< The server thread that owns the connection.
   std::uint8_t key_hint;         ///< The low byte of the key id, which selects the key of a RESET.
   WireInteger<8> connection_id;  ///< Issued by the receiver.
-  WireInteger<6> packet_number;
+  WireInteger<5> packet_number;
+};
+
+inline constexpr std::uint64_t kMaxPacketNumber = WireInteger<5>::kMax;
+
+/// The start of the plaintext of every client datagram.
+struct ClientHeader {
+  /// In `datagram_limit`: the server must not send GSO batches.
+  static constexpr std::uint16_t kNoGsoFlag = 0x8000;
+
+  WireInteger<6> watermark;       ///< The client needs no answer from the window below this sequence.
+  WireInteger<2> datagram_limit;  ///< The largest datagram that the server may send.
+  std::uint8_t window_order;      ///< The base-2 logarithm of the sequence window that the client asks for.
 };
 
 /// The start of the plaintext of every server datagram.
-struct EchoHeader {
+struct AckHeader {
   static constexpr std::uint8_t kRetireFlag = 1;
   static constexpr std::uint8_t kDelayFlag = 2;
   static constexpr std::uint8_t kOverflowFlag = 4;
@@ -114,11 +131,15 @@ struct EchoHeader {
   static constexpr unsigned kPeerOrderShift = 3;
 
   std::uint8_t flags;
-  WireInteger<6> packet_number;  ///< The highest client packet whose answers are all sent.
-  WireInteger<8> received_mask;  ///< Bit i: packet_number - i was received.
-  WireInteger<3> delay_ticks;    ///< With kDelayFlag: the time that packet spent in the server.
+  WireInteger<5> largest_acked;    ///< The highest client packet whose answers are all sent, or zero.
+  WireInteger<8> ack_mask;         ///< Bit i: packet largest_acked - i was received.
+  WireInteger<3> ack_delay_ticks;  ///< With kDelayFlag: the time that packet spent in the server.
   WireInteger<2> batch_delay_us;
+  std::uint8_t window_order;  ///< The base-2 logarithm of the server's sequence window.
 };
+
+inline constexpr unsigned kInitialWindowOrder = 6;
+inline constexpr unsigned kMaxWindowOrder = 18;
 
 /// Client datagrams are padded to this size, so that a RESET is never larger than its cause.
 inline constexpr std::size_t kMinClientDatagramBytes = 56;

@@ -33,16 +33,61 @@ bool decode_frames(ByteView bytes, Visitor visitor) {
   return true;
 }
 
+/// Does not look into a run; decode_entries does.
 template <class Visitor>
 bool decode_client_frames(ByteView bytes, Visitor visitor) {
-  return decode_frames<RequestFrame, ReleaseFrame, FragmentFrame, OpenFrame, PullFrame, PollFrame,
-                       CancelFrame, CloseFrame>(bytes, visitor);
+  return decode_frames<RequestsFrame, PushFrame, PullFrame, ReleaseFrame, PollFrame, CancelFrame, PingFrame,
+                       CloseFrame>(bytes, visitor);
 }
 
 template <class Visitor>
 bool decode_server_frames(ByteView bytes, Visitor visitor) {
-  return decode_frames<ResponseFrame, FragmentFrame, PendingFrame, RefusalFrame, FailureFrame, TimingFrame>(
-      bytes, visitor);
+  return decode_frames<AnswersFrame, DataFrame, OutcomesFrame, TimingFrame, MoreOutcomesFrame>(bytes,
+                                                                                               visitor);
+}
+
+/// Passes each entry of the run `frame` to `visitor`. Returns false at the first one that is malformed.
+template <class Frame, class Visitor>
+bool decode_entries(const Frame& frame, Visitor visitor) {
+  for (ByteView bytes = get_payload(frame); !bytes.empty();) {
+    const auto* entry = read_layout<typename Frame::Entry>(bytes);
+    if (entry == nullptr || entry->get_entry_bytes() > bytes.size() || !entry->is_valid()) return false;
+    bytes = bytes.subspan(entry->get_entry_bytes());
+    visitor(*entry);
+  }
+  return true;
+}
+
+/// Calls `visitor(sequence, entry)` for each entry of a run that decode_entries has accepted.
+template <class Frame, class Visitor>
+[[gnu::always_inline]] inline void visit_entries(const Frame& frame, Visitor visitor) {
+  std::uint64_t sequence = frame.first_sequence;
+  const ByteView bytes = get_payload(frame);
+  for (const std::byte *cursor = bytes.data(), *end = cursor + bytes.size(); cursor != end; ++sequence) {
+    const auto& entry = *reinterpret_cast<const typename Frame::Entry*>(cursor);
+    cursor += entry.get_entry_bytes();
+    visitor(sequence, entry);
+  }
+}
+
+/// True if all frames and entries of `bytes` are well-formed. `visit_request` sees each RequestEntry.
+template <class Visitor>
+bool validate_client_frames(ByteView bytes, Visitor visit_request) {
+  bool is_valid = true;
+  const auto validate_run = [&](const auto& frame) {
+    if constexpr (std::is_same_v<decltype(frame), const RequestsFrame&>)
+      is_valid &= decode_entries(frame, visit_request);
+  };
+  return decode_client_frames(bytes, validate_run) && is_valid;
+}
+
+inline bool validate_server_frames(ByteView bytes) {
+  bool is_valid = true;
+  const auto validate_run = [&]<class Frame>(const Frame& frame) {
+    if constexpr (requires { typename Frame::Entry; })
+      is_valid &= decode_entries(frame, [](const AnswerEntry& /*entry*/) {});
+  };
+  return decode_server_frames(bytes, validate_run) && is_valid;
 }
 
 }  // namespace crpc::detail

@@ -13,24 +13,24 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Clients that send one train per interval to a server with a fixed time per train.
+/// Clients that send one batch per interval to a server with a fixed time per batch.
 class PacedServerModel {
  public:
   explicit PacedServerModel(std::size_t client_count) : service_times_(client_count) {
     for (std::size_t client = 0; client < client_count; ++client) arrivals_.emplace(now_, client);
   }
 
-  /// Serves `round_count` trains per client, and returns the longest queue delay.
-  Duration serve_rounds(std::size_t round_count, Duration train_duration) {
+  /// Serves `round_count` batches per client, and returns the longest queue delay.
+  Duration serve_rounds(std::size_t round_count, Duration batch_duration) {
     Duration max_queue_delay{};
     for (std::size_t count = 0; count < round_count * service_times_.size(); ++count) {
       const auto [arrival_time, client] = *arrivals_.begin();
       arrivals_.erase(arrivals_.begin());
       now_ = std::max(now_, arrival_time);
       max_queue_delay = std::max(max_queue_delay, now_ - arrival_time);
-      controller.record_train(std::exchange(service_times_[client], now_), now_ - arrival_time, now_);
+      controller.record_batch(std::exchange(service_times_[client], now_), now_ - arrival_time, now_);
       arrivals_.emplace(arrival_time + controller.get_next_interval(), client);
-      now_ += train_duration;
+      now_ += batch_duration;
     }
     return max_queue_delay;
   }
@@ -47,11 +47,11 @@ class PacedServerModel {
 
 TEST(BatchDelayTest, DelayFollowsTheTimeToServeEveryClient) {
   PacedServerModel model(75);
-  for (const Duration train_duration : {8us, 20us, 8us}) {
-    model.serve_rounds(300, train_duration);
-    EXPECT_GT(model.controller.get_delay(), 65 * train_duration);
-    EXPECT_LE(model.controller.get_delay(), 75 * train_duration);
-    EXPECT_LT(model.serve_rounds(10, train_duration), 8 * train_duration);
+  for (const Duration batch_duration : {8us, 20us, 8us}) {
+    model.serve_rounds(300, batch_duration);
+    EXPECT_GT(model.controller.get_delay(), 65 * batch_duration);
+    EXPECT_LE(model.controller.get_delay(), 75 * batch_duration);
+    EXPECT_LT(model.serve_rounds(10, batch_duration), 8 * batch_duration);
   }
 }
 

@@ -235,7 +235,7 @@ TEST_F(CompletionTest, CallOutlivesSessionHandleAndConnectionThenCloses) {
   simulation.run_for(2s);
   EXPECT_EQ(get_client_statistics().client_sessions, 0U);
   EXPECT_EQ(get_client_statistics().client_connections, 0U);
-  EXPECT_EQ(get_server_statistics().server_sessions, 0U);
+  EXPECT_EQ(get_server_statistics().server_connections, 0U);
 }
 
 TEST_F(CompletionTest, CallbackMayDestroySessionHandleDuringBlockingCall) {

@@ -135,7 +135,7 @@ TEST_F(ConnectionTest, SessionChurnReusesConnectionAndIndexes) {
   }
   EXPECT_EQ(execution_count, 800U);
   EXPECT_EQ(get_client_statistics().handshakes_completed, 1U);
-  EXPECT_LE(get_server_statistics().server_sessions, 2U);
+  EXPECT_LE(get_client_statistics().client_sessions, 2U);
 }
 
 TEST_F(ConnectionTest, DrainFinishesRunningCallAndRefusesNewCalls) {

@@ -6,7 +6,7 @@ namespace {
 class CreditTest : public SimulationTest {
  public:
   /// Checks that the only call still holds its slot and credits, and returns them once the network works.
-  void expect_credits_held_until_echo() {
+  void expect_credits_held_until_ack() {
     EXPECT_EQ(get_client_statistics().slots_in_use, 1U);
     EXPECT_GT(get_client_statistics().shared_credits_in_use, 0U);
     drop_filter = {};
@@ -37,7 +37,7 @@ TEST_F(CreditTest, DelayedPendingDoesNotFreeCreditsOfAbandonedPull) {
   session.cancel(call.id);
   EXPECT_EQ(wait_for_completion(call).execution, Execution::kExecuted);
   deliver_datagram(pending);
-  expect_credits_held_until_echo();
+  expect_credits_held_until_ack();
 }
 
 TEST_F(CreditTest, DelayedFirstFragmentDoesNotFreeCreditsOfAbandonedPull) {
@@ -52,10 +52,10 @@ TEST_F(CreditTest, DelayedFirstFragmentDoesNotFreeCreditsOfAbandonedPull) {
   simulation.partition_nodes(*client, *server);
   EXPECT_THAT(wait_for_completion(call), HasError(Status::kTimeout, Execution::kExecuted, ""));
   deliver_datagram(first_fragment);
-  expect_credits_held_until_echo();
+  expect_credits_held_until_ack();
 }
 
-TEST_F(CreditTest, FirstFragmentDoesNotFreeCreditsOfAbandonedEarlyPull) {
+TEST_F(CreditTest, FirstFragmentDoesNotFreeCreditsOfAbandonedAllowance) {
   start_nodes();
   server->get_endpoint().register_method(kCustom,
                                          [](ServerCall call) { call.respond(as_bytes(make_payload(5000))); });
@@ -65,7 +65,7 @@ TEST_F(CreditTest, FirstFragmentDoesNotFreeCreditsOfAbandonedEarlyPull) {
   session.cancel(id);
   simulation.run_for(1us);
   deliver_datagram(first_fragment);
-  expect_credits_held_until_echo();
+  expect_credits_held_until_ack();
 }
 
 TEST_F(CreditTest, RefusalIsReportedAtOnceButDoesNotFreeCreditsOfPush) {
@@ -78,7 +78,7 @@ TEST_F(CreditTest, RefusalIsReportedAtOnceButDoesNotFreeCreditsOfPush) {
     if (is_cancelled) session.cancel(call.id);
     EXPECT_THAT(is_cancelled ? wait_for_resolution(call) : wait_for_completion(call),
                 match_refusal(Status::kUnknownMethod, ""));
-    expect_credits_held_until_echo();
+    expect_credits_held_until_ack();
   }
 }
 

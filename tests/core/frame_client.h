@@ -9,18 +9,31 @@ namespace crpc::test {
 
 template <class Frame, class... Fields>
 std::string make_frame(std::string_view payload, const Fields&... fields) {
-  std::array<std::byte, detail::kMaxMtu> bytes{};
-  detail::encode_frame<Frame>(bytes.data(), as_bytes(payload), fields...);
-  return std::string(as_text(bytes).substr(0, detail::kFrameBytes<Frame> + payload.size()));
+  std::array<std::byte, detail::kFrameBytes<Frame>> bytes{};
+  if constexpr (requires(Frame frame) { frame.payload_bytes; }) {
+    detail::encode_frame<Frame>(bytes.data(), fields..., payload.size());
+  } else {
+    detail::encode_frame<Frame>(bytes.data(), fields...);
+  }
+  return std::string(as_text(bytes)).append(payload);
 }
 
-inline std::string make_open(unsigned session_index, unsigned generation = 1, unsigned slot_count = 8) {
-  return make_frame<detail::OpenFrame>("", session_index, generation, slot_count, slot_count);
+inline detail::CallParameters make_parameters(MethodId method, Duration budget = 1s) {
+  return {method, detail::CallParameters::encode_budget(budget)};
 }
 
-inline std::string make_request(detail::CallKey key, MethodId method = kEcho, std::string_view payload = "a",
-                                Duration budget = 1s) {
-  return make_frame<detail::RequestFrame>(payload, key, method, detail::TimeBudget::encode(budget, false));
+inline std::string make_entry(MethodId method = kEcho, std::string_view payload = "a", Duration budget = 1s) {
+  const detail::RequestEntry entry{payload.size(), make_parameters(method, budget)};
+  return std::string(as_text(detail::get_layout_bytes(entry))).append(payload);
+}
+
+inline std::string make_run(std::uint64_t first_sequence, std::string_view entries) {
+  return make_frame<detail::RequestsFrame>(entries, first_sequence);
+}
+
+inline std::string make_request(std::uint64_t sequence, MethodId method = kEcho,
+                                std::string_view payload = "a", Duration budget = 1s) {
+  return make_run(sequence, make_entry(method, payload, budget));
 }
 
 template <class Body>
@@ -57,12 +70,13 @@ class FrameClient {
   }
 
   /// Sends one packet. Returns the frames of the answer as "response PAYLOAD", "refusal REASON",
-  /// "fragment INDEX" or "pending".
+  /// "data BEGIN-END", "pending" or "receiving". An answer from the side table starts with "outcome".
   std::vector<std::string> exchange_frames(std::string frames) {
+    frames.insert(0, as_text(detail::get_layout_bytes(client_header)));
     frames.resize(std::max(frames.size(), detail::kMinClientDatagramBytes));
     std::vector<std::byte> datagram(sizeof(detail::DataHeader) + frames.size() + protector_.get_tag_bytes());
     const auto* header = new (datagram.data())
-        detail::DataHeader{DatagramType::kClientData, 0, connection_id_, ++packet_number_};
+        detail::DataHeader{DatagramType::kClientData, 0, 0, connection_id_, ++packet_number_};
     protector_.seal_packet(keys_, packet_number_, detail::get_layout_bytes(*header), as_bytes(frames),
                            &datagram[sizeof(*header)]);
     std::size_t index = fixture_.datagrams.size();
@@ -78,6 +92,8 @@ class FrameClient {
     return answers;
   }
 
+  detail::ClientHeader client_header{.watermark = 0, .datagram_limit = 1472};
+
  private:
   void send_datagram(std::string_view bytes) {
     fixture_.deliver_datagram({address_, fixture_.server->get_address(), std::string(bytes)});
@@ -88,22 +104,37 @@ class FrameClient {
     std::vector<std::byte> plaintext(datagram.size() - sizeof(header) - protector_.get_tag_bytes());
     ASSERT_TRUE(protector_.open_packet(keys_, header.packet_number, detail::get_layout_bytes(header),
                                        datagram.subspan(sizeof(header)), plaintext.data()));
-    EXPECT_TRUE(
-        detail::decode_server_frames(ByteView(plaintext).subspan(sizeof(detail::EchoHeader)),
-                                     [&](const auto& frame) { answers.push_back(describe_frame(frame)); }));
+    EXPECT_TRUE(detail::decode_server_frames(ByteView(plaintext).subspan(sizeof(detail::AckHeader)),
+                                             [&](const auto& frame) { describe_frame(frame, answers); }));
   }
 
-  static std::string describe_frame(const detail::ResponseFrame& frame) {
-    return fmt::format("response {}", as_text(detail::get_payload(frame)));
+  static std::string describe_entry(const detail::AnswerEntry& entry) {
+    switch (entry.get_kind()) {
+      case detail::AnswerKind::kResponse:
+        return fmt::format("response {}", as_text(entry.get_payload()));
+      case detail::AnswerKind::kRefusal:
+        return fmt::format("refusal {}", static_cast<int>(entry.get_payload().front()));
+      case detail::AnswerKind::kFailure:
+        return "failure";
+      default:
+        return entry.get_kind() == detail::AnswerKind::kPending ? "pending" : "receiving";
+    }
   }
-  static std::string describe_frame(const detail::RefusalFrame& frame) {
-    return fmt::format("refusal {}", static_cast<int>(frame.reason));
+
+  template <class Frame>
+  static void describe_frame(const Frame& frame, std::vector<std::string>& answers) {
+    if constexpr (requires { typename Frame::Entry; }) {
+      EXPECT_TRUE(detail::decode_entries(frame, [&](const detail::AnswerEntry& entry) {
+        answers.push_back((Frame::kType == detail::FrameType::kOutcomes ? "outcome " : "") +
+                          describe_entry(entry));
+      }));
+    } else if constexpr (Frame::kType == detail::FrameType::kData) {
+      answers.push_back(
+          fmt::format("data {}-{}", std::size_t{frame.offset}, frame.offset + frame.payload_bytes));
+    } else {
+      answers.emplace_back("other");
+    }
   }
-  static std::string describe_frame(const detail::FragmentFrame& frame) {
-    return fmt::format("fragment {}", std::uint32_t{frame.fragment_index});
-  }
-  static std::string describe_frame(const detail::PendingFrame& /*frame*/) { return "pending"; }
-  static std::string describe_frame(const auto& /*frame*/) { return "other"; }
 
   SimulationTest& fixture_;
   Address address_;

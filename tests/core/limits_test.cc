@@ -5,7 +5,7 @@ namespace {
 
 using LimitsTest = SimulationTest;
 
-TEST_F(LimitsTest, EverySizeAroundFrameAndTrainBoundariesIsEchoed) {
+TEST_F(LimitsTest, EverySizeAroundFrameAndBatchBoundariesIsEchoed) {
   for (const Credentials& credentials : {Credentials(key), Credentials::make_insecure()}) {
     for (const std::uint32_t mtu : {576U, 1500U, 9000U}) {
       const testing::NodeOptions options{.credentials = credentials, .tuning = {.mtu = mtu}};
@@ -156,14 +156,13 @@ TEST_F(LimitsTest, ServerAtLimitRefusesByNameAndKeepsExistingCall) {
   const std::vector<std::pair<Limits, std::string>> cases{
       {{.max_server_memory_bytes = 100'000}, "60000 bytes: max_server_memory_bytes is 100000"},
       {{.max_deferred_calls = 1}, "max_deferred_calls is 1"},
-      {{.max_connections = 1}, "max_connections is 1"},
-      {{.max_sessions = 1}, "max_sessions is 1"}};
+      {{.max_connections = 1}, "max_connections is 1"}};
   const std::string payload = make_payload(60'000);
   for (const auto& [limits, message] : cases) {
     start_nodes({.limits = limits});
     const TrackedCall& existing = start_deferred_call(payload);
     session = add_client().open_session(*server);
-    EXPECT_THAT(run_call(kEcho, payload), match_refusal(Status::kServerOverloaded, message));
+    EXPECT_THAT(run_call(kDefer, payload), match_refusal(Status::kServerOverloaded, message));
     deferred_calls.back().respond(as_bytes("a"));
     EXPECT_THAT(wait_for_completion(existing), HasResponse("a"));
     client->stop();
@@ -188,7 +187,7 @@ TEST_F(LimitsTest, ResponseOverMemoryLimitIsExecutedError) {
   start_nodes({.limits = {.max_server_memory_bytes = 100'000}});
   const TrackedCall& call = start_deferred_call();
   deferred_calls.at(0).respond(as_bytes(make_payload(100'000)));
-  EXPECT_THAT(wait_for_completion(call), HasError(Status::kServerOverloaded, Execution::kExecuted,
+  EXPECT_THAT(wait_for_completion(call), HasError(Status::kResponseTooLarge, Execution::kExecuted,
                                                   "discarded a response of 100000 bytes"));
 }
 

@@ -18,7 +18,7 @@ TEST_F(OptionsTest, InvalidEndpointOptionIsNamedWithValueAndRange) {
        "max_connections is 16777217, but must be from 1 to 16777216"},
       {{.limits = {.max_unconfirmed_connections = 0}},
        "max_unconfirmed_connections is 0, but must be from 1"},
-      {{.limits = {.max_sessions = 0}}, "max_sessions is 0, but must be from 1"},
+      {{.limits = {.max_response_memory_bytes = 0}}, "max_response_memory_bytes is 0, but must be from 1"},
       {{.limits = {.max_slots_per_session = 4097}},
        "max_slots_per_session is 4097, but must be from 1 to 4096"},
       {{.limits = {.max_credits_per_session = 8}},

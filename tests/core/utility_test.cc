@@ -101,13 +101,17 @@ TEST(BlockPoolTest, BlockExceedsRequestByAtMostOneQuarter) {
 }
 
 TEST(TimeBudgetTest, EncodingRoundsDownWithinItsPrecision) {
-  for (Duration time = 0ns; time < 500h; time += time / 7 + 300ns) {
-    const Duration decoded = detail::TimeBudget::encode(time, true).get_remaining_time();
+  const auto encode_time = [](Duration time) {
+    return detail::CallParameters{0, detail::CallParameters::encode_budget(time)};
+  };
+  for (Duration time = 0ns; time < 300h; time += time / 7 + 300ns) {
+    const Duration decoded = encode_time(time).get_remaining_time();
     ASSERT_LE(decoded, time);
-    ASSERT_GE(decoded, time - time / 512 - 1us);
+    ASSERT_GE(decoded, time - time / 256 - 1us);
   }
-  EXPECT_EQ(detail::TimeBudget::encode(-1s, false).get_remaining_time(), 0s);
-  EXPECT_FALSE(detail::TimeBudget::encode(Duration::max(), false).is_timed());
+  EXPECT_EQ(encode_time(-1s).get_remaining_time(), 0s);
+  EXPECT_FALSE(encode_time(Duration::max()).is_timed());
+  EXPECT_FALSE(encode_time(Duration::max()).has_metadata());
 }
 
 }  // namespace

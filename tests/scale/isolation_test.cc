@@ -161,12 +161,12 @@ TEST(Sessions, ResponsesGoWhenAcknowledgedAndSessionsWhenTheClientExpires) {
   simulation.run_for(500ms);
   const Statistics& statistics = server.get_endpoint().get_statistics();
   EXPECT_EQ(ok_count, kSessionCount);
-  EXPECT_EQ(statistics.server_sessions, kSessionCount);
+  EXPECT_EQ(statistics.server_connections, 1U);
   EXPECT_EQ(statistics.server_memory_bytes, 0U);
 
   client.crash();
   simulation.run_for(2500ms);
-  EXPECT_EQ(statistics.server_sessions, 0U);
+  EXPECT_EQ(statistics.server_connections, 0U);
 }
 
 }  // namespace

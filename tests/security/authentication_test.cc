@@ -47,7 +47,7 @@ TEST_F(AuthenticationTest, VersionMismatchIsNamed) {
   datagram.bytes = seal_control(hello, key);
   inject_datagram(datagram);
   EXPECT_THAT(wait_for_completion(call),
-              match_refusal(Status::kIncompatiblePeer, "needs protocol version 1"));
+              match_refusal(Status::kIncompatiblePeer, "needs protocol version 2"));
 }
 
 TEST_F(AuthenticationTest, PayloadsAndErrorMessagesAreVisibleOnlyWhenInsecure) {

@@ -54,6 +54,7 @@ TEST_F(RotationTest, RetiredKeyStopsWorkingAndRunningCallFinishes) {
 TEST_F(RotationTest, ClientThatMissesRetirementIsRefusedAfterGracePeriod) {
   start_nodes();
   connect_session();
+  simulation.run_for(300ms);  // The client flushes its watermark, and is idle afterwards.
   drop_datagrams(DatagramType::kServerData);
   server->set_credentials(new_key);
   simulation.run_for(501ms);

@@ -20,7 +20,6 @@ Limits draw_small_limits(Random& random) {
   reduce_limit(limits.max_deferred_calls, 1, 8);
   reduce_limit(limits.max_connections, 1, 16);
   reduce_limit(limits.max_unconfirmed_connections, 1, 4);
-  reduce_limit(limits.max_sessions, 1, 32);
   reduce_limit(limits.max_slots_per_session, 1, 8);
   if (limits.max_slots_per_session <= 8) {
     reduce_limit(limits.max_credits_per_session, limits.max_slots_per_session, 24);

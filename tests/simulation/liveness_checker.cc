@@ -118,7 +118,6 @@ void LivenessChecker::check_resources_return() {
   wait_for_zero({{"client_sessions", &Statistics::client_sessions},
                  {"client_connections", &Statistics::client_connections},
                  {"server_connections", &Statistics::server_connections},
-                 {"server_sessions", &Statistics::server_sessions},
                  {"server_memory_bytes", &Statistics::server_memory_bytes}},
                 2 * longest_idle_timeout_ + recovery_timeout_);
   cluster_.run_for(10s);

@@ -19,7 +19,6 @@ void check_limits(Cluster& cluster, const Process& process) {
   check_gauge("server_memory_bytes", statistics.server_memory_bytes, limits.max_server_memory_bytes);
   check_gauge("deferred_calls", statistics.deferred_calls, limits.max_deferred_calls);
   check_gauge("server_connections", statistics.server_connections, limits.max_connections);
-  check_gauge("server_sessions", statistics.server_sessions, limits.max_sessions);
 }
 
 void run_random_steps(Cluster& cluster, Workload& workload, FaultInjector& injector) {

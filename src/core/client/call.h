@@ -1,9 +1,12 @@
 #pragma once
 
+#include <boost/intrusive/set.hpp>
 #include <functional>
+#include <memory>
 #include <optional>
 
-#include "core/transfer/fragment_scheduler.h"
+#include "core/client/stall_detector.h"
+#include "core/transfer/range_scheduler.h"
 #include "core/transfer/reassembly.h"
 #include "crpc/call_callback.h"
 #include "crpc/call_options.h"
@@ -12,104 +15,143 @@
 
 namespace crpc::detail {
 
-class ClientConnection;
-struct Call;
 struct ClientSession;
 
-struct QueueTag;
-struct DeadlineTag;
-struct TransferTag;
-
-enum class CallState : std::uint8_t {
-  kQueued,     ///< In a queue of its session. Every later state holds a slot.
-  kRequested,  ///< A small request is in flight or awaits retransmission.
-  kPushing,    ///< Request fragments are moving.
-  kWaiting,    ///< The handler is running; the call is in its connection's poll list.
-  kQuerying,   ///< A POLL, or a CANCEL if the call is completed, is in flight or awaits transmission.
-  kPulling,    ///< Response fragments are moving.
+/// Why a call ends without an answer from the server.
+struct CallError {
+  Status status;
+  ErrorText text;
 };
 
-/// A transfer of at most this many fragments overtakes longer ones of its priority.
-inline constexpr std::uint32_t kShortTransferFragments = 16;
-
-/// A large request that is being pushed, or a large response that is being pulled.
-struct Transfer : ListHook<TransferTag> {
-  Transfer(Call& owner, FragmentRange fragments) : call(owner), scheduler(fragments) {}
-
-  Call& call;
-  FragmentScheduler scheduler;
-  std::optional<Reassembly> response;
-  /// A connection serves its transfers in order of descending rank.
-  int rank = 0;
+/// Only CallExchange moves a call out of kQueued. Every state from kUnsent to kSettling holds a slot.
+enum class CallState : std::uint8_t {
+  kQueued,  ///< In a queue of its session.
+  // In a CallWindow.
+  kUnsent,     ///< The request waits in its block.
+  kRequested,  ///< The request is in flight or awaits retransmission.
+  // In a DetachedCall.
+  kPushing,   ///< Byte ranges of the request are moving.
+  kPending,   ///< The handler is running.
+  kQuerying,  ///< A query, or a CANCEL if the call is completed, is in flight or awaits transmission.
+  kPulling,   ///< Byte ranges of the response are moving.
+  kSettling,  ///< The outcome is reported, and byte ranges in flight still hold credits.
+  // What a call leaves in a CallWindow.
+  kDetached,  ///< It continues as a DetachedCall, and the watermark must wait for it.
+  kDone,
 };
 
 /// State that most calls do not need.
 struct CallExtras {
   std::function<void(const CallResult&)> on_resolution;
-  bool is_timed = false;
   CallTiming timing;
-  /// Set if the call ended with fragments in flight. It keeps its slot and credits until the server
-  /// has echoed this packet.
-  std::uint64_t awaited_packet_number = 0;
 };
 
-/// A small request follows the struct in the same block.
-struct Call : ListHook<QueueTag>, ListHook<DeadlineTag> {
-  Call(ClientSession& owner, CallCallback&& completion_callback)
-      : session(&owner), callback(std::move(completion_callback)) {}
-
-  CallKey get_key() const {
-    // Given the two fields, GCC stores them to the stack and stalls on loading them as one word.
-    const struct {
-      WireInteger<8> low;
-      WireInteger<1> high;
-    } words{slot_id | (sequence << 32), sequence >> 32};
-    return std::bit_cast<CallKey>(words);
+struct Call {
+  ByteView get_request() const { return {request, request_bytes}; }
+  /// Returns the size of the call's RequestEntry.
+  std::size_t get_entry_bytes() const {
+    return sizeof(RequestEntry) + RequestEntry::count_payload_bytes(request_bytes, metadata_bytes);
   }
-  std::uint32_t get_slot_index() const { return slot_id & (kMaxSlotCount - 1); }
-  std::size_t get_inline_bytes() const { return is_request_inline ? request_bytes : 0; }
-  ByteView get_request() const {
-    return is_request_inline ? ByteView(reinterpret_cast<const std::byte*>(this + 1), request_bytes)
-                             : request_storage.get_view();
+  CallParameters make_parameters(TimePoint now) const {
+    return {method, std::uint64_t{parameter_flags} | CallParameters::encode_budget(deadline - now)};
   }
   std::uint64_t get_timeout_us() const {
     return static_cast<std::uint64_t>((deadline - submit_time) / std::chrono::microseconds(1));
   }
-  bool is_timed() const { return extras != nullptr && extras->is_timed; }
+  /// Under overload a queue delivers calls just before their deadline. Sending those would occupy the server
+  /// with work that nobody waits for, and turn safe failures into unknown outcomes.
+  bool is_too_late(TimePoint now, Duration smoothed_rtt) const {
+    return deadline - now < smoothed_rtt * 3 / 2 && deadline - now < now - submit_time;
+  }
+  bool is_timed() const { return (parameter_flags & CallParameters::kTimingFlag) != 0; }
 
   ClientSession* session;
-  ClientConnection* connection = nullptr;
-  std::uint64_t sequence = 0;
-  std::uint32_t slot_id = 0;
-  std::uint32_t request_bytes = 0;
-  MethodId method = 0;
-  /// Credits held beyond the one that belongs to the slot.
-  std::uint16_t shared_credit_count = 0;
-  /// Response fragments after the first that were pulled together with the request. They hold credits.
-  std::uint8_t early_pull_count = 0;
-  bool is_early_pull_in_flight = false;
+  CallId id;
+  TimePoint submit_time;
+  TimePoint deadline;
+  /// In a block, the RequestEntry precedes these bytes and the metadata follows them.
+  const std::byte* request;
+  std::uint32_t request_bytes;
+  std::uint16_t metadata_bytes;
+  MethodId method;
+  std::uint16_t parameter_flags;
+  Priority priority;
   CallState state = CallState::kQueued;
-  Priority priority = Priority::kNormal;
-  bool is_request_inline = false;
-  bool is_large_request = false;
   bool is_transmitted = false;
   /// The callback has run. The call stays until the server resolves it.
   bool is_completed = false;
-  /// The call is in ClientSession::calls_by_id.
-  bool is_indexed = false;
-
-  CallId id = 0;
-  TimePoint submit_time;
-  TimePoint deadline;
-  /// Both are set when the server reports that the handler is running.
-  TimePoint pending_time;
-  TimePoint poll_time;
-  Transfer* transfer = nullptr;
-  CallExtras* extras = nullptr;
-  Buffer request_storage;
+  /// CallQueues::report_outcome frees it with the final outcome.
+  CallExtras* extras;
   CallCallback callback;
 };
+static_assert(sizeof(Call) == 128);
 
-using CallList = IntrusiveList<Call, QueueTag>;
+/// A request that is being pushed, or a response that is being pulled.
+struct Transfer {
+  /// Passes each part of `range` that the response has, and that has not arrived, to `visitor`.
+  template <class Visitor>
+  void visit_missing_ranges(Range range, Visitor visitor) const {
+    range.end = std::min<std::uint64_t>(range.end, response_bytes);
+    response ? response->get_received().visit_gaps(range, visitor) : visitor(range);
+  }
+
+  RangeScheduler scheduler;
+  /// Empty while the endpoint has no memory for `response_bytes`.
+  std::optional<Reassembly> response;
+  std::uint32_t response_bytes = 0;
+  /// The allowance that is in flight with the end of the request.
+  std::uint32_t allowance_bytes = 0;
+  /// Credits held beyond the one that belongs to the slot.
+  std::uint32_t shared_credit_count = 0;
+  /// Byte ranges whose packets are not settled.
+  std::uint32_t unsettled_range_count = 0;
+  /// A connection serves its transfers in order of descending rank.
+  int rank = 0;
+};
+
+struct QueueTag;
+struct DeadlineTag;
+struct SequenceTag;
+
+template <class Tag>
+using SetHook =
+    boost::intrusive::set_base_hook<boost::intrusive::tag<Tag>, boost::intrusive::optimize_size<true>,
+                                    boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+/// A call outside a CallWindow: one that is queued, deferred, abandoned or large. A small queued request
+/// follows the struct in the same block.
+struct DetachedCall : Call, ListHook<QueueTag>, SetHook<DeadlineTag>, SetHook<SequenceTag> {
+  explicit DetachedCall(Call&& call) : Call(std::move(call)) {}
+
+  bool has_sequence() const { return SetHook<SequenceTag>::is_linked(); }
+
+  std::uint64_t sequence = 0;
+  /// Holds the metadata, and the request unless that is in the trailing bytes.
+  Message message;
+  std::unique_ptr<Transfer> transfer;
+  /// When the server first reported the handler as running, or TimePoint{}.
+  TimePoint pending_time;
+  StallDetector stall_detector;
+  std::uint32_t trailing_bytes = 0;
+};
+
+using CallList = IntrusiveList<DetachedCall, QueueTag>;
+
+template <class Key, auto kMember>
+struct MemberKey {
+  using type = Key;
+  const Key& operator()(const DetachedCall& call) const { return call.*kMember; }
+};
+
+template <class Tag, class Key, auto kMember>
+using CallSet = boost::intrusive::multiset<DetachedCall, boost::intrusive::base_hook<SetHook<Tag>>,
+                                           boost::intrusive::key_of_value<MemberKey<Key, kMember>>,
+                                           boost::intrusive::constant_time_size<false>>;
+using CallsByDeadline = CallSet<DeadlineTag, TimePoint, &Call::deadline>;
+using CallsBySequence = CallSet<SequenceTag, std::uint64_t, &DetachedCall::sequence>;
+
+inline TimePoint get_earliest_deadline(const CallsByDeadline& calls) {
+  return calls.empty() ? TimePoint::max() : calls.begin()->deadline;
+}
 
 }  // namespace crpc::detail

@@ -1,106 +1,297 @@
 #pragma once
 
-#include <optional>
+#include <functional>
 
-#include "core/client/call_table.h"
-#include "core/client/path.h"
+#include "core/client/call_queues.h"
+#include "core/client/call_window.h"
+#include "core/client/packet_builder.h"
+#include "crpc/connection_info.h"
 
 namespace crpc::detail {
 
-/// The calls that hold slots on one established connection, and what each must send next. It applies the
-/// server's frames and the path's loss verdicts; DatagramBuilder transmits the result.
+/// The state machine of the calls that hold slots on one established connection. No other class changes a
+/// CallState, and every call leaves through end_call.
+///
+/// call_exchange.cc admits, abandons and ends calls. call_exchange_receive.cc applies the server's frames and
+/// the loss verdicts. call_exchange_transmit.cc writes the frames.
 class CallExchange {
  public:
-  CallExchange(CoreContext& context, CallTable& calls, Peer& peer, const ClientConnection& connection,
-               std::uint64_t connection_id, const Channel& channel, Path& path)
-      : context_(context),
-        calls_(calls),
-        peer_(peer),
-        connection_(connection),
-        connection_id_(connection_id),
-        channel_(channel),
-        path_(path) {}
+  /// Returns the error with which a call is to be abandoned, or nothing to keep it.
+  using CallSelector = std::function<std::optional<CallError>(const Call&)>;
 
-  /// Returns the call of this connection that `key` names, or null.
-  Call* find_call(const CallKey& key) const {
-    Call* call = peer_.find_slot_holder(key);
-    return call != nullptr && call->sequence == key.sequence && call->connection == &connection_ ? call
-                                                                                                 : nullptr;
+  CallExchange(CoreContext& context, CallQueues& queues, const Channel& channel)
+      : window_(context.pool), queues_(queues), channel_(channel), context_(context) {}
+
+  // Admission.
+
+  /// True if one more call can take a slot. Beyond `max_unsent_bytes` calls stay in their sessions' queues,
+  /// which take turns.
+  bool has_room(std::size_t max_unsent_bytes) const {
+    // The last sequence is left to transfers.
+    return window_.size() + 1 < sequence_window_ && unsent_bytes_ < max_unsent_bytes;
   }
-  /// Returns the call that still waits for the effect of `item`, or null.
-  Call* find_unanswered_call(const SentItem& item) const;
-
-  /// Handles well-formed frames, after the path has handled their echo. Runs callbacks.
-  void handle_frames(ByteView frames, TimePoint now);
-  /// Schedules again what the path considers lost.
-  void detect_losses(TimePoint receive_horizon);
-  /// Queries each waiting call whose poll time has passed.
-  void poll_waiting_calls(TimePoint receive_horizon);
-  TimePoint get_poll_time() const { return waiting_calls_.empty() ? TimePoint::max() : poll_time_; }
-
-  void start_push(Call& call);
-  /// Call it before a call ends early. Its fragments in flight then keep their credits until their
-  /// packets are echoed: an answer to the call proves nothing, because it may predate them.
-  void hold_fragment_credits(Call& call);
-  /// Schedules a POLL, or a CANCEL if the call is completed.
-  void query_call(Call& call);
-  /// Schedules the acknowledgement of a response of `response_bytes`.
-  void release_response(const Call& call, std::size_t response_bytes, TimePoint now);
-  /// True if a later request on the slot acknowledges the response implicitly.
-  bool is_release_implied(const CallKey& key) const;
-
-  /// Returns how many fragments to pull with a request for `method`: as many as its latest response
-  /// needed, if that was short. This saves a round trip for responses of a few datagrams.
-  std::uint32_t predict_pull_count(MethodId method) const {
-    return method == predicted_method_ ? predicted_pull_count_ : 0;
+  /// True if a call travels as an entry of a run, and not as a transfer.
+  bool is_small_call(MethodId method, std::size_t request_bytes, std::size_t metadata_bytes) const {
+    const std::size_t payload_bytes = RequestEntry::count_payload_bytes(request_bytes, metadata_bytes);
+    return payload_bytes <= channel_.get_small_message_limit() && predict_response_bytes(method) == 0;
   }
-  /// Returns the smoothed size of the frame that answers a request.
-  std::size_t get_expected_answer_bytes() const { return scaled_answer_bytes_ / kAnswerBytesScale; }
+  /// Takes a small call whose session has a free slot. Requires has_room.
+  [[gnu::always_inline]] const Call& admit_new_call(const NewCall& new_call) {
+    Call& call =
+        window_.append_call([&]() __attribute__((always_inline)) { return queues_.make_call(new_call); });
+    write_to_block(call, new_call.options.metadata.get_bytes());
+    return call;
+  }
+  /// Takes the ready call of a session. Requires has_room.
+  void admit_queued_call(DetachedCall& call);
 
-  /// Calls that need their request again, a POLL or a CANCEL, according to their state.
-  RingQueue<CallKey> resend_queue;
-  RingQueue<CallKey> release_queue;
-  /// When releases leave even without a call to carry them.
-  TimePoint release_time = TimePoint::max();
-  IntrusiveList<Transfer, TransferTag> transfers;
+  // Ending calls without an answer. Each of these runs callbacks, except return_unsent_calls.
+
+  /// Completes the calls that `select_call` selects, and asks the server to resolve the transmitted ones.
+  void abandon_calls(const CallSelector& select_call, TimePoint now);
+  /// As abandon_calls for the calls whose deadline has passed. `explain_timeout` selects each of them.
+  void expire_calls(const CallSelector& explain_timeout, TimePoint now);
+  /// Returns the calls that were never transmitted to their sessions' queues.
+  void return_unsent_calls();
+  /// Ends every call, after return_unsent_calls.
+  void fail_calls(const CallError& error, TimePoint now);
+
+  // Receiving.
+
+  /// Handles the well-formed `frames` of a packet with the header `ack`. Runs callbacks.
+  void handle_frames(const AckHeader& ack, ByteView frames, TimePoint now);
+  /// The server's packet numbers have a gap, which may have carried the outcome of a pending call.
+  void record_missing_reply() { has_missing_reply_ = true; }
+  /// True if a small request has got a small response since the previous call.
+  bool take_small_call_flag() { return std::exchange(has_small_call_, false); }
+  /// Schedules again what a packet has failed to achieve. See LossRecovery::settle_packets.
+  PacketVerdict settle_packet(std::uint64_t packet_number, bool is_acked, bool is_overdue, TimePoint now);
+
+  // Transmitting.
+
+  /// Returns the header of the next packets. `queued_count` more calls wait in the peer's queues.
+  ClientHeader make_header(std::size_t queued_count) const;
+  /// Writes releases, queries and retransmissions, and then up to `max_call_count` new calls. They have
+  /// waited for batching or pacing until `paced_time`.
+  void write_small_frames(PacketBuilder& builder, std::size_t max_call_count, TimePoint paced_time);
+  /// Pushes and pulls byte ranges; the pulls ask for at most `max_pull_bytes`.
+  void write_bulk_frames(PacketBuilder& builder, std::size_t max_pull_bytes);
+  /// Writes copies of the oldest unanswered requests and queries. The probe's ack settles the originals.
+  void write_probe_frames(PacketBuilder& builder);
+  /// Makes a POLL due if the pending calls have been silent for long enough. Starts pulls that waited for
+  /// memory.
+  void run_timers(TimePoint receive_horizon, Duration probe_timeout);
+
+  struct BulkDemand {
+    /// Zero if no transfer can move.
+    std::size_t byte_count = 0;
+    bool is_pull = false;
+  };
+  /// Describes the transfer that write_bulk_frames would serve first.
+  BulkDemand get_bulk_demand() const;
+  bool has_transfers() const { return !transfers_.empty(); }
+  /// Returns the response bytes that were pulled and are expected to arrive.
+  std::size_t get_pulled_bytes() const { return pulled_bytes_; }
+
+  /// Returns when a frame other than a new request must leave.
+  TimePoint get_flush_time() const {
+    return !lost_requests_.empty() || !lost_queries_.empty() || is_poll_due() ? TimePoint{} : release_time_;
+  }
+  /// Returns when run_timers next has work.
+  TimePoint get_timer_time(Duration probe_timeout) const;
+  TimePoint get_min_deadline() const {
+    return std::min(window_.get_min_deadline(), get_earliest_deadline(deadlines_));
+  }
+
+  std::size_t get_call_count() const { return call_count_; }
+  std::size_t get_unsent_count() const { return unsent_count_; }
+  std::size_t get_unsent_bytes() const { return unsent_bytes_; }
+  /// Returns when the unsent requests last stopped being none.
+  TimePoint get_first_unsent_time() const { return first_unsent_time_; }
+  bool has_urgent_call() const { return next_unsent_ < urgent_end_; }
+  std::uint64_t get_next_sequence() const { return window_.get_end(); }
+  /// True once the transmissions for some call have failed for the whole give_up_timeout.
+  bool is_stalled() const { return is_stalled_; }
+  /// Returns what limits the transfers or the pending calls, or kApplication.
+  Bottleneck find_bottleneck() const;
 
  private:
-  static constexpr std::size_t kAnswerBytesScale = 16;
+  /// Frames whose effect the client must see, or else repeat.
+  struct SentItem {
+    enum class Kind : std::uint8_t { kRequests, kRelease, kPoll, kQuery, kPush, kPull, kAllowance };
 
-  void handle_frame(Call& call, const ResponseFrame& frame, TimePoint now);
-  void handle_frame(Call& call, const FailureFrame& frame, TimePoint now);
-  void handle_frame(Call& call, const RefusalFrame& frame, TimePoint now);
-  void handle_frame(Call& call, const PendingFrame& frame, TimePoint now);
-  void handle_frame(Call& call, const FragmentFrame& frame, TimePoint now);
-  static void handle_frame(Call& call, const TimingFrame& frame, TimePoint now);
+    std::uint64_t packet_number;
+    /// Unused by the first three kinds.
+    std::uint64_t sequence;
+    /// Sequences for kRequests and kRelease; bytes for the last three kinds.
+    Range range;
+    Kind kind;
+  };
+  enum class Transmission : std::uint8_t { kFirst, kRepeated, kProbe };
 
-  bool has_unechoed_fragments(const Call& call) const {
-    return call.extras != nullptr && call.extras->awaited_packet_number > path_.get_highest_echoed();
+  static constexpr std::size_t kAnswerBytesScale = 4;
+
+  // call_exchange.cc
+
+  [[gnu::always_inline]] void write_to_block(Call& call, ByteView metadata) {
+    const std::size_t payload_bytes = RequestEntry::count_payload_bytes(call.request_bytes, metadata.size());
+    auto* entry = reinterpret_cast<RequestEntry*>(window_.append_bytes(sizeof(RequestEntry) + payload_bytes));
+    auto* payload = reinterpret_cast<std::byte*>(entry + 1);
+    const ByteView request = call.get_request();
+    call.request = payload;
+    call.state = CallState::kUnsent;
+    queues_.acquire_slot(call);
+    ++call_count_;
+    if (unsent_count_++ == 0) first_unsent_time_ = call.submit_time;
+    unsent_bytes_ += sizeof(RequestEntry) + payload_bytes;
+    if (call.priority == Priority::kHigh) urgent_end_ = window_.get_end();
+    entry->session_and_length = (call.session->index << kEntryLengthBits) | payload_bytes;
+    copy_bytes(payload, request);
+    if (!metadata.empty()) [[unlikely]] {
+      copy_bytes(payload + request.size(), metadata);
+      new (payload + request.size() + metadata.size()) RequestEntry::MetadataLength(metadata.size());
+    }
   }
-  /// Records that the handler of `call` has answered with a first frame of `answer_bytes`.
-  void record_answer(const Call& call, std::size_t answer_bytes, TimePoint now);
-  void start_pull(Call& call, std::size_t message_bytes);
-  void start_transfer(Call& call, CallState state, FragmentRange fragments);
-  // GCC assembles an optional<uint32_t> on the stack, and stalls on loading it.
-  std::optional<std::size_t> settle_item(const SentItem& item, bool is_received, bool is_overdue);
-  std::optional<std::size_t> settle_fragments(Call& call, const SentItem& item, bool is_received,
-                                              bool is_overdue);
 
-  CoreContext& context_;
-  CallTable& calls_;
-  Peer& peer_;
-  const ClientConnection& connection_;
-  std::uint64_t connection_id_;
-  const Channel& channel_;
-  Path& path_;
+  /// Returns the slot of `call`, which then is no longer this object's.
+  void release_slot(const Call& call) {
+    --call_count_;
+    queues_.release_slot(call);
+  }
+  /// Returns the slot of `call` and reports its final outcome, unless that was done before.
+  [[gnu::always_inline]] void end_call(Call& call, const Completion& completion, TimePoint now) {
+    call.state = CallState::kDone;
+    release_slot(call);
+    queues_.report_outcome(call, completion, true, now);
+    queues_.release_session(*call.session);
+  }
+  /// Reports the final outcome. The call ends now, or once its byte ranges in flight are settled.
+  void finish_call(DetachedCall& call, const Completion& completion, TimePoint now);
+  /// Returns what a detached call holds besides its slot.
+  void release_resources(DetachedCall& call);
+  /// Takes an unsent request out of the window and returns its slot.
+  DetachedCall& remove_unsent_call(Call& call);
+  /// Continues the call `sequence` of the window as a DetachedCall.
+  DetachedCall& detach_call(std::uint64_t sequence, bool keeps_request);
+  /// Lets the watermark pass a detached call, because the side table has it or it has ended.
+  void release_sequence(const DetachedCall& call);
+  void abandon_call(std::uint64_t sequence, const CallError& error, TimePoint now);
+  void abandon_call(DetachedCall& call, const CallError& error, TimePoint now);
+  /// Keeps the lists and counters of the states up to date, and frees what the new state does not need.
+  void set_state(DetachedCall& call, CallState state);
+  void query_call(DetachedCall& call);
+  void start_push(DetachedCall& call);
+  void start_transfer(DetachedCall& call, CallState state, const RangeScheduler& scheduler);
+  /// Allocates the response of a pull, if the endpoint's limit allows it.
+  bool allocate_response(Transfer& transfer);
+  /// Sets the credits of `call` to those that its outstanding bytes and its allowance need.
+  void update_credits(DetachedCall& call);
+  void set_shared_credits(DetachedCall& call, std::size_t credit_count);
+  std::size_t get_reply_fragment_bytes() const;
+  DetachedCall* find_detached_call(std::uint64_t sequence);
+  /// Returns the allowance for a request of `method`: the size of its latest response, if that was a short
+  /// transfer. This saves a round trip.
+  std::size_t predict_response_bytes(MethodId method) const {
+    return method == predicted_method_ ? predicted_response_bytes_ : 0;
+  }
 
+  // call_exchange_receive.cc
+
+  void handle_frame(const AnswersFrame& frame, TimePoint now);
+  void handle_frame(const OutcomesFrame& frame, TimePoint now);
+  void handle_frame(const DataFrame& frame, TimePoint now);
+  void handle_frame(const TimingFrame& frame, TimePoint now);
+  void handle_frame(const MoreOutcomesFrame& /*frame*/, TimePoint /*now*/) { record_missing_reply(); }
+  /// Returns true if `answer` was the outcome of its call.
+  bool handle_answer(std::uint64_t sequence, const AnswerEntry& answer, TimePoint now);
+  void handle_pending(DetachedCall& call, TimePoint now);
+  /// Returns the transmitted call `sequence` as a DetachedCall, or null if its outcome is known.
+  DetachedCall* find_open_call(std::uint64_t sequence);
+  void start_pull(DetachedCall& call, const DataFrame& frame);
+  void record_outcome(const DetachedCall& call, std::size_t response_bytes, TimePoint now);
+  void schedule_release(std::size_t freed_bytes, TimePoint now);
+  /// Returns the number of the item's sequences or bytes that have not had their effect.
+  std::size_t count_missing(const SentItem& item, bool is_acked);
+  void settle_item(const SentItem& item, std::size_t missing_count, TimePoint now);
+  void settle_range(DetachedCall& call, const SentItem& item, std::size_t missing_count, TimePoint now);
+  void record_attempt(StallDetector& detector, bool is_lost, TimePoint now);
+
+  // call_exchange_transmit.cc
+
+  bool is_poll_due() const { return pending_count_ > 0 && (has_missing_reply_ || is_poll_timer_due_); }
+  void record_item(const PacketBuilder& builder, SentItem::Kind kind, std::uint64_t sequence, Range range);
+  /// Each of these three returns false once the batch is full.
+  bool write_releases(PacketBuilder& builder);
+  bool write_queries(PacketBuilder& builder);
+  bool write_query(PacketBuilder& builder, const DetachedCall& call);
+  /// Writes the requests of `sequences` that need `transmission`. Returns the first sequence that did not
+  /// fit.
+  std::uint64_t write_requests(PacketBuilder& builder, Range sequences, Transmission transmission);
+  /// Writes one run that starts with the first of `sequences`, for which the datagram has room. Returns its
+  /// end.
+  std::uint64_t write_run(PacketBuilder& builder, Range sequences, Transmission transmission);
+  void record_timing(Call& call, TimePoint now) const;
+  std::size_t count_sendable_bytes(const DetachedCall& call) const;
+  /// Returns false once the batch is full.
+  bool write_transfer(PacketBuilder& builder, DetachedCall& call, std::size_t& pull_budget);
+  void write_push(PacketBuilder& builder, DetachedCall& call, std::size_t max_bytes,
+                  std::size_t& pull_budget);
+  void record_pull(PacketBuilder& builder, DetachedCall& call, SentItem::Kind kind, Range range,
+                   std::size_t& pull_budget);
+
+  // The members that a submission touches come first.
+  std::size_t call_count_ = 0;
+  std::size_t unsent_count_ = 0;
+  std::size_t unsent_bytes_ = 0;
+  /// The server accepts this many sequences from the watermark on.
+  std::uint32_t sequence_window_ = 1U << kInitialWindowOrder;
   MethodId predicted_method_ = 0;
-  std::uint32_t predicted_pull_count_ = 0;
-  CallList waiting_calls_;
-  TimePoint poll_time_;
-  /// The typical time from PENDING to the answer.
-  Duration deferred_time_{};
+  std::uint32_t predicted_response_bytes_ = 0;
+  CallWindow window_;
+  CallQueues& queues_;
+  const Channel& channel_;
+  CoreContext& context_;
+  TimePoint first_unsent_time_;
+  /// No call below this sequence is unsent.
+  std::uint64_t next_unsent_ = 0;
+  /// The sequence after the latest request of high priority.
+  std::uint64_t urgent_end_ = 0;
+  TimePoint paced_time_;
+  std::uint64_t last_call_packet_number_ = 0;
+  /// The smoothed size of an answer, times kAnswerBytesScale.
   std::size_t scaled_answer_bytes_ = 0;
+
+  /// In order of packet number.
+  RingQueue<SentItem> items_;
+  RingQueue<Range> lost_requests_;
+  RingQueue<std::uint64_t> lost_queries_;
+  RingQueue<Range> releases_;
+  /// When the watermark and the releases leave even without a call to carry them.
+  TimePoint release_time_ = TimePoint::max();
+  /// What they free in the server.
+  std::size_t unreleased_bytes_ = 0;
+
+  CallsBySequence detached_calls_;
+  CallsByDeadline deadlines_;
+  /// The calls in kPushing and kPulling. One that has pushed nothing has no sequence yet.
+  CallList transfers_;
+  std::size_t pulled_bytes_ = 0;
+  std::uint32_t bulk_batch_count_ = 0;
+  TimePoint allocation_retry_time_ = TimePoint::max();
+
+  std::size_t pending_count_ = 0;
+  /// When a call last entered or left kPending.
+  TimePoint pending_change_time_;
+  TimePoint last_poll_time_;
+  /// The typical time from PENDING to the outcome.
+  Duration deferred_time_{};
+  bool has_missing_reply_ = false;
+  bool is_poll_timer_due_ = false;
+
+  bool has_small_call_ = false;
+  bool is_stalled_ = false;
+  StallDetector watermark_stall_detector_;
+  StallDetector poll_stall_detector_;
 };
 
 }  // namespace crpc::detail

@@ -1,6 +1,6 @@
 #include "core/client/client_connection.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -12,52 +12,57 @@ namespace {
 /// From this many unanswered probes on, new calls stay queued, where they remain safe to issue again.
 constexpr std::uint32_t kSilentProbeCount = 3;
 constexpr std::uint32_t kMaxCloseProbeCount = 12;
-/// A destructor cannot wait for the echo of CLOSE, and a lost one delays the server's drain.
+/// A destructor cannot wait for the ack of CLOSE, and a lost one delays the server's drain.
 constexpr int kFinalCloseCount = 2;
 /// After this much silence probes also ask the server's own address for its incarnation.
 constexpr Duration kInquirySilence = std::chrono::milliseconds(10);
-constexpr ConnectionError kConnectionForgotten{Status::kSessionReset,
-                                               {"the server no longer has the connection"}};
-/// A connection that has never been echoed holds no call, so it is cheap to replace.
+constexpr CallError kConnectionForgotten{Status::kSessionReset, {"the server no longer has the connection"}};
+/// A connection that has never been acked holds no call, so it is cheap to replace.
 constexpr Duration kUnconfirmedGiveUpTimeout = std::chrono::seconds(2);
-constexpr std::uint32_t kMaxPacedSmallTrains = 3;
-constexpr std::size_t kCompleteBatchBytes = 16384;
-/// Below this, a second train costs more than its overlap saves (journal/client-runtime.md).
+constexpr std::uint32_t kMaxPacedSmallBatches = 3;
+constexpr std::size_t kMaxUnsentBytes = std::size_t{256} << 10;
+/// Calls that one session moves out of its queue before the next ready session has its turn.
+constexpr std::uint32_t kCallsPerSessionTurn = 32;
+/// While the window allows it, bulk waits for room for this much, so that GSO batches stay efficient.
+constexpr std::size_t kMinBulkBatchBytes = 44000;
+/// Below this, a second batch costs more than its overlap saves (journal/client-runtime.md).
 constexpr std::size_t kMinSplitBytes = 6000;
-/// Leaves more sequences than one train can use.
-constexpr std::uint64_t kRetirementSequence = kMaxSequence - (std::uint64_t{1} << 33);
+/// Leaves enough sequences and packet numbers to finish the calls of the connection.
+constexpr std::uint64_t kRetirementSequence = WireInteger<6>::kMax / 2;
+constexpr std::uint64_t kRetirementPacketNumber = kMaxPacketNumber / 2;
+
+std::uint64_t to_milliseconds(Duration duration) {
+  return static_cast<std::uint64_t>(duration / std::chrono::milliseconds(1));
+}
 
 }  // namespace
 
-ClientConnection::Link::Link(ClientConnection& connection, const Channel& opened_channel,
+ClientConnection::Link::Link(CoreContext& context, CallQueues& queues, const Channel& opened_channel,
                              const Welcome& welcome, Duration initial_rtt)
     : channel(opened_channel),
-      path(connection.context_.options.tuning.congestion_control, initial_rtt,
-           static_cast<std::uint32_t>(connection.id_ ^ welcome.connection_id), connection.context_.statistics,
-           connection.context_.delay_tail, std::chrono::milliseconds(std::uint32_t{welcome.idle_timeout_ms})),
-      exchange(connection.context_, connection.calls_, connection.peer_, connection, connection.id_, channel,
-               path),
-      builder(connection.context_, connection.calls_, connection.peer_, connection, connection.id_,
-              welcome.incarnation, channel, path, exchange),
+      exchange(context, queues, channel),
+      recovery(context.options.tuning.congestion_control, initial_rtt,
+               static_cast<std::uint32_t>(welcome.handshake.client_connection_id ^ welcome.connection_id),
+               context.statistics, context.delay_tail,
+               std::chrono::milliseconds(std::uint32_t{welcome.idle_timeout_ms})),
       incarnation(welcome.incarnation),
-      endpoint_index(welcome.endpoint_index),
       is_translated(welcome.owns_address == 0),
       validity_period(Duration(std::chrono::milliseconds(std::uint32_t{welcome.idle_timeout_ms})) / 2) {}
 
-ClientConnection::ClientConnection(std::uint64_t id, CoreContext& context, CallTable& calls, Peer& peer)
+ClientConnection::ClientConnection(std::uint64_t id, CoreContext& context, CallQueues& queues, Peer& peer)
     : id_(id),
       context_(context),
-      calls_(calls),
+      queues_(queues),
       peer_(peer),
       handshake_(context, peer.address, id, std::exchange(peer.eviction_count, 0)) {
   peer_.connection = this;
-  ++peer_.connection_count;
+  peer_.connections.push_back(this);
   ++context_.statistics.client_connections;
 }
 
 ClientConnection::~ClientConnection() {
   if (link_) context_.protector.erase_keys(link_->channel.keys);
-  --peer_.connection_count;
+  std::erase(peer_.connections, this);
   --context_.statistics.client_connections;
 }
 
@@ -76,45 +81,47 @@ void ClientConnection::handle_welcome(const Welcome& welcome, const Address& sou
     ++context_.statistics.datagrams_malformed;
     return;
   }
-  link_.emplace(*this, *channel, welcome, handshake_.estimate_rtt(arrival_time));
+  link_.emplace(context_, queues_, *channel, welcome, handshake_.estimate_rtt(arrival_time));
   welcome_source_ = source;
-  CallTable::set_server_limits(peer_, welcome.max_slots, welcome.max_credits);
+  CallQueues::set_server_limits(peer_, welcome.max_slots, welcome.max_credits);
   set_state(State::kEstablished);
   ++context_.statistics.handshakes_completed;
 }
 
-void ClientConnection::handle_notice(const Notice& notice, const Address& source) {
+void ClientConnection::handle_notice(const Notice& notice, const Address& source, TimePoint now) {
   if (!handshake_.verify_answer(notice, source)) {
     ++context_.statistics.datagrams_stale;
     return;
   }
-  const std::optional<ConnectionError> error = handshake_.handle_notice(notice);
+  const std::optional<CallError> error = handshake_.handle_notice(notice);
   if (state_ == State::kConnecting && error) {
-    calls_.fail_queued_calls(peer_, error->status, error->text);
+    queues_.fail_queued_calls(peer_, *error);
     set_state(State::kClosed);
   } else if (link_ && notice.reason == NoticeReason::kIncarnation && notice.value != link_->incarnation) {
-    abort_connection(kServerRestarted);
+    abort_connection(kServerRestarted, now);
   }
 }
 
-void ClientConnection::handle_reset(const Reset& reset, const Address& source) {
+void ClientConnection::handle_reset(const Reset& reset, const Address& source, TimePoint now) {
   const bool is_same_incarnation = reset.incarnation == link_->incarnation;
   // Other threads and other servers do not know the connection either. If a restarted server answers from
   // a new address, ask_incarnation detects the restart.
   const bool is_from_peer =
-      is_same_incarnation ? reset.endpoint_index == link_->endpoint_index
+      is_same_incarnation ? reset.thread_index == link_->channel.thread_index
                           : has_same_ip_and_port(source, link_->channel.address) || source == welcome_source_;
-  if (!link_->path.is_reset_current(reset) || !is_from_peer) {
+  if (!link_->recovery.is_reset_current(reset) || !is_from_peer) {
     ++context_.statistics.datagrams_stale;
     return;
   }
-  if (is_same_incarnation && peer_.connection == this && link_->path.get_echoed_send_time() == TimePoint{}) {
+  if (is_same_incarnation && peer_.connection == this &&
+      link_->recovery.get_acked_send_time() == TimePoint{}) {
     peer_.eviction_count = handshake_.get_min_backoff_exponent() + 1;
   }
   reset_error_ = is_same_incarnation ? &kConnectionForgotten : &kServerRestarted;
   // Any server of the cluster can sign a RESET for a datagram that was copied to it, and a source address can
   // be forged. With calls at stake, the real server therefore gets a few probes to contradict it.
-  if (slot_holder_count == 0 || is_silent()) abort_connection(*reset_error_);
+  if (get_call_count() == link_->exchange.get_unsent_count() || is_silent())
+    abort_connection(*reset_error_, now);
 }
 
 void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, const Address& source,
@@ -123,34 +130,48 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
     ++context_.statistics.datagrams_stale;
     return;
   }
-  const std::optional<ByteView> plaintext = context_.open_datagram(link_->channel, header, datagram, now);
-  if (!plaintext) return;
-  const auto* echo = read_layout<EchoHeader>(*plaintext);
-  if (echo == nullptr || !link_->path.is_echo_valid(*echo) ||
-      !decode_server_frames(plaintext->subspan(sizeof(EchoHeader)), [](const auto& /*frame*/) {})) {
+  PlaintextBuffer buffer;
+  const std::optional<ByteView> plaintext = context_.open_datagram(link_->channel, header, datagram, buffer);
+  if (!plaintext || !context_.accept_packet(link_->channel, header.packet_number, plaintext->size(), now))
+    return;
+  const auto* ack = read_layout<AckHeader>(*plaintext);
+  if (ack == nullptr || !link_->recovery.is_ack_valid(*ack) ||
+      !validate_server_frames(plaintext->subspan(sizeof(AckHeader)))) {
     ++context_.statistics.datagrams_malformed;
     return;
   }
 
   PacketWindow& packets = link_->channel.received_packets;
-  if (header.packet_number < packets.get_highest()) link_->path.record_reordering();
-  if (header.packet_number > packets.get_highest() + 1) link_->path.record_missing_reply();
+  if (header.packet_number < packets.get_highest()) link_->recovery.record_reordering();
+  if (header.packet_number > packets.get_highest() + 1) {
+    link_->recovery.record_missing_reply();
+    link_->exchange.record_missing_reply();
+  }
   packets.mark_received(header.packet_number);
   reset_error_ = nullptr;
-  batch_delay_ = std::min<Duration>(std::chrono::microseconds(std::uint16_t{echo->batch_delay_us}),
+  batch_delay_ = std::min<Duration>(std::chrono::microseconds(std::uint16_t{ack->batch_delay_us}),
                                     context_.options.tuning.max_batch_delay);
-  link_->path.handle_echo(*echo, context_.overflow_detector.has_recent_overflow(), arrival_time);
-  link_->exchange.handle_frames(plaintext->subspan(sizeof(EchoHeader)), now);
-  link_->exchange.detect_losses(arrival_time);
-  if (peer_.call_count == 0) idle_start_time_ = std::min(idle_start_time_, now);
+  link_->recovery.handle_ack(*ack, context_.overflow_detector.has_recent_overflow(), arrival_time);
+  max_unsent_bytes_ = std::clamp(link_->recovery.get_window_bytes(), kFullBatchBytes, kMaxUnsentBytes);
+  link_->exchange.handle_frames(*ack, plaintext->subspan(sizeof(AckHeader)), now);
+  if (link_->exchange.take_small_call_flag()) link_->recovery.record_small_call();
+  detect_losses(arrival_time);
+  if (get_call_count() + peer_.queued_count == 0) idle_start_time_ = std::min(idle_start_time_, now);
 
-  if ((echo->flags & EchoHeader::kRetireFlag) != 0) start_retirement();
-  if (state_ == State::kClosing && link_->path.get_probe_time() == TimePoint::max())
+  if ((ack->flags & AckHeader::kRetireFlag) != 0) start_retirement();
+  if (state_ == State::kClosing && link_->recovery.get_probe_time() == TimePoint::max())
     set_state(State::kClosed);
 }
 
+void ClientConnection::detect_losses(TimePoint receive_horizon) {
+  link_->recovery.settle_packets(
+      receive_horizon, [&](std::uint64_t packet_number, bool is_acked, bool is_overdue) {
+        return link_->exchange.settle_packet(packet_number, is_acked, is_overdue, receive_horizon);
+      });
+}
+
 bool ClientConnection::is_validated(TimePoint now) const {
-  const TimePoint send_time = link_->path.get_echoed_send_time();
+  const TimePoint send_time = link_->recovery.get_acked_send_time();
   return reset_error_ == nullptr && send_time != TimePoint{} && now < send_time + link_->validity_period;
 }
 
@@ -158,181 +179,267 @@ bool ClientConnection::is_validated(TimePoint now) const {
 // call that follows a whole idle interval leaves at once.
 TimePoint ClientConnection::get_batch_end_time() const {
   const TimePoint interval_end_time = batch_start_time_ + batch_delay_;
-  if (peer_.first_queued_time >= interval_end_time) return interval_end_time;
-  return std::max(interval_end_time, peer_.first_queued_time + batch_delay_);
+  const TimePoint first_unsent_time = link_->exchange.get_first_unsent_time();
+  if (first_unsent_time >= interval_end_time) return interval_end_time;
+  return std::max(interval_end_time, first_unsent_time + batch_delay_);
 }
 
 bool ClientConnection::is_batch_complete() const {
-  if (peer_.queued_high_priority_count > 0) return true;
+  if (link_->exchange.has_urgent_call()) return true;
   // Calls that did not fit the window have already waited for one batch delay.
-  if (truncated_train_count_ == 1) return true;
-  // Sending into every sliver of window that an echo frees would give an overloaded server the
-  // shortest, and so the most expensive, trains.
-  return (peer_.queued_inline_bytes >= kCompleteBatchBytes || peer_.call_count >= peer_.total_slot_count) &&
-         link_->path.get_free_window(TrafficClass::kSmall) >=
-             std::min(peer_.queued_inline_bytes, kCompleteBatchBytes);
+  if (truncated_batch_count_ == 1) return true;
+  // Sending into every sliver of window that an ack frees would give an overloaded server the
+  // shortest, and so the most expensive, batches.
+  return is_batch_full() && link_->recovery.get_free_window(TrafficClass::kSmall) >=
+                                std::min(link_->exchange.get_unsent_bytes(), kFullBatchBytes);
 }
 
-// If one train carried all of the endpoint's calls to a server with spare time, the two would take turns
+// If one batch carried all of the endpoint's calls to a server with spare time, the two would take turns
 // being idle.
-std::size_t ClientConnection::compute_train_call_limit() const {
-  if (batch_delay_ > Duration::zero() || peer_.queued_inline_bytes < kMinSplitBytes) return peer_.call_count;
+std::size_t ClientConnection::compute_batch_call_limit() const {
+  if (batch_delay_ > Duration::zero() || link_->exchange.get_unsent_bytes() < kMinSplitBytes)
+    return std::size_t{1} << kMaxWindowOrder;
   return (context_.statistics.queued_calls + context_.statistics.slots_in_use + 1) / 2;
 }
 
-bool ClientConnection::is_silent() const { return link_->path.get_probe_count() >= kSilentProbeCount; }
+bool ClientConnection::is_silent() const { return link_->recovery.get_probe_count() >= kSilentProbeCount; }
 
-// A server that asks for batching has little spare time, and back-to-back bulk trains would queue ahead
+// A server that asks for batching has little spare time, and back-to-back bulk batches would queue ahead
 // of the small calls of every other client.
 TimePoint ClientConnection::get_bulk_time() const {
-  return std::max(link_->path.get_departure_time(), last_bulk_time_ + batch_delay_);
+  return std::max(link_->recovery.get_departure_time(), last_bulk_time_ + batch_delay_);
 }
 
 bool ClientConnection::needs_validation(TimePoint now) const {
-  return !is_validated(now) && link_->path.get_probe_time() == TimePoint::max() &&
-         (has_queued_calls() || slot_holder_count > 0);
+  return !is_validated(now) && link_->recovery.get_probe_time() == TimePoint::max() &&
+         (has_queued_calls() || get_call_count() > 0);
 }
 
-TimePoint ClientConnection::compute_small_train_time(TimePoint now) const {
-  const CallExchange& exchange = link_->exchange;
-  TimePoint time = exchange.resend_queue.empty() ? exchange.release_time : batch_start_time_;
-  if (has_queued_calls() && is_validated(now)) {
+// While the server may be gone, calls stay in their queues, and a session is not pinned to it.
+bool ClientConnection::can_admit_queued_call(TimePoint now) const {
+  return has_queued_calls() && link_->exchange.has_room(max_unsent_bytes_) && is_validated(now) &&
+         !is_silent();
+}
+
+void ClientConnection::admit_queued_calls(TimePoint now) {
+  for (std::uint32_t count = 1; can_admit_queued_call(now); ++count) {
+    ClientSession& session = peer_.ready_sessions.front();
+    DetachedCall& call = *session.get_ready_call();
+    if (session.options.pin_incarnation && session.pinned_incarnation == 0)
+      session.pinned_incarnation = link_->incarnation;
+    if (session.options.pin_incarnation && session.pinned_incarnation != link_->incarnation) {
+      queues_.fail_queued_call(
+          call, {Status::kServerRestarted,
+                 {"the server restarted, and the session is pinned to its earlier incarnation"}});
+    } else if (const std::size_t limit = link_->channel.max_message_bytes; call.request_bytes > limit) {
+      queues_.fail_queued_call(
+          call, {Status::kRequestTooLarge, {kServerMessageLimitFormat, call.request_bytes, limit}});
+    } else if (call.is_too_late(now, link_->recovery.get_rtt().get_smoothed_rtt())) {
+      queues_.fail_queued_call(call, describe_queue_timeout(call));
+    } else {
+      link_->exchange.admit_queued_call(call);
+    }
+    if (count % kCallsPerSessionTurn == 0 || !can_admit_queued_call(now)) unlink_element<ReadyTag>(session);
+    CallQueues::update_readiness(session);
+  }
+}
+
+TimePoint ClientConnection::compute_small_batch_time(TimePoint now) const {
+  TimePoint time = std::max(link_->exchange.get_flush_time(), batch_start_time_);
+  if (link_->exchange.get_unsent_count() > 0 && is_validated(now)) {
     time = std::min(time, is_batch_complete() ? batch_start_time_ : get_batch_end_time());
   }
-  if (time == TimePoint::max() || is_silent() || link_->path.get_free_window(TrafficClass::kSmall) == 0)
+  if (time == TimePoint::max() || is_silent() || link_->recovery.get_free_window(TrafficClass::kSmall) == 0)
     return TimePoint::max();
-  return std::max(time, link_->path.get_departure_time());
+  return std::max(time, link_->recovery.get_departure_time());
 }
 
-TimePoint ClientConnection::compute_wake_time(TimePoint now) const {
+TimePoint ClientConnection::get_next_timeout(TimePoint now) const {
   if (!link_) return handshake_.get_hello_time();
-  const Path& path = link_->path;
-  if (state_ == State::kClosing) return path.get_probe_time();
-  if (needs_validation(now) || (state_ == State::kRetiring && slot_holder_count == 0)) return TimePoint{};
-  TimePoint time = std::min({path.get_probe_time(), path.get_loss_time(), link_->exchange.get_poll_time(),
-                             compute_small_train_time(now)});
-  if (!link_->exchange.transfers.empty() && now < get_bulk_time()) time = std::min(time, get_bulk_time());
-  if (slot_holder_count > 0 && path.get_probe_time() == TimePoint::max()) {
-    // A long pacing gap must not let the connection expire under its calls.
-    time = std::min(time, path.get_echoed_send_time() + link_->validity_period);
+  const LossRecovery& recovery = link_->recovery;
+  const CallExchange& exchange = link_->exchange;
+  if (state_ == State::kClosing) return recovery.get_probe_time();
+  if (needs_validation(now) || (state_ == State::kRetiring && get_call_count() == 0) || exchange.is_stalled())
+    return TimePoint{};
+  if (can_admit_queued_call(now)) return batch_start_time_;
+  TimePoint time =
+      std::min({recovery.get_probe_time(), recovery.get_loss_time(), exchange.get_min_deadline(),
+                exchange.get_timer_time(recovery.get_probe_timeout()), compute_small_batch_time(now)});
+  if (exchange.has_transfers() && now < get_bulk_time()) time = std::min(time, get_bulk_time());
+  if (get_call_count() > 0 && recovery.get_probe_time() == TimePoint::max()) {
+    // A long pacing gap or a slow handler must not let the connection expire under its calls.
+    time = std::min(time, recovery.get_acked_send_time() + link_->validity_period);
   }
   return state_ == State::kEstablished ? std::min(time, peer_.close_time) : time;
 }
 
-void ClientConnection::run_due_work(TimePoint receive_horizon, TimePoint now) {
+void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
   if (!link_) {
     run_handshake(receive_horizon, now);
     return;
   }
   CallExchange& exchange = link_->exchange;
-  if (receive_horizon >= link_->path.get_loss_time()) exchange.detect_losses(receive_horizon);
-  if (receive_horizon >= exchange.get_poll_time()) exchange.poll_waiting_calls(receive_horizon);
-  if (receive_horizon >= link_->path.get_probe_time()) handle_probe_timeout(now);
-  if (now >= peer_.close_time) start_retirement();
+  if (receive_horizon >= link_->recovery.get_loss_time()) detect_losses(receive_horizon);
+  exchange.run_timers(receive_horizon, link_->recovery.get_probe_timeout());
+  if (exchange.is_stalled()) {
+    abort_connection({Status::kSessionReset,
+                      {"the server acknowledged packets, but a call made no progress for the give_up_timeout "
+                       "of {limit} ms",
+                       0, to_milliseconds(context_.options.tuning.give_up_timeout)}},
+                     now);
+  } else if (receive_horizon >= link_->recovery.get_probe_time()) {
+    handle_probe_timeout(now);
+  }
+  if (now >= peer_.close_time || exchange.get_next_sequence() >= kRetirementSequence ||
+      std::max(link_->channel.next_packet_number, link_->channel.received_packets.get_highest()) >=
+          kRetirementPacketNumber) {
+    start_retirement();
+  }
   if (state_ > State::kRetiring) return;
 
-  if (state_ == State::kRetiring && slot_holder_count == 0) {
+  admit_queued_calls(now);
+  if (state_ == State::kRetiring && get_call_count() == 0) {
     set_state(State::kClosing);
-    link_->builder.send_close(now);
+    send_close(now);
   } else if (needs_validation(now)) {
-    link_->builder.send_probe(false, now);
-  } else if (now >= compute_small_train_time(now)) {
-    send_small_train(now);
+    send_probe(false, now);
+  } else if (now >= compute_small_batch_time(now)) {
+    send_small_batch(now);
   }
 }
 
+bool ClientConnection::expire_calls(TimePoint now) {
+  if (!link_ || now < link_->exchange.get_min_deadline()) return false;
+  link_->exchange.expire_calls([this](const Call& call) { return explain_timeout(call); }, now);
+  return true;
+}
+
 void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
-  if (peer_.call_count == 0) {
+  if (peer_.queued_count == 0) {
     set_state(State::kClosed);
   } else if (receive_horizon >= handshake_.get_hello_time()) {
     handshake_.send_hello(now);
   }
 }
 
-void ClientConnection::send_small_train(TimePoint now) {
-  if (now > idle_start_time_) link_->path.record_idle_period(now - idle_start_time_);
+PacketBuilder ClientConnection::begin_batch(TrafficClass traffic_class, std::size_t window_bytes,
+                                            TimePoint now) {
+  const std::size_t free_slot_count =
+      peer_.total_slot_count - std::min(peer_.total_slot_count, get_call_count());
+  return {context_.writer,
+          link_->channel,
+          link_->recovery,
+          link_->exchange.make_header(std::min(peer_.queued_count, free_slot_count)),
+          traffic_class,
+          window_bytes,
+          now};
+}
+
+void ClientConnection::send_probe(bool copies_frames, TimePoint now) {
+  PacketBuilder builder = begin_batch(TrafficClass::kSmall, 0, now);
+  if (copies_frames) link_->exchange.write_probe_frames(builder);
+  builder.send_batch();
+}
+
+void ClientConnection::send_close(TimePoint now) {
+  PacketBuilder builder = begin_batch(TrafficClass::kSmall, 0, now);
+  builder.write_frame<CloseFrame>();
+  builder.send_batch();
+}
+
+void ClientConnection::send_small_batch(TimePoint now) {
+  if (now > idle_start_time_) link_->recovery.record_idle_period(now - idle_start_time_);
   idle_start_time_ = TimePoint::max();
-  if (link_->path.is_pacing() && find_sendable_transfer(now) != nullptr &&
-      ++paced_small_train_count_ > kMaxPacedSmallTrains) {
-    send_bulk_train(link_->channel.get_fragment_bytes(), now);
+  if (link_->recovery.is_pacing() && get_bulk_demand(now).byte_count > 0 &&
+      ++paced_small_batch_count_ > kMaxPacedSmallBatches) {
+    send_bulk_batch(link_->channel.max_datagram_bytes, now);
     return;
   }
-  link_->builder.send_small_train(has_queued_calls() && is_validated(now) ? compute_train_call_limit() : 0,
-                                  now);
-  if (now >= batch_start_time_ + batch_delay_) truncated_train_count_ = 0;
-  truncated_train_count_ = has_queued_calls() ? truncated_train_count_ + 1 : 0;
+  PacketBuilder builder =
+      begin_batch(TrafficClass::kSmall, link_->recovery.get_free_window(TrafficClass::kSmall), now);
+  link_->exchange.write_small_frames(builder, is_validated(now) ? compute_batch_call_limit() : 0,
+                                     std::max(get_batch_end_time(), link_->recovery.get_departure_time()));
+  builder.send_frames();
+  if (now >= batch_start_time_ + batch_delay_) truncated_batch_count_ = 0;
+  truncated_batch_count_ = link_->exchange.get_unsent_count() > 0 ? truncated_batch_count_ + 1 : 0;
   batch_start_time_ = now;
-  if (link_->builder.get_last_sequence() >= kRetirementSequence) start_retirement();
 }
 
 void ClientConnection::handle_probe_timeout(TimePoint now) {
-  Path& path = link_->path;
+  LossRecovery& recovery = link_->recovery;
   Duration give_up_timeout = context_.options.tuning.give_up_timeout;
-  if (path.get_echoed_send_time() == TimePoint{})
+  if (recovery.get_acked_send_time() == TimePoint{})
     give_up_timeout = std::min(give_up_timeout, kUnconfirmedGiveUpTimeout);
   if (reset_error_ != nullptr && is_silent()) {
-    abort_connection(*reset_error_);
+    abort_connection(*reset_error_, now);
     return;
   }
-  if (state_ == State::kClosing && path.get_probe_count() >= kMaxCloseProbeCount) {
+  if (state_ == State::kClosing && recovery.get_probe_count() >= kMaxCloseProbeCount) {
     set_state(State::kClosed);
     return;
   }
-  if (is_silent() && path.get_silence_duration() >= give_up_timeout) {
+  if (is_silent() && recovery.get_silence_duration() >= give_up_timeout) {
     abort_connection({Status::kSessionReset,
                       {"the server was silent for the give_up_timeout of {limit} ms", 0,
-                       static_cast<std::uint64_t>(give_up_timeout / std::chrono::milliseconds(1))}});
+                       to_milliseconds(give_up_timeout)}},
+                     now);
     return;
   }
-  path.record_probe(now);
+  recovery.record_probe(now);
   ++context_.statistics.probes_sent;
   if (state_ == State::kClosing) {
-    link_->builder.send_close(now);
+    send_close(now);
     return;
   }
-  link_->builder.send_probe(path.get_probe_count() == 1, now);
+  send_probe(recovery.get_probe_count() == 1, now);
   // On the server's own port a restart shows as RESET, unless the connection's key was retired with it.
   const bool is_redirected = link_->channel.address.port != peer_.address.port;
-  if (is_silent() && path.get_silence_duration() >= kInquirySilence + 8 * path.get_probe_timeout() &&
-      (is_redirected || path.get_probe_count() % 8 == 0)) {
+  if (is_silent() && recovery.get_silence_duration() >= kInquirySilence + 8 * recovery.get_probe_timeout() &&
+      (is_redirected || recovery.get_probe_count() % 8 == 0)) {
     handshake_.ask_incarnation();
   }
 }
 
-const Transfer* ClientConnection::find_sendable_transfer(TimePoint now) const {
-  if (!link_ || link_->exchange.transfers.empty() || now < get_bulk_time() || is_silent() ||
+CallExchange::BulkDemand ClientConnection::get_bulk_demand(TimePoint now) const {
+  if (!link_ || !link_->exchange.has_transfers() || now < get_bulk_time() || is_silent() ||
       !is_validated(now))
-    return nullptr;
-  return link_->builder.find_sendable_transfer();
+    return {};
+  const std::size_t free_bytes = link_->recovery.get_free_window(TrafficClass::kBulk);
+  if (free_bytes == 0) return {};
+  const CallExchange::BulkDemand demand = link_->exchange.get_bulk_demand();
+  return free_bytes >=
+                 std::min({demand.byte_count, kMinBulkBatchBytes, link_->recovery.get_bulk_window() / 4})
+             ? demand
+             : CallExchange::BulkDemand{};
 }
 
-void ClientConnection::send_bulk_train(std::size_t max_pull_bytes, TimePoint now) {
-  paced_small_train_count_ = 0;
+void ClientConnection::send_bulk_batch(std::size_t max_pull_bytes, TimePoint now) {
+  paced_small_batch_count_ = 0;
   last_bulk_time_ = now;
-  link_->builder.send_bulk_train(max_pull_bytes, now);
+  const LossRecovery& recovery = link_->recovery;
+  // At least two batches fit the window, so that sender and receiver work at the same time.
+  PacketBuilder builder = begin_batch(
+      TrafficClass::kBulk,
+      std::min(recovery.get_free_window(TrafficClass::kBulk), recovery.get_bulk_window() / 2), now);
+  link_->exchange.write_bulk_frames(builder, max_pull_bytes);
+  builder.send_frames();
 }
 
 std::size_t ClientConnection::get_pulled_bytes() const {
-  if (!link_ || state_ > State::kRetiring || is_silent()) return 0;
-  return link_->path.get_pulled_fragment_count() * link_->channel.get_fragment_bytes();
+  return !link_ || state_ > State::kRetiring || is_silent() ? 0 : link_->exchange.get_pulled_bytes();
 }
 
-void ClientConnection::abandon_call(Call& call, Status status, const ErrorText& error, TimePoint now) {
-  link_->exchange.hold_fragment_credits(call);
-  if (calls_.abandon_call(call, status, error, now)) link_->exchange.query_call(call);
-}
-
-ConnectionError ClientConnection::explain_timeout(const Call& call) const {
+CallError ClientConnection::explain_timeout(const Call& call) const {
   if (!link_) return handshake_.explain_timeout(call.get_timeout_us());
   const char* format = "the call was not answered within its timeout of {value} us";
   if (is_silent()) {
     format = "the timeout of {value} us expired while the server answered no probe";
   } else if (!call.is_transmitted) {
-    format = kQueueTimeoutFormat;
-  } else if (call.state == CallState::kWaiting || call.pending_time != TimePoint{}) {
+    format = describe_queue_timeout(call).text.format;
+  } else if (call.state == CallState::kPending) {
     format = "the handler did not answer within the timeout of {value} us";
   }
-  if (link_->path.has_only_losses()) {
+  if (link_->recovery.has_only_losses()) {
     format =
         "the timeout of {value} us expired while the path lost every datagram but the probes; "
         "it may drop packets of the configured mtu, {limit} bytes";
@@ -343,12 +450,10 @@ ConnectionError ClientConnection::explain_timeout(const Call& call) const {
 void ClientConnection::start_retirement() {
   if (state_ > State::kEstablished) return;
   set_state(link_ ? State::kRetiring : State::kClosed);
-  for (Call* call : peer_.list_slot_holders(*this)) {
-    if (!call->is_transmitted) calls_.requeue_call(*call);
-  }
+  if (link_) link_->exchange.return_unsent_calls();
 }
 
-void ClientConnection::abort_connection(const ConnectionError& error) {
+void ClientConnection::abort_connection(const CallError& error, TimePoint now) {
   if (state_ != State::kClosing && error.status != Status::kClosed) {
     ++context_.statistics.connections_lost;
     context_.options.log(
@@ -356,41 +461,31 @@ void ClientConnection::abort_connection(const ConnectionError& error) {
         fmt::format("lost the connection to {}: {}", peer_.address.to_string(), error.text.format_message()));
   }
   set_state(State::kClosed);
-  for (Call* call : peer_.list_slot_holders(*this)) {
-    if (call->is_transmitted) {
-      calls_.fail_call(*call, error.status, error.text);
-    } else {
-      calls_.requeue_call(*call);
-    }
-  }
+  if (!link_) return;
+  link_->exchange.return_unsent_calls();
+  link_->exchange.fail_calls(error, now);
 }
 
-void ClientConnection::close_immediately(const ConnectionError& error, TimePoint now) {
-  for (int count = 0; link_ && count < kFinalCloseCount; ++count) link_->builder.send_close(now);
-  abort_connection(error);
+void ClientConnection::close_immediately(const CallError& error, TimePoint now) {
+  for (int count = 0; link_ && count < kFinalCloseCount; ++count) send_close(now);
+  abort_connection(error, now);
 }
 
 Bottleneck ClientConnection::find_bottleneck(TimePoint now) const {
   if (!link_) return Bottleneck::kHandshake;
   if (is_silent()) return Bottleneck::kPeerSilent;
   if (state_ != State::kEstablished) return Bottleneck::kDraining;
-  const Path& path = link_->path;
-  const bool is_paced = now < path.get_departure_time();
-  if (has_queued_calls()) {
+  const LossRecovery& recovery = link_->recovery;
+  const bool is_paced = now < recovery.get_departure_time();
+  if (has_queued_calls() || link_->exchange.get_unsent_count() > 0) {
     if (!is_validated(now)) return Bottleneck::kHandshake;
-    return is_paced || path.get_free_window(TrafficClass::kSmall) == 0 ? Bottleneck::kCongestionWindow
-                                                                       : Bottleneck::kBatchDelay;
+    return is_paced || recovery.get_free_window(TrafficClass::kSmall) == 0 ? Bottleneck::kCongestionWindow
+                                                                           : Bottleneck::kBatchDelay;
   }
-  for (const Transfer& transfer : link_->exchange.transfers) {
-    if (transfer.scheduler.get_unsent_count() == 0) continue;
-    return transfer.call.session->get_free_shared_credits() == 0 ? Bottleneck::kCredits
-                                                                 : Bottleneck::kCongestionWindow;
-  }
-  if (peer_.call_count > slot_holder_count) return Bottleneck::kSlots;
-  for (const Call* call : peer_.list_slot_holders(*this)) {
-    if (call->pending_time != TimePoint{} && call->state != CallState::kPulling) return Bottleneck::kHandler;
-  }
-  return Bottleneck::kApplication;
+  const Bottleneck bottleneck = link_->exchange.find_bottleneck();
+  const bool is_transferring =
+      bottleneck == Bottleneck::kCredits || bottleneck == Bottleneck::kCongestionWindow;
+  return !is_transferring && peer_.queued_count > 0 ? Bottleneck::kSlots : bottleneck;
 }
 
 ConnectionInfo ClientConnection::describe_connection(TimePoint now) const {
@@ -398,16 +493,14 @@ ConnectionInfo ClientConnection::describe_connection(TimePoint now) const {
                       .is_outgoing = true,
                       .bottleneck = find_bottleneck(now),
                       .session_count = peer_.get_session_count(),
-                      .calls_in_flight = slot_holder_count,
+                      .queued_calls = peer_.connection == this ? peer_.queued_count : 0,
+                      .calls_in_flight = get_call_count(),
                       .batch_delay = batch_delay_};
-  for (const auto& session : peer_.sessions) {
-    if (session && peer_.connection == this) info.queued_calls += session->queued_count;
-  }
   if (link_) {
     info.server_incarnation = link_->incarnation;
-    info.window_bytes = link_->path.get_window_bytes();
-    info.bytes_in_flight = link_->path.get_bytes_in_flight();
-    info.smoothed_rtt = link_->path.get_rtt().get_smoothed_rtt();
+    info.window_bytes = link_->recovery.get_window_bytes();
+    info.bytes_in_flight = link_->recovery.get_bytes_in_flight();
+    info.smoothed_rtt = link_->recovery.get_rtt().get_smoothed_rtt();
   }
   return info;
 }

@@ -3,7 +3,7 @@
 #include <boost/intrusive/set.hpp>
 #include <optional>
 
-#include "core/client/datagram_builder.h"
+#include "core/client/call_exchange.h"
 #include "core/client/handshake.h"
 #include "crpc/connection_info.h"
 
@@ -24,7 +24,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   };
 
   /// Becomes the peer's connection for new calls.
-  ClientConnection(std::uint64_t id, CoreContext& context, CallTable& calls, Peer& peer);
+  ClientConnection(std::uint64_t id, CoreContext& context, CallQueues& queues, Peer& peer);
   ~ClientConnection();
 
   std::uint64_t get_id() const { return id_; }
@@ -35,57 +35,76 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
 
   // Each of these takes a datagram whose tag is valid, except handle_data, which verifies it.
   void handle_welcome(const Welcome& welcome, const Address& source, TimePoint arrival_time);
-  void handle_notice(const Notice& notice, const Address& source);
-  void handle_reset(const Reset& reset, const Address& source);
+  void handle_notice(const Notice& notice, const Address& source, TimePoint now);
+  void handle_reset(const Reset& reset, const Address& source, TimePoint now);
   void handle_data(const DataHeader& header, ByteView datagram, const Address& source, TimePoint arrival_time,
                    TimePoint now);
 
-  /// Runs the timers that are due and sends at most one train of small frames.
-  void run_due_work(TimePoint receive_horizon, TimePoint now);
-  /// Returns when run_due_work next has work.
-  TimePoint compute_wake_time(TimePoint now) const;
-  /// Returns the first transfer that can move now, or null.
-  const Transfer* find_sendable_transfer(TimePoint now) const;
-  void send_bulk_train(std::size_t max_pull_bytes, TimePoint now);
+  /// Writes a small call straight into the open block. Returns null if the call must wait in its session's
+  /// queue.
+  [[gnu::always_inline]] const Call* try_submit_call(const NewCall& call) {
+    const ClientSession& session = call.session;
+    const Submission& submission = call.submission;
+    if (state_ != State::kEstablished || session.used_slot_count >= session.slot_limit ||
+        !peer_.ready_sessions.empty() || !link_->exchange.has_room(max_unsent_bytes_) ||
+        !link_->exchange.is_small_call(submission.method, submission.request.size(),
+                                       call.options.metadata.get_bytes().size()) ||
+        (session.options.pin_incarnation && session.pinned_incarnation != link_->incarnation)) [[unlikely]] {
+      return nullptr;
+    }
+    return &link_->exchange.admit_new_call(call);
+  }
+  /// True if submitting `call` may have made get_next_timeout earlier than `wake_time`.
+  bool needs_scheduling(const Call& call) const {
+    return wake_time > call.submit_time &&
+           (link_->exchange.get_unsent_count() == 1 || call.deadline < wake_time ||
+            call.priority == Priority::kHigh || is_batch_full());
+  }
+
+  /// Completes the calls whose deadline has passed. Returns false if there can be none. Call it before
+  /// poll_transmit.
+  bool expire_calls(TimePoint now);
+  /// Runs the timers that are due and sends at most one batch of small frames.
+  void poll_transmit(TimePoint receive_horizon, TimePoint now);
+  /// Returns when poll_transmit next has work.
+  TimePoint get_next_timeout(TimePoint now) const;
+  /// Describes the first transfer that can move now.
+  CallExchange::BulkDemand get_bulk_demand(TimePoint now) const;
+  void send_bulk_batch(std::size_t max_pull_bytes, TimePoint now);
   /// Returns the response bytes that were pulled and are expected to arrive.
   std::size_t get_pulled_bytes() const;
 
-  /// Returns the end of the batch delay and of the pacing gap before the current train.
-  TimePoint get_paced_time() const {
-    return std::max(get_batch_end_time(), link_->path.get_departure_time());
+  /// See CallExchange.
+  void abandon_calls(const CallExchange::CallSelector& select_call, TimePoint now) {
+    if (link_) link_->exchange.abandon_calls(select_call, now);
   }
-
-  /// Completes a call that holds a slot on this connection, and asks the server to resolve it.
-  void abandon_call(Call& call, Status status, const ErrorText& error, TimePoint now);
   /// Explains the timeout of a call that holds a slot on this connection or waits for one.
-  ConnectionError explain_timeout(const Call& call) const;
+  CallError explain_timeout(const Call& call) const;
   /// Leaves new calls to another connection, and closes once the current ones are resolved.
   void start_retirement();
   /// Fails the transmitted calls and returns the others to their queues.
-  void abort_connection(const ConnectionError& error);
+  void abort_connection(const CallError& error, TimePoint now);
   /// Sends CLOSE and aborts the connection.
-  void close_immediately(const ConnectionError& error, TimePoint now);
+  void close_immediately(const CallError& error, TimePoint now);
 
   ConnectionInfo describe_connection(TimePoint now) const;
 
-  /// Calls that hold a slot on this connection. CallTable maintains it.
-  std::size_t slot_holder_count = 0;
   // ConnectionScheduler maintains these.
   TimePoint wake_time = TimePoint::max();
   std::size_t accounted_pull_bytes = 0;
 
  private:
+  static constexpr std::size_t kFullBatchBytes = 16384;
+
   /// The parts that exist once the server has answered with WELCOME.
   struct Link {
-    Link(ClientConnection& connection, const Channel& opened_channel, const Welcome& welcome,
+    Link(CoreContext& context, CallQueues& queues, const Channel& opened_channel, const Welcome& welcome,
          Duration initial_rtt);
 
     Channel channel;
-    Path path;
     CallExchange exchange;
-    DatagramBuilder builder;
+    LossRecovery recovery;
     std::uint64_t incarnation;
-    std::uint16_t endpoint_index;
     /// The server does not listen on the dialled address, as behind NAT. Only the source address of its
     /// datagrams then shows that the dialled address leads to it.
     bool is_translated;
@@ -97,32 +116,48 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   bool is_validated(TimePoint now) const;
   bool is_silent() const;
   TimePoint get_batch_end_time() const;
-  /// True if queued calls should leave without waiting for the batch delay.
+  /// True if waiting longer could add little to the unsent calls.
+  bool is_batch_full() const {
+    return link_->exchange.get_unsent_bytes() >= kFullBatchBytes ||
+           link_->exchange.get_call_count() >= peer_.total_slot_count ||
+           !link_->exchange.has_room(max_unsent_bytes_);
+  }
+  /// True if the unsent calls should leave without waiting for the batch delay.
   bool is_batch_complete() const;
-  std::size_t compute_train_call_limit() const;
+  std::size_t compute_batch_call_limit() const;
+  std::size_t get_call_count() const { return link_ ? link_->exchange.get_call_count() : 0; }
   bool has_queued_calls() const { return state_ == State::kEstablished && !peer_.ready_sessions.empty(); }
+  bool can_admit_queued_call(TimePoint now) const;
+  void admit_queued_calls(TimePoint now);
+  void detect_losses(TimePoint receive_horizon);
+  PacketBuilder begin_batch(TrafficClass traffic_class, std::size_t window_bytes, TimePoint now);
+  /// Sends one datagram outside the window, with copies of the oldest unanswered frames or empty.
+  void send_probe(bool copies_frames, TimePoint now);
+  void send_close(TimePoint now);
   TimePoint get_bulk_time() const;
   bool needs_validation(TimePoint now) const;
-  TimePoint compute_small_train_time(TimePoint now) const;
+  TimePoint compute_small_batch_time(TimePoint now) const;
   void run_handshake(TimePoint receive_horizon, TimePoint now);
   void handle_probe_timeout(TimePoint now);
-  void send_small_train(TimePoint now);
+  void send_small_batch(TimePoint now);
   void set_state(State state);
   Bottleneck find_bottleneck(TimePoint now) const;
 
   std::uint64_t id_;
   CoreContext& context_;
-  CallTable& calls_;
+  CallQueues& queues_;
   Peer& peer_;
   State state_ = State::kConnecting;
-  /// Small trains since the last bulk train, while both compete for paced departures.
-  std::uint32_t paced_small_train_count_ = 0;
+  /// Small batches since the last bulk batch, while both compete for paced departures.
+  std::uint32_t paced_small_batch_count_ = 0;
+  /// Requests beyond these wait in their sessions' queues. It follows the congestion window.
+  std::size_t max_unsent_bytes_ = kFullBatchBytes;
   /// Set from a valid RESET until the server sends data again.
-  const ConnectionError* reset_error_ = nullptr;
+  const CallError* reset_error_ = nullptr;
   TimePoint batch_start_time_;
   Duration batch_delay_{};
-  /// Consecutive small trains of the current batch that left ready calls queued.
-  std::uint32_t truncated_train_count_ = 0;
+  /// Consecutive small batches of the current batch that left ready calls queued.
+  std::uint32_t truncated_batch_count_ = 0;
   TimePoint last_bulk_time_;
   /// Since when the peer has had no calls, or TimePoint::max().
   TimePoint idle_start_time_ = TimePoint::max();

@@ -1,10 +1,14 @@
 #include "core/client/client_engine.h"
 
+#include <algorithm>
+#include <unordered_map>
+#include <unordered_set>
+
 namespace crpc::detail {
 namespace {
 
-constexpr ConnectionError kSessionClosed{Status::kClosed, {"the session was closed"}};
-constexpr ConnectionError kCallCancelled{Status::kCancelled, {"the call was cancelled"}};
+constexpr CallError kSessionClosed{Status::kClosed, {"the session was closed"}};
+constexpr CallError kCallCancelled{Status::kCancelled, {"the call was cancelled"}};
 
 }  // namespace
 
@@ -15,30 +19,30 @@ ClientSession& ClientEngine::open_session(const Address& server, const SessionOp
   return connections_.create_session(server, options);
 }
 
-inline std::optional<ConnectionError> ClientEngine::check_admission(const ClientSession& session,
-                                                                    std::size_t request_bytes) const {
+inline std::optional<CallError> ClientEngine::check_admission(const ClientSession& session,
+                                                              std::size_t request_bytes) const {
   const Limits& limits = context_.options.limits;
   if (is_shut_down_) return kEndpointDestroyed;
   if (session.is_closed) return kSessionClosed;
   if (request_bytes > limits.max_message_bytes) {
-    return ConnectionError{Status::kRequestTooLarge,
-                           {"the request has {value} bytes, but the client's max_message_bytes is {limit}",
-                            request_bytes, limits.max_message_bytes}};
+    return CallError{Status::kRequestTooLarge,
+                     {"the request has {value} bytes, but the client's max_message_bytes is {limit}",
+                      request_bytes, limits.max_message_bytes}};
   }
   if (session.queued_count >= session.options.max_queued_calls) {
-    return ConnectionError{Status::kQueueFull,
-                           {"the client's session queue is full: max_queued_calls is {limit}", 0,
-                            session.options.max_queued_calls}};
+    return CallError{Status::kQueueFull,
+                     {"the client's session queue is full: max_queued_calls is {limit}", 0,
+                      session.options.max_queued_calls}};
   }
   if (context_.statistics.queued_calls >= limits.max_queued_calls) {
-    return ConnectionError{
+    return CallError{
         Status::kQueueFull,
         {"the client's endpoint queue is full: max_queued_calls is {limit}", 0, limits.max_queued_calls}};
   }
   // An empty queue accepts any legal message, so that waiting for capacity always ends.
   const std::size_t queued_bytes = context_.statistics.queued_bytes;
   if (queued_bytes > 0 && queued_bytes + request_bytes > limits.max_queued_bytes) {
-    return ConnectionError{
+    return CallError{
         Status::kQueueFull,
         {"the client's endpoint queue has no room for {value} bytes: max_queued_bytes is {limit}",
          request_bytes, limits.max_queued_bytes}};
@@ -48,24 +52,40 @@ inline std::optional<ConnectionError> ClientEngine::check_admission(const Client
 
 CallId ClientEngine::submit_call(ClientSession& session, const Submission& submission,
                                  const CallOptions& options, CallCallback&& callback) {
+  const TimePoint submit_time =
+      submission.submit_time != TimePoint{} ? submission.submit_time : context_.clock->get_recent_time();
   const CallId id = submission.id != 0 ? submission.id : ++session.last_call_id;
   ++context_.statistics.calls_submitted;
-  if (const auto error = check_admission(session, submission.request.size())) [[unlikely]] {
-    refuse_call(std::move(callback), *error);
-    return id;
-  }
-  const TimePoint submit_time =
-      calls_.create_call(session, id, submission, options, std::move(callback)).submit_time;
-  // A connection that is already due needs no new wake time.
-  const ClientConnection* connection = session.peer.connection;
-  if (connection == nullptr || connection->wake_time > submit_time)
+  ClientConnection* connection = session.is_closed || is_shut_down_ ? nullptr : session.peer.connection;
+  const Call* call =
+      connection != nullptr
+          ? connection->try_submit_call({session, id, submit_time, submission, options, callback})
+          : nullptr;
+  if (call == nullptr) [[unlikely]] {
+    queue_call({session, id, submit_time, submission, options, callback});
+  } else if (!connections_.is_receiving(*connection) && connection->needs_scheduling(*call)) {
     connections_.schedule_peer(session.peer, submit_time);
+  }
   return id;
+}
+
+[[gnu::noinline]] void ClientEngine::queue_call(const NewCall& call) {
+  const Submission& submission = call.submission;
+  CRPC_ASSERT(call.options.metadata.get_bytes().size() <= kMaxEncodedMetadataBytes);
+  if (const auto error = check_admission(call.session, submission.request.size()))
+    return refuse_call(std::move(call.callback), *error);
+  queues_.enqueue_call(
+      queues_.detach_request(queues_.make_call(call), submission.storage, call.options.metadata.get_bytes()),
+      false);
+  // A connection that is already due needs no new wake time.
+  const ClientConnection* connection = call.session.peer.connection;
+  if (connection == nullptr || connection->wake_time > call.submit_time)
+    connections_.schedule_peer(call.session.peer, call.submit_time);
 }
 
 // A callback that answers a refusal with another call would recurse without bound, so a nested refusal
 // waits for the next poll.
-void ClientEngine::refuse_call(CallCallback&& callback, const ConnectionError& error) {
+void ClientEngine::refuse_call(CallCallback&& callback, const CallError& error) {
   ++context_.statistics.calls_failed;
   RefusedCall refused_call{
       std::move(callback),
@@ -84,55 +104,59 @@ void ClientEngine::deliver_refusal(RefusedCall& refused_call) {
 }
 
 void ClientEngine::cancel_call(ClientSession& session, CallId id) {
-  if (id != 0) schedule_abandonment(session, id, kCallCancelled);
+  if (id != 0) schedule_abandonment(session, id);
 }
 
 void ClientEngine::close_session(ClientSession& session) {
   if (std::exchange(session.is_closed, true)) return;
   checked_dequeue_count_.reset();
-  schedule_abandonment(session, 0, kSessionClosed);
+  schedule_abandonment(session, 0);
 }
 
-void ClientEngine::schedule_abandonment(ClientSession& session, CallId id, const ConnectionError& error) {
+void ClientEngine::schedule_abandonment(ClientSession& session, CallId id) {
   ++session.reference_count;
-  commands_.emplace_back([this, &session, id, error](TimePoint now) {
-    std::vector<Call*> selected_calls;
-    const auto select_call = [&](Call* call) {
-      if (call != nullptr && !call->is_completed) selected_calls.push_back(call);
-    };
-    if (id != 0) {
-      select_call(CallTable::find_call(session, id));
-    } else {
-      for (Call* call : session.slots) select_call(call);
-      for (Call& call : session.large_queue) select_call(&call);
-      for (Call& call : session.queue) select_call(&call);
-    }
-    for (Call* call : selected_calls) abandon_call(*call, error, now);
-    calls_.release_session(session);
-  });
+  abandonments_.push_back({&session, id});
 }
 
-void ClientEngine::abandon_call(Call& call, const ConnectionError& error, TimePoint now) {
-  if (ClientConnection* connection = call.connection) {
-    connection->abandon_call(call, error.status, error.text, now);
-    connections_.update_connection(*connection, now);
-  } else {
-    calls_.fail_call(call, error.status, error.text);
+// Calls have no index by id, which would cost every call. One pass serves all cancellations of a poll
+// instead.
+void ClientEngine::abandon_calls(TimePoint now) {
+  const std::vector<Abandonment> abandonments = std::exchange(abandonments_, {});
+  std::unordered_map<const ClientSession*, std::unordered_set<CallId>> ids_by_session;
+  std::vector<ClientSession*> sessions;
+  for (const auto& [session, id] : abandonments) {
+    std::unordered_set<CallId>& ids = ids_by_session[session];
+    if (ids.empty()) sessions.push_back(session);
+    ids.insert(id);
   }
+  const auto select_call = [&](const Call& call) -> std::optional<CallError> {
+    const auto entry = ids_by_session.find(call.session);
+    if (entry == ids_by_session.end()) return std::nullopt;
+    if (entry->second.erase(call.id) != 0) return kCallCancelled;
+    return entry->second.contains(0) ? std::optional(kSessionClosed) : std::nullopt;
+  };
+  std::unordered_set<const Peer*> visited_peers;
+  for (ClientSession* session : sessions) {
+    if (visited_peers.insert(&session->peer).second)
+      connections_.abandon_calls(session->peer, select_call, now);
+    const std::unordered_set<CallId>& ids = ids_by_session[session];
+    for (CallList* queue : {&session->large_queue, &session->queue}) {
+      for (auto next = queue->begin(); next != queue->end() && !ids.empty();) {
+        DetachedCall& call = *next++;
+        if (const auto error = select_call(call)) queues_.fail_queued_call(call, *error);
+      }
+    }
+  }
+  for (const Abandonment& abandonment : abandonments) queues_.release_session(*abandonment.session);
 }
 
 bool ClientEngine::expire_calls(TimePoint now) {
-  bool has_expired = false;
-  for (Call* call = calls_.find_earliest_call(); call != nullptr && call->deadline <= now;
-       call = calls_.find_earliest_call()) {
-    const ClientConnection* connection =
-        call->connection != nullptr ? call->connection : call->session->peer.connection;
-    abandon_call(*call,
-                 connection != nullptr
-                     ? connection->explain_timeout(*call)
-                     : ConnectionError{Status::kTimeout, {kQueueTimeoutFormat, call->get_timeout_us()}},
-                 now);
-    has_expired = true;
+  const bool has_expired = queues_.get_next_deadline() <= now;
+  while (queues_.get_next_deadline() <= now) {
+    DetachedCall& call = *queues_.find_earliest_call();
+    const ClientConnection* connection = call.session->peer.connection;
+    queues_.fail_queued_call(
+        call, connection != nullptr ? connection->explain_timeout(call) : describe_queue_timeout(call));
   }
   return has_expired;
 }
@@ -145,13 +169,13 @@ void ClientEngine::notify_on_capacity(ClientSession& session, std::size_t reques
 }
 
 void ClientEngine::notify_capacity_waiters() {
-  checked_dequeue_count_ = calls_.get_dequeue_count();
+  checked_dequeue_count_ = queues_.get_dequeue_count();
   std::vector<CapacityWaiter> waiters = std::exchange(capacity_waiters_, {});
   std::erase_if(waiters, [this](const CapacityWaiter& waiter) {
     const auto error = check_admission(*waiter.session, waiter.request_bytes);
     if (error && error->status == Status::kQueueFull) return false;
     context_.run_callback(waiter.callback);
-    calls_.release_session(*waiter.session);
+    queues_.release_session(*waiter.session);
     return true;
   });
   // Waiters that the callbacks added go after those that are still waiting.
@@ -159,40 +183,41 @@ void ClientEngine::notify_capacity_waiters() {
                            std::make_move_iterator(waiters.end()));
 }
 
-void ClientEngine::handle_key_change() {
-  commands_.emplace_back([this](TimePoint now) { connections_.handle_key_change(now); });
-}
+void ClientEngine::handle_key_change() { has_key_change_ = true; }
 
 bool ClientEngine::has_commands() const {
-  return !commands_.empty() || !refused_calls_.empty() || calls_.has_failures() ||
-         calls_.has_unreferenced_sessions() ||
-         (!capacity_waiters_.empty() && checked_dequeue_count_ != calls_.get_dequeue_count());
+  return has_key_change_ || !abandonments_.empty() || !refused_calls_.empty() || queues_.has_failures() ||
+         queues_.has_unreferenced_sessions() ||
+         (!capacity_waiters_.empty() && checked_dequeue_count_ != queues_.get_dequeue_count());
 }
 
 void ClientEngine::run_commands(TimePoint now) {
-  for (const auto& command : std::exchange(commands_, {})) command(now);
-  calls_.deliver_failures(now);
+  if (std::exchange(has_key_change_, false)) connections_.handle_key_change(now);
+  if (!abandonments_.empty()) abandon_calls(now);
+  queues_.deliver_failures(now);
   for (RefusedCall& refused_call : std::exchange(refused_calls_, {})) deliver_refusal(refused_call);
   notify_capacity_waiters();
-  for (ClientSession* session : calls_.take_unreferenced_sessions())
+  for (ClientSession* session : queues_.take_unreferenced_sessions())
     connections_.destroy_session(*session, now);
 }
 
 bool ClientEngine::run_pending_work(TimePoint receive_horizon, TimePoint now) {
   const bool has_work = expire_calls(now) || has_commands();
-  if (has_work) {
-    run_commands(now);
+  const auto finish_callbacks = [this] {
+    run_commands(context_.clock->get_time());
     // A failure callback may have cancelled calls or closed its session. Those calls must not leave.
-    if (!commands_.empty()) run_commands(now);
+    if (!abandonments_.empty()) run_commands(context_.clock->get_time());
+  };
+  if (has_work) {
+    finish_callbacks();
     now = context_.clock->get_time();
   }
-  return connections_.run_connections(receive_horizon, now) || has_work;
+  return connections_.run_connections(receive_horizon, now, finish_callbacks) || has_work;
 }
 
 TimePoint ClientEngine::get_next_deadline() const {
   if (has_commands()) return TimePoint{};
-  const Call* call = calls_.find_earliest_call();
-  return std::min(connections_.get_next_wake_time(), call != nullptr ? call->deadline : TimePoint::max());
+  return std::min(connections_.get_next_wake_time(), queues_.get_next_deadline());
 }
 
 void ClientEngine::shut_down() {

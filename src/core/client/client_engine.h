@@ -12,13 +12,13 @@ namespace crpc::detail {
 class ClientEngine {
  public:
   ClientEngine(CoreContext& context, std::size_t max_pulled_bytes)
-      : context_(context), calls_(context), connections_(context, calls_, max_pulled_bytes) {}
+      : context_(context), queues_(context), connections_(context, queues_, max_pulled_bytes) {}
 
   ConnectionPool& get_connections() { return connections_; }
 
   /// Returns a session that is valid until release_session. Throws Error.
   ClientSession& open_session(const Address& server, const SessionOptions& options);
-  void release_session(ClientSession& session) { calls_.release_session(session); }
+  void release_session(ClientSession& session) { queues_.release_session(session); }
   void close_session(ClientSession& session);
 
   CallId submit_call(ClientSession& session, const Submission& submission, const CallOptions& options,
@@ -40,6 +40,10 @@ class ClientEngine {
     CallCallback callback;
     Completion completion;
   };
+  struct Abandonment {
+    ClientSession* session;
+    CallId id;
+  };
   struct CapacityWaiter {
     ClientSession* session;
     std::size_t request_bytes;
@@ -47,30 +51,32 @@ class ClientEngine {
   };
 
   /// Returns why `session` cannot queue a request of `request_bytes` now.
-  std::optional<ConnectionError> check_admission(const ClientSession& session,
-                                                 std::size_t request_bytes) const;
-  void refuse_call(CallCallback&& callback, const ConnectionError& error);
+  std::optional<CallError> check_admission(const ClientSession& session, std::size_t request_bytes) const;
+  void refuse_call(CallCallback&& callback, const CallError& error);
   void deliver_refusal(RefusedCall& refused_call);
-  /// Completes the calls of `session` that have the given id, or all of them for id zero.
-  void schedule_abandonment(ClientSession& session, CallId id, const ConnectionError& error);
-  void abandon_call(Call& call, const ConnectionError& error, TimePoint now);
+  /// Makes run_commands complete the call `id` of `session`, or all its calls if the session is closed.
+  void schedule_abandonment(ClientSession& session, CallId id);
+  void abandon_calls(TimePoint now);
+  /// The slow part of submit_call.
+  void queue_call(const NewCall& call);
   bool expire_calls(TimePoint now);
   bool has_commands() const;
   void run_commands(TimePoint now);
   void notify_capacity_waiters();
 
   CoreContext& context_;
-  CallTable calls_;
+  CallQueues queues_;
   ConnectionPool connections_;
   bool is_shut_down_ = false;
   bool is_delivering_refusal_ = false;
-  std::vector<std::function<void(TimePoint)>> commands_;
+  bool has_key_change_ = false;
+  std::vector<Abandonment> abandonments_;
   std::vector<RefusedCall> refused_calls_;
   std::vector<CapacityWaiter> capacity_waiters_;
-  /// CallTable::get_dequeue_count when the waiters were last checked. Empty forces a check.
+  /// CallQueues::get_dequeue_count when the waiters were last checked. Empty forces a check.
   std::optional<std::uint64_t> checked_dequeue_count_;
 };
 
-inline constexpr ConnectionError kEndpointDestroyed{Status::kClosed, {"the endpoint was destroyed"}};
+inline constexpr CallError kEndpointDestroyed{Status::kClosed, {"the endpoint was destroyed"}};
 
 }  // namespace crpc::detail

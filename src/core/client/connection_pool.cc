@@ -1,6 +1,6 @@
 #include "core/client/connection_pool.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <boost/container/static_vector.hpp>
 
@@ -15,9 +15,9 @@ constexpr std::size_t kMaxConnectionsPerPoll = 16;
 
 }  // namespace
 
-ConnectionPool::ConnectionPool(CoreContext& context, CallTable& calls, std::size_t max_pulled_bytes)
+ConnectionPool::ConnectionPool(CoreContext& context, CallQueues& queues, std::size_t max_pulled_bytes)
     : context_(context),
-      calls_(calls),
+      queues_(queues),
       scheduler_(max_pulled_bytes),
       connections_(draw_random<std::uint64_t>(context.entropy)) {}
 
@@ -30,13 +30,12 @@ ClientSession& ConnectionPool::create_session(const Address& server, SessionOpti
                             kMaxSessionsPerConnection, server.to_string()));
   }
   if (peer.free_session_indices.empty()) {
-    peer.free_session_indices.push_back({static_cast<std::uint32_t>(peer.sessions.size()), 0});
+    peer.free_session_indices.push_back(static_cast<std::uint32_t>(peer.sessions.size()));
     peer.sessions.emplace_back();
   }
-  const auto [index, last_generation] = peer.free_session_indices.back();
+  const std::uint32_t index = peer.free_session_indices.back();
   peer.free_session_indices.pop_back();
   peer.sessions[index] = std::make_unique<ClientSession>(peer, index, options);
-  peer.sessions[index]->generation = last_generation + 1;
   peer.total_slot_count += options.slot_count;
   peer.close_time = TimePoint::max();
   ++context_.statistics.client_sessions;
@@ -45,9 +44,11 @@ ClientSession& ConnectionPool::create_session(const Address& server, SessionOpti
 
 // No call refers to the session, so all of its slots are resolved and its index can be reused.
 void ConnectionPool::destroy_session(ClientSession& session, TimePoint now) {
+  CRPC_ASSERT(session.used_slot_count == 0 && session.queued_count == 0 && session.large_request_count == 0 &&
+              session.used_shared_credit_count == 0);
   Peer& peer = session.peer;
   peer.total_slot_count -= session.options.slot_count;
-  peer.free_session_indices.push_back({session.index, session.generation});
+  peer.free_session_indices.push_back(session.index);
   peer.sessions[session.index].reset();
   --context_.statistics.client_sessions;
   if (peer.get_session_count() > 0) return;
@@ -57,12 +58,12 @@ void ConnectionPool::destroy_session(ClientSession& session, TimePoint now) {
 }
 
 void ConnectionPool::erase_unused_peer(const Peer& peer) {
-  if (peer.get_session_count() == 0 && peer.connection_count == 0) peers_.erase(peers_.find(peer.address));
+  if (peer.get_session_count() == 0 && peer.connections.empty()) peers_.erase(peers_.find(peer.address));
 }
 
 void ConnectionPool::schedule_peer(Peer& peer, TimePoint now) {
   if (peer.connection == nullptr && !peer.ready_sessions.empty())
-    connections_.create_object(context_, calls_, peer);
+    connections_.create_object(context_, queues_, peer);
   if (peer.connection != nullptr && peer.connection != receiving_connection_)
     scheduler_.schedule_connection(*peer.connection, now);
 }
@@ -130,7 +131,7 @@ void ConnectionPool::handle_notice(ByteView datagram, const Address& source, Tim
   ClientConnection* connection =
       notice != nullptr ? find_connection(notice->handshake.client_connection_id) : nullptr;
   if (connection == nullptr) return;
-  connection->handle_notice(*notice, source);
+  connection->handle_notice(*notice, source, now);
   update_connection(*connection, now);
 }
 
@@ -141,12 +142,21 @@ void ConnectionPool::handle_reset(ByteView datagram, const Address& source, Time
   if (entry == local_ids_.end()) {
     ++context_.statistics.datagrams_stale;
   } else if (ClientConnection* connection = find_connection(entry->second)) {
-    connection->handle_reset(*reset, source);
+    connection->handle_reset(*reset, source, now);
     update_connection(*connection, now);
   }
 }
 
-bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now) {
+void ConnectionPool::abandon_calls(Peer& peer, const CallExchange::CallSelector& select_call, TimePoint now) {
+  // A callback can add a connection.
+  for (ClientConnection* connection : std::vector(peer.connections)) {
+    connection->abandon_calls(select_call, now);
+    update_connection(*connection, now);
+  }
+}
+
+bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now,
+                                     const std::function<void()>& finish_callbacks) {
   update_receiving_connection(now);
   if (scheduler_.get_next_wake_time() > now) return false;
 
@@ -156,33 +166,31 @@ bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now) {
     if (connection == nullptr) break;
     due_connections.push_back(connection);
   }
-  // A lost connection returns its slots and credits. Its calls must complete before others use them.
-  const auto has_lost_connection = [this, lost_count = context_.statistics.connections_lost.get_value()] {
-    return context_.statistics.connections_lost.get_value() != lost_count;
-  };
   for (ClientConnection* connection : due_connections) {
     if (connection != due_connections.front()) now = context_.clock->get_time();
-    if (!has_lost_connection()) connection->run_due_work(receive_horizon, now);
+    if (connection->expire_calls(now)) finish_callbacks();
+    connection->poll_transmit(receive_horizon, now);
+    const bool is_closed = connection->get_state() == ClientConnection::State::kClosed;
     update_connection(*connection, now);
+    if (is_closed) finish_callbacks();
   }
-  if (has_lost_connection()) return true;
 
   for (std::size_t count = 0; count < kMaxConnectionsPerPoll; ++count) {
     ClientConnection* connection = scheduler_.take_pulling_connection();
     if (connection == nullptr) break;
-    send_bulk_train(*connection);
+    send_bulk_batch(*connection);
   }
   if (ClientConnection* connection = scheduler_.take_pushing_connection()) {
-    context_.writer.flush_trains();
-    send_bulk_train(*connection);
+    context_.writer.flush_batches();
+    send_bulk_batch(*connection);
   }
   return true;
 }
 
-void ConnectionPool::send_bulk_train(ClientConnection& connection) {
+void ConnectionPool::send_bulk_batch(ClientConnection& connection) {
   const TimePoint now = context_.clock->get_time();
-  if (connection.find_sendable_transfer(now) != nullptr)
-    connection.send_bulk_train(scheduler_.get_free_pull_bytes(), now);
+  if (connection.get_bulk_demand(now).byte_count > 0)
+    connection.send_bulk_batch(scheduler_.get_free_pull_bytes(), now);
   update_connection(connection, now);
 }
 
@@ -195,9 +203,9 @@ void ConnectionPool::handle_key_change(TimePoint now) {
   });
 }
 
-void ConnectionPool::close_connections(const ConnectionError& error, TimePoint now) {
+void ConnectionPool::close_connections(const CallError& error, TimePoint now) {
   connections_.visit_objects([&](ClientConnection& connection) { connection.close_immediately(error, now); });
-  for (auto& [address, peer] : peers_) calls_.fail_queued_calls(peer, error.status, error.text);
+  for (auto& [address, peer] : peers_) queues_.fail_queued_calls(peer, error);
 }
 
 void ConnectionPool::list_connections(std::vector<ConnectionInfo>& output, TimePoint now) const {

@@ -12,7 +12,7 @@ namespace crpc::detail {
 /// Owns the peers, their sessions and their connections, and routes datagrams and timers to them.
 class ConnectionPool {
  public:
-  ConnectionPool(CoreContext& context, CallTable& calls, std::size_t max_pulled_bytes);
+  ConnectionPool(CoreContext& context, CallQueues& queues, std::size_t max_pulled_bytes);
 
   /// `options` are valid. Throws Error at the session limit.
   ClientSession& create_session(const Address& server, SessionOptions options);
@@ -23,19 +23,27 @@ class ConnectionPool {
   /// Call it after every change to `connection`. It destroys a closed connection.
   void update_connection(ClientConnection& connection, TimePoint now);
 
+  /// True if `connection` is handling datagrams, after which it is scheduled anyway.
+  bool is_receiving(const ClientConnection& connection) const { return &connection == receiving_connection_; }
+
   void handle_data(ByteView datagram, const Address& source, TimePoint arrival_time, TimePoint now);
   void handle_welcome(ByteView datagram, const Address& source, TimePoint arrival_time, TimePoint now);
   void handle_notice(ByteView datagram, const Address& source, TimePoint now);
   void handle_reset(ByteView datagram, const Address& source, TimePoint now);
 
   /// Serves a bounded number of connections, small frames before bulk. Returns whether there was work.
-  bool run_connections(TimePoint receive_horizon, TimePoint now);
+  /// `finish_callbacks` runs between callbacks and the next transmission, so that a call which they cancel
+  /// does not leave.
+  bool run_connections(TimePoint receive_horizon, TimePoint now,
+                       const std::function<void()>& finish_callbacks);
   TimePoint get_next_wake_time() const { return scheduler_.get_next_wake_time(); }
 
+  /// Applies CallExchange::abandon_calls to every connection of `peer`.
+  void abandon_calls(Peer& peer, const CallExchange::CallSelector& select_call, TimePoint now);
   /// Retires the connections that do not use the first key of the ring.
   void handle_key_change(TimePoint now);
   /// Closes every connection and fails every call.
-  void close_connections(const ConnectionError& error, TimePoint now);
+  void close_connections(const CallError& error, TimePoint now);
   void list_connections(std::vector<ConnectionInfo>& output, TimePoint now) const;
 
  private:
@@ -45,11 +53,11 @@ class ConnectionPool {
   /// Counts the datagram as stale if there is no such connection.
   ClientConnection* find_connection(std::uint64_t id);
   void update_receiving_connection(TimePoint now);
-  void send_bulk_train(ClientConnection& connection);
+  void send_bulk_batch(ClientConnection& connection);
   void erase_unused_peer(const Peer& peer);
 
   CoreContext& context_;
-  CallTable& calls_;
+  CallQueues& queues_;
   std::map<Address, Peer> peers_;
   ConnectionScheduler scheduler_;
   IdTable<ClientConnection> connections_;

@@ -6,7 +6,7 @@
 
 namespace crpc::detail {
 
-/// Decides which connection runs next. Timers and small frames go by wake time. Bulk trains go
+/// Decides which connection runs next. Timers and small frames go by wake time. Bulk batches go
 /// round-robin, and pulls also share one limit that protects the endpoint's receive buffer.
 class ConnectionScheduler {
  public:
@@ -15,7 +15,7 @@ class ConnectionScheduler {
   /// Call it after every change to `connection`.
   void schedule_connection(ClientConnection& connection, TimePoint now) {
     const bool is_closed = connection.get_state() == ClientConnection::State::kClosed;
-    const TimePoint wake_time = is_closed ? TimePoint::max() : connection.compute_wake_time(now);
+    const TimePoint wake_time = is_closed ? TimePoint::max() : connection.get_next_timeout(now);
     if (wake_time != connection.wake_time) {
       connection.TimerHook::unlink();
       connection.wake_time = wake_time;
@@ -26,11 +26,11 @@ class ConnectionScheduler {
     connection.accounted_pull_bytes = connection.get_pulled_bytes();
     pulled_bytes_ += connection.accounted_pull_bytes;
 
-    const Transfer* transfer = connection.find_sendable_transfer(now);
-    if (transfer == nullptr) {
+    const CallExchange::BulkDemand demand = connection.get_bulk_demand(now);
+    if (demand.byte_count == 0) {
       unlink_element<BulkTag>(connection);
     } else if (!is_linked<BulkTag>(connection)) {
-      (transfer->response ? pulling_ : pushing_).push_back(connection);
+      (demand.is_pull ? pulling_ : pushing_).push_back(connection);
     }
   }
 

@@ -53,7 +53,8 @@ void Handshake::send_control(const Address& destination, HelloPurpose purpose) {
                     .max_datagram_bytes = get_max_datagram_bytes(context_.options.tuning.mtu, server_),
                     .max_message_bytes = context_.options.limits.max_message_bytes,
                     .dialled_ip = server_.ip,
-                    .dialled_port = server_.port};
+                    .dialled_port = server_.port,
+                    .features = kSupportedFeatures};
   context_.send_control(destination, hello);
 }
 
@@ -74,7 +75,7 @@ bool Handshake::verify_answer(const Answer& answer, const Address& source) {
 template bool Handshake::verify_answer(const Welcome& answer, const Address& source);
 template bool Handshake::verify_answer(const Notice& answer, const Address& source);
 
-std::optional<ConnectionError> Handshake::handle_notice(const Notice& notice) {
+std::optional<CallError> Handshake::handle_notice(const Notice& notice) {
   switch (notice.reason) {
     case NoticeReason::kRedirect:
       if (redirect_port_ == 0) {
@@ -97,16 +98,14 @@ std::optional<ConnectionError> Handshake::handle_notice(const Notice& notice) {
       }
       return std::nullopt;
     case NoticeReason::kDraining:
-      return ConnectionError{Status::kServerDraining, {"the server is draining"}};
+      return CallError{Status::kServerDraining, {"the server is draining"}};
     case NoticeReason::kConnectionLimit:
-      return ConnectionError{
-          Status::kServerOverloaded,
-          {"the server refused the connection: max_connections is {limit}", 0, notice.value}};
+      return CallError{Status::kServerOverloaded,
+                       {"the server refused the connection: max_connections is {limit}", 0, notice.value}};
     case NoticeReason::kVersionMismatch:
-      return ConnectionError{
-          Status::kIncompatiblePeer,
-          {"the server needs protocol version {value}, but this endpoint has version {limit}", notice.value,
-           kProtocolVersion}};
+      return CallError{Status::kIncompatiblePeer,
+                       {"the server needs protocol version {value}, but this endpoint has version {limit}",
+                        notice.value, kProtocolVersion}};
     default:
       return std::nullopt;
   }
@@ -127,7 +126,8 @@ std::optional<Channel> Handshake::open_channel(const Welcome& welcome) const {
   channel.address = server_;
   if (welcome.port != 0) channel.address.port = welcome.port;
   channel.max_message_bytes = welcome.max_message_bytes;
-  channel.set_datagram_limit(welcome.max_datagram_bytes, context_.protector.get_tag_bytes());
+  channel.thread_index = welcome.thread_index;
+  channel.initialize_limits(welcome.max_datagram_bytes, context_.protector.get_tag_bytes());
   return channel;
 }
 
@@ -139,7 +139,7 @@ Duration Handshake::estimate_rtt(TimePoint arrival_time) const {
                               kFirstHelloInterval * (1 << kMaxBackoffExponent));
 }
 
-ConnectionError Handshake::explain_timeout(std::uint64_t timeout_us) const {
+CallError Handshake::explain_timeout(std::uint64_t timeout_us) const {
   if (authentication_hint_ != nullptr) return {Status::kAuthenticationFailed, {authentication_hint_}};
   if (has_answer_from_other_server_) {
     return {Status::kTimeout,

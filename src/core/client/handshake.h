@@ -2,18 +2,12 @@
 
 #include <optional>
 
+#include "core/client/call.h"
 #include "core/core_context.h"
-#include "crpc/call_result.h"
 
 namespace crpc::detail {
 
-/// Why calls cannot reach the server.
-struct ConnectionError {
-  Status status;
-  ErrorText text;
-};
-
-inline constexpr ConnectionError kServerRestarted{Status::kServerRestarted, {"the server restarted"}};
+inline constexpr CallError kServerRestarted{Status::kServerRestarted, {"the server restarted"}};
 
 inline bool has_same_ip_and_port(const Address& left, const Address& right) {
   return left.ip == right.ip && left.port == right.port;
@@ -37,14 +31,14 @@ class Handshake {
   template <class Answer>
   bool verify_answer(const Answer& answer, const Address& source);
   /// Handles an answer other than WELCOME. Returns an error if the server refuses the connection.
-  std::optional<ConnectionError> handle_notice(const Notice& notice);
+  std::optional<CallError> handle_notice(const Notice& notice);
   /// Returns the channel that `welcome` establishes, or nothing if its limits are invalid.
   std::optional<Channel> open_channel(const Welcome& welcome) const;
 
   /// Returns an estimate of the round-trip time, given the arrival of WELCOME.
   Duration estimate_rtt(TimePoint arrival_time) const;
   /// Explains the timeout of a call that waited for this handshake.
-  ConnectionError explain_timeout(std::uint64_t timeout_us) const;
+  CallError explain_timeout(std::uint64_t timeout_us) const;
 
  private:
   void send_control(const Address& destination, HelloPurpose purpose);

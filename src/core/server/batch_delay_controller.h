@@ -38,8 +38,8 @@ class BatchDelayController {
  public:
   explicit BatchDelayController(Duration max_delay) : max_delay_(max_delay) {}
 
-  /// Records one received train. `previous_time` is when its connection was last served.
-  void record_train(TimePoint previous_time, Duration queue_delay, TimePoint now) {
+  /// Records one received batch. `previous_time` is when its connection was last served.
+  void record_batch(TimePoint previous_time, Duration queue_delay, TimePoint now) {
     busy_connections_.record_activity(previous_time, now);
     active_connections_.record_activity(previous_time, now);
     const Duration limit =
@@ -50,8 +50,8 @@ class BatchDelayController {
     next_interval_ = std::clamp(delay_ + queue_delay, delay_, limit);
   }
 
-  /// Returns the interval for the sender of the latest train. It includes that train's wait, so that the next
-  /// one arrives after the trains that it waited for. A backlog thus ends within one interval.
+  /// Returns the interval for the sender of the latest batch. It includes that batch's wait, so that the next
+  /// one arrives after the batches that it waited for. A backlog thus ends within one interval.
   Duration get_next_interval() const { return next_interval_; }
   Duration get_delay() const { return delay_; }
 

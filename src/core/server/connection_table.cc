@@ -13,10 +13,10 @@ constexpr std::size_t kAssignmentCacheSize = 4093;
 
 }  // namespace
 
-ConnectionTable::ConnectionTable(CoreContext& context, SlotTable& slots,
+ConnectionTable::ConnectionTable(CoreContext& context, ServerMemory& memory,
                                  std::shared_ptr<const ServerGroup> group, std::uint16_t group_index)
     : context_(context),
-      slots_(slots),
+      memory_(memory),
       group_(group ? std::move(group)
                    : std::make_shared<ServerGroup>(ServerGroup{
                          std::max<std::uint64_t>(1, draw_random<std::uint64_t>(context.entropy))})),
@@ -108,7 +108,8 @@ void ConnectionTable::accept_connection(const Hello& hello, const Address& sourc
                                                Role::kServer);
   channel.max_message_bytes =
       static_cast<std::uint32_t>(std::min<std::size_t>(hello.max_message_bytes, limits.max_message_bytes));
-  channel.set_datagram_limit(max_datagram_bytes, context_.protector.get_tag_bytes());
+  channel.thread_index = static_cast<std::uint8_t>(group_index_);
+  channel.initialize_limits(max_datagram_bytes, context_.protector.get_tag_bytes());
 
   const Welcome welcome{
       .header = {DatagramType::kWelcome, channel.key_id},
@@ -117,7 +118,8 @@ void ConnectionTable::accept_connection(const Hello& hello, const Address& sourc
       .connection_id = connection.id,
       .incarnation = get_incarnation(),
       .version = kProtocolVersion,
-      .endpoint_index = group_index_,
+      .features = static_cast<std::uint8_t>(hello.features & kSupportedFeatures),
+      .thread_index = channel.thread_index,
       .port = group_index_ == 0 ? std::uint16_t{0} : group_->ports[group_index_],
       .max_datagram_bytes = max_datagram_bytes,
       .max_message_bytes = channel.max_message_bytes,
@@ -143,7 +145,7 @@ void ConnectionTable::send_reset(const DataHeader& header, ByteView datagram, co
                       .packet_number = header.packet_number,
                       .datagram_suffix = get_datagram_suffix(datagram),
                       .incarnation = get_incarnation(),
-                      .endpoint_index = group_index_};
+                      .thread_index = static_cast<std::uint8_t>(group_index_)};
     context_.send_control(source, reset);
     ++context_.statistics.resets_sent;
     return;
@@ -161,7 +163,8 @@ void ConnectionTable::postpone_expiry(ServerConnection& connection, TimePoint no
 
 void ConnectionTable::remove_connection(ServerConnection& connection) {
   if (!connection.is_confirmed) --unconfirmed_count_;
-  slots_.free_sessions(connection);
+  connection.side_table.free_memory(memory_);
+  connection.window.free_memory(memory_);
   context_.protector.erase_keys(connection.channel.keys);
   --context_.statistics.server_connections;
   connections_.destroy_object(connection);

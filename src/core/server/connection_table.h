@@ -6,7 +6,6 @@
 #include "core/core_context.h"
 #include "core/server/server_connection.h"
 #include "core/server/server_group.h"
-#include "core/server/slot_table.h"
 #include "util/id_table.h"
 
 namespace crpc::detail {
@@ -15,7 +14,7 @@ namespace crpc::detail {
 class ConnectionTable {
  public:
   /// Without `group` the endpoint is a server by itself.
-  ConnectionTable(CoreContext& context, SlotTable& slots, std::shared_ptr<const ServerGroup> group,
+  ConnectionTable(CoreContext& context, ServerMemory& memory, std::shared_ptr<const ServerGroup> group,
                   std::uint16_t group_index);
 
   void handle_hello(ByteView datagram, const Address& source, TimePoint now);
@@ -62,7 +61,7 @@ class ConnectionTable {
   void postpone_expiry(ServerConnection& connection, TimePoint now);
 
   CoreContext& context_;
-  SlotTable& slots_;
+  ServerMemory& memory_;
   std::shared_ptr<const ServerGroup> group_;
   std::uint16_t group_index_;
   bool is_draining_ = false;

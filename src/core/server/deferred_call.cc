@@ -53,6 +53,11 @@ DeferredCall& DeferredCall::create_call(BlockPool& pool, const CallContext& sour
   call->peer = &call->peer_address_;
   call->deadline = source.deadline;
   call->method = source.method;
+  call->key_id = source.key_id;
+  if (!source.metadata.empty()) {
+    call->metadata_storage_ = Buffer::copy_from(source.metadata);
+    call->metadata = call->metadata_storage_.get_view();
+  }
   return *call;
 }
 
@@ -68,6 +73,7 @@ ByteView DeferredCall::retain_bytes(ByteView bytes, const Buffer* storage, Buffe
 
 void DeferredCall::send_reply(const Reply& reply) {
   reply_ = {reply.status, reply.execution, retain_bytes(reply.payload, reply.storage, reply_storage_)};
+  reply_.error_code = reply.error_code;
   if (!reply_storage_.empty()) reply_.storage = &reply_storage_;
   return_to_endpoint();
 }

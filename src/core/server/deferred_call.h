@@ -15,6 +15,7 @@
 namespace crpc::detail {
 
 class DeferredCall;
+struct SideEntry;
 
 /// Carries answered calls from any thread to their endpoint, and outlives it while calls refer to it.
 class ReplyMailbox {
@@ -64,13 +65,17 @@ class DeferredCall final : public CallContext {
   void mark_cancelled() { is_cancelled_.store(true, std::memory_order_relaxed); }
   /// A reply of up to this size, or of the request's size, needs no allocation.
   static constexpr std::size_t kMinTrailingBytes = 512;
-  std::size_t get_memory_bytes() const { return sizeof(*this) + trailing_bytes_ + request_storage_.size(); }
+  std::size_t get_memory_bytes() const {
+    return sizeof(*this) + trailing_bytes_ + request_storage_.size() + metadata_storage_.size();
+  }
   /// Returns null if the call was dropped. Valid once the call has left the mailbox.
   const Reply* get_reply() const { return is_dropped_ ? nullptr : &reply_; }
 
   // Used by the endpoint's thread only.
   std::uint64_t connection_id = 0;
-  CallKey key{};
+  std::uint64_t sequence = 0;
+  /// Valid while the connection exists.
+  SideEntry* entry = nullptr;
   /// TimePoint{} unless the client asked for timing.
   TimePoint start_time;
   /// Set if the handler threw after it moved the call.
@@ -90,6 +95,7 @@ class DeferredCall final : public CallContext {
   const void* earlier_link_ = nullptr;
   Address peer_address_;
   Buffer request_storage_;
+  Buffer metadata_storage_;
   Buffer reply_storage_;
   Reply reply_;
   std::size_t trailing_bytes_ = 0;

@@ -1,197 +1,217 @@
 #include "core/server/reply_writer.h"
 
-#include "wire/frame_decoder.h"
-
 namespace crpc::detail {
 namespace {
 
 /// Covers a hand-over to another thread and back.
 constexpr Duration kMinHoldDuration = std::chrono::microseconds(20);
-/// A reply with nothing but PENDING loses little by a hold up to this long, so it ignores the score.
-constexpr Duration kMaxUnconditionalHoldDuration = std::chrono::microseconds(100);
-constexpr int kMaxHoldScore = 16;
-/// While holding does not pay, every n-th reply is held anyway, to notice when it does again.
-constexpr std::uint32_t kHoldTrialPeriod = 64;
-/// An echo header covers 64 packets, and the reply that resumes a held one may answer 48 more.
-constexpr std::uint64_t kMaxHeldPacketCount = 16;
+/// A longer hold would look like loss to the client, whose PTO follows the replies that are not held.
+constexpr Duration kMaxHoldDuration = std::chrono::microseconds(100);
+/// A POLL takes no part of the congestion window, so its reply is short.
+constexpr std::uint64_t kMaxDatagramsPerPoll = 4;
 
 }  // namespace
 
 void ReplyWriter::begin_reply(ServerConnection& connection) {
   end_reply();
   connection_ = &connection;
-  arrival_time_.reset();
   has_deferral_ = false;
-  initial_packet_number_ = connection.channel.received_packets.get_highest();
-  can_hold_ = connection.held_reply_serial == 0;
-  if (!can_hold_) {
-    resumed_reply_ = held_replies_.take_reply(connection);
-    arrival_time_ = resumed_reply_.arrival_time;
-    hold_score_ = std::min(kMaxHoldScore, hold_score_ + 1);
-  }
-  begin_train();
+  is_resumed_ = !connection.side_table.unreported_entries.empty();
+  begin_batch();
 }
 
 void ReplyWriter::end_reply() {
   if (connection_ == nullptr) return;
-  if (resumed_reply_.key_count > 0) write_resumed_outcomes();
-  const TimePoint now = context_.clock->get_time();
-  if (has_deferral_ && can_hold_ && hold_reply(now)) {
-    connection_ = nullptr;
-    return;
-  }
-  if (arrival_time_) {
-    context_.statistics.server_delay.record_duration(now - *arrival_time_);
-    write_echo_header(EchoHeader::kDelayFlag, now - *arrival_time_);
-  } else {
-    write_echo_header(0, {});
-  }
-  writer_.end_train(now);
-  connection_->last_reply_time = now;
+  if (!has_deferral_ || is_resumed_ || writer_.get_used_bytes() > sizeof(AckHeader)) return send_reply();
+  const Duration duration = std::clamp(batch_delay_.get_delay(), kMinHoldDuration, kMaxHoldDuration);
+  held_replies_.push_back(
+      {connection_->id, connection_->channel.next_packet_number, context_.clock->get_time() + duration});
+  writer_.discard_batch();
   connection_ = nullptr;
 }
 
-bool ReplyWriter::hold_reply(TimePoint now) {
-  if (connection_->channel.received_packets.get_highest() - initial_packet_number_ > kMaxHeldPacketCount)
-    return false;
-  HeldReply reply{connection_->id, now + std::max(kMinHoldDuration, batch_delay_.get_delay()), arrival_time_};
-  bool is_holdable = true;
-  bool has_final_answer = false;
-  for (std::size_t index = 0; is_holdable && index < writer_.get_datagram_count(); ++index) {
-    decode_server_frames(writer_.get_plaintext(index).subspan(sizeof(EchoHeader)), [&](const auto& frame) {
-      has_final_answer |= frame.kType != FrameType::kPending;
-      is_holdable &= (frame.kType == FrameType::kPending || frame.kType == FrameType::kResponse) &&
-                     reply.add_key(frame.key);
-    });
+void ReplyWriter::send_reply() {
+  for (auto& entries = connection_->side_table.unreported_entries; !entries.empty(); entries.pop_front()) {
+    SideEntry& entry = entries.front();
+    write_entry(RunType::kRepeatedAnswers, entry.sequence,
+                entry.request ? AnswerKind::kReceiving : AnswerKind::kPending, {});
+    entry.allowance_bytes = 0;  // The client takes it back with this ack.
   }
-  const bool is_unconditional =
-      !has_final_answer && batch_delay_.get_delay() <= kMaxUnconditionalHoldDuration;
-  // Final answers wait only while the server is short of processor time.
-  if (!is_holdable || (has_final_answer && batch_delay_.get_delay() < kMinHoldDuration) ||
-      (!is_unconditional && hold_score_ < 0 && ++skipped_hold_count_ % kHoldTrialPeriod != 0)) {
-    return false;
+  end_run();
+  const TimePoint now = context_.clock->get_time();
+  if (const TimePoint arrival_time = std::exchange(connection_->arrival_time, {});
+      arrival_time != TimePoint{}) {
+    context_.statistics.server_delay.record_duration(now - arrival_time);
+    write_ack_header(AckHeader::kDelayFlag, now - arrival_time);
+  } else {
+    write_ack_header(0, {});
   }
-  held_replies_.hold_reply(*connection_, reply);
-  return true;
-}
-
-void ReplyWriter::write_resumed_outcomes() {
-  bool has_running_call = false;
-  while (resumed_reply_.key_count > 0) {
-    const CallKey key = resumed_reply_.keys[0];
-    const Slot& slot =
-        slots_.get_slot(*connection_->find_session(key.get_session_index()), key.get_slot_index());
-    if (slot.get_sequence() == key.sequence) {
-      has_running_call |=
-          slot.get_record() != nullptr && slot.get_record()->kind == CallRecord::Kind::kRunning;
-      write_outcome(slot, key);
-    } else {
-      resumed_reply_.remove_key(key);
-    }
-  }
-  if (has_running_call) hold_score_ = std::max(-kMaxHoldScore, hold_score_ - 2);
+  writer_.end_batch(now);
+  connection_->last_reply_time = now;
+  connection_->unacked_packet_count = 0;
+  connection_ = nullptr;
 }
 
 void ReplyWriter::release_held_replies(TimePoint now) {
-  while (held_replies_.get_release_time() <= now) {
-    if (ServerConnection* connection =
-            connections_.find_connection(held_replies_.get_oldest_connection_id())) {
-      begin_reply(*connection);
-      end_reply();
-    } else {
-      held_replies_.discard_oldest_reply();
-    }
+  for (; get_release_time() <= now; held_replies_.pop_front()) {
+    ServerConnection* connection = connections_.find_connection(held_replies_.front().connection_id);
+    if (connection == nullptr ||
+        connection->channel.next_packet_number != held_replies_.front().packet_number)
+      continue;
+    begin_reply(*connection);
+    send_reply();
   }
 }
 
-void ReplyWriter::begin_train() {
-  writer_.begin_train(connection_->channel, DatagramType::kServerData);
-  writer_.append_bytes(sizeof(EchoHeader));
+void ReplyWriter::begin_batch() {
+  writer_.begin_batch(connection_->channel, DatagramType::kServerData);
+  writer_.append_bytes(sizeof(AckHeader));
 }
 
-void ReplyWriter::begin_datagram() {
-  write_echo_header(0, {});
+void ReplyWriter::reserve_bytes(std::size_t byte_count) {
+  end_run();
+  if (byte_count <= writer_.get_free_bytes()) return;
+  write_ack_header(0, {});
   if (writer_.has_datagram_capacity()) {
     writer_.begin_datagram();
-    writer_.append_bytes(sizeof(EchoHeader));
+    writer_.append_bytes(sizeof(AckHeader));
   } else {
-    writer_.end_train(context_.clock->get_time());
-    begin_train();
+    writer_.end_batch(context_.clock->get_time());
+    begin_batch();
   }
 }
 
-// The header is written when its datagram is complete, so it echoes only packets whose answers are in
+// The header is written when its datagram is complete, so it acknowledges only packets whose answers are in
 // this datagram or an earlier one. The client's loss detection depends on that.
-void ReplyWriter::write_echo_header(std::uint8_t flags, Duration delay) {
-  if (connections_.is_retiring(*connection_)) flags |= EchoHeader::kRetireFlag;
-  if (context_.overflow_detector.has_recent_overflow()) flags |= EchoHeader::kOverflowFlag;
+void ReplyWriter::write_ack_header(std::uint8_t flags, Duration ack_delay) {
+  if (connections_.is_retiring(*connection_)) flags |= AckHeader::kRetireFlag;
+  if (context_.overflow_detector.has_recent_overflow()) flags |= AckHeader::kOverflowFlag;
   flags |= std::bit_width(static_cast<std::uint32_t>(batch_delay_.count_other_connections()))
-           << EchoHeader::kPeerOrderShift;
-  const PacketWindow packets =
-      resumed_reply_.key_count == 0 ? connection_->channel.received_packets : PacketWindow();
+           << AckHeader::kPeerOrderShift;
+  const PacketWindow packets = connection_->side_table.unreported_entries.empty()
+                                   ? connection_->channel.received_packets
+                                   : PacketWindow();
   const auto batch_delay_us =
       static_cast<std::uint64_t>(batch_delay_.get_next_interval() / std::chrono::microseconds(1));
-  new (writer_.get_datagram_start()) EchoHeader{flags, packets.get_highest(), packets.get_recent_mask(),
-                                                encode_ticks<3>(delay), batch_delay_us};
+  new (writer_.get_datagram_start()) AckHeader{flags,
+                                               packets.get_highest(),
+                                               packets.get_recent_mask(),
+                                               encode_ticks<3>(ack_delay),
+                                               batch_delay_us,
+                                               static_cast<std::uint8_t>(connection_->window.get_order())};
 }
 
-bool ReplyWriter::reserve_bytes(std::size_t byte_count) {
-  if (sizeof(EchoHeader) + byte_count > connection_->channel.max_plaintext_bytes) return false;
-  if (byte_count > writer_.get_free_bytes()) begin_datagram();
-  return true;
+void ReplyWriter::begin_run(RunType type, std::uint64_t sequence, std::size_t entry_bytes) {
+  reserve_bytes(kFrameBytes<AnswersFrame> + entry_bytes);
+  std::byte* const type_byte = writer_.get_cursor();
+  run_ = &writer_.append_frame<AnswersFrame>(sequence);
+  run_type_ = type;
+  if (type == RunType::kOutcomes) *type_byte = static_cast<std::byte>(FrameType::kOutcomes);
 }
 
-void ReplyWriter::write_slot(const Slot& slot, const CallKey& key) {
-  CallRecord* record = slot.get_record();
-  if (record == nullptr) {
-    const RefusalReason reason = slot.get_refusal();
-    if (reason != RefusalReason::kNone) write_frame<RefusalFrame>({}, key, reason, get_refusal_limit(reason));
+void ReplyWriter::end_run() {
+  if (run_ == nullptr) return;
+  run_->payload_bytes = get_run_bytes();
+  if (run_type_ == RunType::kNewAnswers) connection_->window.retain_answers(*run_, next_run_key_, memory_);
+  run_ = nullptr;
+  next_run_key_ = kNoRun;
+}
+
+void ReplyWriter::write_deferral(SideEntry& entry, bool is_new_call) {
+  // Between inline answers, PENDING keeps their run in one piece.
+  if (is_new_call && next_run_key_ == make_run_key(RunType::kNewAnswers, entry.sequence))
+    return write_new_answer(entry.sequence, AnswerKind::kPending, {});
+  has_deferral_ = true;
+  write_side_entry(entry);
+}
+
+void ReplyWriter::write_side_entry(SideEntry& entry) {
+  SideTable& table = connection_->side_table;
+  if (!entry.is_finished()) {
+    if (!is_linked<SideEntry>(entry)) table.unreported_entries.push_back(entry);
     return;
   }
-  // TIMING never fills a datagram ahead of its answer: a shallow queue would drop that answer every time.
-  const bool is_timed = record->handler_ticks != 0;
-  switch (record->kind) {
-    case CallRecord::Kind::kAnswered:
-      if (is_timed && reserve_bytes(kFrameBytes<TimingFrame> + record->body_bytes)) {
-        write_frame<TimingFrame>({}, key, record->handler_ticks);
-      }
-      std::memcpy(append_bytes(record->body_bytes), record->get_body<std::byte>(), record->body_bytes);
-      break;
-    case CallRecord::Kind::kLargeResponse:
-      write_fragments(key, *record->get_body<Buffer>(), {0, 1});
-      if (is_timed) write_frame<TimingFrame>({}, key, record->handler_ticks);
-      break;
-    case CallRecord::Kind::kRunning:
-      write_frame<PendingFrame>({}, key);
-      break;
-    case CallRecord::Kind::kReassembling:
-      break;
+  const bool is_timed = entry.handler_ticks != 0;
+  const auto write_timing = [&](std::size_t following_bytes) {
+    reserve_bytes(kFrameBytes<TimingFrame> + following_bytes);
+    writer_.append_frame<TimingFrame>(entry.sequence, entry.queued_ticks, entry.handler_ticks);
+  };
+  const Channel& channel = connection_->channel;
+  const ByteView payload = entry.answer != nullptr ? entry.answer->get_payload() : entry.response.get_view();
+  const bool is_whole =
+      entry.answer != nullptr &&
+      (entry.answer->get_kind() != AnswerKind::kResponse || payload.empty() ||
+       payload.size() + (is_timed ? kFrameBytes<TimingFrame> : 0) <= channel.get_small_message_limit());
+  if (is_whole) {
+    if (is_timed) write_timing(kFrameBytes<OutcomesFrame> + entry.answer->get_entry_bytes());
+    write_entry(RunType::kOutcomes, entry.sequence, entry.answer->get_kind(), payload);
+  } else {
+    if (is_timed) write_timing(kFrameBytes<DataFrame> + kMinFragmentBytes);
+    const std::size_t allowance_bytes = std::exchange(entry.allowance_bytes, 0);
+    write_range(entry.sequence, payload, {0, std::max(allowance_bytes, channel.get_fragment_bytes())}, false);
+  }
+  entry.packet_number = writer_.get_packet_number();
+  unlink_element<SideEntry>(entry);
+  table.sent_outcomes.push_back(entry);
+}
+
+void ReplyWriter::repeat_answer(std::uint64_t sequence) {
+  if (SideEntry* entry = connection_->side_table.find_entry(sequence)) return write_side_entry(*entry);
+  const SequenceState* state = connection_->window.find_state(sequence);
+  if (state == nullptr || *state == SequenceState::kUnseen) return;
+  if (*state != SequenceState::kAdmitted) {
+    const Refusal refusal = describe_refusal(static_cast<RefusalReason>(*state));
+    return write_entry(RunType::kRepeatedAnswers, sequence, AnswerKind::kRefusal, get_layout_bytes(refusal));
+  }
+  if (run_type_ == RunType::kNewAnswers) end_run();
+  const AnswerEntry* answer = connection_->window.find_answer(sequence);
+  if (answer == nullptr || answer->get_kind() == AnswerKind::kPending) return;  // The client has released it.
+  const Channel& channel = connection_->channel;
+  if (answer->get_kind() == AnswerKind::kResponse &&
+      answer->get_payload().size() > channel.get_small_message_limit()) {
+    write_range(sequence, answer->get_payload(), {0, channel.get_fragment_bytes()}, true);
+  } else {
+    write_entry(RunType::kRepeatedAnswers, sequence, answer->get_kind(), answer->get_payload());
   }
 }
 
-void ReplyWriter::write_fragments(const CallKey& key, const Buffer& response, FragmentRange range) {
-  for (std::size_t index = range.first; index < std::size_t{range.first} + range.count; ++index) {
-    const ByteView fragment =
-        get_fragment(response.get_view(), index, connection_->channel.get_fragment_bytes());
-    if (fragment.empty()) break;
-    write_frame<FragmentFrame>(fragment, key, MethodId{0}, TimeBudget{0}, response.size(), index);
-    writer_.set_prefetch_range({fragment.end(), response.get_view().end()});
+void ReplyWriter::write_range(std::uint64_t sequence, ByteView response, Range range, bool is_in_window) {
+  range.end = std::min(range.end, response.size());
+  while (range.begin < range.end) {
+    reserve_bytes(kFrameBytes<DataFrame> + std::min(range.size(), kMinFragmentBytes));
+    const std::size_t size = std::min(range.size(), writer_.get_free_bytes() - kFrameBytes<DataFrame>);
+    writer_.append_frame<DataFrame>(sequence, is_in_window, response.size(), range.begin, size);
+    std::memcpy(writer_.append_bytes(size), &response[range.begin], size);
+    range.begin += size;
+    writer_.set_prefetch_range(response.subspan(range.begin));
   }
 }
 
-std::size_t ReplyWriter::get_refusal_limit(RefusalReason reason) const {
+void ReplyWriter::repeat_outcomes(std::uint64_t max_packet_number) {
+  const std::uint64_t first_packet_number = writer_.get_packet_number();
+  max_packet_number = std::min(max_packet_number, connection_->channel.next_packet_number - 1);
+  auto& outcomes = connection_->side_table.sent_outcomes;
+  while (!outcomes.empty() && outcomes.front().packet_number <= max_packet_number) {
+    if (writer_.get_packet_number() >= first_packet_number + kMaxDatagramsPerPoll - 1) {
+      reserve_bytes(kFrameBytes<MoreOutcomesFrame>);
+      writer_.append_frame<MoreOutcomesFrame>();
+      return;
+    }
+    write_side_entry(outcomes.front());
+  }
+}
+
+Refusal ReplyWriter::describe_refusal(RefusalReason reason) const {
   const Limits& limits = context_.options.limits;
   switch (reason) {
     case RefusalReason::kRequestTooLarge:
-      return connection_->channel.max_message_bytes;
+      return {reason, connection_->channel.max_message_bytes};
     case RefusalReason::kMemoryLimit:
-      return limits.max_server_memory_bytes;
+      return {reason, limits.max_server_memory_bytes};
     case RefusalReason::kDeferredCallLimit:
-      return limits.max_deferred_calls;
-    case RefusalReason::kSessionLimit:
-      return limits.max_sessions;
+      return {reason, limits.max_deferred_calls};
     default:
-      return 0;
+      return {reason, 0};
   }
 }
 

@@ -3,19 +3,17 @@
 #include "core/core_context.h"
 #include "core/server/batch_delay_controller.h"
 #include "core/server/connection_table.h"
-#include "core/server/held_replies.h"
-#include "core/transfer/fragments.h"
 
 namespace crpc::detail {
 
-/// Writes the server's datagrams to one connection at a time, each with its echo header.
+/// Writes the server's datagrams to one connection at a time, each with its ack header.
 class ReplyWriter {
  public:
-  ReplyWriter(CoreContext& context, SlotTable& slots, const ConnectionTable& connections,
+  ReplyWriter(CoreContext& context, ServerMemory& memory, const ConnectionTable& connections,
               const BatchDelayController& batch_delay)
       : context_(context),
         writer_(context.writer),
-        slots_(slots),
+        memory_(memory),
         connections_(connections),
         batch_delay_(batch_delay) {}
 
@@ -23,82 +21,86 @@ class ReplyWriter {
   ServerConnection* get_connection() const { return connection_; }
   /// Ends the open reply, if any, and starts one to `connection`.
   void begin_reply(ServerConnection& connection);
-  /// Makes the reply report the delay of the connection's highest packet, which arrived at `time`.
-  void set_arrival_time(TimePoint time) { arrival_time_ = time; }
-  /// Sends the open reply, or holds it if a handler has just deferred one of its calls.
+  /// Sends the open reply. If that would only say PENDING, it first waits briefly for the handlers, so that
+  /// one datagram replaces two.
   void end_reply();
-  void record_deferral() { has_deferral_ = true; }
-  void prevent_hold() { can_hold_ = false; }
+  /// As end_reply, without the wait.
+  void send_reply();
   /// Sends the held replies whose time has come.
   void release_held_replies(TimePoint now);
-  TimePoint get_release_time() const { return held_replies_.get_release_time(); }
-
-  /// Returns `byte_count` bytes in the current datagram or a new one.
-  std::byte* append_bytes(std::size_t byte_count) {
-    if (byte_count > writer_.get_free_bytes()) begin_datagram();
-    return writer_.append_bytes(byte_count);
+  TimePoint get_release_time() const {
+    return held_replies_.empty() ? TimePoint::max() : held_replies_.front().release_time;
   }
 
-  template <class Frame, class... Fields>
-  void write_frame(ByteView payload, const Fields&... fields) {
-    encode_frame<Frame>(append_bytes(kFrameBytes<Frame> + payload.size()), payload, fields...);
+  /// Writes the first answer to a call, and retains it in the window. `payload` is a small message.
+  void write_new_answer(std::uint64_t sequence, AnswerKind kind, ByteView payload) {
+    write_entry(RunType::kNewAnswers, sequence, kind, payload);
   }
+  /// Returns the bytes of new answers that ServerMemory does not count yet.
+  std::size_t get_unretained_bytes() const { return run_ != nullptr ? get_run_bytes() : 0; }
+  /// Makes the new answers so far visible in the window.
+  void end_run();
 
-  /// Writes what `slot` records about the call `key`. An acknowledged or partial call has no outcome.
-  void write_outcome(const Slot& slot, const CallKey& key) {
-    write_slot(slot, key);
-    resumed_reply_.remove_key(key);
-  }
-  /// Writes the fragments of `range` that exist in `response`.
-  void write_fragments(const CallKey& key, const Buffer& response, FragmentRange range);
-  /// Keeps a fragment for write_postponed_fragments, where short ones share datagrams.
-  void postpone_fragment(const CallKey& key, const Buffer& response, std::uint32_t index) {
-    postponed_fragments_.push_back({key, index, response});
-  }
-  /// Call it before the packet that pulled the fragments is marked as received.
-  void write_postponed_fragments() {
-    for (const auto& [key, index, response] : postponed_fragments_)
-      write_fragments(key, response, {index, 1});
-    postponed_fragments_.clear();
-  }
+  /// Reports a call whose handler has just deferred it.
+  void write_deferral(SideEntry& entry, bool is_new_call);
+  /// Reports the state or the outcome of a call in the side table.
+  void write_side_entry(SideEntry& entry);
+  /// Repeats what the connection records about `sequence`, if anything.
+  void repeat_answer(std::uint64_t sequence);
+  /// Writes the bytes of `range` that `response` has.
+  void write_range(std::uint64_t sequence, ByteView response, Range range, bool is_in_window);
+  /// Answers a POLL.
+  void repeat_outcomes(std::uint64_t max_packet_number);
+
+  Refusal describe_refusal(RefusalReason reason) const;
 
  private:
-  struct PostponedFragment {
-    CallKey key{};
-    std::uint32_t index = 0;
-    Buffer response;
+  enum class RunType : std::uint64_t { kNewAnswers, kRepeatedAnswers, kOutcomes };
+
+  struct HeldReply {
+    std::uint64_t connection_id;
+    /// The connection's next packet number at the start of the hold. Any later reply has ended the hold.
+    std::uint64_t packet_number;
+    TimePoint release_time;
   };
 
-  /// Returns false if the open reply must leave now.
-  bool hold_reply(TimePoint now);
-  void write_resumed_outcomes();
-  void write_slot(const Slot& slot, const CallKey& key);
-  void begin_train();
-  void begin_datagram();
-  /// Makes room for `byte_count` bytes in one datagram. Returns false if no datagram is that large.
-  bool reserve_bytes(std::size_t byte_count);
-  void write_echo_header(std::uint8_t flags, Duration delay);
-  std::size_t get_refusal_limit(RefusalReason reason) const;
+  static constexpr std::uint64_t kNoRun = ~std::uint64_t{0};
+
+  static std::uint64_t make_run_key(RunType type, std::uint64_t sequence) {
+    return (static_cast<std::uint64_t>(type) << 56) | sequence;
+  }
+  std::size_t get_run_bytes() const {
+    return static_cast<std::size_t>(writer_.get_cursor() - reinterpret_cast<std::byte*>(run_ + 1));
+  }
+
+  void write_entry(RunType type, std::uint64_t sequence, AnswerKind kind, ByteView payload) {
+    const std::size_t entry_bytes = sizeof(AnswerEntry) + payload.size();
+    if (make_run_key(type, sequence) != next_run_key_ || entry_bytes > writer_.get_free_bytes()) [[unlikely]]
+      begin_run(type, sequence, entry_bytes);
+    next_run_key_ = make_run_key(type, sequence + 1);
+    AnswerEntry::encode_entry(writer_.append_bytes(entry_bytes), kind, payload);
+  }
+
+  void begin_run(RunType type, std::uint64_t sequence, std::size_t entry_bytes);
+  void begin_batch();
+  /// Ends the open run, and makes room for `byte_count` bytes, if need be in a new datagram.
+  void reserve_bytes(std::size_t byte_count);
+  void write_ack_header(std::uint8_t flags, Duration ack_delay);
 
   CoreContext& context_;
-  TrainWriter& writer_;
-  SlotTable& slots_;
+  BatchWriter& writer_;
+  ServerMemory& memory_;
   const ConnectionTable& connections_;
   const BatchDelayController& batch_delay_;
   ServerConnection* connection_ = nullptr;
-  std::optional<TimePoint> arrival_time_;
-  /// The connection's highest packet when the reply began.
-  std::uint64_t initial_packet_number_ = 0;
+  /// The open run, or null. OutcomesFrame has the same layout.
+  AnswersFrame* run_ = nullptr;
+  RunType run_type_ = RunType::kNewAnswers;
+  /// make_run_key of the entry that would continue the open run.
+  std::uint64_t next_run_key_ = kNoRun;
   bool has_deferral_ = false;
-  /// False if the open reply continues a held one, or echoes a PULL that came too early.
-  bool can_hold_ = false;
-  /// Rises when held replies find their handlers finished, and falls when they do not.
-  int hold_score_ = 0;
-  std::uint32_t skipped_hold_count_ = 0;
-  std::vector<PostponedFragment> postponed_fragments_;
-  HeldReplies held_replies_;
-  /// The keys of a held reply that the open reply has yet to answer.
-  HeldReply resumed_reply_;
+  bool is_resumed_ = false;
+  RingQueue<HeldReply> held_replies_;
 };
 
 }  // namespace crpc::detail

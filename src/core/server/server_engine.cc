@@ -7,7 +7,7 @@
 namespace crpc::detail {
 namespace {
 
-/// Below the 64 packets that an echo header covers, so that every packet appears in one.
+/// Below the 64 packets that an ack header covers, so that every packet appears in one.
 constexpr std::size_t kMaxDatagramsPerReply = 48;
 constexpr Duration kFirstNoticeInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxNoticeInterval = std::chrono::milliseconds(250);
@@ -18,35 +18,27 @@ ServerEngine::ServerEngine(CoreContext& context, std::shared_ptr<const ServerGro
                            std::uint16_t group_index, std::function<void()> wake_endpoint)
     : context_(context),
       mailbox_(std::make_shared<ReplyMailbox>(context.clock, std::move(wake_endpoint))),
-      slots_(context),
-      connections_(context, slots_, std::move(group), group_index),
+      memory_(context.pool, context.statistics.server_memory_bytes,
+              context.options.limits.max_server_memory_bytes),
+      connections_(context, memory_, std::move(group), group_index),
       batch_delay_(context.options.tuning.max_batch_delay),
-      replies_(context, slots_, connections_, batch_delay_),
-      dispatcher_(context, slots_, connections_, replies_, mailbox_) {}
+      replies_(context, memory_, connections_, batch_delay_),
+      dispatcher_(context, memory_, connections_, replies_, mailbox_) {}
 
 ServerEngine::~ServerEngine() {
-  // In this order: slots refer to deferred calls, which any thread may free once the mailbox is closed.
+  // In this order: side tables refer to deferred calls, which any thread may free once the mailbox is closed.
   connections_.remove_all_connections();
   mailbox_->close_mailbox();
 }
 
-void ServerEngine::prefetch_connections(std::span<const ReceivedBatch> trains) const {
-  for (const ReceivedBatch& train : trains) {
-    if (const auto* header = read_layout<DataHeader>(train.bytes))
+void ServerEngine::prefetch_connections(std::span<const ReceivedBatch> batches) const {
+  for (const ReceivedBatch& batch : batches) {
+    if (const auto* header = read_layout<DataHeader>(batch.bytes))
       connections_.prefetch_connection(header->connection_id);
-  }
-  // With one session, the path to the probable slot is known before decryption. The loads of successive
-  // iterations overlap.
-  for (const ReceivedBatch& train : trains) {
-    const auto* header = read_layout<DataHeader>(train.bytes);
-    const ServerConnection* connection =
-        header != nullptr ? connections_.find_connection(header->connection_id) : nullptr;
-    if (connection != nullptr && connection->sessions.size() == 1)
-      __builtin_prefetch(connection->sessions.front()->inline_slots.front().get_record());
   }
 }
 
-void ServerEngine::handle_data(ByteView datagram, const ReceivedBatch& train, Duration queue_delay,
+void ServerEngine::handle_data(ByteView datagram, const ReceivedBatch& batch, Duration queue_delay,
                                TimePoint now) {
   if (datagram.size() < kMinClientDatagramBytes) {
     ++context_.statistics.datagrams_malformed;
@@ -56,51 +48,84 @@ void ServerEngine::handle_data(ByteView datagram, const ReceivedBatch& train, Du
   ServerConnection* connection = connections_.find_connection(header.connection_id);
   if (connection == nullptr) {
     ++context_.statistics.datagrams_stale;
-    const bool is_last_of_train = &datagram.back() == &train.bytes.back();
-    if (is_last_of_train) connections_.send_reset(header, datagram, train.source);
+    const bool is_last_of_batch = &datagram.back() == &batch.bytes.back();
+    if (is_last_of_batch) connections_.send_reset(header, datagram, batch.source);
     return;
   }
-  const std::optional<ByteView> frames = context_.open_datagram(connection->channel, header, datagram, now);
-  if (!frames) return;
-  // This validation pass also overlaps the cache misses on the sessions.
-  const bool is_well_formed = decode_client_frames(*frames, [&](const auto& frame) {
-    if constexpr (requires { frame.key; })
-      __builtin_prefetch(connection->find_session(frame.key.get_session_index()));
-    if constexpr (std::is_same_v<decltype(frame), const RequestFrame&>) {
-      if (prefetch_callback_) prefetch_callback_(frame.method, get_payload(frame));
-    }
-  });
-  if (!is_well_formed) {
+  const std::optional<ByteView> plaintext =
+      context_.open_datagram(connection->channel, header, datagram, plaintexts_[free_plaintext_index_]);
+  if (!plaintext) return;
+  const ByteView frames = plaintext->subspan(sizeof(ClientHeader));
+  const auto prefetch_request = [this](const RequestEntry& entry) {
+    prefetch_callback_(entry.parameters.method, entry.get_request());
+  };
+  if (!(prefetch_callback_ ? validate_client_frames(frames, prefetch_request)
+                           : validate_client_frames(frames, [](const RequestEntry& /*entry*/) {}))) {
     ++context_.statistics.datagrams_malformed;
     return;
   }
+  handle_staged_packet();
+  staged_ = {header.connection_id, header.packet_number, *plaintext, batch.arrival_time, now, queue_delay};
+  free_plaintext_index_ ^= 1;
+}
 
-  // A probe that waited in the socket behind its cause needs no answer of its own. Answering those
-  // would multiply the backlog of a stall.
+void ServerEngine::handle_staged_packet() {
+  const ByteView plaintext = std::exchange(staged_.plaintext, {});
+  ServerConnection* connection =
+      plaintext.empty() ? nullptr : connections_.find_connection(staged_.connection_id);
+  if (connection == nullptr ||
+      !context_.accept_packet(connection->channel, staged_.packet_number, plaintext.size(), staged_.now))
+    return;
+  const auto& header = *read_layout<ClientHeader>(plaintext);
+  const ByteView frames = plaintext.subspan(sizeof(ClientHeader));
   PacketWindow& packets = connection->channel.received_packets;
-  if (static_cast<FrameType>(frames->front()) == FrameType::kPadding &&
-      train.arrival_time < connection->last_reply_time && replies_.get_connection() != connection) {
-    packets.mark_received(header.packet_number);
+  connection->window.advance_watermark(header.watermark, memory_);
+
+  // A probe that waited in the socket behind its cause needs no ack of its own. Answering those would
+  // multiply the backlog of a stall.
+  if (static_cast<FrameType>(frames.front()) == FrameType::kPadding &&
+      staged_.arrival_time < connection->last_reply_time && replies_.get_connection() != connection) {
+    packets.mark_received(staged_.packet_number);
     return;
   }
 
-  if (replies_.get_connection() != connection || answered_datagram_count_ == kMaxDatagramsPerReply) {
-    replies_.begin_reply(*connection);
-    answered_datagram_count_ = 0;
-    connections_.record_activity(*connection, now);
-    batch_delay_.record_train(connection->last_reply_time, queue_delay, now);
-  }
-  ++answered_datagram_count_;
-  const bool is_open = dispatcher_.handle_frames(*frames, train.arrival_time, now);
-  packets.mark_received(header.packet_number);
-  if (packets.get_highest() == header.packet_number) replies_.set_arrival_time(train.arrival_time);
+  prepare_reply(*connection, header);
+  const bool is_open = dispatcher_.handle_frames(frames, staged_.arrival_time, staged_.now);
+  packets.mark_received(staged_.packet_number);
+  if (packets.get_highest() == staged_.packet_number) connection->arrival_time = staged_.arrival_time;
+  ++connection->unacked_packet_count;
   if (!is_open) {
-    replies_.end_reply();
+    replies_.send_reply();
     connections_.remove_connection(*connection);
   }
 }
 
+void ServerEngine::prepare_reply(ServerConnection& connection, const ClientHeader& header) {
+  Channel& channel = connection.channel;
+  const bool has_new_limit = header.datagram_limit != channel.reply_datagram_limit &&
+                             staged_.packet_number > channel.received_packets.get_highest();
+  if (replies_.get_connection() == &connection &&
+      (has_new_limit || connection.unacked_packet_count >= kMaxDatagramsPerReply)) {
+    replies_.send_reply();
+  }
+  if (has_new_limit) [[unlikely]] {
+    channel.reply_datagram_limit = header.datagram_limit;
+    channel.uses_gso = (header.datagram_limit & ClientHeader::kNoGsoFlag) == 0;
+    channel.set_datagram_limit(header.datagram_limit, context_.protector.get_tag_bytes());
+  }
+  if (replies_.get_connection() != &connection) {
+    replies_.begin_reply(connection);
+    connections_.record_activity(connection, staged_.now);
+    batch_delay_.record_batch(connection.last_reply_time, staged_.queue_delay, staged_.now);
+  }
+  if (header.window_order > connection.window.get_order()) [[unlikely]] {
+    replies_.end_run();
+    connection.window.grow_window(header.window_order, memory_);
+  }
+}
+
 bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
+  handle_staged_packet();
   const bool has_replies = mailbox_->has_calls();
   if (has_replies) dispatcher_.send_deferred_replies();
   replies_.end_reply();
@@ -152,20 +177,19 @@ void ServerEngine::send_retirement_notices(TimePoint now) {
 
 void ServerEngine::list_connections(std::vector<ConnectionInfo>& output) {
   for (const ServerConnection& connection : connections_.get_confirmed_connections()) {
+    const std::size_t running_call_count = connection.side_table.count_running_calls();
     Bottleneck bottleneck = Bottleneck::kApplication;
     if (connections_.is_retiring(connection)) {
       bottleneck = Bottleneck::kDraining;
-    } else if (!slots_.has_memory_for_message(0)) {
+    } else if (!memory_.has_room_for_message(0)) {
       bottleneck = Bottleneck::kServerMemory;
-    } else if (connection.deferred_call_count > 0) {
+    } else if (running_call_count > 0) {
       bottleneck = Bottleneck::kHandler;
     }
-    const auto unused_count = std::count(connection.sessions.begin(), connection.sessions.end(), nullptr);
     output.push_back({.peer = connection.channel.address,
                       .bottleneck = bottleneck,
                       .server_incarnation = connections_.get_incarnation(),
-                      .session_count = connection.sessions.size() - static_cast<std::size_t>(unused_count),
-                      .calls_in_flight = connection.deferred_call_count,
+                      .calls_in_flight = running_call_count,
                       .batch_delay = batch_delay_.get_delay()});
   }
 }

@@ -25,12 +25,16 @@ class ServerEngine {
   void handle_hello(ByteView datagram, const Address& source, TimePoint now) {
     connections_.handle_hello(datagram, source, now);
   }
-  /// Starts to load the connections that `trains` name.
-  void prefetch_connections(std::span<const ReceivedBatch> trains) const;
-  /// Handles one datagram of `train`. `queue_delay` is the time that it waited behind other work.
-  /// Consecutive datagrams of a connection share a reply, which stays open until end_reply.
-  void handle_data(ByteView datagram, const ReceivedBatch& train, Duration queue_delay, TimePoint now);
-  void end_reply() { replies_.end_reply(); }
+  /// Starts to load the connections that `batches` name.
+  void prefetch_connections(std::span<const ReceivedBatch> batches) const;
+  /// Authenticates one datagram of `batch`, and handles the previous one. `queue_delay` is the time that it
+  /// waited behind other work. Consecutive datagrams of a connection share a reply.
+  void handle_data(ByteView datagram, const ReceivedBatch& batch, Duration queue_delay, TimePoint now);
+  /// Handles the last datagram and ends the open reply.
+  void end_reply() {
+    handle_staged_packet();
+    replies_.end_reply();
+  }
 
   /// Sends deferred replies, ends the open reply and runs timers. Every datagram that arrived before
   /// `receive_horizon` has been handled. Returns whether there was work.
@@ -45,17 +49,34 @@ class ServerEngine {
   void list_connections(std::vector<ConnectionInfo>& output);
 
  private:
+  /// A packet that is decrypted and well-formed. It waits for the decryption of the next one, which overlaps
+  /// the cache misses that the prefetch callback has started.
+  struct StagedPacket {
+    std::uint64_t connection_id = 0;
+    std::uint64_t packet_number = 0;
+    /// Empty if no packet is staged.
+    ByteView plaintext;
+    TimePoint arrival_time;
+    TimePoint now;
+    Duration queue_delay{};
+  };
+
+  void handle_staged_packet();
+  /// Opens the reply to `connection`, whose staged packet has `header`.
+  void prepare_reply(ServerConnection& connection, const ClientHeader& header);
   void schedule_retirement_notices();
   void send_retirement_notices(TimePoint now);
 
   CoreContext& context_;
   std::shared_ptr<ReplyMailbox> mailbox_;
-  SlotTable slots_;
+  ServerMemory memory_;
   ConnectionTable connections_;
   BatchDelayController batch_delay_;
   ReplyWriter replies_;
-  /// Client datagrams that the open reply answers.
-  std::size_t answered_datagram_count_ = 0;
+  StagedPacket staged_;
+  /// The staged packet is in one of these, and the next is decrypted into the other.
+  std::array<PlaintextBuffer, 2> plaintexts_;
+  std::size_t free_plaintext_index_ = 0;
   TimePoint notice_time_ = TimePoint::max();
   Duration notice_interval_{};
   CallDispatcher dispatcher_;

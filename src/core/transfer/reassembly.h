@@ -1,56 +1,46 @@
 #pragma once
 
-#include <vector>
+#include <cstring>
 
-#include "core/transfer/fragments.h"
-#include "crpc/buffer.h"
+#include "core/transfer/message.h"
 #include "util/prefetch.h"
-#include "wire/frames.h"
 
 namespace crpc::detail {
 
-/// Collects the fragments of one request or response, in any order.
+/// Collects the byte ranges of one request or response, in any order and with any overlap.
 class Reassembly {
  public:
-  Reassembly(std::size_t message_bytes, std::size_t fragment_bytes)
-      : message_(message_bytes),
-        fragment_bytes_(fragment_bytes),
-        missing_count_(count_fragments(message_bytes, fragment_bytes)),
-        is_stored_(missing_count_) {}
+  Reassembly(std::size_t body_bytes, std::size_t metadata_bytes)
+      : message_{Buffer(body_bytes), Buffer(metadata_bytes)} {}
 
-  /// Returns false if `frame` is no fragment of this message. A duplicate is ignored.
-  bool store_fragment(const FragmentFrame& frame) {
-    const std::size_t index = frame.fragment_index;
-    const ByteView payload = get_payload(frame);
-    if (frame.message_bytes != message_.size() || index >= is_stored_.size() ||
-        payload.size() != get_fragment(message_.get_view(), index, fragment_bytes_).size()) {
+  /// `bytes` lie within the message. Returns false, and stores nothing, if the message has more gaps than
+  /// lost datagrams can cause.
+  bool store_range(std::size_t offset, ByteView bytes) {
+    if (received_.get_range_count() > 2 + message_.size() / kMinBytesPerGap &&
+        offset > received_.get_prefix_end())
       return false;
-    }
-    if (!is_stored_[index]) {
-      std::copy(payload.begin(), payload.end(), message_.data() + index * fragment_bytes_);
-      const ByteView later_fragment =
-          get_fragment(message_.get_view(), index + kPrefetchDistance, fragment_bytes_);
-      prefetch_for_write(later_fragment.data(), later_fragment.size());
-      is_stored_[index] = true;
-      --missing_count_;
-    }
+    const Range range{offset, offset + bytes.size()};
+    message_.visit_pieces(range, [&](std::span<std::byte> piece) {
+      std::memcpy(piece.data(), bytes.data(), piece.size());
+      bytes = bytes.subspan(piece.size());
+    });
+    const ByteView later_bytes = message_.get_body_from(offset + kPrefetchDistance);
+    prefetch_for_write(later_bytes.data(), std::min(later_bytes.size(), range.size()));
+    if (range.size() > 0) received_.insert_range(range);
     return true;
   }
 
-  std::uint32_t get_fragment_count() const { return static_cast<std::uint32_t>(is_stored_.size()); }
-  bool has_fragment(std::size_t index) const { return is_stored_[index]; }
-  bool is_complete() const { return missing_count_ == 0; }
-  std::size_t get_message_bytes() const { return message_.size(); }
-  Buffer share_message() const { return message_; }
+  const RangeSet& get_received() const { return received_; }
+  bool is_complete() const { return received_.size() == message_.size(); }
+  const Message& get_message() const { return message_; }
 
  private:
-  /// In fragments. Decrypting them overlaps the cache misses of a message that exceeds the cache.
-  static constexpr std::size_t kPrefetchDistance = 3;
+  /// Decrypting this many bytes overlaps the cache misses of a message that exceeds the cache.
+  static constexpr std::size_t kPrefetchDistance = 4096;
+  static constexpr std::size_t kMinBytesPerGap = 256;
 
-  Buffer message_;
-  std::size_t fragment_bytes_;
-  std::size_t missing_count_;
-  std::vector<bool> is_stored_;
+  Message message_;
+  RangeSet received_;
 };
 
 }  // namespace crpc::detail

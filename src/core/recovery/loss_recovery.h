@@ -11,36 +11,25 @@
 #include "crpc/statistics.h"
 #include "util/ring_queue.h"
 #include "wire/datagram.h"
-#include "wire/frames.h"
 
 namespace crpc::detail {
 
-/// A frame whose effect the client must see, or else repeat.
-struct SentItem {
-  enum class Kind : std::uint8_t { kRequest, kQuery, kPush, kPull, kRelease };
-
-  CallKey key;
-  Kind kind;
-  std::uint16_t fragment_count = 1;
-  std::uint32_t first_fragment = 0;
-};
-
 enum class TrafficClass : std::uint8_t { kSmall, kBulk };
+
+/// What the sender of a packet knows about its effect. A packet can be acknowledged and its answers lost.
+struct PacketVerdict {
+  bool is_settled = false;
+  double lost_fraction = 0;
+};
 
 /// The packets in flight on one connection: round-trip time, loss detection, the probe timer, the
 /// congestion window and its pacing. Timers are compared with the receive horizon, the time up to which
 /// every arrived datagram has been handled, so a client that falls behind does not mistake that for loss.
-class Path {
+class LossRecovery {
  public:
-  Path(CongestionControl control, Duration initial_rtt, std::uint32_t jitter_seed, Statistics& statistics,
-       DelayTailEstimator& delay_tail, Duration idle_timeout);
+  LossRecovery(CongestionControl control, Duration initial_rtt, std::uint32_t jitter_seed,
+               Statistics& statistics, DelayTailEstimator& delay_tail, Duration idle_timeout);
 
-  /// Adds an item to the packet that record_packet records next.
-  void record_item(const SentItem& item) {
-    items_.push_back(item);
-    ++open_item_count_;
-    if (item.kind == SentItem::Kind::kPull) pulled_fragment_count_ += item.fragment_count;
-  }
   /// `cost_bytes` is the larger of the packet's size and the expected size of its answers.
   void record_packet(TrafficClass traffic_class, std::size_t cost_bytes, TimePoint now);
   /// Records get_datagram_suffix of the latest packet.
@@ -50,57 +39,47 @@ class Path {
   void record_small_call() { shared_bulk_bytes_ = std::size_t{16} << 20; }
   void record_idle_period(Duration duration) { controller_->record_idle_period(duration); }
 
-  /// False if `echo` names a packet that was never sent.
-  bool is_echo_valid(const EchoHeader& echo) const {
-    return echo.packet_number < first_packet_number_ + packets_.size();
+  /// False if `ack` names a packet that was never sent.
+  bool is_ack_valid(const AckHeader& ack) const {
+    return ack.largest_acked < first_packet_number_ + packets_.size();
   }
-  void handle_echo(const EchoHeader& echo, bool has_local_overflow, TimePoint arrival_time);
+  void handle_ack(const AckHeader& ack, bool has_local_overflow, TimePoint arrival_time);
   /// Widens the time that a packet may lag behind a later one before it counts as lost.
   void record_reordering();
-  /// The server's packet numbers have a gap. Call it before handle_echo.
+  /// The server's packet numbers have a gap. Call it before handle_ack.
   void record_missing_reply() {
     if (probe_count_ > 0 && is_long()) delay_tail_.record_lost_packet();
   }
-  /// True if `reset` was caused by a packet of this path that the server has not echoed.
+  /// True if `reset` was caused by a packet of this path that the server has not acked.
   bool is_reset_current(const Reset& reset) const;
 
-  /// Retires packets in order, up to the first whose fate is still open. For each item it calls
-  /// `settle_item(item, is_packet_received, is_overdue)`. That returns nullopt to keep waiting, which
-  /// `is_overdue` forbids, or else the number of the item's fragments or calls that were lost.
-  template <class SettleItem>
-  void settle_packets(TimePoint receive_horizon, SettleItem settle_item) {
+  /// Retires packets in order, up to the first whose fate is still open. For each it calls
+  /// `settle_packet(packet_number, is_acked, is_overdue)`, which returns a PacketVerdict. An overdue packet
+  /// must be settled.
+  template <class SettlePacket>
+  void settle_packets(TimePoint receive_horizon, SettlePacket settle_packet) {
     while (get_loss_time() != TimePoint::max()) {
-      SentPacket& packet = packets_.front();
+      const SentPacket& packet = packets_.front();
       const bool is_overdue = receive_horizon >= packet.loss_time;
       if (!packet.is_received && !is_overdue) return;
-      for (; packet.item_count > 0; --packet.item_count) {
-        const std::optional<std::uint32_t> lost_count =
-            settle_item(items_.front(), packet.is_received, is_overdue);
-        if (!lost_count) return;
-        settled_unit_count_ += items_.front().fragment_count;
-        lost_unit_count_ += *lost_count;
-        if (items_.front().kind == SentItem::Kind::kPull)
-          pulled_fragment_count_ -= items_.front().fragment_count;
-        items_.pop_front();
-      }
-      retire_packet();
+      const PacketVerdict verdict = settle_packet(first_packet_number_, packet.is_received, is_overdue);
+      if (!verdict.is_settled) return;
+      retire_packet(verdict.lost_fraction);
     }
   }
 
-  /// The items in flight, oldest first.
-  const RingQueue<SentItem>& get_items() const { return items_; }
-  std::size_t get_pulled_fragment_count() const { return pulled_fragment_count_; }
   TimePoint get_loss_time() const { return packets_.empty() ? TimePoint::max() : packets_.front().loss_time; }
   TimePoint get_probe_time() const;
-  /// Returns the number of probes since the last echo of a new packet.
+  /// Returns the number of probes since the last ack of a new packet.
   std::uint32_t get_probe_count() const { return probe_count_; }
   /// Returns the sum of the timeouts of those probes. A pause of the client does not add to it.
   Duration get_silence_duration() const { return silence_duration_; }
-  /// True if the server echoes probes, but the latest packets with content or their answers were all lost.
+  /// True if the server acknowledges probes, but the latest packets with content or their answers were all
+  /// lost.
   bool has_only_losses() const { return consecutive_loss_count_ >= 6; }
-  std::uint64_t get_highest_echoed() const { return highest_echoed_; }
-  /// Returns when the latest echoed packet was sent, or TimePoint{}.
-  TimePoint get_echoed_send_time() const { return echoed_send_time_; }
+  std::uint64_t get_largest_acked() const { return largest_acked_; }
+  /// Returns when the latest acked packet was sent, or TimePoint{}.
+  TimePoint get_acked_send_time() const { return acked_send_time_; }
 
   /// Returns the bytes that `traffic_class` may put in flight. Each class keeps a quarter of the window.
   std::size_t get_free_window(TrafficClass traffic_class) const;
@@ -116,11 +95,10 @@ class Path {
  private:
   struct SentPacket {
     TimePoint send_time;
-    /// Set once the server has echoed this packet or a later one.
+    /// Set once the server has acked this packet or a later one.
     TimePoint loss_time;
     std::uint64_t suffix;
     std::uint32_t cost_bytes;
-    std::uint16_t item_count;
     TrafficClass traffic_class;
     bool is_received;
   };
@@ -130,10 +108,10 @@ class Path {
   }
   void record_rtt_sample(const SentPacket& packet, Duration endpoint_delay, TimePoint arrival_time);
   bool is_long() const { return rtt_.get_base_rtt() >= DelayTailEstimator::kMinBaseRtt; }
-  /// `echo` names a new packet.
-  void update_delay_tail(const EchoHeader& echo, TimePoint arrival_time);
+  /// `ack` names a new packet.
+  void update_delay_tail(const AckHeader& ack, TimePoint arrival_time);
   Duration compute_first_probe_timeout() const;
-  void retire_packet();
+  void retire_packet(double lost_fraction);
   Duration add_jitter(Duration duration);
 
   Statistics& statistics_;
@@ -148,27 +126,21 @@ class Path {
   std::minstd_rand jitter_source_;
 
   RingQueue<SentPacket> packets_;
-  RingQueue<SentItem> items_;
   std::uint64_t first_packet_number_ = 1;
   std::uint64_t last_awaited_packet_number_ = 0;
   std::uint64_t first_probe_number_ = 0;
-  std::uint64_t highest_echoed_ = 0;
-  std::uint64_t highest_echoed_mask_ = 1;
-  std::uint16_t open_item_count_ = 0;
-  /// Of the oldest packet.
-  std::uint32_t settled_unit_count_ = 0;
-  std::uint32_t lost_unit_count_ = 0;
+  std::uint64_t largest_acked_ = 0;
+  std::uint64_t ack_mask_ = 1;
   std::array<std::size_t, 2> in_flight_bytes_{};
   std::size_t unsampled_bytes_ = 0;
   std::size_t shared_bulk_bytes_ = 0;
-  std::size_t pulled_fragment_count_ = 0;
 
   Duration reorder_window_{};
   /// Grows with the number of clients of the server, whose probes after a short stall would prolong it.
   Duration probe_margin_{};
   Duration max_probe_delay_;
-  TimePoint last_echo_time_;
-  TimePoint echoed_send_time_;
+  TimePoint last_ack_time_;
+  TimePoint acked_send_time_;
   TimePoint departure_time_;
   TimePoint probe_time_ = TimePoint::max();
   std::uint32_t probe_count_ = 0;

@@ -3,7 +3,7 @@
 namespace crpc::test {
 namespace {
 
-class TrainTest : public SimulationTest {
+class PackingTest : public SimulationTest {
  public:
   /// Submits the calls at once, and checks their responses.
   void run_echo_calls(std::size_t call_count, std::size_t message_bytes) {
@@ -26,22 +26,22 @@ class TrainTest : public SimulationTest {
   }
 };
 
-TEST_F(TrainTest, FragmentedRequestImpliesReleaseOfPreviousResponse) {
+TEST_F(PackingTest, FragmentedRequestCarriesReleaseOfPreviousResponse) {
   EXPECT_EQ(count_echo_datagrams(1, 1500), 2U * 2);
 }
 
-TEST_F(TrainTest, ShortLastFragmentsShareOneDatagram) {
+TEST_F(PackingTest, ShortLastFragmentsShareOneDatagram) {
   EXPECT_EQ(count_echo_datagrams(6, 1540), 2U * (6 + 1));
 }
 
-TEST_F(TrainTest, ConcurrentMessagesOfEveryTailSizeNeedNoRetransmission) {
+TEST_F(PackingTest, ConcurrentMessagesOfEveryTailSizeNeedNoRetransmission) {
   start_nodes();
   for (std::size_t message_bytes = 1380; message_bytes < 2900; ++message_bytes)
     run_echo_calls(3, message_bytes);
   EXPECT_EQ(client->get_endpoint().get_statistics().fragment_retransmissions.get_value(), 0U);
 }
 
-TEST_F(TrainTest, HeldReplyLeavesNoFragmentUnechoed) {
+TEST_F(PackingTest, HeldReplyLeavesNoFragmentUnacked) {
   start_nodes();
   run_echo_calls(1, 1 << 20);
   for (std::size_t index = 0; index < 16; ++index) submit_call(kDefer, make_payload(200'000, index));

@@ -1,0 +1,67 @@
+#include "core/client/call_errors.h"
+
+namespace crpc::detail {
+namespace {
+
+Completion describe_refusal(const Call& call, const Refusal& refusal) {
+  const auto make_completion = [&](Status status, const char* format, std::uint64_t value = 0) {
+    return Completion{
+        .status = status, .execution = Execution::kNotExecuted, .error = {format, value, refusal.limit}};
+  };
+  switch (refusal.reason) {
+    case RefusalReason::kUnknownMethod:
+      return make_completion(Status::kUnknownMethod, "the server has no handler for method {value}",
+                             call.method);
+    case RefusalReason::kDeadlineExpired:
+      return make_completion(Status::kTimeout, "the deadline passed while the call waited in the server");
+    case RefusalReason::kCancelled:
+      return make_completion(Status::kCancelled, "the server recorded the cancellation before the call ran");
+    case RefusalReason::kRequestTooLarge:
+      return make_completion(Status::kRequestTooLarge, kServerMessageLimitFormat, call.request_bytes);
+    case RefusalReason::kMemoryLimit:
+      return make_completion(
+          Status::kServerOverloaded,
+          "the server refused a request of {value} bytes: max_server_memory_bytes is {limit}",
+          call.request_bytes);
+    case RefusalReason::kDeferredCallLimit:
+      return make_completion(Status::kServerOverloaded,
+                             "the server refused the call: max_deferred_calls is {limit}");
+    case RefusalReason::kDraining:
+      return make_completion(Status::kServerDraining, "the server is draining");
+    case RefusalReason::kKeyRetired:
+      return make_completion(Status::kAuthenticationFailed, "the server has retired the connection's key");
+    default:
+      return make_completion(Status::kUnavailable, "the server refused the call for reason {value}",
+                             static_cast<std::uint64_t>(refusal.reason));
+  }
+}
+
+Completion describe_failure(ByteView payload) {
+  constexpr std::array kGenericStatusByExecution{Status::kHandlerError, Status::kUnavailable,
+                                                 Status::kOutcomeUnknown};
+  const FailureHeader& failure = *read_layout<FailureHeader>(payload);
+  const Execution execution = std::min(failure.execution, Execution::kUnknown);
+  const bool is_defined = failure.status != Status::kOk && failure.status <= kLastStatus;
+  return {
+      .status = is_defined ? failure.status : kGenericStatusByExecution[static_cast<std::size_t>(execution)],
+      .execution = execution,
+      .payload = payload.subspan(sizeof(FailureHeader)),
+      .error_code = failure.error_code};
+}
+
+}  // namespace
+
+Completion describe_error(const Call& call, const CallError& error) {
+  Execution execution = call.is_transmitted ? Execution::kUnknown : Execution::kNotExecuted;
+  if (call.state == CallState::kPulling) execution = Execution::kExecuted;
+  return {.status = error.status, .execution = execution, .error = error.text};
+}
+
+Completion describe_answer(const Call& call, const AnswerEntry& answer) {
+  if (answer.get_kind() == AnswerKind::kResponse) return {.payload = answer.get_payload()};
+  if (answer.get_kind() == AnswerKind::kFailure) return describe_failure(answer.get_payload());
+  CRPC_ASSERT(answer.get_kind() == AnswerKind::kRefusal);
+  return describe_refusal(call, *read_layout<Refusal>(answer.get_payload()));
+}
+
+}  // namespace crpc::detail

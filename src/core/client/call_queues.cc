@@ -1,0 +1,116 @@
+#include "core/client/call_queues.h"
+
+#include <algorithm>
+
+namespace crpc::detail {
+
+CallExtras* CallQueues::create_extras(const CallOptions& options) {
+  return context_.pool.create_object<CallExtras>(options.on_resolution);
+}
+
+DetachedCall& CallQueues::detach_request(Call&& call, const Buffer* storage, ByteView metadata) {
+  const ByteView request = call.get_request();
+  const bool is_small = request.size() <= kMaxSmallMessageBytes;
+  const std::uint32_t trailing_bytes = is_small ? call.request_bytes : 0;
+  auto& detached = *new (context_.pool.allocate_block(sizeof(DetachedCall) + trailing_bytes))
+                       DetachedCall(std::move(call));
+  detached.trailing_bytes = trailing_bytes;
+  if (is_small) {
+    auto* trailing = reinterpret_cast<std::byte*>(&detached + 1);
+    copy_bytes(trailing, request);
+    detached.request = trailing;
+  } else {
+    detached.message.body = storage != nullptr ? *storage : Buffer::copy_from(request);
+    detached.request = detached.message.body.data();
+  }
+  if (!metadata.empty()) detached.message.metadata = Buffer::copy_from(metadata);
+  return detached;
+}
+
+void CallQueues::update_readiness(ClientSession& session) {
+  if (session.get_ready_call() == nullptr) {
+    unlink_element<ReadyTag>(session);
+  } else if (!is_linked<ReadyTag>(session)) {
+    session.peer.ready_sessions.push_back(session);
+  }
+}
+
+void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
+  CRPC_ASSERT(call.state == CallState::kQueued && !call.is_transmitted);
+  ClientSession& session = *call.session;
+  if (call.request_bytes > kMaxSmallMessageBytes) {
+    insert_by_rank(session.large_queue, call, [](const Call& element) { return element.priority; });
+  } else {
+    session.queue.insert(is_returned ? session.queue.begin() : session.queue.end(), call);
+  }
+  deadlines_.insert(deadlines_.end(), call);
+  ++session.queued_count;
+  ++session.peer.queued_count;
+  ++statistics_.queued_calls;
+  statistics_.queued_bytes += call.request_bytes;
+  update_readiness(session);
+}
+
+void CallQueues::dequeue_call(DetachedCall& call) {
+  ClientSession& session = *call.session;
+  CRPC_ASSERT(call.state == CallState::kQueued && session.queued_count > 0);
+  unlink_element<QueueTag>(call);
+  call.SetHook<DeadlineTag>::unlink();
+  --session.queued_count;
+  --session.peer.queued_count;
+  --statistics_.queued_calls;
+  statistics_.queued_bytes -= call.request_bytes;
+  ++dequeue_count_;
+  update_readiness(session);
+}
+
+void CallQueues::set_server_limits(Peer& peer, std::uint32_t max_slots, std::uint32_t max_credits) {
+  peer.max_credits = max_credits;
+  if (std::exchange(peer.max_slots, max_slots) == max_slots) return;
+  for (const auto& session : peer.sessions) {
+    if (!session) continue;
+    session->slot_limit = std::min(session->options.slot_count, max_slots);
+    update_readiness(*session);
+  }
+}
+
+void CallQueues::report_with_extras(Call& call, Completion completion, bool is_final, TimePoint now) {
+  if (call.extras == nullptr) return;
+  CallExtras& extras = *call.extras;
+  if (call.is_timed()) {
+    CallTiming& timing = extras.timing;
+    const Duration elapsed = now - call.submit_time;
+    if (!call.is_transmitted) timing.queued = elapsed;
+    timing.network = std::max(Duration::zero(),
+                              elapsed - timing.queued - timing.paced - timing.server_queued - timing.handler);
+    completion.timing = &timing;
+  }
+  if (!call.is_completed) {
+    run_callback(call, completion, now);
+    if (completion.execution != Execution::kUnknown) extras.on_resolution = nullptr;
+  }
+  if (!is_final) return;
+  if (extras.on_resolution) context_.run_callback([&] { extras.on_resolution(CallResult(completion)); });
+  context_.pool.destroy_object(std::exchange(call.extras, nullptr));
+}
+
+void CallQueues::fail_queued_calls(Peer& peer, const CallError& error) {
+  for (const auto& session : peer.sessions) {
+    if (!session) continue;
+    for (CallList* queue : {&session->large_queue, &session->queue}) {
+      while (!queue->empty()) fail_queued_call(queue->front(), error);
+    }
+  }
+}
+
+void CallQueues::deliver_failures(TimePoint now) {
+  for (const auto& [call, error] : failures_) {
+    CRPC_ASSERT(!call->is_transmitted);
+    report_outcome(*call, describe_error(*call, error), true, now);
+    release_session(*call->session);
+    destroy_call(*call);
+  }
+  failures_.clear();
+}
+
+}  // namespace crpc::detail

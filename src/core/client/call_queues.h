@@ -1,0 +1,143 @@
+#pragma once
+
+#include <vector>
+
+#include "core/client/call_errors.h"
+#include "core/client/peer.h"
+#include "core/core_context.h"
+#include "crpc/detail/session_backend.h"
+
+namespace crpc::detail {
+
+/// The arguments of Session::call. They are borrowed until the submission returns.
+struct NewCall {
+  ClientSession& session;
+  CallId id;
+  TimePoint submit_time;
+  const Submission& submission;
+  const CallOptions& options;
+  CallCallback& callback;
+};
+
+/// The part of an endpoint's calls that no connection owns: the sessions' queues and slots, and the
+/// application's callbacks.
+///
+/// A callback can only add calls and commands, so running one never invalidates another call.
+class CallQueues {
+ public:
+  explicit CallQueues(CoreContext& context) : context_(context), statistics_(context.statistics) {}
+
+  /// The result still refers to the caller's request.
+  [[gnu::always_inline]] Call make_call(const NewCall& call) {
+    const CallOptions& options = call.options;
+    const Submission& submission = call.submission;
+    ++call.session.reference_count;
+    return {.session = &call.session,
+            .id = call.id,
+            .submit_time = call.submit_time,
+            .deadline = compute_deadline(options, call.submit_time),
+            .request = submission.request.data(),
+            .request_bytes = static_cast<std::uint32_t>(submission.request.size()),
+            .metadata_bytes = static_cast<std::uint16_t>(call.options.metadata.get_bytes().size()),
+            .method = submission.method,
+            .parameter_flags = static_cast<std::uint16_t>(
+                (options.record_timing ? CallParameters::kTimingFlag : 0) |
+                (call.options.metadata.get_bytes().empty() ? 0 : CallParameters::kMetadataFlag)),
+            .priority = options.priority,
+            .extras = options.on_resolution || options.record_timing ? create_extras(options) : nullptr,
+            .callback = std::move(call.callback)};
+  }
+  /// Moves `call` to the heap, without its request.
+  DetachedCall& detach_call(Call&& call) {
+    return *context_.pool.create_object<DetachedCall>(std::move(call));
+  }
+  /// Moves `call` to the heap with its request and `metadata`. `storage` is null or holds exactly the
+  /// request.
+  DetachedCall& detach_request(Call&& call, const Buffer* storage, ByteView metadata);
+  void destroy_call(DetachedCall& call) { context_.pool.destroy_object(&call, call.trailing_bytes); }
+
+  /// Adds a call that holds no slot to its session's queue: at the back, or at the front if `is_returned`.
+  void enqueue_call(DetachedCall& call, bool is_returned);
+  void dequeue_call(DetachedCall& call);
+  /// Returns the queued call with the earliest deadline, or null.
+  DetachedCall* find_earliest_call() { return deadlines_.empty() ? nullptr : &*deadlines_.begin(); }
+  TimePoint get_next_deadline() const { return get_earliest_deadline(deadlines_); }
+  /// Returns a number that changes whenever a call leaves a queue.
+  std::uint64_t get_dequeue_count() const { return dequeue_count_; }
+
+  void acquire_slot(const Call& call) {
+    CRPC_ASSERT(call.session->used_slot_count < call.session->slot_limit);
+    ++call.session->used_slot_count;
+    ++statistics_.slots_in_use;
+  }
+  void release_slot(const Call& call) {
+    CRPC_ASSERT(call.session->used_slot_count > 0);
+    --call.session->used_slot_count;
+    --statistics_.slots_in_use;
+    if (call.session->queued_count > 0) update_readiness(*call.session);
+  }
+  /// Puts `session` on its peer's ready list, or takes it off.
+  static void update_readiness(ClientSession& session);
+  /// Applies the server's limits per session to every session of `peer`.
+  static void set_server_limits(Peer& peer, std::uint32_t max_slots, std::uint32_t max_credits);
+
+  /// Runs the callback of a call that has not completed. If `is_final`, it also resolves an unknown outcome,
+  /// and nothing more is reported afterwards.
+  [[gnu::always_inline]] void report_outcome(Call& call, const Completion& completion, bool is_final,
+                                             TimePoint now) {
+    if (call.extras != nullptr || call.is_completed) [[unlikely]]
+      return report_with_extras(call, completion, is_final, now);
+    run_callback(call, completion, now);
+  }
+  /// Ends a call that was never transmitted, holds no slot and is in no queue. Its callback runs in
+  /// deliver_failures, so this is safe while a packet is being written.
+  void fail_call(DetachedCall& call, const CallError& error) { failures_.push_back({&call, error}); }
+  void fail_queued_call(DetachedCall& call, const CallError& error) {
+    dequeue_call(call);
+    fail_call(call, error);
+  }
+  void fail_queued_calls(Peer& peer, const CallError& error);
+  void deliver_failures(TimePoint now);
+  bool has_failures() const { return !failures_.empty(); }
+
+  void release_session(ClientSession& session) {
+    CRPC_ASSERT(session.reference_count > 0);
+    if (--session.reference_count == 0) [[unlikely]]
+      unreferenced_sessions_.push_back(&session);
+  }
+  std::vector<ClientSession*> take_unreferenced_sessions() {
+    return std::exchange(unreferenced_sessions_, {});
+  }
+  bool has_unreferenced_sessions() const { return !unreferenced_sessions_.empty(); }
+
+ private:
+  struct Failure {
+    DetachedCall* call;
+    CallError error;
+  };
+
+  [[gnu::always_inline]] void run_callback(Call& call, const Completion& completion, TimePoint now) {
+    call.is_completed = true;
+    if (completion.status == Status::kOk) {
+      ++statistics_.calls_succeeded;
+      statistics_.call_latency.record_duration(now - call.submit_time);
+    } else {
+      ++statistics_.calls_failed;
+      if (completion.execution == Execution::kUnknown) ++statistics_.calls_unknown;
+    }
+    context_.run_callback([&] { call.callback.invoke(completion); });
+    call.callback.reset();
+  }
+
+  CallExtras* create_extras(const CallOptions& options);
+  void report_with_extras(Call& call, Completion completion, bool is_final, TimePoint now);
+
+  CoreContext& context_;
+  Statistics& statistics_;
+  CallsByDeadline deadlines_;
+  std::vector<Failure> failures_;
+  std::vector<ClientSession*> unreferenced_sessions_;
+  std::uint64_t dequeue_count_ = 0;
+};
+
+}  // namespace crpc::detail

@@ -1,0 +1,60 @@
+#include "core/client/call_window.h"
+
+namespace crpc::detail {
+
+void CallWindow::add_page() {
+  pages_.push_back({static_cast<Call*>(pool_.allocate_block(kPageCalls * sizeof(Call))), TimePoint::max()});
+}
+
+void CallWindow::add_block() {
+  block_cursor_ = static_cast<std::byte*>(pool_.allocate_block(kBlockBytes));
+  block_end_ = block_cursor_ + kBlockBytes;
+  blocks_.push_back({block_cursor_, end_ - 1});
+}
+
+// A record that is done owns nothing, so it needs no destructor call.
+void CallWindow::advance_watermark() {
+  while (size() > 0) {
+    Call* const calls = pages_.front().calls;
+    const std::uint64_t page_end = std::min(end_, (watermark_ / kPageCalls + 1) * kPageCalls);
+    std::uint64_t sequence = watermark_;
+    while (sequence < page_end && calls[sequence % kPageCalls].state == CallState::kDone) ++sequence;
+    watermark_ = sequence;
+    if (sequence < page_end) break;
+    pool_.free_block(calls, kPageCalls * sizeof(Call));
+    pages_.pop_front();
+  }
+  for (; !blocks_.empty() && (blocks_.size() > 1 ? blocks_[1].first_sequence : end_) <= watermark_;
+       blocks_.pop_front())
+    pool_.free_block(blocks_.front().bytes, kBlockBytes);
+  if (size() > 0) return;
+  block_cursor_ = nullptr;
+  block_end_ = nullptr;
+  min_deadline_ = TimePoint::max();
+}
+
+std::vector<std::uint64_t> CallWindow::take_expired_calls(TimePoint now) {
+  std::vector<std::uint64_t> sequences;
+  min_deadline_ = TimePoint::max();
+  for (std::size_t index = 0; index < pages_.size(); ++index) {
+    Page& page = pages_[index];
+    if (page.min_deadline <= now) {
+      page.min_deadline = TimePoint::max();
+      const std::uint64_t first = (watermark_ / kPageCalls + index) * kPageCalls;
+      for (std::uint64_t sequence = std::max(first, watermark_);
+           sequence < std::min(first + kPageCalls, end_); ++sequence) {
+        const Call& call = page.calls[sequence % kPageCalls];
+        if (call.state > CallState::kRequested) continue;
+        if (call.deadline <= now) {
+          sequences.push_back(sequence);
+        } else {
+          page.min_deadline = std::min(page.min_deadline, call.deadline);
+        }
+      }
+    }
+    min_deadline_ = std::min(min_deadline_, page.min_deadline);
+  }
+  return sequences;
+}
+
+}  // namespace crpc::detail

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <array>
+
+#include "core/client/call.h"
+#include "util/block_pool.h"
+#include "util/ring_queue.h"
+
+namespace crpc::detail {
+
+/// The call records of one connection in order of sequence, from the watermark on, and the blocks that hold
+/// their requests in wire format. Neither moves, so a callback may append calls while its own record is in
+/// use.
+class CallWindow {
+ public:
+  explicit CallWindow(BlockPool& pool) : pool_(pool) {}
+  CallWindow(const CallWindow&) = delete;
+  CallWindow& operator=(const CallWindow&) = delete;
+  ~CallWindow() { CRPC_ASSERT(size() == 0 && pages_.empty() && blocks_.empty()); }
+
+  std::uint64_t get_watermark() const { return watermark_; }
+  /// Returns the sequence of the next record.
+  std::uint64_t get_end() const { return end_; }
+  std::size_t size() const { return end_ - watermark_; }
+  bool contains(std::uint64_t sequence) const { return sequence - watermark_ < size(); }
+  Call& operator[](std::uint64_t sequence) const {
+    CRPC_ASSERT(contains(sequence));
+    return pages_[sequence / kPageCalls - watermark_ / kPageCalls].calls[sequence % kPageCalls];
+  }
+
+  /// Appends the record that `make_call` returns, without moving it.
+  template <class MakeCall>
+  [[gnu::always_inline]] Call& append_call(MakeCall make_call) {
+    if (end_ % kPageCalls == 0 || pages_.empty()) [[unlikely]]
+      add_page();
+    Page& page = pages_.back();
+    Call& call = *new (&page.calls[end_++ % kPageCalls]) Call(make_call());
+    page.min_deadline = std::min(page.min_deadline, call.deadline);
+    min_deadline_ = std::min(min_deadline_, call.deadline);
+    return call;
+  }
+
+  /// Returns space for the RequestEntry of the latest record.
+  std::byte* append_bytes(std::size_t byte_count) {
+    if (byte_count > static_cast<std::size_t>(block_end_ - block_cursor_)) [[unlikely]]
+      add_block();
+    return std::exchange(block_cursor_, block_cursor_ + byte_count);
+  }
+
+  /// Moves the watermark past the records that are done, and frees their memory.
+  void advance_watermark();
+
+  /// Returns a time before which no call in the window expires.
+  TimePoint get_min_deadline() const { return min_deadline_; }
+  /// Returns the sequences of the calls whose deadline is not after `now`. The caller ends or detaches them.
+  std::vector<std::uint64_t> take_expired_calls(TimePoint now);
+
+ private:
+  static constexpr std::size_t kPageCalls = 16;
+  static constexpr std::size_t kBlockBytes = 4096;
+  static_assert(kBlockBytes >= sizeof(RequestEntry) + kMaxSmallMessageBytes);
+
+  struct Page {
+    Call* calls;
+    /// No call of the page expires earlier.
+    TimePoint min_deadline;
+  };
+  struct Block {
+    std::byte* bytes;
+    std::uint64_t first_sequence;
+  };
+
+  void add_page();
+  void add_block();
+
+  std::uint64_t watermark_ = 0;
+  std::uint64_t end_ = 0;
+  std::byte* block_cursor_ = nullptr;
+  std::byte* block_end_ = nullptr;
+  TimePoint min_deadline_ = TimePoint::max();
+  RingQueue<Page> pages_;
+  RingQueue<Block> blocks_;
+  BlockPool& pool_;
+};
+
+}  // namespace crpc::detail

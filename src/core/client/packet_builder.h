@@ -1,0 +1,87 @@
+#pragma once
+
+#include "core/batch_writer.h"
+#include "core/recovery/loss_recovery.h"
+
+namespace crpc::detail {
+
+/// Writes one GSO batch of a client within a part of the congestion window, and records its packets.
+class PacketBuilder {
+ public:
+  /// The batch has at least one datagram, even if `window_bytes` is zero.
+  PacketBuilder(BatchWriter& writer, Channel& channel, LossRecovery& recovery, const ClientHeader& header,
+                TrafficClass traffic_class, std::size_t window_bytes, TimePoint now)
+      : writer_(writer),
+        recovery_(recovery),
+        header_(header),
+        traffic_class_(traffic_class),
+        plaintext_bytes_(channel.max_plaintext_bytes),
+        window_bytes_(window_bytes),
+        now_(now) {
+    writer_.begin_batch(channel, DatagramType::kClientData);
+    write_header();
+  }
+
+  TimePoint get_time() const { return now_; }
+  Duration get_smoothed_rtt() const { return recovery_.get_rtt().get_smoothed_rtt(); }
+  BatchWriter& get_writer() const { return writer_; }
+  bool is_empty() const { return writer_.get_used_bytes() == sizeof(ClientHeader); }
+
+  /// Makes room for `byte_count` bytes, if need be in a new datagram. False if the batch or the window is
+  /// full.
+  bool reserve_bytes(std::size_t byte_count) {
+    if (get_free_answer_bytes() == 0) return false;
+    if (byte_count <= writer_.get_free_bytes()) return true;
+    if (get_cost_bytes() >= window_bytes_ || !writer_.has_datagram_capacity()) return false;
+    end_packet();
+    writer_.begin_datagram();
+    write_header();
+    return true;
+  }
+
+  /// Writes a frame without payload. False if there is no room.
+  template <class Frame, class... Fields>
+  bool write_frame(const Fields&... fields) {
+    if (!reserve_bytes(kFrameBytes<Frame>)) return false;
+    writer_.append_frame<Frame>(fields...);
+    return true;
+  }
+
+  /// Returns how many more bytes the current packet may draw from the server. Short requests with long
+  /// answers can exhaust the window within one datagram.
+  std::size_t get_free_answer_bytes() const {
+    const std::size_t limit = std::max(window_bytes_, plaintext_bytes_);
+    return limit - std::min(limit, answer_bytes_);
+  }
+  void add_answer_bytes(std::size_t byte_count) { answer_bytes_ += byte_count; }
+
+  void send_batch() {
+    end_packet();
+    recovery_.record_suffix(writer_.end_batch(now_));
+  }
+  /// As send_batch, but discards a batch without frames.
+  void send_frames() { is_empty() ? writer_.discard_batch() : send_batch(); }
+
+ private:
+  /// A packet costs the larger of its size and the expected size of its answers. An empty probe is free.
+  std::size_t get_cost_bytes() const {
+    return is_empty() ? 0 : std::max(writer_.get_used_bytes(), answer_bytes_);
+  }
+  void write_header() { new (writer_.append_bytes(sizeof(ClientHeader))) ClientHeader(header_); }
+  void end_packet() {
+    window_bytes_ -= std::min(window_bytes_, get_cost_bytes());
+    recovery_.record_packet(traffic_class_, get_cost_bytes(), now_);
+    answer_bytes_ = 0;
+  }
+
+  BatchWriter& writer_;
+  LossRecovery& recovery_;
+  ClientHeader header_;
+  TrafficClass traffic_class_;
+  std::size_t plaintext_bytes_;
+  std::size_t window_bytes_;
+  std::size_t answer_bytes_ = 0;
+  TimePoint now_;
+};
+
+}  // namespace crpc::detail

@@ -1,0 +1,49 @@
+#include "core/server/inline_call.h"
+
+#include <fmt/format.h>
+
+namespace crpc::detail {
+
+void InlineCall::send_reply(const Reply& reply) {
+  CRPC_ASSERT(progress_ == Progress::kRunning);
+  if (reply.status == Status::kOk && reply.payload.size() <= small_message_limit_ && entry_ == nullptr)
+      [[likely]] {
+    progress_ = Progress::kRespondedInWindow;
+    replies_.write_new_answer(sequence_, AnswerKind::kResponse, reply.payload);
+  } else {
+    progress_ = Progress::kAnswered;
+    outcomes_.record_reply(sequence_, entry_, reply, start_time_);
+  }
+}
+
+CallContext* InlineCall::defer_call() {
+  CRPC_ASSERT(progress_ == Progress::kRunning);
+  ServerConnection& connection = *replies_.get_connection();
+  const bool is_new_call = entry_ == nullptr;
+  if (is_new_call) entry_ = &connection.side_table.create_entry(sequence_, memory_);
+  DeferredCall& call = DeferredCall::create_call(context_.pool, *this, mailbox_);
+  call.connection_id = connection.id;
+  call.sequence = sequence_;
+  call.entry = entry_;
+  call.start_time = start_time_;
+  SideTable::store_running_call(*entry_, call, memory_);
+  memory_.charge_bytes(call.get_memory_bytes());
+  ++statistics_.deferred_calls;
+  deferring_methods_[method] = true;
+  progress_ = Progress::kDeferred;
+  replies_.write_deferral(*entry_, is_new_call);
+  return &call;
+}
+
+void InlineCall::handle_exception() {
+  const std::string message = "handler threw: " + describe_current_exception();
+  if (progress_ == Progress::kDeferred) {
+    entry_->running_call->exception_message = message;
+  } else if (progress_ == Progress::kRunning) {
+    send_reply(make_missing_reply(message));
+  } else {
+    context_.options.log(LogLevel::kError, fmt::format("method {}, after its reply: {}", method, message));
+  }
+}
+
+}  // namespace crpc::detail

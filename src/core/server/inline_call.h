@@ -1,0 +1,93 @@
+#pragma once
+
+#include <bitset>
+
+#include "core/server/outcome_recorder.h"
+
+namespace crpc::detail {
+
+/// The context of a call while its handler runs. One object serves all calls of an endpoint.
+class InlineCall final : public CallContext {
+ public:
+  InlineCall(CoreContext& context, ServerMemory& memory, ReplyWriter& replies, OutcomeRecorder& outcomes,
+             std::shared_ptr<ReplyMailbox> mailbox)
+      : replies_(replies),
+        statistics_(context.statistics),
+        context_(context),
+        memory_(memory),
+        outcomes_(outcomes),
+        mailbox_(std::move(mailbox)) {}
+
+  /// Applies to the following calls. The reply to `connection` is open.
+  void set_connection(const ServerConnection& connection) {
+    peer = &connection.channel.address;
+    key_id = connection.channel.key_id;
+    small_message_limit_ = connection.channel.get_small_message_limit();
+  }
+  /// Applies to the following calls.
+  void set_parameters(const CallParameters& parameters, TimePoint arrival_time, ByteView call_metadata) {
+    method = parameters.method;
+    deadline = arrival_time + parameters.get_remaining_time();
+    metadata = call_metadata;
+    request_storage = nullptr;
+    arrival_time_ = arrival_time;
+    start_time_ = parameters.is_timed() ? get_time() : TimePoint{};
+    entry_ = nullptr;
+  }
+  /// Makes `entry` hold the outcome of the next call. `storage` is null or holds exactly its request.
+  void set_entry(SideEntry& entry, const Buffer* storage) {
+    entry_ = &entry;
+    request_storage = storage;
+    if (start_time_ != TimePoint{}) entry.queued_ticks = encode_ticks<4>(start_time_ - arrival_time_);
+  }
+
+  /// Afterwards the connection records the call as running or answered, whatever the handler did. Returns
+  /// true if it gave a small response at once; otherwise the next call needs set_parameters.
+  [[gnu::always_inline]] bool run_handler(const Handler& handler, std::uint64_t sequence,
+                                          ByteView call_request) {
+    request = call_request;
+    sequence_ = sequence;
+    progress_ = Progress::kRunning;
+    ++statistics_.handlers_run;
+    try {
+      handler.invoke(*this);
+      if (progress_ == Progress::kRespondedInWindow) [[likely]]
+        return true;
+      if (progress_ == Progress::kRunning) send_reply(make_missing_reply({}));
+    } catch (...) {
+      handle_exception();
+    }
+    return false;
+  }
+
+  /// True if a handler of `call_method` has ever deferred a call.
+  bool has_deferred(MethodId call_method) const { return deferring_methods_[call_method]; }
+
+  void send_reply(const Reply& reply) override;
+  void drop_call() noexcept override {}
+  CallContext* defer_call() override;
+  bool is_cancelled() const override { return false; }
+  TimePoint get_time() const override { return context_.clock->get_time(); }
+
+ private:
+  enum class Progress : std::uint8_t { kRunning, kRespondedInWindow, kAnswered, kDeferred };
+
+  void handle_exception();
+
+  std::uint64_t sequence_ = 0;
+  Progress progress_ = Progress::kRunning;
+  std::size_t small_message_limit_ = 0;
+  SideEntry* entry_ = nullptr;
+  ReplyWriter& replies_;
+  Statistics& statistics_;
+  TimePoint arrival_time_;
+  /// TimePoint{} unless the client asked for timing.
+  TimePoint start_time_;
+  CoreContext& context_;
+  ServerMemory& memory_;
+  OutcomeRecorder& outcomes_;
+  std::shared_ptr<ReplyMailbox> mailbox_;
+  std::bitset<std::size_t{1} << 16> deferring_methods_;
+};
+
+}  // namespace crpc::detail

@@ -1,0 +1,66 @@
+#include "core/server/outcome_recorder.h"
+
+#include <fmt/format.h>
+
+namespace crpc::detail {
+
+Reply make_missing_reply(std::string_view exception_message) {
+  return {Status::kHandlerError, Execution::kExecuted,
+          as_bytes(exception_message.empty() ? "the handler dropped the call without answering it"
+                                             : exception_message)};
+}
+
+void OutcomeRecorder::record_reply(std::uint64_t sequence, SideEntry* entry, const Reply& reply,
+                                   TimePoint start_time) {
+  if (entry != nullptr && start_time != TimePoint{})
+    entry->handler_ticks = encode_ticks<4>(std::max(kTick, context_.clock->get_time() - start_time));
+  if (reply.status != Status::kOk) {
+    record_failure(sequence, entry, reply);
+  } else if (reply.payload.size() > replies_.get_connection()->channel.get_small_message_limit()) {
+    record_large_response(sequence, entry, reply);
+  } else {
+    record_answer(sequence, entry, AnswerKind::kResponse, reply.payload);
+  }
+}
+
+void OutcomeRecorder::record_answer(std::uint64_t sequence, SideEntry* entry, AnswerKind kind,
+                                    ByteView payload) {
+  if (entry == nullptr) return replies_.write_new_answer(sequence, kind, payload);
+  SideTable::store_answer(*entry, kind, payload, memory_);
+  replies_.write_side_entry(*entry);
+}
+
+void OutcomeRecorder::record_failure(std::uint64_t sequence, SideEntry* entry, const Reply& reply) {
+  Statistics& statistics = context_.statistics;
+  ++(reply.execution == Execution::kNotExecuted ? statistics.calls_refused : statistics.handlers_failed);
+  std::size_t size = std::min(reply.payload.size(), kMaxErrorMessageBytes);
+  // A cut before a continuation byte would split a UTF-8 character.
+  while (size > 0 && size < reply.payload.size() && (reply.payload[size] >> 6) == std::byte{2}) --size;
+  std::array<std::byte, sizeof(FailureHeader) + kMaxErrorMessageBytes> payload;
+  new (payload.data()) FailureHeader{reply.status, reply.execution, reply.error_code};
+  copy_bytes(&payload[sizeof(FailureHeader)], reply.payload.first(size));
+  record_answer(sequence, entry, AnswerKind::kFailure, {payload.data(), sizeof(FailureHeader) + size});
+}
+
+void OutcomeRecorder::record_large_response(std::uint64_t sequence, SideEntry* entry, const Reply& reply) {
+  ServerConnection& connection = *replies_.get_connection();
+  const std::size_t response_bytes = reply.payload.size();
+  // Not kServerOverloaded, which invites the caller to repeat a call that has run.
+  const auto discard_response = [&](std::string_view limit_name, std::size_t limit) {
+    const std::string message = fmt::format("the server discarded a response of {} bytes: {} is {}",
+                                            response_bytes, limit_name, limit);
+    record_failure(sequence, entry, {Status::kResponseTooLarge, Execution::kExecuted, as_bytes(message)});
+  };
+  if (response_bytes > connection.channel.max_message_bytes)
+    return discard_response("the connection's max_message_bytes", connection.channel.max_message_bytes);
+  replies_.end_run();
+  if (entry == nullptr) entry = &connection.side_table.create_entry(sequence, memory_);
+  SideTable::clear_entry(*entry, memory_);
+  if (!memory_.has_room_for_message(response_bytes))
+    return discard_response("max_server_memory_bytes", context_.options.limits.max_server_memory_bytes);
+  SideTable::store_response(
+      *entry, reply.storage != nullptr ? *reply.storage : Buffer::copy_from(reply.payload), memory_);
+  replies_.write_side_entry(*entry);
+}
+
+}  // namespace crpc::detail

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "core/server/reply_writer.h"
+#include "crpc/server_call.h"
+
+namespace crpc::detail {
+
+/// Returns the reply for a handler that gave none. `exception_message` is empty unless the handler threw.
+Reply make_missing_reply(std::string_view exception_message);
+
+/// Turns a handler's reply into an outcome within the limits, stores it and sends it.
+class OutcomeRecorder {
+ public:
+  OutcomeRecorder(CoreContext& context, ServerMemory& memory, ReplyWriter& replies)
+      : context_(context), memory_(memory), replies_(replies) {}
+
+  /// The call belongs to the connection whose reply is open. `entry` is null unless the side table has the
+  /// call. `start_time` is TimePoint{} unless the call is timed.
+  void record_reply(std::uint64_t sequence, SideEntry* entry, const Reply& reply, TimePoint start_time);
+
+ private:
+  void record_answer(std::uint64_t sequence, SideEntry* entry, AnswerKind kind, ByteView payload);
+  void record_failure(std::uint64_t sequence, SideEntry* entry, const Reply& reply);
+  void record_large_response(std::uint64_t sequence, SideEntry* entry, const Reply& reply);
+
+  CoreContext& context_;
+  ServerMemory& memory_;
+  ReplyWriter& replies_;
+};
+
+}  // namespace crpc::detail

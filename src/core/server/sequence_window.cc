@@ -1,0 +1,60 @@
+#include "core/server/sequence_window.h"
+
+#include <algorithm>
+#include <boost/iterator/counting_iterator.hpp>
+
+namespace crpc::detail {
+
+void SequenceWindow::forget_sequences(std::uint64_t watermark, ServerMemory& memory) {
+  const std::size_t count = std::min(watermark - watermark_, mask_ + 1);
+  const std::size_t first_index = watermark_ & mask_;
+  const std::size_t count_before_wrap = std::min(count, mask_ + 1 - first_index);
+  std::memset(states_ + first_index, 0, count_before_wrap);
+  if (count > count_before_wrap) std::memset(states_, 0, count - count_before_wrap);
+  watermark_ = watermark;
+  for (; !blocks_.empty() && blocks_.front().end_sequence <= watermark; blocks_.pop_front())
+    memory.free_block(blocks_.front().entries, blocks_.front().byte_count);
+}
+
+void SequenceWindow::grow_window(unsigned order, ServerMemory& memory) {
+  std::size_t size = mask_ + 1;
+  while (size < std::size_t{1} << std::min(order, kMaxWindowOrder) && memory.reserve_window_bytes(size))
+    size *= 2;
+  if (size == mask_ + 1) return;
+  auto states = std::make_unique<SequenceState[]>(size);
+  for (std::uint64_t sequence = watermark_; sequence <= watermark_ + mask_; ++sequence)
+    states[sequence & (size - 1)] = states_[sequence & mask_];
+  grown_states_ = std::move(states);
+  states_ = grown_states_.get();
+  mask_ = size - 1;
+}
+
+void SequenceWindow::free_memory(ServerMemory& memory) {
+  forget_sequences(~std::uint64_t{0}, memory);
+  memory.refund_window_bytes(get_grown_bytes());
+}
+
+void SequenceWindow::retain_answers(const AnswersFrame& run, std::uint64_t end_sequence,
+                                    ServerMemory& memory) {
+  const ByteView entries = get_payload(run);
+  blocks_.push_back(
+      {run.first_sequence, entries.size(), end_sequence, memory.allocate_block(entries.size())});
+  std::memcpy(blocks_.back().entries, entries.data(), entries.size());
+  for (std::size_t index = blocks_.size() - 1; index > 0 && blocks_[index - 1].end_sequence > end_sequence;
+       --index)
+    std::swap(blocks_[index - 1], blocks_[index]);
+}
+
+const AnswerEntry* SequenceWindow::find_answer(std::uint64_t sequence) const {
+  using Index = boost::counting_iterator<std::uint32_t>;
+  const std::size_t index = *std::partition_point(
+      Index(0), Index(static_cast<std::uint32_t>(blocks_.size())),
+      [&](std::size_t candidate) { return blocks_[candidate].end_sequence <= sequence; });
+  if (index == blocks_.size() || sequence < blocks_[index].first_sequence) return nullptr;
+  const std::byte* entry = blocks_[index].entries;
+  for (std::uint64_t skipped = blocks_[index].first_sequence; skipped < sequence; ++skipped)
+    entry += reinterpret_cast<const AnswerEntry*>(entry)->get_entry_bytes();
+  return reinterpret_cast<const AnswerEntry*>(entry);
+}
+
+}  // namespace crpc::detail

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "core/server/server_memory.h"
+#include "util/ring_queue.h"
+#include "wire/datagram.h"
+#include "wire/frames.h"
+
+namespace crpc::detail {
+
+/// What the window records about one sequence. The values between are those of RefusalReason, so recording a
+/// refusal needs no memory.
+enum class SequenceState : std::uint8_t {
+  kUnseen = 0,
+  kAdmitted = 0xff,  ///< Its answer is in a retained block or in the side table, or was released.
+};
+
+/// The duplicate check of one connection: a state for each sequence from the watermark on, and the blocks of
+/// answers that the watermark has not passed.
+class SequenceWindow {
+ public:
+  SequenceWindow() = default;
+  SequenceWindow(const SequenceWindow&) = delete;
+  SequenceWindow& operator=(const SequenceWindow&) = delete;
+
+  unsigned get_order() const { return static_cast<unsigned>(std::countr_one(mask_)); }
+  bool has_answers() const { return !blocks_.empty(); }
+
+  /// Returns null if `sequence` is below the watermark or beyond the window. No such call is admitted.
+  SequenceState* find_state(std::uint64_t sequence) const {
+    return sequence - watermark_ <= mask_ ? &states_[sequence & mask_] : nullptr;
+  }
+
+  /// Forgets the sequences below `watermark`. A lower value than the current one has no effect.
+  void advance_watermark(std::uint64_t watermark, ServerMemory& memory) {
+    if (watermark > watermark_) forget_sequences(watermark, memory);
+  }
+  /// Grows the window towards 2^`order` sequences, as far as `memory` allows.
+  void grow_window(unsigned order, ServerMemory& memory);
+  /// Call it before destruction.
+  void free_memory(ServerMemory& memory);
+
+  /// Keeps a copy of `run`, none of whose sequences is in an earlier run.
+  void retain_answers(const AnswersFrame& run, std::uint64_t end_sequence, ServerMemory& memory);
+  /// Returns null if no retained block has `sequence`.
+  const AnswerEntry* find_answer(std::uint64_t sequence) const;
+
+ private:
+  struct Block {
+    std::uint64_t first_sequence : 48;
+    std::uint64_t byte_count : 16;
+    std::uint64_t end_sequence;
+    std::byte* entries;
+  };
+
+  void forget_sequences(std::uint64_t watermark, ServerMemory& memory);
+  std::size_t get_grown_bytes() const { return mask_ + 1 - initial_states_.size(); }
+
+  std::array<SequenceState, 1U << kInitialWindowOrder> initial_states_{};
+  std::uint64_t watermark_ = 0;
+  std::uint64_t mask_ = (1U << kInitialWindowOrder) - 1;
+  SequenceState* states_ = initial_states_.data();
+  /// In order of sequence.
+  RingQueue<Block> blocks_;
+  std::unique_ptr<SequenceState[]> grown_states_;
+};
+
+}  // namespace crpc::detail

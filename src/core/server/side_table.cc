@@ -1,0 +1,86 @@
+#include "core/server/side_table.h"
+
+#include <algorithm>
+
+namespace crpc::detail {
+namespace {
+
+void charge_entry(SideEntry& entry, std::size_t byte_count, ServerMemory& memory) {
+  entry.charged_bytes = static_cast<std::uint32_t>(byte_count);
+  memory.charge_bytes(byte_count);
+}
+
+}  // namespace
+
+std::size_t SideTable::count_running_calls() const {
+  return static_cast<std::size_t>(std::count_if(entries_.begin(), entries_.end(), [](const SideEntry& entry) {
+    return entry.running_call != nullptr;
+  }));
+}
+
+SideEntry& SideTable::create_entry(std::uint64_t sequence, ServerMemory& memory) {
+  CRPC_ASSERT(find_entry(sequence) == nullptr);
+  return *entries_.insert(entries_.end(),
+                          *new (memory.allocate_block(sizeof(SideEntry))) SideEntry(sequence));
+}
+
+void SideTable::destroy_entry(SideEntry* entry, ServerMemory& memory) {
+  if (entry->running_call != nullptr) entry->running_call->mark_cancelled();
+  clear_entry(*entry, memory);
+  std::destroy_at(entry);
+  memory.free_block(entry, sizeof(SideEntry));
+}
+
+void SideTable::release_entries(Range sequences, ServerMemory& memory) {
+  for (auto next = entries_.lower_bound(sequences.begin);
+       next != entries_.end() && next->sequence < sequences.end;) {
+    const auto position = next++;
+    if (position->is_finished())
+      entries_.erase_and_dispose(position, [&](SideEntry* entry) { destroy_entry(entry, memory); });
+  }
+}
+
+void SideTable::free_memory(ServerMemory& memory) {
+  entries_.clear_and_dispose([&](SideEntry* entry) { destroy_entry(entry, memory); });
+}
+
+void SideTable::clear_entry(SideEntry& entry, ServerMemory& memory) {
+  memory.refund_bytes(std::exchange(entry.charged_bytes, 0));
+  if (AnswerEntry* answer = std::exchange(entry.answer, nullptr))
+    memory.free_block(answer, answer->get_entry_bytes());
+  entry.request.reset();
+  entry.running_call = nullptr;
+  entry.response = {};
+}
+
+void SideTable::start_request(SideEntry& entry, const PushFrame& frame, ServerMemory& memory) {
+  clear_entry(entry, memory);
+  entry.request = std::make_unique<Reassembly>(frame.request_bytes, frame.metadata_bytes);
+  charge_entry(entry, entry.request->get_message().size() + kCallReserveBytes - sizeof(SideEntry), memory);
+}
+
+// This is room for the small answer that will replace the call. CallDispatcher accounts for the call itself,
+// because it can outlive its connection.
+void SideTable::store_running_call(SideEntry& entry, DeferredCall& call, ServerMemory& memory) {
+  constexpr std::size_t kMaxAnswerBytes = sizeof(AnswerEntry) + kMaxSmallMessageBytes;
+  clear_entry(entry, memory);
+  entry.running_call = &call;
+  charge_entry(entry, kMaxAnswerBytes - std::min(kMaxAnswerBytes, call.get_memory_bytes()), memory);
+}
+
+void SideTable::store_answer(SideEntry& entry, AnswerKind kind, ByteView payload, ServerMemory& memory) {
+  CRPC_ASSERT(!entry.is_finished());
+  clear_entry(entry, memory);
+  std::byte* block = memory.allocate_block(sizeof(AnswerEntry) + payload.size());
+  AnswerEntry::encode_entry(block, kind, payload);
+  entry.answer = reinterpret_cast<AnswerEntry*>(block);
+}
+
+void SideTable::store_response(SideEntry& entry, Buffer response, ServerMemory& memory) {
+  CRPC_ASSERT(!entry.is_finished() && !response.empty());
+  clear_entry(entry, memory);
+  charge_entry(entry, response.size(), memory);
+  entry.response = std::move(response);
+}
+
+}  // namespace crpc::detail

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <boost/intrusive/set.hpp>
+#include <memory>
+
+#include "core/server/deferred_call.h"
+#include "core/server/server_memory.h"
+#include "core/transfer/reassembly.h"
+#include "util/intrusive_list.h"
+
+namespace crpc::detail {
+
+/// A call that outlives its datagram. Exactly one of `request`, `running_call`, `answer` and `response` is
+/// set, except while its handler runs inline.
+struct SideEntry : boost::intrusive::set_base_hook<boost::intrusive::optimize_size<true>>,
+                   ListHook<SideEntry> {
+  explicit SideEntry(std::uint64_t call_sequence) : sequence(call_sequence) {}
+
+  bool is_finished() const { return answer != nullptr || !response.empty(); }
+
+  std::uint64_t sequence;
+  std::unique_ptr<Reassembly> request;
+  DeferredCall* running_call = nullptr;
+  /// A small final answer.
+  AnswerEntry* answer = nullptr;
+  /// A large response.
+  Buffer response;
+  /// The server packet that last carried the outcome.
+  std::uint64_t packet_number = 0;
+  /// What `request`, `running_call` or `response` is charged.
+  std::uint32_t charged_bytes = 0;
+  std::uint32_t allowance_bytes = 0;
+  /// Both are zero unless the client asked for timing.
+  std::uint32_t queued_ticks = 0;
+  std::uint32_t handler_ticks = 0;
+};
+
+/// The calls of one connection that neither its watermark nor its window waits for.
+class SideTable {
+ public:
+  using EntryList = IntrusiveList<SideEntry, SideEntry>;
+
+  /// Covers what an admitted call with a small request can come to need, which cannot be refused any more.
+  static constexpr std::size_t kCallReserveBytes =
+      sizeof(SideEntry) + sizeof(DeferredCall) + kMaxSmallMessageBytes + sizeof(AnswerEntry);
+
+  bool empty() const { return entries_.empty(); }
+  std::size_t count_running_calls() const;
+  SideEntry* find_entry(std::uint64_t sequence) {
+    const auto position = entries_.find(sequence);
+    return position != entries_.end() ? &*position : nullptr;
+  }
+  SideEntry& create_entry(std::uint64_t sequence, ServerMemory& memory);
+  /// Frees the finished calls of `sequences`.
+  void release_entries(Range sequences, ServerMemory& memory);
+  /// Frees every entry and cancels the running calls. Call it before destruction.
+  void free_memory(ServerMemory& memory);
+
+  // Each of these replaces what `entry` holds.
+  static void clear_entry(SideEntry& entry, ServerMemory& memory);
+  static void start_request(SideEntry& entry, const PushFrame& frame, ServerMemory& memory);
+  static void store_running_call(SideEntry& entry, DeferredCall& call, ServerMemory& memory);
+  static void store_answer(SideEntry& entry, AnswerKind kind, ByteView payload, ServerMemory& memory);
+  static void store_response(SideEntry& entry, Buffer response, ServerMemory& memory);
+
+  /// Unfinished calls whose state the next ack must follow.
+  EntryList unreported_entries;
+  /// Finished calls whose outcome the client may have missed, in order of `packet_number`.
+  EntryList sent_outcomes;
+
+ private:
+  struct SequenceKey {
+    using type = std::uint64_t;
+    const type& operator()(const SideEntry& entry) const { return entry.sequence; }
+  };
+
+  static void destroy_entry(SideEntry* entry, ServerMemory& memory);
+
+  boost::intrusive::set<SideEntry, boost::intrusive::key_of_value<SequenceKey>,
+                        boost::intrusive::constant_time_size<false>>
+      entries_;
+};
+
+}  // namespace crpc::detail
