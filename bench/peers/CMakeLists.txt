@@ -3,10 +3,12 @@ target_include_directories(bench_peer PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(bench_peer PUBLIC ledger_workload)
 
 add_executable(bench-udp-echo udp_echo.cc)
+target_include_directories(bench-udp-echo PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(bench-udp-echo PRIVATE bench_peer)
 
-add_executable(bench-tcp-ledger tcp_ledger.cc tcp_stream.cc)
-target_link_libraries(bench-tcp-ledger PRIVATE bench_peer)
+find_package(OpenSSL REQUIRED COMPONENTS SSL)
+add_executable(bench-tcp-ledger tcp_ledger.cc tcp_stream.cc tls_session.cc)
+target_link_libraries(bench-tcp-ledger PRIVATE bench_peer OpenSSL::SSL)
 
 find_package(PkgConfig QUIET)
 if(PkgConfig_FOUND)

@@ -40,9 +40,9 @@ int run_peer_program(const PeerProgram& program, int argc, char** argv) {
     flag->description("Always on");
   }
   if (program.add_flags) program.add_flags(serve, load);
-  CLI11_PARSE(app, argc, argv);
 
   try {
+    CLI11_PARSE(app, argc, argv);
     ledger::raise_file_limit();
     if (serve.parsed()) {
       for (const int number : {SIGTERM, SIGINT}) std::signal(number, [](int) { has_stop_signal = true; });

@@ -20,7 +20,9 @@ int check_result(int result, std::string_view operation) {
 }
 
 std::size_t check_transfer(ssize_t result, std::string_view operation) {
-  return result < 0 && errno == EAGAIN ? 0 : check_result(static_cast<int>(result), operation);
+  return result < 0 && (errno == EAGAIN || errno == EINTR)
+             ? 0
+             : check_result(static_cast<int>(result), operation);
 }
 
 sockaddr_in resolve_ipv4(std::string_view text) {

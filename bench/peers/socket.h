@@ -15,7 +15,7 @@ namespace bench {
 
 /// Returns `result`, or throws std::system_error from errno if it is negative.
 int check_result(int result, std::string_view operation);
-/// For non-blocking I/O: returns `result`, or 0 on EAGAIN. Throws std::system_error on other errors.
+/// For non-blocking I/O: returns `result`, or 0 on EAGAIN and EINTR. Otherwise throws std::system_error.
 std::size_t check_transfer(ssize_t result, std::string_view operation);
 
 inline iovec make_iovec(crpc::ByteView bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }

@@ -1,4 +1,5 @@
-// The ledger's calls over pipelined TCP: busy polling, one write per batch, responses in request order.
+// The ledger's calls over pipelined TCP, in plaintext or TLS 1.3: busy polling, one write per batch,
+// responses in request order.
 
 #include <poll.h>
 
@@ -21,15 +22,17 @@ struct TcpOptions {
   std::uint32_t chunk_bytes = 1 << 20;
   crpc::Duration write_interval{};
   bool has_bulk_connections = false;
+  std::unique_ptr<TlsContext> tls_context;  ///< Null for plaintext.
 };
 
 class ServerThread {
  public:
   explicit ServerThread(LedgerService& service) : service_(service) {}
 
-  void add_connection(Socket socket, std::uint32_t chunk_bytes) {
+  void add_connection(Socket socket, const TcpOptions& options) {
     poller_.add_socket(socket.get_descriptor());
-    connections_.push_back({std::make_unique<TcpStream>(std::move(socket), chunk_bytes)});
+    connections_.push_back(
+        {std::make_unique<TcpStream>(std::move(socket), options.chunk_bytes, options.tls_context.get())});
   }
 
   void poll_connections() {
@@ -98,8 +101,7 @@ void run_tcp_server(const ServeOptions& options, const TcpOptions& tcp_options) 
     pollfd readiness{.fd = listener.get_descriptor(), .events = POLLIN};
     while (!is_stop_requested()) {
       for (; accepted_count % thread_count == thread_index && poll(&readiness, 1, 0) > 0; ++accepted_count) {
-        thread.add_connection(Socket(accept4(readiness.fd, nullptr, nullptr, SOCK_NONBLOCK)),
-                              tcp_options.chunk_bytes);
+        thread.add_connection(Socket(accept4(readiness.fd, nullptr, nullptr, SOCK_NONBLOCK)), tcp_options);
       }
       for (unsigned count = 0; count < kPollsPerAccept; ++count) thread.poll_connections();
     }
@@ -117,8 +119,7 @@ class TcpClient final : public PeerClient {
       const std::uint32_t driver_index = index % driver.get_connection_count();
       Socket socket = Socket::connect_tcp(driver.get_server_address(driver_index));
       poller_.add_socket(socket.get_descriptor());
-      connections_.push_back(
-          std::make_unique<Connection>(std::move(socket), options.chunk_bytes, driver_index));
+      connections_.push_back(std::make_unique<Connection>(std::move(socket), options, driver_index));
     }
   }
 
@@ -166,8 +167,10 @@ class TcpClient final : public PeerClient {
 
  private:
   struct Connection : PendingQueues {
-    Connection(Socket socket, std::uint32_t chunk_bytes, std::uint32_t index)
-        : stream(std::move(socket), chunk_bytes), driver_index(index) {}
+    Connection(Socket socket, const TcpOptions& options, std::uint32_t index)
+        : stream(std::move(socket), options.chunk_bytes, options.tls_context.get()), driver_index(index) {
+      stream.run_client_handshake();
+    }
 
     TcpStream stream;
     std::uint32_t driver_index;
@@ -209,6 +212,13 @@ void add_tcp_flags(CLI::App& serve, CLI::App& load, TcpOptions& options) {
   for (CLI::App* command : {&serve, &load}) {
     ledger::add_number_flag(*command, "--chunk-bytes", options.chunk_bytes, 1, ledger::kMaxMessageBytes,
                             "Bulk bytes between which small messages can pass");
+    const auto load_key = [&options](const std::string& path) {
+      options.tls_context = std::make_unique<TlsContext>(crpc::Credentials::load_file(path).get_keys().at(0));
+    };
+    command
+        ->add_option_function<std::string>("--key-file", load_key,
+                                           "Use TLS 1.3 with the file's first key as the pre-shared key")
+        ->type_name("FILE");
   }
   ledger::add_duration_flag<std::micro>(
       load, "--write-interval-us", options.write_interval, 0, 1e6,

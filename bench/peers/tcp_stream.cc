@@ -14,16 +14,11 @@ constexpr std::size_t kMaxReadBytes = 256 << 10;
 // Chunk bytes that are read together with their header need a second copy.
 constexpr std::size_t kMaxReadBytesWithBulk = 4096;
 
-void ByteQueue::compact_and_grow(std::size_t free_bytes) {
-  if (begin_ > 0) std::memmove(storage_.data(), &storage_[begin_], size());
-  end_ -= std::exchange(begin_, 0);
-  storage_.resize(std::max(storage_.size(), 2 * end_ + free_bytes));
-}
-
-TcpStream::TcpStream(Socket socket, std::uint32_t chunk_bytes)
+TcpStream::TcpStream(Socket socket, std::uint32_t chunk_bytes, const TlsContext* tls_context)
     : socket_(std::move(socket)), chunk_bytes_(chunk_bytes), read_bytes_(kMinReadBytes) {
   // Bounds the unsent bulk data that a small message can queue behind.
   socket_.set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(2 * chunk_bytes));
+  if (tls_context != nullptr) tls_ = std::make_unique<TlsSession>(*tls_context, get_descriptor());
 }
 
 void TcpStream::begin_output_chunk() {
@@ -35,19 +30,41 @@ void TcpStream::begin_output_chunk() {
   bytes_before_chunk_ = output_.size();
 }
 
-bool TcpStream::send_output() {
-  if (!has_output()) return false;
+bool TcpStream::send_output() { return has_output() && (tls_ ? send_encrypted_output() : write_frames()); }
+
+bool TcpStream::send_encrypted_output() {
+  // Records cannot be reordered, so the next chunk is encrypted only after the previous one has been sent.
+  if (!tls_->has_unsent_records()) write_frames();
+  return tls_->send_records();
+}
+
+std::size_t TcpStream::write_bytes(std::span<iovec> parts) {
+  if (tls_) {
+    std::size_t total_bytes = 0;
+    for (const iovec& part : parts) {
+      tls_->encrypt_bytes({static_cast<const std::byte*>(part.iov_base), part.iov_len});
+      total_bytes += part.iov_len;
+    }
+    return total_bytes;
+  }
+  const msghdr header{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  return check_transfer(parts.size() == 1
+                            ? send(get_descriptor(), parts[0].iov_base, parts[0].iov_len, MSG_NOSIGNAL)
+                            : sendmsg(get_descriptor(), &header, MSG_NOSIGNAL),
+                        "send");
+}
+
+bool TcpStream::write_frames() {
   if (!has_bulk_output()) {
-    const std::size_t sent_bytes = check_transfer(
-        send(get_descriptor(), output_.get_bytes().data(), output_.size(), MSG_NOSIGNAL), "send");
+    iovec vectors[] = {make_iovec(output_.get_bytes())};
+    const std::size_t sent_bytes = write_bytes(vectors);
     output_.consume_bytes(sent_bytes);
     return sent_bytes > 0;
   }
   if (unsent_chunk_.empty()) begin_output_chunk();
   iovec vectors[] = {make_iovec(output_.get_bytes().first(bytes_before_chunk_)), make_iovec(unsent_chunk_),
                      make_iovec(output_.get_bytes().subspan(bytes_before_chunk_))};
-  const msghdr header{.msg_iov = vectors, .msg_iovlen = std::size(vectors)};
-  const std::size_t sent_bytes = check_transfer(sendmsg(get_descriptor(), &header, MSG_NOSIGNAL), "sendmsg");
+  const std::size_t sent_bytes = write_bytes(vectors);
 
   const std::size_t sent_before_chunk = std::min(sent_bytes, bytes_before_chunk_);
   const std::size_t sent_of_chunk = std::min(sent_bytes - sent_before_chunk, unsent_chunk_.size());
@@ -61,7 +78,21 @@ bool TcpStream::send_output() {
   return sent_bytes > 0;
 }
 
+bool TcpStream::receive_encrypted_input() {
+  const std::size_t received_bytes = tls_->receive_records(
+      has_received_bulk_ ? missing_chunk_bytes_ + kMaxReadBytesWithBulk : kMaxReadBytes);
+  if (received_bytes == 0) return false;
+  const std::size_t chunk_bytes = tls_->decrypt_bytes(bulk_input_.reserve_bytes(missing_chunk_bytes_));
+  bulk_input_.commit_bytes(chunk_bytes);
+  missing_chunk_bytes_ -= chunk_bytes;
+  while (tls_->has_undecrypted_bytes()) {
+    input_.commit_bytes(tls_->decrypt_bytes(input_.reserve_bytes(std::max(received_bytes, kMinReadBytes))));
+  }
+  return true;
+}
+
 bool TcpStream::receive_input() {
+  if (tls_) return receive_encrypted_input();
   const std::span<std::byte> space =
       input_.reserve_bytes(has_received_bulk_ ? std::min(read_bytes_, kMaxReadBytesWithBulk) : read_bytes_);
   iovec vectors[] = {make_iovec(bulk_input_.reserve_bytes(missing_chunk_bytes_)), make_iovec(space)};

@@ -1,51 +1,32 @@
 #pragma once
 
 #include <deque>
-#include <vector>
+#include <memory>
 
+#include "byte_queue.h"
 #include "crpc/buffer.h"
 #include "socket.h"
+#include "tls_session.h"
 #include "workload/message.h"
 
 namespace bench {
 
-/// A contiguous FIFO of bytes.
-class ByteQueue {
- public:
-  crpc::ByteView get_bytes() const { return {storage_.data() + begin_, end_ - begin_}; }
-  std::size_t size() const { return end_ - begin_; }
-
-  /// Returns `count` writable bytes behind the queued ones. commit_bytes appends them.
-  std::span<std::byte> reserve_bytes(std::size_t count) {
-    if (end_ + count > storage_.size()) [[unlikely]] {
-      compact_and_grow(count);
-    }
-    return {storage_.data() + end_, count};
-  }
-  void commit_bytes(std::size_t count) { end_ += count; }
-  /// The consumed bytes stay valid until the next reserve_bytes.
-  void consume_bytes(std::size_t count) {
-    begin_ += count;
-    if (begin_ == end_) begin_ = end_ = 0;
-  }
-
- private:
-  void compact_and_grow(std::size_t free_bytes);
-
-  std::vector<std::byte> storage_;
-  std::size_t begin_ = 0;
-  std::size_t end_ = 0;
-};
-
 /// Messages over a TCP connection. A frame is a 32-bit header (size and flags) and either a small message
-/// or a chunk of a bulk message, so small messages pass between the chunks. The kernel copies chunks
-/// directly from the sender's message and into the receiver's.
+/// or a chunk of a bulk message, so small messages pass between the chunks. The kernel, or OpenSSL,
+/// copies chunks directly from the sender's message and into the receiver's.
 class TcpStream {
  public:
-  TcpStream(Socket socket, std::uint32_t chunk_bytes);
+  /// A null `tls_context` selects plaintext.
+  TcpStream(Socket socket, std::uint32_t chunk_bytes, const TlsContext* tls_context);
+
+  void run_client_handshake() {
+    if (tls_) tls_->run_client_handshake();
+  }
 
   int get_descriptor() const { return socket_.get_descriptor(); }
-  bool has_output() const { return output_.size() > 0 || has_bulk_output(); }
+  bool has_output() const {
+    return output_.size() > 0 || has_bulk_output() || (tls_ && tls_->has_unsent_records());
+  }
   bool has_bulk_output() const { return !bulk_output_.empty(); }
 
   /// Queues a small message and returns its bytes, for the caller to fill.
@@ -99,6 +80,11 @@ class TcpStream {
     std::memcpy(output_.reserve_bytes(sizeof header).data(), &header, sizeof header);
     output_.commit_bytes(sizeof header);
   }
+  bool send_encrypted_output();
+  bool receive_encrypted_input();
+  /// Returns the number of bytes of `parts` that the socket or the TLS session accepted.
+  std::size_t write_bytes(std::span<iovec> parts);
+  bool write_frames();
   void begin_output_chunk();
   void begin_input_chunk(std::uint32_t header);
   /// Moves buffered bytes into the current chunk. Once it is complete, verifies it and returns true.
@@ -106,6 +92,7 @@ class TcpStream {
 
   Socket socket_;
   std::uint32_t chunk_bytes_;
+  std::unique_ptr<TlsSession> tls_;
 
   ByteQueue output_;
   std::deque<crpc::Buffer> bulk_output_;

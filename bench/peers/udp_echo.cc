@@ -1,25 +1,29 @@
 // The bare UDP echo: the cost of plain datagram sockets with no protocol. Nothing is retransmitted.
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <netinet/udp.h>
 
+#include <algorithm>
 #include <deque>
 
+#include "batch_cipher.h"
 #include "peer_program.h"
 #include "pending_queues.h"
 #include "pinned_threads.h"
 #include "poller.h"
+#include "workload/flags.h"
 
 namespace bench {
 namespace {
 
-constexpr std::size_t kMaxBatchBytes = 65507;
-constexpr std::uint16_t kSegmentBytes = 1472;
-constexpr std::size_t kBatchSize = 32;
+constexpr std::size_t kMaxMessages = 32;
 
 /// The header and storage of one message that is received and then sent back.
 class EchoSlot {
  public:
+  void enable_sealing() { cipher_ = std::make_unique<BatchCipher>(); }
+
   void prepare_receive(msghdr& header) {
     vector_ = make_iovec(payload_);
     header = {.msg_name = &peer_,
@@ -30,8 +34,10 @@ class EchoSlot {
               .msg_controllen = sizeof control_};
   }
 
-  /// Turns the UDP_GRO control message of a coalesced train into a UDP_SEGMENT one.
+  /// Turns the UDP_GRO control message of a coalesced batch into a UDP_SEGMENT one.
   void prepare_send(mmsghdr& message) {
+    if (cipher_)
+      vector_ = make_iovec(cipher_->seal_batch(cipher_->open_batch({payload_.data(), message.msg_len})));
     vector_.iov_len = message.msg_len;
     if (cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr)) {
       // The 16-bit segment size is the low half of the little-endian int that is already there.
@@ -41,6 +47,7 @@ class EchoSlot {
   }
 
  private:
+  std::unique_ptr<BatchCipher> cipher_;
   sockaddr_in peer_{};
   iovec vector_{};
   alignas(cmsghdr) char control_[CMSG_SPACE(sizeof(int))]{};
@@ -62,16 +69,25 @@ std::size_t echo_one_message(const Socket& socket, EchoSlot& slot, mmsghdr& mess
   return 1;
 }
 
-void echo_datagrams(const Socket& socket) {
-  std::vector<EchoSlot> slots(kBatchSize);
-  std::array<mmsghdr, kBatchSize> messages{};
-  for (std::size_t count = kBatchSize; !is_stop_requested();) {
+/// The timeout bounds the reaction time to a stop signal.
+void enable_blocking(const Socket& socket) {
+  const timeval timeout{.tv_usec = 100'000};
+  check_result(fcntl(socket.get_descriptor(), F_SETFL, 0), "fcntl");
+  check_result(setsockopt(socket.get_descriptor(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout),
+               "SO_RCVTIMEO");
+}
+
+void echo_datagrams(const Socket& socket, bool busy_poll, bool is_sealed) {
+  std::vector<EchoSlot> slots(kMaxMessages);
+  if (is_sealed) std::ranges::for_each(slots, &EchoSlot::enable_sealing);
+  std::array<mmsghdr, kMaxMessages> messages{};
+  for (std::size_t count = kMaxMessages; !is_stop_requested();) {
     for (std::size_t index = 0; index < count; ++index) slots[index].prepare_receive(messages[index].msg_hdr);
-    if (count == 0) {
+    if (count == 0 || !busy_poll) {
       count = echo_one_message(socket, slots[0], messages[0]);
       continue;
     }
-    count = check_transfer(recvmmsg(socket.get_descriptor(), messages.data(), kBatchSize, 0, nullptr),
+    count = check_transfer(recvmmsg(socket.get_descriptor(), messages.data(), kMaxMessages, 0, nullptr),
                            "recvmmsg");
     for (std::size_t index = 0; index < count; ++index) slots[index].prepare_send(messages[index]);
     for (std::size_t index = 0; index < count;) {
@@ -81,18 +97,23 @@ void echo_datagrams(const Socket& socket) {
   }
 }
 
-void run_echo_server(const ServeOptions& options) {
+void run_echo_server(const ServeOptions& options, bool is_sealed) {
   const Socket socket = Socket::open_udp();
   socket.set_option(SOL_UDP, UDP_GRO, 1);
   socket.bind_address(options.listen_address);
+  if (!options.process.busy_poll) enable_blocking(socket);
   print_listening(socket.get_local_address());
-  run_pinned_threads(options.process, [&](std::uint32_t) { echo_datagrams(socket); });
+  run_pinned_threads(options.process,
+                     [&](std::uint32_t) { echo_datagrams(socket, options.process.busy_poll, is_sealed); });
 }
 
-/// A small call is one datagram that already holds a valid response. A bulk call is one segmented train.
+/// A small call is one datagram that already holds a valid response. A bulk call goes in GSO batches.
 class EchoClient final : public PeerClient {
  public:
-  explicit EchoClient(LoadDriver& driver) : driver_(driver) {
+  EchoClient(LoadDriver& driver, bool is_sealed)
+      : driver_(driver),
+        cipher_(is_sealed ? std::make_unique<BatchCipher>() : nullptr),
+        segment_payload_bytes_(is_sealed ? BatchCipher::kSegmentPayloadBytes : kSegmentBytes) {
     for (std::uint32_t index = 0; index < driver.get_connection_count(); ++index) {
       flows_.emplace_back(driver.get_server_address(index));
       poller_.add_socket(flows_.back().socket.get_descriptor());
@@ -101,10 +122,14 @@ class EchoClient final : public PeerClient {
 
   void send_call(std::uint32_t connection_index, const PendingCall& call) override {
     Flow& flow = flows_[connection_index];
+    if (call.request_bytes > segment_payload_bytes_) {
+      throw crpc::Error(fmt::format("cannot echo a small call of {} bytes; the limit is {}",
+                                    call.request_bytes, segment_payload_bytes_));
+    }
     flow.calls.push_back(call);
     flow.calls.back().request.response_bytes = call.request_bytes;
     const ledger::Response response{.call_id = call.request.call_id, .account = call.request.account};
-    send_train(flow, encoder_.encode_fields(response, call.request_bytes), kSegmentBytes);
+    send_batch(flow, encoder_.encode_fields(response, call.request_bytes));
   }
 
   void send_bulk(std::uint32_t connection_index, const PendingBulk& bulk) override {
@@ -114,7 +139,11 @@ class EchoClient final : public PeerClient {
       flow.socket.set_option(SOL_UDP, UDP_GRO, 1);
     }
     flow.bulk_calls.push_back(bulk);
-    send_train(flow, bulk.request->message.get_view(), kMaxBatchBytes);
+    const crpc::ByteView message = bulk.request->message.get_view();
+    const std::size_t batch_bytes = kMaxBatchBytes / kSegmentBytes * segment_payload_bytes_;
+    for (std::size_t offset = 0; offset < message.size(); offset += batch_bytes) {
+      send_batch(flow, message.subspan(offset, std::min(batch_bytes, message.size() - offset)));
+    }
   }
 
   bool poll_connections(crpc::TimePoint) override {
@@ -124,8 +153,9 @@ class EchoClient final : public PeerClient {
           recv(flows_[index].socket.get_descriptor(), buffer_.data(), buffer_.size(), 0), "recv");
       if (size == 0) continue;
       has_received = true;
-      const crpc::ByteView train(buffer_.data(), size);
-      if (!match_bulk(index, train)) match_call(index, train);
+      crpc::ByteView batch(buffer_.data(), size);
+      if (cipher_) batch = cipher_->open_batch(batch);
+      if (!match_bulk(index, batch)) match_call(index, batch);
     }
     return has_received;
   }
@@ -145,26 +175,23 @@ class EchoClient final : public PeerClient {
     std::size_t echoed_bytes = 0;  ///< Of the oldest bulk call.
   };
 
-  void send_train(const Flow& flow, crpc::ByteView bytes, std::size_t max_bytes) {
-    if (bytes.size() > max_bytes) {
-      throw crpc::Error(
-          fmt::format("cannot echo a request of {} bytes; the limit is {}", bytes.size(), max_bytes));
-    }
+  void send_batch(const Flow& flow, crpc::ByteView bytes) {
+    if (cipher_) bytes = cipher_->seal_batch(bytes);
     while (check_transfer(send(flow.socket.get_descriptor(), bytes.data(), bytes.size(), 0), "send") == 0) {
     }
     datagram_count_ += (bytes.size() + kSegmentBytes - 1) / kSegmentBytes;
   }
 
-  /// Returns whether `train` continues the oldest bulk call.
-  bool match_bulk(std::uint32_t index, crpc::ByteView train) {
+  /// Returns whether `batch` continues the oldest bulk call.
+  bool match_bulk(std::uint32_t index, crpc::ByteView batch) {
     Flow& flow = flows_[index];
     if (flow.bulk_calls.empty()) return false;
     const auto expected = flow.bulk_calls.front().request->message.get_view().subspan(flow.echoed_bytes);
-    if (train.size() > expected.size() || std::memcmp(train.data(), expected.data(), train.size()) != 0) {
+    if (batch.size() > expected.size() || std::memcmp(batch.data(), expected.data(), batch.size()) != 0) {
       return false;
     }
-    flow.echoed_bytes += train.size();
-    if (train.size() == expected.size()) {
+    flow.echoed_bytes += batch.size();
+    if (batch.size() == expected.size()) {
       flow.echoed_bytes = 0;
       driver_.finish_bulk(index, pop_oldest(flow.bulk_calls), "ok");
     }
@@ -187,6 +214,8 @@ class EchoClient final : public PeerClient {
   }
 
   LoadDriver& driver_;
+  std::unique_ptr<BatchCipher> cipher_;
+  std::size_t segment_payload_bytes_;
   Poller poller_;
   std::deque<Flow> flows_;
   ledger::MessageEncoder encoder_;
@@ -198,8 +227,18 @@ class EchoClient final : public PeerClient {
 }  // namespace bench
 
 int main(int argc, char** argv) {
-  const auto create_client = [](bench::LoadDriver& driver) {
-    return std::make_unique<bench::EchoClient>(driver);
+  bool is_sealed = false;
+  const auto add_flags = [&](CLI::App& serve, CLI::App& load) {
+    serve.get_option("--busy-poll")->description("Never block in the kernel");
+    for (CLI::App* command : {&serve, &load}) {
+      command->add_flag("--sealed", is_sealed,
+                        "Seal and open every datagram as crpc does, under a fixed key");
+    }
   };
-  return bench::run_peer_program({"The bare UDP echo", bench::run_echo_server, create_client}, argc, argv);
+  return bench::run_peer_program(
+      {"The bare UDP echo",
+       [&](const bench::ServeOptions& options) { bench::run_echo_server(options, is_sealed); },
+       [&](bench::LoadDriver& driver) { return std::make_unique<bench::EchoClient>(driver, is_sealed); },
+       add_flags},
+      argc, argv);
 }

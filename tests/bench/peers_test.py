@@ -2,8 +2,10 @@
 
 import json
 import os
+import secrets
 import socket
 import subprocess
+import tempfile
 import unittest
 from pathlib import Path
 from typing import Any
@@ -53,8 +55,34 @@ class PeersTest(unittest.TestCase):
     def test_echo_returns_datagrams_of_many_sockets(self) -> None:
         self.assertEqual(self.run_peer(ECHO, "--endpoints 20 --depth 2")["calls_per_datagram"], 1)
 
-    def test_echo_returns_segmented_trains(self) -> None:
+    def test_echo_returns_gso_batches(self) -> None:
         self.run_peer(ECHO, "--depth 1 --bulk-request-bytes 2000-60000")
+
+    def test_sealed_echo_returns_messages_of_several_batches(self) -> None:
+        self.run_peer(ECHO, "--depth 1 --bulk-request-bytes 60000-70000 --sealed", "--sealed --busy-poll")
+
+    def create_key_flag(self) -> str:
+        directory = tempfile.TemporaryDirectory()
+        self.addCleanup(directory.cleanup)
+        path = Path(directory.name) / "cluster.key"
+        path.touch(0o600)
+        path.write_text(secrets.token_hex(32))
+        return f"--key-file {path}"
+
+    def test_tls_serves_pipelines_and_chunks(self) -> None:
+        key_flag = self.create_key_flag()
+        self.run_peer(TCP, f"--endpoints 21 --threads 2 --depth 100 {key_flag}", f"--threads 2 {key_flag}")
+        self.run_peer(TCP, f"--depth 50 {BULK_FLAGS} --bulk-depth 3 --chunk-bytes 5001 {key_flag}", key_flag)
+
+    def test_tls_refuses_another_key_and_plaintext(self) -> None:
+        server = self.start_program(TCP, f"serve --listen 127.0.0.1:0 {self.create_key_flag()}")
+        assert server.stdout
+        address = server.stdout.readline().split()[-1]
+        for flag in (self.create_key_flag(), ""):
+            load = self.start_program(TCP, f"load --servers {address} --depth 1 {flag}")
+            self.assertEqual((load.communicate(timeout=TIMEOUT_SECONDS)[0], load.returncode), ("", 1))
+        server.terminate()
+        self.read_result(server)
 
     def test_tcp_serves_pipelines_on_several_threads(self) -> None:
         self.run_peer(TCP, "--endpoints 21 --threads 2 --depth 100", "--threads 2")
