@@ -22,6 +22,9 @@ struct FaultOptions {
   Duration jitter{};
   /// Seeds the faults only, never an incarnation or a nonce.
   std::uint64_t seed = 1;
+  /// If nonzero, `loss` applies only in the odd-numbered periods of this length since the epoch of the steady
+  /// clock. All processes of a machine switch together, so one run can compare rates with and without loss.
+  Duration loss_period{};
 
   /// Parses "loss=0.01,burst=4,duplicate=0.001,corrupt=0.001,reorder=0.01,reorder-us=100,delay-us=20,
   /// jitter-us=10"; every item is optional. Throws Error.

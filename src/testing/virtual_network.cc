@@ -103,7 +103,7 @@ void VirtualNetwork::send_batch(const Address& source, const OutgoingBatch& batc
     Link* link = is_dropped ? nullptr : find_link(source, batch.destination);
     FaultDecision decision{.drop = true};
     if (link != nullptr && bytes.size() + kPacketOverheadBytes <= link->mtu)
-      decision = link->faults.decide_faults();
+      decision = link->faults.decide_faults(departure_time);
     if (decision.drop) {
       ++statistics.link_drops;
       return;

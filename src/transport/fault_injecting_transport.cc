@@ -38,7 +38,7 @@ TimePoint FaultInjectingTransport::get_next_deadline() const {
 void FaultInjectingTransport::apply_faults(const ReceivedBatch& batch) {
   std::size_t intact_offset = 0;
   for (std::size_t offset = 0; offset < batch.bytes.size(); offset += batch.segment_size) {
-    const FaultDecision decision = model_.decide_faults();
+    const FaultDecision decision = model_.decide_faults(batch.arrival_time);
     const ByteView datagram =
         batch.bytes.subspan(offset, std::min(batch.segment_size, batch.bytes.size() - offset));
     if (decision.drop || decision.corrupt || decision.delay > Duration{}) {

@@ -28,8 +28,8 @@ class FaultModel {
   /// Throws Error if `options` is invalid.
   explicit FaultModel(const FaultOptions& options);
 
-  FaultDecision decide_faults() {
-    in_loss_burst_ = draw_event(in_loss_burst_ ? loss_after_loss_ : loss_after_delivery_);
+  FaultDecision decide_faults(TimePoint time) {
+    in_loss_burst_ = is_loss_active(time) && draw_event(in_loss_burst_ ? loss_after_loss_ : loss_after_delivery_);
     if (in_loss_burst_ || is_loss_only_) return {.drop = in_loss_burst_};
     return decide_delivery_faults();
   }
@@ -38,6 +38,9 @@ class FaultModel {
   void corrupt_datagram(std::span<std::byte> datagram);
 
  private:
+  bool is_loss_active(TimePoint time) const {
+    return options_.loss_period == Duration{} || time.time_since_epoch() / options_.loss_period % 2 == 1;
+  }
   /// SplitMix64: 8 bytes of state, since a virtual network has a model per link.
   std::uint64_t draw_bits() {
     std::uint64_t bits = random_state_ += 0x9e3779b97f4a7c15;

@@ -45,7 +45,7 @@ struct FaultField {
   }
 };
 
-constexpr std::array<FaultField, 8> kFields{{
+constexpr std::array<FaultField, 9> kFields{{
     {"loss", 0, 1, &FaultOptions::loss},
     {"burst", 1, kMaxBurstLength, &FaultOptions::burst_length},
     {"duplicate", 0, 1, &FaultOptions::duplicate},
@@ -54,6 +54,7 @@ constexpr std::array<FaultField, 8> kFields{{
     {"reorder-us", 0, kMaxDelayMicroseconds, nullptr, &FaultOptions::reorder_delay},
     {"delay-us", 0, kMaxDelayMicroseconds, nullptr, &FaultOptions::delay},
     {"jitter-us", 0, kMaxDelayMicroseconds, nullptr, &FaultOptions::jitter},
+    {"loss-period-us", 0, kMaxDelayMicroseconds, nullptr, &FaultOptions::loss_period},
 }};
 
 std::size_t find_field_index(std::string_view name) {

@@ -51,6 +51,13 @@ class FaultInjection : public ::testing::Test {
   Statistics statistics_;
 };
 
+TEST_F(FaultInjection, PeriodicLossAppliesOnlyInOddPeriods) {
+  auto in_period_3 = make_transport(FaultOptions::parse("loss=1,loss-period-us=300000"), "aabb", 2);
+  EXPECT_THAT(drain_transport(in_period_3, kArrivalTime), ElementsAre());
+  auto in_period_2 = make_transport(FaultOptions::parse("loss=1,loss-period-us=400000"), "aabb", 2);
+  EXPECT_THAT(drain_transport(in_period_2, kArrivalTime), ElementsAre("aa", "bb"));
+}
+
 TEST_F(FaultInjection, LossSplitsABatchWithoutCopying) {
   const std::string text = "aabbccddeeffgghhiijjk";
   for (std::uint64_t seed = 0; seed < 50; ++seed) {
@@ -58,7 +65,7 @@ TEST_F(FaultInjection, LossSplitsABatchWithoutCopying) {
     FaultModel model(options);
     Datagrams expected;
     for (std::size_t offset = 0; offset < text.size(); offset += 2) {
-      if (!model.decide_faults().drop) expected.push_back(text.substr(offset, 2));
+      if (!model.decide_faults(kArrivalTime).drop) expected.push_back(text.substr(offset, 2));
     }
 
     statistics_.injected_drops.set_value(0);

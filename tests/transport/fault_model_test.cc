@@ -15,7 +15,7 @@ constexpr int kSampleCount = 400000;
 std::vector<FaultDecision> draw_decisions(const FaultOptions& options) {
   FaultModel model(options);
   std::vector<FaultDecision> decisions(kSampleCount);
-  for (FaultDecision& decision : decisions) decision = model.decide_faults();
+  for (FaultDecision& decision : decisions) decision = model.decide_faults({});
   return decisions;
 }
 
