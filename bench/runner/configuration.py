@@ -4,7 +4,9 @@ from collections.abc import Mapping
 from dataclasses import dataclass, replace
 from enum import Enum
 
-from .network import Direction, Link
+from .builds import LEDGER_PROGRAM, Build
+from .network import Bottleneck, Link
+from .report import MIN_PUBLISHED_SECONDS
 from .slo import Slo
 
 FlagValue = str | float | bool | None
@@ -13,7 +15,7 @@ Flags = Mapping[str, FlagValue]
 
 
 class Program(Enum):
-    CRPC = "crpc-ledger"
+    CRPC = LEDGER_PROGRAM
     ECHO = "bench-udp-echo"
     TCP = "bench-tcp-ledger"
     GRPC = "bench-grpc-ledger"
@@ -23,6 +25,8 @@ class Program(Enum):
 class Configuration:
     load_flags: Flags
     program: Program = Program.CRPC
+    # None selects the build of the command line.
+    build: Build | None = None
     # The default fits the L2 cache, so that a closed loop measures the RPC path instead of the handler.
     account_count: int = 10_000
     server_count: int = 1
@@ -31,21 +35,31 @@ class Configuration:
     alias_count: int = 1
     has_backup: bool = False
     max_client_threads: int = 6
-    # None follows the command line.
+    # A second load process that runs at the same time. Its metrics get the prefix "neighbor_".
+    neighbor: "Configuration | None" = None
+    neighbor_has_server: bool = False
+    busy_poll: bool = True
+    # None follows the command line for crpc, and is plaintext for the peers.
     is_encrypted: bool | None = None
     congestion_control: str | None = None
+    seconds: float = MIN_PUBLISHED_SECONDS
+    # Also applies with --seconds.
     minimum_seconds: float = 0
     warmup_seconds: float = 0.3
+    # From the end of the load until the server's retained memory is read.
+    idle_seconds: float = 0
     slo: Slo = Slo()
 
     loss: float = 0
     loss_burst_length: float | None = None
+    loss_period_us: float | None = None
     one_way_delay_us: float | None = None
     other_faults: str = ""
     # Turns offload off and drops in nftables, for crpc too.
     uses_wire_packets: bool = False
-    bottleneck: Direction | None = None
+    bottleneck: Bottleneck | None = None
     tcp_rto_min_ms: int = Link.tcp_rto_min_ms
+    tcp_congestion_control: str = Link.tcp_congestion_control
     tcp_chunk_bytes: int | None = None
 
     def with_flags(self, **flags: FlagValue) -> "Configuration":
@@ -53,6 +67,9 @@ class Configuration:
 
     def with_rate(self, rate: float) -> "Configuration":
         return self.with_flags(rate=round(rate), depth=None)
+
+    def count_client_threads(self) -> int:
+        return min(self.max_client_threads, int(self.load_flags["endpoints"] or 1))
 
     def uses_fault_injection(self) -> bool:
         return self.program is Program.CRPC and not self.uses_wire_packets
@@ -63,12 +80,14 @@ class Configuration:
             not self.uses_wire_packets,
             self.bottleneck,
             self.tcp_rto_min_ms,
+            self.tcp_congestion_control,
         )
 
     def format_faults(self) -> str | None:
         faults = {
             "loss": self.loss if self.uses_fault_injection() else 0,
             "burst": self.loss_burst_length,
+            "loss-period-us": self.loss_period_us,
             "delay-us": self.one_way_delay_us,
         }
         items = [f"{name}={value:g}" for name, value in faults.items() if value]

@@ -1,7 +1,9 @@
 """The command line of bench/run."""
 
 import argparse
+import contextlib
 import dataclasses
+import fnmatch
 import json
 import logging
 import math
@@ -12,17 +14,21 @@ import secrets
 import shlex
 import signal
 import tempfile
+import textwrap
+import time
 from pathlib import Path
 from typing import Any
 
 from .benchmark import Benchmark
+from .builds import Build
 from .configuration import Program
 from .network import Network
 from .processes import BenchmarkError, format_cpus
 from .scenarios import SCENARIOS
 from .trial import Environment
 
-DEFAULT_BIN_DIRECTORY = Path(__file__).resolve().parents[2] / "build/release/bin"
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+RELEASE_BIN_DIRECTORY = "build/release/bin"
 
 
 def parse_cpus(text: str) -> list[int]:
@@ -38,8 +44,49 @@ def parse_cpus(text: str) -> list[int]:
     return sorted(cpus)
 
 
+def parse_build(text: str) -> Build:
+    """Parses [NAME=]DIR, where DIR is a checkout with a release build or a directory of programs."""
+    name, _, path = text.partition("=") if re.match(r"[^/=]+=", text) else ("", "", text)
+    root = Path(path).resolve()
+    for directory in (root, root / RELEASE_BIN_DIRECTORY):
+        if (directory / Program.CRPC.value).is_file():
+            return Build(name or root.name, directory)
+    raise argparse.ArgumentTypeError(
+        f"{Program.CRPC.value} is neither in {root} nor in its {RELEASE_BIN_DIRECTORY}; "
+        "build the release preset"
+    )
+
+
+def parse_positive_number(text: str) -> float:
+    with contextlib.suppress(ValueError):
+        if 0 < float(text) < math.inf:
+            return float(text)
+    raise argparse.ArgumentTypeError(f"{text!r} is not a positive, finite number")
+
+
+def parse_pattern(text: str) -> re.Pattern[str]:
+    try:
+        return re.compile(text)
+    except re.error as error:
+        raise argparse.ArgumentTypeError(f"{text!r} is not a regular expression: {error}") from error
+
+
+def parse_selection(text: str) -> list[tuple[str, str]]:
+    """Returns the (scenario, case) pairs that SCENARIO, SCENARIO/PATTERN or "all" selects."""
+    if text == "all":
+        return [(scenario, case) for scenario, cases in SCENARIOS.items() for case in cases]
+    scenario, _, pattern = text.partition("/")
+    if scenario not in SCENARIOS:
+        raise argparse.ArgumentTypeError(f"{scenario!r} is not one of: {', '.join(SCENARIOS)}, all")
+    cases = fnmatch.filter(SCENARIOS[scenario], pattern or "*")
+    if not cases:
+        raise argparse.ArgumentTypeError(f"{pattern!r} matches none of: {', '.join(SCENARIOS[scenario])}")
+    return [(scenario, case) for case in cases]
+
+
 def parse_arguments() -> argparse.Namespace:
-    listing = "\n".join(f"  {name:12} {' '.join(cases)}" for name, cases in SCENARIOS.items())
+    wrapper = textwrap.TextWrapper(width=100, subsequent_indent=" " * 15, break_on_hyphens=False)
+    listing = "\n".join(wrapper.fill(f"  {name:12} {' '.join(cases)}") for name, cases in SCENARIOS.items())
     parser = argparse.ArgumentParser(
         description="Runs benchmark scenarios in a private network namespace and judges their targets.",
         epilog=f"scenarios and their cases:\n{listing}",
@@ -48,11 +95,22 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "scenarios",
         nargs="+",
-        choices=[*SCENARIOS, "all"],
-        metavar="SCENARIO",
-        help="a scenario listed below, or all",
+        type=parse_selection,
+        metavar="SCENARIO[/CASE]",
+        help="a scenario listed below, or all; CASE may have wildcards",
     )
-    parser.add_argument("--case", action="append", default=[], help="run only this case; may be repeated")
+    parser.add_argument(
+        "--rows", type=parse_pattern, default="", metavar="REGEX", help="run only the rows that match"
+    )
+    parser.add_argument(
+        "--against",
+        type=parse_build,
+        action="append",
+        default=[],
+        metavar="[NAME=]DIR",
+        help="alternate every crpc row with this checkout or directory of programs; may be repeated, and "
+        "speedup targets refer to the first",
+    )
     parser.add_argument(
         "--cpus",
         type=parse_cpus,
@@ -60,17 +118,26 @@ def parse_arguments() -> argparse.Namespace:
         metavar="LIST",
         help="CPUs such as 2-5,8; servers take the first ones (default: all)",
     )
-    parser.add_argument("--runs", type=int, default=3, help="runs of each row (default: %(default)s)")
+    parser.add_argument("--runs", type=int, help="runs of each row (default: 3, and 8 rounds for an area)")
     parser.add_argument(
-        "--seconds", type=float, default=1, help="measured time per trial (default: %(default)s)"
+        "--seconds",
+        type=parse_positive_number,
+        help="measured time per run (default: 10; 30 in server and overload; 1 per rate of an area)",
     )
     parser.add_argument(
-        "--rate", type=float, help="calls/s per server thread to try instead of a rate search"
+        "--rate",
+        type=parse_positive_number,
+        action="append",
+        default=[],
+        help="calls/s per server thread for the cases that judge the SLO at one rate; may be repeated",
     )
-    parser.add_argument("--peers", action="store_true", help="also measure TCP and gRPC")
+    parser.add_argument("--peers", action="store_true", help="also measure TCP, TLS and gRPC")
+    parser.add_argument("--no-busy-poll", action="store_true", help="run crpc without busy polling")
     parser.add_argument("--insecure", action="store_true", help="run crpc without encryption")
     parser.add_argument("--json", type=Path, metavar="FILE", help="write every run's metrics to FILE")
-    parser.add_argument("--bin-directory", type=Path, default=DEFAULT_BIN_DIRECTORY, metavar="DIR")
+    parser.add_argument(
+        "--bin-directory", dest="build", type=parse_build, default=str(SOURCE_DIRECTORY), metavar="DIR"
+    )
     for command in ("serve", "load"):
         parser.add_argument(
             f"--{command}-flags",
@@ -82,20 +149,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--verbose", action="store_true", help="print each command and each trial's metrics")
     arguments = parser.parse_args()
 
-    if "all" in arguments.scenarios:
-        arguments.scenarios = list(SCENARIOS)
-    for name in ("runs", "seconds", "rate"):
-        value = getattr(arguments, name)
-        if value is not None and not 0 < value < math.inf:
-            parser.error(f"--{name} is {value}; it must be positive and finite")
+    if arguments.runs is not None and arguments.runs < 1:
+        parser.error(f"--runs is {arguments.runs}; it must be positive")
     if len(arguments.cpus) < 2:
         parser.error(f"--cpus is {format_cpus(arguments.cpus)}; servers and clients need at least 2 CPUs")
-    known_cases = [case for scenario in arguments.scenarios for case in SCENARIOS[scenario]]
-    for case in arguments.case:
-        if case not in known_cases:
-            parser.error(f"--case {case} is not one of: {', '.join(known_cases)}")
-    if not (arguments.bin_directory / Program.CRPC.value).exists():
-        parser.error(f"{Program.CRPC.value} is not in {arguments.bin_directory}; build the release preset")
     return arguments
 
 
@@ -122,23 +179,20 @@ def run_cases(benchmark: Benchmark, arguments: argparse.Namespace) -> int:
     """Returns 1 if a case could not be measured. A missed target is a result, not an error."""
     results: list[dict[str, Any]] = []
     write_results(arguments, results)
-    print(
-        f"CPUs {format_cpus(arguments.cpus)}; crpc {'insecure' if arguments.insecure else 'encrypted'}; "
-        f"medians of {arguments.runs} x {arguments.seconds:g} s",
-        flush=True,
-    )
-    for scenario in arguments.scenarios:
-        for case, measure in SCENARIOS[scenario].items():
-            if arguments.case and case not in arguments.case:
-                continue
-            try:
-                table = measure(benchmark)
-                text, fields = table.format_text(), dataclasses.asdict(table)
-            except BenchmarkError as error:
-                text, fields = f"ERROR: {error}", {"error": str(error), "rows": {}, "targets": []}
-            print(f"\n{scenario}/{case}: {text}", flush=True)
-            results.append({"scenario": scenario, "case": case, **fields})
-            write_results(arguments, results)
+    mode = "insecure" if arguments.insecure else "encrypted"
+    print(f"CPUs {format_cpus(arguments.cpus)}; crpc {mode}", flush=True)
+    for scenario, case in dict.fromkeys(pair for selection in arguments.scenarios for pair in selection):
+        start_time = time.monotonic()
+        try:
+            table = SCENARIOS[scenario][case](benchmark)
+            text = table.format_text()
+            table.rows = {row.label: row for row in table.list_measured_rows()}
+            fields = dataclasses.asdict(table)
+        except BenchmarkError as error:
+            text, fields = f"ERROR: {error}", {"error": str(error), "rows": {}, "targets": []}
+        print(f"\n{scenario}/{case} ({time.monotonic() - start_time:.0f} s): {text}", flush=True)
+        results.append({"scenario": scenario, "case": case, **fields})
+        write_results(arguments, results)
     outcomes = [target["is_met"] for result in results for target in result["targets"]]
     error_count = sum("error" in result for result in results)
     print(f"\ntargets met: {outcomes.count(True)}, missed: {outcomes.count(False)}; errors: {error_count}")
@@ -150,7 +204,7 @@ def main() -> int:
     logging.basicConfig(level=logging.DEBUG if arguments.verbose else logging.INFO, format="%(message)s")
     for number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, signal.default_int_handler)
-    if arguments.peers and not (arguments.bin_directory / Program.GRPC.value).exists():
+    if arguments.peers and not (arguments.build.bin_directory / Program.GRPC.value).exists():
         logging.warning("%s is not built, so gRPC is left out", Program.GRPC.value)
     try:
         network = Network()
@@ -160,17 +214,24 @@ def main() -> int:
             print(secrets.token_hex(32), file=key_file, flush=True)
             environment = Environment(
                 network,
-                arguments.bin_directory.resolve(),
+                arguments.build,
                 arguments.cpus,
                 arguments.seconds,
                 Path(key_file.name),
                 not arguments.insecure,
+                not arguments.no_busy_poll,
                 arguments.serve_flags,
                 arguments.load_flags,
             )
-            return run_cases(
-                Benchmark(environment, arguments.runs, arguments.peers, arguments.rate), arguments
+            benchmark = Benchmark(
+                environment,
+                arguments.runs,
+                arguments.peers,
+                arguments.rate,
+                arguments.against,
+                arguments.rows,
             )
+            return run_cases(benchmark, arguments)
     except (BenchmarkError, OSError) as error:
         logging.error("error: %s", error)
         return 1

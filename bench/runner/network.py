@@ -17,12 +17,22 @@ CLONE_NEWUSER = 0x10000000
 CLONE_NEWNET = 0x40000000
 # Each server has its own address in this subnet. Clients send from 127.0.0.1.
 SERVER_SUBNET = ipaddress.ip_network("127.1.0.0/16")
-BOTTLENECK_BITS_PER_SECOND = 1_000_000_000
-BOTTLENECK_QUEUE_BYTES = 65536
-# tbf needs a bucket that covers the lateness of its timer, or it delivers less than its rate.
-BOTTLENECK_BURST_BYTES = 16384
+# tbf needs a bucket that covers the lateness of its timer, or it delivers less than its rate. It splits only
+# the GSO batches that exceed the bucket, so the bucket stays well below the queue's size.
+TIMER_LATENESS_SECONDS = 130e-6
+MIN_BURST_BYTES = 16384
+MAX_BURST_BYTES = 32768
 
-Direction = Literal["to_servers", "to_clients"]
+
+@dataclass(frozen=True)
+class Bottleneck:
+    direction: Literal["to_servers", "to_clients"] = "to_servers"
+    bits_per_second: float = 1e9
+    queue_bytes: int = 65536
+
+    def get_burst_bytes(self) -> int:
+        late_bytes = round(self.bits_per_second / 8 * TIMER_LATENESS_SECONDS)
+        return min(max(late_bytes, MIN_BURST_BYTES), MAX_BURST_BYTES)
 
 
 @dataclass(frozen=True)
@@ -31,8 +41,9 @@ class Link:
 
     loss: float = 0
     offload: bool = True
-    bottleneck: Direction | None = None
+    bottleneck: Bottleneck | None = None
     tcp_rto_min_ms: int = 200
+    tcp_congestion_control: str = "cubic"
 
 
 def get_server_ip(server_index: int) -> str:
@@ -59,7 +70,7 @@ class Network:
         # Otherwise a TCP run starts from the RTT and window that the previous run left.
         run_command("sysctl -w net.ipv4.tcp_no_metrics_save=1 net.ipv4.tcp_slow_start_after_idle=0")
         self._link = Link()
-        self._set_tcp_parameters(self._link.tcp_rto_min_ms)
+        self._set_tcp_parameters(self._link)
 
     def configure_link(self, link: Link) -> None:
         if link.offload != self._link.offload:
@@ -72,8 +83,8 @@ class Network:
                 # TCP connects before the measured interval, and each lost SYN would delay that by 1 s.
                 drop_rule = f"numgen random mod 1000000 lt {round(link.loss * 1e6)} drop"
                 self._add_input_rules("loss", f"tcp flags syn accept; {drop_rule}")
-        if link.tcp_rto_min_ms != self._link.tcp_rto_min_ms:
-            self._set_tcp_parameters(link.tcp_rto_min_ms)
+        if link != self._link:
+            self._set_tcp_parameters(link)
         if link.bottleneck != self._link.bottleneck:
             if self._link.bottleneck:
                 run_command("tc qdisc delete dev lo ingress")
@@ -103,27 +114,30 @@ class Network:
         }
         if self._link.bottleneck:
             queue = json.loads(run_command("tc -statistics -json qdisc show dev bottleneck"))[0]
-            counters.update(queue_drops=queue["drops"], queue_packets=queue["packets"])
+            redirect = json.loads(run_command("tc -statistics -json filter show dev lo parent ffff:"))[-1]
+            arrival_count = redirect["options"]["actions"][0]["stats"]["packets"]
+            # The queue's own drop counter counts a GSO batch once. Both packet counters count its datagrams.
+            counters.update(queue_arrivals=arrival_count, queue_drops=arrival_count - queue["packets"])
         return counters
 
-    def _set_tcp_parameters(self, rto_min_ms: int) -> None:
+    def _set_tcp_parameters(self, link: Link) -> None:
         for prefix in ("127.0.0.0/8", "127.0.0.1"):
             run_command(
                 f"ip route replace table local local {prefix} dev lo src 127.0.0.1 "
-                f"congctl cubic rto_min {rto_min_ms}ms"
+                f"congctl {link.tcp_congestion_control} rto_min {link.tcp_rto_min_ms}ms"
             )
 
     def _add_input_rules(self, table: str, rules: str) -> None:
         chain = f"chain input {{ type filter hook input priority 0; {rules}; }}"
         run_command(f"nft 'table ip {table} {{ {chain}; }}'")
 
-    def _add_bottleneck(self, direction: Direction) -> None:
+    def _add_bottleneck(self, bottleneck: Bottleneck) -> None:
         # The queue is on the ingress path: like a switch, it gives the sender no error or back-pressure.
-        field = "dst" if direction == "to_servers" else "src"
+        field = "dst" if bottleneck.direction == "to_servers" else "src"
         run_command("ip link add name bottleneck up type ifb")
         run_command(
-            f"tc qdisc add dev bottleneck root tbf rate {BOTTLENECK_BITS_PER_SECOND}bit "
-            f"burst {BOTTLENECK_BURST_BYTES} limit {BOTTLENECK_QUEUE_BYTES}"
+            f"tc qdisc add dev bottleneck root tbf rate {bottleneck.bits_per_second:.0f}bit "
+            f"burst {bottleneck.get_burst_bytes()} limit {bottleneck.queue_bytes}"
         )
         run_command("tc qdisc add dev lo ingress")
         run_command(

@@ -35,7 +35,7 @@ PLOTS = (
     Plot(
         "throughput-loss.svg",
         "loss",
-        tuple(SHAPES),
+        tuple(f"sweep-{shape}" for shape in SHAPES),
         "calls_per_second",
         "loss each way",
         {"value": "symlog", "linthresh": 0.001, "linscale": 0.4},
@@ -128,7 +128,7 @@ def main() -> int:
         )
     ]
     if not plots:
-        parser.error("the files have none of: loss, incast --case fan-in, fleet --case sweep")
+        parser.error("the files have none of: loss/sweep-*, incast/fan-in, fleet/sweep")
 
     matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "crpc", "font.size": 9})
     arguments.output_directory.mkdir(parents=True, exist_ok=True)

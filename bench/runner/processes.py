@@ -105,7 +105,25 @@ class Process:
                 raise self.make_error(f"did not exit within {timeout_seconds:.0f} s")
         return self._child.wait()
 
-    def read_peak_rss_bytes(self) -> int:
+    def wait_for_success(self, timeout_seconds: float) -> None:
+        if status := self.wait_for_exit(timeout_seconds):
+            raise self.make_error(f"exited with status {status}")
+
+    def read_last_line(self, prefix: str) -> str:
+        for line in reversed(self.read_output().splitlines()):
+            if line.startswith(prefix):
+                return line
+        raise self.make_error(f"printed no line that starts with {prefix!r}")
+
+    def read_memory_bytes(self, field: str) -> int:
+        """`field` names a line of /proc/PID/status, such as VmRSS."""
         self.check_running()
         status = Path(f"/proc/{self._child.pid}/status").read_text()
-        return int(re.findall(r"VmHWM:\s*(\d+) kB", status)[0]) * 1024
+        return int(re.findall(rf"{field}:\s*(\d+) kB", status)[0]) * 1024
+
+    def read_cpu_seconds(self) -> float:
+        """Returns the user and kernel time of all threads."""
+        clock = ctypes.c_int()
+        if error := LIBC.clock_getcpuclockid(self._child.pid, ctypes.byref(clock)):
+            raise self.make_error(f"has no CPU clock: {os.strerror(error)}")
+        return time.clock_gettime(clock.value)

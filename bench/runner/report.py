@@ -3,10 +3,11 @@
 import math
 import statistics
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 Metrics = dict[str, float]
 MAX_CLIENT_BUSY_FRACTION = 0.85
+MIN_PUBLISHED_SECONDS = 10
 
 
 def format_number(value: float) -> str:
@@ -44,18 +45,35 @@ class Column:
     heading: str
     format_value: Callable[[float], str] = format_number
     higher_is_better: bool = False
+    summarize_runs: Callable[[Sequence[float]], float] = statistics.median
 
 
 COLUMNS = {
     "calls_per_second": Column("calls/s", higher_is_better=True),
-    "slo_rate": Column("calls/s in SLO", higher_is_better=True),
+    "slo_area": Column("SLO area, calls/s", higher_is_better=True, summarize_runs=statistics.fmean),
+    "slo_window_fraction": Column("windows in SLO", format_percentage, higher_is_better=True),
+    "steady_calls_per_second": Column("steady calls/s", higher_is_better=True),
+    "calls_per_core_second": Column("calls/s per core", higher_is_better=True),
+    "lossy_rate_fraction": Column("rate kept", format_percentage, higher_is_better=True),
+    "loss_free_calls_per_second": Column("loss-free calls/s", higher_is_better=True),
+    "unknown_fraction": Column("unknown", format_percentage),
+    "server_cores": Column("server cores"),
+    "peak_server_cores": Column("in the busiest 100 ms"),
+    "server_rss_retained_bytes": Column("RSS retained"),
+    "served_fraction": Column("served", format_percentage, higher_is_better=True),
+    "flow_rate_ratio": Column("of one TCP flow", format_ratio, higher_is_better=True),
+    "neighbor_calls_per_second": Column("neighbor calls/s", higher_is_better=True),
+    "neighbor_bulk_bits_per_second": Column("neighbor bit/s", higher_is_better=True),
+    "neighbor_p99_us": Column("neighbor p99", format_microseconds),
     "offered_rate": Column("offered"),
     "p50_us": Column("p50", format_microseconds),
     "p99_us": Column("p99", format_microseconds),
     "p999_us": Column("p99.9", format_microseconds),
     "failure_fraction": Column("failed", format_percentage),
     "timeout_count": Column("timeouts"),
+    "error_count": Column("errors"),
     "bulk_bits_per_second": Column("bulk bit/s", higher_is_better=True),
+    "bulk_p50_us": Column("bulk p50", format_microseconds),
     "bulk_p99_us": Column("bulk p99", format_microseconds),
     "calls_per_datagram": Column("calls/dgram", higher_is_better=True),
     "retransmit_fraction": Column("resent", format_percentage),
@@ -90,26 +108,32 @@ COST_COLUMNS = (
 
 @dataclass
 class Row:
-    """All runs of one configuration. In a sweep, `series` and `parameter` give its point in the plot."""
+    """All runs of one configuration: none if --rows leaves it out."""
 
     label: str
     runs: list[Metrics] = field(default_factory=list)
+    # In a row of another build, the label of this build's row.
+    compared_label: str | None = None
+    # In a sweep, the row's point in the plot.
     series: str | None = None
     parameter: float | None = None
 
-    def get_median(self, metric: str) -> float:
-        return statistics.median(run[metric] for run in self.runs)
+    def summarize_metric(self, metric: str) -> float:
+        return COLUMNS[metric].summarize_runs([run[metric] for run in self.runs])
 
     def get_worst(self, metric: str) -> float:
         values = [run[metric] for run in self.runs]
         return min(values) if COLUMNS[metric].higher_is_better else max(values)
+
+    def divide_by(self, other: "Row", metric: str) -> float:
+        return compute_ratio(self.summarize_metric(metric), other.summarize_metric(metric))
 
     def get_group(self) -> str:
         """The ratio column compares a row with the first one of its series or of its label's prefix."""
         return self.series or self.label.rpartition(": ")[0]
 
     def has_metric(self, metric: str) -> bool:
-        return all(metric in run for run in self.runs)
+        return bool(self.runs) and all(metric in run for run in self.runs)
 
 
 @dataclass(frozen=True)
@@ -139,34 +163,49 @@ class Table:
             )
         )
 
-    def check_metric(self, label: str, metric: str, limit: float) -> None:
-        column = COLUMNS[metric]
-        self.check_value(f"{label}: {column.heading}", self.rows[label].get_median(metric), limit, column)
+    def has_runs(self, *labels: str) -> bool:
+        """A target is judged only if --rows selected all of its rows."""
+        return all([self.rows[label].runs for label in labels])
 
-    def check_ratio(self, label: str, reference: str, minimum: float, metric: str | None = None) -> None:
-        """Adds the target that the median of row `label` is at least `minimum` times that of `reference`."""
+    def list_measured_rows(self) -> list[Row]:
+        return [row for row in self.rows.values() if row.runs]
+
+    def check_metric(self, label: str, metric: str, limit: float, column: Column | None = None) -> None:
+        column = column or COLUMNS[metric]
+        if self.has_runs(label):
+            value = self.rows[label].summarize_metric(metric)
+            self.check_value(f"{label}: {column.heading}", value, limit, column)
+
+    def check_ratio(self, label: str, reference: str, limit: float, metric: str | None = None) -> None:
+        """Adds the target that row `label` is no worse than `limit` times row `reference`."""
         metric = metric or self.metrics[0]
-        ratio = compute_ratio(self.rows[label].get_median(metric), self.rows[reference].get_median(metric))
-        self.check_value(f"{label} / {reference}: {COLUMNS[metric].heading}", ratio, minimum, RATIO_COLUMN)
+        if self.has_runs(label, reference):
+            column = replace(COLUMNS[metric], format_value=format_ratio)
+            ratio = self.rows[label].divide_by(self.rows[reference], metric)
+            self.check_value(f"{label} / {reference}: {column.heading}", ratio, limit, column)
+
+    def check_speedup(self, label: str, minimum: float) -> None:
+        """Applies check_ratio to the same row of the first build of --against, if there is one."""
+        if references := [row for row in self.rows.values() if row.compared_label == label]:
+            self.check_ratio(label, references[0].label, minimum)
 
     def check_increase(self, label: str, reference: str, metric: str, limit: float) -> None:
-        increase = self.rows[label].get_median(metric) - self.rows[reference].get_median(metric)
-        self.check_value(
-            f"{label} - {reference}: {COLUMNS[metric].heading}", increase, limit, COLUMNS[metric]
-        )
+        if self.has_runs(label, reference):
+            column = COLUMNS[metric]
+            value, base = (self.rows[name].summarize_metric(metric) for name in (label, reference))
+            self.check_value(f"{label} - {reference}: {column.heading}", value - base, limit, column)
 
-    def check_against_best(self, label: str, prefix: str | tuple[str, ...], minimum: float) -> None:
+    def check_against_best(self, label: str, prefix: str, minimum: float) -> None:
         """Applies check_ratio to the best row whose label starts with `prefix`, if one was measured."""
-        candidates = [row for row in self.rows.values() if row.label.startswith(prefix)]
-        if candidates:
-            best = max(candidates, key=lambda row: row.get_median(self.metrics[0]))
+        if candidates := [row for row in self.list_measured_rows() if row.label.startswith(prefix)]:
+            best = max(candidates, key=lambda row: row.summarize_metric(self.metrics[0]))
             self.check_ratio(label, best.label, minimum)
 
     def note_busy_clients(self) -> None:
         labels = [
-            label
-            for label, row in self.rows.items()
-            if row.get_median("client_busy_fraction") > MAX_CLIENT_BUSY_FRACTION
+            row.label
+            for row in self.list_measured_rows()
+            if row.summarize_metric("client_busy_fraction") > MAX_CLIENT_BUSY_FRACTION
         ]
         if labels:
             self.notes.append(f"the clients' cores may be the limit in: {'; '.join(labels)}")
@@ -174,7 +213,7 @@ class Table:
     def _format_row(self, row: Row, metrics: Sequence[str]) -> list[str]:
         primary = metrics[0]
         medians = [
-            COLUMNS[name].format_value(row.get_median(name)) if row.has_metric(name) else "-"
+            COLUMNS[name].format_value(row.summarize_metric(name)) if row.has_metric(name) else "-"
             for name in metrics
         ]
         worst = ratio = "-"
@@ -185,13 +224,27 @@ class Table:
                 for other in self.rows.values()
                 if other.get_group() == row.get_group() and other.has_metric(primary)
             )
-            if reference is not row:
-                ratio = format_ratio(compute_ratio(row.get_median(primary), reference.get_median(primary)))
+            if row.compared_label:
+                ratio = "this build " + format_ratio(self.rows[row.compared_label].divide_by(row, primary))
+            elif reference is not row:
+                ratio = format_ratio(row.divide_by(reference, primary))
         return [row.label, medians[0], worst, ratio, *medians[1:]]
 
+    def _format_method(self) -> str:
+        rows = self.list_measured_rows()
+        seconds = min(row.runs[0]["seconds"] for row in rows)
+        blocking_labels = [row.label for row in rows if not row.runs[0]["busy_poll"]]
+        text = f"method {len(rows[0].runs)} x {seconds:.3g} s"
+        if seconds < MIN_PUBLISHED_SECONDS:
+            text += f" (under {MIN_PUBLISHED_SECONDS} s: for comparisons only)"
+        if len(blocking_labels) == len(rows):
+            return f"{text}, no busy polling"
+        exceptions = f" except in: {'; '.join(blocking_labels)}" if blocking_labels else ""
+        return f"{text}, busy polling{exceptions}"
+
     def format_text(self) -> str:
-        if not self.rows:
-            return self.title
+        if not self.list_measured_rows():
+            return f"--rows matches none of: {'; '.join(self.rows)}"
         metrics = [
             metric
             for metric in (*self.metrics, *COST_COLUMNS)
@@ -200,13 +253,14 @@ class Table:
         headings = [COLUMNS[metric].heading for metric in metrics]
         cells = [
             ["", headings[0], "worst", "ratio", *headings[1:]],
-            *(self._format_row(row, metrics) for row in self.rows.values()),
+            *(self._format_row(row, metrics) for row in self.list_measured_rows()),
         ]
         widths = [max(map(len, column)) for column in zip(*cells)]
         lines = [
             "  ".join([label.ljust(widths[0]), *map(str.rjust, values, widths[1:])])
             for label, *values in cells
         ]
+        lines.append(self._format_method())
         lines += [
             f"{'met   ' if target.is_met else 'MISSED'} {target.description} (measured {target.measured})"
             for target in self.targets

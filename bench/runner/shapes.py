@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from .configuration import Configuration, Program
+from .configuration import Configuration
 from .slo import LARGEST_CHUNK_BYTES, REPLICATION_BYTES_PER_SECOND
 
 STANDARD_LOSS = 0.01
@@ -32,7 +32,6 @@ SPARSE = Configuration({"endpoints": 5000, "depth": 1, "request_bytes": "32-512"
 ONE_CALL = Configuration({"endpoints": 1, "depth": 1, "request_bytes": 32, "response_bytes": 32})
 SHALLOW = ONE_CALL.with_flags(endpoints=4, depth=32)
 DENSE = replace(ONE_CALL.with_flags(endpoints=7, depth=1024), max_client_threads=7)
-FLEET_ECHO = replace(SPARSE.with_flags(endpoints=FLEET_ENDPOINTS_PER_THREAD, depth=2), program=Program.ECHO)
 
 
 def saturate_load(configuration: Configuration) -> Configuration:

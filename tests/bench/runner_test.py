@@ -1,49 +1,70 @@
-"""The runner's rate search and its verdicts, on synthetic measurements."""
+"""The runner's methods and verdicts, on synthetic measurements."""
 
+import argparse
 import math
+import os
+import re
 import unittest
+from collections.abc import Callable
 from dataclasses import replace
+from pathlib import Path
+from unittest import mock
 
-from runner.configuration import Program
+from runner import area
+from runner.benchmark import Benchmark
+from runner.builds import Build
+from runner.configuration import Configuration, Program
+from runner.main import parse_build, parse_selection
 from runner.report import Metrics, Row, Table
 from runner.scenarios.failover import find_slo_recovery
-from runner.scenarios.loss import check_promise
+from runner.scenarios.loss import check_promise, split_rates
 from runner.shapes import FLEET
-from runner.slo import COARSE_STEP, FINE_STEP, SEARCH_RESOLUTION, Slo, find_highest_rate
+from runner.slo import Slo
 
-WITHIN_SLO = {"p99_us": 1000, "p999_us": 3000, "failure_fraction": 0, "retransmit_fraction": 0.02}
-
-
-def search_window(lowest_rate: float, highest_rate: float, start_rate: float, step: float) -> float:
-    def run_trial(rate: float) -> Metrics:
-        return WITHIN_SLO if lowest_rate <= rate <= highest_rate else {**WITHIN_SLO, "p99_us": math.inf}
-
-    return find_highest_rate(run_trial, Slo(), start_rate, 1000, step)["slo_rate"]
+CONDITIONS: Metrics = {"seconds": 1, "busy_poll": True}
+WITHIN_SLO: Metrics = {"p99_us": 1000, "p999_us": 3000, "failure_fraction": 0, "retransmit_fraction": 0.02}
 
 
-def make_table(rates: dict[str, list[float]]) -> Table:
-    return Table(
-        "",
-        ["calls_per_second"],
-        {label: Row(label, [{"calls_per_second": rate} for rate in runs]) for label, runs in rates.items()},
-    )
+def measure_area(get_share: Callable[[float], float]) -> float:
+    curves = area.measure_curves(["crpc"], lambda _, index: get_share(area.get_rate(index, area.RATE_STEP)))
+    return area.compute_area(curves["crpc"], area.RATE_STEP)
+
+
+def make_table(values: dict[str, list[float]], metric: str = "calls_per_second") -> Table:
+    rows = {
+        label: Row(label, [{metric: value, **CONDITIONS} for value in runs]) for label, runs in values.items()
+    }
+    return Table("", [metric], rows)
 
 
 def list_verdicts(table: Table) -> list[bool]:
     return [target.is_met for target in table.targets]
 
 
-class SearchTest(unittest.TestCase):
-    def test_converges_from_above_and_below(self) -> None:
-        for start_rate in (2e3, 4.9e5, 5.1e5, 3e7):
-            for step in (FINE_STEP, COARSE_STEP):
-                self.assertTrue(5e5 / SEARCH_RESOLUTION <= search_window(0, 5e5, start_rate, step) <= 5e5)
+class AreaTest(unittest.TestCase):
+    def test_area_of_a_step_is_its_rate(self) -> None:
+        for capacity in (0, 600_000, 2_400_000):
+            self.assertEqual(measure_area(lambda rate: rate < capacity), capacity)
 
-    def test_finds_a_rate_above_failing_ones(self) -> None:
-        self.assertGreater(search_window(3e5, 5e5, 3e6, COARSE_STEP), 5e5 / SEARCH_RESOLUTION)
+    def test_one_failed_trial_costs_one_step(self) -> None:
+        self.assertEqual(measure_area(lambda rate: rate < 1_000_000 and rate != 300_000), 800_000)
 
-    def test_returns_zero_if_no_rate_holds(self) -> None:
-        self.assertEqual(search_window(0, 0, 3e6, COARSE_STEP), 0)
+    def test_rows_alternate_at_each_rate(self) -> None:
+        trials = []
+
+        def measure_share(label: str, index: int) -> float:
+            trials.append(f"{label}{index}")
+            return 0.5 if (label, index) == ("b", 0) else 0
+
+        area.measure_curves("ab", measure_share)
+        self.assertEqual(trials, ["a0", "b0", "a1", "b1", "b2"])
+
+    def test_empty_windows_and_limits_of_the_whole_run_count(self) -> None:
+        window = {**WITHIN_SLO, "measured_ok": 1}
+        timeline = [window, window, {**window, "p999_us": 3001}, {**window, "measured_ok": 0}]
+        run = {**WITHIN_SLO, "p99_us": 9000}
+        self.assertEqual(Slo().compute_window_fraction(run, timeline), 0.5)
+        self.assertEqual(Slo().compute_window_fraction({**run, "bulk_p99_us": math.inf}, timeline), 0)
 
     def test_each_limit_breaks_the_slo(self) -> None:
         violations = {
@@ -55,9 +76,50 @@ class SearchTest(unittest.TestCase):
         }
         for name, value in violations.items():
             self.assertFalse(Slo().is_held({**WITHIN_SLO, name: value}), name)
+            self.assertFalse(Slo().is_held({**WITHIN_SLO, f"neighbor_{name}": value}), name)
+
+
+class SelectionTest(unittest.TestCase):
+    def test_builds_alternate_and_only_selected_rows_are_judged(self) -> None:
+        rates = []
+
+        def measure(configuration: Configuration) -> Metrics:
+            rates.append(1 if configuration.program is Program.TCP else 10 if configuration.build else 25)
+            return {"calls_per_second": rates[-1], **CONDITIONS}
+
+        benchmark = Benchmark(mock.Mock(), 2, False, [], [Build("old", Path())], re.compile("crpc|tcp"))
+        configurations = {"crpc": FLEET, "other": FLEET, "tcp": replace(FLEET, program=Program.TCP)}
+        table = Table("", ["calls_per_second"], benchmark.measure_rows(configurations, measure))
+        self.assertEqual(rates, [25, 10, 1] * 2)
+        for label, minimum in (("crpc", 2.5), ("crpc", 2.6), ("other", 1)):
+            table.check_speedup(label, minimum)
+        self.assertEqual(list_verdicts(table), [True, False])
+        self.assertIn("2 x 1 s (under 10 s: for comparisons only), busy polling", table.format_text())
+
+    def test_wildcards_select_cases(self) -> None:
+        self.assertEqual(parse_selection("latency/*k"), [("latency", "4k"), ("latency", "64k")])
+        with self.assertRaisesRegex(argparse.ArgumentTypeError, "'8k' matches none of: 1x1"):
+            parse_selection("latency/8k")
+
+    def test_this_build_switches_loss_within_a_run(self) -> None:
+        self.assertTrue(parse_build(os.environ["CRPC_BIN_DIRECTORY"]).has_periodic_loss)
 
 
 class VerdictTest(unittest.TestCase):
+    def test_ratio_of_a_cost_is_an_upper_limit(self) -> None:
+        table = make_table({"crpc": [14], "echo": [10]}, "p50_us")
+        for limit in (1.5, 1.3):
+            table.check_ratio("crpc", "echo", limit)
+        self.assertEqual(list_verdicts(table), [True, False])
+
+    def test_rates_are_split_at_the_periods_of_the_steady_clock(self) -> None:
+        # The run starts 100 ms into period 1, which has loss.
+        rates = [80] * 15 + [100] * 25 + [80] * 25
+        timeline = [
+            {"start_seconds": index / 100, "calls_per_second": rate} for index, rate in enumerate(rates)
+        ]
+        self.assertEqual(split_rates({"start_ns": 350e6, "timeline": timeline}), (100, 80))
+
     def test_comparison_uses_the_best_peer(self) -> None:
         table = make_table({"crpc": [30], "tcp": [10], "tcp batch": [20]})
         for minimum in (1.5, 2):
@@ -70,8 +132,8 @@ class VerdictTest(unittest.TestCase):
         self.assertIn("MISSED", table.format_text())
 
     def test_loss_promise_applies_to_every_run(self) -> None:
-        for worst_rate, expected in ((80, True), (79, False)):
-            table = make_table({"crpc 0%": [100, 100, 100], "crpc 1%": [99, worst_rate, 99]})
+        for worst_rate, expected in ((0.8, True), (0.79, False)):
+            table = make_table({"crpc": [0.99, worst_rate, 0.99]}, "lossy_rate_fraction")
             check_promise(table, "crpc")
             self.assertEqual(list_verdicts(table), [expected])
 

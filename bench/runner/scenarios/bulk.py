@@ -10,7 +10,7 @@ from ..shapes import DIRECTIONS, SMALLEST_CHUNK_BYTES, make_bulk_stream
 from ..slo import LARGEST_CHUNK_BYTES
 
 MESSAGE_BYTES = {"64 KB": SMALLEST_CHUNK_BYTES, "512 KB": 512 << 10, "4 MB": LARGEST_CHUNK_BYTES}
-# Trains of 44 full datagrams, the most that one send takes. The echo carries its rate in both directions.
+# GSO batches of 44 datagrams, the most that one send takes. The echo carries its rate in both directions.
 ECHO = replace(make_bulk_stream("request", 44 * 1472), program=Program.ECHO).with_flags(bulk_depth=4)
 
 
@@ -25,7 +25,7 @@ def measure_bulk(direction: str, benchmark: Benchmark) -> Table:
         benchmark.measure_rows({**configurations, "64 KB: echo": ECHO}),
     )
     for size in MESSAGE_BYTES:
-        table.check_against_best(f"{size}: crpc", f"{size}: tcp", 1)
+        table.check_speedup(f"{size}: crpc", 1.5)
         table.check_ratio(f"{size}: 1% loss: crpc", f"{size}: crpc", 0.8)
     return table
 

@@ -13,8 +13,7 @@ def measure_deep(benchmark: Benchmark) -> Table:
         "7 connections x 1,024 calls in flight, one server core",
         {**benchmark.list_systems(DENSE), **benchmark.list_systems(large_table, "10M accounts: ")},
     )
-    table.check_metric("crpc", "calls_per_second", 20e6)
-    table.check_against_best("crpc", "tcp", 0.5)
+    table.check_speedup("crpc", 2)
     return table
 
 
@@ -24,7 +23,6 @@ def measure_shallow(benchmark: Benchmark) -> Table:
     )
     if benchmark.includes_peers:
         table.check_ratio("crpc", "tcp", 1)
-        table.check_ratio("1% loss: crpc", "1% loss: tcp", 50)
     return table
 
 

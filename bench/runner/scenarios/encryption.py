@@ -22,7 +22,7 @@ def check_cost(table: Table, max_cost: float) -> Table:
 
 
 def measure_fleet(benchmark: Benchmark) -> Table:
-    return check_cost(benchmark.measure_slo_rates("highest rate within the SLO", list_variants(FLEET)), 0.05)
+    return check_cost(benchmark.measure_areas("capacity within the SLO", list_variants(FLEET)), 0.05)
 
 
 def measure_dense(benchmark: Benchmark) -> Table:

@@ -7,15 +7,13 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
 
-from ..benchmark import Benchmark, RateSearch
+from ..benchmark import Benchmark
 from ..configuration import Configuration
 from ..report import Metrics, Table, format_number
 from ..shapes import FLEET
 from ..slo import Slo
 from ..trial import Trial
 
-# Peak load, as a share of the highest rate within the SLO. At that rate itself, half of all runs miss it.
-PEAK_FRACTION = 0.8
 FAULT_START_SECONDS = 0.2
 OUTAGE_SECONDS = 0.5
 STALL_SECONDS = 0.1
@@ -65,12 +63,12 @@ FAULTS: dict[str, tuple[Fault, float]] = {
     "kill": (kill_server, OUTAGE_SECONDS),
     "pause": (pause_server, OUTAGE_SECONDS),
     "partition": (partition_server, OUTAGE_SECONDS),
-    "100 ms stall": (pause_server, STALL_SECONDS),
+    "stall": (pause_server, STALL_SECONDS),
 }
 
 
 def run_with_fault(
-    benchmark: Benchmark, configuration: Configuration, apply_fault: Fault, outage_seconds: float
+    benchmark: Benchmark, apply_fault: Fault, outage_seconds: float, configuration: Configuration
 ) -> Metrics:
     trial = Trial(benchmark.environment, configuration)
     outage = Outage(outage_seconds)
@@ -105,24 +103,24 @@ def find_slo_recovery(timeline: list[Metrics], start_seconds: float) -> float:
     return math.inf
 
 
-def measure_failover(benchmark: Benchmark) -> Table:
-    search = RateSearch(benchmark, replace(TWO_SERVERS, minimum_seconds=0))
-    peak_rate = benchmark.fixed_rate or PEAK_FRACTION * search.run_search()["offered_rate"] / 2
-    configuration = TWO_SERVERS.with_rate(2 * peak_rate)
-    measurements: dict[str, Callable[[], Metrics]] = {"no fault": partial(benchmark.run_trial, configuration)}
-    for label, (apply_fault, outage_seconds) in FAULTS.items():
-        measurements[label] = partial(run_with_fault, benchmark, configuration, apply_fault, outage_seconds)
+def measure_failover(fault: str, benchmark: Benchmark) -> Table:
+    _, outage_seconds = FAULTS[fault]
+    configurations = {
+        f"{format_number(rate)}/s each": TWO_SERVERS.with_rate(2 * rate)
+        for rate in benchmark.select_peak_rates(replace(TWO_SERVERS, minimum_seconds=0))
+    }
     table = Table(
-        f"two servers at {format_number(peak_rate)} calls/s each, the first down for {OUTAGE_SECONDS} s",
+        f"two servers, the first down for {outage_seconds} s",
         ["others_p99_us", "others_p999_us", "others_failure_fraction", "recovery_us", "slo_recovery_us"],
-        benchmark.run_alternately(measurements),
+        benchmark.measure_rows(configurations, partial(run_with_fault, benchmark, *FAULTS[fault])),
     )
-    for label in FAULTS:
+    for label in configurations:
         Slo().check_row(table, label, "others_")
         table.check_metric(label, "recovery_us", 100_000)
-    table.check_metric("100 ms stall", "slo_recovery_us", 1e6)
-    table.check_metric("100 ms stall", "retransmit_fraction", Slo.retransmit_fraction)
+        if fault == "stall":
+            table.check_metric(label, "slo_recovery_us", 1e6)
+            table.check_metric(label, "retransmit_fraction", Slo.retransmit_fraction)
     return table
 
 
-CASES = {"faults": measure_failover}
+CASES = {fault: partial(measure_failover, fault) for fault in FAULTS}

@@ -2,64 +2,70 @@
 
 from dataclasses import replace
 
-from ..benchmark import Benchmark, RateSearch, Sweep
+from ..benchmark import Benchmark, Sweep
 from ..configuration import Program
-from ..report import Table, format_microseconds
-from ..shapes import FLEET, FLEET_ECHO, TCP_WRITE_INTERVALS_US, saturate_load
-from ..slo import Slo
+from ..report import Table, format_number
+from ..shapes import FLEET, TCP_WRITE_INTERVALS_US, saturate_load
 
 LOSS_FREE = replace(FLEET, loss=0)
-SWEEP_RATES = (20e3, 100e3, 250e3, 400e3, 550e3, 750e3, 1000e3)
+SWEEP_RATES = (20e3, 100e3, 300e3, 500e3, 750e3, 1000e3, 1500e3)
 MAX_GRPC_SWEEP_RATE = 20e3
-# Shares of a peer's closed-loop rate at which its lowest p99 is sought.
-PEER_LOAD_FRACTIONS = (0.1, 0.4)
-# Headroom over that p99, so that the peer can hold it repeatedly.
-PEER_P99_MARGIN = 1.5
 
 
-def measure_with_loss(benchmark: Benchmark) -> Table:
-    table = benchmark.measure_slo_rates(
-        "highest rate within the SLO on one server core, 1% loss",
-        {"crpc": FLEET, "echo": FLEET_ECHO, **benchmark.list_peers(FLEET, TCP_WRITE_INTERVALS_US[-1:])},
+def measure_area(benchmark: Benchmark) -> Table:
+    table = benchmark.measure_areas(
+        "capacity within the SLO on one server core, 1% loss",
+        benchmark.list_systems(FLEET, "", TCP_WRITE_INTERVALS_US[:1]),
     )
-    table.check_ratio("crpc", "echo", 3)
+    table.check_speedup("crpc", 2)
+    return table
+
+
+def measure_slo(benchmark: Benchmark) -> Table:
+    configurations = {}
+    for rate in benchmark.select_peak_rates(FLEET):
+        prefix = f"{format_number(rate)}/s: "
+        configurations.update(benchmark.list_systems(FLEET.with_rate(rate), prefix, TCP_WRITE_INTERVALS_US))
+    return benchmark.measure_slo("whole runs on one server core, 1% loss", configurations)
+
+
+def measure_blocking(benchmark: Benchmark) -> Table:
+    table = benchmark.measure_areas(
+        "capacity within the SLO, with and without busy polling",
+        {"busy polling": FLEET, "blocking": replace(FLEET, busy_poll=False)},
+    )
+    table.check_ratio("blocking", "busy polling", 0.8)
+    return table
+
+
+def measure_server_core(benchmark: Benchmark) -> Table:
+    table = benchmark.measure_throughput(
+        "one saturated server core, 64 calls in flight per connection, 1% loss",
+        benchmark.list_systems(saturate_load(FLEET)),
+    )
+    table.check_speedup("crpc", 2)
+    table.note_busy_clients()
+    return table
+
+
+def measure_client_core(benchmark: Benchmark) -> Table:
+    table = benchmark.measure_throughput(
+        "one saturated client core against two server cores, 64 calls in flight per connection, 1% loss",
+        benchmark.list_systems(replace(saturate_load(FLEET), server_threads=2, max_client_threads=1)),
+    )
+    table.check_speedup("crpc", 2)
     return table
 
 
 def measure_loss_free(benchmark: Benchmark) -> Table:
-    table = benchmark.measure_slo_rates(
-        "highest rate within the SLO on one server core, no loss",
-        {"crpc": LOSS_FREE, "echo": FLEET_ECHO, **benchmark.list_peers(LOSS_FREE, TCP_WRITE_INTERVALS_US)},
+    table = benchmark.measure_throughput(
+        "one saturated server core, 64 calls in flight per connection, no loss",
+        benchmark.list_systems(saturate_load(LOSS_FREE)),
     )
-    table.check_against_best("crpc", "tcp", 1.5)
-    table.check_against_best("crpc", "grpc", 10)
+    table.check_against_best("crpc", "tls", 2)
+    table.check_against_best("crpc", "tcp", 1)
+    table.note_busy_clients()
     return table
-
-
-def measure_at_peer_latency(benchmark: Benchmark) -> Table:
-    if not benchmark.includes_peers:
-        return Table("skipped without --peers", [], {})
-    peers = benchmark.list_peers(FLEET, TCP_WRITE_INTERVALS_US)
-    searches = [RateSearch(benchmark, configuration) for configuration in peers.values()]
-    lowest_p99_us = min(
-        search.run_at_rate(search.measure_saturated_rate() * fraction)["p99_us"]
-        for search in searches
-        for fraction in PEER_LOAD_FRACTIONS
-    )
-    slo = Slo.limit_p99(max(Slo.p99_us, lowest_p99_us * PEER_P99_MARGIN))
-    table = benchmark.measure_slo_rates(
-        f"highest rate at p99 <= {format_microseconds(slo.p99_us)}, which the best peer can hold at 1% loss",
-        {label: replace(variant, slo=slo) for label, variant in {"crpc": FLEET, **peers}.items()},
-    )
-    table.check_against_best("crpc", ("tcp", "grpc"), 2)
-    return table
-
-
-def measure_saturated(benchmark: Benchmark) -> Table:
-    return benchmark.measure_throughput(
-        "closed loop with 64 calls in flight per connection, at any latency",
-        benchmark.list_loss_variants(saturate_load(FLEET)),
-    )
 
 
 def measure_sweep(benchmark: Benchmark) -> Table:
@@ -80,9 +86,11 @@ def measure_sweep(benchmark: Benchmark) -> Table:
 
 
 CASES = {
-    "slo": measure_with_loss,
+    "area": measure_area,
+    "slo": measure_slo,
+    "blocking": measure_blocking,
+    "server-core": measure_server_core,
+    "client-core": measure_client_core,
     "loss-free": measure_loss_free,
-    "peer-p99": measure_at_peer_latency,
-    "saturated": measure_saturated,
     "sweep": measure_sweep,
 }

@@ -1,24 +1,75 @@
 """Saturated throughput against random loss."""
 
+import statistics
 from dataclasses import replace
 from functools import partial
 
 from ..benchmark import Benchmark, Sweep
-from ..report import RATIO_COLUMN, Table, compute_ratio
+from ..configuration import Configuration
+from ..metrics import LoadResult
+from ..report import COLUMNS, Metrics, Table, compute_ratio
 from ..shapes import DENSE, FLEET, ONE_CALL, SHALLOW, SPARSE, STANDARD_LOSS, saturate_load
+from ..trial import Trial
 
 SHAPES = {"1x1": ONE_CALL, "4x32": SHALLOW, "dense": DENSE, "sparse": SPARSE, "fleet": saturate_load(FLEET)}
 LOSS_RATES = (0, 0.001, STANDARD_LOSS, 0.05, 0.1, 0.2)
 METRICS = ("calls_per_second", "p50_us", "p99_us", "failure_fraction")
+LOSS_PERIOD_US = 250_000
+# The start of each period is left out, because the congestion state is still that of the previous one.
+SETTLING_US = 50_000
+TIMELINE_MS = 10
 
 
-def check_promise(table: Table, series: str) -> None:
-    """Compares each run at 1% loss with the loss-free run of the same round."""
-    runs = zip(table.rows[f"{series} 1%"].runs, table.rows[f"{series} 0%"].runs)
-    ratio = min(
-        compute_ratio(lossy["calls_per_second"], loss_free["calls_per_second"]) for lossy, loss_free in runs
+def split_rates(result: LoadResult) -> tuple[float, float]:
+    """Returns the mean rates without and with loss, from the timeline intervals inside one period."""
+    rates: tuple[list[float], list[float]] = ([], [])
+    for interval in result["timeline"]:
+        start_us = result["start_ns"] / 1e3 + interval["start_seconds"] * 1e6
+        period_index, offset_us = divmod(start_us, LOSS_PERIOD_US)
+        if SETTLING_US <= offset_us <= LOSS_PERIOD_US - TIMELINE_MS * 1000:
+            rates[int(period_index) % 2].append(interval["calls_per_second"])
+    return statistics.fmean(rates[0]), statistics.fmean(rates[1])
+
+
+def compare_rates(benchmark: Benchmark, lossy: Configuration) -> Metrics:
+    """Switches loss within one trial. nftables, and a build without periodic loss, take two trials."""
+    if lossy.uses_fault_injection() and benchmark.environment.get_build(lossy).has_periodic_loss:
+        switched = replace(lossy, loss_period_us=LOSS_PERIOD_US, minimum_seconds=2 * LOSS_PERIOD_US / 1e6)
+        trial = Trial(benchmark.environment, switched.with_flags(timeline_ms=TIMELINE_MS))
+        metrics = trial.run_load()
+        loss_free_rate, metrics["calls_per_second"] = split_rates(trial.load_result)
+    else:
+        loss_free_rate = benchmark.run_trial(replace(lossy, loss=0))["calls_per_second"]
+        metrics = benchmark.run_trial(lossy)
+    return {
+        **metrics,
+        "loss_free_calls_per_second": loss_free_rate,
+        "lossy_rate_fraction": compute_ratio(metrics["calls_per_second"], loss_free_rate),
+    }
+
+
+def check_promise(table: Table, label: str) -> None:
+    if table.has_runs(label):
+        worst = table.rows[label].get_worst("lossy_rate_fraction")
+        table.check_value(f"{label}: rate kept in the worst run", worst, 0.8, COLUMNS["lossy_rate_fraction"])
+
+
+def measure_promise(uses_wire_packets: bool, benchmark: Benchmark) -> Table:
+    configurations = {}
+    for shape, configuration in SHAPES.items():
+        lossy = replace(configuration, loss=STANDARD_LOSS, uses_wire_packets=uses_wire_packets)
+        configurations.update(benchmark.list_systems(lossy, f"{shape}: "))
+    mechanism = "in nftables, offload off" if uses_wire_packets else "switched on and off within a run"
+    table = Table(
+        f"saturated rate at 1% loss, {mechanism}",
+        ["lossy_rate_fraction", "loss_free_calls_per_second", "calls_per_second", "failure_fraction"],
+        benchmark.measure_rows(configurations, partial(compare_rates, benchmark)),
     )
-    table.check_value(f"{series} 1% / {series} 0%: worst run", ratio, 0.8, RATIO_COLUMN)
+    for shape in SHAPES:
+        check_promise(table, f"{shape}: crpc")
+        if not uses_wire_packets:
+            table.check_metric(f"{shape}: crpc", "lossy_rate_fraction", 0.95)
+    return table
 
 
 def measure_sweep(shape: str, benchmark: Benchmark) -> Table:
@@ -26,28 +77,11 @@ def measure_sweep(shape: str, benchmark: Benchmark) -> Table:
     for series, configuration in benchmark.list_systems(replace(SHAPES[shape], loss=STANDARD_LOSS)).items():
         for loss in LOSS_RATES:
             sweep.add_point(series, loss, f"{loss * 100:g}%", replace(configuration, loss=loss))
-    table = Table("closed-loop rate against loss each way", METRICS, sweep.measure_rows(benchmark))
-    check_promise(table, "crpc")
-    table.check_ratio("crpc 1%", "crpc 0%", 0.95)
-    return table
-
-
-def measure_with_nftables(benchmark: Benchmark) -> Table:
-    sweep = Sweep()
-    for shape, configuration in SHAPES.items():
-        lossy = replace(configuration, loss=STANDARD_LOSS, uses_wire_packets=True)
-        for series, variant in benchmark.list_systems(lossy, f"{shape}: ").items():
-            for loss in (0, STANDARD_LOSS):
-                sweep.add_point(series, loss, f"{loss * 100:g}%", replace(variant, loss=loss))
-    table = Table(
-        "closed-loop rate with offload off and loss in nftables", METRICS, sweep.measure_rows(benchmark)
-    )
-    for shape in SHAPES:
-        check_promise(table, f"{shape}: crpc")
-    return table
+    return Table("closed-loop rate against loss each way", METRICS, sweep.measure_rows(benchmark))
 
 
 CASES = {
-    **{shape: partial(measure_sweep, shape) for shape in SHAPES},
-    "nftables": partial(measure_with_nftables),
+    "switched": partial(measure_promise, False),
+    "nftables": partial(measure_promise, True),
+    **{f"sweep-{shape}": partial(measure_sweep, shape) for shape in SHAPES},
 }

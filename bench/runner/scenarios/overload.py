@@ -1,51 +1,104 @@
 """More load than a server can take."""
 
 from dataclasses import replace
+from functools import partial
 
-from ..benchmark import Benchmark, RateSearch
+from ..benchmark import Benchmark
+from ..configuration import Configuration
+from ..network import Bottleneck
+from ..processes import BenchmarkError
 from ..report import LATENCY_COLUMNS, Table
-from ..shapes import FLEET, saturate_load
+from ..shapes import DIRECTIONS, FLEET, STANDARD_LOSS, make_bulk_stream, saturate_load
 from ..slo import Slo
+from ..trial import Trial
 
-# The handler lowers the capacity to under 100,000 calls/s, so that a few client cores can offer 10 times it.
+BASE = Configuration(
+    {"endpoints": 10, "depth": 8, "request_bytes": "32-512", "response_bytes": "32-512"},
+    loss=STANDARD_LOSS,
+    seconds=30,
+    idle_seconds=2,
+)
+# The handlers lower the capacity, so that a few client cores can offer 10 times it.
+INLINE = BASE.with_flags(handler_us=40, timeout_ms=100)
+HANDLERS = {
+    "inline": ("a 40 us inline handler, 100 ms timeout", INLINE),
+    "deferred": ("a 40 us handler that awaits a backup, 100 ms timeout", replace(INLINE, has_backup=True)),
+    "workers": (
+        "a 10 ms handler on the worker pool, 1 s timeout",
+        BASE.with_flags(slow_fraction=1, slow_handler_us=10_000),
+    ),
+}
 OVERLOAD = FLEET.with_flags(handler_us=10, timeout_ms=100)
-# The default of Limits::max_server_memory_bytes.
-MAX_SERVER_MEMORY_BYTES = 512 << 20
-OVERLOAD_FACTORS = (2, 10)
+OVERLOAD_FACTORS = (1.1, 2, 10)
+CLIENT_COUNTS = (10, 200, 2000)
 # The load of a server that is not overloaded, as a share of its capacity.
 NORMAL_LOAD = 0.3
+# The default of Limits::max_server_memory_bytes, and what may stay resident after the load.
+MEMORY_LIMITS = {"server_rss_growth_bytes": 512 << 20, "server_rss_retained_bytes": 64 << 20}
 
 
-def measure_capacity(benchmark: Benchmark) -> float:
-    return RateSearch(benchmark, OVERLOAD).measure_saturated_rate()
+def measure_capacity(benchmark: Benchmark, closed_loop: Configuration) -> float:
+    environment = replace(benchmark.environment, seconds=1)
+    rate = Trial(environment, replace(closed_loop, idle_seconds=0)).run_load()["calls_per_second"]
+    if not rate:
+        raise BenchmarkError("no call succeeded in the closed loop that measures the capacity")
+    return rate
 
 
-def measure_goodput(benchmark: Benchmark) -> Table:
-    capacity = measure_capacity(benchmark)
-    configurations = {"peak": saturate_load(OVERLOAD).with_flags(timeout_ms=None)}
-    for factor in OVERLOAD_FACTORS:
-        configurations.update(benchmark.list_systems(OVERLOAD.with_rate(capacity * factor), f"{factor}x: "))
+def check_overloaded_row(table: Table, label: str) -> None:
+    table.check_ratio(label, "peak", 0.9)
+    for metric, limit in MEMORY_LIMITS.items():
+        table.check_metric(label, metric, limit)
+
+
+def measure_goodput(description: str, closed_loop: Configuration, benchmark: Benchmark) -> Table:
+    capacity = measure_capacity(benchmark, closed_loop)
+    closed_loop = closed_loop.with_flags(timeline_ms=250)
+    loads = {
+        f"{factor}x, {count} clients": closed_loop.with_rate(capacity * factor).with_flags(endpoints=count)
+        for factor in OVERLOAD_FACTORS
+        for count in CLIENT_COUNTS
+    }
     table = Table(
-        "2 and 10 times the capacity of a 10 us handler, 100 ms timeout",
-        [
-            "calls_per_second",
-            "offered_rate",
-            "failure_fraction",
-            "timeout_count",
-            "missed_arrivals",
-            "server_rss_growth_bytes",
-            "client_rss_bytes",
-        ],
-        benchmark.measure_rows(configurations),
+        f"multiples of the capacity of {description}",
+        ["steady_calls_per_second", "offered_rate", "unknown_fraction", "missed_arrivals", *MEMORY_LIMITS],
+        benchmark.measure_rows({"peak": closed_loop, **loads}),
     )
-    for factor in OVERLOAD_FACTORS:
-        table.check_ratio(f"{factor}x: crpc", "peak", 0.9)
-        table.check_metric(f"{factor}x: crpc", "server_rss_growth_bytes", MAX_SERVER_MEMORY_BYTES)
+    for label in loads:
+        check_overloaded_row(table, label)
+        table.check_metric(label, "unknown_fraction", 0.01)
+    return table
+
+
+def measure_transfers(direction: str, benchmark: Benchmark) -> Table:
+    link = Bottleneck("to_servers" if direction == "request" else "to_clients", queue_bytes=1_000_000)
+    stream = replace(BASE, load_flags=make_bulk_stream(direction, 8_000_000).load_flags, bottleneck=link)
+    loads = {f"{count} clients": stream.with_flags(endpoints=count, bulk_depth=1) for count in (20, 50, 200)}
+    table = Table(
+        f"8 MB {direction}s through 1 Gbit/s, which carries 14 of them within the 1 s timeout",
+        ["bulk_bits_per_second", "timeout_count", "queue_drop_fraction", *MEMORY_LIMITS],
+        benchmark.measure_rows({"peak": stream, **loads}),
+    )
+    for label in loads:
+        check_overloaded_row(table, label)
+    return table
+
+
+def measure_greedy_client(benchmark: Benchmark) -> Table:
+    base = replace(BASE, idle_seconds=0).with_flags(handler_us=2)
+    light = replace(base.with_rate(5000), max_client_threads=1)
+    greedy = base.with_flags(endpoints=64, depth=512)
+    table = Table(
+        "10 light clients beside 64 connections with 512 calls in flight each, 2 us handler",
+        ["p99_us", "p50_us", "failure_fraction", "neighbor_calls_per_second"],
+        benchmark.measure_rows({"alone": light, "beside greedy": replace(light, neighbor=greedy)}),
+    )
+    table.check_metric("beside greedy", "p99_us", 5000)
     return table
 
 
 def measure_hot_shard(benchmark: Benchmark) -> Table:
-    capacity = measure_capacity(benchmark)
+    capacity = measure_capacity(benchmark, saturate_load(OVERLOAD))
     configurations = {
         f"first shard at {factor}x": replace(OVERLOAD, server_count=2)
         .with_rate(capacity * (factor + NORMAL_LOAD))
@@ -63,7 +116,7 @@ def measure_hot_shard(benchmark: Benchmark) -> Table:
 
 
 def measure_slow_handlers(benchmark: Benchmark) -> Table:
-    normal = FLEET.with_rate(benchmark.fixed_rate or 100_000)
+    normal = FLEET.with_rate(max(benchmark.fixed_rates, default=100_000))
     rows = benchmark.measure_rows(
         {
             "no slow calls": normal,
@@ -77,4 +130,10 @@ def measure_slow_handlers(benchmark: Benchmark) -> Table:
     return table
 
 
-CASES = {"goodput": measure_goodput, "hot-shard": measure_hot_shard, "slow-handlers": measure_slow_handlers}
+CASES = {
+    **{name: partial(measure_goodput, *handler) for name, handler in HANDLERS.items()},
+    **{f"large-{direction}s": partial(measure_transfers, direction) for direction in DIRECTIONS},
+    "greedy": partial(measure_greedy_client),
+    "hot-shard": partial(measure_hot_shard),
+    "slow-handlers": partial(measure_slow_handlers),
+}

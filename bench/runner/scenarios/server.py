@@ -5,60 +5,81 @@ from functools import partial
 
 from ..benchmark import Benchmark
 from ..configuration import Configuration
-from ..report import Table
+from ..report import Table, format_number
 from ..shapes import FLEET, FLEET_ENDPOINTS_PER_THREAD, TCP_WRITE_INTERVALS_US
 from ..slo import REPLICATION_BYTES_PER_SECOND
 
 TARGET_RATE = 5e6
-# The full server's load is this many times that of `fleet`.
+FULL_THREAD_COUNT = 12
+# With the server's, these leave 4 of 32 CPUs to the rest of the system.
+FULL_CLIENT_THREAD_COUNT = 16
+# The full server's endpoints and replication are this many times those of `fleet`.
 FULL_SCALE = 8
+SECONDS = 30
+# In the unequal case, this share of the endpoints issues half of the calls.
+HEAVY_ENDPOINT_FRACTION = 0.04
 
 
 def scale_fleet(thread_count: int, scale: float) -> Configuration:
-    configuration = replace(
-        FLEET, server_threads=thread_count, max_client_threads=round(FLEET.max_client_threads * scale) or 1
-    )
+    configuration = replace(FLEET, server_threads=thread_count, max_client_threads=FULL_CLIENT_THREAD_COUNT)
     return configuration.with_flags(
         endpoints=round(FLEET_ENDPOINTS_PER_THREAD * scale),
         bulk_rate=round(REPLICATION_BYTES_PER_SECOND * scale),
     )
 
 
+def make_unequal_load(thread_count: int, scale: float, rate: float) -> Configuration:
+    light, heavy = (
+        replace(
+            scale_fleet(thread_count, scale * fraction), max_client_threads=FULL_CLIENT_THREAD_COUNT // 2
+        ).with_rate(rate / 2)
+        for fraction in (1 - HEAVY_ENDPOINT_FRACTION, HEAVY_ENDPOINT_FRACTION)
+    )
+    return replace(light, neighbor=heavy)
+
+
 def measure_scaling(benchmark: Benchmark) -> Table:
     thread_counts = [count for count in (1, 2, 4, FULL_SCALE) if count <= benchmark.get_max_server_threads()]
-    table = benchmark.measure_slo_rates(
-        "highest rate within the SLO, with the load of `fleet` for each server thread",
+    table = benchmark.measure_areas(
+        "capacity within the SLO, with the load of `fleet` for each server thread",
         {f"threads={count}": scale_fleet(count, count) for count in thread_counts},
     )
     for count in thread_counts[1:]:
         table.check_ratio(f"threads={count}", "threads=1", 0.8 * count)
-    table.note_busy_clients()
     return table
 
 
-def measure_capacity(handler_us: float, full_thread_count: int, divisor: int, benchmark: Benchmark) -> Table:
-    """`divisor` reduces the threads, the endpoints, the replication and the target rate alike."""
-    thread_count = min(full_thread_count // divisor, benchmark.get_max_server_threads())
-    share = thread_count / full_thread_count
-    configuration = scale_fleet(thread_count, FULL_SCALE * share).with_flags(handler_us=handler_us)
-    table = benchmark.measure_slo_rates(
-        f"highest rate within the SLO on {thread_count} server threads, {handler_us} us in the handler",
-        {"crpc": configuration, **benchmark.list_peers(configuration, TCP_WRITE_INTERVALS_US[-1:])},
+def measure_server(
+    benchmark: Benchmark, full_rate: float = TARGET_RATE, handler_us: float = 0, is_unequal: bool = False
+) -> Table:
+    """With too few CPUs, the threads, the endpoints, the replication and the rate are reduced alike."""
+    cpu_share = len(benchmark.environment.cpus) / (FULL_THREAD_COUNT + FULL_CLIENT_THREAD_COUNT)
+    thread_count = max(1, int(FULL_THREAD_COUNT * min(1, cpu_share)))
+    scale = FULL_SCALE * thread_count / FULL_THREAD_COUNT
+    configurations = {}
+    for thread_rate in benchmark.fixed_rates or [full_rate / FULL_THREAD_COUNT]:
+        rate = thread_rate * thread_count
+        prefix = f"{format_number(rate)}/s: "
+        if is_unequal:
+            configurations[f"{prefix}crpc"] = make_unequal_load(thread_count, scale, rate)
+        else:
+            load = scale_fleet(thread_count, scale).with_rate(rate).with_flags(handler_us=handler_us)
+            configurations.update(benchmark.list_systems(load, prefix, TCP_WRITE_INTERVALS_US[-1:]))
+    table = benchmark.measure_slo(
+        f"whole runs on {thread_count} server threads, {handler_us} us in the handler",
+        {label: replace(variant, seconds=SECONDS) for label, variant in configurations.items()},
     )
-    table.check_metric("crpc", "slo_rate", TARGET_RATE * share)
-    if share < 1:
-        table.notes.append(
-            f"load and target are scaled down to {thread_count}/{full_thread_count}, "
-            "to leave CPUs for the clients"
-        )
+    if is_unequal:
+        table.notes.append(f"the neighbor has {HEAVY_ENDPOINT_FRACTION:.0%} of the endpoints")
+    if thread_count < FULL_THREAD_COUNT:
+        table.notes.append(f"the load is scaled to {thread_count}/{FULL_THREAD_COUNT}, to fit --cpus")
     table.note_busy_clients()
     return table
 
 
 CASES = {
-    "scaling": measure_scaling,
-    "full": partial(measure_capacity, 0, 12, 1),
-    "handler-2us": partial(measure_capacity, 2, 20, 1),
-    "quarter": partial(measure_capacity, 0, 12, 4),
-    "quarter-handler-2us": partial(measure_capacity, 2, 20, 4),
+    "full": partial(measure_server),
+    "unequal": partial(measure_server, is_unequal=True),
+    "handler-2us": partial(measure_server, full_rate=TARGET_RATE / 2, handler_us=2),
+    "scaling": partial(measure_scaling),
 }

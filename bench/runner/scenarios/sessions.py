@@ -22,7 +22,7 @@ BASE = Configuration(
 CONNECTION_EACH = replace(BASE, alias_count=400).with_flags(endpoints=250)
 # Label: (configuration, session count, limit in bytes per session).
 SHAPES = {
-    "100k on 600 connections": (BASE.with_flags(endpoints=600, sessions=167), 600 * 167, 128),
+    "100k on 600 connections": (BASE.with_flags(endpoints=600, sessions=167), 600 * 167, 32),
     "100k on a connection each": (CONNECTION_EACH, 250 * 400, 512),
     "1M on 600 connections": (BASE.with_flags(endpoints=600, sessions=1667), 600 * 1667, None),
 }
@@ -42,10 +42,14 @@ def measure_memory(benchmark: Benchmark) -> Table:
         ["server_rss_growth_bytes", "bytes_per_session", "calls_per_second", *LATENCY_COLUMNS],
         rows,
     )
-    fixed_bytes = rows["1 session"].get_median("server_rss_growth_bytes")
     for label, (_, session_count, limit) in SHAPES.items():
-        for run in rows[label].runs:
-            run["bytes_per_session"] = (run["server_rss_growth_bytes"] - fixed_bytes) / session_count
+        for row in rows.values():
+            if label in (row.label, row.compared_label):
+                # Without the row of one session, the fixed memory counts against the sessions.
+                base_row = rows["1 session" + row.label.removeprefix(label)]
+                fixed_bytes = base_row.summarize_metric("server_rss_growth_bytes") if base_row.runs else 0
+                for run in row.runs:
+                    run["bytes_per_session"] = (run["server_rss_growth_bytes"] - fixed_bytes) / session_count
         if limit:
             table.check_metric(label, "bytes_per_session", limit)
     table.check_increase("1M on 600 connections", "100k on 600 connections", "p50_us", MAX_P50_INCREASE_US)

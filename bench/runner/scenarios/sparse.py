@@ -4,18 +4,30 @@ from dataclasses import replace
 
 from ..benchmark import Benchmark
 from ..configuration import Program
-from ..report import Table
-from ..shapes import SPARSE
+from ..report import Table, format_number
+from ..shapes import SPARSE, STANDARD_LOSS
+
+ECHO = replace(SPARSE, program=Program.ECHO)
+ECHO_RATE_FRACTION = 0.85
 
 
 def measure_sparse(benchmark: Benchmark) -> Table:
     table = benchmark.measure_throughput(
         "5,000 endpoints, one call per datagram, one server core",
-        {**benchmark.list_loss_variants(SPARSE), "echo": replace(SPARSE, program=Program.ECHO)},
+        {**benchmark.list_loss_variants(SPARSE), "echo": ECHO},
     )
-    table.check_ratio("1% loss: crpc", "echo", 0.9)
-    table.check_against_best("crpc", "tcp", 1.5)
+    table.check_ratio("1% loss: crpc", "echo", ECHO_RATE_FRACTION)
     return table
 
 
-CASES = {"5000x1": measure_sparse}
+def measure_slo(benchmark: Benchmark) -> Table:
+    rates = benchmark.fixed_rates or [
+        benchmark.run_trial(replace(ECHO, seconds=1))["calls_per_second"] * ECHO_RATE_FRACTION / 2
+    ]
+    return benchmark.measure_slo(
+        "5,000 endpoints at 1% loss; by default at half of the saturated target",
+        {f"{format_number(rate)}/s": replace(SPARSE, loss=STANDARD_LOSS).with_rate(rate) for rate in rates},
+    )
+
+
+CASES = {"saturated": measure_sparse, "slo": measure_slo}

@@ -1,0 +1,28 @@
+"""A directory of programs: this build, or another one to compare with."""
+
+import subprocess
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+
+LEDGER_PROGRAM = "crpc-ledger"
+
+
+@dataclass(frozen=True)
+class Build:
+    name: str
+    bin_directory: Path
+
+    @cached_property
+    def has_fixed_replica_roles(self) -> bool:
+        """Whether a pair starts with `serve --backup-of` and `initialize`, or with `serve --backup`."""
+        return "--backup-of" in self._read_output("serve", "--help")
+
+    @cached_property
+    def has_periodic_loss(self) -> bool:
+        # The error for an unknown fault option lists the known ones.
+        return "loss-period-us" in self._read_output("serve", "--listen", "127.0.0.1:0", "--faults", "x=1")
+
+    def _read_output(self, *arguments: str) -> str:
+        command = [str(self.bin_directory / LEDGER_PROGRAM), *arguments]
+        return subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout
