@@ -63,6 +63,10 @@ inline std::string get_restartable_address() {
   return fmt::format("127.{}.{}.{}:17400", 64 + (id >> 16), (id >> 8) & 255, id & 255);
 }
 
+inline std::string get_dispatch_name(const ::testing::TestParamInfo<Dispatch>& info) {
+  return info.param == Dispatch::kInline ? "Inline" : "WorkerPool";
+}
+
 /// Collects values from any thread.
 template <class Value>
 class Collector {

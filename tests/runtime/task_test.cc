@@ -74,5 +74,98 @@ TEST_F(TaskTest, SyncWaitThrowsOnAnEndpointThread) {
   EXPECT_THAT(call_text(kCustom, ""), HasErrorText("sync_wait blocks"));
 }
 
+Task<> repeat_refused_call(Session session, MethodId method, Collector<CallResult>& results) {
+  for (;;) {
+    const CallResult result = co_await session.call(method, as_bytes("retried"), kCallOptions);
+    if (result.execution != Execution::kNotExecuted || result.status == Status::kClosed)
+      co_return results.add_value(result);
+  }
+}
+
+constexpr SessionOptions kSmallQueue{.slot_count = 1, .max_queued_calls = 4};
+
+TEST_F(TaskTest, ImmediateRetriesLetAnEndpointPoll) {
+  start_and_connect();
+  Endpoint endpoint({.credentials = key});
+  session = endpoint.open_session(server->get_local_address(), kSmallQueue);
+  for (int index = 0; index < 10; ++index) spawn_task(repeat_refused_call(session, kEcho, results));
+  while (call_text(kEcho, "blocking").execution == Execution::kNotExecuted) {
+  }
+  while (results.get_count() < 10) endpoint.run_once();
+  EXPECT_THAT(results.take_values(10), Each(HasResponse("retried")));
+  EXPECT_EQ(echo_count, 11);
+}
+
+TEST_F(TaskTest, ImmediateRetriesBlockNeitherOtherSessionsNorTheDestructionOfAClient) {
+  start_and_connect();
+  const Session full_session = client->open_session(server->get_local_address(), kSmallQueue);
+  client->run_on_endpoints([&](Endpoint&, std::size_t) {
+    for (int index = 0; index < 10; ++index) spawn_task(repeat_refused_call(full_session, kDefer, results));
+  });
+  EXPECT_THAT(call_text(kEcho, "other"), HasResponse("other"));
+  client.reset();
+  EXPECT_THAT(results.take_values(10), Each(::testing::Field(&CallResult::status, Status::kClosed)));
+}
+
+TEST_F(TaskTest, DestroyingASuspendedTaskDiscardsItsResult) {
+  start_and_connect();
+  std::optional<Endpoint> endpoint(std::in_place, EndpointOptions{.credentials = key});
+  const Session refusing_session = endpoint->open_session(server->get_local_address());
+  refusing_session.close();
+  for (const Session& caller :
+       {session, endpoint->open_session(server->get_local_address()), refusing_session}) {
+    Task<> task = collect_result(caller, kDefer, results);
+    EXPECT_TRUE(task.await_suspend(std::noop_coroutine()));
+  }
+  while (deferred_calls.get_count() < 2) endpoint->run_once(1ms);
+  for (ServerCall& call : deferred_calls.take_values(2)) call.respond(call.request());
+  while (endpoint->get_statistics().calls_succeeded + client->get_statistics().calls_succeeded < 2)
+    endpoint->run_once(1ms);
+  endpoint.reset();
+  client.reset();
+  EXPECT_EQ(results.get_count(), 0);
+}
+
+Task<> await_twice(Task<> task) {
+  co_await task;
+  co_await task;
+}
+
+TEST_F(TaskTest, SecondStartThrows) {
+  int count = 0;
+  EXPECT_THAT([&] { sync_wait(await_twice(count_completion(count))); }, ThrowsError("only once"));
+  EXPECT_EQ(count, 1);
+}
+
+TEST_F(TaskTest, CoroutineHandlerRunsAndReportsItsException) {
+  create_server();
+  server->register_method(kCustom, [this](ServerCall call) -> Task<> {
+    const std::string text = co_await echo_text(session, std::string(as_text(call.request())));
+    if (text == "throw") throw std::runtime_error("account is locked");
+    call.respond(as_bytes(text));
+  });
+  start_and_connect();
+  EXPECT_THAT(call_text(kCustom, "nested"), HasResponse("nested"));
+  EXPECT_THAT(call_text(kCustom, "throw"), AllOf(HasOutcome(Status::kHandlerError, Execution::kExecuted),
+                                                 HasErrorText("account is locked")));
+}
+
+TEST_F(TaskTest, CapturesOfACoroutineHandlerOutliveItsServer) {
+  start_and_connect();
+  std::optional<Server> gateway(std::in_place, ServerOptions{.listen = "127.0.0.1:0", .credentials = key});
+  Collector<std::string> captures;
+  gateway->register_method(kCustom, [&, capture = std::string(100, 'x')](ServerCall) -> Task<> {
+    co_await session.call(kDefer, ByteView{}, kCallOptions);
+    captures.add_value(capture);
+  });
+  gateway->start();
+  client->open_session(gateway->get_local_address()).call(kCustom, ByteView{}, kCallOptions, [](CallResult) {
+  });
+  ServerCall call = deferred_calls.take_value();
+  gateway.reset();
+  call.respond(ByteView{});
+  EXPECT_EQ(captures.take_value(), std::string(100, 'x'));
+}
+
 }  // namespace
 }  // namespace crpc::test

@@ -37,6 +37,46 @@ constexpr Method<std::string, std::string> kEchoString{kEcho};
 static_assert(!detail::PlainMessage<std::string_view> && !detail::PlainMessage<ByteView> &&
               !detail::PlainMessage<const char*>);
 
+template <class Member>
+struct Wrapper {
+  std::uint64_t account;
+  Member member;
+};
+static_assert(!detail::PlainMessage<Wrapper<std::string_view>> &&
+              !detail::PlainMessage<Wrapper<Wrapper<int*>>> &&
+              !detail::PlainMessage<Wrapper<std::string_view[2]>> &&
+              !detail::PlainMessage<Wrapper<std::array<ByteView, 2>>> &&
+              !detail::PlainMessage<Wrapper<std::optional<int>>> &&
+              !detail::PlainMessage<Wrapper<std::string>>);
+static_assert(detail::PlainMessage<Wrapper<char[5000]>> &&
+              detail::PlainMessage<Wrapper<std::array<double, 3>>> &&
+              detail::PlainMessage<Wrapper<Duration>> && detail::PlainMessage<Wrapper<Status>> &&
+              detail::PlainMessage<Wrapper<Operands[2][2]>> && detail::PlainMessage<Wrapper<Empty>>);
+
+TEST(CodecTest, SendsZerosInPlaceOfPadding) {
+  struct Entry {
+    bool is_debit;
+    double amount;
+    std::uint16_t currency;
+  };
+  using Message = Wrapper<Entry[2]>;
+  const auto encode_over = [](int stale_byte) {
+    Message message;
+    std::memset(&message, stale_byte, sizeof(message));
+    message.account = ~0ULL;
+    for (Entry& entry : message.member)
+      std::tie(entry.is_debit, entry.amount, entry.currency) = std::tuple(true, -0.1, std::uint16_t{978});
+    std::vector<std::byte> bytes(sizeof(message));
+    Codec<Message>::encode_message(message, bytes);
+    return bytes;
+  };
+  EXPECT_EQ(encode_over(0xAB), encode_over(0));
+  Message decoded{};
+  ASSERT_TRUE(Codec<Message>::decode_message(encode_over(0xAB), decoded));
+  EXPECT_EQ(decoded.account, ~0ULL);
+  EXPECT_THAT(decoded.member, Each(::testing::FieldsAre(true, -0.1, 978)));
+}
+
 class TypedTest : public LoopbackTest, public ::testing::WithParamInterface<Dispatch> {
  protected:
   template <class Function>
@@ -95,10 +135,32 @@ TEST_P(TypedTest, HandlerDefersRefusesAndThrows) {
   EXPECT_EQ(kAdd.call_blocking(session, {0, 0}, kCallOptions).response, 7);
 }
 
+TEST_P(TypedTest, CoroutineHandlerReturnsOrThrowsAfterSuspending) {
+  start_with_handler([this](const Operands& operands) -> Task<std::int64_t> {
+    co_await session.call(kEcho, ByteView{}, kCallOptions);
+    if (operands.left < 0) throw std::invalid_argument("left is negative");
+    co_return add_operands(operands);
+  });
+  EXPECT_EQ(kAdd.call_blocking(session, {2, 3}, kCallOptions).response, 5);
+  EXPECT_THAT(kAdd.call_blocking(session, {-1, 0}, kCallOptions).error_message,
+              HasSubstr("left is negative"));
+  EXPECT_THAT(call_text(kAdd.id, "abc"), IsRefusal(Status::kInvalidMessage));
+}
+
+TEST_P(TypedTest, CoroutineHandlerAnswersThroughItsCall) {
+  start_with_handler([this](Operands operands, TypedCall<std::int64_t> call) -> Task<> {
+    co_await session.call(kEcho, ByteView{}, kCallOptions);
+    if (operands.left < 0) throw std::invalid_argument("left is negative");
+    call.report_unknown_outcome("no answer from the backend");
+  });
+  EXPECT_THAT(kAdd.call_blocking(session, {2, 3}, kCallOptions),
+              HasOutcome(Status::kOutcomeUnknown, Execution::kUnknown));
+  EXPECT_THAT(kAdd.call_blocking(session, {-1, 0}, kCallOptions).error_message,
+              HasSubstr("left is negative"));
+}
+
 INSTANTIATE_TEST_SUITE_P(AllDispatches, TypedTest,
-                         ::testing::Values(Dispatch::kInline, Dispatch::kWorkerPool), [](const auto& info) {
-                           return info.param == Dispatch::kInline ? "Inline" : "WorkerPool";
-                         });
+                         ::testing::Values(Dispatch::kInline, Dispatch::kWorkerPool), get_dispatch_name);
 
 }  // namespace
 }  // namespace test

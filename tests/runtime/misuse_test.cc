@@ -1,0 +1,149 @@
+#include <sys/resource.h>
+
+#include "runtime/loopback_fixture.h"
+
+namespace crpc::test {
+namespace {
+
+using MisuseTest = LoopbackTest;
+
+template <class Result>
+constexpr bool kHasResponse = requires {
+  std::declval<Result>().response();
+};
+static_assert(kHasResponse<CallResult&> && !kHasResponse<CallResult> && !kHasResponse<const CallResult>);
+
+template <class Service, class Function>
+constexpr bool kAcceptsHandler = requires(Service& service, Function function) {
+  service.register_method(kCustom, function);
+};
+
+auto make_mutable_handler() {
+  return [balance = 100](ServerCall call) mutable { call.respond(as_bytes(std::to_string(--balance))); };
+}
+static_assert(kAcceptsHandler<Endpoint, decltype(make_mutable_handler())> &&
+              !kAcceptsHandler<Server, decltype(make_mutable_handler())>);
+
+/// A coroutine type that the library cannot start.
+struct ForeignTask {
+  struct promise_type;
+};
+static_assert(kAcceptsHandler<Server, Task<> (*)(ServerCall)> &&
+              !kAcceptsHandler<Server, ForeignTask (*)(ServerCall)>);
+static_assert(std::is_constructible_v<CallCallback, void (*)(CallResult)> &&
+              !std::is_constructible_v<CallCallback, Task<> (*)(CallResult)>);
+
+template <class Function>
+constexpr bool kAcceptsTask = requires(Endpoint& endpoint, Function function) {
+  endpoint.post_task(function);
+};
+static_assert(kAcceptsTask<void (*)()> && !kAcceptsTask<Task<> (*)()>);
+
+TEST_F(MisuseTest, ServerRejectsAMutableHandlerWhoseTypeIsErased) {
+  create_server();
+  EXPECT_THAT([&] { server->register_method(kCustom, Handler(make_mutable_handler())); },
+              ThrowsError("method 3 is mutable"));
+}
+
+TEST_F(MisuseTest, EmptySessionThrows) {
+  const auto throws_error = ThrowsError("Session is empty");
+  EXPECT_THAT([&] { call_text(kEcho, ""); }, throws_error);
+  EXPECT_THAT([&] { submit_text(kEcho, ""); }, throws_error);
+  EXPECT_THAT([&] { static_cast<void>(session.call(kEcho, ByteView{})); }, throws_error);
+  EXPECT_THAT([&] { session.cancel(1); }, throws_error);
+  EXPECT_THAT([&] { session.notify_on_capacity(1, [] {}); }, throws_error);
+  EXPECT_THAT([&] { session.close(); }, throws_error);
+}
+
+TEST_F(MisuseTest, SessionOfARunningEndpointThrowsOnOtherThreadsAndCanBeReleasedThere) {
+  create_server();
+  Session endpoint_session;
+  Endpoint* server_endpoint = nullptr;
+  server->run_on_endpoints([&](Endpoint& endpoint, std::size_t) {
+    server_endpoint = &endpoint;
+    endpoint_session = endpoint.open_session(server->get_local_address());
+  });
+  server->register_method(
+      kCustom,
+      [&](ServerCall) { endpoint_session.call(kEcho, ByteView{}, kCallOptions, results.make_callback()); },
+      Dispatch::kWorkerPool);
+  start_and_connect();
+  const std::string message = "another thread runs that endpoint";
+  EXPECT_THAT(call_text(kCustom, ""), HasErrorText(message));
+  EXPECT_THAT([&] { endpoint_session.call_blocking(kEcho, ByteView{}); }, ThrowsError(message));
+  EXPECT_THAT([&] { endpoint_session.close(); }, ThrowsError(message));
+  EXPECT_THAT([&] { server_endpoint->poll(); }, ThrowsError(message));
+  EXPECT_THAT([&] { server_endpoint->schedule_task(0s, [] {}); }, ThrowsError(message));
+  EXPECT_EQ(echo_count, 0);
+
+  endpoint_session = {};
+  EXPECT_TRUE(wait_until([&] { return server->get_statistics().client_sessions == 0; }));
+}
+
+// The sanitizers report an access that follows the destruction.
+TEST_F(MisuseTest, OwnerMayDestroyAnEndpointBeforeStopOrPostTaskReturns) {
+  int task_count = 0;
+  for (int round = 0; round < 200; ++round) {
+    auto endpoint = std::make_unique<Endpoint>(
+        EndpointOptions{.credentials = key, .tuning = {.busy_poll = round % 4 < 2}});
+    const std::jthread producer([&task_count, round, pointer = endpoint.get()] {
+      if (round % 2 == 0) return pointer->stop();
+      pointer->post_task([&task_count, pointer] {
+        ++task_count;
+        pointer->stop();
+      });
+    });
+    endpoint->run();
+    endpoint.reset();
+  }
+  EXPECT_EQ(task_count, 100);
+}
+
+TEST_F(MisuseTest, RequestViewFromBeforeAMoveIsReportedByAddressSanitizer) {
+  if (!CRPC_HAS_ADDRESS_SANITIZER) GTEST_SKIP() << "this build has no AddressSanitizer";
+  Endpoint endpoint({.listen = "127.0.0.1:0", .credentials = key});
+  ByteView stale_request;
+  ServerCall deferred_call;
+  endpoint.register_method(kDefer, [&](ServerCall call) {
+    stale_request = call.request();
+    deferred_call = std::move(call);
+  });
+  endpoint.open_session(endpoint.get_local_address())
+      .call(kDefer, as_bytes("request"), kCallOptions, [](CallResult) {});
+  while (!deferred_call) endpoint.run_once();
+  EXPECT_EQ(as_text(deferred_call.request()), "request");
+  EXPECT_DEATH(Buffer::copy_from(stale_request), "heap-use-after-free");
+}
+
+/// Keeps the process from opening descriptors.
+class DescriptorLimit {
+ public:
+  DescriptorLimit() {
+    getrlimit(RLIMIT_NOFILE, &previous_limit_);
+    const rlimit limit{STDERR_FILENO + 1, previous_limit_.rlim_max};
+    EXPECT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+  }
+  ~DescriptorLimit() { setrlimit(RLIMIT_NOFILE, &previous_limit_); }
+
+ private:
+  rlimit previous_limit_{};
+};
+
+using ResourceLimitTest = LoopbackTest;
+
+TEST_F(ResourceLimitTest, ServerThatCannotOpenItsWakeDescriptorStillAnswers) {
+  create_server();
+  client.emplace(ClientOptions{.credentials = key});
+  session = client->open_session(server->get_local_address());
+  const DescriptorLimit limit;
+  server->start();
+  submit_text(kDefer, "");
+  ServerCall call = deferred_calls.take_value();
+  std::this_thread::sleep_for(5ms);
+  EXPECT_EQ(server->list_connections().size(), 1);
+  call.respond(as_bytes("answer"));
+  EXPECT_THAT(results.take_value(), HasResponse("answer"));
+}
+
+}  // namespace
+}  // namespace crpc::test
