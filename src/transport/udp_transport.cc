@@ -13,6 +13,8 @@ UdpTransport::UdpTransport(const EndpointOptions& options, Statistics& statistic
       receiver_(*socket_, errors_, statistics) {}
 
 void UdpTransport::send_batches(std::span<const OutgoingBatch> batches) {
+  // A child that forked inside a poll would send with the packet numbers, and so the nonces, of its parent.
+  if (fork_detector_.is_inherited()) return;
   for (auto begin = batches.begin();;) {
     const auto end =
         std::find_if(begin, batches.end(), [](const OutgoingBatch& batch) { return batch.source.port != 0; });

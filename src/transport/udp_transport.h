@@ -8,6 +8,7 @@
 #include "transport/udp_receiver.h"
 #include "transport/udp_sender.h"
 #include "transport/udp_socket.h"
+#include "util/fork_detector.h"
 
 namespace crpc::detail {
 
@@ -39,6 +40,7 @@ class UdpTransport final : public Transport {
   std::size_t get_receive_capacity() const override { return socket_->get_receive_capacity(); }
 
  private:
+  const ForkDetector fork_detector_;
   std::shared_ptr<const UdpSocket> socket_;
   PathErrorQueue errors_;
   UdpSender sender_;
