@@ -34,6 +34,8 @@ class Client {
  public:
   /// Opens the sockets and starts the threads. Throws Error.
   explicit Client(const ClientOptions& options);
+  /// For crpc::testing.
+  Client(const ClientOptions& options, detail::Host& host);
   Client(const Client&) = delete;
   Client& operator=(const Client&) = delete;
   /// Completes every call with Status::kClosed and waits for the threads to end; called from a callback,

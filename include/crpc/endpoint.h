@@ -16,6 +16,7 @@ namespace crpc {
 namespace detail {
 struct Environment;
 class EventLoop;
+class Host;
 }  // namespace detail
 
 /// One socket and its event loop: a client, a server or both. One thread at a time may use an endpoint

@@ -41,6 +41,8 @@ class Server {
  public:
   /// Binds the sockets. Throws Error.
   explicit Server(const ServerOptions& options);
+  /// For crpc::testing.
+  Server(const ServerOptions& options, detail::Host& host);
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;
   /// Calls stop. Deferred calls may outlive the server.

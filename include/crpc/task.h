@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "crpc/detail/coroutine_traits.h"
+#include "crpc/detail/virtual_waiter.h"
 #include "crpc/endpoint.h"
 
 namespace crpc {
@@ -116,6 +117,15 @@ DetachedTask run_and_notify(Task<Value>& task, Function on_completion) {
 /// Throws Error, naming `function_name`, on an endpoint thread.
 void check_blocking_allowed(std::string_view function_name);
 
+template <class Value>
+void wait_for_future(const std::future<Value>& future) {
+  if (VirtualWaiter::current != nullptr) {
+    VirtualWaiter::current->wait_until(
+        [&] { return future.wait_for(Duration::zero()) == std::future_status::ready; }, Duration::max());
+  }
+  future.wait();
+}
+
 }  // namespace detail
 
 /// Runs `task` on the calling thread until it first suspends, and frees it when it ends. As with
@@ -131,7 +141,7 @@ Value sync_wait(Task<Value> task) {
   std::promise<void> completion;
   const std::future<void> future = completion.get_future();
   detail::run_and_notify(task, [completion = std::move(completion)]() mutable { completion.set_value(); });
-  future.wait();
+  detail::wait_for_future(future);
   return task.await_resume();
 }
 

@@ -6,7 +6,9 @@
 #include <memory>
 #include <optional>
 
+#include "crpc/client.h"
 #include "crpc/endpoint.h"
+#include "crpc/server.h"
 
 /// Runs real endpoints on a virtual network and clock, on one thread and without sockets. The same seed
 /// and program give the same run. Link with crpc::testing.
@@ -16,7 +18,7 @@ namespace crpc::testing {
 struct LinkOptions {
   Duration latency = std::chrono::microseconds(10);
   /// `faults.seed` is combined with the seed of the simulation.
-  FaultOptions faults;
+  FaultOptions faults{};
   /// Larger IP packets are dropped without notice.
   std::uint32_t mtu = 9000;
 };
@@ -38,18 +40,23 @@ struct HardwareOptions {
 
 struct NodeOptions {
   /// If empty, the node uses a key that all nodes of the simulation share.
-  std::optional<Credentials> credentials;
-  Limits limits;
-  Tuning tuning;
+  std::optional<Credentials> credentials{};
+  Limits limits{};
+  Tuning tuning{};
   /// If empty, warnings and errors go to standard error.
-  LogCallback log;
+  LogCallback log{};
   /// Endpoints of the node, each with its own port, as in a multi-threaded Server: 1 to 256.
   std::size_t thread_count = 1;
-  HardwareOptions hardware;
+  HardwareOptions hardware{};
+  Interceptor interceptor{};
 };
 
 /// Runs for each endpoint of a node at every start, to register methods or open sessions.
 using StartCallback = std::function<void(Endpoint&)>;
+
+/// Runs at every start of a service, to register methods and open sessions. It returns the application's
+/// state, or null. That state is released when the process has ended and its handlers have returned.
+using ServiceCallback = std::function<std::shared_ptr<void>(Server& server, Client& client)>;
 
 /// A machine with one process. Every member may also be called from a handler, callback or filter.
 class Node {
@@ -134,6 +141,15 @@ class Simulation {
   /// Adds and starts a node, which lives as long as the simulation. Throws Error on an invalid option.
   Node& add_server(StartCallback on_start, const NodeOptions& options = {});
   Node& add_client(const NodeOptions& options = {}, StartCallback on_start = {});
+  /// As add_server, for code that is written against Server and Client. Each start creates both anew, and the
+  /// references stay valid as long as the simulation. Server::stop stops the node. Empty credentials select
+  /// the shared key. `listen`, `cpus`, `faults`, `ring_bytes` and the client's `thread_count` are ignored.
+  ///
+  /// Worker-pool handlers run one at a time, and yield only in call_blocking, sync_wait and wait_for_result.
+  /// So they must not hold a lock there that other code takes. From this call on, those functions advance
+  /// this simulation, which must be the only one in use on the calling thread.
+  Node& add_service(ServiceCallback on_start, const ServerOptions& server_options = {},
+                    const ClientOptions& client_options = {}, const HardwareOptions& hardware = {});
 
   /// Sets every link that set_link has not set. Throws Error on an invalid option.
   void set_default_link(const LinkOptions& options);

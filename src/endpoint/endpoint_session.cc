@@ -1,8 +1,17 @@
 #include "endpoint/endpoint_session.h"
 
+#include "crpc/detail/virtual_waiter.h"
 #include "endpoint/event_loop.h"
 
 namespace crpc::detail {
+namespace {
+
+/// Returns the waiter if the simulation must poll `loop` instead of the calling thread, or else null.
+VirtualWaiter* find_virtual_waiter(const EventLoop* loop) {
+  return loop != nullptr && loop->is_simulated() ? VirtualWaiter::current : nullptr;
+}
+
+}  // namespace
 
 std::shared_ptr<EndpointSession> EndpointSession::create_session(EventLoop& loop, ClientSession& session) {
   const auto destroy_on_endpoint_thread = [](EndpointSession* pointer) {
@@ -59,7 +68,13 @@ CallResult EndpointSession::call_blocking(const Submission& submission, const Ca
   submit_call(submission, ordered_options,
               [&result](const CallResult& completed) { result.emplace(completed); });
   // A caller that repeats a refused call must let the event loop run, or the refusals never end.
-  if (result && loop != nullptr) loop->run_once(std::chrono::microseconds(1));
+  constexpr Duration kRefusalWait = std::chrono::microseconds(1);
+  const bool is_refused = result.has_value();
+  if (VirtualWaiter* waiter = find_virtual_waiter(loop)) {
+    waiter->wait_until([&] { return result && !is_refused; }, is_refused ? kRefusalWait : Duration::max());
+  } else if (is_refused && loop != nullptr) {
+    loop->run_once(kRefusalWait);
+  }
   while (!result) loop->run_once(Duration::max());
   return std::move(*result);
 }
@@ -90,6 +105,7 @@ TimePoint EndpointSession::get_time() const {
 }
 
 void EndpointSession::run_loop_until(const std::function<bool()>& condition, Duration timeout) {
+  if (VirtualWaiter* waiter = find_virtual_waiter(loop_)) return waiter->wait_until(condition, timeout);
   if (EventLoop* loop = get_loop()) {
     const TimePoint deadline = add_saturating(loop->get_time(), timeout);
     while (!condition()) {

@@ -26,6 +26,7 @@ class EventLoop {
   static EventLoop& get_current() { return get_loop(*get_current_endpoint()); }
   static EventLoop& get_loop(Endpoint& endpoint) { return *endpoint.loop_; }
 
+  bool is_simulated() const { return static_cast<bool>(wait_until_); }
   bool is_inherited() const { return fork_detector_.is_inherited(); }
   /// Closes the descriptors in a child process, so that it does not keep the parent's port bound.
   void close_inherited_descriptors();

@@ -5,6 +5,7 @@
 #include <bit>
 #include <map>
 
+#include "runtime/host.h"
 #include "runtime/proxy_session.h"
 #include "runtime/thread_group.h"
 
@@ -23,6 +24,7 @@ struct Client::State {
   }
 
   detail::ThreadGroup threads;
+  detail::Host* host = nullptr;
   bool is_ipv4_only = false;
   std::mutex mutex;
   std::map<Address, std::size_t> thread_indexes;
@@ -41,6 +43,11 @@ Client::Client(const ClientOptions& options) : state_(std::make_unique<State>(op
   state_->threads.start();
 }
 
+Client::Client(const ClientOptions& options, detail::Host& host) : state_(std::make_unique<State>(options)) {
+  state_->host = &host;
+  host.attach_client(state_->threads);
+}
+
 // Callbacks that run during stop may still use this object.
 Client::~Client() {
   if (state_->threads.is_inherited()) {
@@ -53,6 +60,7 @@ Client::~Client() {
 
 Session Client::open_session(const Address& server, const SessionOptions& options) {
   state_->threads.check_not_inherited();
+  if (state_->host != nullptr) return state_->host->get_client_endpoint().open_session(server, options);
   validate_options(options);
   // The endpoint thread opens the session later, where an exception could not reach the caller.
   if (server.port == 0 || (state_->is_ipv4_only && !server.is_ipv4())) {

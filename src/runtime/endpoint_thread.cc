@@ -100,7 +100,7 @@ void EndpointThread::run_event_loop() {
 
 void EndpointThread::destroy_endpoint() {
   // Declared before the lock: the destructor runs callbacks, which may use this object.
-  std::unique_ptr<Endpoint> endpoint;
+  std::shared_ptr<Endpoint> endpoint;
   const std::lock_guard lock(mutex_);
   if (!endpoint_) return;
   final_statistics_ = std::make_unique<Statistics>(endpoint_->get_statistics());

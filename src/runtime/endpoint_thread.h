@@ -19,6 +19,8 @@ using EndpointTask = std::function<void(Endpoint&)>;
 class EndpointThread : public std::enable_shared_from_this<EndpointThread> {
  public:
   EndpointThread(const EndpointOptions& options, Environment&& environment);
+  /// Refers to an endpoint that a Host runs and destroys. This object is never started.
+  explicit EndpointThread(Endpoint& endpoint) : endpoint_(std::shared_ptr<void>(), &endpoint) {}
   EndpointThread(const EndpointThread&) = delete;
   EndpointThread& operator=(const EndpointThread&) = delete;
   virtual ~EndpointThread() = default;
@@ -60,7 +62,7 @@ class EndpointThread : public std::enable_shared_from_this<EndpointThread> {
   const ForkDetector fork_detector_;
   /// Guards the next three members against other threads.
   mutable std::mutex mutex_;
-  std::unique_ptr<Endpoint> endpoint_;
+  std::shared_ptr<Endpoint> endpoint_;
   std::unique_ptr<Statistics> final_statistics_;
   bool accepts_tasks_ = true;
 

@@ -7,8 +7,10 @@
 #include <future>
 
 #include "crpc/builtin_methods.h"
+#include "crpc/task.h"
 #include "endpoint/environment.h"
 #include "runtime/builtin_handlers.h"
+#include "runtime/host.h"
 #include "runtime/thread_group.h"
 #include "runtime/worker_pool.h"
 
@@ -34,7 +36,10 @@ void report_when_drained(Endpoint& endpoint, TimePoint deadline,
 struct Server::State {
   explicit State(const ServerOptions& options)
       : workers(options.worker_thread_count, options.max_queued_worker_calls),
-        threads("Server", options.thread_count, options.cpus) {}
+        threads("Server", options.thread_count, options.cpus) {
+    detail::check_option_range("worker_thread_count", options.worker_thread_count, 1, 4096);
+    detail::check_option_range("max_queued_worker_calls", options.max_queued_worker_calls, 1, 1 << 30);
+  }
 
   /// Workers stop first, so that the endpoint threads still transmit their replies.
   void stop_threads() {
@@ -45,6 +50,7 @@ struct Server::State {
 
   detail::WorkerPool workers;
   detail::ThreadGroup threads;
+  detail::Host* host = nullptr;
   Address address;
   /// Serializes start and stop.
   std::mutex lifecycle_mutex;
@@ -54,8 +60,6 @@ struct Server::State {
 Server::Server(const ServerOptions& options) : state_(std::make_unique<State>(options)) {
   if (options.listen.empty())
     throw Error("listen is empty, but a Server needs an address such as 0.0.0.0:7400");
-  detail::check_option_range("worker_thread_count", options.worker_thread_count, 1, 4096);
-  detail::check_option_range("max_queued_worker_calls", options.max_queued_worker_calls, 1, 1 << 30);
 
   const auto group = std::make_shared<detail::ServerGroup>();
   while (group->incarnation == 0) {
@@ -77,6 +81,14 @@ Server::Server(const ServerOptions& options) : state_(std::make_unique<State>(op
     group->ports.push_back(std::exchange(address.port, 0));
     listen = address.to_string();
   }
+}
+
+Server::Server(const ServerOptions& options, detail::Host& host) : state_(std::make_unique<State>(options)) {
+  state_->host = &host;
+  host.attach_server(state_->threads, state_->workers);
+  for (const auto& thread : state_->threads.get_threads())
+    detail::register_builtin_methods(thread->get_endpoint(), state_->threads);
+  state_->address = state_->threads.get_threads()[0]->get_endpoint().get_local_address();
 }
 
 Server::~Server() {
@@ -110,6 +122,7 @@ void Server::start() {
   state_->threads.check_not_inherited();
   const std::lock_guard lock(state_->lifecycle_mutex);
   if (!state_->is_in_setup.exchange(false)) throw Error("Server::start was called after start or stop");
+  if (state_->host != nullptr) return;
   try {
     state_->workers.start();
     state_->threads.start();
@@ -126,14 +139,18 @@ void Server::stop() {
       std::any_of(threads.begin(), threads.end(), [](const auto& thread) { return thread->is_current(); })) {
     throw Error("a Server must not be stopped or destroyed on one of its own threads");
   }
+  if (state_->host != nullptr) state_->host->stop_server();
   const std::lock_guard lock(state_->lifecycle_mutex);
   state_->stop_threads();
 }
 
 bool Server::drain(SaturatingDuration timeout) {
-  const TimePoint deadline = detail::add_saturating(std::chrono::steady_clock::now(), timeout);
+  TimePoint deadline;
   // Thread 0 is first, so that it redirects no client to a thread that is already draining.
-  state_->threads.run_on_endpoints("drain", [](Endpoint& endpoint, std::size_t) { endpoint.start_drain(); });
+  state_->threads.run_on_endpoints("drain", [&](Endpoint& endpoint, std::size_t thread_index) {
+    if (thread_index == 0) deadline = detail::add_saturating(endpoint.get_time(), timeout);
+    endpoint.start_drain();
+  });
   if (state_->is_in_setup) return true;
   for (const auto& thread : state_->threads.get_threads()) {
     auto drained = std::make_shared<std::promise<bool>>();
@@ -141,6 +158,7 @@ bool Server::drain(SaturatingDuration timeout) {
     thread->post_task([deadline, drained = std::move(drained)](Endpoint& endpoint) {
       report_when_drained(endpoint, deadline, drained);
     });
+    detail::wait_for_future(is_drained);
     try {
       if (!is_drained.get()) return false;
     } catch (const std::future_error&) {

@@ -49,7 +49,7 @@ class WorkerContext final : public CallContext {
     return is_on_heap_ ? this : new WorkerContext(std::move(call_), true);
   }
   bool is_cancelled() const override { return call_.is_cancelled(); }
-  TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
+  TimePoint get_time() const override { return deadline - call_.get_remaining_time(); }
 
   void fail_if_unanswered(std::string_view message) {
     if (call_) call_.fail(message);
@@ -104,6 +104,7 @@ void WorkerPool::stop() {
     const std::lock_guard lock(mutex_);
     is_stopped_ = true;
     batches.swap(queue_);
+    trim_queue();
   }
   condition_.notify_all();
   for (const std::shared_ptr<Batch>& batch : batches) {
@@ -193,6 +194,13 @@ void WorkerPool::unlock_and_wake(std::unique_lock<std::mutex>& lock) {
   if (should_wake) is_wake_pending_ = true;
   lock.unlock();
   if (should_wake) condition_.notify_one();
+}
+
+void WorkerPool::run_queued_call(std::size_t worker_index) {
+  current_pool = this;
+  std::shared_ptr<Batch> batch;
+  if (QueuedCall* queued = dequeue_call(batch))
+    run_handler(queued->handlers[worker_index], std::move(queued->call));
 }
 
 void WorkerPool::run_worker(std::size_t worker_index) {

@@ -32,6 +32,11 @@ class WorkerPool {
   void stop();
   bool is_current() const;
 
+  // For a Host, which runs the workers instead of calling start.
+  bool has_queued_calls() const { return has_queued_calls_.load(std::memory_order_relaxed); }
+  /// Requires has_queued_calls.
+  void run_queued_call(std::size_t worker_index);
+
  private:
   struct QueuedCall {
     ServerCall call;

@@ -57,6 +57,7 @@ class Scheduler {
 
   /// Runs the earliest task or actor. If none is due by `limit`, advances to `limit` and returns false.
   bool run_step(TimePoint limit);
+  bool has_isolated_actors() const { return isolated_actors_; }
   bool is_inside_actor() const { return is_inside_actor_; }
 
  private:

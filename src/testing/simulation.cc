@@ -2,14 +2,34 @@
 #include <utility>
 
 #include "crpc/testing.h"
-#include "testing/virtual_node.h"
+#include "testing/virtual_service.h"
 
 namespace crpc::testing {
 
-struct Simulation::State {
+struct Simulation::State final : detail::VirtualWaiter {
   explicit State(const SimulationOptions& options)
       : scheduler(options.isolated_endpoints), network(scheduler, options.seed) {
     network.fill_random(shared_key.bytes);
+  }
+
+  ~State() {
+    if (current == this) current = nullptr;
+  }
+
+  void wait_until(const std::function<bool()>& condition, Duration timeout) override {
+    run_until(condition, timeout);
+  }
+
+  bool run_until(const std::function<bool()>& condition, Duration timeout) {
+    if (network.is_inside_poll()) {
+      throw Error("Simulation::run_for and run_until cannot be called inside a handler, callback or filter");
+    }
+    const TimePoint limit = detail::add_saturating(scheduler.get_time(), timeout);
+    scheduler.invalidate_due_times();
+    while (!condition()) {
+      if (!scheduler.run_step(limit)) return condition();
+    }
+    return true;
   }
 
   Node& add_node(NodeOptions options, bool is_server, StartCallback on_start) {
@@ -23,7 +43,7 @@ struct Simulation::State {
   detail::Scheduler scheduler;
   detail::VirtualNetwork network;
   ClusterKey shared_key;
-  std::vector<std::unique_ptr<Node>> nodes;
+  std::vector<std::unique_ptr<detail::VirtualNode>> nodes;
 };
 
 Simulation::Simulation(const SimulationOptions& options) : state_(std::make_unique<State>(options)) {}
@@ -39,6 +59,34 @@ Node& Simulation::add_server(StartCallback on_start, const NodeOptions& options)
 
 Node& Simulation::add_client(const NodeOptions& options, StartCallback on_start) {
   return state_->add_node(options, false, std::move(on_start));
+}
+
+Node& Simulation::add_service(ServiceCallback on_start, const ServerOptions& server_options,
+                              const ClientOptions& client_options, const HardwareOptions& hardware) {
+  if (state_->scheduler.has_isolated_actors())
+    throw Error("add_service needs SimulationOptions::isolated_endpoints to be false");
+  const auto select_credentials = [this](const Credentials& credentials) {
+    return credentials.is_insecure() || !credentials.get_keys().empty() ? credentials : state_->shared_key;
+  };
+  ClientOptions keyed_client_options = client_options;
+  keyed_client_options.credentials = select_credentials(client_options.credentials);
+  detail::VirtualWaiter::current = state_.get();
+  const auto start_service = [this, node_index = state_->nodes.size(), on_start = std::move(on_start),
+                              server_options, keyed_client_options](const Endpoint& endpoint) {
+    detail::VirtualNode& node = *state_->nodes[node_index];
+    if (&endpoint != &node.get_endpoint(0)) return;
+    const auto service = std::make_shared<detail::VirtualService>(state_->scheduler, node, server_options,
+                                                                  keyed_client_options);
+    node.attach_process(service);
+    service->start_application(on_start);
+  };
+  return add_server(start_service, {.credentials = select_credentials(server_options.credentials),
+                                    .limits = server_options.limits,
+                                    .tuning = server_options.tuning,
+                                    .log = server_options.log,
+                                    .thread_count = server_options.thread_count,
+                                    .hardware = hardware,
+                                    .interceptor = server_options.interceptor});
 }
 
 void Simulation::set_default_link(const LinkOptions& options) { state_->network.set_default_link(options); }
@@ -84,15 +132,7 @@ void Simulation::run_for(Duration duration) {
 }
 
 bool Simulation::run_until(const std::function<bool()>& condition, Duration timeout) {
-  if (state_->network.is_inside_poll()) {
-    throw Error("Simulation::run_for and run_until cannot be called inside a handler, callback or filter");
-  }
-  const TimePoint limit = detail::add_saturating(get_time(), timeout);
-  state_->scheduler.invalidate_due_times();
-  while (!condition()) {
-    if (!state_->scheduler.run_step(limit)) return condition();
-  }
-  return true;
+  return state_->run_until(condition, timeout);
 }
 
 TimePoint Simulation::get_time() const { return state_->scheduler.get_time(); }

@@ -38,7 +38,8 @@ VirtualNode::VirtualNode(VirtualNetwork& network, const testing::NodeOptions& op
       endpoint_options_{.credentials = options.credentials.value(),
                         .limits = options.limits,
                         .tuning = options.tuning,
-                        .log = options.log},
+                        .log = options.log,
+                        .interceptor = options.interceptor},
       thread_count_(options.thread_count),
       on_start_(std::move(on_start)) {
   validate_node_options(options);
@@ -79,7 +80,16 @@ void VirtualNode::start() {
   for (std::size_t index = 0; on_start_ && index < threads_.size(); ++index) on_start_(get_endpoint(index));
 }
 
+Endpoint& VirtualNode::add_client_endpoint(const EndpointOptions& options) {
+  Address address = address_;
+  --address.port;
+  return threads_
+      .emplace_back(std::make_unique<VirtualThread>(network_, state_, address, options, Environment{}))
+      ->get_endpoint();
+}
+
 void VirtualNode::terminate_threads(bool mute) {
+  if (released_process_count_ < processes_.size()) processes_[released_process_count_++]->release_endpoints();
   for (auto& thread : std::exchange(threads_, {})) {
     thread->terminate(mute);
     terminated_threads_.push_back(std::move(thread));
@@ -98,6 +108,8 @@ void VirtualNode::destroy_terminated_endpoints() {
   for (std::size_t index = 0; index < terminated_threads_.size(); ++index) {
     if (!terminated_threads_[index]->is_blocked()) terminated_threads_[index]->destroy_endpoint();
   }
+  while (finished_process_count_ < released_process_count_)
+    processes_[finished_process_count_++]->finish_process();
   network_.get_scheduler().invalidate_due_times();
 }
 
@@ -113,7 +125,8 @@ void VirtualNode::advance_clock(Duration jump) {
 }
 
 void VirtualNode::set_credentials(const Credentials& credentials) {
-  for (const auto& thread : threads_) thread->get_endpoint().set_credentials(credentials);
+  for (std::size_t index = 0; index < thread_count_ && is_running(); ++index)
+    get_endpoint(index).set_credentials(credentials);
   endpoint_options_.credentials = credentials;
   network_.get_scheduler().invalidate_due_times();
 }

@@ -8,6 +8,15 @@
 
 namespace crpc::detail {
 
+/// The objects of one incarnation that use its endpoints.
+class VirtualProcess {
+ public:
+  virtual ~VirtualProcess() = default;
+  /// These run before and after the endpoints are destroyed.
+  virtual void release_endpoints() = 0;
+  virtual void finish_process() = 0;
+};
+
 /// The life cycle of a simulated process.
 class VirtualNode final : public testing::Node {
  public:
@@ -28,6 +37,12 @@ class VirtualNode final : public testing::Node {
   void set_credentials(const Credentials& credentials) override;
   void drop_next_reply() override { ++state_.replies_to_drop; }
 
+  const NodeState& get_state() const { return state_; }
+  /// Adds an endpoint that does not listen to the current incarnation. At most once per incarnation.
+  Endpoint& add_client_endpoint(const EndpointOptions& options);
+  /// Ends `process` with the current incarnation, and destroys it with the node.
+  void attach_process(std::shared_ptr<VirtualProcess> process) { processes_.push_back(std::move(process)); }
+
  private:
   void set_paused(bool is_paused);
   void terminate_threads(bool mute);
@@ -42,6 +57,10 @@ class VirtualNode final : public testing::Node {
   testing::StartCallback on_start_;
   std::vector<std::unique_ptr<VirtualThread>> threads_;
   std::vector<std::unique_ptr<VirtualThread>> terminated_threads_;
+  std::vector<std::shared_ptr<VirtualProcess>> processes_;
+  /// How many of `processes_` have released their endpoints, and how many have finished.
+  std::size_t released_process_count_ = 0;
+  std::size_t finished_process_count_ = 0;
 };
 
 }  // namespace crpc::detail
