@@ -21,6 +21,10 @@ struct LinkOptions {
   FaultOptions faults{};
   /// Larger IP packets are dropped without notice.
   std::uint32_t mtu = 9000;
+  /// The link alternately forwards and stalls, for exponentially distributed times with these means. A stall
+  /// holds datagrams and releases them in order. Zero disables stalls.
+  Duration mean_stall_interval{};
+  Duration mean_stall_duration{};
 };
 
 /// How a node receives: a switch port with a drop-tail queue, then a socket and a CPU per thread.
@@ -165,6 +169,9 @@ class Simulation {
   void set_receive_observer(DatagramObserver observer);
   /// Delivers a copy of `datagram` after `delay`, bypassing the filter, partitions and the link.
   void inject_datagram(const Datagram& datagram, Duration delay = {});
+  /// Adds an IP packet of another protocol to the ingress queue of `node`. Returns the time until it has
+  /// left the queue, or nullopt if the queue is full. NetworkStatistics does not count it.
+  std::optional<Duration> inject_cross_traffic(const Node& node, std::size_t packet_bytes);
 
   /// Runs `task` after `delay`, outside any poll.
   void schedule_task(Duration delay, std::function<void()> task);

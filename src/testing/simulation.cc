@@ -119,6 +119,10 @@ void Simulation::inject_datagram(const Datagram& datagram, Duration delay) {
   state_->network.inject_datagram(datagram, delay);
 }
 
+std::optional<Duration> Simulation::inject_cross_traffic(const Node& node, std::size_t packet_bytes) {
+  return state_->network.enqueue_ingress_packet(node.get_address(), packet_bytes);
+}
+
 void Simulation::schedule_task(Duration delay, std::function<void()> task) {
   detail::Scheduler& scheduler = state_->scheduler;
   scheduler.schedule_task(detail::add_saturating(get_time(), delay), [&scheduler, task = std::move(task)] {

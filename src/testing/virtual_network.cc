@@ -56,12 +56,33 @@ void VirtualNetwork::unbind_socket(const Address& address) {
 }
 
 VirtualNetwork::Link VirtualNetwork::create_link(const testing::LinkOptions& options) {
-  if (options.latency < Duration::zero() || options.latency > std::chrono::hours(24)) {
-    throw Error(fmt::format("latency is {} ns; the range is 0 to 24 hours", options.latency.count()));
+  for (const auto& [name, value] : {std::pair{"latency", options.latency},
+                                    {"mean_stall_interval", options.mean_stall_interval},
+                                    {"mean_stall_duration", options.mean_stall_duration}}) {
+    if (value < Duration::zero() || value > std::chrono::hours(24))
+      throw Error(fmt::format("{} is {} ns; the range is 0 to 24 hours", name, value.count()));
   }
   FaultOptions faults = options.faults;
   faults.seed ^= random_();
-  return {options.latency, options.mtu, FaultModel(faults)};
+  return {.latency = options.latency,
+          .mtu = options.mtu,
+          .faults = FaultModel(faults),
+          .mean_stall_interval = options.mean_stall_interval,
+          .mean_stall_duration = options.mean_stall_duration,
+          .stall_end_time = scheduler_.get_time()};
+}
+
+TimePoint VirtualNetwork::skip_stall(Link& link, TimePoint time) {
+  if (link.mean_stall_interval == Duration::zero() || link.mean_stall_duration == Duration::zero())
+    return time;
+  const auto draw_duration = [this](Duration mean) {
+    return std::chrono::ceil<Duration>(mean * std::exponential_distribution<>()(random_));
+  };
+  while (time >= link.stall_end_time) {
+    link.stall_start_time = link.stall_end_time + draw_duration(link.mean_stall_interval);
+    link.stall_end_time = link.stall_start_time + draw_duration(link.mean_stall_duration);
+  }
+  return time < link.stall_start_time ? time : link.stall_end_time;
 }
 
 void VirtualNetwork::set_default_link(const testing::LinkOptions& options) {
@@ -108,7 +129,7 @@ void VirtualNetwork::send_batch(const Address& source, const OutgoingBatch& batc
       ++statistics.link_drops;
       return;
     }
-    const TimePoint base_time = departure_time + link->latency;
+    const TimePoint base_time = skip_stall(*link, departure_time) + link->latency;
     if (open_batch != nullptr && open_batch->arrival_time == base_time + decision.delay) {
       open_batch->bytes.insert(open_batch->bytes.end(), bytes.begin(), bytes.end());
     } else {
@@ -145,25 +166,35 @@ VirtualBatch& VirtualNetwork::launch_batch(const testing::Datagram& datagram, Ti
   return batch;
 }
 
-void VirtualNetwork::pass_ingress(VirtualBatch& batch) {
-  Host& host = hosts_[get_host_index(batch.destination)];
-  if (host.hardware.ingress_bits_per_second == 0) {
-    deliver_batch(batch);
-    return;
-  }
+std::optional<Duration> VirtualNetwork::enqueue_ingress_packet(const Address& destination,
+                                                               std::size_t packet_bytes) {
+  Host& host = hosts_[get_host_index(destination)];
+  if (host.hardware.ingress_bits_per_second == 0) return Duration::zero();
   const double bytes_per_ns = host.hardware.ingress_bits_per_second / 8e9;
   const TimePoint now = scheduler_.get_time();
   host.ingress_idle_time = std::max(host.ingress_idle_time, now);
+  const auto byte_count = static_cast<double>(packet_bytes);
+  const double queued_bytes = static_cast<double>((host.ingress_idle_time - now).count()) * bytes_per_ns;
+  if (queued_bytes > 0 && queued_bytes + byte_count > static_cast<double>(host.hardware.ingress_queue_bytes))
+    return std::nullopt;
+  host.ingress_idle_time += Duration(static_cast<Duration::rep>(byte_count / bytes_per_ns));
+  return host.ingress_idle_time - now;
+}
+
+void VirtualNetwork::pass_ingress(VirtualBatch& batch) {
+  if (hosts_[get_host_index(batch.destination)].hardware.ingress_bits_per_second == 0) {
+    deliver_batch(batch);
+    return;
+  }
   visit_segments(batch.bytes, batch.segment_size, [&](ByteView bytes) {
-    const auto packet_bytes = static_cast<double>(bytes.size() + kPacketOverheadBytes);
-    const double queued_bytes = static_cast<double>((host.ingress_idle_time - now).count()) * bytes_per_ns;
-    if (queued_bytes > 0 &&
-        queued_bytes + packet_bytes > static_cast<double>(host.hardware.ingress_queue_bytes)) {
+    const std::optional<Duration> delay =
+        enqueue_ingress_packet(batch.destination, bytes.size() + kPacketOverheadBytes);
+    if (!delay) {
       ++statistics.ingress_queue_drops;
       return;
     }
-    host.ingress_idle_time += Duration(static_cast<Duration::rep>(packet_bytes / bytes_per_ns));
-    VirtualBatch& single = allocate_batch({batch.source, batch.destination, bytes}, host.ingress_idle_time);
+    VirtualBatch& single =
+        allocate_batch({batch.source, batch.destination, bytes}, scheduler_.get_time() + *delay);
     scheduler_.schedule_task(single.arrival_time, [this, &single] { deliver_batch(single); });
   });
   release_batch(batch);

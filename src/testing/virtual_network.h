@@ -61,6 +61,8 @@ class VirtualNetwork {
   void send_batch(const Address& source, const OutgoingBatch& batch, TimePoint departure_time,
                   const bool& is_muted);
   void inject_datagram(const testing::Datagram& datagram, Duration delay);
+  /// Returns the time until the packet has left the ingress queue, or nullopt if that is full.
+  std::optional<Duration> enqueue_ingress_packet(const Address& destination, std::size_t packet_bytes);
   /// Counts the datagrams of `batch` as read and shows them to the observer. Returns their number.
   std::size_t record_reception(const VirtualBatch& batch);
   void release_batch(VirtualBatch& batch) { free_batches_.push_back(&batch); }
@@ -77,6 +79,11 @@ class VirtualNetwork {
     Duration latency;
     std::uint32_t mtu;
     FaultModel faults;
+    Duration mean_stall_interval;
+    Duration mean_stall_duration;
+    /// The current or next stall.
+    TimePoint stall_start_time;
+    TimePoint stall_end_time;
   };
 
   struct Host {
@@ -89,6 +96,8 @@ class VirtualNetwork {
   };
 
   Link create_link(const testing::LinkOptions& options);
+  /// Returns the first time from `time` on at which `link` forwards.
+  TimePoint skip_stall(Link& link, TimePoint time);
   /// Returns null if the path is partitioned or leads to no host.
   Link* find_link(const Address& source, const Address& destination);
   VirtualBatch& allocate_batch(const testing::Datagram& datagram, TimePoint arrival_time);

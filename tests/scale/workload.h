@@ -2,7 +2,9 @@
 
 #include <cstring>
 #include <deque>
+#include <numeric>
 #include <random>
+#include <vector>
 
 #include "crpc/testing.h"
 
@@ -45,11 +47,11 @@ class CallStream {
 
   /// Issues calls at Poisson arrivals.
   void start_open_loop(double calls_per_second, std::mt19937_64& random) {
-    const std::chrono::duration<double> gap(std::exponential_distribution<>(calls_per_second)(random));
-    simulation_.schedule_task(std::chrono::duration_cast<Duration>(gap), [this, calls_per_second, &random] {
-      issue_call();
-      start_open_loop(calls_per_second, random);
-    });
+    schedule_arrivals(simulation_, simulation_.get_time(), calls_per_second, random);
+  }
+  /// As above, on the timer of the session's node, whose cost does not grow with the number of nodes.
+  void start_open_loop(Node& client, double calls_per_second, std::mt19937_64& random) {
+    schedule_arrivals(client.get_endpoint(), simulation_.get_time(), calls_per_second, random);
   }
 
   void issue_call() {
@@ -61,6 +63,7 @@ class CallStream {
                       latency.record_duration(simulation_.get_time() - start_time);
                     } else {
                       ++failure_count;
+                      if (result.execution == Execution::kUnknown) ++unknown_count;
                       last_failure = result;
                     }
                     if (is_closed_loop_) issue_call();
@@ -70,15 +73,33 @@ class CallStream {
   void reset_results() {
     ok_count = 0;
     failure_count = 0;
+    unknown_count = 0;
     latency = {};
   }
 
   std::uint64_t ok_count = 0;
   std::uint64_t failure_count = 0;
+  std::uint64_t unknown_count = 0;
   std::optional<CallResult> last_failure;
   LatencyHistogram latency;
 
  private:
+  template <class Timer>
+  void schedule_arrivals(Timer& timer, TimePoint arrival_time, double calls_per_second,
+                         std::mt19937_64& random) {
+    while (true) {
+      const std::chrono::duration<double> gap(std::exponential_distribution<>(calls_per_second)(random));
+      arrival_time += std::chrono::round<Duration>(gap);
+      if (arrival_time > simulation_.get_time()) break;
+      issue_call();
+    }
+    timer.schedule_task(arrival_time - simulation_.get_time(),
+                        [this, &timer, arrival_time, calls_per_second, &random] {
+                          issue_call();
+                          schedule_arrivals(timer, arrival_time, calls_per_second, random);
+                        });
+  }
+
   Simulation& simulation_;
   Session session_;
   CallShape shape_;
@@ -108,12 +129,14 @@ struct Workload {
     return sum;
   }
 
-  double compute_jain_index() const {
-    double square_sum = 0;
-    for (const CallStream& stream : streams)
-      square_sum += static_cast<double>(stream.ok_count * stream.ok_count);
+  /// Each run of `streams_per_sender` consecutive streams counts as one sender.
+  double compute_jain_index(std::size_t streams_per_sender = 1) const {
+    std::vector<double> counts(streams.size() / streams_per_sender);
+    for (std::size_t index = 0; index < streams.size(); ++index)
+      counts[index / streams_per_sender] += static_cast<double>(streams[index].ok_count);
+    const double square_sum = std::inner_product(counts.begin(), counts.end(), counts.begin(), 0.0);
     const double sum = sum_counts(&CallStream::ok_count);
-    return sum * sum / (square_sum * static_cast<double>(streams.size()));
+    return sum * sum / (square_sum * static_cast<double>(counts.size()));
   }
 
   std::mt19937_64 random;

@@ -59,6 +59,28 @@ TEST(VirtualNetworkTest, RoundTripIsLatenciesPlusCpuTime) {
   EXPECT_NEAR(cluster.measure_call() / 1.0us, 450, 1);
 }
 
+TEST(VirtualNetworkTest, CrossTrafficSharesTheIngressQueue) {
+  EchoCluster cluster({.hardware = {.ingress_bits_per_second = 8e6, .ingress_queue_bytes = 2500}});
+  ASSERT_TRUE(cluster.call_echo().is_ok());
+  cluster.simulation.run_for(1s);
+  const TimePoint start_time = cluster.simulation.get_time();
+  EXPECT_EQ(cluster.simulation.inject_cross_traffic(cluster.server, 1000), 1ms);
+  EXPECT_EQ(cluster.simulation.inject_cross_traffic(cluster.server, 1000), 2ms);
+  EXPECT_EQ(cluster.simulation.inject_cross_traffic(cluster.server, 1000), std::nullopt);
+  ASSERT_TRUE(cluster.call_echo().is_ok());
+  EXPECT_GT(cluster.simulation.get_time() - start_time, 2ms);
+}
+
+TEST(VirtualNetworkTest, StallsDelayDatagramsAndDropNone) {
+  EchoCluster cluster;
+  cluster.simulation.set_link(cluster.client, cluster.server,
+                              {.mean_stall_interval = 3ms, .mean_stall_duration = 1ms});
+  int delayed_count = 0;
+  for (int index = 0; index < 400; ++index) delayed_count += cluster.measure_call() > 50us ? 1 : 0;
+  EXPECT_NEAR(delayed_count, 100, 40);
+  EXPECT_EQ(cluster.simulation.get_statistics().link_drops, 0U);
+}
+
 TEST(VirtualNetworkTest, SeedDeterminesDatagrams) {
   const auto record_traffic = [](std::uint64_t seed) {
     std::string traffic;
