@@ -13,9 +13,9 @@ using crpc::c::require_argument;
 
 namespace {
 
-crpc::ByteView make_request_view(const void* request, std::size_t request_size) {
-  if (request_size == 0) return {};
-  return {static_cast<const std::byte*>(require_argument(request, "request")), request_size};
+crpc::ByteView make_view(const void* data, std::size_t size, const char* name) {
+  if (size == 0) return {};
+  return {static_cast<const std::byte*>(require_argument(data, name)), size};
 }
 
 crpc::CallOptions copy_options(const crpc_call_options* options) {
@@ -65,6 +65,15 @@ crpc_error* crpc_call_options_set_priority(crpc_call_options* options, crpc_prio
   });
 }
 
+crpc_error* crpc_call_options_set_metadata(crpc_call_options* options, const char* key, const void* value,
+                                           size_t value_size) {
+  return catch_errors([&] {
+    require_argument(options, "options");
+    options->metadata.set(require_argument(key, "key"), crpc::as_text(make_view(value, value_size, "value")));
+    options->value.metadata = options->metadata;
+  });
+}
+
 void crpc_call_options_destroy(crpc_call_options* options) { delete options; }
 
 crpc_error* crpc_session_call_blocking(crpc_session* session, uint16_t method, const void* request,
@@ -74,7 +83,7 @@ crpc_error* crpc_session_call_blocking(crpc_session* session, uint16_t method, c
     crpc::CallOptions call_options = copy_options(options);
     call_options.track_resolution = true;
     return require_argument(session, "session")
-        ->value.call_blocking(method, make_request_view(request, request_size), call_options);
+        ->value.call_blocking(method, make_view(request, request_size, "request"), call_options);
   });
 }
 
@@ -87,7 +96,7 @@ crpc_error* crpc_session_call(crpc_session* session, uint16_t method, const void
     crpc::CallOptions call_options = copy_options(options);
     if (on_resolution != nullptr) call_options.on_resolution = wrap_callback(on_resolution, user_data);
     submitted_id = require_argument(session, "session")
-                       ->value.call(method, make_request_view(request, request_size), call_options,
+                       ->value.call(method, make_view(request, request_size, "request"), call_options,
                                     wrap_callback(require_argument(on_result, "on_result"), user_data));
   });
   if (call_id != nullptr) *call_id = submitted_id;
@@ -122,6 +131,8 @@ const char* crpc_result_get_error_message(const crpc_result* result) {
     return "out of memory while formatting the error message";
   }
 }
+
+uint32_t crpc_result_get_error_code(const crpc_result* result) { return result->value.get_error_code(); }
 
 crpc_error* crpc_result_wait_for_resolution(const crpc_result* result, int64_t timeout_ns,
                                             crpc_result** resolution) {

@@ -135,3 +135,37 @@ crpc_error* crpc_session_close(crpc_session* session) {
 }
 
 void crpc_session_destroy(crpc_session* session) { delete session; }
+
+crpc_error* crpc_retry_options_create(crpc_retry_options** options) {
+  return create_handle(options, "options", [] { return crpc::RetryOptions{}; });
+}
+
+void crpc_retry_options_set_max_attempts(crpc_retry_options* options, uint32_t max_attempts) {
+  options->value.max_attempts = max_attempts;
+}
+
+void crpc_retry_options_set_backoff_ns(crpc_retry_options* options, int64_t initial_backoff_ns,
+                                       int64_t max_backoff_ns) {
+  options->value.initial_backoff = crpc::Duration(initial_backoff_ns);
+  options->value.max_backoff = crpc::Duration(max_backoff_ns);
+}
+
+void crpc_retry_options_set_budget(crpc_retry_options* options, double budget_ratio, uint32_t budget_burst) {
+  options->value.budget_ratio = budget_ratio;
+  options->value.budget_burst = budget_burst;
+}
+
+void crpc_retry_options_set_resolution_timeout_ns(crpc_retry_options* options,
+                                                  int64_t resolution_timeout_ns) {
+  options->value.resolution_timeout = crpc::Duration(resolution_timeout_ns);
+}
+
+void crpc_retry_options_destroy(crpc_retry_options* options) { delete options; }
+
+crpc_error* crpc_make_retrying_session(crpc_session* session, const crpc_retry_options* options,
+                                       crpc_session** retrying_session) {
+  return create_handle(retrying_session, "retrying_session", [&] {
+    return crpc::make_retrying_session(require_argument(session, "session")->value,
+                                       options != nullptr ? options->value : crpc::RetryOptions{});
+  });
+}

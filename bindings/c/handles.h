@@ -9,6 +9,7 @@
 
 #include "crpc/client.h"
 #include "crpc/crpc_c.h"
+#include "crpc/retry.h"
 
 // NOLINTBEGIN(readability-identifier-naming): crpc_c.h declares these names.
 
@@ -36,8 +37,13 @@ struct crpc_session {
   crpc::Session value;
 };
 
+struct crpc_retry_options {
+  crpc::RetryOptions value;
+};
+
 struct crpc_call_options {
   crpc::CallOptions value;
+  crpc::Metadata metadata;  ///< `value.metadata` is a view of this.
 };
 
 struct crpc_result {

@@ -25,6 +25,7 @@ typedef struct crpc_client_options crpc_client_options;
 typedef struct crpc_client crpc_client;
 typedef struct crpc_session_options crpc_session_options;
 typedef struct crpc_session crpc_session;
+typedef struct crpc_retry_options crpc_retry_options;
 typedef struct crpc_call_options crpc_call_options;
 typedef struct crpc_result crpc_result;
 
@@ -138,6 +139,22 @@ crpc_error* crpc_session_close(crpc_session* session);
 /* Frees the handle. Calls in progress continue. */
 void crpc_session_destroy(crpc_session* session);
 
+/* Retries */
+
+crpc_error* crpc_retry_options_create(crpc_retry_options** options);
+void crpc_retry_options_set_max_attempts(crpc_retry_options* options, uint32_t max_attempts);
+void crpc_retry_options_set_backoff_ns(crpc_retry_options* options, int64_t initial_backoff_ns,
+                                       int64_t max_backoff_ns);
+void crpc_retry_options_set_budget(crpc_retry_options* options, double budget_ratio, uint32_t budget_burst);
+void crpc_retry_options_set_resolution_timeout_ns(crpc_retry_options* options, int64_t resolution_timeout_ns);
+void crpc_retry_options_destroy(crpc_retry_options* options);
+
+/* Makes a session that submits its calls to `session`, and repeats one only after CRPC_EXECUTION_NOT_EXECUTED
+ * with a transient status. It waits for the resolution of an unknown outcome, so a call can complete up to
+ * the resolution timeout after its deadline. Closing it closes `session`. `options` may be NULL. */
+crpc_error* crpc_make_retrying_session(crpc_session* session, const crpc_retry_options* options,
+                                       crpc_session** retrying_session);
+
 /* Calls. One crpc_call_options can serve any number of calls. */
 
 crpc_error* crpc_call_options_create(crpc_call_options** options);
@@ -146,6 +163,10 @@ void crpc_call_options_set_timeout_ns(crpc_call_options* options, int64_t timeou
 /* `deadline_ns` is a time of CLOCK_MONOTONIC. If a timeout is set too, the earlier applies. */
 void crpc_call_options_set_deadline_ns(crpc_call_options* options, int64_t deadline_ns);
 crpc_error* crpc_call_options_set_priority(crpc_call_options* options, crpc_priority priority);
+/* Adds or replaces an entry. `key` has 1 to 255 bytes. The limit for all entries is 1,024 bytes, of which
+ * each takes 3 plus its key and value. */
+crpc_error* crpc_call_options_set_metadata(crpc_call_options* options, const char* key, const void* value,
+                                           size_t value_size);
 void crpc_call_options_destroy(crpc_call_options* options);
 
 /* Submits a call and waits for its result, which the caller destroys. After an error, nothing was submitted.
@@ -177,6 +198,8 @@ crpc_execution crpc_result_get_execution(const crpc_result* result);
 const void* crpc_result_get_response(const crpc_result* result, size_t* response_size);
 /* Returns the cause of the failure, or "" after success. */
 const char* crpc_result_get_error_message(const crpc_result* result);
+/* Returns the application's code that the handler failed or refused the call with, or 0. */
+uint32_t crpc_result_get_error_code(const crpc_result* result);
 /* Waits for the final outcome of a blocking call, which the caller destroys: after CRPC_EXECUTION_UNKNOWN,
  * what `on_resolution` would receive, and otherwise a copy of `result`. After `timeout_ns` the outcome is
  * CRPC_STATUS_TIMEOUT with CRPC_EXECUTION_UNKNOWN, and the function can be called on `result` again. */

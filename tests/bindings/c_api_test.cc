@@ -182,6 +182,26 @@ TEST_F(CApiTest, BlockingCallIsResolvedThroughItsResult) {
   EXPECT_EQ(resolve_outcome(kLongTimeout), "ok/executed/debit");
 }
 
+TEST_F(CApiTest, RetryingSessionRepeatsRefusedCallsWithinItsLimits) {
+  const auto retry_options = create_owned(crpc_retry_options_destroy, crpc_retry_options_create);
+  const auto call_with_retries = [&](const crpc_retry_options* limits) {
+    session = create_owned(crpc_session_destroy, crpc_make_retrying_session, open_session().get(), limits);
+    return format_result(call_blocking(kRefuseTwice).get());
+  };
+  EXPECT_EQ(call_with_retries(nullptr), "ok/executed/3");
+  crpc_retry_options_set_budget(retry_options.get(), 0, 0);
+  EXPECT_EQ(call_with_retries(retry_options.get()), "unavailable/not_executed/");
+  crpc_retry_options_set_budget(retry_options.get(), 0, 10);
+  crpc_retry_options_set_max_attempts(retry_options.get(), 1);
+  EXPECT_EQ(call_with_retries(retry_options.get()), "unavailable/not_executed/");
+
+  const auto call_with_limits = [&] { call_with_retries(retry_options.get()); };
+  crpc_retry_options_set_resolution_timeout_ns(retry_options.get(), -1);
+  EXPECT_THAT(call_with_limits, testing::ThrowsMessage<std::runtime_error>(HasSubstr("resolution_timeout")));
+  crpc_retry_options_set_backoff_ns(retry_options.get(), 2, 1);
+  EXPECT_THAT(call_with_limits, testing::ThrowsMessage<std::runtime_error>(HasSubstr("max_backoff")));
+}
+
 TEST_F(CApiTest, DestroyingTheClientCompletesCallsAndLeavesSessionsValid) {
   submit_call(kHold, "debit");
   wait_for_held_calls("1 0");

@@ -29,12 +29,25 @@ void register_methods(crpc::Server& server) {
     call.respond(as_bytes(std::to_string(held_calls->size()) + " " + std::to_string(cancelled_count)));
   });
 
-  server.register_method(kFail, [](ServerCall call) { call.fail(as_text(call.request())); });
-  server.register_method(kRefuse, [](ServerCall call) { call.refuse(as_text(call.request())); });
+  server.register_method(kFail,
+                         [](ServerCall call) { call.fail(as_text(call.request()), call.request().size()); });
+  server.register_method(kRefuse, [](ServerCall call) {
+    call.refuse(as_text(call.request()), crpc::Status::kUnavailable, call.request().size());
+  });
   server.register_method(kReportUnknown,
                          [](ServerCall call) { call.report_unknown_outcome(as_text(call.request())); });
   server.register_method(kGetRemainingTime, [](ServerCall call) {
     call.respond(as_bytes(std::to_string(call.get_remaining_time() / std::chrono::milliseconds(1))));
+  });
+  server.register_method(kRefuseTwice, [call_count = std::make_shared<int>()](ServerCall call) {
+    if (++*call_count % 3 != 0) return call.refuse("transient refusal");
+    call.respond(as_bytes(std::to_string(*call_count)));
+  });
+  server.register_method(kListMetadata, [](ServerCall call) {
+    std::string text;
+    for (const auto [key, value] : call.get_metadata())
+      text.append(key).append("=").append(value).append(";");
+    call.respond(as_bytes(text));
   });
 }
 

@@ -15,12 +15,16 @@ inline constexpr crpc::MethodId kHold = 3;
 inline constexpr crpc::MethodId kRelease = 4;
 /// Responds with the number of held calls and the number of those that are cancelled, such as "2 1".
 inline constexpr crpc::MethodId kCountHeld = 5;
-/// These three use the request as the error message.
+/// These three use the request as the error message. The first two use its size as the error code.
 inline constexpr crpc::MethodId kFail = 6;
 inline constexpr crpc::MethodId kRefuse = 7;
 inline constexpr crpc::MethodId kReportUnknown = 8;
 /// Responds with the milliseconds until the call's deadline.
 inline constexpr crpc::MethodId kGetRemainingTime = 9;
+/// Refuses two calls, and responds to every third with the number of calls so far.
+inline constexpr crpc::MethodId kRefuseTwice = 10;
+/// Responds with "KEY=VALUE;" for each metadata entry.
+inline constexpr crpc::MethodId kListMetadata = 11;
 /// kEcho under the id of a generated stub.
 inline constexpr crpc::MethodId kDerivedEcho = crpc::derive_method_id("bank.v1.Shard/Echo");
 

@@ -11,11 +11,12 @@ from ._enums import Execution, Priority, Status
 from ._errors import Error, ExecutedError, NotExecutedError, UnknownOutcomeError
 from ._native import derive_method_id
 from ._result import CallResult
-from ._session import BoundMethod, Session
+from ._session import BoundMethod, Session, make_retrying_session
 
 __version__ = _native.VERSION
 
 __all__ = [
     "BoundMethod", "Call", "CallResult", "Client", "Credentials", "Error", "ExecutedError", "Execution",
     "NotExecutedError", "Priority", "Session", "Status", "UnknownOutcomeError", "derive_method_id",
+    "make_retrying_session",
 ]

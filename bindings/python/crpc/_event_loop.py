@@ -15,9 +15,13 @@ class _Dispatcher:
 
     def complete_futures(self) -> None:
         for token in self.queue.take_tokens():
-            future = self.futures.pop(token, None)
-            if future is not None:
-                _complete_future(future)
+            if token in self.futures:
+                _complete_future(self.futures.pop(token))
+
+    def spin_for_result(self, pending: _native.PendingResult, token: int) -> None:
+        """Keeps the loop from blocking while its only call is about to finish (journal/bindings.md)."""
+        if len(self.futures) == 1 and token in self.futures and pending.spin_until_ready():
+            _complete_future(self.futures.pop(token))
 
 
 # Only the loop's reader callback owns a dispatcher, so closing the loop releases the eventfd.
@@ -46,6 +50,9 @@ async def wait_until_ready(pending: _native.PendingResult, timeout: float | None
     # refused call would never yield to the event loop.
     pending.add_listener(dispatcher.queue, token)
     future = dispatcher.futures[token] = loop.create_future()
+    if len(dispatcher.futures) == 1:
+        # The spin is deferred so that the other ready tasks submit their calls first.
+        loop.call_soon(dispatcher.spin_for_result, pending, token)
     timer = None if timeout is None else loop.call_later(timeout, _complete_future, future)
     try:
         await future

@@ -1,9 +1,10 @@
 import os
+from collections.abc import Mapping
 
 VERSION: str
 
-# The names of the status and the execution, the response and the error message.
-_Fields = tuple[str, str, bytes, str]
+# The names of the status and the execution, the response, the error message and the error code.
+_Fields = tuple[str, str, bytes, str, int]
 
 
 class Credentials:
@@ -23,6 +24,7 @@ class CompletionQueue:
 class PendingResult:
     def get_fields(self) -> _Fields | None: ...
     def wait_for_fields(self, timeout: float | None, /) -> _Fields | None: ...
+    def spin_until_ready(self) -> bool: ...
     def add_listener(self, queue: CompletionQueue, token: int, /) -> None: ...
     def remove_listener(self, queue: CompletionQueue, token: int, /) -> None: ...
     def get_resolution(self) -> PendingResult: ...
@@ -31,7 +33,12 @@ class PendingResult:
 
 class Session:
     def start_call(self, method: int, request: bytes | bytearray | memoryview, timeout: float | None,
-                   deadline: float | None, priority: int, /) -> PendingResult: ...
+                   deadline: float | None, priority: int, metadata: Mapping[str, str | bytes] | None,
+                   /) -> PendingResult: ...
+
+    def add_retries(self, max_attempts: int | None, initial_backoff: float | None, max_backoff: float | None,
+                    budget_ratio: float | None, budget_burst: int | None, resolution_timeout: float | None,
+                    /) -> Session: ...
 
     def close(self) -> None: ...
 

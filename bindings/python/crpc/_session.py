@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Generic, TypeVar
 
 from . import _native
@@ -13,6 +13,7 @@ from ._result import CallResult, Response
 
 Request = TypeVar("Request")
 BytesLike = bytes | bytearray | memoryview
+Metadata = Mapping[str, str | bytes]
 
 
 class Session(ProcessLocal):
@@ -23,31 +24,31 @@ class Session(ProcessLocal):
 
     def call_blocking(self, method: int, request: BytesLike, *, timeout: float | None = None,
                       deadline: float | None = None, priority: Priority = Priority.NORMAL,
-                      ) -> CallResult[bytes]:
+                      metadata: Metadata | None = None) -> CallResult[bytes]:
         """Submits a call and waits for its result. Other threads run meanwhile.
 
         `timeout` is in seconds, and `deadline` is a value of time.monotonic(). The earlier applies; with
         neither, the timeout is 1 s. Ctrl-C cancels the call, which may still have taken effect.
         """
-        pending = self._native_session.start_call(method, request, timeout, deadline, priority)
+        pending = self._native_session.start_call(method, request, timeout, deadline, priority, metadata)
         return wait_or_cancel_blocking(Call(pending, bytes))
 
     async def call(self, method: int, request: BytesLike, *, timeout: float | None = None,
                    deadline: float | None = None, priority: Priority = Priority.NORMAL,
-                   ) -> CallResult[bytes]:
+                   metadata: Metadata | None = None) -> CallResult[bytes]:
         """The asyncio form of call_blocking.
 
         Cancelling the task cancels the call, which may still have taken effect. To learn whether it did, use
         start_call.
         """
-        pending = self._native_session.start_call(method, request, timeout, deadline, priority)
+        pending = self._native_session.start_call(method, request, timeout, deadline, priority, metadata)
         return await wait_or_cancel(Call(pending, bytes))
 
     def start_call(self, method: int, request: BytesLike, *, timeout: float | None = None,
                    deadline: float | None = None, priority: Priority = Priority.NORMAL,
-                   ) -> Call[bytes]:
+                   metadata: Metadata | None = None) -> Call[bytes]:
         """Submits a call without waiting for it. The parameters are those of call_blocking."""
-        pending = self._native_session.start_call(method, request, timeout, deadline, priority)
+        pending = self._native_session.start_call(method, request, timeout, deadline, priority, metadata)
         return Call(pending, bytes)
 
     def close(self) -> None:
@@ -59,6 +60,20 @@ class Session(ProcessLocal):
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+
+def make_retrying_session(session: Session, *, max_attempts: int | None = None,
+                          initial_backoff: float | None = None, max_backoff: float | None = None,
+                          budget_ratio: float | None = None, budget_burst: int | None = None,
+                          resolution_timeout: float | None = None) -> Session:
+    """Returns a session that repeats a call only after Execution.NOT_EXECUTED with a transient status.
+
+    All attempts share the call's deadline. A call with an unknown outcome waits up to `resolution_timeout`
+    seconds for its resolution, also beyond its deadline. Closing the new session closes `session`. An option
+    that is None has the default of the C++ library.
+    """
+    return Session(session._native_session.add_retries(
+        max_attempts, initial_backoff, max_backoff, budget_ratio, budget_burst, resolution_timeout))
 
 
 class BoundMethod(ProcessLocal, Generic[Request, Response]):
@@ -76,19 +91,19 @@ class BoundMethod(ProcessLocal, Generic[Request, Response]):
 
     def call_blocking(self, request: Request, *, timeout: float | None = None,
                       deadline: float | None = None, priority: Priority = Priority.NORMAL,
-                      ) -> CallResult[Response]:
+                      metadata: Metadata | None = None) -> CallResult[Response]:
         return wait_or_cancel_blocking(self.start_call(
-            request, timeout=timeout, deadline=deadline, priority=priority))
+            request, timeout=timeout, deadline=deadline, priority=priority, metadata=metadata))
 
     async def call(self, request: Request, *, timeout: float | None = None,
                    deadline: float | None = None, priority: Priority = Priority.NORMAL,
-                   ) -> CallResult[Response]:
+                   metadata: Metadata | None = None) -> CallResult[Response]:
         return await wait_or_cancel(self.start_call(
-            request, timeout=timeout, deadline=deadline, priority=priority))
+            request, timeout=timeout, deadline=deadline, priority=priority, metadata=metadata))
 
     def start_call(self, request: Request, *, timeout: float | None = None,
                    deadline: float | None = None, priority: Priority = Priority.NORMAL,
-                   ) -> Call[Response]:
+                   metadata: Metadata | None = None) -> Call[Response]:
         pending = self._native_session.start_call(
-            self.method_id, self._encode_request(request), timeout, deadline, priority)
+            self.method_id, self._encode_request(request), timeout, deadline, priority, metadata)
         return Call(pending, self._decode_response)

@@ -34,12 +34,17 @@ std::uint64_t convert_integer(py::handle value, std::string_view name, std::uint
   return integer.cast<std::uint64_t>();
 }
 
+double convert_number(py::handle value, std::string_view name, std::string_view expected_type) {
+  if (!PyNumber_Check(value.ptr())) throw_type_error(value, name, expected_type);
+  const double number = take_reference<py::float_>(PyNumber_Float(value.ptr()));
+  if (std::isnan(number))
+    throw py::value_error(fmt::format("{} is NaN, but must be {}", name, expected_type));
+  return number;
+}
+
 Duration convert_duration(py::handle value, std::string_view name) {
-  if (!PyNumber_Check(value.ptr())) throw_type_error(value, name, "a number of seconds");
-  const double seconds = take_reference<py::float_>(PyNumber_Float(value.ptr()));
-  if (std::isnan(seconds))
-    throw py::value_error(fmt::format("{} is NaN, but must be a number of seconds", name));
-  return SaturatingDuration(std::chrono::duration<double>(seconds));
+  return SaturatingDuration(
+      std::chrono::duration<double>(convert_number(value, name, "a number of seconds")));
 }
 
 TimePoint convert_deadline(py::handle value) {
@@ -61,6 +66,22 @@ std::string convert_path(py::handle value) {
   PyObject* path = nullptr;
   PyUnicode_FSConverter(value.ptr(), &path);
   return take_reference<py::bytes>(path);
+}
+
+Metadata convert_metadata(py::handle mapping) {
+  if (!py::hasattr(mapping, "keys")) throw_type_error(mapping, "metadata", "a mapping");
+  Metadata metadata;
+  for (const auto& [key, value] : py::dict(py::reinterpret_borrow<py::object>(mapping))) {
+    const std::string key_text = convert_text(key, "a metadata key");
+    if (PyUnicode_Check(value.ptr())) {
+      metadata.set(key_text, convert_text(value, key_text));
+    } else if (PyBytes_Check(value.ptr())) {
+      metadata.set(key_text, std::string_view(py::reinterpret_borrow<py::bytes>(value)));
+    } else {
+      throw_type_error(value, fmt::format("metadata[{}]", std::string(py::repr(key))), "a str or bytes");
+    }
+  }
+  return metadata;
 }
 
 py::str decode_text(std::string_view text) {

@@ -10,6 +10,7 @@
 #include <string>
 #include <string_view>
 
+#include "crpc/metadata.h"
 #include "crpc/types.h"
 
 namespace crpc::python {
@@ -24,14 +25,24 @@ void set_integer_option(Integer& option, py::handle value, std::string_view name
   if (!value.is_none()) option = convert_integer(value, name, std::numeric_limits<Integer>::max());
 }
 
+/// `expected_type` describes the parameter in an error message.
+double convert_number(py::handle value, std::string_view name, std::string_view expected_type = "a number");
 /// Converts a number of seconds. Infinity becomes Duration::max().
 Duration convert_duration(py::handle value, std::string_view name);
+
+/// Leaves `option` at its default if `value` is None.
+void set_duration_option(auto& option, py::handle value, std::string_view name) {
+  if (!value.is_none()) option = convert_duration(value, name);
+}
+
 /// Converts a value of time.monotonic().
 TimePoint convert_deadline(py::handle value);
 /// Converts a str to UTF-8.
 std::string convert_text(py::handle value, std::string_view name);
 /// Converts a str, bytes or os.PathLike.
 std::string convert_path(py::handle value);
+/// Converts a mapping from str to str or bytes.
+Metadata convert_metadata(py::handle mapping);
 
 /// Decodes UTF-8, with an escape sequence for each invalid byte.
 py::str decode_text(std::string_view text);

@@ -121,4 +121,10 @@ bool ResultHandle::wait_until_ready(Duration timeout) const {
   return true;
 }
 
+bool ResultHandle::spin_until_ready() const {
+  if (get_pending_result().is_ready()) return true;
+  const GilRelease gil_release;
+  return pending_result_->spin_until_ready();
+}
+
 }  // namespace crpc::python

@@ -53,6 +53,8 @@ class ResultHandle {
   /// Waits without the GIL, and runs Python's signal handlers, whose exceptions it propagates. Returns
   /// whether the result became ready within `timeout`.
   bool wait_until_ready(Duration timeout) const;
+  /// Calls PendingResult::spin_until_ready without the GIL.
+  bool spin_until_ready() const;
 
  private:
   struct CallState {

@@ -3,6 +3,7 @@
 #include <pybind11/stl.h>
 
 #include "crpc/method_id.h"
+#include "crpc/retry.h"
 #include "handles.h"
 
 namespace crpc::python {
@@ -72,20 +73,37 @@ void define_client(py::module_& module) {
 }
 
 ResultHandle start_call(const SessionHandle& session, py::handle method, py::handle request,
-                        py::handle timeout, py::handle deadline, py::handle priority) {
+                        py::handle timeout, py::handle deadline, py::handle priority, py::handle metadata) {
   const auto method_id =
       static_cast<MethodId>(convert_integer(method, "method", std::numeric_limits<MethodId>::max()));
   CallOptions options;
-  if (!timeout.is_none()) options.timeout = convert_duration(timeout, "timeout");
+  set_duration_option(options.timeout, timeout, "timeout");
   if (!deadline.is_none()) options.deadline = convert_deadline(deadline);
   options.priority =
       static_cast<Priority>(convert_integer(priority, "priority", static_cast<int>(Priority::kHigh)));
+  const Metadata entries = metadata.is_none() ? Metadata() : convert_metadata(metadata);
+  options.metadata = entries;
   return {session, method_id, BytesArgument(request, "request").get_view(), std::move(options)};
+}
+
+SessionHandle add_retries(const SessionHandle& handle, py::handle max_attempts, py::handle initial_backoff,
+                          py::handle max_backoff, py::handle budget_ratio, py::handle budget_burst,
+                          py::handle resolution_timeout) {
+  handle.client->check_process();
+  RetryOptions options;
+  set_integer_option(options.max_attempts, max_attempts, "max_attempts");
+  set_duration_option(options.initial_backoff, initial_backoff, "initial_backoff");
+  set_duration_option(options.max_backoff, max_backoff, "max_backoff");
+  if (!budget_ratio.is_none()) options.budget_ratio = convert_number(budget_ratio, "budget_ratio");
+  set_integer_option(options.budget_burst, budget_burst, "budget_burst");
+  set_duration_option(options.resolution_timeout, resolution_timeout, "resolution_timeout");
+  return {handle.client, make_retrying_session(handle.session, options)};
 }
 
 void define_session(py::module_& module) {
   py::class_<SessionHandle>(module, "Session")
       .def("start_call", &start_call)
+      .def("add_retries", &add_retries)
       .def("close", [](const SessionHandle& handle) { handle.session.close(); });
 }
 
@@ -93,7 +111,8 @@ py::object get_result_fields(const ResultHandle& handle) {
   if (!handle.get_pending_result().is_ready()) return py::none();
   const CallResult& result = handle.get_pending_result().get_result();
   return py::make_tuple(to_string(result.status), to_string(result.execution),
-                        py::bytes(as_text(result.response())), decode_text(result.get_error_message()));
+                        py::bytes(as_text(result.response())), decode_text(result.get_error_message()),
+                        result.get_error_code());
 }
 
 void define_result(py::module_& module) {
@@ -110,6 +129,7 @@ void define_result(py::module_& module) {
                                                        : convert_duration(timeout, "timeout"));
              return get_result_fields(handle);
            })
+      .def("spin_until_ready", &ResultHandle::spin_until_ready)
       .def("add_listener",
            [](const ResultHandle& handle, std::shared_ptr<CompletionQueue> queue, std::uint64_t token) {
              handle.get_pending_result().add_listener(std::move(queue), token);

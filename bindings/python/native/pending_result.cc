@@ -7,14 +7,9 @@
 #include <utility>
 
 #include "runtime/adaptive_spinner.h"
+#include "runtime/result_waiter.h"
 
 namespace crpc::python {
-namespace {
-
-/// Covers a round trip within a datacenter (journal/bindings.md).
-constexpr Duration kSpinDuration = std::chrono::microseconds(100);
-
-}  // namespace
 
 CompletionQueue::CompletionQueue() : descriptor_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   if (descriptor_ < 0) {
@@ -50,12 +45,15 @@ void PendingResult::set_result(const CallResult& result) {
   for (const Listener& listener : listeners) listener.queue->push_token(listener.token);
 }
 
-bool PendingResult::wait_for(Duration timeout) {
+bool PendingResult::spin_until_ready() const {
   thread_local detail::AdaptiveSpinner spinner;
-  const auto has_result = [this] { return is_ready(); };
-  if (spinner.spin_until(kSpinDuration, has_result)) return true;
+  return spinner.spin_until(detail::kResultSpinDuration, [this] { return is_ready(); });
+}
+
+bool PendingResult::wait_for(Duration timeout) {
+  if (spin_until_ready()) return true;
   std::unique_lock lock(mutex_);
-  return ready_condition_.wait_for(lock, timeout, has_result);
+  return ready_condition_.wait_for(lock, timeout, [this] { return is_ready(); });
 }
 
 void PendingResult::add_listener(std::shared_ptr<CompletionQueue> queue, std::uint64_t token) {

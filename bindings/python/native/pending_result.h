@@ -44,6 +44,9 @@ class PendingResult {
   /// Requires is_ready().
   const CallResult& get_result() const { return *result_; }
 
+  /// Polls for up to 100 us, or not at all if that has recently failed on this thread. Returns whether the
+  /// result arrived meanwhile. Waking a blocked thread would take as long as a round trip in a rack.
+  bool spin_until_ready() const;
   /// Returns whether the result became ready within about `timeout`.
   bool wait_for(Duration timeout);
   /// Pushes `token` to `queue` once the result is ready.

@@ -101,6 +101,10 @@ def test_invalid_call_arguments_are_named_and_submit_nothing(client: crpc.Client
         ({"timeout": "1"}, TypeError, "timeout must be a number of seconds, not str"),
         ({"deadline": time.time() + 1}, ValueError, r"time\.monotonic"),
         ({"priority": 3}, ValueError, "priority is 3"),
+        ({"metadata": [("a", "b")]}, TypeError, "metadata must be a mapping, not list"),
+        ({"metadata": {1: "a"}}, TypeError, "a metadata key must be a str, not int"),
+        ({"metadata": {"a": 1}}, TypeError, r"metadata\['a'\] must be a str or bytes, not int"),
+        ({"metadata": {"a": bytes(1021)}}, crpc.Error, "1025 bytes, but the limit is 1024"),
     ]
     for arguments, error_type, message in cases:
         arguments = {"method": ECHO, "request": b"secret", **arguments}

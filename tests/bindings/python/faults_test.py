@@ -6,21 +6,27 @@ import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 import crpc
 from crpc import Execution, Status
 from server import ECHO, HOLD, LOG_REQUEST, LONG_TIMEOUT, Server, wait_until
 
 FAULTS = "loss=0.05,duplicate=0.05,reorder=0.05,corrupt=0.01"
-# The short timeouts expire before a lost datagram is retransmitted, which produces unknown outcomes.
+# The shortest timeout expires before a delayed response arrives, which produces unknown outcomes.
+CLIENT_FAULTS = FAULTS + ",delay-us=500"
 TIMEOUTS = [0.0002, 0.001, 0.01, LONG_TIMEOUT]
 EXECUTIONS_PER_INCARNATION = 2000
 
 
-def test_results_match_the_execution_log(server: Server) -> None:
+@pytest.mark.parametrize("has_retries", [False, True])
+def test_results_match_the_execution_log(server: Server, has_retries: bool) -> None:
     server.kill()
     server.start(FAULTS)
-    client = crpc.Client(server.credentials, faults=FAULTS)
+    client = crpc.Client(server.credentials, faults=CLIENT_FAULTS)
     session = client.open_session(server.address)
+    if has_retries:
+        session = crpc.make_retrying_session(session, initial_backoff=0.0001, resolution_timeout=0.0001)
     call_indexes = itertools.count()
     is_stopped = threading.Event()
     history: list[tuple[bytes, crpc.CallResult[bytes], crpc.CallResult[bytes]]] = []

@@ -20,6 +20,8 @@ FAIL = 6
 REFUSE = 7
 REPORT_UNKNOWN = 8
 GET_REMAINING_TIME = 9
+REFUSE_TWICE = 10
+LIST_METADATA = 11
 BUILTIN_STATISTICS = 0xFF01
 
 # For waits that are not expected to expire, even on a loaded machine.
