@@ -127,6 +127,7 @@ void add_cluster_command(CLI::App& parent, ClusterCommand& command) {
       "--insecure, a temporary key is used.");
   add_number_flag(app, "--server-count,--servers", command.server_count, 1, 1000, "Server processes")
       ->default_str("");
+  add_number_flag(app, "--server-threads", command.server_thread_count, 1, 256, "Threads per server");
   add_number_flag(app, "--client-count,--clients", command.client_count, 1, 1000, "Client processes")
       ->default_str("");
   add_number_flag(app, "--seconds", command.seconds, 0.01, 1e7, "Length of the measured interval");

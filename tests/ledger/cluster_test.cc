@@ -29,7 +29,7 @@ class ClusterRun : public LedgerFixture {
 };
 
 TEST_F(ClusterRun, AuditIsCleanUnderLossAndDetectsEachDiscrepancy) {
-  ChildProcess cluster = start_cluster({"--seconds=1", "--replicated"});
+  ChildProcess cluster = start_cluster({"--seconds=1", "--replicated", "--server-threads=2"});
   const auto summary = cluster.read_json();
   ASSERT_EQ(cluster.wait_for_exit(), 0) << summary["audit_failures"];
   EXPECT_THAT(format_cluster_summary(summary), testing::HasSubstr("clean"));

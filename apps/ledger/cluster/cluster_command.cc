@@ -29,9 +29,10 @@ constexpr double kMaxChunkRatePerServer = 50e6;
 
 void select_defaults(ClusterCommand& command) {
   const auto cpu_count = static_cast<std::uint32_t>(command.cpus.size());
-  const std::uint32_t replica_count = command.is_replicated ? 2 : 1;
-  if (command.server_count == 0) command.server_count = std::clamp(cpu_count / (4 * replica_count), 2U, 4U);
-  const std::uint32_t serving_count = command.server_count * replica_count;
+  const std::uint32_t threads_per_shard = command.server_thread_count * (command.is_replicated ? 2 : 1);
+  if (command.server_count == 0)
+    command.server_count = std::clamp(cpu_count / (4 * threads_per_shard), 2U, 4U);
+  const std::uint32_t serving_count = command.server_count * threads_per_shard;
   if (command.client_count == 0) {
     command.client_count =
         std::clamp(cpu_count - std::min(cpu_count, serving_count), 1U, 4 * command.server_count);
@@ -43,7 +44,7 @@ void select_defaults(ClusterCommand& command) {
     command.chunk_rate = std::min(kChunkRatePerCpu * cpus_per_server, kMaxChunkRatePerServer);
   if (command.server_count == 1) command.chunk_rate = 0;
   if (command.busy_poll && serving_count + command.client_count > cpu_count) {
-    throw crpc::Error(fmt::format("--busy-poll needs a CPU for each of {} processes; {} are available",
+    throw crpc::Error(fmt::format("--busy-poll needs a CPU for each of {} threads; {} are available",
                                   serving_count + command.client_count, cpu_count));
   }
 }
@@ -164,6 +165,7 @@ class Cluster {
     const Reports clients = collect_final_reports(clients_);
     signal_processes(servers_, SIGTERM);
     const Reports servers = collect_final_reports(servers_);
+    if (command_.is_replicated) log_message("the primaries have stopped; stopping the backups");
     signal_processes(backups_, SIGQUIT);  // Each holds the only copy now, and would outlast SIGTERM.
     return summarize_cluster(clients, servers, collect_final_reports(backups_));
   }
@@ -171,14 +173,20 @@ class Cluster {
  private:
   /// Returns the address on which the new process listens.
   std::string start_server(Processes& group, const Arguments& arguments) {
-    return start_process(group, join_arguments(arguments, {"--workers=1", "--drain-timeout-ms=200"}))
+    return start_process(group, join_arguments(arguments, {"--workers=1", "--drain-timeout-ms=200"}),
+                         command_.server_thread_count)
         .read_listen_address();
   }
 
-  ChildProcess& start_process(Processes& group, Arguments arguments) {
+  ChildProcess& start_process(Processes& group, Arguments arguments, std::uint32_t thread_count = 1) {
     const std::size_t index = backups_.size() + servers_.size() + clients_.size();
     arguments.push_back(format_flag("seed", command_.seed + index));
-    if (command_.busy_poll) arguments.push_back(format_flag("cpus", command_.cpus[index]));
+    arguments.push_back(format_flag("threads", thread_count));
+    if (command_.busy_poll) {
+      const auto cpus = std::span(command_.cpus).subspan(used_cpu_count_, thread_count);
+      used_cpu_count_ += thread_count;
+      arguments.push_back(format_flag("cpus", fmt::to_string(fmt::join(cpus, ","))));
+    }
     return group.emplace_back(executable_, join_arguments(std::move(arguments), common_arguments_));
   }
 
@@ -188,6 +196,7 @@ class Cluster {
   std::string credential_argument_;
   Arguments common_arguments_;
   std::vector<std::string> addresses_;
+  std::size_t used_cpu_count_ = 0;
   Processes backups_;
   Processes servers_;
   Processes clients_;

@@ -9,6 +9,7 @@ namespace ledger {
 /// The flags of `crpc-ledger cluster`. main.cc describes each one. Zero selects a value from the CPU count.
 struct ClusterCommand {
   std::uint32_t server_count = 0;
+  std::uint32_t server_thread_count = 1;
   std::uint32_t client_count = 0;
   double rate = 0;
   double chunk_rate = -1;  ///< Here a negative value selects, because zero disables chunks.
