@@ -61,6 +61,8 @@ crpc::LatencyHistogram& get_thread_latency() {
   return latency;
 }
 
+std::atomic<bool> has_wrong_response = false;
+
 struct ProducerTotals {
   std::atomic<std::uint64_t> call_count{0};
   std::atomic<double> cpu_seconds{0};
@@ -83,8 +85,9 @@ void produce_calls(const Settings& settings, const std::vector<crpc::Session>& s
       const std::string_view request = random_bytes.substr(random % 4096, 32 + (random >> 12) % 481);
       sessions[(random >> 32) % sessions.size()].call(
           kEcho, crpc::as_bytes(request), options, [request, arrival_time](const crpc::CallResult& result) {
-            if (crpc::as_text(result.response()) == request)
-              get_thread_latency().record_duration(get_time() - arrival_time);
+            if (!result.is_ok()) return;
+            if (crpc::as_text(result.response()) != request) has_wrong_response = true;
+            get_thread_latency().record_duration(get_time() - arrival_time);
           });
       arrival_time += crpc::Duration(std::llround(interval_ns(generator)));
     }
@@ -154,6 +157,7 @@ bool run_fan_out_benchmark(const Settings& settings) {
   const double seconds = to_seconds(get_time() - start_time);
   const double endpoint_cpu_seconds = get_endpoint_cpu_seconds(client) - initial_cpu_seconds;
 
+  if (has_wrong_response) throw crpc::Error("a response differs from its request");
   crpc::LatencyHistogram latency;
   client.run_on_endpoints([&](crpc::Endpoint&, std::size_t) { latency += get_thread_latency(); });
   const crpc::Statistics statistics = client.get_statistics();
