@@ -1,6 +1,6 @@
 #include "endpoint/event_loop.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sched.h>
 #include <unistd.h>
 

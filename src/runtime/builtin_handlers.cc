@@ -1,6 +1,6 @@
 #include "runtime/builtin_handlers.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 

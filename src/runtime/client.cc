@@ -1,6 +1,6 @@
 #include "crpc/client.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <bit>
 #include <map>

@@ -1,6 +1,6 @@
 #include "runtime/endpoint_thread.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <pthread.h>
 #include <sched.h>
 

@@ -1,6 +1,6 @@
 #include "crpc/server.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <atomic>

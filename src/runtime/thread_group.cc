@@ -1,6 +1,6 @@
 #include "runtime/thread_group.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sched.h>
 
 #include <future>

@@ -1,6 +1,7 @@
 #include "cluster/cluster_report.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "load/load_results.h"
 

@@ -1,6 +1,7 @@
 #include "workload/process.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sched.h>
 #include <sys/resource.h>
 
