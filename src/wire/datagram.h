@@ -140,6 +140,8 @@ struct AckHeader {
 
 inline constexpr unsigned kInitialWindowOrder = 6;
 inline constexpr unsigned kMaxWindowOrder = 18;
+/// Every sequence of the window fits its field on the wire.
+inline constexpr std::uint64_t kMaxWatermark = WireInteger<6>::kMax - (std::uint64_t{1} << kMaxWindowOrder);
 
 /// Client datagrams are padded to this size, so that a RESET is never larger than its cause.
 inline constexpr std::size_t kMinClientDatagramBytes = 56;

@@ -194,6 +194,23 @@ TEST_F(SequenceTest, DeferredCallLimitSparesInlineMethods) {
   EXPECT_THAT(exchange_frames(make_request(2)), ElementsAre("response a"));
 }
 
+TEST_F(SequenceTest, DeferredCallLimitAppliesWhenPushedRequestCompletes) {
+  open_connection({.max_deferred_calls = 1});
+  EXPECT_THAT(exchange_frames(make_push("a", 0, 2, 0, kDefer)), ElementsAre("receiving"));
+  exchange_frames(make_request(1, kDefer));
+  EXPECT_THAT(exchange_frames(make_push("b", 1, 2, 0, kDefer)), ElementsAre("outcome refusal 6"));
+  EXPECT_EQ(deferred_calls.size(), 1U);
+}
+
+TEST_F(SequenceTest, WindowCannotPassLargestSequence) {
+  constexpr std::uint64_t kMaxSequence = detail::WireInteger<6>::kMax;
+  open_connection();
+  get_header().watermark = kMaxSequence;
+  const std::string run = make_run(kMaxSequence, make_entry(kCustom) + make_entry());
+  EXPECT_THAT(exchange_frames(run + run), IsEmpty());
+  EXPECT_EQ(get_server_statistics().datagrams_malformed, 1U);
+}
+
 TEST_F(SequenceTest, DuplicateLookupPrecedesDeadlineAndDrainChecks) {
   open_connection();
   exchange_frames(make_request(kCall));

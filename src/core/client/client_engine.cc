@@ -204,6 +204,8 @@ void ClientEngine::run_commands(TimePoint now) {
 bool ClientEngine::run_pending_work(TimePoint receive_horizon, TimePoint now) {
   const bool has_work = expire_calls(now) || has_commands();
   const auto finish_callbacks = [this] {
+    // A request in a sealed batch must not leave after its call has completed.
+    context_.writer.flush_batches();
     run_commands(context_.clock->get_time());
     // A failure callback may have cancelled calls or closed its session. Those calls must not leave.
     if (!abandonments_.empty()) run_commands(context_.clock->get_time());

@@ -36,6 +36,11 @@ std::size_t CallDispatcher::count_affordable_calls() const {
   return (free_bytes - std::min(free_bytes, replies_.get_unretained_bytes())) / SideTable::kCallReserveBytes;
 }
 
+inline bool CallDispatcher::is_at_deferral_limit(MethodId method) const {
+  return statistics_.deferred_calls >= context_.options.limits.max_deferred_calls &&
+         call_.has_deferred(method);
+}
+
 inline RefusalReason CallDispatcher::check_admission(const CallParameters& parameters,
                                                      std::size_t request_bytes) const {
   if (request_bytes > get_connection().channel.max_message_bytes) return RefusalReason::kRequestTooLarge;
@@ -43,9 +48,7 @@ inline RefusalReason CallDispatcher::check_admission(const CallParameters& param
   if (now_ >= get_connection().key_expiry_time) return RefusalReason::kKeyRetired;
   if (find_handler(parameters.method) == nullptr) return RefusalReason::kUnknownMethod;
   if (now_ >= arrival_time_ + parameters.get_remaining_time()) return RefusalReason::kDeadlineExpired;
-  if (statistics_.deferred_calls >= context_.options.limits.max_deferred_calls &&
-      call_.has_deferred(parameters.method))
-    return RefusalReason::kDeferredCallLimit;
+  if (is_at_deferral_limit(parameters.method)) return RefusalReason::kDeferredCallLimit;
   return count_affordable_calls() == 0 ? RefusalReason::kMemoryLimit : RefusalReason::kNone;
 }
 
@@ -147,6 +150,8 @@ void CallDispatcher::execute_transfer(SideEntry& entry, const CallParameters& pa
   if (handler == nullptr) return refuse_transfer(entry, RefusalReason::kUnknownMethod);
   if (now_ >= arrival_time_ + parameters.get_remaining_time())
     return refuse_transfer(entry, RefusalReason::kDeadlineExpired);
+  if (is_at_deferral_limit(parameters.method))
+    return refuse_transfer(entry, RefusalReason::kDeferredCallLimit);
   const Message message = entry.request->get_message();
   SideTable::clear_entry(entry, memory_);
   call_.set_parameters(parameters, arrival_time_, message.metadata.get_view());

@@ -46,6 +46,8 @@ class CallDispatcher {
 
   ServerConnection& get_connection() const { return *replies_.get_connection(); }
   const Handler* find_handler(MethodId method) const;
+  /// False for a method that has always answered inline.
+  bool is_at_deferral_limit(MethodId method) const;
   /// Returns why a new call is refused, or kNone.
   RefusalReason check_admission(const CallParameters& parameters, std::size_t request_bytes) const;
   /// Returns how many more calls fit the server's memory, whatever their handlers do.

@@ -59,7 +59,8 @@ void ServerEngine::handle_data(ByteView datagram, const ReceivedBatch& batch, Du
   const auto prefetch_request = [this](const RequestEntry& entry) {
     prefetch_callback_(entry.parameters.method, entry.get_request());
   };
-  if (!(prefetch_callback_ ? validate_client_frames(frames, prefetch_request)
+  if (read_layout<ClientHeader>(*plaintext)->watermark > kMaxWatermark ||
+      !(prefetch_callback_ ? validate_client_frames(frames, prefetch_request)
                            : validate_client_frames(frames, [](const RequestEntry& /*entry*/) {}))) {
     ++context_.statistics.datagrams_malformed;
     return;
