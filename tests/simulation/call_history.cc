@@ -6,6 +6,9 @@
 namespace crpc::simulation {
 namespace {
 
+/// A response of up to this size fits one datagram at every MTU.
+constexpr std::size_t kMaxAlwaysSmallBytes = 400;
+
 /// Returns pseudo-random bytes that differ for each `stream_index`.
 ByteView get_pattern(std::size_t stream_index, std::size_t size) {
   constexpr std::size_t kOffsetCount = 65521;
@@ -76,6 +79,15 @@ Buffer CallHistory::build_request(const CallRecord& call) {
   return request;
 }
 
+Metadata CallHistory::build_metadata(const CallRecord& call) {
+  Metadata metadata;
+  if (call.plan.metadata_bytes > 0) {
+    metadata.set("k", as_text(get_pattern(std::size_t{2} * call.index + 1, call.plan.metadata_bytes)
+                                  .subspan(kMinMetadataBytes)));
+  }
+  return metadata;
+}
+
 ByteView CallHistory::get_response(const CallRecord& call) {
   return get_pattern(std::size_t{2} * call.index + 1, call.plan.response_bytes);
 }
@@ -84,14 +96,29 @@ std::string CallHistory::get_error_text(const CallRecord& call) {
   return fmt::format("<error of call {}>", call.index);
 }
 
-void CallHistory::check_request(const CallRecord& call, ByteView request) {
+void CallHistory::check_request(const CallRecord& call, ByteView request, ByteView metadata) {
+  cluster_.require(as_text(metadata) == as_text(build_metadata(call).get_bytes()), "integrity",
+                   "call {} has {} bytes of metadata that differ from the {} submitted", call.index,
+                   metadata.size(), call.plan.metadata_bytes);
   cluster_.require(request.size() == call.plan.request_bytes &&
                        as_text(request.subspan(get_index_bytes(call))) == as_text(get_request_body(call)),
-                   "integrity", "the handler of call {} has {} bytes that differ from the {} submitted",
-                   call.index, request.size(), call.plan.request_bytes);
+                   "integrity", "call {} has {} request bytes that differ from the {} submitted", call.index,
+                   request.size(), call.plan.request_bytes);
 }
 
-void CallHistory::record_execution(CallRecord& call, const Process& server, ByteView request) {
+void CallHistory::check_transmission(const CallRecord& call, MethodId method, Duration budget) {
+  cluster_.require(method == call.plan.method, "integrity", "call {} is transmitted with method {}",
+                   call.index, method);
+  cluster_.require(!call.completion, "not-executed", "call {} is transmitted after its completion",
+                   call.index);
+  const Machine& client = *call.session->client.machine;
+  const Duration remaining_time = std::max(0ns, call.deadline - cluster_.get_local_time(client));
+  cluster_.require(budget - get_longest_poll(client.options.hardware) <= remaining_time, "deadline",
+                   "call {} is transmitted with a budget of {} ns but has {} ns left", call.index,
+                   budget.count(), remaining_time.count());
+}
+
+void CallHistory::record_execution(CallRecord& call, const Process& server, const ServerCall& server_call) {
   cluster_.write_trace("m{} runs call {}", server.machine->index, call.index);
   cluster_.require(!call.has_run, "at-most-once", "call {} ran twice", call.index);
   cluster_.require(!call.is_declared_not_executed, "not-executed",
@@ -104,7 +131,7 @@ void CallHistory::record_execution(CallRecord& call, const Process& server, Byte
   cluster_.require(!session.options.pin_incarnation || session.server_generation == server.generation,
                    "incarnation", "call {} of pinned session {} ran in a second process", call.index,
                    session.index);
-  check_request(call, request);
+  check_request(call, server_call.request(), server_call.get_metadata().get_bytes());
   call.has_run = true;
 }
 
@@ -120,8 +147,6 @@ void CallHistory::record_completion(CallRecord& call, const CallResult& result) 
                          to_string(result.execution), result.get_error_message());
   }
   cluster_.require(!call.completion, "completion", "call {} completed twice", call.index);
-  cluster_.require(!call.is_over_queue_limit || !call.addressed_generation, "limit",
-                   "call {} was admitted to a full queue", call.index);
   check_completion_time(call, result);
   check_execution(call, result);
   call.completion = {result.status, result.execution};
@@ -132,8 +157,8 @@ void CallHistory::record_resolution(CallRecord& call, const CallResult& result) 
                        to_string(result.execution));
   cluster_.require(call.is_resolution_pending(), "resolution",
                    "call {} was resolved twice or without an unknown completion", call.index);
-  cluster_.require(result.execution != Execution::kUnknown || cluster_.may_lose_connections ||
-                       !call.session->client.is_alive(),
+  cluster_.require(result.execution != Execution::kUnknown || result.status == Status::kOutcomeUnknown ||
+                       cluster_.may_lose_connections || !call.session->client.is_alive(),
                    "resolution", "call {} stays unknown although no fault could end its connection",
                    call.index);
   check_execution(call, result);
@@ -167,9 +192,9 @@ void CallHistory::check_execution(CallRecord& call, const CallResult& result) {
 
   switch (result.execution) {
     case Execution::kExecuted:
-      cluster_.require(call.has_run && !call.is_refused_by_handler(), "executed",
-                       "call {} is reported as executed but its handler did not run or refused it",
-                       call.index);
+      cluster_.require(
+          call.has_run && !call.is_refused_by_handler() && !call.is_unknown_to_handler(), "executed",
+          "call {} is reported as executed but its handler did not run or stated otherwise", call.index);
       break;
     case Execution::kNotExecuted:
       record_refusal(call);
@@ -207,10 +232,11 @@ bool CallHistory::is_status_justified(const CallRecord& call, const CallResult& 
   const bool is_refused = result.execution == Execution::kNotExecuted;
   // A call that is abandoned while it pulls a response of several datagrams is known to have run.
   const bool can_be_abandoned =
-      result.execution != Execution::kExecuted || (is_executed && plan.response_bytes > 400);
+      result.execution != Execution::kExecuted || (is_executed && plan.response_bytes > kMaxAlwaysSmallBytes);
   const bool is_resolution = call.completion.has_value();
-  const auto has_own_text = [&] {
-    return result.get_error_message().find(get_error_text(call)) != std::string::npos;
+  const auto has_own_error = [&] {
+    return result.get_error_code() == (plan.answer == Answer::kReportUnknown ? 0 : ~call.index) &&
+           result.get_error_message().find(get_error_text(call)) != std::string::npos;
   };
   switch (result.status) {
     case Status::kOk:
@@ -223,20 +249,24 @@ bool CallHistory::is_status_justified(const CallRecord& call, const CallResult& 
     case Status::kQueueFull:
       return is_refused && !call.addressed_generation;
     case Status::kServerOverloaded:
-      return result.execution != Execution::kUnknown;
+      return is_refused;
+    case Status::kOutcomeUnknown:
+      return result.execution == Execution::kUnknown && call.is_unknown_to_handler() && has_own_error();
     case Status::kServerDraining:
       return is_refused && (session.server->has_drained || cluster_.may_impersonate_server);
     case Status::kUnavailable:
-      return is_refused && call.is_answered && has_own_text();
+      return is_refused && call.is_answered && has_own_error();
     case Status::kUnknownMethod:
       return is_refused && plan.method == kUnregisteredMethod;
     case Status::kRequestTooLarge:
       return is_refused && plan.request_bytes > message_limit;
     case Status::kResponseTooLarge:
-      return is_executed && plan.response_bytes > message_limit;
+      return is_executed &&
+             (plan.response_bytes > message_limit ||
+              (plan.response_bytes > kMaxAlwaysSmallBytes && session.server->has_small_memory()));
     case Status::kHandlerError:
       return is_executed && plan.answer != Answer::kRespond &&
-             (plan.answer != Answer::kFail || has_own_text());
+             (plan.answer != Answer::kFail || has_own_error());
     case Status::kSessionReset:
       return cluster_.may_lose_connections;
     case Status::kServerRestarted:

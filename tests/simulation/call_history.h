@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "simulation/cluster.h"
 
@@ -14,6 +15,7 @@ inline constexpr MethodId kMainMethod = 1;
 inline constexpr MethodId kUnregisteredMethod = 2;
 inline constexpr MethodId kFirstShortMethod = 250;
 inline constexpr MethodId kShortMethodCount = 8;
+inline constexpr std::size_t kMinMetadataBytes = 4;
 inline constexpr std::size_t kMaxPayloadBytes = std::size_t{2} << 20;
 
 /// One endpoint of one process.
@@ -21,6 +23,9 @@ struct Process {
   Machine* machine = nullptr;
   std::uint32_t generation = 0;
   Endpoint* endpoint = nullptr;
+  std::set<MethodId> deferring_methods{};
+  /// Calls that were the first of their method to be deferred, while the endpoint was at max_deferred_calls.
+  std::size_t unforeseen_deferral_count = 0;
 
   bool is_alive() const { return generation == machine->generation; }
 };
@@ -33,17 +38,21 @@ struct SessionRecord {
   /// Empty once the application has released the session.
   Session handle;
   bool is_closed = false;
+  /// Random actions do not use the session.
+  bool is_exclusive = false;
   /// The server process that first executed a call of this session.
   std::optional<std::uint32_t> server_generation;
 };
 
-enum class Answer : std::uint8_t { kRespond, kFail, kRefuse, kThrow, kDrop };
-enum class Dispatch : std::uint8_t { kInline, kEndpointTask, kExternalTask, kNestedCall };
+enum class Answer : std::uint8_t { kRespond, kFail, kRefuse, kReportUnknown, kThrow, kDrop };
+enum class Dispatch : std::uint8_t { kInline, kEndpointTask, kExternalTask, kNestedCall, kAfterCallChain };
 
 struct CallPlan {
   MethodId method = kMainMethod;
   std::size_t request_bytes = kCallIndexBytes;
   std::size_t response_bytes = 0;
+  /// Encoded: zero, or at least kMinMetadataBytes.
+  std::size_t metadata_bytes = 0;
   Answer answer = Answer::kRespond;
   Dispatch dispatch = Dispatch::kInline;
   Duration handler_delay{};
@@ -65,7 +74,6 @@ struct CallRecord {
   TimePoint submit_time;
   CallId id = 0;
   bool is_cancelled = false;
-  bool is_over_queue_limit = false;
   /// The server process that issued the connection on which the request was transmitted.
   std::optional<std::uint32_t> addressed_generation;
   bool has_run = false;
@@ -75,6 +83,7 @@ struct CallRecord {
   std::optional<Outcome> resolution;
 
   bool is_refused_by_handler() const { return is_answered && plan.answer == Answer::kRefuse; }
+  bool is_unknown_to_handler() const { return is_answered && plan.answer == Answer::kReportUnknown; }
   bool is_resolution_pending() const {
     return plan.expects_resolution && completion && completion->execution == Execution::kUnknown &&
            !resolution;
@@ -96,11 +105,14 @@ class CallHistory {
   const CallRecord* find_unfinished_call();
 
   static Buffer build_request(const CallRecord& call);
+  static Metadata build_metadata(const CallRecord& call);
   static ByteView get_response(const CallRecord& call);
   static std::string get_error_text(const CallRecord& call);
 
-  void record_execution(CallRecord& call, const Process& server, ByteView request);
-  void check_request(const CallRecord& call, ByteView request);
+  /// The request of `call`, or a byte range of it, is being sent with `method` and the time `budget`.
+  void check_transmission(const CallRecord& call, MethodId method, Duration budget);
+  void record_execution(CallRecord& call, const Process& server, const ServerCall& server_call);
+  void check_request(const CallRecord& call, ByteView request, ByteView metadata);
   void check_response(const CallRecord& call, const CallResult& result);
   /// The server, or the client, has stated that `call` was not executed.
   void record_refusal(CallRecord& call);

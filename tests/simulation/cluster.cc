@@ -17,6 +17,7 @@ Limits draw_small_limits(Random& random) {
   reduce_limit(limits.max_queued_calls, 1, 32);
   reduce_limit(limits.max_queued_bytes, 1024, 200'000);
   reduce_limit(limits.max_server_memory_bytes, 16384, 200'000);
+  reduce_limit(limits.max_response_memory_bytes, 1024, 100'000);
   reduce_limit(limits.max_deferred_calls, 1, 8);
   reduce_limit(limits.max_connections, 1, 16);
   reduce_limit(limits.max_unconfirmed_connections, 1, 4);
@@ -96,18 +97,21 @@ void Cluster::start_machines(const std::function<void(Machine&, Endpoint&)>& on_
     const auto start_endpoint = [on_start, &machine](Endpoint& endpoint) { on_start(machine, endpoint); };
     machine.node = is_server ? &simulation.add_server(start_endpoint, machine.options)
                              : &simulation.add_client(machine.options, start_endpoint);
-    const auto& [unused_credentials, limits, tuning, unused_log, thread_count, hardware] = machine.options;
+    const Limits& limits = machine.options.limits;
+    const Tuning& tuning = machine.options.tuning;
+    const testing::HardwareOptions& hardware = machine.options.hardware;
     write_trace(
         "m{} server={} threads={} mtu={} idle_ms={} give_up_ms={} ingress_bps={} receive_queue={} "
         "cpu_per_batch_ns={}",
-        index, is_server, thread_count, tuning.mtu, tuning.idle_timeout / 1ms, tuning.give_up_timeout / 1ms,
-        hardware.ingress_bits_per_second, hardware.receive_queue_bytes, hardware.cpu_per_batch.count());
+        index, is_server, machine.options.thread_count, tuning.mtu, tuning.idle_timeout / 1ms,
+        tuning.give_up_timeout / 1ms, hardware.ingress_bits_per_second, hardware.receive_queue_bytes,
+        hardware.cpu_per_batch.count());
     write_trace(
         "m{} limits: message={} queued_calls={} queued_bytes={} memory={} deferred={} connections={} "
-        "unconfirmed={} sessions={} slots={} credits={}",
+        "unconfirmed={} response_memory={} slots={} credits={}",
         index, limits.max_message_bytes, limits.max_queued_calls, limits.max_queued_bytes,
         limits.max_server_memory_bytes, limits.max_deferred_calls, limits.max_connections,
-        limits.max_unconfirmed_connections, limits.max_sessions, limits.max_slots_per_session,
+        limits.max_unconfirmed_connections, limits.max_response_memory_bytes, limits.max_slots_per_session,
         limits.max_credits_per_session);
   }
 }

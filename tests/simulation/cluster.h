@@ -29,6 +29,9 @@ struct Machine {
   TimePoint stall_end;
 
   bool is_drained() const;
+  bool has_small_memory() const {
+    return options.limits.max_server_memory_bytes < Limits{}.max_server_memory_bytes;
+  }
 };
 
 /// The randomly configured machines of one seed, and its result.
@@ -90,7 +93,7 @@ class Cluster {
   /// Set once a datagram has reached the wrong machine and a control reply has had its source address
   /// changed. Together these imitate NAT, so that reply can count as one of the dialled server.
   bool may_impersonate_server = false;
-  /// The longest give_up_timeout of a client that received both the WELCOME and an echo of a connection
+  /// The longest give_up_timeout of a client that received both the WELCOME and an ack of a connection
   /// that answers to another address. Such a connection is silent for that long.
   Duration relayed_give_up_timeout{};
   testing::Simulation simulation;

@@ -29,7 +29,7 @@ const detail::ConnectionKeys& DatagramCipher::add_connection(const detail::Welco
 
 std::optional<DatagramCipher::OpenedDatagram> DatagramCipher::open_datagram(ByteView datagram) {
   const bool is_from_client = has_type(datagram, DatagramType::kClientData);
-  const std::size_t overhead_bytes = sizeof(DataHeader) + protector_.get_tag_bytes();
+  const std::size_t overhead_bytes = get_overhead_bytes();
   if ((!is_from_client && !has_type(datagram, DatagramType::kServerData)) ||
       datagram.size() < overhead_bytes || datagram.size() > plaintext_.size()) {
     return std::nullopt;

@@ -29,6 +29,8 @@ class DatagramCipher {
   /// Returns nothing unless `datagram` is an authentic data datagram of a known connection.
   std::optional<OpenedDatagram> open_datagram(ByteView datagram);
   std::vector<std::byte> seal_datagram(const OpenedDatagram& datagram);
+  /// Returns the size of a data datagram less that of its plaintext.
+  std::size_t get_overhead_bytes() const { return sizeof(detail::DataHeader) + protector_.get_tag_bytes(); }
   /// Throws Error if `key_id` is unknown.
   const detail::KeyRing& get_key_ring(detail::KeyId key_id) const;
 

@@ -2,39 +2,68 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 #include "wire/frame_decoder.h"
 
 namespace crpc::simulation {
 namespace {
 
 using detail::DatagramType;
+using detail::FrameType;
 using detail::read_layout;
+
+std::string describe_type(FrameType type) {
+  static const std::map<FrameType, std::string> kNames{{FrameType::kRequests, "REQUESTS"},
+                                                       {FrameType::kPush, "PUSH"},
+                                                       {FrameType::kPull, "PULL"},
+                                                       {FrameType::kCancel, "CANCEL"},
+                                                       {FrameType::kRelease, "RELEASE"},
+                                                       {FrameType::kPoll, "POLL"},
+                                                       {FrameType::kPing, "PING"},
+                                                       {FrameType::kClose, "CLOSE"},
+                                                       {FrameType::kAnswers, "ANSWERS"},
+                                                       {FrameType::kOutcomes, "OUTCOMES"},
+                                                       {FrameType::kData, "DATA"},
+                                                       {FrameType::kTiming, "TIMING"},
+                                                       {FrameType::kMoreOutcomes, "MORE_OUTCOMES"}};
+  return kNames.contains(type) ? kNames.at(type) : fmt::format("type={}", static_cast<int>(type));
+}
+
+std::string describe_entry(const detail::RequestEntry& entry) {
+  return fmt::format("{}B", entry.get_payload().size());
+}
+
+std::string describe_entry(const detail::AnswerEntry& entry) {
+  constexpr std::array kNames{"RESPONSE", "FAILURE", "REFUSAL", "PENDING", "RECEIVING"};
+  const char* name = kNames.at(static_cast<std::size_t>(entry.get_kind()));
+  if (entry.get_kind() != detail::AnswerKind::kRefusal) return name;
+  return fmt::format("{}({})", name, static_cast<int>(entry.get_payload().front()));
+}
 
 template <class Frame>
 std::string describe_frame(const Frame& frame) {
-  constexpr std::array kNames{"PADDING", "OPEN",     "REQUEST",  "PULL",    "POLL",    "CANCEL",  "RELEASE",
-                              "CLOSE",   "FRAGMENT", "RESPONSE", "FAILURE", "REFUSAL", "PENDING", "TIMING"};
-  std::string text = fmt::format(" [{}", kNames.at(static_cast<std::size_t>(Frame::kType)));
+  std::string text = " [" + describe_type(Frame::kType);
   const auto append_field = [&](std::string_view label, std::uint64_t value) {
     text += fmt::format("{}{}", label, value);
   };
-  if constexpr (requires { frame.key; }) {
-    append_field(" ", frame.key.get_session_index());
-    append_field(".", frame.key.get_slot_index());
-    append_field("#", frame.key.sequence);
+  if constexpr (requires { typename Frame::Entry; }) {
+    std::uint64_t sequence = frame.first_sequence;
+    detail::decode_entries(
+        frame, [&](const auto& entry) { text += fmt::format(" #{}:{}", sequence++, describe_entry(entry)); });
+  } else {
+    if constexpr (requires { frame.first_sequence; }) append_field(" #", frame.first_sequence);
+    if constexpr (requires { frame.sequence; }) append_field(" #", frame.sequence);
+    if constexpr (requires { frame.sequence_count; }) append_field(" count=", frame.sequence_count);
+    if constexpr (requires { frame.packet_number; }) append_field(" packet=", frame.packet_number);
+    if constexpr (requires { frame.offset; }) append_field(" ", frame.offset);
+    if constexpr (requires { frame.payload_bytes; }) append_field("+", frame.payload_bytes);
+    if constexpr (requires { frame.byte_count; }) append_field("+", frame.byte_count);
+    if constexpr (requires { frame.request_bytes; }) append_field("/", frame.request_bytes);
+    if constexpr (requires { frame.response_bytes; }) append_field("/", frame.response_bytes);
+    if constexpr (requires { frame.allowance_bytes; }) append_field(" allowance=", frame.allowance_bytes);
+    if constexpr (requires { frame.is_in_window; }) append_field(" in_window=", frame.is_in_window);
   }
-  if constexpr (requires { frame.generation; }) {
-    append_field(" ", frame.session_index);
-    append_field(" generation=", frame.generation);
-    append_field(" slots=", frame.slot_count);
-  }
-  if constexpr (requires { frame.fragment_index; }) append_field(" index=", frame.fragment_index);
-  if constexpr (requires { frame.first_fragment; }) {
-    append_field(" first=", frame.first_fragment);
-    append_field(" count=", frame.fragment_count);
-  }
-  if constexpr (requires { frame.reason; })
-    append_field(" reason=", static_cast<std::uint64_t>(frame.reason));
   return text + "]";
 }
 
@@ -42,12 +71,15 @@ std::string describe_data(const DatagramCipher::OpenedDatagram& datagram) {
   std::string text =
       fmt::format("c{} packet={}", datagram.connection_index, std::uint64_t{datagram.header.packet_number});
   const auto append_frame = [&](const auto& frame) { text += describe_frame(frame); };
-  if (datagram.header.type == DatagramType::kClientData) {
-    detail::decode_client_frames(datagram.plaintext, append_frame);
-  } else if (const auto* echo = read_layout<detail::EchoHeader>(datagram.plaintext)) {
-    text += fmt::format(" echo={} mask={:x} flags={}", std::uint64_t{echo->packet_number},
-                        std::uint64_t{echo->received_mask}, echo->flags);
-    detail::decode_server_frames(datagram.plaintext.subspan(sizeof(*echo)), append_frame);
+  const auto* header = read_layout<detail::ClientHeader>(datagram.plaintext);
+  if (header != nullptr && datagram.header.type == DatagramType::kClientData) {
+    text += fmt::format(" watermark={} limit={}", std::uint64_t{header->watermark},
+                        std::uint64_t{header->datagram_limit});
+    detail::decode_client_frames(datagram.plaintext.subspan(sizeof(*header)), append_frame);
+  } else if (const auto* ack = read_layout<detail::AckHeader>(datagram.plaintext)) {
+    text += fmt::format(" ack={} mask={:x} flags={} window_order={}", std::uint64_t{ack->largest_acked},
+                        std::uint64_t{ack->ack_mask}, ack->flags, ack->window_order);
+    detail::decode_server_frames(datagram.plaintext.subspan(sizeof(*ack)), append_frame);
   }
   return text;
 }

@@ -57,6 +57,7 @@ void LivenessChecker::check_calls_finish() {
                  {"queued_bytes", &Statistics::queued_bytes},
                  {"slots_in_use", &Statistics::slots_in_use},
                  {"shared_credits_in_use", &Statistics::shared_credits_in_use},
+                 {"response_memory_bytes", &Statistics::response_memory_bytes},
                  {"deferred_calls", &Statistics::deferred_calls}},
                 recovery_timeout_);
   cluster_.require(cluster_.run_until([&] { return workload_.get_capacity_waiter_count() == 0; }, 1s),
@@ -85,9 +86,7 @@ void LivenessChecker::check_new_calls_succeed() {
     if (!is_usable(session)) continue;
     for (const CallPlan& plan : plans) {
       // A small budget has no room beside the unacknowledged responses of the preceding calls.
-      if (session.server->options.limits.max_server_memory_bytes < Limits{}.max_server_memory_bytes) {
-        wait_for_free_server_memory();
-      }
+      if (session.server->has_small_memory()) wait_for_free_server_memory();
       const CallRecord& call = workload_.submit_call(session, plan, {.timeout = recovery_timeout_});
       cluster_.run_until([&] { return call.completion.has_value(); }, 2 * recovery_timeout_);
       if (&plan != plans.data()) check_call_succeeded(call);
@@ -99,10 +98,7 @@ void LivenessChecker::check_new_calls_succeed() {
 void LivenessChecker::check_call_succeeded(const CallRecord& call) {
   const Status status = call.completion ? call.completion->status : Status::kTimeout;
   const SessionRecord& session = *call.session;
-  const Limits& limits = session.server->options.limits;
-  const Limits defaults;
-  const bool has_small_table =
-      limits.max_connections < defaults.max_connections || limits.max_sessions < defaults.max_sessions;
+  const bool has_small_table = session.server->options.limits.max_connections < Limits{}.max_connections;
 
   // CallHistory has checked that a restart or a message limit explains these statuses.
   const bool is_expected = status == Status::kOk || status == Status::kRequestTooLarge ||

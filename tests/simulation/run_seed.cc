@@ -8,7 +8,7 @@
 namespace crpc::simulation {
 namespace {
 
-void check_limits(Cluster& cluster, const Process& process) {
+void check_limits(Cluster& cluster, CallHistory& history, const Process& process) {
   const Statistics& statistics = process.endpoint->get_statistics();
   const Limits& limits = process.machine->options.limits;
   const auto check_gauge = [&](std::string_view name, std::uint64_t value, std::size_t limit) {
@@ -17,11 +17,20 @@ void check_limits(Cluster& cluster, const Process& process) {
   };
 
   check_gauge("server_memory_bytes", statistics.server_memory_bytes, limits.max_server_memory_bytes);
-  check_gauge("deferred_calls", statistics.deferred_calls, limits.max_deferred_calls);
+  check_gauge("deferred_calls", statistics.deferred_calls,
+              limits.max_deferred_calls + process.unforeseen_deferral_count);
   check_gauge("server_connections", statistics.server_connections, limits.max_connections);
+  // A single response may exceed the limit.
+  const auto is_only_response = [&](const CallRecord& call) {
+    return call.is_answered && !call.is_finished() &&
+           call.plan.response_bytes == statistics.response_memory_bytes;
+  };
+  if (statistics.response_memory_bytes > 0 &&
+      std::none_of(history.get_calls().begin(), history.get_calls().end(), is_only_response))
+    check_gauge("response_memory_bytes", statistics.response_memory_bytes, limits.max_response_memory_bytes);
 }
 
-void run_random_steps(Cluster& cluster, Workload& workload, FaultInjector& injector) {
+void run_random_steps(Cluster& cluster, CallHistory& history, Workload& workload, FaultInjector& injector) {
   Random& random = cluster.random;
   const double fault_probability = random.draw_value({0.02, 0.1, 0.3});
   const Duration max_interval = cluster.latency * random.draw_value({1, 10, 100});
@@ -33,7 +42,7 @@ void run_random_steps(Cluster& cluster, Workload& workload, FaultInjector& injec
     }
     if (random.draw_event(0.7)) cluster.run_for(random.draw_duration(cluster.latency / 10, max_interval));
     for (const Process& process : workload.get_processes()) {
-      if (process.is_alive()) check_limits(cluster, process);
+      if (process.is_alive()) check_limits(cluster, history, process);
     }
   }
 }
@@ -72,7 +81,7 @@ SeedResult run_seed(std::uint64_t seed, std::FILE* trace) {
   cluster.start_machines(
       [&](Machine& machine, Endpoint& endpoint) { workload.start_endpoint(machine, endpoint); });
 
-  run_random_steps(cluster, workload, injector);
+  run_random_steps(cluster, history, workload, injector);
   workload.stop_random_actions();
   injector.end_faults();
 

@@ -8,6 +8,12 @@
 namespace crpc::simulation {
 namespace {
 constexpr std::size_t kMaxRandomCallCount = 600;
+/// Few enough that the sequence window keeps its initial size.
+constexpr std::uint32_t kChainBatchCalls = 10;
+
+std::uint64_t count_queued_calls(const Process& client) {
+  return client.endpoint->get_statistics().queued_calls;
+}
 
 /// An empty queue accepts a request of any size.
 bool has_queue_capacity(const Process& client, std::size_t request_bytes) {
@@ -23,7 +29,7 @@ Workload::Workload(Cluster& cluster, CallHistory& history)
     : cluster_(cluster), random_(cluster.random), history_(history) {}
 
 void Workload::start_endpoint(Machine& machine, Endpoint& endpoint) {
-  const Process& process = processes_.emplace_back(Process{&machine, machine.generation, &endpoint});
+  Process& process = processes_.emplace_back(Process{&machine, machine.generation, &endpoint});
   if (!machine.is_server) return;
   const Handler handler = [this, &process](ServerCall call) { handle_call(process, call); };
   endpoint.register_method(kMainMethod, handler);
@@ -58,6 +64,8 @@ void Workload::run_action(const Process& process) {
     cancel_recent_call(session);
   } else if (random_.draw_event(0.03)) {
     wait_for_capacity(session);
+  } else if (random_.draw_event(window_action_probability_)) {
+    random_.draw_event(0.5) ? fill_window(session) : start_long_call(session);
   } else {
     const std::size_t call_count = random_.draw_event(0.15) ? random_.draw_log_uniform(2, 40) : 1;
     for (std::size_t index = 0; index < call_count && session.handle; ++index) {
@@ -67,10 +75,45 @@ void Workload::run_action(const Process& process) {
   }
 }
 
+void Workload::fill_window(const SessionRecord& sibling) {
+  cluster_.count_event("action", "fill_window");
+  const auto call_count = static_cast<std::uint32_t>(random_.draw_log_uniform(64, 400));
+  SessionRecord& session = open_session(sibling.client, *sibling.server, call_count);
+  for (std::size_t index = 0; index < call_count && session.handle; ++index) {
+    const CallPlan plan =
+        random_.draw_event(0.2) ? draw_plan(session) : CallPlan{.response_bytes = random_.draw_index(400)};
+    submit_call(session, plan, draw_call_options());
+  }
+}
+
+// The handler waits for the chain, so it would deadlock if it held back the watermark.
+void Workload::start_long_call(const SessionRecord& sibling) {
+  cluster_.count_event("action", "long_call");
+  SessionRecord& call_session = open_session(sibling.client, *sibling.server);
+  SessionRecord& chain_session = open_session(sibling.client, *sibling.server, kChainBatchCalls);
+  call_session.is_exclusive = chain_session.is_exclusive = true;
+  CallPlan plan = draw_plan(call_session);
+  plan.dispatch = Dispatch::kAfterCallChain;
+  const std::uint32_t call_index = submit_call(call_session, plan, draw_call_options()).index;
+  held_answers_[call_index] = [] {};
+  continue_call_chain(chain_session, call_index, random_.draw_uniform(15, 40));
+}
+
+void Workload::continue_call_chain(SessionRecord& session, std::uint32_t held_call_index,
+                                   std::size_t batch_count) {
+  if (batch_count == 0 || !session.client.is_alive())
+    return held_answers_.extract(held_call_index).mapped()();
+  for (std::size_t index = 1; index < kChainBatchCalls; ++index) submit_call(session, {}, {.timeout = 24h});
+  submit_call(session, {}, {.timeout = 24h}, [this, &session, held_call_index, batch_count] {
+    continue_call_chain(session, held_call_index, batch_count - 1);
+  });
+}
+
 SessionRecord& Workload::draw_session(const Process& process) {
   std::vector<SessionRecord*> candidates;
   for (SessionRecord& session : sessions_) {
-    if (session.handle && session.client.is_alive() && session.client.endpoint == process.endpoint) {
+    if (session.handle && !session.is_exclusive && session.client.is_alive() &&
+        session.client.endpoint == process.endpoint) {
       candidates.push_back(&session);
     }
   }
@@ -80,9 +123,10 @@ SessionRecord& Workload::draw_session(const Process& process) {
   return *random_.draw_element(candidates);
 }
 
-SessionRecord& Workload::open_session(const Process& client, Machine& server) {
-  SessionOptions options{.slot_count = random_.draw_value<std::uint32_t>({1, 1, 2, 3, 8, 32, 300}),
-                         .pin_incarnation = random_.draw_event(0.15)};
+SessionRecord& Workload::open_session(const Process& client, Machine& server, std::uint32_t min_slot_count) {
+  SessionOptions options{
+      .slot_count = std::max(min_slot_count, random_.draw_value<std::uint32_t>({1, 1, 2, 3, 8, 32, 300})),
+      .pin_incarnation = random_.draw_event(0.15)};
   if (random_.draw_event(0.6)) {
     options.credit_count = options.slot_count + random_.draw_value<std::uint32_t>({0, 1, 2, 7, 40});
   }
@@ -115,8 +159,13 @@ CallPlan Workload::draw_plan(const SessionRecord& session) {
   CallPlan plan{.request_bytes = draw_message_bytes(session),
                 .response_bytes = draw_message_bytes(session),
                 .expects_resolution = random_.draw_event(0.8)};
+  if (random_.draw_event(metadata_probability_)) {
+    plan.metadata_bytes =
+        std::min(kMaxMetadataBytes, random_.draw_log_uniform(kMinMetadataBytes, 2 * kMaxMetadataBytes));
+  }
   if (random_.draw_event(error_probability_)) {
-    plan.answer = random_.draw_value({Answer::kFail, Answer::kRefuse, Answer::kThrow, Answer::kDrop});
+    plan.answer = random_.draw_value(
+        {Answer::kFail, Answer::kRefuse, Answer::kReportUnknown, Answer::kThrow, Answer::kDrop});
     if (random_.draw_event(0.2)) plan.method = kUnregisteredMethod;
   }
   if (random_.draw_event(deferral_probability_)) {
@@ -161,12 +210,19 @@ CallRecord& Workload::submit_call(SessionRecord& session, const CallPlan& plan, 
     run_reentrant_action(*call.session);
     history_.check_response(call, result);  // The bytes must stay valid whatever the callback did.
   };
+  const Metadata metadata = CallHistory::build_metadata(call);
+  options.metadata = metadata;
   const Buffer request = CallHistory::build_request(call);
   const Session handle = session.handle;
-  call.is_over_queue_limit = session.client.is_alive() && !has_queue_capacity(session.client, request.size());
+  const Process& client = session.client;
+  const bool is_queue_full = client.is_alive() && !has_queue_capacity(client, request.size());
+  const std::uint64_t queued_count = is_queue_full ? count_queued_calls(client) : 0;
   call.id = random_.draw_event(0.5)
                 ? handle.call(call.plan.method, request, options, std::move(callback))
                 : handle.call(call.plan.method, request.get_view(), options, std::move(callback));
+  // A call that finds a free slot needs no room in a queue.
+  cluster_.require(!is_queue_full || call.completion || count_queued_calls(client) == queued_count, "limit",
+                   "call {} was admitted to a full queue", call.index);
   return call;
 }
 
@@ -208,10 +264,10 @@ void Workload::wait_for_capacity(SessionRecord& session) {
       });
 }
 
-void Workload::handle_call(const Process& server, ServerCall& server_call) {
+void Workload::handle_call(Process& server, ServerCall& server_call) {
   CallRecord* call = history_.find_call(server_call.get_method(), server_call.request());
   if (call == nullptr) return;
-  history_.record_execution(*call, server, server_call.request());
+  history_.record_execution(*call, server, server_call);
   if (!is_stopped_ && server.is_alive() && random_.draw_event(handler_crash_probability_)) {
     cluster_.count_event("fault", "restart_in_handler");
     cluster_.terminate_process(*server.machine, true);
@@ -223,9 +279,10 @@ void Workload::handle_call(const Process& server, ServerCall& server_call) {
     if (plan.answer == Answer::kThrow) throw std::runtime_error(CallHistory::get_error_text(*call));
     return;
   }
+  check_deferral(server, *call);
   const TimePoint deadline = server_call.get_deadline();
   auto answer = [this, call, deferred = std::make_shared<ServerCall>(std::move(server_call))] {
-    history_.check_request(*call, deferred->request());
+    history_.check_request(*call, deferred->request(), deferred->get_metadata().get_bytes());
     answer_call(*call, *deferred);
     *deferred = {};
   };
@@ -233,6 +290,9 @@ void Workload::handle_call(const Process& server, ServerCall& server_call) {
     server.endpoint->schedule_task(plan.handler_delay, answer);
   } else if (plan.dispatch == Dispatch::kExternalTask) {
     cluster_.simulation.schedule_task(plan.handler_delay, answer);
+  } else if (plan.dispatch == Dispatch::kAfterCallChain) {
+    if (!held_answers_.contains(call->index)) return answer();
+    held_answers_[call->index] = answer;
   } else {
     cluster_.count_event("action", "nested_call");
     SessionRecord& session = draw_session(server);
@@ -242,13 +302,25 @@ void Workload::handle_call(const Process& server, ServerCall& server_call) {
   }
 }
 
+// The limit does not refuse a method that has always answered inline.
+void Workload::check_deferral(Process& server, const CallRecord& call) {
+  const bool is_first_deferral = server.deferring_methods.insert(call.plan.method).second;
+  const std::size_t limit = server.machine->options.limits.max_deferred_calls;
+  if (server.endpoint->get_statistics().deferred_calls < limit) return;
+  cluster_.require(is_first_deferral, "limit", "call {} was admitted beyond max_deferred_calls of {}",
+                   call.index, limit);
+  ++server.unforeseen_deferral_count;
+}
+
 void Workload::answer_call(CallRecord& call, ServerCall& server_call) {
   cluster_.write_trace("call {} is answered", call.index);
   call.is_answered = true;
   if (call.plan.answer == Answer::kFail) {
-    server_call.fail(CallHistory::get_error_text(call));
+    server_call.fail(CallHistory::get_error_text(call), ~call.index);
   } else if (call.plan.answer == Answer::kRefuse) {
-    server_call.refuse(CallHistory::get_error_text(call));
+    server_call.refuse(CallHistory::get_error_text(call), Status::kUnavailable, ~call.index);
+  } else if (call.plan.answer == Answer::kReportUnknown) {
+    server_call.report_unknown_outcome(CallHistory::get_error_text(call));
   } else if (call.plan.answer == Answer::kRespond && random_.draw_event(0.5)) {
     server_call.respond(Buffer::copy_from(CallHistory::get_response(call)));
   } else if (call.plan.answer == Answer::kRespond) {

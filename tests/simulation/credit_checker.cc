@@ -1,0 +1,48 @@
+#include "simulation/credit_checker.h"
+
+#include <algorithm>
+
+namespace crpc::simulation {
+
+void RangesInFlight::add_range(std::uint64_t packet_number, std::size_t byte_count,
+                               std::size_t fragment_bytes) {
+  if (byte_count == 0) return;
+  fragment_bytes_ = empty() ? fragment_bytes : std::max(fragment_bytes_, fragment_bytes);
+  ranges_[packet_number] += byte_count;
+  byte_count_ += byte_count;
+}
+
+void RangesInFlight::settle_ranges(std::uint64_t largest_acked) {
+  for (; !empty() && ranges_.begin()->first <= largest_acked; ranges_.erase(ranges_.begin()))
+    byte_count_ -= ranges_.begin()->second;
+}
+
+void CreditChecker::check_session(CreditHolder& latest) {
+  const SessionRecord& session = *latest.record->session;
+  std::vector<CreditHolder*>& calls = active_calls_[session.index];
+  if (std::find(calls.begin(), calls.end(), &latest) == calls.end()) calls.push_back(&latest);
+  std::size_t credit_count = 0;
+  std::erase_if(calls, [&](CreditHolder* call) {
+    // No datagram shows that a client has given up a connection.
+    if (call->connection_index != latest.connection_index && call->record->is_finished()) return true;
+    call->pushed_ranges.settle_ranges(largest_acked_[call->connection_index]);
+    call->pulled_ranges.settle_ranges(largest_acked_[call->connection_index]);
+    if (call->has_outcome() && call->pushed_ranges.empty() && call->pulled_ranges.empty()) return true;
+    credit_count +=
+        1 + call->pushed_ranges.count_shared_credits() + call->pulled_ranges.count_shared_credits();
+    return false;
+  });
+  const SessionOptions& options = session.options;
+  const Limits& limits = session.server->options.limits;
+  const std::size_t slot_limit = std::min(options.slot_count, limits.max_slots_per_session);
+  const std::size_t credit_limit =
+      std::min(options.credit_count != 0 ? options.credit_count : options.slot_count + 1024,
+               limits.max_credits_per_session);
+  cluster_.require(calls.size() <= slot_limit, "slots", "session {} has {} calls in flight but {} slots",
+                   session.index, calls.size(), slot_limit);
+  cluster_.require(credit_count <= credit_limit, "credits",
+                   "session {} has {} fragments in flight but {} credits", session.index, credit_count,
+                   credit_limit);
+}
+
+}  // namespace crpc::simulation

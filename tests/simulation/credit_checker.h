@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+
+#include "simulation/call_history.h"
+
+namespace crpc::simulation {
+
+/// The byte ranges that a call pushes or pulls. A range is in flight until the client receives an ack of its
+/// packet or a later one, because only then can the client know that it was delivered or lost.
+class RangesInFlight {
+ public:
+  /// One credit covers `fragment_bytes` at the current datagram size.
+  void add_range(std::uint64_t packet_number, std::size_t byte_count, std::size_t fragment_bytes);
+  void settle_ranges(std::uint64_t largest_acked);
+  void settle_all_ranges() { settle_ranges(UINT64_MAX); }
+
+  bool empty() const { return ranges_.empty(); }
+  /// Returns the credits that the ranges need besides that of the slot.
+  std::size_t count_shared_credits() const { return empty() ? 0 : (byte_count_ - 1) / fragment_bytes_; }
+
+ private:
+  /// Byte counts by packet number.
+  std::map<std::uint64_t, std::size_t> ranges_;
+  std::size_t byte_count_ = 0;
+  /// The largest since the ranges were last empty.
+  std::size_t fragment_bytes_ = 0;
+};
+
+/// What the datagrams show of the slot and the credits of one call.
+struct CreditHolder {
+  CallRecord* record = nullptr;
+  std::size_t connection_index = 0;
+  /// Set once the outcome, or any byte range of it, has reached the client.
+  bool is_answered = false;
+  RangesInFlight pushed_ranges;
+  /// An allowance counts as pulled.
+  RangesInFlight pulled_ranges;
+
+  /// True if the client has all that it needs of the outcome.
+  bool has_outcome() const { return is_answered && record->is_finished(); }
+};
+
+/// Checks that no session exceeds its slots or credits, over all of its connections.
+class CreditChecker {
+ public:
+  explicit CreditChecker(Cluster& cluster) : cluster_(cluster) {}
+
+  /// An ack has reached the client.
+  void record_ack(std::size_t connection_index, std::uint64_t largest_acked) {
+    largest_acked_[connection_index] = std::max(largest_acked_[connection_index], largest_acked);
+  }
+  /// The client has just sent a frame of `latest`.
+  void check_session(CreditHolder& latest);
+
+ private:
+  Cluster& cluster_;
+  /// By SessionRecord::index: the calls that may hold a slot.
+  std::map<std::size_t, std::vector<CreditHolder*>> active_calls_;
+  /// By connection index.
+  std::map<std::size_t, std::uint64_t> largest_acked_;
+};
+
+}  // namespace crpc::simulation
