@@ -91,6 +91,7 @@ class LatencyHistogram {
   X(send_errors, counter, "Datagrams that the kernel refused to send")                                    \
   X(gso_fallbacks, counter, "Times that segmentation offload was turned off for a path")                  \
   X(injected_drops, counter, "Datagrams dropped by fault injection")                                      \
+  X(loop_busy_nanoseconds, counter, "Time in polls that did work, without spinning and blocking")         \
   X(calls_submitted, counter, "Calls submitted by the application")                                       \
   X(calls_succeeded, counter, "Calls completed with a response")                                          \
   X(calls_failed, counter, "Calls completed with an error")                                               \

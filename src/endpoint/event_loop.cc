@@ -13,8 +13,6 @@
 namespace crpc::detail {
 namespace {
 
-/// Idle periods up to this length are cheaper to poll through than to sleep through.
-constexpr Duration kMaxSpinDuration = std::chrono::microseconds(250);
 constexpr std::size_t kMinPulledBytes = 16384;
 
 thread_local Endpoint* current_endpoint = nullptr;
@@ -154,11 +152,12 @@ ServerEngine& EventLoop::get_server() const {
 bool EventLoop::poll_once() {
   const PollScope scope(*this);
   waker_->prepare_poll();
+  const TimePoint start_time = context_.clock->get_time();
   bool has_work = run_continuations();
-  TimePoint now = context_.clock->get_time();
-  const TimePoint start_time = now;
+  TimePoint now = has_work ? context_.clock->get_time() : start_time;
   has_work |= receive_datagrams(now);
   transport_->take_path_errors();
+  if (call_source_ != nullptr) has_work |= call_source_->forward_calls();
   if (tasks_.get_next_deadline() <= now) {
     if (server_) server_->end_reply();
     context_.writer.flush_batches();
@@ -175,8 +174,12 @@ bool EventLoop::poll_once() {
 
   poll_time_ = now;
   if (has_work) {
-    is_spinning_useful_ = start_time - last_work_time_ < kMaxSpinDuration;
-    last_work_time_ = now;
+    if (wait_state_ == WaitState::kSpinning) spin_budget_.record_spinning_wait(start_time - last_work_time_);
+    if (wait_state_ == WaitState::kBlocked)
+      spin_budget_.record_blocking_wait(receive_horizon_ - last_work_time_);
+    wait_state_ = WaitState::kNone;
+    last_work_time_ = context_.clock->get_time();
+    statistics_->loop_busy_nanoseconds += static_cast<std::uint64_t>((last_work_time_ - start_time).count());
   }
   return has_work;
 }
@@ -233,12 +236,24 @@ void EventLoop::run_once(Duration max_wait) {
     wait_until_(wake_time);
   } else if (wake_time <= poll_time_) {
     return;
-  } else if (is_spinning_useful_ && poll_time_ - last_work_time_ < kMaxSpinDuration) {
+  } else if (wait_state_ != WaitState::kBlocked &&
+             poll_time_ - last_work_time_ < spin_budget_.get_spin_limit()) {
+    wait_state_ = WaitState::kSpinning;
     sched_yield();  // The peer may need this core.
   } else {
+    wait_state_ = WaitState::kBlocked;
+    block_until(wake_time);
+  }
+}
+
+void EventLoop::block_until(TimePoint wake_time) {
+  if (call_source_ == nullptr || call_source_->enable_wake()) {
     waker_->wait_for_event(transport_->get_file_descriptor(),
                            wake_time == TimePoint::max() ? Duration::max() : wake_time - poll_time_);
+  } else {
+    sched_yield();  // The producer may need this core to finish its call.
   }
+  if (call_source_ != nullptr) call_source_->disable_wake();
 }
 
 TimePoint EventLoop::get_next_deadline() const {

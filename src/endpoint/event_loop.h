@@ -6,12 +6,14 @@
 #include "core/client/client_engine.h"
 #include "core/server/server_engine.h"
 #include "crpc/endpoint.h"
+#include "endpoint/call_source.h"
 #include "endpoint/endpoint_session.h"
 #include "endpoint/environment.h"
 #include "endpoint/task_queue.h"
 #include "endpoint/thread_ownership.h"
 #include "endpoint/waker.h"
 #include "util/fork_detector.h"
+#include "util/spin_budget.h"
 
 namespace crpc::detail {
 
@@ -31,6 +33,8 @@ class EventLoop {
   /// Closes the descriptors in a child process, so that it does not keep the parent's port bound.
   void close_inherited_descriptors();
   ThreadOwnership& get_ownership() { return ownership_; }
+  /// `source` outlives the last poll.
+  void set_call_source(CallSource& source) { call_source_ = &source; }
   /// See Endpoint::post_task.
   void post_task(std::function<void()> task);
   /// See SessionBackend::post_continuation.
@@ -59,7 +63,10 @@ class EventLoop {
  private:
   friend class crpc::Endpoint;
   class PollScope;
+  /// How run_once has waited since the last poll that did work.
+  enum class WaitState : std::uint8_t { kNone, kSpinning, kBlocked };
 
+  void block_until(TimePoint wake_time);
   /// Returns whether there were any.
   bool run_continuations();
   /// Returns whether any datagram arrived.
@@ -77,6 +84,7 @@ class EventLoop {
   CoreContext context_;
   ClientEngine client_;
   std::unique_ptr<ServerEngine> server_;
+  CallSource* call_source_ = nullptr;
   TaskQueue tasks_;
   std::vector<std::function<void()>> continuations_;
   IntrusiveList<EndpointSession, EndpointSession> sessions_;
@@ -87,8 +95,8 @@ class EventLoop {
   TimePoint busy_start_time_ = TimePoint::max();
   TimePoint poll_time_;
   TimePoint last_work_time_;
-  /// Whether the previous idle period was short enough to spin through.
-  bool is_spinning_useful_ = false;
+  SpinBudget spin_budget_;
+  WaitState wait_state_ = WaitState::kNone;
   bool is_polling_ = false;
   bool is_shut_down_ = false;
   std::atomic<bool> is_stop_requested_{false};

@@ -49,12 +49,10 @@ struct ClientThread::CallExtension {
 };
 
 ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_bytes)
-    : EndpointThread(options, Environment{}),
-      limits_(options.limits),
-      is_busy_polling_(options.tuning.busy_poll),
-      ring_(ring_bytes) {
+    : EndpointThread(options, Environment{}), limits_(options.limits), ring_(ring_bytes) {
   static_assert(sizeof(CallRecord) + sizeof(CallExtension) + kMaxInlineRequestBytes + kMaxMetadataBytes <=
                 RecordRing::kMaxRecordBytes);
+  EventLoop::get_loop(get_endpoint()).set_call_source(*this);
 }
 
 CallId ClientThread::submit_call(SessionTarget& target, const Submission& submission,
@@ -134,7 +132,7 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
         {"the client's submission ring is full: ring_bytes is {limit}", 0, ring_.get_capacity_bytes()},
         callback);
   }
-  // Either this load sees the flag or run_iteration sees the reservation. After the commit the callback
+  // Either this load sees the flag or enable_wake sees the reservation. After the commit the callback
   // may release the last reference to this object, so the wake-up needs a reference of its own.
   const std::shared_ptr<EndpointThread> blocked_thread =
       needs_wake_.load() && needs_wake_.exchange(false) ? shared_from_this() : nullptr;
@@ -193,17 +191,9 @@ void ClientThread::add_statistics(Statistics& total) const {
   total.calls_failed += refused_call_count;
 }
 
-void ClientThread::run_iteration() {
-  const bool has_forwarded = forward_calls();
-  if (get_endpoint().poll() || has_forwarded || is_busy_polling_) return;
-
+bool ClientThread::enable_wake() {
   needs_wake_.store(true);
-  if (ring_.get_write_position() == ring_.get_read_position()) {
-    get_endpoint().run_once();
-  } else if (!forward_calls()) {
-    std::this_thread::yield();  // A producer is between its reservation and its commit.
-  }
-  needs_wake_.store(false, std::memory_order_relaxed);
+  return ring_.get_write_position() == ring_.get_read_position();
 }
 
 void ClientThread::finish_work() {

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <vector>
 
+#include "endpoint/call_source.h"
 #include "runtime/endpoint_thread.h"
 #include "runtime/record_ring.h"
 
@@ -20,7 +21,7 @@ struct SessionTarget {
 
 /// An endpoint thread that takes calls from other threads through a ring. Public members are
 /// thread-safe, and remain usable after the thread has ended.
-class ClientThread final : public EndpointThread {
+class ClientThread final : public EndpointThread, private CallSource {
  public:
   ClientThread(const EndpointOptions& options, std::size_t ring_bytes);
 
@@ -52,16 +53,15 @@ class ClientThread final : public EndpointThread {
   void fail_submission(CallCallback& callback, std::string message);
   bool post_after_calls(std::function<void()> task);
 
-  void run_iteration() override;
   void finish_work() override;
-  /// Passes a bounded number of calls from the ring to the endpoint. Returns whether there were any.
-  bool forward_calls();
+  bool forward_calls() override;
+  bool enable_wake() override;
+  void disable_wake() override { needs_wake_.store(false, std::memory_order_relaxed); }
   void forward_calls_until(std::uint64_t position);
   void forward_call(CallRecord& record);
   const Session& get_session(SessionTarget& target);
 
   const Limits limits_;
-  const bool is_busy_polling_;
   RecordRing ring_;
 
   /// Set while the endpoint may block. Every producer reads it, so it has a cache line of its own.

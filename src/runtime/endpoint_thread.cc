@@ -91,7 +91,7 @@ void EndpointThread::run_event_loop() {
   current_thread = this;
   {
     const ThreadOwnership::Scope ownership_scope(EventLoop::get_loop(*endpoint_).get_ownership());
-    while (is_running_) run_iteration();
+    while (is_running_) endpoint_->run_once();
     finish_work();
   }
   destroy_endpoint();

@@ -48,7 +48,6 @@ class EndpointThread : public std::enable_shared_from_this<EndpointThread> {
   virtual void add_statistics(Statistics& total) const;
 
  protected:
-  virtual void run_iteration() { endpoint_->run_once(); }
   /// Runs before the endpoint is destroyed. The default transmits the last deferred replies.
   virtual void finish_work() { endpoint_->poll(); }
   void wake_endpoint();

@@ -1,0 +1,99 @@
+#include <random>
+
+#include "runtime/loopback_fixture.h"
+#include "util/spin_budget.h"
+
+namespace crpc::test {
+namespace {
+
+/// A model of a thread that waits as its SpinBudget decides.
+struct Waiter {
+  /// Returns whether the thread blocked.
+  bool wait_for(Duration duration) {
+    const Duration limit = budget.get_spin_limit();
+    spin_time += std::min(duration, limit);
+    if (duration < limit) {
+      budget.record_spinning_wait(duration);
+    } else {
+      budget.record_blocking_wait(duration);
+      ++block_count;
+    }
+    return duration >= limit;
+  }
+
+  void wait_for_arrivals(Duration mean_interval, int count) {
+    std::exponential_distribution<double> distribution;
+    for (int index = 0; index < count; ++index)
+      wait_for(SaturatingDuration(mean_interval * distribution(random)));
+  }
+
+  detail::SpinBudget budget;
+  Duration spin_time{};
+  int block_count = 0;
+  std::mt19937 random;
+};
+
+TEST(SpinBudgetTest, BarelySpinsBetweenSparseArrivals) {
+  for (const Duration mean_interval : {50us, 100us, 1000us, 100'000us}) {
+    Waiter waiter;
+    waiter.wait_for_arrivals(1us, 100'000);
+    waiter.spin_time = {};
+    waiter.wait_for_arrivals(mean_interval, 10'000);
+    EXPECT_LT(waiter.spin_time, 10'000 * mean_interval / 50) << mean_interval.count();
+  }
+}
+
+TEST(SpinBudgetTest, BarelyBlocksBetweenDenseArrivals) {
+  Waiter waiter;
+  waiter.wait_for_arrivals(1ms, 100);
+  waiter.block_count = 0;
+  for (int round = 0; round < 100; ++round) {
+    waiter.wait_for_arrivals(10us, 100);
+    waiter.wait_for(2ms);
+  }
+  EXPECT_LT(waiter.block_count, 150);
+}
+
+TEST(SpinBudgetTest, PeersThatWaitForEachOtherResumeSpinning) {
+  constexpr Duration kWakeLatency = 45us;
+  for (int sparse_count = 20; sparse_count < 70; ++sparse_count) {
+    std::array<Waiter, 2> peers;
+    peers[0].wait_for_arrivals(1ms, 100);
+    peers[1].wait_for_arrivals(1ms, sparse_count);
+    int block_count = 0;
+    bool has_blocked = true;
+    for (std::size_t turn = 0; turn < 10'000; ++turn) {
+      has_blocked = peers[turn % 2].wait_for(7us + (has_blocked ? kWakeLatency : 0us));
+      block_count += has_blocked ? 1 : 0;
+    }
+    EXPECT_LT(block_count, 2000) << sparse_count;
+  }
+}
+
+using SpinningTest = LoopbackTest;
+
+TEST_F(SpinningTest, EventLoopBlocksBetweenSparseEvents) {
+  constexpr int kEventCount = 1000;
+  Endpoint endpoint({.credentials = key});
+  int poll_count = 0;
+  for (int index = 0; index < kEventCount; ++index) {
+    bool has_run = false;
+    endpoint.schedule_task(150us, [&has_run] { has_run = true; });
+    for (; !has_run; ++poll_count) endpoint.run_once();
+  }
+  // Spinning through each interval takes more than 100 polls.
+  EXPECT_LT(poll_count, 40 * kEventCount);
+}
+
+TEST_F(SpinningTest, BusyTimeCountsWorkButNotPolling) {
+  Endpoint endpoint({.credentials = key, .tuning = {.busy_poll = true}});
+  const Counter& busy_time = endpoint.get_statistics().loop_busy_nanoseconds;
+  for (int index = 0; index < 1000; ++index) endpoint.run_once();
+  EXPECT_EQ(busy_time, 0U);
+  endpoint.post_task([] { std::this_thread::sleep_for(5ms); });
+  endpoint.run_once();
+  EXPECT_GE(Duration(busy_time.get_value()), 5ms);
+}
+
+}  // namespace
+}  // namespace crpc::test
