@@ -167,7 +167,7 @@ bool ClientThread::post_after_calls(std::function<void()> task) {
 }
 
 bool ClientThread::post_session_task(SessionTarget& target, std::function<void(SessionTarget&)> task) {
-  return post_after_calls([this, &target, task = std::move(task)] { task(target); });
+  return post_after_calls([&target, task = std::move(task)] { task(target); });
 }
 
 bool ClientThread::post_continuation(std::function<void()> continuation) {
