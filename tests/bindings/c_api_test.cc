@@ -135,8 +135,25 @@ TEST_F(CApiTest, FailedCallsAreResultsWithAMessage) {
     const auto result = call_blocking(method, "the cause");
     EXPECT_EQ(format_result(result.get()), expected);
     EXPECT_THAT(crpc_result_get_error_message(result.get()), HasSubstr("the cause"));
+    EXPECT_EQ(crpc_result_get_error_code(result.get()), method == kReportUnknown ? 0 : 9);
   }
   EXPECT_STREQ(crpc_result_get_error_message(call_blocking(kEcho).get()), "");
+}
+
+TEST_F(CApiTest, MetadataReachesTheHandler) {
+  const auto set_metadata = [&](const char* key, const std::string& value) {
+    return take_message(crpc_call_options_set_metadata(options.get(), key, value.data(), value.size()));
+  };
+  const std::string long_value(100, 'x');
+  EXPECT_EQ(set_metadata("a", "replaced"), "");
+  EXPECT_EQ(set_metadata("a", long_value), "");
+  EXPECT_EQ(set_metadata("b", ""), "");
+  EXPECT_THAT(set_metadata("c", std::string(1000, 'x')), HasSubstr("the limit is 1024"));
+  const std::string expected = "ok/executed/a=" + long_value + ";b=;";
+  EXPECT_EQ(format_result(call_blocking(kListMetadata).get()), expected);
+  submit_call(kListMetadata, "");
+  options.reset();
+  EXPECT_THAT(log.wait_for_results(1), ElementsAre(expected));
 }
 
 TEST_F(CApiTest, TimeoutAndDeadlineReachTheServer) {

@@ -1,6 +1,7 @@
 """Blocking calls, their results and their arguments."""
 
 import ast
+import asyncio
 import math
 import pickle
 import re
@@ -12,8 +13,8 @@ import pytest
 
 import crpc
 from crpc import Execution, Status
-from server import (ECHO, FAIL, GET_REMAINING_TIME, HOLD, LONG_TIMEOUT, REFUSE, RELEASE, REPORT_UNKNOWN,
-                    Server)
+from server import (ECHO, FAIL, GET_REMAINING_TIME, HOLD, LIST_METADATA, LONG_TIMEOUT, REFUSE, RELEASE,
+                    REPORT_UNKNOWN, Server)
 
 INCLUDE_DIRECTORY = Path(__file__).parents[3] / "include" / "crpc"
 
@@ -67,6 +68,30 @@ def test_unknown_outcome_is_resolved(session: crpc.Session, server: Server) -> N
     resolved_result = result.resolve_outcome_blocking()
     assert resolved_result.response == b"debit"
     assert resolved_result.resolve_outcome_blocking() is resolved_result
+
+
+def test_outcome_that_the_handler_reports_as_unknown_is_final(session: crpc.Session) -> None:
+    result = session.call_blocking(REPORT_UNKNOWN, b"", timeout=LONG_TIMEOUT)
+    resolved_result = result.resolve_outcome_blocking(LONG_TIMEOUT)
+    assert resolved_result is not result
+    assert resolved_result.execution is Execution.UNKNOWN
+
+
+def test_metadata_reaches_the_handler(session: crpc.Session) -> None:
+    metadata: dict[str, str | bytes] = {"tenant": "café", "binary": b"\0\xff", "empty": ""}
+    callers: list[Any] = [session, crpc.make_retrying_session(session),
+                          crpc.BoundMethod(session, LIST_METADATA, str.encode, bytes)]
+    for caller, arguments in zip(callers, [(LIST_METADATA, b""), (LIST_METADATA, bytes(100_000)), ("",)]):
+        options = {"timeout": LONG_TIMEOUT, "metadata": metadata}
+        for result in (caller.call_blocking(*arguments, **options),
+                       asyncio.run(caller.call(*arguments, **options)),
+                       caller.start_call(*arguments, **options).wait_for_result_blocking()):
+            assert result.response == "tenant=café;".encode() + b"binary=\0\xff;empty=;"
+
+
+def test_error_code_reaches_the_caller(session: crpc.Session) -> None:
+    for method, expected_code in (FAIL, 402), (REFUSE, 402), (ECHO, 0):
+        assert session.call_blocking(method, bytes(402), timeout=LONG_TIMEOUT).error_code == expected_code
 
 
 def test_cancelled_call_reports_whether_it_was_transmitted(client: crpc.Client, server: Server) -> None:

@@ -1,7 +1,6 @@
 """Runs the server of ../test_server.cc, whose path is in the environment variable CRPC_TEST_SERVER."""
 
 import os
-import re
 import secrets
 import subprocess
 import time
@@ -22,7 +21,7 @@ REPORT_UNKNOWN = 8
 GET_REMAINING_TIME = 9
 REFUSE_TWICE = 10
 LIST_METADATA = 11
-BUILTIN_STATISTICS = 0xFF01
+BUILTIN_CONNECTIONS = 0xFF02
 
 # For waits that are not expected to expire, even on a loaded machine.
 LONG_TIMEOUT = 30.0
@@ -71,6 +70,5 @@ class Server:
         wait_until(lambda: self.call_method(COUNT_HELD) == f"{held_count} {cancelled_count}")
 
     def count_connections(self) -> int:
-        """Excludes the connection of this query."""
-        metrics = self.call_method(BUILTIN_STATISTICS)
-        return int(re.findall(r"^crpc_server_connections (\d+)", metrics, re.MULTILINE)[0]) - 1
+        """Counts confirmed connections, except that of this query."""
+        return self.call_method(BUILTIN_CONNECTIONS).count(" incoming ") - 1
