@@ -11,6 +11,7 @@
 #include "crpc/address.h"
 #include "crpc/buffer.h"
 #include "crpc/call_result.h"
+#include "crpc/detail/copy_bytes.h"
 #include "crpc/detail/coroutine_traits.h"
 #include "crpc/metadata.h"
 #include "crpc/status.h"
@@ -27,6 +28,24 @@ struct Reply {
   std::uint32_t error_code = 0;
 };
 
+/// Space in the outgoing datagram, into which a handler copies a small response without a virtual call. A
+/// copy has no space, so a context that wraps another sees every reply.
+struct ResponseSpace {
+  static constexpr std::size_t kUnused = ~std::size_t{0};
+
+  ResponseSpace() = default;
+  ResponseSpace(const ResponseSpace& /*other*/) {}
+  ResponseSpace& operator=(const ResponseSpace& /*other*/) {
+    return *this;
+  }  // NOLINT(bugprone-unhandled-self-assignment)
+  ~ResponseSpace() = default;
+
+  std::byte* data = nullptr;
+  /// A response must be shorter than this.
+  std::size_t size_limit = 0;
+  std::size_t used_bytes = kUnused;
+};
+
 /// The implementation behind ServerCall: on the dispatcher's stack at first, on the heap once moved.
 class CallContext {
  public:
@@ -39,6 +58,7 @@ class CallContext {
   virtual TimePoint get_time() const = 0;
 
   ByteView request;
+  ResponseSpace response_space;
   const Buffer* request_storage = nullptr;
   ByteView metadata;
   const Address* peer = nullptr;
@@ -121,7 +141,15 @@ class ServerCall {
   bool is_cancelled() const { return get_context().is_cancelled(); }
 
   /// Copies `response` and sends it.
-  void respond(ByteView response) { send_reply({.payload = response}); }
+  void respond(ByteView response) {
+    detail::ResponseSpace& space = get_context().response_space;
+    if (response.size() >= space.size_limit) [[unlikely]]
+      return send_reply({.payload = response});
+    context_ = nullptr;
+    space.used_bytes = response.size();
+    detail::copy_bytes(space.data, response);
+    if (CRPC_HAS_ADDRESS_SANITIZER) request_copy_.reset();
+  }
   /// Sends a large response without copying it.
   void respond(const Buffer& response) { send_reply({.payload = response.get_view(), .storage = &response}); }
   /// Answers with Status::kHandlerError and Execution::kExecuted. `message` is cut at 400 bytes. The

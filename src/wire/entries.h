@@ -7,8 +7,8 @@
 #include <bit>
 #include <cstdint>
 
+#include "crpc/detail/copy_bytes.h"
 #include "crpc/status.h"
-#include "util/copy_bytes.h"
 #include "wire/integer.h"
 
 namespace crpc::detail {

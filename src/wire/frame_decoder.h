@@ -58,15 +58,37 @@ bool decode_entries(const Frame& frame, Visitor visitor) {
   return true;
 }
 
+/// Steps through a run that decode_entries has accepted.
+template <class Entry>
+class RunReader {
+ public:
+  template <class Frame>
+  explicit RunReader(const Frame& frame)
+      : sequence_(frame.first_sequence),
+        cursor_(get_payload(frame).data()),
+        end_(cursor_ + frame.payload_bytes) {}
+
+  bool is_finished() const { return cursor_ == end_; }
+  std::uint64_t get_sequence() const { return sequence_; }
+  const Entry& get_entry() const { return *reinterpret_cast<const Entry*>(cursor_); }
+  void skip_entry() {
+    cursor_ += get_entry().get_entry_bytes();
+    ++sequence_;
+  }
+
+ private:
+  std::uint64_t sequence_;
+  const std::byte* cursor_;
+  const std::byte* end_;
+};
+
 /// Calls `visitor(sequence, entry)` for each entry of a run that decode_entries has accepted.
 template <class Frame, class Visitor>
 [[gnu::always_inline]] inline void visit_entries(const Frame& frame, Visitor visitor) {
-  std::uint64_t sequence = frame.first_sequence;
-  const ByteView bytes = get_payload(frame);
-  for (const std::byte *cursor = bytes.data(), *end = cursor + bytes.size(); cursor != end; ++sequence) {
-    const auto& entry = *reinterpret_cast<const typename Frame::Entry*>(cursor);
-    cursor += entry.get_entry_bytes();
-    visitor(sequence, entry);
+  for (RunReader<typename Frame::Entry> reader(frame); !reader.is_finished();) {
+    const auto& entry = reader.get_entry();
+    reader.skip_entry();
+    visitor(reader.get_sequence() - 1, entry);
   }
 }
 

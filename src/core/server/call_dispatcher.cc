@@ -67,44 +67,47 @@ void CallDispatcher::refuse_transfer(SideEntry& entry, RefusalReason reason) {
 }
 
 void CallDispatcher::handle_frame(const RequestsFrame& frame) {
-  const SequenceWindow& window = get_connection().window;
-  admitted_call_count_ = 0;
-  visit_entries(frame, [&](std::uint64_t sequence, const RequestEntry& request) {
-    SequenceState* state = window.find_state(sequence);
-    if (state == nullptr || *state != SequenceState::kUnseen) [[unlikely]] {
+  for (RunReader<RequestEntry> requests(frame); !requests.is_finished();) {
+    const std::uint64_t sequence = requests.get_sequence();
+    const std::span<SequenceState> states = get_connection().window.find_states(sequence);
+    const RequestEntry& request = requests.get_entry();
+    if (states.empty() || states.front() != SequenceState::kUnseen) {
       ++statistics_.duplicate_requests;
       replies_.repeat_answer(sequence);
-    } else if (admitted_call_count_ == 0 ||
-               std::bit_cast<std::uint32_t>(request.parameters) != admitted_parameters_) [[unlikely]] {
-      admit_request(sequence, *state, request);
+    } else if (const RefusalReason reason = check_admission(request.parameters, request.get_request().size());
+               reason != RefusalReason::kNone) {
+      refuse_call(sequence, states.front(), reason);
     } else {
-      --admitted_call_count_;
-      *state = SequenceState::kAdmitted;
-      if (!call_.run_handler(*admitted_handler_, sequence, request.get_payload())) admitted_call_count_ = 0;
+      execute_requests(requests, states.first(std::min(states.size(), count_affordable_calls())));
+      continue;
     }
-  });
+    requests.skip_entry();
+  }
 }
 
-[[gnu::noinline]] void CallDispatcher::admit_request(std::uint64_t sequence, SequenceState& state,
-                                                     const RequestEntry& request) {
-  const CallParameters& parameters = request.parameters;
-  admitted_call_count_ = 0;
-  if (const RefusalReason reason = check_admission(parameters, request.get_request().size());
-      reason != RefusalReason::kNone) {
-    return refuse_call(sequence, state, reason);
-  }
-  admitted_handler_ = find_handler(parameters.method);
-  if (!parameters.is_timed() && !parameters.has_metadata() &&
-      get_connection().channel.max_message_bytes >= kMaxSmallMessageBytes) {
-    admitted_parameters_ = std::bit_cast<std::uint32_t>(parameters);
-    admitted_call_count_ = count_affordable_calls() - 1;
-  }
-  state = SequenceState::kAdmitted;
-  call_.set_parameters(parameters, arrival_time_, request.get_metadata());
+[[gnu::always_inline]] inline void CallDispatcher::execute_requests(RunReader<RequestEntry>& requests,
+                                                                    std::span<SequenceState> states) {
+  const RequestEntry& first = requests.get_entry();
+  const Handler& handler = *find_handler(first.parameters.method);
+  const auto parameters = std::bit_cast<std::uint32_t>(first.parameters);
+  call_.set_parameters(first.parameters, arrival_time_, first.get_metadata());
   // The window has no room for the timing of a call.
-  if (parameters.is_timed())
-    call_.set_entry(get_connection().side_table.create_entry(sequence, memory_), nullptr);
-  if (!call_.run_handler(*admitted_handler_, sequence, request.get_request())) admitted_call_count_ = 0;
+  if (first.parameters.is_timed())
+    call_.set_entry(get_connection().side_table.create_entry(requests.get_sequence(), memory_), nullptr);
+  const bool admits_several =
+      !first.parameters.has_metadata() && get_connection().channel.max_message_bytes >= kMaxSmallMessageBytes;
+  SequenceState* state = states.data();
+  admitted_end_ = state + (admits_several ? states.size() : 1);
+  for (ByteView request = first.get_request();; request = requests.get_entry().get_payload()) {
+    *state++ = SequenceState::kAdmitted;
+    const std::uint64_t sequence = requests.get_sequence();
+    requests.skip_entry();
+    if (!call_.run_handler(handler, sequence, request) || requests.is_finished() ||
+        !std::less()(state, admitted_end_) || *state != SequenceState::kUnseen ||
+        std::bit_cast<std::uint32_t>(requests.get_entry().parameters) != parameters) {
+      return;
+    }
+  }
 }
 
 SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame& frame) {

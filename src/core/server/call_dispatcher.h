@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/server/inline_call.h"
+#include "wire/frame_decoder.h"
 
 namespace crpc::detail {
 
@@ -30,7 +31,7 @@ class CallDispatcher {
   /// Sends the replies in the mailbox, coalesced per connection.
   void send_deferred_replies();
   /// Makes the next call pass the full admission check, even within the current datagram.
-  void revoke_admission() { admitted_call_count_ = 0; }
+  void revoke_admission() { admitted_end_ = nullptr; }
 
  private:
   using HandlerPage = std::array<Handler, 256>;
@@ -52,8 +53,9 @@ class CallDispatcher {
   RefusalReason check_admission(const CallParameters& parameters, std::size_t request_bytes) const;
   /// Returns how many more calls fit the server's memory, whatever their handlers do.
   std::size_t count_affordable_calls() const;
-  /// Refuses a new small call or runs its handler. It also admits equal calls that follow in its datagram.
-  void admit_request(std::uint64_t sequence, SequenceState& state, const RequestEntry& request);
+  /// Runs the next request, which is admitted, and the unseen ones with equal parameters that follow it, at
+  /// most one for each of `states`.
+  void execute_requests(RunReader<RequestEntry>& requests, std::span<SequenceState> states);
   /// Refuses the call of `frame`, or returns the entry that reassembles it.
   SideEntry* admit_transfer(SequenceState& state, const PushFrame& frame);
   void execute_transfer(SideEntry& entry, const CallParameters& parameters);
@@ -77,10 +79,8 @@ class CallDispatcher {
   TimePoint now_;
   std::uint32_t pull_budget_bytes_ = 0;
   bool is_closed_ = false;
-  /// This many further calls with `admitted_parameters_` need no admission check.
-  std::size_t admitted_call_count_ = 0;
-  std::uint32_t admitted_parameters_ = 0;
-  const Handler* admitted_handler_ = nullptr;
+  /// The end of the states that execute_requests may use.
+  SequenceState* admitted_end_ = nullptr;
 
   std::array<std::unique_ptr<HandlerPage>, 256> handler_pages_;
 };

@@ -6,8 +6,7 @@ namespace crpc::detail {
 
 void InlineCall::send_reply(const Reply& reply) {
   CRPC_ASSERT(progress_ == Progress::kRunning);
-  if (reply.status == Status::kOk && reply.payload.size() <= small_message_limit_ && entry_ == nullptr)
-      [[likely]] {
+  if (reply.status == Status::kOk && reply.payload.size() < window_response_limit_) [[likely]] {
     progress_ = Progress::kRespondedInWindow;
     replies_.write_new_answer(sequence_, AnswerKind::kResponse, reply.payload);
   } else {
@@ -37,6 +36,10 @@ CallContext* InlineCall::defer_call() {
 
 void InlineCall::handle_exception() {
   const std::string message = "handler threw: " + describe_current_exception();
+  if (response_space.used_bytes != ResponseSpace::kUnused) {
+    replies_.commit_response(response_space.used_bytes);
+    progress_ = Progress::kRespondedInWindow;
+  }
   if (progress_ == Progress::kDeferred) {
     entry_->running_call->exception_message = message;
   } else if (progress_ == Progress::kRunning) {

@@ -33,10 +33,12 @@ class InlineCall final : public CallContext {
     arrival_time_ = arrival_time;
     start_time_ = parameters.is_timed() ? get_time() : TimePoint{};
     entry_ = nullptr;
+    window_response_limit_ = small_message_limit_ + 1;
   }
   /// Makes `entry` hold the outcome of the next call. `storage` is null or holds exactly its request.
   void set_entry(SideEntry& entry, const Buffer* storage) {
     entry_ = &entry;
+    window_response_limit_ = 0;
     request_storage = storage;
     if (start_time_ != TimePoint{}) entry.queued_ticks = encode_ticks<4>(start_time_ - arrival_time_);
   }
@@ -45,19 +47,27 @@ class InlineCall final : public CallContext {
   /// true if it gave a small response at once; otherwise the next call needs set_parameters.
   [[gnu::always_inline]] bool run_handler(const Handler& handler, std::uint64_t sequence,
                                           ByteView call_request) {
+    const std::span<std::byte> space = replies_.get_run_space(sequence);
     request = call_request;
+    response_space.data = space.data() + sizeof(AnswerEntry);
+    response_space.size_limit =
+        std::min(std::max<std::size_t>(space.size(), 1) + 1 - sizeof(AnswerEntry), window_response_limit_);
+    response_space.used_bytes = ResponseSpace::kUnused;
     sequence_ = sequence;
     progress_ = Progress::kRunning;
     ++statistics_.handlers_run;
     try {
       handler.invoke(*this);
-      if (progress_ == Progress::kRespondedInWindow) [[likely]]
-        return true;
-      if (progress_ == Progress::kRunning) send_reply(make_missing_reply({}));
     } catch (...) {
       handle_exception();
+      return false;
     }
-    return false;
+    if (response_space.used_bytes == ResponseSpace::kUnused) [[unlikely]] {
+      if (progress_ == Progress::kRunning) send_reply(make_missing_reply({}));
+      return progress_ == Progress::kRespondedInWindow;
+    }
+    replies_.commit_response(response_space.used_bytes);
+    return true;
   }
 
   /// True if a handler of `call_method` has ever deferred a call.
@@ -77,6 +87,8 @@ class InlineCall final : public CallContext {
   std::uint64_t sequence_ = 0;
   Progress progress_ = Progress::kRunning;
   std::size_t small_message_limit_ = 0;
+  /// A shorter response goes to the window.
+  std::size_t window_response_limit_ = 0;
   SideEntry* entry_ = nullptr;
   ReplyWriter& replies_;
   Statistics& statistics_;

@@ -36,6 +36,17 @@ class ReplyWriter {
   void write_new_answer(std::uint64_t sequence, AnswerKind kind, ByteView payload) {
     write_entry(RunType::kNewAnswers, sequence, kind, payload);
   }
+  /// Returns the rest of the datagram if a new answer to `sequence` would continue the open run, or else
+  /// nothing.
+  std::span<std::byte> get_run_space(std::uint64_t sequence) const {
+    return {writer_.get_cursor(),
+            next_run_key_ == make_run_key(RunType::kNewAnswers, sequence) ? writer_.get_free_bytes() : 0};
+  }
+  /// As write_new_answer for a response that already follows the AnswerEntry at the start of get_run_space.
+  void commit_response(std::size_t response_bytes) {
+    ++next_run_key_;
+    new (writer_.append_bytes(sizeof(AnswerEntry) + response_bytes)) AnswerEntry{response_bytes};
+  }
   /// Returns the bytes of new answers that ServerMemory does not count yet.
   std::size_t get_unretained_bytes() const { return run_ != nullptr ? get_run_bytes() : 0; }
   /// Makes the new answers so far visible in the window.

@@ -33,6 +33,13 @@ class SequenceWindow {
     return sequence - watermark_ <= mask_ ? &states_[sequence & mask_] : nullptr;
   }
 
+  /// Returns the states from `sequence` on, as far as they are in the window and contiguous in memory.
+  std::span<SequenceState> find_states(std::uint64_t sequence) const {
+    const std::uint64_t offset = sequence - watermark_;
+    if (offset > mask_) return {};
+    return {&states_[sequence & mask_], mask_ + 1 - std::max(offset, sequence & mask_)};
+  }
+
   /// Forgets the sequences below `watermark`. A lower value than the current one has no effect.
   void advance_watermark(std::uint64_t watermark, ServerMemory& memory) {
     if (watermark > watermark_) forget_sequences(watermark, memory);
