@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <new>
 #include <utility>
+#include <vector>
 
 namespace crpc::detail {
 
@@ -23,8 +24,8 @@ class BlockPool {
   BlockPool(const BlockPool&) = delete;
   BlockPool& operator=(const BlockPool&) = delete;
   ~BlockPool() {
-    for (FreeBlock* block : free_lists_) {
-      while (block != nullptr) ::operator delete(std::exchange(block, block->next));
+    for (const std::vector<void*>& blocks : free_lists_) {
+      for (void* block : blocks) ::operator delete(block);
     }
   }
 
@@ -33,10 +34,12 @@ class BlockPool {
 
   void* allocate_block(std::size_t size) {
     const SizeClass size_class = get_size_class(size);
-    FreeBlock*& head = free_lists_[size_class.index];
-    if (head == nullptr) return ::operator new(size_class.bytes);
+    std::vector<void*>& blocks = free_lists_[size_class.index];
+    if (blocks.empty()) return ::operator new(size_class.bytes);
     spare_bytes_ += size_class.bytes;
-    return std::exchange(head, head->next);
+    void* const block = blocks.back();
+    blocks.pop_back();
+    return block;
   }
 
   /// `size` is the size that `block` was allocated with.
@@ -47,8 +50,7 @@ class BlockPool {
       return;
     }
     spare_bytes_ -= size_class.bytes;
-    FreeBlock*& head = free_lists_[size_class.index];
-    head = new (block) FreeBlock{head};
+    free_lists_[size_class.index].push_back(block);
   }
 
   template <class Object, class... Arguments>
@@ -73,9 +75,6 @@ class BlockPool {
 #endif
 
  private:
-  struct FreeBlock {
-    FreeBlock* next;
-  };
   struct SizeClass {
     std::size_t index;
     std::size_t bytes;
@@ -89,7 +88,8 @@ class BlockPool {
   }
 
   std::size_t spare_bytes_;
-  std::array<FreeBlock*, 101> free_lists_{};
+  /// Not linked through the blocks, which have often left the cache by the time they are freed or reused.
+  std::array<std::vector<void*>, 101> free_lists_;
 };
 
 }  // namespace crpc::detail
