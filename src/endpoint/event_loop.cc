@@ -156,6 +156,7 @@ bool EventLoop::poll_once() {
   bool has_work = run_continuations();
   TimePoint now = has_work ? context_.clock->get_time() : start_time;
   has_work |= receive_datagrams(now);
+  transport_->release_batches();
   transport_->take_path_errors();
   if (call_source_ != nullptr) has_work |= call_source_->forward_calls();
   if (tasks_.get_next_deadline() <= now) {

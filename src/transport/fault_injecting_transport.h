@@ -23,6 +23,7 @@ class FaultInjectingTransport final : public Transport {
                           Statistics& statistics);
 
   std::span<const ReceivedBatch> receive_batches(TimePoint now) override;
+  void release_batches() override { inner_->release_batches(); }
   TimePoint get_next_deadline() const override;
 
   void send_batches(std::span<const OutgoingBatch> batches) override { inner_->send_batches(batches); }

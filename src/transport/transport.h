@@ -13,10 +13,13 @@ namespace crpc::detail {
 /// Moves batches of datagrams. No member blocks, and one thread uses it at a time.
 class Transport : public DatagramSink {
  public:
-  /// Returns a bounded number of batches, valid until the next receive_batches. An empty result means that
-  /// nothing is left to read. A batch may have no bytes, but its `segment_size` is never zero. `now` is the
-  /// time just before the call, so an `arrival_time` may be later.
+  /// Returns a bounded number of batches, valid until release_batches or the next call. An empty result means
+  /// that nothing is left to read. A batch may have no bytes, but its `segment_size` is never zero. `now` is
+  /// the time just before the call, so an `arrival_time` may be later.
   virtual std::span<const ReceivedBatch> receive_batches(TimePoint now) = 0;
+
+  /// Lets the thread's other transports use the memory of the received batches, which is still in the cache.
+  virtual void release_batches() {}
 
   /// Returns a bounded number of the errors that sends and receives have found since the last call.
   virtual std::vector<PathError> take_path_errors() { return {}; }

@@ -36,15 +36,20 @@ std::byte* map_buffers() {
 }  // namespace
 
 UdpReceiver::UdpReceiver(const UdpSocket& socket, PathErrorQueue& errors, Statistics& statistics)
-    : socket_(socket), errors_(errors), statistics_(statistics), buffers_(map_buffers()) {
-  for (std::size_t index = 0; index < kMaxReadMessages; ++index) {
-    storage_[index].payload = {buffers_ + index * kBufferStride, kBufferBytes};
-    reset_header(index);
-  }
+    : socket_(socket), errors_(errors), statistics_(statistics) {
+  scratch_.acquire_storage();
+  scratch_.release_storage();
   read_clocks(std::chrono::steady_clock::now());
 }
 
-UdpReceiver::~UdpReceiver() { munmap(buffers_, kMappingBytes); }
+UdpReceiver::Buffers::Buffers() : payloads(map_buffers()) {
+  for (std::size_t index = 0; index < kMaxReadMessages; ++index) {
+    messages[index].payload = {payloads + index * kBufferStride, kBufferBytes};
+    reset_header(index);
+  }
+}
+
+UdpReceiver::Buffers::~Buffers() { munmap(payloads, kMappingBytes); }
 
 std::span<const ReceivedBatch> UdpReceiver::receive_batches(
     TimePoint now, std::span<const UdpSocket* const> further_sockets) {
@@ -62,20 +67,23 @@ std::span<const ReceivedBatch> UdpReceiver::receive_batches(
   }
 
   messages_since_drain_ += message_count;
+  const Buffers& buffers = scratch_.acquire_storage();
   std::size_t read_bytes = 0;
-  for (std::size_t index = 0; index < message_count; ++index) read_bytes += batches_[index].bytes.size();
+  for (std::size_t index = 0; index < message_count; ++index)
+    read_bytes += buffers.batches[index].bytes.size();
   if (message_count < socket_limit) timestamps_.record_drain(now);
 
   // Sizes are unknown before the call, so the limit grows only while a backlog of small messages lasts.
   const std::size_t fitting_count =
       kTargetReadBytes * message_count / std::max(read_bytes, kTargetReadBytes / 2);
   message_limit_ = std::clamp(fitting_count, kMinReadMessages, kMaxReadMessages);
-  return {batches_.data(), message_count};
+  return {buffers.batches.data(), message_count};
 }
 
 std::size_t UdpReceiver::read_socket(const UdpSocket& socket, std::size_t first_index, std::size_t max_count,
                                      TimePoint now) {
-  const std::span headers = std::span(headers_).subspan(first_index, max_count);
+  Buffers& buffers = scratch_.acquire_storage();
+  const std::span headers = std::span(buffers.headers).subspan(first_index, max_count);
   int result = socket.receive_messages(headers);
   if (result < 0 && result != -EAGAIN) {
     errors_.read_socket_errors(socket);
@@ -87,7 +95,7 @@ std::size_t UdpReceiver::read_socket(const UdpSocket& socket, std::size_t first_
   const auto message_count = static_cast<std::size_t>(result);
   for (std::size_t index = first_index; index < first_index + message_count; ++index) {
     decode_message(socket, index, receive_time);
-    reset_header(index);
+    buffers.reset_header(index);
   }
   return message_count;
 }
@@ -100,28 +108,29 @@ TimePoint UdpReceiver::read_clocks(TimePoint earlier_time) {
   return steady_time;
 }
 
-void UdpReceiver::reset_header(std::size_t index) {
-  MessageStorage& storage = storage_[index];
-  headers_[index].msg_hdr = {.msg_name = &storage.source,
-                             .msg_namelen = sizeof(storage.source),
-                             .msg_iov = &storage.payload,
-                             .msg_iovlen = 1,
-                             .msg_control = storage.control.data(),
-                             .msg_controllen = kControlBytes};
+void UdpReceiver::Buffers::reset_header(std::size_t index) {
+  MessageStorage& storage = messages[index];
+  headers[index].msg_hdr = {.msg_name = &storage.source,
+                            .msg_namelen = sizeof(storage.source),
+                            .msg_iov = &storage.payload,
+                            .msg_iovlen = 1,
+                            .msg_control = storage.control.data(),
+                            .msg_controllen = kControlBytes};
 }
 
 void UdpReceiver::decode_message(const UdpSocket& socket, std::size_t index, TimePoint receive_time) {
-  const std::size_t size = headers_[index].msg_len;
-  ReceivedBatch& batch = batches_[index];
-  batch = {.source = decode_socket_address(storage_[index].source),
-           .bytes = {buffers_ + index * kBufferStride, size},
+  Buffers& buffers = scratch_.acquire_storage();
+  const std::size_t size = buffers.headers[index].msg_len;
+  ReceivedBatch& batch = buffers.batches[index];
+  batch = {.source = decode_socket_address(buffers.messages[index].source),
+           .bytes = {buffers.payloads + index * kBufferStride, size},
            .segment_size = std::max<std::size_t>(size, 1),
            .arrival_time = receive_time,
            .destination = {.port = &socket == &socket_ ? std::uint16_t{0} : socket.get_local_address().port}};
   // A batch cannot represent a datagram of zero bytes, so the endpoint would not count it.
   if (size == 0) ++statistics_.datagrams_malformed;
 
-  msghdr* header = &headers_[index].msg_hdr;
+  msghdr* header = &buffers.headers[index].msg_hdr;
   for (cmsghdr* control = CMSG_FIRSTHDR(header); control != nullptr; control = CMSG_NXTHDR(header, control)) {
     if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
       batch.segment_size = static_cast<std::size_t>(std::max(read_control_value<int>(control), 1));

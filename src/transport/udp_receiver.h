@@ -13,6 +13,7 @@
 #include "transport/socket_address.h"
 #include "transport/timestamp_converter.h"
 #include "transport/udp_socket.h"
+#include "util/thread_scratch.h"
 #include "wire/gso_batch.h"
 
 namespace crpc::detail {
@@ -29,12 +30,12 @@ class UdpReceiver {
   UdpReceiver(const UdpSocket& socket, PathErrorQueue& errors, Statistics& statistics);
   UdpReceiver(const UdpReceiver&) = delete;
   UdpReceiver& operator=(const UdpReceiver&) = delete;
-  ~UdpReceiver();
 
   /// See Transport. It reads the main socket and then `further_sockets`, which are at most kMaxReadMessages
   /// / 2.
   std::span<const ReceivedBatch> receive_batches(TimePoint now,
                                                  std::span<const UdpSocket* const> further_sockets);
+  void release_batches() { scratch_.release_storage(); }
 
  private:
   /// The timestamp, the GRO segment size, the drop count and the destination address.
@@ -47,23 +48,35 @@ class UdpReceiver {
     alignas(cmsghdr) std::array<std::byte, kControlBytes> control;
   };
 
+  /// What one read fills.
+  struct Buffers {
+    /// Throws Error.
+    Buffers();
+    Buffers(const Buffers&) = delete;
+    Buffers& operator=(const Buffers&) = delete;
+    ~Buffers();
+
+    void reset_header(std::size_t index);
+
+    std::byte* payloads;
+    std::array<mmsghdr, kMaxReadMessages> headers{};
+    std::array<MessageStorage, kMaxReadMessages> messages{};
+    std::array<ReceivedBatch, kMaxReadMessages> batches{};
+  };
+
   /// Fills at most `max_count` batches from `first_index` on, and returns their number.
   std::size_t read_socket(const UdpSocket& socket, std::size_t first_index, std::size_t max_count,
                           TimePoint now);
   TimePoint read_clocks(TimePoint earlier_time);
-  void reset_header(std::size_t index);
   void decode_message(const UdpSocket& socket, std::size_t index, TimePoint receive_time);
 
   const UdpSocket& socket_;
   PathErrorQueue& errors_;
   Statistics& statistics_;
-  std::byte* buffers_;
+  ThreadScratch<Buffers> scratch_;
   std::size_t message_limit_ = kMinReadMessages;
   std::size_t messages_since_drain_ = 0;
   TimestampConverter timestamps_;
-  std::array<mmsghdr, kMaxReadMessages> headers_{};
-  std::array<MessageStorage, kMaxReadMessages> storage_{};
-  std::array<ReceivedBatch, kMaxReadMessages> batches_{};
 };
 
 }  // namespace crpc::detail

@@ -28,6 +28,7 @@ class UdpTransport final : public Transport {
   void close_source_port(std::uint16_t port) override { source_ports_.close_port(port); }
 
   std::span<const ReceivedBatch> receive_batches(TimePoint now) override;
+  void release_batches() override { receiver_.release_batches(); }
   std::vector<PathError> take_path_errors() override { return errors_.take_errors(); }
   Address get_local_address() const override { return socket_->get_local_address(); }
   void validate_destination(const Address& destination) const override {
