@@ -31,6 +31,10 @@ std::string_view to_string(Bottleneck bottleneck);
 struct ConnectionInfo {
   Address peer;
   bool is_outgoing = false;
+  /// A hash of the connection's key that is no secret. Zero if insecure, and during an outgoing handshake.
+  std::uint32_t key_id = 0;
+  /// The local ClusterKey::name. The view stays valid until the process exits.
+  std::string_view key_name{};
   Bottleneck bottleneck = Bottleneck::kApplication;
   std::uint64_t server_incarnation = 0;
   std::size_t session_count = 0;

@@ -62,10 +62,9 @@ class CallContext {
   const Buffer* request_storage = nullptr;
   ByteView metadata;
   const Address* peer = nullptr;
-  std::string_view identity;  ///< Has static storage duration.
+  std::string_view identity;  ///< Valid until the process exits.
   TimePoint deadline;
   MethodId method = 0;
-  std::uint32_t key_id = 0;  ///< Of the cluster key that the caller has used.
 
  protected:
   ~CallContext() = default;

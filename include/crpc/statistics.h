@@ -7,6 +7,8 @@
 #include <cstdint>
 #include <string>
 
+#include "crpc/statistics_table.h"
+#include "crpc/status.h"
 #include "crpc/types.h"
 
 namespace crpc {
@@ -78,6 +80,38 @@ class LatencyHistogram {
   Counter sum_remainder_ns_;
 };
 
+/// The finished calls of one method.
+class MethodStatistics {
+ public:
+  /// Stands for every undefined status.
+  static constexpr Status kLastCountedStatus{static_cast<std::uint8_t>(detail::kLastStatus) + 1};
+
+  std::uint64_t get_call_count(Status status) const { return call_counts_[get_index(status)]; }
+  void count_calls(Status status, std::uint64_t count = 1) { call_counts_[get_index(status)] += count; }
+  MethodStatistics& operator+=(const MethodStatistics& other);
+
+ private:
+  static std::size_t get_index(Status status) {
+    return static_cast<std::size_t>(std::min(status, kLastCountedStatus));
+  }
+
+  std::array<Counter, static_cast<std::size_t>(kLastCountedStatus) + 1> call_counts_;
+};
+
+struct ServerMethodStatistics : MethodStatistics {
+  ServerMethodStatistics& operator+=(const ServerMethodStatistics& other);
+
+  /// Handler start to its answer, the worker queue included. At most one sample per millisecond and endpoint.
+  LatencyHistogram handler_time;
+};
+
+struct KeyStatistics {
+  KeyStatistics& operator+=(const KeyStatistics& other);
+
+  /// Incoming connections that have sent authenticated data.
+  Counter connection_count;
+};
+
 /// Calls X(name, Prometheus type, description) for each number in Statistics.
 #define CRPC_FOR_EACH_METRIC(X)                                                                           \
   X(datagrams_sent, counter, "Datagrams passed to the transport")                                         \
@@ -135,6 +169,13 @@ struct Statistics {
   LatencyHistogram round_trip_time;
   /// Server: arrival in the socket to departure of the answer, inline handlers included.
   LatencyHistogram server_delay;
+
+  /// Client: completed calls by method id, without names. Each attempt of a retried call counts.
+  StatisticsTable<MethodStatistics> client_methods;
+  /// Server: answered and refused calls of each registered method, by id and MethodOptions::name.
+  StatisticsTable<ServerMethodStatistics> server_methods;
+  /// Server: the keys that clients have used, by key id and name.
+  StatisticsTable<KeyStatistics> keys;
 
   Statistics& operator+=(const Statistics& other);
 };

@@ -8,6 +8,7 @@
 #include <bit>
 #include <vector>
 
+#include "crpc/statistics_table.h"
 #include "crypto/constant_time.h"
 #include "crypto/crc32c.h"
 #include "crypto/openssl.h"
@@ -61,7 +62,8 @@ struct KeyRing::State {
   }
 
   std::vector<KeyId> ids;
-  std::vector<Contexts> contexts;  ///< Parallel to `ids`.
+  std::vector<Contexts> contexts;       ///< Parallel to `ids`.
+  std::vector<std::string_view> names;  ///< Parallel to `ids`, or empty if insecure.
 };
 
 KeyRing::KeyRing(const Credentials& credentials) : state_(std::make_unique<State>()) {
@@ -81,6 +83,7 @@ KeyRing::KeyRing(const Credentials& credentials) : state_(std::make_unique<State
                       key - keys.begin() + 1, id));
     }
     state_->ids.push_back(id);
+    state_->names.push_back(intern_text(key->name));
   }
 }
 
@@ -91,6 +94,11 @@ KeyRing::~KeyRing() = default;
 std::span<const KeyId> KeyRing::get_key_ids() const { return state_->ids; }
 
 bool KeyRing::has_key(KeyId id) const { return std::ranges::find(state_->ids, id) != state_->ids.end(); }
+
+std::string_view KeyRing::get_name(KeyId id) const {
+  const auto index = static_cast<std::size_t>(std::ranges::find(state_->ids, id) - state_->ids.begin());
+  return index < state_->names.size() ? state_->names[index] : "";
+}
 
 ControlTag KeyRing::compute_tag(KeyId id, ByteView message) const {
   ControlTag tag{};

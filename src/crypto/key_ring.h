@@ -26,6 +26,8 @@ class KeyRing {
   /// Returns the ids in the order of the credentials. New outgoing connections use the first.
   std::span<const KeyId> get_key_ids() const;
   bool has_key(KeyId id) const;
+  /// Returns ClusterKey::name, valid until the process exits, or "" if `id` is not in the ring.
+  std::string_view get_name(KeyId id) const;
 
   /// Returns the truncated HMAC-SHA256 of `message`. `id` is in the ring or is kInsecureKeyId, which
   /// gives a zero-padded CRC32C in any ring.

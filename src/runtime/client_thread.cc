@@ -58,7 +58,7 @@ ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_byte
 CallId ClientThread::submit_call(SessionTarget& target, const Submission& submission,
                                  const CallOptions& options, CallCallback&& callback) {
   if (!is_current()) return enqueue_call(target, submission, options, callback);
-  if (is_finishing_) return refuse_call(Status::kClosed, kClientDestroyed, callback);
+  if (is_finishing_) return refuse_call(submission.method, Status::kClosed, kClientDestroyed, callback);
   Submission numbered = submission;
   numbered.id = make_call_id(CallOrigin::kEndpointThread, ++direct_call_count_);
   submit_to_endpoint(target, numbered, options, callback);
@@ -72,12 +72,12 @@ inline void ClientThread::submit_to_endpoint(SessionTarget& target, const Submis
     get_session(target).get_backend().submit_call(submission, options, std::move(callback));
   } catch (...) {
     if (!callback) throw;  // NOLINT(bugprone-use-after-move): a backend that throws may not have taken it.
+    count_refusal(submission.method, Status::kResourceExhausted);
     fail_submission(callback, describe_current_exception());
   }
 }
 
 void ClientThread::fail_submission(CallCallback& callback, std::string message) {
-  refused_call_count_.fetch_add(1, std::memory_order_relaxed);
   const auto complete_call = [callback = std::make_shared<CallCallback>(std::move(callback)),
                               message = std::move(message)] {
     callback->invoke({Status::kResourceExhausted, Execution::kNotExecuted, as_bytes(message)});
@@ -86,9 +86,17 @@ void ClientThread::fail_submission(CallCallback& callback, std::string message) 
   CRPC_ASSERT(is_posted);
 }
 
-CallId ClientThread::refuse_call(Status status, const ErrorText& error, CallCallback& callback) {
-  const CallId id =
-      make_call_id(CallOrigin::kRefusal, refused_call_count_.fetch_add(1, std::memory_order_relaxed));
+std::uint64_t ClientThread::count_refusal(MethodId method, Status status) {
+  if (!is_inherited()) {
+    const std::lock_guard lock(refused_methods_mutex_);
+    refused_methods_.find_or_add_row(method).count_calls(status);
+  }
+  return refused_call_count_.fetch_add(1, std::memory_order_relaxed);
+}
+
+CallId ClientThread::refuse_call(MethodId method, Status status, const ErrorText& error,
+                                 CallCallback& callback) {
+  const CallId id = make_call_id(CallOrigin::kRefusal, count_refusal(method, status));
   deliver_refusal(std::move(callback),
                   {.status = status, .execution = Execution::kNotExecuted, .error = error});
   return id;
@@ -103,7 +111,7 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
   CallExtension extension{.on_resolution = options.on_resolution, .metadata_bytes = metadata.size()};
   if (const std::size_t size = inline_request.size(); size > kMaxInlineRequestBytes) {
     if (size > limits_.max_message_bytes) {
-      return refuse_call(Status::kRequestTooLarge,
+      return refuse_call(submission.method, Status::kRequestTooLarge,
                          {"the request has {value} bytes, but the client's max_message_bytes is {limit}",
                           size, limits_.max_message_bytes},
                          callback);
@@ -111,7 +119,7 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
     const std::size_t queued_bytes = buffered_request_bytes_.load(std::memory_order_relaxed);
     if (queued_bytes != 0 && queued_bytes + size > limits_.max_queued_bytes) {
       return refuse_call(
-          Status::kQueueFull,
+          submission.method, Status::kQueueFull,
           {"the client's submission ring would hold {value} request bytes, but max_queued_bytes is {limit}",
            queued_bytes + size, limits_.max_queued_bytes},
           callback);
@@ -126,9 +134,9 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
   const RecordRing::Reservation reservation =
       ring_.reserve_record(request_offset + inline_request.size() + metadata.size());
   if (reservation.record == nullptr) {
-    if (ring_.is_closed()) return refuse_call(Status::kClosed, kClientDestroyed, callback);
+    if (ring_.is_closed()) return refuse_call(submission.method, Status::kClosed, kClientDestroyed, callback);
     return refuse_call(
-        Status::kQueueFull,
+        submission.method, Status::kQueueFull,
         {"the client's submission ring is full: ring_bytes is {limit}", 0, ring_.get_capacity_bytes()},
         callback);
   }
@@ -189,6 +197,7 @@ void ClientThread::add_statistics(Statistics& total) const {
   const std::uint64_t refused_call_count = refused_call_count_.load(std::memory_order_relaxed);
   total.calls_submitted += refused_call_count;
   total.calls_failed += refused_call_count;
+  total.client_methods += refused_methods_;
 }
 
 bool ClientThread::enable_wake() {

@@ -28,7 +28,7 @@ class ClientThread final : public EndpointThread, private CallSource {
   CallId submit_call(SessionTarget& target, const Submission& submission, const CallOptions& options,
                      CallCallback&& callback);
   /// Completes a call on the calling thread as not executed.
-  CallId refuse_call(Status status, const ErrorText& error, CallCallback& callback);
+  CallId refuse_call(MethodId method, Status status, const ErrorText& error, CallCallback& callback);
 
   /// Runs `task` on the endpoint thread after every call submitted so far has reached the endpoint. It
   /// needs no space in the ring. The session is empty if no call has opened it. Returns false after
@@ -50,6 +50,8 @@ class ClientThread final : public EndpointThread, private CallSource {
   /// Completes the call with Status::kResourceExhausted if the endpoint throws.
   void submit_to_endpoint(SessionTarget& target, const Submission& submission, const CallOptions& options,
                           CallCallback& callback);
+  /// Returns the number of earlier refusals.
+  std::uint64_t count_refusal(MethodId method, Status status);
   void fail_submission(CallCallback& callback, std::string message);
   bool post_after_calls(std::function<void()> task);
 
@@ -70,6 +72,8 @@ class ClientThread final : public EndpointThread, private CallSource {
   /// Bytes of the requests in the ring that are held by a Buffer.
   alignas(128) std::atomic<std::size_t> buffered_request_bytes_{0};
   std::atomic<std::uint64_t> refused_call_count_{0};
+  std::mutex refused_methods_mutex_;
+  StatisticsTable<MethodStatistics> refused_methods_;
   std::mutex retired_targets_mutex_;
   /// Targets released after request_stop, when the endpoint may still be using their sessions.
   std::vector<std::shared_ptr<SessionTarget>> retired_targets_;

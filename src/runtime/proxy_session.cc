@@ -19,9 +19,9 @@ class ProxySession final : public SessionBackend {
                      CallCallback&& callback) override {
     if (!callback) throw Error("Session::call: the callback is empty");
     if (thread_->is_inherited()) [[unlikely]]
-      return thread_->refuse_call(Status::kClosed, kSessionInherited, callback);
+      return thread_->refuse_call(submission.method, Status::kClosed, kSessionInherited, callback);
     if (is_closed_.load(std::memory_order_relaxed)) {
-      return thread_->refuse_call(Status::kClosed, {"the session was closed"}, callback);
+      return thread_->refuse_call(submission.method, Status::kClosed, {"the session was closed"}, callback);
     }
     return thread_->submit_call(*target_, submission, options, std::move(callback));
   }
@@ -31,7 +31,7 @@ class ProxySession final : public SessionBackend {
     ResultWaiter waiter;
     CallCallback callback = [&waiter](const CallResult& result) { waiter.set_result(result); };
     if (EndpointThread::is_any_current() && !thread_->is_inherited()) {
-      thread_->refuse_call(Status::kWouldDeadlock,
+      thread_->refuse_call(submission.method, Status::kWouldDeadlock,
                            {"call_blocking was called on an endpoint thread; use a callback or co_await"},
                            callback);
     } else {

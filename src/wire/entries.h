@@ -108,6 +108,28 @@ enum class RefusalReason : std::uint8_t {
   kKeyRetired = 8,
 };
 
+constexpr Status get_refusal_status(RefusalReason reason) {
+  switch (reason) {
+    case RefusalReason::kUnknownMethod:
+      return Status::kUnknownMethod;
+    case RefusalReason::kDeadlineExpired:
+      return Status::kTimeout;
+    case RefusalReason::kCancelled:
+      return Status::kCancelled;
+    case RefusalReason::kRequestTooLarge:
+      return Status::kRequestTooLarge;
+    case RefusalReason::kMemoryLimit:
+    case RefusalReason::kDeferredCallLimit:
+      return Status::kServerOverloaded;
+    case RefusalReason::kDraining:
+      return Status::kServerDraining;
+    case RefusalReason::kKeyRetired:
+      return Status::kAuthenticationFailed;
+    default:
+      return Status::kUnavailable;
+  }
+}
+
 struct Refusal {
   RefusalReason reason;
   WireInteger<6> limit;

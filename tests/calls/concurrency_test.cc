@@ -54,6 +54,16 @@ TEST_F(ConcurrencyTest, BlockingRetriedCallIsRefusedOnAnEndpointThread) {
       [&](Endpoint&, std::size_t) { EXPECT_THAT(call_text(kEcho, ""), IsRefusal(Status::kWouldDeadlock)); });
 }
 
+TEST_F(ConcurrencyTest, RefusalsOnEitherThreadCountForTheirMethod) {
+  start_and_connect({.limits = {.max_message_bytes = 10000}});
+  const std::string request(20000, 'x');
+  submit_text(kEcho, request);
+  client->run_on_endpoints([&](Endpoint&, std::size_t) { submit_text(kEcho, request); });
+  EXPECT_THAT(results.take_values(2), Each(IsRefusal(Status::kRequestTooLarge)));
+  EXPECT_EQ(client->get_statistics().client_methods.find_row(kEcho)->get_call_count(Status::kRequestTooLarge),
+            2U);
+}
+
 TEST_F(ConcurrencyTest, AnotherThreadStopsAwaitedCallsAndSleeps) {
   start_and_connect();
   for (int index = 0; index < 200; ++index) {

@@ -141,6 +141,14 @@ TEST_F(RetryTest, NeverRepeatsACallThatMayHaveRun) {
   EXPECT_EQ(execution_count, 1U);
 }
 
+TEST_F(RetryTest, CompletesAtOnceWhenTheHandlerReportsAnUnknownOutcome) {
+  start_retrying();
+  const TrackedCall& call = start_deferred_call();
+  deferred_calls[0].report_unknown_outcome("no answer from the shard");
+  simulation.run_for(1ms);
+  EXPECT_THAT(call.completions, ElementsAre(HasError(Status::kOutcomeUnknown, Execution::kUnknown, "shard")));
+}
+
 TEST_F(RetryTest, CancelCloseAndDestructionEndEveryPhase) {
   for (const std::string_view action : {"cancel", "close", "destroy"}) {
     start_retrying({.initial_backoff = 10s, .max_backoff = 10s, .resolution_timeout = 10s});

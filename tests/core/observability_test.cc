@@ -102,7 +102,7 @@ TEST_F(ObservabilityTest, PrometheusTextReportsCalls) {
   }
   std::istringstream lines(text);
   const auto is_valid_line = ::testing::MatchesRegex(
-      R"(# HELP crpc_\w+ .+|# TYPE crpc_\w+ (counter|gauge|histogram)|crpc_\w+(\{le="[^"]+"\})? [0-9.e-]+)");
+      R"(# HELP crpc_\w+ .+|# TYPE crpc_\w+ (counter|gauge|histogram)|crpc_\w+(\{\w+="[^"]*"(,\w+="[^"]*["])*\})? [0-9.e-]+)");
   for (std::string line; std::getline(lines, line);) EXPECT_THAT(line, is_valid_line);
 }
 

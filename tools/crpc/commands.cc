@@ -139,7 +139,12 @@ Json parse_field(const std::string& field) {
 
 Json parse_metrics(const std::string& text) {
   Json metrics = Json::object();
-  for (const auto& row : split_rows(text)) metrics[row.front()] = parse_field(row.back());
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) {
+    const std::size_t separator = line.rfind(' ');  // A label may contain spaces.
+    if (!line.starts_with('#') && separator != std::string::npos)
+      metrics[line.substr(0, separator)] = parse_field(line.substr(separator + 1));
+  }
   return {{"metrics", metrics}};
 }
 
@@ -149,7 +154,8 @@ Json parse_connections(const std::string& text) {
   for (std::size_t row_index = 1; row_index < rows.size(); ++row_index) {
     Json& connection = connections.emplace_back();
     for (std::size_t column = 0; column < std::min(rows[0].size(), rows[row_index].size()); ++column) {
-      connection[rows[0][column]] = parse_field(rows[row_index][column]);
+      const std::string& field = rows[row_index][column];
+      connection[rows[0][column]] = rows[0][column] == "key_name" ? Json(field) : parse_field(field);
     }
   }
   return {{"connections", connections}, {"is_truncated", text.find("\n# ") != std::string::npos}};

@@ -4,34 +4,32 @@ namespace crpc::detail {
 namespace {
 
 Completion describe_refusal(const Call& call, const Refusal& refusal) {
-  const auto make_completion = [&](Status status, const char* format, std::uint64_t value = 0) {
-    return Completion{
-        .status = status, .execution = Execution::kNotExecuted, .error = {format, value, refusal.limit}};
+  const auto make_completion = [&](const char* format, std::uint64_t value = 0) {
+    return Completion{.status = get_refusal_status(refusal.reason),
+                      .execution = Execution::kNotExecuted,
+                      .error = {format, value, refusal.limit}};
   };
   switch (refusal.reason) {
     case RefusalReason::kUnknownMethod:
-      return make_completion(Status::kUnknownMethod, "the server has no handler for method {value}",
-                             call.method);
+      return make_completion("the server has no handler for method {value}", call.method);
     case RefusalReason::kDeadlineExpired:
-      return make_completion(Status::kTimeout, "the deadline passed while the call waited in the server");
+      return make_completion("the deadline passed while the call waited in the server");
     case RefusalReason::kCancelled:
-      return make_completion(Status::kCancelled, "the server recorded the cancellation before the call ran");
+      return make_completion("the server recorded the cancellation before the call ran");
     case RefusalReason::kRequestTooLarge:
-      return make_completion(Status::kRequestTooLarge, kServerMessageLimitFormat, call.request_bytes);
+      return make_completion(kServerMessageLimitFormat, call.request_bytes);
     case RefusalReason::kMemoryLimit:
       return make_completion(
-          Status::kServerOverloaded,
           "the server refused a request of {value} bytes: max_server_memory_bytes is {limit}",
           call.request_bytes);
     case RefusalReason::kDeferredCallLimit:
-      return make_completion(Status::kServerOverloaded,
-                             "the server refused the call: max_deferred_calls is {limit}");
+      return make_completion("the server refused the call: max_deferred_calls is {limit}");
     case RefusalReason::kDraining:
-      return make_completion(Status::kServerDraining, "the server is draining");
+      return make_completion("the server is draining");
     case RefusalReason::kKeyRetired:
-      return make_completion(Status::kAuthenticationFailed, "the server has retired the connection's key");
+      return make_completion("the server has retired the connection's key");
     default:
-      return make_completion(Status::kUnavailable, "the server refused the call for reason {value}",
+      return make_completion("the server refused the call for reason {value}",
                              static_cast<std::uint64_t>(refusal.reason));
   }
 }

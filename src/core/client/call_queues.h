@@ -6,6 +6,7 @@
 #include "core/client/peer.h"
 #include "core/core_context.h"
 #include "crpc/detail/session_backend.h"
+#include "util/method_table.h"
 
 namespace crpc::detail {
 
@@ -89,6 +90,10 @@ class CallQueues {
       return report_with_extras(call, completion, is_final, now);
     run_callback(call, completion, now);
   }
+  [[gnu::always_inline]] void count_call(MethodId method, Status status) {
+    MethodStatistics** statistics = method_statistics_.find_entry(method);
+    (statistics != nullptr ? *statistics : add_method(method))->count_calls(status);
+  }
   /// Ends a call that was never transmitted, holds no slot and is in no queue. Its callback runs in
   /// deliver_failures, so this is safe while a packet is being written.
   void fail_call(DetachedCall& call, const CallError& error) { failures_.push_back({&call, error}); }
@@ -118,6 +123,7 @@ class CallQueues {
 
   [[gnu::always_inline]] void run_callback(Call& call, const Completion& completion, TimePoint now) {
     call.is_completed = true;
+    count_call(call.method, completion.status);
     if (completion.status == Status::kOk) {
       ++statistics_.calls_succeeded;
       statistics_.call_latency.record_duration(now - call.submit_time);
@@ -129,6 +135,9 @@ class CallQueues {
     call.callback.reset();
   }
 
+  [[gnu::cold, gnu::noinline]] MethodStatistics* add_method(MethodId method) {
+    return method_statistics_.set_entry(method, &statistics_.client_methods.find_or_add_row(method));
+  }
   CallExtras* create_extras(const CallOptions& options);
   void report_with_extras(Call& call, Completion completion, bool is_final, TimePoint now);
 
@@ -138,6 +147,7 @@ class CallQueues {
   std::vector<Failure> failures_;
   std::vector<ClientSession*> unreferenced_sessions_;
   std::uint64_t dequeue_count_ = 0;
+  MethodTable<MethodStatistics*> method_statistics_;
 };
 
 }  // namespace crpc::detail

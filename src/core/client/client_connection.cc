@@ -497,6 +497,8 @@ ConnectionInfo ClientConnection::describe_connection(TimePoint now) const {
                       .calls_in_flight = get_call_count(),
                       .batch_delay = batch_delay_};
   if (link_) {
+    info.key_id = link_->channel.key_id;
+    info.key_name = context_.key_ring.get_name(info.key_id);
     info.server_incarnation = link_->incarnation;
     info.window_bytes = link_->recovery.get_window_bytes();
     info.bytes_in_flight = link_->recovery.get_bytes_in_flight();

@@ -72,8 +72,10 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
 [[gnu::noinline]] void ClientEngine::queue_call(const NewCall& call) {
   const Submission& submission = call.submission;
   CRPC_ASSERT(call.options.metadata.get_bytes().size() <= kMaxEncodedMetadataBytes);
-  if (const auto error = check_admission(call.session, submission.request.size()))
+  if (const auto error = check_admission(call.session, submission.request.size())) {
+    queues_.count_call(submission.method, error->status);
     return refuse_call(std::move(call.callback), *error);
+  }
   queues_.enqueue_call(
       queues_.detach_request(queues_.make_call(call), submission.storage, call.options.metadata.get_bytes()),
       false);

@@ -8,17 +8,36 @@
 
 namespace crpc::detail {
 
-void CallDispatcher::register_method(MethodId method, Handler handler) {
+void CallDispatcher::register_method(MethodId method, Handler handler, std::string_view name) {
   if (!handler) throw Error(fmt::format("the handler of method {} is empty", method));
-  if (find_handler(method) != nullptr) throw Error(fmt::format("method {} is already registered", method));
-  std::unique_ptr<HandlerPage>& page = handler_pages_[method >> 8];
-  if (!page) page = std::make_unique<HandlerPage>();
-  (*page)[method & 0xff] = std::move(handler);
+  if (methods_.find_entry(method) != nullptr)
+    throw Error(fmt::format("method {} is already registered", method));
+  methods_.set_entry(
+      method, {std::move(handler), &statistics_.server_methods.find_or_add_row(method, intern_text(name))});
 }
 
-inline const Handler* CallDispatcher::find_handler(MethodId method) const {
-  const HandlerPage* page = handler_pages_[method >> 8].get();
-  return page != nullptr && (*page)[method & 0xff] ? &(*page)[method & 0xff] : nullptr;
+inline TimePoint CallDispatcher::begin_run(RegisteredMethod& target) {
+  call_.set_statistics(*target.statistics);
+  return now_ >= target.next_sample_time ? context_.clock->get_time() : TimePoint{};
+}
+
+inline void CallDispatcher::end_run(RegisteredMethod& target, std::size_t response_count,
+                                    TimePoint sample_time) {
+  target.statistics->count_calls(Status::kOk, response_count);
+  if (sample_time != TimePoint{}) [[unlikely]]
+    call_.record_sample(target, sample_time);
+}
+
+void CallDispatcher::count_refusal(MethodId method, RefusalReason reason) {
+  if (const RegisteredMethod* target = methods_.find_entry(method))
+    target->statistics->count_calls(get_refusal_status(reason));
+}
+
+inline void CallDispatcher::count_deferred_reply(const DeferredCall& call, Status status) {
+  ServerMethodStatistics& statistics = *methods_.find_entry(call.method)->statistics;
+  statistics.count_calls(status);
+  if (call.sample_time != TimePoint{})
+    statistics.handler_time.record_duration(context_.clock->get_time() - call.sample_time);
 }
 
 bool CallDispatcher::handle_frames(ByteView frames, TimePoint arrival_time, TimePoint now) {
@@ -46,7 +65,7 @@ inline RefusalReason CallDispatcher::check_admission(const CallParameters& param
   if (request_bytes > get_connection().channel.max_message_bytes) return RefusalReason::kRequestTooLarge;
   if (connections_.is_draining()) return RefusalReason::kDraining;
   if (now_ >= get_connection().key_expiry_time) return RefusalReason::kKeyRetired;
-  if (find_handler(parameters.method) == nullptr) return RefusalReason::kUnknownMethod;
+  if (methods_.find_entry(parameters.method) == nullptr) return RefusalReason::kUnknownMethod;
   if (now_ >= arrival_time_ + parameters.get_remaining_time()) return RefusalReason::kDeadlineExpired;
   if (is_at_deferral_limit(parameters.method)) return RefusalReason::kDeferredCallLimit;
   return count_affordable_calls() == 0 ? RefusalReason::kMemoryLimit : RefusalReason::kNone;
@@ -76,6 +95,7 @@ void CallDispatcher::handle_frame(const RequestsFrame& frame) {
       replies_.repeat_answer(sequence);
     } else if (const RefusalReason reason = check_admission(request.parameters, request.get_request().size());
                reason != RefusalReason::kNone) {
+      count_refusal(request.parameters.method, reason);
       refuse_call(sequence, states.front(), reason);
     } else {
       execute_requests(requests, states.first(std::min(states.size(), count_affordable_calls())));
@@ -88,24 +108,27 @@ void CallDispatcher::handle_frame(const RequestsFrame& frame) {
 [[gnu::always_inline]] inline void CallDispatcher::execute_requests(RunReader<RequestEntry>& requests,
                                                                     std::span<SequenceState> states) {
   const RequestEntry& first = requests.get_entry();
-  const Handler& handler = *find_handler(first.parameters.method);
+  RegisteredMethod& target = *methods_.find_entry(first.parameters.method);
+  const TimePoint sample_time = begin_run(target);
   const auto parameters = std::bit_cast<std::uint32_t>(first.parameters);
   call_.set_parameters(first.parameters, arrival_time_, first.get_metadata());
   // The window has no room for the timing of a call.
   if (first.parameters.is_timed())
     call_.set_entry(get_connection().side_table.create_entry(requests.get_sequence(), memory_), nullptr);
-  const bool admits_several =
-      !first.parameters.has_metadata() && get_connection().channel.max_message_bytes >= kMaxSmallMessageBytes;
+  const bool admits_several = sample_time == TimePoint{} && !first.parameters.has_metadata() &&
+                              get_connection().channel.max_message_bytes >= kMaxSmallMessageBytes;
   SequenceState* state = states.data();
   admitted_end_ = state + (admits_several ? states.size() : 1);
   for (ByteView request = first.get_request();; request = requests.get_entry().get_payload()) {
     *state++ = SequenceState::kAdmitted;
     const std::uint64_t sequence = requests.get_sequence();
     requests.skip_entry();
-    if (!call_.run_handler(handler, sequence, request) || requests.is_finished() ||
-        !std::less()(state, admitted_end_) || *state != SequenceState::kUnseen ||
+    const bool has_responded = call_.run_handler(target.handler, sequence, request);
+    if (!has_responded || requests.is_finished() || !std::less()(state, admitted_end_) ||
+        *state != SequenceState::kUnseen ||
         std::bit_cast<std::uint32_t>(requests.get_entry().parameters) != parameters) {
-      return;
+      return end_run(target, static_cast<std::size_t>(state - states.data()) - (has_responded ? 0 : 1),
+                     sample_time);
     }
   }
 }
@@ -117,6 +140,7 @@ SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame&
   if (reason == RefusalReason::kNone && !memory_.has_room_for_message(needed_bytes))
     reason = RefusalReason::kMemoryLimit;
   if (reason != RefusalReason::kNone) {
+    count_refusal(frame.parameters.method, reason);
     refuse_call(frame.sequence, state, reason);
     return nullptr;
   }
@@ -149,17 +173,22 @@ void CallDispatcher::handle_frame(const PushFrame& frame) {
 
 // The call was admitted with its first fragment, so a drain or a retired key does not refuse it now.
 void CallDispatcher::execute_transfer(SideEntry& entry, const CallParameters& parameters) {
-  const Handler* handler = find_handler(parameters.method);
-  if (handler == nullptr) return refuse_transfer(entry, RefusalReason::kUnknownMethod);
-  if (now_ >= arrival_time_ + parameters.get_remaining_time())
-    return refuse_transfer(entry, RefusalReason::kDeadlineExpired);
-  if (is_at_deferral_limit(parameters.method))
-    return refuse_transfer(entry, RefusalReason::kDeferredCallLimit);
+  RegisteredMethod* target = methods_.find_entry(parameters.method);
+  if (target == nullptr) return refuse_transfer(entry, RefusalReason::kUnknownMethod);
+  const bool is_expired = now_ >= arrival_time_ + parameters.get_remaining_time();
+  if (is_expired || is_at_deferral_limit(parameters.method)) {
+    const RefusalReason reason =
+        is_expired ? RefusalReason::kDeadlineExpired : RefusalReason::kDeferredCallLimit;
+    count_refusal(parameters.method, reason);
+    return refuse_transfer(entry, reason);
+  }
   const Message message = entry.request->get_message();
   SideTable::clear_entry(entry, memory_);
   call_.set_parameters(parameters, arrival_time_, message.metadata.get_view());
   call_.set_entry(entry, &message.body);
-  call_.run_handler(*handler, entry.sequence, message.body.get_view());
+  const TimePoint sample_time = begin_run(*target);
+  end_run(*target, call_.run_handler(target->handler, entry.sequence, message.body.get_view()) ? 1 : 0,
+          sample_time);
 }
 
 std::uint32_t CallDispatcher::take_pull_budget(std::uint32_t byte_count) {
@@ -208,15 +237,17 @@ void CallDispatcher::send_deferred_replies() {
             });
   for (DeferredCall* call : answered_calls_) {
     memory_.refund_bytes(call->get_memory_bytes());
+    const Reply* reply = call->get_reply();
+    Status status = reply != nullptr ? reply->status : Status::kHandlerError;
     // Only the end of its connection frees the entry of a running call.
     if (ServerConnection* connection = connections_.find_connection(call->connection_id)) {
       CRPC_ASSERT(call->entry->running_call == call);
       if (replies_.get_connection() != connection) replies_.begin_reply(*connection);
-      const Reply* reply = call->get_reply();
-      outcomes_.record_reply(call->sequence, call->entry,
-                             reply != nullptr ? *reply : make_missing_reply(call->exception_message),
-                             call->start_time);
+      status = outcomes_.record_reply(call->sequence, call->entry,
+                                      reply != nullptr ? *reply : make_missing_reply(call->exception_message),
+                                      call->start_time);
     }
+    count_deferred_reply(*call, status);
     --statistics_.deferred_calls;
     call->destroy_call(context_.pool);
   }

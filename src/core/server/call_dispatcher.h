@@ -1,10 +1,10 @@
 #pragma once
 
-#include <array>
 #include <memory>
 #include <vector>
 
 #include "core/server/inline_call.h"
+#include "util/method_table.h"
 #include "wire/frame_decoder.h"
 
 namespace crpc::detail {
@@ -24,7 +24,7 @@ class CallDispatcher {
         outcomes_(context, memory, replies),
         call_(context, memory, replies, outcomes_, mailbox) {}
 
-  void register_method(MethodId method, Handler handler);
+  void register_method(MethodId method, Handler handler, std::string_view name);
 
   /// Handles well-formed `frames` of the connection whose reply is open. Returns false if they close it.
   bool handle_frames(ByteView frames, TimePoint arrival_time, TimePoint now);
@@ -34,8 +34,6 @@ class CallDispatcher {
   void revoke_admission() { admitted_end_ = nullptr; }
 
  private:
-  using HandlerPage = std::array<Handler, 256>;
-
   void handle_frame(const RequestsFrame& frame);
   void handle_frame(const PushFrame& frame);
   void handle_frame(const PullFrame& frame);
@@ -46,7 +44,6 @@ class CallDispatcher {
   void handle_frame(const CloseFrame& /*frame*/) { is_closed_ = true; }
 
   ServerConnection& get_connection() const { return *replies_.get_connection(); }
-  const Handler* find_handler(MethodId method) const;
   /// False for a method that has always answered inline.
   bool is_at_deferral_limit(MethodId method) const;
   /// Returns why a new call is refused, or kNone.
@@ -61,6 +58,12 @@ class CallDispatcher {
   void execute_transfer(SideEntry& entry, const CallParameters& parameters);
   void refuse_call(std::uint64_t sequence, SequenceState& state, RefusalReason reason);
   void refuse_transfer(SideEntry& entry, RefusalReason reason);
+  /// These two enclose consecutive handlers of one method. begin_run returns the current time if the run must
+  /// be one call, as a sample of handler time, or else TimePoint{}.
+  TimePoint begin_run(RegisteredMethod& target);
+  void end_run(RegisteredMethod& target, std::size_t response_count, TimePoint sample_time);
+  void count_refusal(MethodId method, RefusalReason reason);
+  void count_deferred_reply(const DeferredCall& call, Status status);
   /// Returns the part of `byte_count` that the current packet may still ask for.
   std::uint32_t take_pull_budget(std::uint32_t byte_count);
 
@@ -82,7 +85,7 @@ class CallDispatcher {
   /// The end of the states that execute_requests may use.
   SequenceState* admitted_end_ = nullptr;
 
-  std::array<std::unique_ptr<HandlerPage>, 256> handler_pages_;
+  MethodTable<RegisteredMethod> methods_;
 };
 
 }  // namespace crpc::detail

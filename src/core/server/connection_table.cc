@@ -104,6 +104,7 @@ void ConnectionTable::accept_connection(const Hello& hello, const Address& sourc
   channel.address = source;
   channel.peer_connection_id = hello.handshake.client_connection_id;
   channel.key_id = hello.header.key_id;
+  assign_identity(connection);
   channel.keys = context_.key_ring.derive_keys(channel.key_id, hello.handshake.client_nonce, server_nonce,
                                                Role::kServer);
   channel.max_message_bytes =
@@ -153,7 +154,10 @@ void ConnectionTable::send_reset(const DataHeader& header, ByteView datagram, co
 }
 
 void ConnectionTable::postpone_expiry(ServerConnection& connection, TimePoint now) {
-  if (!std::exchange(connection.is_confirmed, true)) --unconfirmed_count_;
+  if (!std::exchange(connection.is_confirmed, true)) {
+    --unconfirmed_count_;
+    ++connection.key->connection_count;
+  }
   // The slack lets most datagrams skip this list update.
   const Duration idle_timeout = context_.options.tuning.idle_timeout;
   connection.expiry_time = now + idle_timeout + idle_timeout / 16;
@@ -162,7 +166,11 @@ void ConnectionTable::postpone_expiry(ServerConnection& connection, TimePoint no
 }
 
 void ConnectionTable::remove_connection(ServerConnection& connection) {
-  if (!connection.is_confirmed) --unconfirmed_count_;
+  if (connection.is_confirmed) {
+    --connection.key->connection_count;
+  } else {
+    --unconfirmed_count_;
+  }
   connection.side_table.free_memory(memory_);
   connection.window.free_memory(memory_);
   context_.protector.erase_keys(connection.channel.keys);
@@ -190,9 +198,16 @@ void ConnectionTable::start_drain() {
   while (!unconfirmed_.empty()) remove_connection(unconfirmed_.front());
 }
 
+void ConnectionTable::assign_identity(ServerConnection& connection) {
+  const KeyId key_id = connection.channel.key_id;
+  if (connection.is_confirmed) --connection.key->connection_count;
+  connection.key = &context_.statistics.keys.find_or_add_row(key_id, context_.key_ring.get_name(key_id));
+  if (connection.is_confirmed) ++connection.key->connection_count;
+}
+
 void ConnectionTable::retire_removed_keys(TimePoint now) {
   connections_.visit_objects([&](ServerConnection& connection) {
-    if (context_.key_ring.has_key(connection.channel.key_id)) return;
+    if (context_.key_ring.has_key(connection.channel.key_id)) return assign_identity(connection);
     connection.key_expiry_time = std::min(connection.key_expiry_time, now + kRetiredKeyGracePeriod);
   });
 }

@@ -57,6 +57,8 @@ class ConnectionTable {
 
   bool owns_dialled_address(const Hello& hello, TimePoint now);
   std::size_t assign_endpoint(const Hello& hello);
+  /// Applies the current name of the connection's key.
+  void assign_identity(ServerConnection& connection);
   void accept_connection(const Hello& hello, const Address& source, TimePoint now);
   void postpone_expiry(ServerConnection& connection, TimePoint now);
 

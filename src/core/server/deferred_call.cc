@@ -53,7 +53,7 @@ DeferredCall& DeferredCall::create_call(BlockPool& pool, const CallContext& sour
   call->peer = &call->peer_address_;
   call->deadline = source.deadline;
   call->method = source.method;
-  call->key_id = source.key_id;
+  call->identity = source.identity;
   if (!source.metadata.empty()) {
     call->metadata_storage_ = Buffer::copy_from(source.metadata);
     call->metadata = call->metadata_storage_.get_view();

@@ -78,6 +78,8 @@ class DeferredCall final : public CallContext {
   SideEntry* entry = nullptr;
   /// TimePoint{} unless the client asked for timing.
   TimePoint start_time;
+  /// The start of the handler if the call is a sample of handler time, or else TimePoint{}.
+  TimePoint sample_time;
   /// Set if the handler threw after it moved the call.
   std::string exception_message;
 

@@ -11,7 +11,7 @@ void InlineCall::send_reply(const Reply& reply) {
     replies_.write_new_answer(sequence_, AnswerKind::kResponse, reply.payload);
   } else {
     progress_ = Progress::kAnswered;
-    outcomes_.record_reply(sequence_, entry_, reply, start_time_);
+    method_statistics_->count_calls(outcomes_.record_reply(sequence_, entry_, reply, start_time_));
   }
 }
 
@@ -32,6 +32,15 @@ CallContext* InlineCall::defer_call() {
   progress_ = Progress::kDeferred;
   replies_.write_deferral(*entry_, is_new_call);
   return &call;
+}
+
+void InlineCall::record_sample(RegisteredMethod& target, TimePoint sample_time) {
+  target.next_sample_time = sample_time + RegisteredMethod::kMinSampleInterval;
+  if (progress_ == Progress::kDeferred) {
+    entry_->running_call->sample_time = sample_time;
+  } else {
+    target.statistics->handler_time.record_duration(get_time() - sample_time);
+  }
 }
 
 void InlineCall::handle_exception() {

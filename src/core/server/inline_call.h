@@ -3,6 +3,7 @@
 #include <bitset>
 
 #include "core/server/outcome_recorder.h"
+#include "core/server/registered_method.h"
 
 namespace crpc::detail {
 
@@ -21,7 +22,7 @@ class InlineCall final : public CallContext {
   /// Applies to the following calls. The reply to `connection` is open.
   void set_connection(const ServerConnection& connection) {
     peer = &connection.channel.address;
-    key_id = connection.channel.key_id;
+    identity = connection.key->name;
     small_message_limit_ = connection.channel.get_small_message_limit();
   }
   /// Applies to the following calls.
@@ -35,6 +36,8 @@ class InlineCall final : public CallContext {
     entry_ = nullptr;
     window_response_limit_ = small_message_limit_ + 1;
   }
+  /// Applies to the following calls. The caller counts those for which run_handler returns true.
+  void set_statistics(MethodStatistics& statistics) { method_statistics_ = &statistics; }
   /// Makes `entry` hold the outcome of the next call. `storage` is null or holds exactly its request.
   void set_entry(SideEntry& entry, const Buffer* storage) {
     entry_ = &entry;
@@ -70,6 +73,9 @@ class InlineCall final : public CallContext {
     return true;
   }
 
+  /// Records the time of the latest call's handler: now or, if it was deferred, with its answer.
+  void record_sample(RegisteredMethod& target, TimePoint sample_time);
+
   /// True if a handler of `call_method` has ever deferred a call.
   bool has_deferred(MethodId call_method) const { return deferring_methods_[call_method]; }
 
@@ -92,6 +98,7 @@ class InlineCall final : public CallContext {
   SideEntry* entry_ = nullptr;
   ReplyWriter& replies_;
   Statistics& statistics_;
+  MethodStatistics* method_statistics_ = nullptr;
   TimePoint arrival_time_;
   /// TimePoint{} unless the client asked for timing.
   TimePoint start_time_;

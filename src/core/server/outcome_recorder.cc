@@ -10,17 +10,18 @@ Reply make_missing_reply(std::string_view exception_message) {
                                              : exception_message)};
 }
 
-void OutcomeRecorder::record_reply(std::uint64_t sequence, SideEntry* entry, const Reply& reply,
-                                   TimePoint start_time) {
+Status OutcomeRecorder::record_reply(std::uint64_t sequence, SideEntry* entry, const Reply& reply,
+                                     TimePoint start_time) {
   if (entry != nullptr && start_time != TimePoint{})
     entry->handler_ticks = encode_ticks<4>(std::max(kTick, context_.clock->get_time() - start_time));
   if (reply.status != Status::kOk) {
     record_failure(sequence, entry, reply);
   } else if (reply.payload.size() > replies_.get_connection()->channel.get_small_message_limit()) {
-    record_large_response(sequence, entry, reply);
+    return record_large_response(sequence, entry, reply);
   } else {
     record_answer(sequence, entry, AnswerKind::kResponse, reply.payload);
   }
+  return reply.status;
 }
 
 void OutcomeRecorder::record_answer(std::uint64_t sequence, SideEntry* entry, AnswerKind kind,
@@ -42,7 +43,7 @@ void OutcomeRecorder::record_failure(std::uint64_t sequence, SideEntry* entry, c
   record_answer(sequence, entry, AnswerKind::kFailure, {payload.data(), sizeof(FailureHeader) + size});
 }
 
-void OutcomeRecorder::record_large_response(std::uint64_t sequence, SideEntry* entry, const Reply& reply) {
+Status OutcomeRecorder::record_large_response(std::uint64_t sequence, SideEntry* entry, const Reply& reply) {
   ServerConnection& connection = *replies_.get_connection();
   const std::size_t response_bytes = reply.payload.size();
   // Not kServerOverloaded, which invites the caller to repeat a call that has run.
@@ -50,6 +51,7 @@ void OutcomeRecorder::record_large_response(std::uint64_t sequence, SideEntry* e
     const std::string message = fmt::format("the server discarded a response of {} bytes: {} is {}",
                                             response_bytes, limit_name, limit);
     record_failure(sequence, entry, {Status::kResponseTooLarge, Execution::kExecuted, as_bytes(message)});
+    return Status::kResponseTooLarge;
   };
   if (response_bytes > connection.channel.max_message_bytes)
     return discard_response("the connection's max_message_bytes", connection.channel.max_message_bytes);
@@ -61,6 +63,7 @@ void OutcomeRecorder::record_large_response(std::uint64_t sequence, SideEntry* e
   SideTable::store_response(
       *entry, reply.storage != nullptr ? *reply.storage : Buffer::copy_from(reply.payload), memory_);
   replies_.write_side_entry(*entry);
+  return Status::kOk;
 }
 
 }  // namespace crpc::detail

@@ -3,6 +3,7 @@
 #include "core/channel.h"
 #include "core/server/sequence_window.h"
 #include "core/server/side_table.h"
+#include "crpc/statistics.h"
 #include "util/intrusive_list.h"
 
 namespace crpc::detail {
@@ -16,6 +17,8 @@ struct ServerConnection : ListHook<ExpiryTag> {
 
   std::uint64_t id;
   Channel channel;
+  /// Its name is the identity of the caller.
+  StatisticsTable<KeyStatistics>::Row* key = nullptr;
   SequenceWindow window;
   SideTable side_table;
   TimePoint expiry_time;

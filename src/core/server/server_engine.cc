@@ -188,6 +188,8 @@ void ServerEngine::list_connections(std::vector<ConnectionInfo>& output) {
       bottleneck = Bottleneck::kHandler;
     }
     output.push_back({.peer = connection.channel.address,
+                      .key_id = connection.key->id,
+                      .key_name = connection.key->name,
                       .bottleneck = bottleneck,
                       .server_incarnation = connections_.get_incarnation(),
                       .calls_in_flight = running_call_count,

@@ -16,8 +16,8 @@ class ServerEngine {
                std::function<void()> wake_endpoint);
   ~ServerEngine();
 
-  void register_method(MethodId method, Handler handler) {
-    dispatcher_.register_method(method, std::move(handler));
+  void register_method(MethodId method, Handler handler, std::string_view name) {
+    dispatcher_.register_method(method, std::move(handler), name);
   }
 
   void set_prefetch_callback(PrefetchCallback callback) { prefetch_callback_ = std::move(callback); }
