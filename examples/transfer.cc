@@ -1,141 +1,81 @@
-// Moves money between two shards, a debit and then a credit, while replies are lost and servers restart.
+// Moves money between two shards, a debit and then a credit, over sockets that lose datagrams.
 //
-// crpc runs a call at most once, but a retry is a new call. What a retry may do depends on the outcome:
-//   kExecuted     Use the response.
-//   kNotExecuted  Retry freely.
-//   kUnknown      Wait for the resolution, which gives one of the two above. If the server has restarted,
-//                 the outcome stays unknown, and only an idempotency key in its storage makes a retry safe.
-//
-// The example runs on crpc::testing, so that each fault happens at an exact point.
+// crpc runs a call at most once, but a retry is a new call. A retrying session acts on each outcome:
+//   kExecuted     It returns the result.
+//   kNotExecuted  It retries, with backoff.
+//   kUnknown      It waits for the resolution. If none arrives, as after a restart of the server, the outcome
+//                 stays unknown. Then only an idempotency key makes a retry safe; see payments/.
+#include <crpc/crpc.h>
 
-#include <cstring>
 #include <iostream>
-#include <map>
-#include <memory>
-#include <optional>
-
-#include "crpc/testing.h"
 
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr crpc::MethodId kApplyLeg = 1;
-
-struct Leg {
-  std::uint64_t idempotency_key;
-  std::int64_t delta;
-};
-
-/// Represents a shard's database, which outlives the server process. A real one commits the balance and
-/// the idempotency key in one transaction.
-struct Storage {
-  std::int64_t balance = 100;
-  std::map<std::uint64_t, bool> outcomes;
-  int deduplicated_count = 0;
-
-  bool apply_leg(const Leg& leg) {
-    const auto [entry, is_new] = outcomes.emplace(leg.idempotency_key, balance + leg.delta >= 0);
-    if (!is_new) ++deduplicated_count;
-    if (is_new && entry->second) balance += leg.delta;
-    return entry->second;
-  }
-};
+/// Adds an amount to the shard's balance and returns the new balance. It is not idempotent.
+constexpr crpc::Method<std::int64_t, std::int64_t> kAddAmount{1};
+constexpr std::uint32_t kInsufficientFunds = 1;
 
 struct Shard {
-  Shard(crpc::testing::Simulation& simulation, crpc::testing::Node& client)
-      : node(simulation.add_server([this](crpc::Endpoint& endpoint) {
-          endpoint.register_method(kApplyLeg, [this](crpc::ServerCall call) { handle_leg(call); });
-        })),
-        session(client.open_session(node)) {}
-
-  void handle_leg(crpc::ServerCall& call) {
-    Leg leg{};
-    if (call.request().size() != sizeof leg) return call.fail("the request must have 16 bytes");
-    std::memcpy(&leg, call.request().data(), sizeof leg);
-    const bool is_applied = storage.apply_leg(leg);
-    if (fault_before_reply) std::exchange(fault_before_reply, {})();
-    call.respond(crpc::as_bytes(is_applied ? "applied" : "insufficient funds"));
+  Shard(const crpc::ClusterKey& key, crpc::Client& client)
+      : server({.listen = "127.0.0.1:0", .credentials = key, .faults = {.loss = 0.1}}),
+        session(crpc::make_retrying_session(client.open_session(server.get_local_address()),
+                                            {.resolution_timeout = 30s})) {
+    kAddAmount.register_member(server, *this, &Shard::add_amount);
+    server.start();
   }
 
-  Storage storage;
-  std::function<void()> fault_before_reply;
-  crpc::testing::Node& node;
+  crpc::Task<> add_amount(std::int64_t amount, crpc::TypedCall<std::int64_t> call) {
+    if (refusal_count > 0) {
+      --refusal_count;
+      co_return call.refuse("the account is locked");
+    }
+    if (balance + amount < 0) co_return call.fail("insufficient funds", kInsufficientFunds);
+    balance += amount;
+    if (is_slow.exchange(false)) co_await crpc::sleep_for(call.get_call().get_remaining_time() + 50ms);
+    call.respond(balance);
+  }
+
+  std::atomic<std::int64_t> balance = 100;
+  std::atomic<int> refusal_count = 0;
+  std::atomic<bool> is_slow = false;
+  crpc::Server server;
   crpc::Session session;
 };
 
-/// Returns the call's completion or, if that has an unknown outcome, its resolution.
-crpc::CallResult call_and_resolve(crpc::testing::Simulation& simulation, const crpc::Session& session,
-                                  const Leg& leg) {
-  const auto resolution = std::make_shared<std::optional<crpc::CallResult>>();
-  crpc::CallResult result = session.call_blocking(
-      kApplyLeg, std::as_bytes(std::span(&leg, 1)),
-      {.timeout = 20ms,
-       .on_resolution = [resolution](const crpc::CallResult& resolved) { *resolution = resolved; }});
-  if (result.execution != crpc::Execution::kUnknown) return result;
-
-  // With a crpc::Client, wait on a std::promise that on_resolution fulfils.
-  if (!simulation.run_until([&] { return resolution->has_value(); }, 60s))
-    throw crpc::Error("no resolution after 60 s");
-  std::cout << "  " << to_string(result.status) << ", resolved as " << to_string((*resolution)->execution)
-            << "\n";
-  return **resolution;
-}
-
-/// Applies `leg` exactly once. Returns false if the funds are insufficient.
-bool apply_leg(crpc::testing::Simulation& simulation, const Shard& shard, const Leg& leg) {
-  while (true) {
-    const crpc::CallResult result = call_and_resolve(simulation, shard.session, leg);
-    if (result.is_ok()) return crpc::as_text(result.response()) == "applied";
-    if (result.execution == crpc::Execution::kExecuted) throw crpc::Error(result.get_error_message());
-    std::cout << "  retrying with idempotency key " << leg.idempotency_key << "\n";
-    simulation.run_for(10ms);
+void transfer_funds(const Shard& source, const Shard& destination, std::int64_t amount,
+                    crpc::Duration debit_timeout = 30s) {
+  const auto debit = kAddAmount.call_blocking(source.session, -amount, {.timeout = debit_timeout});
+  if (debit.error_code == kInsufficientFunds || debit.execution == crpc::Execution::kNotExecuted) {
+    std::cout << "  declined: " << debit.error_message << '\n';
+    return;
   }
-}
-
-/// A real coordinator stores the transfer first and calls this again after its own restart, which the
-/// idempotency keys make safe.
-void transfer_funds(crpc::testing::Simulation& simulation, std::uint64_t transfer_id, const Shard& source,
-                    const Shard& destination, std::int64_t amount) {
-  const bool is_debited = apply_leg(simulation, source, {2 * transfer_id, -amount});
-  if (is_debited) apply_leg(simulation, destination, {2 * transfer_id + 1, amount});
-  std::cout << (is_debited ? "  transferred " : "  declined ") << amount << "; the balances are "
-            << source.storage.balance << " and " << destination.storage.balance << "\n";
+  if (!debit.is_ok()) throw crpc::Error("the debit needs reconciliation: " + debit.error_message);
+  const auto credit = kAddAmount.call_blocking(destination.session, amount, {.timeout = 30s});
+  if (!credit.is_ok()) throw crpc::Error("the credit needs reconciliation: " + credit.error_message);
+  std::cout << "  transferred " << amount << "; the balances are " << debit.response << " and "
+            << credit.response << '\n';
 }
 
 }  // namespace
 
 int main() {
-  crpc::testing::Simulation simulation;
-  crpc::testing::Node& client = simulation.add_client();
-  Shard source(simulation, client);
-  Shard destination(simulation, client);
-  const auto partition_briefly = [&](const crpc::testing::Node& sender, const crpc::testing::Node& receiver) {
-    simulation.partition_one_way(sender, receiver);
-    simulation.schedule_task(50ms, [&] { simulation.heal_partitions(); });
-  };
+  const auto key = crpc::ClusterKey::generate();
+  crpc::Client client({.credentials = key, .faults = {.loss = 0.1}});
+  Shard source(key, client);
+  Shard destination(key, client);
 
-  std::cout << "No fault:\n";
-  transfer_funds(simulation, 1, source, destination, 10);
-
-  std::cout << "The debit's request is lost until after the timeout:\n";
-  partition_briefly(client, source.node);
-  transfer_funds(simulation, 2, source, destination, 10);
-
-  std::cout << "The debit's reply is lost until after the timeout:\n";
-  source.fault_before_reply = [&] { partition_briefly(source.node, client); };
-  transfer_funds(simulation, 3, source, destination, 10);
-
-  std::cout << "The destination restarts between the credit and its reply:\n";
-  destination.fault_before_reply = [&] { destination.node.restart(); };
-  transfer_funds(simulation, 4, source, destination, 10);
+  std::cout << "The destination refuses the credit three times:\n";
+  destination.refusal_count = 3;
+  transfer_funds(source, destination, 10);
 
   std::cout << "The funds are insufficient:\n";
-  transfer_funds(simulation, 5, source, destination, 1000);
+  transfer_funds(source, destination, 1000);
+  if (source.balance != 90) return 1;
 
-  // Only the restart needed its idempotency key.
-  const bool is_correct = source.storage.balance == 60 && destination.storage.balance == 140 &&
-                          source.storage.deduplicated_count == 0 &&
-                          destination.storage.deduplicated_count == 1;
-  return is_correct ? 0 : 1;
+  std::cout << "The source answers the debit after its timeout:\n";
+  source.is_slow = true;
+  transfer_funds(source, destination, 10, 200ms);
+  return source.balance + destination.balance == 200 ? 0 : 1;
 }

@@ -188,6 +188,15 @@ class TypedCall {
     call_->refuse(message, status, error_code);
   }
   void report_unknown_outcome(std::string_view message) { call_->report_unknown_outcome(message); }
+  /// As ServerCall::forward_result, for a nested call that failed. Throws Error if it succeeded.
+  template <class NestedResponse>
+  void forward_error(const TypedResult<NestedResponse>& result) {
+    if (result.is_ok()) throw Error("TypedCall::forward_error: the status of `result` is kOk");
+    call_->forward_result(CallResult({.status = result.status,
+                                      .execution = result.execution,
+                                      .payload = as_bytes(result.error_message),
+                                      .error_code = result.error_code}));
+  }
 
   /// For the identity, the metadata, the deadline and cancellation.
   const ServerCall& get_call() const { return *call_; }

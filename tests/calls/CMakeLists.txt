@@ -1,6 +1,12 @@
+if(NOT CRPC_BUILD_PROGRAMS)
+  return()
+endif()
+
 crpc_generate_stubs(store_stubs PROTOS protos/store/messages.proto protos/store/store.proto IMPORT_DIRECTORIES protos)
-crpc_add_test(calls_test store_stubs crpc::testing)
+crpc_add_test(calls_test store_stubs payments_services crpc::testing)
 
 find_package(Python3 REQUIRED)
 add_test(NAME protoc_plugin COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/plugin_test.py
                                     $<TARGET_FILE:protobuf::protoc> $<TARGET_FILE:protoc-gen-crpc>)
+add_test(NAME example.payments COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/payments_test.py
+                                       $<TARGET_FILE:crpc-example-payments> $<TARGET_FILE:crpc_tool>)

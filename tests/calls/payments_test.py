@@ -1,0 +1,139 @@
+"""Runs examples/payments as separate processes under loss and restarts. Usage: payments_test.py EXAMPLE CRPC"""
+
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+from collections import Counter
+from pathlib import Path
+
+OVERDRAFT_LIMIT = 1000
+FAULTS = ["--faults", "loss=0.05,duplicate=0.02,reorder=0.02"]
+# The process id makes the loopback address unique, so a restarted server can bind its port again.
+HOST = f"127.{64 + (os.getpid() >> 16)}.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
+ADDRESSES = {"gateway": f"{HOST}:17400", "shard0": f"{HOST}:17401", "shard1": f"{HOST}:17402"}
+
+
+def format_traceparent(transfer_id: int) -> str:
+    return f"00-{transfer_id:032x}-00f067aa0ba902b7-01"
+
+
+class PaymentsTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        for name in ["frontend", "gateway", "analytics"]:
+            self.run_command(sys.argv[2], "keygen", f"{name}.key", "--name", name)
+        (self.directory / "shard.key").write_text(self.read_file("gateway.key") + self.read_file("analytics.key"))
+        self.servers: dict[str, subprocess.Popen[str]] = {}
+        for name in ADDRESSES:
+            self.start_server(name)
+        self.frontend = self.start_process(["frontend", ADDRESSES["gateway"], "--key-file", "frontend.key"],
+                                           subprocess.PIPE)
+        self.random = random.Random(1)
+        self.transfers: dict[int, tuple[int, int, int]] = {}
+        self.results: dict[int, str] = {}
+        self.expected_balances: Counter[int] = Counter()
+
+    def read_file(self, name: str) -> str:
+        return (self.directory / name).read_text()
+
+    def run_command(self, *command: str) -> str:
+        return subprocess.check_output(command, cwd=self.directory, text=True)
+
+    def run_tool(self, command: str, server: str, *arguments: str) -> str:
+        key_file = "frontend.key" if server == "gateway" else "analytics.key"
+        return self.run_command(sys.argv[2], command, ADDRESSES[server], *arguments, "--key-file", key_file,
+                                "--json", "--timeout-ms", "60000")
+
+    def get_metrics(self, server: str) -> dict[str, float]:
+        return dict(json.loads(self.run_tool("stats", server))["metrics"])
+
+    def start_process(self, arguments: list[str], output_descriptor: int) -> "subprocess.Popen[str]":
+        process = self.enterContext(subprocess.Popen([sys.argv[1], *arguments, *FAULTS], cwd=self.directory, text=True,
+                                                     stdin=subprocess.PIPE, stdout=output_descriptor))
+        self.addCleanup(process.kill)
+        return process
+
+    def start_server(self, name: str) -> None:
+        if name == "gateway":
+            arguments = ["gateway", ADDRESSES[name], "--key-file", "frontend.key", "--shard-key-file", "gateway.key",
+                         "--shards", ADDRESSES["shard0"], ADDRESSES["shard1"]]
+        else:
+            arguments = ["shard", ADDRESSES[name], "--key-file", "shard.key", "--journal", f"{name}.journal"]
+        with open(self.directory / f"{name}.audit", "a") as audit_log:
+            self.servers[name] = self.start_process(arguments, audit_log.fileno())
+        self.run_tool("ping", name)
+
+    def restart_server(self, name: str) -> None:
+        self.servers[name].kill()
+        self.assertEqual(self.servers[name].wait(), -signal.SIGKILL)
+        self.start_server(name)
+
+    def submit_transfer(self, source: int, destination: int, amount: int) -> None:
+        transfer_id = len(self.transfers) + 1
+        self.transfers[transfer_id] = (source, destination, amount)
+        print(transfer_id, source, destination, amount, format_traceparent(transfer_id), file=self.frontend.stdin,
+              flush=True)
+
+    def check_next_result(self) -> str:
+        """Compares the frontend's next result with a model of the balances, and returns it."""
+        assert self.frontend.stdout is not None
+        transfer_id, execution, result = self.frontend.stdout.readline().split()
+        source, destination, amount = self.transfers[int(transfer_id)]
+        if execution != "not_executed":
+            has_funds = self.expected_balances[source] - amount >= -OVERDRAFT_LIMIT
+            self.assertEqual((execution, result), ("executed", "ok" if has_funds else "INSUFFICIENT_FUNDS"))
+        if result == "ok":
+            self.expected_balances[source] -= amount
+            self.expected_balances[destination] += amount
+        self.results[int(transfer_id)] = result
+        return result
+
+    def check_shards(self) -> None:
+        for index, shard in enumerate(["shard0", "shard1"]):
+            total = sum(balance for account, balance in self.expected_balances.items() if account % 2 == index)
+            output = self.run_command(sys.argv[1], "analytics", ADDRESSES[shard], "--key-file", "analytics.key")
+            self.assertEqual(output, f"total: {total}\ndebit: permission_denied, not_executed\n")
+            audit_records = set(self.read_file(f"{shard}.audit").splitlines())
+            for transfer_id, (source, destination, _) in self.transfers.items():
+                if self.results[transfer_id] == "ok" and index in (source % 2, destination % 2):
+                    self.assertIn(f"{format_traceparent(transfer_id)} gateway ok", audit_records)
+        # A total of zero has an empty encoding.
+        self.assertEqual(json.loads(self.run_tool("call", "gateway", "payments.Gateway/GetTotal"))["response_hex"], "")
+
+    def test_balances_match_the_results_across_restarts(self) -> None:
+        for server in ADDRESSES:
+            for _ in range(100):
+                self.submit_transfer(self.random.randrange(8), self.random.randrange(8), self.random.randint(1, 900))
+            for index in range(100):
+                if index == 10:
+                    self.restart_server(server)
+                self.check_next_result()
+        self.assertLessEqual({"ok", "INSUFFICIENT_FUNDS"}, set(list(self.results.values())[-50:]))
+        self.check_shards()
+
+        metrics = self.get_metrics("shard0")
+        for suffix in ['DebitAccount",status="permission_denied"}', 'identity="gateway"}']:
+            self.assertGreaterEqual(sum(value for name, value in metrics.items() if name.endswith(suffix)), 1, suffix)
+
+    def test_transfer_completes_after_a_crash_between_its_legs(self) -> None:
+        for server in ["shard1", "gateway"]:
+            self.servers["shard1"].send_signal(signal.SIGSTOP)
+            self.submit_transfer(0, 1, 100)
+            deadline = time.monotonic() + 60
+            while format_traceparent(len(self.transfers)) not in self.read_file("shard0.audit"):
+                self.assertLess(time.monotonic(), deadline)
+                time.sleep(0.01)
+            self.restart_server(server)
+            self.servers["shard1"].send_signal(signal.SIGCONT)
+            self.assertEqual(self.check_next_result(), "ok")
+        self.check_shards()
+
+
+if __name__ == "__main__":
+    unittest.main(argv=sys.argv[:1])
