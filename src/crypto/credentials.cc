@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -18,6 +17,7 @@
 #include "crpc/types.h"
 #include "util/entropy.h"
 #include "util/file_descriptor.h"
+#include "util/hex_text.h"
 
 namespace crpc {
 namespace {
@@ -115,7 +115,7 @@ ClusterKey ClusterKey::parse_hex(std::string_view text) {
 
 void ClusterKey::save_file(const std::string& path) const {
   if (!name.empty()) validate_key_name(name);
-  const std::string line = fmt::format("{:02x}{}{}\n", fmt::join(bytes, ""), name.empty() ? "" : " ", name);
+  const std::string line = fmt::format("{}{}{}\n", detail::format_hex(bytes), name.empty() ? "" : " ", name);
   const detail::FileDescriptor file(
       open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, kKeyFileMode));
   if (!file.is_open()) throw_file_error("create", path, errno);

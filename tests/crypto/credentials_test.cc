@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/stat.h>
+#include <boost/algorithm/string/case_conv.hpp>
 
 #include <filesystem>
 #include <fstream>
@@ -131,7 +132,7 @@ TEST_F(KeyFileTest, AllowsTwoKeysPerNameButOneNamePerKey) {
 }
 
 TEST_F(KeyFileTest, IgnoresLetterCase) {
-  write_file(fmt::format("{:02X}", fmt::join(make_sequence<32>(0xe0), "")));
+  write_file(boost::to_upper_copy(format_hex(make_sequence<32>(0xe0))));
   EXPECT_THAT(load_keys(), ElementsAre(kSecondKey));
 }
 

@@ -1,14 +1,12 @@
 #pragma once
 
-#include <fmt/format.h>
-#include <fmt/ranges.h>
-
 #include <cstdint>
 #include <cstring>
 #include <string>
 
 #include "crpc/types.h"
 #include "crypto/connection_keys.h"
+#include "util/hex_text.h"
 
 namespace crpc::detail {
 
@@ -37,7 +35,5 @@ void for_each_flipped_bit(std::span<std::byte> bytes, const auto& check) {
     }
   }
 }
-
-inline std::string format_hex(ByteView bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
 
 }  // namespace crpc::detail

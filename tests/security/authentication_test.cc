@@ -1,5 +1,7 @@
+#include <boost/algorithm/string/case_conv.hpp>
 #include <set>
 #include "core/frame_client.h"
+#include "util/hex_text.h"
 
 namespace crpc::test {
 namespace {
@@ -98,8 +100,8 @@ TEST_F(AuthenticationTest, KeyAppearsInNoLogMessageReportOrDatagram) {
   for (std::size_t offset = 0; offset + 6 <= key.bytes.size(); ++offset) {
     const ByteView part = ByteView(key.bytes).subspan(offset, 6);
     EXPECT_EQ(output.find(as_text(part)), std::string::npos);
-    EXPECT_EQ(output.find(fmt::format("{:02x}", fmt::join(part, ""))), std::string::npos);
-    EXPECT_EQ(output.find(fmt::format("{:02X}", fmt::join(part, ""))), std::string::npos);
+    EXPECT_EQ(output.find(detail::format_hex(part)), std::string::npos);
+    EXPECT_EQ(output.find(boost::to_upper_copy(detail::format_hex(part))), std::string::npos);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "cluster/cluster_command.h"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
 
 #include <csignal>
 #include <deque>
