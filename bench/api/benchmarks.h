@@ -2,12 +2,16 @@
 
 #include <chrono>
 #include <cstddef>
+#include <cstdint>
 #include <string>
 #include <vector>
 
 #include "crpc/types.h"
 
 namespace api_bench {
+
+/// That of Ethernet. Loopback would allow larger datagrams.
+inline constexpr std::uint32_t kMtu = 1500;
 
 struct Settings {
   /// Threads take these CPUs in order, and share them if there are too few.

@@ -23,8 +23,8 @@ class ServerThread {
  public:
   ServerThread(const crpc::ClusterKey& key, std::size_t server_count, const std::vector<int>& cpus) {
     for (std::size_t index = 0; index < server_count; ++index) {
-      crpc::Endpoint& endpoint =
-          endpoints_.emplace_back(crpc::EndpointOptions{.listen = "127.0.0.1:0", .credentials = key});
+      crpc::Endpoint& endpoint = endpoints_.emplace_back(
+          crpc::EndpointOptions{.listen = "127.0.0.1:0", .credentials = key, .tuning = {.mtu = kMtu}});
       endpoint.register_method(kEcho, [](crpc::ServerCall call) { call.respond(call.request()); });
       epoll_event event{.events = EPOLLIN, .data = {.ptr = &endpoint}};
       if (epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, endpoint.get_file_descriptor(), &event) != 0) {

@@ -265,7 +265,7 @@ class ClosedLoop {
 
 bool run_case(const Case& benchmark_case, const Settings& settings) {
   const crpc::ClusterKey key = crpc::ClusterKey::generate();
-  const crpc::Tuning tuning{.busy_poll = benchmark_case.busy_poll};
+  const crpc::Tuning tuning{.mtu = kMtu, .busy_poll = benchmark_case.busy_poll};
 
   ledger::set_thread_affinity(settings.select_cpus(3, 3));  // The workers inherit these.
   crpc::Server server(

@@ -19,7 +19,7 @@ Measurement = Callable[[Configuration], Metrics]
 DEFAULT_RUN_COUNT = 3
 SHORT_RTO_MIN_MS = 5
 # TLS encrypts a chunk before it sends any of it, so large chunks would leave the receiver idle.
-TLS_CHUNK_BYTES = 256 << 10
+TLS_CHUNK_BYTES = 64 << 10
 # Peak load, as a share of the SLO area. At the area's own rate, about half of all windows miss the SLO.
 PEAK_FRACTION = 0.8
 

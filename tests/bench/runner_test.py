@@ -60,9 +60,9 @@ class AreaTest(unittest.TestCase):
         self.assertEqual(trials, ["a0", "b0", "a1", "b1", "b2"])
 
     def test_empty_windows_and_limits_of_the_whole_run_count(self) -> None:
-        window = {**WITHIN_SLO, "measured_ok": 1}
-        timeline = [window, window, {**window, "p999_us": 3001}, {**window, "measured_ok": 0}]
-        run = {**WITHIN_SLO, "p99_us": 9000}
+        window: Metrics = {**WITHIN_SLO, "measured_ok": 1}
+        timeline = [window, window, {**window, "p999_us": 3001.0}, {**window, "measured_ok": 0.0}]
+        run: Metrics = {**WITHIN_SLO, "p99_us": 9000}
         self.assertEqual(Slo().compute_window_fraction(run, timeline), 0.5)
         self.assertEqual(Slo().compute_window_fraction({**run, "bulk_p99_us": math.inf}, timeline), 0)
 
