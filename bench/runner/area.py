@@ -16,6 +16,8 @@ ROUND_COUNT = 8
 TRIAL_SECONDS = 1
 # A curve ends after this many consecutive rates without a window in the SLO.
 FINAL_ZERO_COUNT = 2
+# The tail can be longer at a low rate than at a higher one, so the first rates never end a curve.
+MIN_RATE_COUNT = 5
 
 # The share of windows within the SLO at each rate.
 Curve = list[float]
@@ -35,7 +37,7 @@ def measure_curves(labels: Iterable[str], measure_share: Callable[[str, int], fl
 
 
 def is_complete(curve: Curve) -> bool:
-    return curve[-FINAL_ZERO_COUNT:] == [0] * FINAL_ZERO_COUNT
+    return len(curve) >= MIN_RATE_COUNT and curve[-FINAL_ZERO_COUNT:] == [0] * FINAL_ZERO_COUNT
 
 
 def compute_area(curve: Curve, rate_step: float) -> float:

@@ -67,5 +67,6 @@ def extract_metrics(result: LoadResult, counters: dict[str, int]) -> Metrics:
     if durations := sorted(result.get("wave_durations_us", [])):
         metrics.update(wave_p50_us=durations[len(durations) // 2], wave_max_us=durations[-1])
     if "queue_drops" in counters:
-        metrics["queue_drop_fraction"] = counters["queue_drops"] / max(1, counters["queue_arrivals"])
+        # Packets that the previous trial left in the queue depart without an arrival.
+        metrics["queue_drop_fraction"] = max(0, counters["queue_drops"]) / max(1, counters["queue_arrivals"])
     return {name: decode_number(value) for name, value in metrics.items()}

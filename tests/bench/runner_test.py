@@ -49,15 +49,18 @@ class AreaTest(unittest.TestCase):
     def test_one_failed_trial_costs_one_step(self) -> None:
         self.assertEqual(measure_area(lambda rate: rate < 1_000_000 and rate != 300_000), 800_000)
 
+    def test_failures_at_the_lowest_rates_do_not_end_the_curve(self) -> None:
+        self.assertEqual(measure_area(lambda rate: 400_000 < rate < 1_200_000), 800_000)
+
     def test_rows_alternate_at_each_rate(self) -> None:
         trials = []
 
         def measure_share(label: str, index: int) -> float:
             trials.append(f"{label}{index}")
-            return 0.5 if (label, index) == ("b", 0) else 0
+            return 0.5 if (label, index) == ("b", 3) else 0
 
         area.measure_curves("ab", measure_share)
-        self.assertEqual(trials, ["a0", "b0", "a1", "b1", "b2"])
+        self.assertEqual(" ".join(trials), "a0 b0 a1 b1 a2 b2 a3 b3 a4 b4 b5")
 
     def test_empty_windows_and_limits_of_the_whole_run_count(self) -> None:
         window: Metrics = {**WITHIN_SLO, "measured_ok": 1}
