@@ -243,6 +243,27 @@ TEST_F(SimulatedReplication, PartialCopyIsNeitherServedNorOverwritten) {
   EXPECT_EQ(workload.get_success_count(), success_count);
 }
 
+TEST_F(SimulatedReplication, IncompleteBackupConfirmsNoCommit) {
+  ASSERT_EQ(initialize_ledger(primary), "");
+  backup.crash_process();
+  start_replicas();
+  ASSERT_TRUE(run_until([&] { return backup.get_replica().get_status().data_state == DataState::kPartial; }));
+  primary.get_node().pause();
+  EXPECT_THAT(call_replica(backup, kCommitMethod, view_value(primary.get_replica().make_records_header()))
+                  .get_error_message(),
+              HasSubstr("complete ledger"));
+}
+
+TEST_F(SimulatedReplication, PrimaryExitsFirstIfBothReplicasStopAtOnce) {
+  ASSERT_EQ(initialize_ledger(backup), "");
+  primary.terminate_process(backup, [](bool) {});
+  backup.terminate_process(primary, [](bool) {});
+  run_for(2s);
+  EXPECT_FALSE(primary.get_node().is_running());
+  EXPECT_TRUE(backup.is_complete());
+  EXPECT_EQ(primary.get_server_restart_count() + backup.get_server_restart_count(), 0);
+}
+
 TEST_F(SimulatedReplication, LateRequestsOfEarlierProcessesAreRefused) {
   ASSERT_EQ(initialize_ledger(primary), "");
   for (SimulatedReplica* replica : {&primary, &backup}) {

@@ -5,6 +5,7 @@
 namespace ledger {
 
 std::int64_t VersionedTable::lock_account(std::uint32_t account) {
+  if (!is_shared_) return versions_[account].load(std::memory_order_relaxed);
   for (unsigned attempt = 1;; ++attempt) {
     const std::int64_t version = versions_[account].exchange(-1, std::memory_order_acquire);
     if (version >= 0) return version;
@@ -21,13 +22,19 @@ std::pair<Response, AccountRecord> VersionedTable::apply_request(const Request& 
 }
 
 void VersionedTable::merge_records(crpc::ByteView records) {
+  // A first pass, so that the cache misses of all records overlap.
   for (std::size_t offset = 0; offset < records.size(); offset += sizeof(AccountRecord)) {
-    const auto record = parse_value<AccountRecord>(records.subspan(offset));
-    const std::uint32_t account = record.account;
+    const std::uint32_t account = parse_value<AccountRecord>(records.subspan(offset)).account;
     if (account >= get_account_count()) {
       throw crpc::Error(
           fmt::format("replicated account {} is beyond the account count {}", account, get_account_count()));
     }
+    prefetch_version(account);
+    accounts_.prefetch_account(account);
+  }
+  for (std::size_t offset = 0; offset < records.size(); offset += sizeof(AccountRecord)) {
+    const auto record = load_value<AccountRecord>(records.subspan(offset));
+    const std::uint32_t account = record.account;
     std::int64_t version = lock_account(account);
     if (record.version > version) {
       version = record.version;

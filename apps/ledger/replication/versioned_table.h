@@ -7,11 +7,12 @@
 
 namespace ledger {
 
-/// Adds to each account of a table a version that counts its updates. Thread-safe.
+/// Adds to each account of a table a version that counts its updates.
 class VersionedTable {
  public:
-  explicit VersionedTable(AccountTable& accounts)
-      : accounts_(accounts), versions_(accounts.get_account_count(), 0) {}
+  /// With `is_shared` it is thread-safe, at the cost of a locked instruction per access.
+  VersionedTable(AccountTable& accounts, bool is_shared)
+      : accounts_(accounts), versions_(accounts.get_account_count(), 0), is_shared_(is_shared) {}
 
   void prefetch_version(std::uint32_t account) const { versions_.prefetch_element(account); }
   std::uint32_t get_account_count() const { return accounts_.get_account_count(); }
@@ -34,6 +35,7 @@ class VersionedTable {
   AccountTable& accounts_;
   /// A negative value means that the account is locked.
   HugePageArray versions_;
+  bool is_shared_;
 };
 
 }  // namespace ledger
