@@ -46,6 +46,9 @@ class Endpoint {
   /// prefetch what the handler will read and the cache misses overlap. It also sees duplicates and requests
   /// that are then refused, so it must have no other effect. It must not throw or use the endpoint.
   void set_prefetch_callback(PrefetchCallback callback);
+  /// Sends the responses that ServerCall::try_withhold_response has stored under `group_id` on this
+  /// endpoint, if any. The id can then be reused.
+  void send_withheld_responses(ResponseGroupId group_id);
 
   /// Sessions to the same address share one connection, which the first call establishes. Throws Error.
   Session open_session(const Address& server, const SessionOptions& options = {});

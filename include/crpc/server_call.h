@@ -54,6 +54,8 @@ class CallContext {
   virtual void drop_call() noexcept = 0;
   /// Returns a context that outlives the handler's invocation.
   virtual CallContext* defer_call() = 0;
+  /// Ends the caller's use of the context if it returns true.
+  virtual bool withhold_response(ResponseGroupId /*group_id*/, ByteView /*response*/) { return false; }
   virtual bool is_cancelled() const = 0;
   virtual TimePoint get_time() const = 0;
 
@@ -151,6 +153,15 @@ class ServerCall {
   }
   /// Sends a large response without copying it.
   void respond(const Buffer& response) { send_reply({.payload = response.get_view(), .storage = &response}); }
+  /// Copies `response`, and sends it at the next Endpoint::send_withheld_responses(`group_id`). Until then
+  /// the call counts as deferred, at a fraction of the cost of moving it; this suits a group commit. Returns
+  /// false and changes nothing if the call was moved, is timed, exceeds a datagram in either direction, or
+  /// meets a limit of the server. Move the call then, and respond later.
+  [[nodiscard]] bool try_withhold_response(ResponseGroupId group_id, ByteView response) {
+    if (!get_context().withhold_response(group_id, response)) return false;
+    context_ = nullptr;
+    return true;
+  }
   /// Answers with Status::kHandlerError and Execution::kExecuted. `message` is cut at 400 bytes. The
   /// application defines `error_code`; see CallResult::get_error_code.
   void fail(std::string_view message, std::uint32_t error_code = 0) {

@@ -36,6 +36,8 @@ class SaturatingDuration : public Duration {
 
 /// Identifies a call within its session, for Session::cancel. Never zero.
 using CallId = std::uint64_t;
+/// Names the responses that an endpoint withholds together; see ServerCall::try_withhold_response.
+using ResponseGroupId = std::uint64_t;
 
 /// Thrown for set-up failures, such as an invalid option or a busy port, and for misuse of the API. A
 /// failed call never throws; it completes with a Status.

@@ -84,6 +84,10 @@ TimePoint Endpoint::get_next_deadline() const { return get_loop().get_next_deadl
 
 Duration Endpoint::get_batch_delay() const { return get_loop().get_server().get_batch_delay(); }
 
+void Endpoint::send_withheld_responses(ResponseGroupId group_id) {
+  get_loop().get_server().send_withheld_responses(group_id);
+}
+
 void Endpoint::start_drain() { get_loop().get_server().start_drain(); }
 
 bool Endpoint::is_drained() const { return get_loop().get_server().is_drained(); }

@@ -45,7 +45,14 @@ struct SessionRecord {
 };
 
 enum class Answer : std::uint8_t { kRespond, kFail, kRefuse, kReportUnknown, kThrow, kDrop };
-enum class Dispatch : std::uint8_t { kInline, kEndpointTask, kExternalTask, kNestedCall, kAfterCallChain };
+enum class Dispatch : std::uint8_t {
+  kInline,
+  kEndpointTask,
+  kExternalTask,
+  kNestedCall,
+  kWithheld,
+  kAfterCallChain
+};
 
 struct CallPlan {
   MethodId method = kMainMethod;

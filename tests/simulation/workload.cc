@@ -168,9 +168,12 @@ CallPlan Workload::draw_plan(const SessionRecord& session) {
         {Answer::kFail, Answer::kRefuse, Answer::kReportUnknown, Answer::kThrow, Answer::kDrop});
     if (random_.draw_event(0.2)) plan.method = kUnregisteredMethod;
   }
-  if (random_.draw_event(deferral_probability_)) {
+  const bool is_withheld = plan.answer == Answer::kRespond && random_.draw_event(withholding_probability_);
+  if (is_withheld || random_.draw_event(deferral_probability_)) {
     plan.dispatch =
-        random_.draw_value({Dispatch::kEndpointTask, Dispatch::kExternalTask, Dispatch::kNestedCall});
+        is_withheld
+            ? Dispatch::kWithheld
+            : random_.draw_value({Dispatch::kEndpointTask, Dispatch::kExternalTask, Dispatch::kNestedCall});
     plan.handler_delay = random_.draw_duration(100ns, random_.draw_event(0.01) ? 3s : cluster_.latency * 100);
   }
   return plan;
@@ -279,6 +282,7 @@ void Workload::handle_call(Process& server, ServerCall& server_call) {
     if (plan.answer == Answer::kThrow) throw std::runtime_error(CallHistory::get_error_text(*call));
     return;
   }
+  if (plan.dispatch == Dispatch::kWithheld && withhold_response(server, *call, server_call)) return;
   check_deferral(server, *call);
   const TimePoint deadline = server_call.get_deadline();
   auto answer = [this, call, deferred = std::make_shared<ServerCall>(std::move(server_call))] {
@@ -286,7 +290,7 @@ void Workload::handle_call(Process& server, ServerCall& server_call) {
     answer_call(*call, *deferred);
     *deferred = {};
   };
-  if (plan.dispatch == Dispatch::kEndpointTask) {
+  if (plan.dispatch == Dispatch::kEndpointTask || plan.dispatch == Dispatch::kWithheld) {
     server.endpoint->schedule_task(plan.handler_delay, answer);
   } else if (plan.dispatch == Dispatch::kExternalTask) {
     cluster_.simulation.schedule_task(plan.handler_delay, answer);
@@ -300,6 +304,22 @@ void Workload::handle_call(Process& server, ServerCall& server_call) {
     submit_call(session, draw_plan(session), {.timeout = cluster_.latency * 300, .deadline = deadline},
                 answer);
   }
+}
+
+bool Workload::withhold_response(Process& server, CallRecord& call, ServerCall& server_call) {
+  const ResponseGroupId group_id = call.index / 16 % 3;
+  if (!server_call.try_withhold_response(group_id, CallHistory::get_response(call))) return false;
+  cluster_.count_event("action", "withhold_response");
+  std::vector<CallRecord*>& group = withheld_calls_[{&server, group_id}];
+  group.push_back(&call);
+  server.endpoint->schedule_task(call.plan.handler_delay, [this, &server, &group, group_id] {
+    for (CallRecord* member : std::exchange(group, {})) {
+      cluster_.write_trace("call {} is answered", member->index);
+      member->is_answered = true;
+    }
+    server.endpoint->send_withheld_responses(group_id);
+  });
+  return true;
 }
 
 // The limit does not refuse a method that has always answered inline.

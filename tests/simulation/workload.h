@@ -40,6 +40,8 @@ class Workload {
   void cancel_recent_call(const SessionRecord& session);
   void wait_for_capacity(SessionRecord& session);
   void handle_call(Process& server, ServerCall& server_call);
+  /// Returns false if the endpoint does not withhold the response.
+  bool withhold_response(Process& server, CallRecord& call, ServerCall& server_call);
   void check_deferral(Process& server, const CallRecord& call);
   void answer_call(CallRecord& call, ServerCall& server_call);
 
@@ -50,12 +52,14 @@ class Workload {
   std::deque<SessionRecord> sessions_;
   /// By the index of a call whose chain is running.
   std::map<std::uint32_t, std::function<void()>> held_answers_;
+  std::map<std::pair<const Process*, ResponseGroupId>, std::vector<CallRecord*>> withheld_calls_;
   std::size_t capacity_waiter_count_ = 0;
   bool is_stopped_ = false;
 
   /// Each probability is zero in some seeds, so that no feature always masks another.
   double large_probability_ = random_.draw_value({0.0, 0.03, 0.1, 0.4});
   double deferral_probability_ = random_.draw_value({0.0, 0.2, 0.8});
+  double withholding_probability_ = random_.draw_value({0.0, 0.0, 0.3, 0.95});
   double metadata_probability_ = random_.draw_value({0.0, 0.1, 0.7});
   double error_probability_ = random_.draw_value({0.0, 0.05, 0.3});
   double short_timeout_probability_ = random_.draw_value({0.0, 0.2, 0.8});

@@ -5,6 +5,8 @@ namespace ledger {
 /// A full batch fits one datagram at an MTU of 1,500.
 constexpr std::size_t kMaxBatchRecords = 64;
 constexpr std::uint32_t kMaxOutstandingBatches = 512;
+/// A larger response exceeds a datagram, and would be encoded twice.
+constexpr std::uint32_t kMaxWithheldBytes = 2000;
 constexpr crpc::Duration kRetryDelay = std::chrono::milliseconds(5);
 
 CommitStream::CommitStream(Replica& replica, crpc::Endpoint& endpoint)
@@ -24,13 +26,16 @@ const char* CommitStream::admit_call() const {
 void CommitStream::execute_call(crpc::ServerCall& call, const Request& request) {
   const auto [response, record] = replica_.get_table().apply_request(request);
   open_batch_->records.push_back(record);
-  open_batch_->replies.push_back({std::move(call), response, request.response_bytes});
+  if (request.response_bytes > kMaxWithheldBytes ||
+      !call.try_withhold_response(open_batch_->group_id,
+                                  encoder_.encode_fields(response, request.response_bytes)))
+    open_batch_->replies.push_back({std::move(call), response, request.response_bytes});
   if (open_batch_->records.size() == kMaxBatchRecords) return flush_open_batch();
   schedule_flush();
 }
 
 CommitStream::Batch* CommitStream::allocate_batch() {
-  if (free_batches_.empty()) return &batches_.emplace_back();
+  if (free_batches_.empty()) return &batches_.emplace_back(Batch{.group_id = batches_.size()});
   Batch* batch = free_batches_.back();
   free_batches_.pop_back();
   return batch;
@@ -65,6 +70,7 @@ void CommitStream::complete_batch(Batch& batch, crpc::Status status) {
     if (!std::exchange(batch.has_failed, true)) ++failed_batch_count_;
     return endpoint_.schedule_task(kRetryDelay, [this, &batch] { send_batch(batch); });
   }
+  endpoint_.send_withheld_responses(batch.group_id);
   for (PendingReply& reply : batch.replies)
     reply.call.respond(encoder_.encode_fields(reply.response, reply.response_bytes));
   if (std::exchange(batch.has_failed, false)) --failed_batch_count_;

@@ -27,7 +27,9 @@ class CommitStream {
     std::uint32_t response_bytes;
   };
   struct Batch {
+    crpc::ResponseGroupId group_id = 0;
     std::vector<AccountRecord> records;
+    /// Only the calls whose responses the endpoint could not withhold under `group_id`.
     std::vector<PendingReply> replies;
     bool has_failed = false;
   };

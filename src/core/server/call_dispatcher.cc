@@ -201,13 +201,13 @@ std::uint32_t CallDispatcher::take_pull_budget(std::uint32_t byte_count) {
 void CallDispatcher::handle_frame(const PullFrame& frame) {
   if (frame.byte_count == 0) return replies_.repeat_answer(frame.sequence);
   SideEntry* entry = get_connection().side_table.find_entry(frame.sequence);
-  const AnswerEntry* answer =
-      entry != nullptr ? entry->answer : get_connection().window.find_answer(frame.sequence);
+  const AnswerEntry* answer = entry != nullptr ? entry->find_answer(frame.sequence)
+                                               : get_connection().window.find_answer(frame.sequence);
   ByteView response = entry != nullptr ? entry->response.get_view() : ByteView();
   if (answer != nullptr && answer->get_kind() == AnswerKind::kResponse) response = answer->get_payload();
   if (response.empty()) return;
   // The client knows of the outcome, so a POLL need not repeat it.
-  if (entry != nullptr) unlink_element<SideEntry>(*entry);
+  if (entry != nullptr && entry->run == nullptr) unlink_element<SideEntry>(*entry);
   const std::uint64_t offset = frame.offset;
   replies_.write_range(frame.sequence, response, {offset, offset + take_pull_budget(frame.byte_count)},
                        entry == nullptr);

@@ -14,7 +14,8 @@ namespace crpc::detail {
 class CallDispatcher {
  public:
   CallDispatcher(CoreContext& context, ServerMemory& memory, ConnectionTable& connections,
-                 ReplyWriter& replies, const std::shared_ptr<ReplyMailbox>& mailbox)
+                 ReplyWriter& replies, WithheldResponses& withheld_responses,
+                 const std::shared_ptr<ReplyMailbox>& mailbox)
       : context_(context),
         statistics_(context.statistics),
         memory_(memory),
@@ -22,7 +23,7 @@ class CallDispatcher {
         replies_(replies),
         mailbox_(mailbox),
         outcomes_(context, memory, replies),
-        call_(context, memory, replies, outcomes_, mailbox) {}
+        call_(context, memory, replies, outcomes_, withheld_responses, mailbox) {}
 
   void register_method(MethodId method, Handler handler, std::string_view name);
 

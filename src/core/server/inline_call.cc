@@ -43,6 +43,21 @@ void InlineCall::record_sample(RegisteredMethod& target, TimePoint sample_time) 
   }
 }
 
+bool InlineCall::withhold_response(ResponseGroupId group_id, ByteView response) {
+  using Result = WithheldResponses::Result;
+  CRPC_ASSERT(progress_ == Progress::kRunning);
+  if (response.size() >= window_response_limit_) return false;
+  const Result result = withheld_responses_.store_response(group_id, sequence_, response);
+  if (result == Result::kRejected) return false;
+  progress_ = Progress::kRespondedInWindow;
+  if (result == Result::kStartedRun) {
+    // A run takes more memory than the admission reserved, so the next call is checked again.
+    progress_ = Progress::kAnswered;
+    method_statistics_->count_calls(Status::kOk);
+  }
+  return true;
+}
+
 void InlineCall::handle_exception() {
   const std::string message = "handler threw: " + describe_current_exception();
   if (response_space.used_bytes != ResponseSpace::kUnused) {

@@ -4,6 +4,7 @@
 
 #include "core/server/outcome_recorder.h"
 #include "core/server/registered_method.h"
+#include "core/server/withheld_responses.h"
 
 namespace crpc::detail {
 
@@ -11,12 +12,13 @@ namespace crpc::detail {
 class InlineCall final : public CallContext {
  public:
   InlineCall(CoreContext& context, ServerMemory& memory, ReplyWriter& replies, OutcomeRecorder& outcomes,
-             std::shared_ptr<ReplyMailbox> mailbox)
+             WithheldResponses& withheld_responses, std::shared_ptr<ReplyMailbox> mailbox)
       : replies_(replies),
         statistics_(context.statistics),
         context_(context),
         memory_(memory),
         outcomes_(outcomes),
+        withheld_responses_(withheld_responses),
         mailbox_(std::move(mailbox)) {}
 
   /// Applies to the following calls. The reply to `connection` is open.
@@ -82,6 +84,7 @@ class InlineCall final : public CallContext {
   void send_reply(const Reply& reply) override;
   void drop_call() noexcept override {}
   CallContext* defer_call() override;
+  bool withhold_response(ResponseGroupId group_id, ByteView response) override;
   bool is_cancelled() const override { return false; }
   TimePoint get_time() const override { return context_.clock->get_time(); }
 
@@ -105,6 +108,7 @@ class InlineCall final : public CallContext {
   CoreContext& context_;
   ServerMemory& memory_;
   OutcomeRecorder& outcomes_;
+  WithheldResponses& withheld_responses_;
   std::shared_ptr<ReplyMailbox> mailbox_;
   std::bitset<std::size_t{1} << 16> deferring_methods_;
 };

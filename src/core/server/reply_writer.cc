@@ -33,8 +33,9 @@ void ReplyWriter::end_reply() {
 void ReplyWriter::send_reply() {
   for (auto& entries = connection_->side_table.unreported_entries; !entries.empty(); entries.pop_front()) {
     SideEntry& entry = entries.front();
-    write_entry(RunType::kRepeatedAnswers, entry.sequence,
-                entry.request ? AnswerKind::kReceiving : AnswerKind::kPending, {});
+    const AnswerKind kind = entry.request ? AnswerKind::kReceiving : AnswerKind::kPending;
+    for (std::uint64_t sequence = entry.sequence; sequence < entry.get_end_sequence(); ++sequence)
+      write_entry(RunType::kRepeatedAnswers, sequence, kind, {});
     entry.allowance_bytes = 0;  // The client takes it back with this ack.
   }
   end_run();
@@ -131,6 +132,18 @@ void ReplyWriter::write_side_entry(SideEntry& entry) {
     if (!is_linked<SideEntry>(entry)) table.unreported_entries.push_back(entry);
     return;
   }
+  if (entry.run == nullptr) {
+    write_outcome(entry);
+  } else {
+    for (std::uint64_t sequence = entry.sequence; sequence < entry.get_end_sequence(); ++sequence)
+      write_run_outcome(entry, sequence);
+  }
+  entry.packet_number = writer_.get_packet_number();
+  unlink_element<SideEntry>(entry);
+  table.sent_outcomes.push_back(entry);
+}
+
+void ReplyWriter::write_outcome(SideEntry& entry) {
   const bool is_timed = entry.handler_ticks != 0;
   const auto write_timing = [&](std::size_t following_bytes) {
     reserve_bytes(kFrameBytes<TimingFrame> + following_bytes);
@@ -150,13 +163,21 @@ void ReplyWriter::write_side_entry(SideEntry& entry) {
     const std::size_t allowance_bytes = std::exchange(entry.allowance_bytes, 0);
     write_range(entry.sequence, payload, {0, std::max(allowance_bytes, channel.get_fragment_bytes())}, false);
   }
-  entry.packet_number = writer_.get_packet_number();
-  unlink_element<SideEntry>(entry);
-  table.sent_outcomes.push_back(entry);
+}
+
+void ReplyWriter::write_run_outcome(const SideEntry& entry, std::uint64_t sequence) {
+  const AnswerEntry* answer = entry.find_answer(sequence);
+  if (answer == nullptr) return;
+  const Channel& channel = connection_->channel;
+  if (answer->get_payload().size() <= channel.get_small_message_limit()) [[likely]]
+    return write_entry(RunType::kOutcomes, sequence, AnswerKind::kResponse, answer->get_payload());
+  write_range(sequence, answer->get_payload(), {0, channel.get_fragment_bytes()}, false);
 }
 
 void ReplyWriter::repeat_answer(std::uint64_t sequence) {
-  if (SideEntry* entry = connection_->side_table.find_entry(sequence)) return write_side_entry(*entry);
+  if (SideEntry* entry = connection_->side_table.find_entry(sequence))
+    return entry->run != nullptr && entry->is_finished() ? write_run_outcome(*entry, sequence)
+                                                         : write_side_entry(*entry);
   const SequenceState* state = connection_->window.find_state(sequence);
   if (state == nullptr || *state == SequenceState::kUnseen) return;
   if (*state != SequenceState::kAdmitted) {

@@ -92,6 +92,9 @@ class ReplyWriter {
     AnswerEntry::encode_entry(writer_.append_bytes(entry_bytes), kind, payload);
   }
 
+  void write_outcome(SideEntry& entry);
+  /// Writes the outcome of one call of `entry.run`, unless the client has released it.
+  void write_run_outcome(const SideEntry& entry, std::uint64_t sequence);
   void begin_run(RunType type, std::uint64_t sequence, std::size_t entry_bytes);
   void begin_batch();
   /// Ends the open run, and makes room for `byte_count` bytes, if need be in a new datagram.

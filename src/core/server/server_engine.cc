@@ -23,7 +23,8 @@ ServerEngine::ServerEngine(CoreContext& context, std::shared_ptr<const ServerGro
       connections_(context, memory_, std::move(group), group_index),
       batch_delay_(context.options.tuning.max_batch_delay),
       replies_(context, memory_, connections_, batch_delay_),
-      dispatcher_(context, memory_, connections_, replies_, mailbox_) {}
+      withheld_responses_(context, memory_, connections_, replies_),
+      dispatcher_(context, memory_, connections_, replies_, withheld_responses_, mailbox_) {}
 
 ServerEngine::~ServerEngine() {
   // In this order: side tables refer to deferred calls, which any thread may free once the mailbox is closed.
@@ -127,8 +128,11 @@ void ServerEngine::prepare_reply(ServerConnection& connection, const ClientHeade
 
 bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
   handle_staged_packet();
-  const bool has_replies = mailbox_->has_calls();
-  if (has_replies) dispatcher_.send_deferred_replies();
+  const bool has_replies = mailbox_->has_calls() || withheld_responses_.has_queued_runs();
+  if (has_replies) {
+    withheld_responses_.send_queued_runs();
+    dispatcher_.send_deferred_replies();
+  }
   replies_.end_reply();
   if (receive_horizon >= replies_.get_release_time()) replies_.release_held_replies(receive_horizon);
   connections_.expire_connections(receive_horizon);
@@ -137,7 +141,7 @@ bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
 }
 
 TimePoint ServerEngine::get_next_deadline() const {
-  return mailbox_->has_calls()
+  return mailbox_->has_calls() || withheld_responses_.has_queued_runs()
              ? TimePoint{}
              : std::min({notice_time_, replies_.get_release_time(), connections_.get_next_expiry_time()});
 }

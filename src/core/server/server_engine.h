@@ -41,6 +41,7 @@ class ServerEngine {
   bool run_pending_work(TimePoint receive_horizon);
   TimePoint get_next_deadline() const;
 
+  void send_withheld_responses(ResponseGroupId group_id) { withheld_responses_.queue_group(group_id); }
   Duration get_batch_delay() const { return batch_delay_.get_delay(); }
 
   void start_drain();
@@ -79,6 +80,7 @@ class ServerEngine {
   std::size_t free_plaintext_index_ = 0;
   TimePoint notice_time_ = TimePoint::max();
   Duration notice_interval_{};
+  WithheldResponses withheld_responses_;
   CallDispatcher dispatcher_;
   PrefetchCallback prefetch_callback_;
 };

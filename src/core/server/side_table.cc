@@ -13,9 +13,17 @@ void charge_entry(SideEntry& entry, std::size_t byte_count, ServerMemory& memory
 }  // namespace
 
 std::size_t SideTable::count_running_calls() const {
-  return static_cast<std::size_t>(std::count_if(entries_.begin(), entries_.end(), [](const SideEntry& entry) {
-    return entry.running_call != nullptr;
-  }));
+  std::size_t count = 0;
+  for (const SideEntry& entry : entries_) {
+    if (entry.running_call != nullptr) ++count;
+    if (entry.run != nullptr && entry.run->is_withheld()) count += entry.run->get_call_count();
+  }
+  return count;
+}
+
+SideTable::EntrySet::iterator SideTable::find_first_from(std::uint64_t sequence) {
+  const auto next = entries_.upper_bound(sequence);
+  return next != entries_.begin() && std::prev(next)->get_end_sequence() > sequence ? std::prev(next) : next;
 }
 
 SideEntry& SideTable::create_entry(std::uint64_t sequence, ServerMemory& memory) {
@@ -32,10 +40,13 @@ void SideTable::destroy_entry(SideEntry* entry, ServerMemory& memory) {
 }
 
 void SideTable::release_entries(Range sequences, ServerMemory& memory) {
-  for (auto next = entries_.lower_bound(sequences.begin);
+  for (auto next = find_first_from(sequences.begin);
        next != entries_.end() && next->sequence < sequences.end;) {
     const auto position = next++;
-    if (position->is_finished())
+    if (!position->is_finished()) continue;
+    const std::uint64_t first = position->sequence;
+    if (position->run == nullptr ||
+        position->run->release_answers(std::max(sequences.begin, first) - first, sequences.end - first))
       entries_.erase_and_dispose(position, [&](SideEntry* entry) { destroy_entry(entry, memory); });
   }
 }
@@ -48,6 +59,7 @@ void SideTable::clear_entry(SideEntry& entry, ServerMemory& memory) {
   memory.refund_bytes(std::exchange(entry.charged_bytes, 0));
   if (AnswerEntry* answer = std::exchange(entry.answer, nullptr))
     memory.free_block(answer, answer->get_entry_bytes());
+  if (ResponseRun* run = std::exchange(entry.run, nullptr)) memory.free_block(run, sizeof(ResponseRun));
   entry.request.reset();
   entry.running_call = nullptr;
   entry.response = {};
@@ -57,6 +69,11 @@ void SideTable::start_request(SideEntry& entry, const PushFrame& frame, ServerMe
   clear_entry(entry, memory);
   entry.request = std::make_unique<Reassembly>(frame.request_bytes, frame.metadata_bytes);
   charge_entry(entry, entry.request->get_message().size() + kCallReserveBytes - sizeof(SideEntry), memory);
+}
+
+void SideTable::start_run(SideEntry& entry, std::uint64_t group_number, ServerMemory& memory) {
+  clear_entry(entry, memory);
+  entry.run = new (memory.allocate_block(sizeof(ResponseRun))) ResponseRun(group_number);
 }
 
 // This is room for the small answer that will replace the call. CallDispatcher accounts for the call itself,

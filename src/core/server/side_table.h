@@ -4,19 +4,27 @@
 #include <memory>
 
 #include "core/server/deferred_call.h"
+#include "core/server/response_run.h"
 #include "core/server/server_memory.h"
 #include "core/transfer/reassembly.h"
 #include "util/intrusive_list.h"
 
 namespace crpc::detail {
 
-/// A call that outlives its datagram. Exactly one of `request`, `running_call`, `answer` and `response` is
-/// set, except while its handler runs inline.
+/// A call that outlives its datagram, or with `run` several calls from `sequence` on. Exactly one of
+/// `request`, `running_call`, `answer`, `response` and `run` is set, except while its handler runs inline.
 struct SideEntry : boost::intrusive::set_base_hook<boost::intrusive::optimize_size<true>>,
                    ListHook<SideEntry> {
   explicit SideEntry(std::uint64_t call_sequence) : sequence(call_sequence) {}
 
-  bool is_finished() const { return answer != nullptr || !response.empty(); }
+  bool is_finished() const {
+    return answer != nullptr || !response.empty() || (run != nullptr && !run->is_withheld());
+  }
+  std::uint64_t get_end_sequence() const { return sequence + (run != nullptr ? run->get_call_count() : 1); }
+  /// Returns the small final answer to `call_sequence`, or null.
+  const AnswerEntry* find_answer(std::uint64_t call_sequence) const {
+    return run != nullptr && !run->is_withheld() ? run->find_answer(call_sequence - sequence) : answer;
+  }
 
   std::uint64_t sequence;
   std::unique_ptr<Reassembly> request;
@@ -25,6 +33,7 @@ struct SideEntry : boost::intrusive::set_base_hook<boost::intrusive::optimize_si
   AnswerEntry* answer = nullptr;
   /// A large response.
   Buffer response;
+  ResponseRun* run = nullptr;
   /// The server packet that last carried the outcome.
   std::uint64_t packet_number = 0;
   /// What `request`, `running_call` or `response` is charged.
@@ -47,8 +56,14 @@ class SideTable {
   bool empty() const { return entries_.empty(); }
   std::size_t count_running_calls() const;
   SideEntry* find_entry(std::uint64_t sequence) {
-    const auto position = entries_.find(sequence);
-    return position != entries_.end() ? &*position : nullptr;
+    const auto position = find_first_from(sequence);
+    return position != entries_.end() && position->sequence <= sequence ? &*position : nullptr;
+  }
+  /// Returns the last entry if it holds a run that ends directly before `sequence`, or else null.
+  SideEntry* find_run_before(std::uint64_t sequence) {
+    SideEntry* entry = entries_.empty() ? nullptr : &*entries_.rbegin();
+    return entry != nullptr && entry->run != nullptr && entry->get_end_sequence() == sequence ? entry
+                                                                                              : nullptr;
   }
   SideEntry& create_entry(std::uint64_t sequence, ServerMemory& memory);
   /// Frees the finished calls of `sequences`.
@@ -59,6 +74,7 @@ class SideTable {
   // Each of these replaces what `entry` holds.
   static void clear_entry(SideEntry& entry, ServerMemory& memory);
   static void start_request(SideEntry& entry, const PushFrame& frame, ServerMemory& memory);
+  static void start_run(SideEntry& entry, std::uint64_t group_number, ServerMemory& memory);
   static void store_running_call(SideEntry& entry, DeferredCall& call, ServerMemory& memory);
   static void store_answer(SideEntry& entry, AnswerKind kind, ByteView payload, ServerMemory& memory);
   static void store_response(SideEntry& entry, Buffer response, ServerMemory& memory);
@@ -74,11 +90,14 @@ class SideTable {
     const type& operator()(const SideEntry& entry) const { return entry.sequence; }
   };
 
-  static void destroy_entry(SideEntry* entry, ServerMemory& memory);
+  using EntrySet = boost::intrusive::set<SideEntry, boost::intrusive::key_of_value<SequenceKey>,
+                                         boost::intrusive::constant_time_size<false>>;
 
-  boost::intrusive::set<SideEntry, boost::intrusive::key_of_value<SequenceKey>,
-                        boost::intrusive::constant_time_size<false>>
-      entries_;
+  static void destroy_entry(SideEntry* entry, ServerMemory& memory);
+  /// Returns the first entry that holds `sequence` or a later one.
+  EntrySet::iterator find_first_from(std::uint64_t sequence);
+
+  EntrySet entries_;
 };
 
 }  // namespace crpc::detail
