@@ -18,6 +18,11 @@ inline constexpr MethodId kStatisticsMethod = 0xFF01;
 /// a last line starts with "# " and their number.
 inline constexpr MethodId kConnectionsMethod = 0xFF02;
 
+/// True for the methods that a draining server still answers.
+constexpr bool is_inspection_method(MethodId method) {
+  return method == kStatisticsMethod || method == kConnectionsMethod;
+}
+
 /// Bounds the time that kConnectionsMethod spends formatting on an endpoint thread.
 inline constexpr std::size_t kMaxListedConnections = 2000;
 

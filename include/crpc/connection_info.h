@@ -27,7 +27,7 @@ enum class Bottleneck : std::uint8_t {
 
 std::string_view to_string(Bottleneck bottleneck);
 
-/// A snapshot of one connection. Round-trip time and window exist only on outgoing connections.
+/// A snapshot of one connection. Round-trip time, window and MTUs exist only on outgoing connections.
 struct ConnectionInfo {
   Address peer;
   bool is_outgoing = false;
@@ -45,6 +45,9 @@ struct ConnectionInfo {
   std::size_t bytes_in_flight = 0;
   Duration smoothed_rtt{};
   Duration batch_delay{};
+  /// The size of the largest IP packet in each direction, as found by path MTU discovery.
+  std::uint32_t send_mtu = 0;
+  std::uint32_t receive_mtu = 0;
 };
 
 /// Returns a table with a header line and one line per connection.

@@ -9,6 +9,7 @@
 #include "crpc/connection_info.h"
 #include "crpc/options.h"
 #include "crpc/server_call.h"
+#include "crpc/server_name.h"
 #include "crpc/session.h"
 #include "crpc/statistics.h"
 
@@ -50,10 +51,11 @@ class Endpoint {
   /// endpoint, if any. The id can then be reused.
   void send_withheld_responses(ResponseGroupId group_id);
 
-  /// Sessions to the same address share one connection, which the first call establishes. Throws Error.
-  Session open_session(const Address& server, const SessionOptions& options = {});
+  /// Sessions to the same address or name share one connection, which the first call establishes. Throws
+  /// Error.
+  Session open_session(const ServerName& server, const SessionOptions& options = {});
   Session open_session(std::string_view server, const SessionOptions& options = {}) {
-    return open_session(Address::resolve(server), options);
+    return open_session(ServerName::resolve(server), options);
   }
 
   /// Runs one bounded iteration without blocking: receives, runs timers and transmits. Calls leave only
@@ -78,7 +80,8 @@ class Endpoint {
   /// For a foreign event loop: call poll when this descriptor is readable or at get_next_deadline.
   int get_file_descriptor();
   /// As above, but returns the socket itself, which saves two descriptors per endpoint. It does not become
-  /// readable for work from other threads: wake, post_task and deferred replies.
+  /// readable for work from other threads: wake, post_task and deferred replies. While a connection uses
+  /// another source port, get_next_deadline polls that port, which adds up to an eighth to its latency.
   int get_socket_descriptor() const;
   /// Returns when poll next has work: a past time if it has work now, TimePoint::max() for never.
   /// Submitting a call changes it.

@@ -49,8 +49,8 @@ struct Limits {
 
 /// Transport and timing settings of one endpoint.
 struct Tuning {
-  /// Largest IP packet: 576 to 9,000. The lower value of the two peers applies.
-  std::uint32_t mtu = 1500;
+  /// Upper limit of path MTU discovery: 576 to 9,000. The lower value of the two peers applies.
+  std::uint32_t mtu = 9000;
   /// Never blocks in the kernel, which removes the wake-up latency. Off by default because it occupies
   /// a core while idle; turn it on for threads with a core of their own (journal/core-design.md).
   bool busy_poll = false;

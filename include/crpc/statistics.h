@@ -124,6 +124,9 @@ struct KeyStatistics {
   X(kernel_receive_drops, counter, "Receive buffer overflows reported by the kernel")                     \
   X(send_errors, counter, "Datagrams that the kernel refused to send")                                    \
   X(gso_fallbacks, counter, "Times that segmentation offload was turned off for a path")                  \
+  X(mtu_searches, counter, "Path MTU searches that outgoing connections started")                         \
+  X(route_changes, counter, "Times that a server was reached through another address or source port")     \
+  X(address_migrations, counter, "Incoming connections that followed their client to a new address")      \
   X(injected_drops, counter, "Datagrams dropped by fault injection")                                      \
   X(loop_busy_nanoseconds, counter, "Time in polls that did work, without spinning and blocking")         \
   X(calls_submitted, counter, "Calls submitted by the application")                                       \

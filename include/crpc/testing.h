@@ -49,7 +49,7 @@ struct NodeOptions {
   Tuning tuning{};
   /// If empty, warnings and errors go to standard error.
   LogCallback log{};
-  /// Endpoints of the node, each with its own port, as in a multi-threaded Server: 1 to 256.
+  /// Endpoints of the node: 1 to 256. Those of a server share one port.
   std::size_t thread_count = 1;
   HardwareOptions hardware{};
   Interceptor interceptor{};
@@ -101,6 +101,9 @@ class Node {
   virtual void set_credentials(const Credentials& credentials) = 0;
   /// Drops what the node sends in the next poll that runs a handler, which includes an inline reply.
   virtual void drop_next_reply() = 0;
+  /// As a NAT that loses its mappings: every port of the node but a server's own gets a new number on the
+  /// network, and datagrams to the old numbers are dropped.
+  virtual void rebind_ports() = 0;
 };
 
 /// A UDP datagram. `bytes` is valid during the call that it is passed to.

@@ -53,7 +53,8 @@ std::uint64_t BatchWriter::end_batch(TimePoint now) {
       std::max<std::size_t>(last_size, *std::max_element(sizes.begin(), sizes.end()));
   const std::size_t segment_size = common_size + overhead_bytes;
   const std::size_t batch_bytes = last_index * segment_size + last_size + overhead_bytes;
-  std::byte* const batch = queue_batch(channel_->address, batch_bytes, segment_size);
+  std::byte* const batch = queue_batch(
+      {channel_->address, {}, segment_size, channel_->local_address, channel_->uses_gso}, batch_bytes);
 
   std::size_t prefetch_offset = 0;
   for (std::size_t index = 0; index < datagram_count_; ++index) {
@@ -80,19 +81,20 @@ std::uint64_t BatchWriter::end_batch(TimePoint now) {
   return suffix;
 }
 
-void BatchWriter::write_control(const Address& destination, ByteView body, ByteView tag) {
+void BatchWriter::write_control(const LocalAddress& source, const Address& destination, ByteView body,
+                                ByteView tag) {
   const std::size_t datagram_bytes = body.size() + tag.size();
-  std::byte* output = queue_batch(destination, datagram_bytes, datagram_bytes);
+  std::byte* output = queue_batch({destination, {}, datagram_bytes, source}, datagram_bytes);
   std::copy(tag.begin(), tag.end(), std::copy(body.begin(), body.end(), output));
   ++statistics_.datagrams_sent;
 }
 
-std::byte* BatchWriter::queue_batch(const Address& destination, std::size_t byte_count,
-                                    std::size_t segment_size) {
+std::byte* BatchWriter::queue_batch(OutgoingBatch batch, std::size_t byte_count) {
   if (batches_.size() >= kFlushBatchCount || sealed_bytes_ >= kFlushBytes) flush_batches();
   std::byte* output = buffers_.acquire_storage().sealed.data() + sealed_bytes_;
   sealed_bytes_ += byte_count;
-  batches_.push_back({destination, {output, byte_count}, segment_size});
+  batch.bytes = {output, byte_count};
+  batches_.push_back(batch);
   return output;
 }
 

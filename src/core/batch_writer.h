@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <utility>
 #include <vector>
@@ -42,6 +43,7 @@ class BatchWriter {
     CRPC_ASSERT(byte_count <= get_free_bytes());
     return std::exchange(cursor_, cursor_ + byte_count);
   }
+  void pad_datagram() { std::fill(std::exchange(cursor_, datagram_end_), datagram_end_, std::byte{0}); }
   template <class Frame, class... Fields>
   Frame& append_frame(const Fields&... fields) {
     return encode_frame<Frame>(append_bytes(kFrameBytes<Frame>), fields...);
@@ -51,7 +53,7 @@ class BatchWriter {
   void set_prefetch_range(ByteView bytes) { prefetch_range_ = bytes; }
 
   /// Queues a control datagram. A batch may be open meanwhile.
-  void write_control(const Address& destination, ByteView body, ByteView tag);
+  void write_control(const LocalAddress& source, const Address& destination, ByteView body, ByteView tag);
   void flush_batches();
 
  private:
@@ -67,7 +69,8 @@ class BatchWriter {
   };
 
   void open_datagram(std::byte* start);
-  std::byte* queue_batch(const Address& destination, std::size_t byte_count, std::size_t segment_size);
+  /// Sets `batch.bytes` to new space of `byte_count` bytes, and returns its start.
+  std::byte* queue_batch(OutgoingBatch batch, std::size_t byte_count);
 
   std::byte* cursor_ = nullptr;
   std::byte* datagram_end_ = nullptr;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 
 #include "core/packet_window.h"
 #include "crpc/address.h"
@@ -44,6 +45,7 @@ struct Channel {
   std::uint16_t reply_datagram_limit = 0;
   std::uint8_t thread_index = 0;
   bool uses_gso = true;
+  LocalAddress local_address;
 
   /// Applies the result of the handshake.
   void initialize_limits(std::uint16_t datagram_bytes, std::size_t tag_bytes) {
@@ -72,6 +74,28 @@ struct Channel {
         {std::size_t{max_message_bytes}, kMaxSmallMessageBytes, max_plaintext_bytes - kOverheadBytes});
   }
   std::size_t get_fragment_bytes() const { return compute_fragment_bytes(max_plaintext_bytes); }
+};
+
+/// Makes a channel send GSO batches of another datagram size for the lifetime of this object.
+class ProbeSizeScope {
+ public:
+  ProbeSizeScope(Channel& channel, std::size_t datagram_bytes, std::size_t tag_bytes)
+      : channel_(channel),
+        plaintext_bytes_(channel.max_plaintext_bytes),
+        uses_gso_(std::exchange(channel.uses_gso, true)) {
+    channel.set_datagram_limit(datagram_bytes, tag_bytes);
+  }
+  ProbeSizeScope(const ProbeSizeScope&) = delete;
+  ProbeSizeScope& operator=(const ProbeSizeScope&) = delete;
+  ~ProbeSizeScope() {
+    channel_.max_plaintext_bytes = plaintext_bytes_;
+    channel_.uses_gso = uses_gso_;
+  }
+
+ private:
+  Channel& channel_;
+  std::uint16_t plaintext_bytes_;
+  bool uses_gso_;
 };
 
 }  // namespace crpc::detail

@@ -8,7 +8,7 @@ constexpr std::size_t kMaxPooledBytes = std::size_t{16} << 20;
 }  // namespace
 
 CoreContext::CoreContext(const EndpointOptions& endpoint_options, Statistics& endpoint_statistics,
-                         DatagramSink& sink, std::shared_ptr<const Clock> endpoint_clock,
+                         DatagramSink& endpoint_sink, std::shared_ptr<const Clock> endpoint_clock,
                          EntropySource entropy_source)
     : options(endpoint_options),
       statistics(endpoint_statistics),
@@ -16,8 +16,10 @@ CoreContext::CoreContext(const EndpointOptions& endpoint_options, Statistics& en
       entropy(std::move(entropy_source)),
       key_ring(options.credentials),
       protector(options.credentials.is_insecure()),
-      writer(sink, protector, statistics),
-      pool(kMaxPooledBytes) {}
+      writer(endpoint_sink, protector, statistics),
+      pool(kMaxPooledBytes),
+      sink(endpoint_sink),
+      source_ports(sink) {}
 
 std::optional<ByteView> CoreContext::open_datagram(Channel& channel, const DataHeader& header,
                                                    ByteView datagram, PlaintextBuffer& output) {

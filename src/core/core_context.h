@@ -6,7 +6,8 @@
 #include "core/batch_writer.h"
 #include "core/congestion/delay_tail_estimator.h"
 #include "core/congestion/overflow_detector.h"
-#include "core/listen_address.h"
+#include "core/path/path_error_log.h"
+#include "core/path/source_port_pool.h"
 #include "crpc/options.h"
 #include "crypto/key_ring.h"
 #include "util/block_pool.h"
@@ -26,8 +27,9 @@ struct alignas(64) PlaintextBuffer {
 class CoreContext {
  public:
   /// `endpoint_options` and `endpoint_statistics` outlive the context.
-  CoreContext(const EndpointOptions& endpoint_options, Statistics& endpoint_statistics, DatagramSink& sink,
-              std::shared_ptr<const Clock> endpoint_clock, EntropySource entropy_source);
+  CoreContext(const EndpointOptions& endpoint_options, Statistics& endpoint_statistics,
+              DatagramSink& endpoint_sink, std::shared_ptr<const Clock> endpoint_clock,
+              EntropySource entropy_source);
 
   /// Authenticates a data datagram and returns its plaintext, which is in `output`. Counts and rejects a
   /// forged datagram.
@@ -45,9 +47,9 @@ class CoreContext {
   }
 
   template <class Body>
-  void send_control(const Address& destination, const Body& body) {
+  void send_control(const LocalAddress& source, const Address& destination, const Body& body) {
     const ByteView bytes = get_layout_bytes(body);
-    writer.write_control(destination, bytes, key_ring.compute_tag(body.header.key_id, bytes));
+    writer.write_control(source, destination, bytes, key_ring.compute_tag(body.header.key_id, bytes));
   }
 
   /// Runs application code. An exception is logged, because it must not unwind through the core.
@@ -69,7 +71,10 @@ class CoreContext {
   BatchWriter writer;
   BlockPool pool;
   OverflowDetector overflow_detector;
-  ListenAddress listen_address;
+  DatagramSink& sink;
+  SourcePortPool source_ports;
+  PathErrorLog path_errors;
+  Address listen_address;
   DelayTailEstimator delay_tail;
 
  private:

@@ -39,8 +39,8 @@ void Endpoint::register_method(MethodId method, Handler handler, const MethodOpt
   get_loop().get_server().register_method(method, std::move(handler), options.name);
 }
 
-Session Endpoint::open_session(const Address& server, const SessionOptions& options) {
-  get_loop().transport_->validate_destination(server);
+Session Endpoint::open_session(const ServerName& server, const SessionOptions& options) {
+  get_loop().validate_server(server);
   auto backend =
       detail::EndpointSession::create_session(*loop_, loop_->client_.open_session(server, options));
   loop_->sessions_.push_back(*backend);
@@ -78,7 +78,10 @@ int Endpoint::get_file_descriptor() {
   return get_loop().waker_->get_combined_descriptor(loop_->transport_->get_file_descriptor());
 }
 
-int Endpoint::get_socket_descriptor() const { return loop_->transport_->get_file_descriptor(); }
+int Endpoint::get_socket_descriptor() const {
+  loop_->is_socket_exposed_ = true;
+  return loop_->transport_->get_file_descriptor();
+}
 
 TimePoint Endpoint::get_next_deadline() const { return get_loop().get_next_deadline(); }
 

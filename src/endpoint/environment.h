@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "core/server/server_group.h"
+#include "transport/socket_group.h"
 #include "transport/transport.h"
 #include "util/clock.h"
 #include "util/entropy.h"
@@ -20,8 +21,10 @@ struct Environment {
   /// Replaces blocking in the kernel. It may return before the given time.
   std::function<void(TimePoint)> wait_until;
   /// Set for the endpoints of a multi-threaded Server.
-  std::shared_ptr<const ServerGroup> group;
+  std::shared_ptr<ServerGroup> group;
   std::uint16_t group_index = 0;
+  /// Endpoints are created in the order of `group_index`.
+  std::shared_ptr<SocketGroup> sockets;
 };
 
 }  // namespace crpc::detail

@@ -6,7 +6,6 @@
 
 #include <cstdio>
 
-#include "transport/local_route.h"
 #include "transport/open_transport.h"
 #include "util/assert.h"
 
@@ -90,7 +89,7 @@ EventLoop::EventLoop(Endpoint& owner, const EndpointOptions& options, Environmen
       options_(complete_options(options)),
       statistics_(std::make_unique<Statistics>()),
       transport_(environment.transport ? std::move(environment.transport)
-                                       : open_transport(options_, *statistics_)),
+                                       : open_transport(options_, *statistics_, environment.sockets.get())),
       wait_until_(std::move(environment.wait_until)),
       waker_(std::make_shared<Waker>()),
       context_(options_, *statistics_, *transport_,
@@ -98,8 +97,9 @@ EventLoop::EventLoop(Endpoint& owner, const EndpointOptions& options, Environmen
                environment.entropy ? std::move(environment.entropy) : fill_from_system_entropy),
       client_(context_, std::max(kMinPulledBytes, transport_->get_receive_capacity() * 3 / 4)) {
   if (!options_.listen.empty()) {
-    context_.listen_address = {transport_->get_local_address(), has_local_route};
-    server_ = std::make_unique<ServerEngine>(context_, std::move(environment.group), environment.group_index,
+    context_.listen_address = transport_->get_local_address();
+    if (environment.group) context_.source_ports.avoid_main_port();
+    server_ = std::make_unique<ServerEngine>(context_, environment.group, environment.group_index,
                                              [waker = waker_] { waker->wake_endpoint(); });
   }
 }
@@ -125,7 +125,7 @@ Endpoint* EventLoop::get_current_endpoint() { return current_endpoint; }
 
 void EventLoop::close_inherited_descriptors() {
   CRPC_ASSERT(is_inherited());
-  close(transport_->get_file_descriptor());
+  transport_->close_inherited_descriptors();
   waker_->close_descriptors();
 }
 
@@ -144,6 +144,17 @@ bool EventLoop::run_continuations() {
   return true;
 }
 
+void EventLoop::validate_server(const ServerName& server) const {
+  const std::vector<Address> addresses = server.get_addresses();
+  for (const Address& address : addresses) {
+    try {
+      return transport_->validate_destination(address);
+    } catch (const Error&) {
+      if (&address == &addresses.back()) throw;
+    }
+  }
+}
+
 ServerEngine& EventLoop::get_server() const {
   if (!server_) throw Error("this endpoint is a client only: EndpointOptions::listen is empty");
   return *server_;
@@ -157,8 +168,8 @@ bool EventLoop::poll_once() {
   TimePoint now = has_work ? context_.clock->get_time() : start_time;
   has_work |= receive_datagrams(now);
   transport_->release_batches();
-  transport_->take_path_errors();
   if (call_source_ != nullptr) has_work |= call_source_->forward_calls();
+  for (const PathError& error : transport_->take_path_errors()) context_.path_errors.record_error(error, now);
   if (tasks_.get_next_deadline() <= now) {
     if (server_) server_->end_reply();
     context_.writer.flush_batches();
@@ -173,6 +184,7 @@ bool EventLoop::poll_once() {
   has_work |= client_.run_pending_work(receive_horizon_, now);
   context_.writer.flush_batches();
 
+  waker_->watch_source_ports(transport_->get_source_port_descriptor());
   poll_time_ = now;
   if (has_work) {
     if (wait_state_ == WaitState::kSpinning) spin_budget_.record_spinning_wait(start_time - last_work_time_);
@@ -180,6 +192,7 @@ bool EventLoop::poll_once() {
       spin_budget_.record_blocking_wait(receive_horizon_ - last_work_time_);
     wait_state_ = WaitState::kNone;
     last_work_time_ = context_.clock->get_time();
+    if (server_) server_->record_busy_period(start_time, last_work_time_);
     statistics_->loop_busy_nanoseconds += static_cast<std::uint64_t>((last_work_time_ - start_time).count());
   }
   return has_work;
@@ -217,7 +230,7 @@ void EventLoop::dispatch_datagram(ByteView datagram, const ReceivedBatch& batch,
   } else if (type == DatagramType::kServerData) {
     connections.handle_data(datagram, batch.source, batch.arrival_time, now);
   } else if (type == DatagramType::kHello && server_) {
-    server_->handle_hello(datagram, batch.source, now);
+    server_->handle_hello(datagram, batch, now);
   } else if (type == DatagramType::kWelcome) {
     connections.handle_welcome(datagram, batch.source, batch.arrival_time, now);
   } else if (type == DatagramType::kNotice) {
@@ -259,8 +272,10 @@ void EventLoop::block_until(TimePoint wake_time) {
 
 TimePoint EventLoop::get_next_deadline() const {
   if (!continuations_.empty()) return TimePoint{};
-  return std::min({client_.get_next_deadline(), server_ ? server_->get_next_deadline() : TimePoint::max(),
-                   tasks_.get_next_deadline(), transport_->get_next_deadline()});
+  return std::min(
+      {client_.get_next_deadline(), server_ ? server_->get_next_deadline() : TimePoint::max(),
+       tasks_.get_next_deadline(), transport_->get_next_deadline(),
+       is_socket_exposed_ ? transport_->get_source_port_poll_time(poll_time_) : TimePoint::max()});
 }
 
 }  // namespace crpc::detail

@@ -67,6 +67,8 @@ class EventLoop {
   enum class WaitState : std::uint8_t { kNone, kSpinning, kBlocked };
 
   void block_until(TimePoint wake_time);
+  /// Throws Error if the transport can never send to any address of `server`.
+  void validate_server(const ServerName& server) const;
   /// Returns whether there were any.
   bool run_continuations();
   /// Returns whether any datagram arrived.
@@ -98,6 +100,8 @@ class EventLoop {
   SpinBudget spin_budget_;
   WaitState wait_state_ = WaitState::kNone;
   bool is_polling_ = false;
+  /// The application may watch only the main socket.
+  std::atomic<bool> is_socket_exposed_{false};
   bool is_shut_down_ = false;
   std::atomic<bool> is_stop_requested_{false};
 };

@@ -65,7 +65,8 @@ void Waker::wait_for_event(int socket, Duration timeout) {
   if (!has_event) timeout = std::min(timeout, kMaxWaitWithoutEvent);
   if (epoll_.is_open() ||
       state_.exchange(has_event ? State::kBlocked : State::kRunning) != State::kNotified) {
-    std::array<pollfd, 2> descriptors{{{event_.get(), POLLIN, 0}, {socket, POLLIN, 0}}};
+    std::array<pollfd, 3> descriptors{
+        {{event_.get(), POLLIN, 0}, {socket, POLLIN, 0}, {source_ports_, POLLIN, 0}}};
     const timespec limit{timeout / std::chrono::seconds(1), (timeout % std::chrono::seconds(1)).count()};
     ppoll(descriptors.data(), descriptors.size(), timeout == Duration::max() ? nullptr : &limit, nullptr);
     if (epoll_.is_open()) return;
@@ -75,14 +76,17 @@ void Waker::wait_for_event(int socket, Duration timeout) {
   std::atomic_thread_fence(std::memory_order_seq_cst);
 }
 
+int Waker::add_interest(const FileDescriptor& epoll, int descriptor) {
+  epoll_event interest{.events = EPOLLIN};
+  return epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor, &interest);
+}
+
 int Waker::get_combined_descriptor(int socket) {
   if (!epoll_.is_open()) {
     check_result(open_event() ? 0 : -1, "eventfd");
     FileDescriptor epoll(check_result(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
-    for (const int descriptor : {event_.get(), socket}) {
-      epoll_event interest{.events = EPOLLIN};
-      if (descriptor >= 0)
-        check_result(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor, &interest), "epoll_ctl");
+    for (const int descriptor : {event_.get(), socket, source_ports_}) {
+      if (descriptor >= 0) check_result(add_interest(epoll, descriptor), "epoll_ctl");
     }
     epoll_ = std::move(epoll);
     state_.exchange(State::kNotified);

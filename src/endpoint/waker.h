@@ -39,6 +39,11 @@ class Waker {
   /// Returns one descriptor for the socket and for wakes. From then on the endpoint counts as blocked
   /// between polls.
   int get_combined_descriptor(int socket);
+  /// Makes waits and the combined descriptor watch `descriptor` too. There is at most one such descriptor.
+  void watch_source_ports(int descriptor) {
+    if (descriptor != source_ports_ && (!epoll_.is_open() || add_interest(epoll_, descriptor) == 0))
+      source_ports_ = descriptor;
+  }
   void close_descriptors();
 
  private:
@@ -46,6 +51,7 @@ class Waker {
 
   /// An endpoint that never blocks needs no event descriptor. Returns false, with errno set, on failure.
   bool open_event();
+  static int add_interest(const FileDescriptor& epoll, int descriptor);
   void rearm_descriptor();
   /// Returns whether the event was set.
   bool clear_event();
@@ -53,6 +59,7 @@ class Waker {
   const ForkDetector fork_detector_;
   FileDescriptor event_;
   FileDescriptor epoll_;
+  int source_ports_ = -1;
   /// prepare_poll has cleared a wake since the previous wait.
   bool has_consumed_wake_ = false;
   alignas(64) std::atomic<State> state_{State::kRunning};

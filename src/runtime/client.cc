@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <bit>
 #include <map>
 
@@ -16,10 +17,10 @@ struct Client::State {
 
   /// Returns the thread that owns the connection to `server`. Unlike a hash, round-robin assignment
   /// balances the threads with few servers too.
-  std::shared_ptr<detail::ClientThread> assign_thread(const Address& server) {
+  std::shared_ptr<detail::ClientThread> assign_thread(const ServerName& server) {
     const std::lock_guard lock(mutex);
     const std::size_t next_index = thread_indexes.size() % threads.get_threads().size();
-    const std::size_t index = thread_indexes.try_emplace(server, next_index).first->second;
+    const std::size_t index = thread_indexes.try_emplace(server.to_string(), next_index).first->second;
     return std::static_pointer_cast<detail::ClientThread>(threads.get_threads()[index]);
   }
 
@@ -27,7 +28,7 @@ struct Client::State {
   detail::Host* host = nullptr;
   bool is_ipv4_only = false;
   std::mutex mutex;
-  std::map<Address, std::size_t> thread_indexes;
+  std::map<std::string, std::size_t> thread_indexes;
 };
 
 Client::Client(const ClientOptions& options) : state_(std::make_unique<State>(options)) {
@@ -58,14 +59,18 @@ Client::~Client() {
   }
 }
 
-Session Client::open_session(const Address& server, const SessionOptions& options) {
+Session Client::open_session(const ServerName& server, const SessionOptions& options) {
   state_->threads.check_not_inherited();
   if (state_->host != nullptr) return state_->host->get_client_endpoint().open_session(server, options);
   validate_options(options);
   // The endpoint thread opens the session later, where an exception could not reach the caller.
-  if (server.port == 0 || (state_->is_ipv4_only && !server.is_ipv4())) {
-    throw Error(fmt::format("cannot open a session to {}: {}", server.to_string(),
-                            server.port == 0 ? "the port must be from 1 to 65535" : "this host has no IPv6"));
+  const std::vector<Address> addresses = server.get_addresses();
+  if (std::all_of(addresses.begin(), addresses.end(), [this](const Address& address) {
+        return address.port == 0 || (state_->is_ipv4_only && !address.is_ipv4());
+      })) {
+    throw Error(fmt::format(
+        "cannot open a session to {}: {}", server.to_string(),
+        addresses.back().port == 0 ? "the port must be from 1 to 65535" : "this host has no IPv6"));
   }
   return detail::make_proxy_session(state_->assign_thread(server), server, options);
 }

@@ -14,7 +14,7 @@ namespace crpc::detail {
 /// The endpoint thread's side of a Client's session.
 struct SessionTarget {
   Session session;  ///< Opened on first use.
-  Address server;
+  ServerName server;
   SessionOptions options;
   bool is_closed = false;
 };

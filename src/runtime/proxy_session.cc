@@ -80,7 +80,7 @@ class ProxySession final : public SessionBackend {
 
 }  // namespace
 
-Session make_proxy_session(std::shared_ptr<ClientThread> thread, const Address& server,
+Session make_proxy_session(std::shared_ptr<ClientThread> thread, const ServerName& server,
                            const SessionOptions& options) {
   auto target = std::make_shared<SessionTarget>(SessionTarget{.server = server, .options = options});
   return Session(std::make_shared<ProxySession>(std::move(thread), std::move(target)));

@@ -7,7 +7,7 @@
 namespace crpc::detail {
 
 /// Returns a thread-safe session that forwards to a session of the endpoint of `thread`.
-Session make_proxy_session(std::shared_ptr<ClientThread> thread, const Address& server,
+Session make_proxy_session(std::shared_ptr<ClientThread> thread, const ServerName& server,
                            const SessionOptions& options);
 
 }  // namespace crpc::detail

@@ -61,26 +61,24 @@ Server::Server(const ServerOptions& options) : state_(std::make_unique<State>(op
   if (options.listen.empty())
     throw Error("listen is empty, but a Server needs an address such as 0.0.0.0:7400");
 
-  const auto group = std::make_shared<detail::ServerGroup>();
-  while (group->incarnation == 0) {
-    group->incarnation = detail::draw_random<std::uint64_t>(detail::fill_from_system_entropy);
-  }
-  std::string listen = options.listen;
+  const bool is_multi_threaded = options.thread_count > 1;
+  const auto group = is_multi_threaded ? std::make_shared<detail::ServerGroup>(
+                                             options.thread_count, detail::fill_from_system_entropy)
+                                       : nullptr;
+  const auto sockets =
+      is_multi_threaded ? std::make_shared<detail::SocketGroup>(options.thread_count) : nullptr;
   for (std::size_t index = 0; index < options.thread_count; ++index) {
     EndpointOptions endpoint_options = detail::make_endpoint_options(options, index);
     endpoint_options.interceptor = options.interceptor;
-    endpoint_options.listen = listen;
+    endpoint_options.listen = options.listen;
     const auto thread = std::make_shared<detail::EndpointThread>(
         endpoint_options,
-        detail::Environment{.group = group, .group_index = static_cast<std::uint16_t>(index)});
+        detail::Environment{
+            .group = group, .group_index = static_cast<std::uint16_t>(index), .sockets = sockets});
     state_->threads.add_thread(thread);
     detail::register_builtin_methods(thread->get_endpoint(), state_->threads);
-
-    Address address = thread->get_endpoint().get_local_address();
-    if (index == 0) state_->address = address;
-    group->ports.push_back(std::exchange(address.port, 0));
-    listen = address.to_string();
   }
+  state_->address = state_->threads.get_threads().front()->get_endpoint().get_local_address();
 }
 
 Server::Server(const ServerOptions& options, detail::Host& host) : state_(std::make_unique<State>(options)) {
@@ -146,7 +144,6 @@ void Server::stop() {
 
 bool Server::drain(SaturatingDuration timeout) {
   TimePoint deadline;
-  // Thread 0 is first, so that it redirects no client to a thread that is already draining.
   state_->threads.run_on_endpoints("drain", [&](Endpoint& endpoint, std::size_t thread_index) {
     if (thread_index == 0) deadline = detail::add_saturating(endpoint.get_time(), timeout);
     endpoint.start_drain();

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "wire/datagram.h"
+
 namespace crpc::detail {
 namespace {
 
@@ -58,24 +60,16 @@ Endpoint& VirtualNode::get_endpoint(std::size_t thread_index) {
 void VirtualNode::start() {
   if (is_running()) throw Error(fmt::format("node {} is already running", address_.to_string()));
   const EntropySource entropy = [this](std::span<std::byte> output) { network_.fill_random(output); };
-  auto group = std::make_shared<ServerGroup>();
-  group->incarnation = draw_random<std::uint64_t>(entropy) | 1U;
-  // Small random steps: after a restart some ports are gone, and some belong to another thread.
-  group->ports = {kFirstPort};
-  while (group->ports.size() < thread_count_) {
-    group->ports.push_back(group->ports.back() + 1 + draw_random<std::uint8_t>(entropy) % 2);
-  }
-  for (std::size_t index = 0; index < thread_count_; ++index) {
+  const bool is_server = !endpoint_options_.listen.empty();
+  const auto group =
+      is_server && thread_count_ > 1 ? std::make_shared<ServerGroup>(thread_count_, entropy) : nullptr;
+  for (std::uint16_t index = 0; index < static_cast<std::uint16_t>(thread_count_); ++index) {
     Address address = address_;
-    address.port = group->ports[index];
-    Environment environment;
-    if (thread_count_ > 1 && !endpoint_options_.listen.empty()) {
-      environment.group = group;
-      environment.group_index = static_cast<std::uint16_t>(index);
-    }
+    if (!is_server) address.port += index;
     threads_.push_back(std::make_unique<VirtualThread>(network_, state_, address, endpoint_options_,
-                                                       std::move(environment)));
+                                                       Environment{.group = group, .group_index = index}));
   }
+  if (is_server) network_.bind_socket(address_, *this);
   set_paused(false);
   for (std::size_t index = 0; on_start_ && index < threads_.size(); ++index) on_start_(get_endpoint(index));
 }
@@ -88,7 +82,21 @@ Endpoint& VirtualNode::add_client_endpoint(const EndpointOptions& options) {
       ->get_endpoint();
 }
 
+bool VirtualNode::enqueue_batch(VirtualBatch& batch) {
+  std::size_t index = 0;
+  if (batch.bytes.size() > kThreadIndexOffset) {
+    const bool is_hello = static_cast<DatagramType>(batch.bytes.front()) == DatagramType::kHello;
+    index = is_hello ? ++hello_count_ : std::to_integer<std::size_t>(batch.bytes[kThreadIndexOffset]);
+  }
+  return threads_[index % threads_.size()]->enqueue_batch(batch);
+}
+
+void VirtualNode::rebind_ports() {
+  for (const auto& thread : threads_) thread->rebind_ports();
+}
+
 void VirtualNode::terminate_threads(bool mute) {
+  if (!endpoint_options_.listen.empty()) network_.unbind_socket(address_);
   if (released_process_count_ < processes_.size()) processes_[released_process_count_++]->release_endpoints();
   for (auto& thread : std::exchange(threads_, {})) {
     thread->terminate(mute);

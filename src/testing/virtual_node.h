@@ -18,7 +18,7 @@ class VirtualProcess {
 };
 
 /// The life cycle of a simulated process.
-class VirtualNode final : public testing::Node {
+class VirtualNode final : public testing::Node, private VirtualSocket {
  public:
   /// `options.credentials` is set. Throws Error on an invalid option.
   VirtualNode(VirtualNetwork& network, const testing::NodeOptions& options, bool is_server,
@@ -43,10 +43,14 @@ class VirtualNode final : public testing::Node {
   /// Ends `process` with the current incarnation, and destroys it with the node.
   void attach_process(std::shared_ptr<VirtualProcess> process) { processes_.push_back(std::move(process)); }
 
+  void rebind_ports() override;
+
  private:
+  /// Steers a datagram for a server's port to a thread, as SocketGroup does.
+  bool enqueue_batch(VirtualBatch& batch) override;
   void set_paused(bool is_paused);
   void terminate_threads(bool mute);
-  /// Destroys the endpoints of earlier lives that are not on the call stack.
+  /// Destroys the endpoints of earlier incarnations that are not on the call stack.
   void destroy_terminated_endpoints();
 
   VirtualNetwork& network_;
@@ -54,6 +58,7 @@ class VirtualNode final : public testing::Node {
   Address address_;
   EndpointOptions endpoint_options_;
   std::size_t thread_count_;
+  std::size_t hello_count_ = 0;
   testing::StartCallback on_start_;
   std::vector<std::unique_ptr<VirtualThread>> threads_;
   std::vector<std::unique_ptr<VirtualThread>> terminated_threads_;

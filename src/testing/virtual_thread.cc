@@ -35,11 +35,15 @@ VirtualThread::VirtualThread(VirtualNetwork& network, NodeState& node, const Add
       scheduler_(network.get_scheduler()),
       node_(node),
       address_(address) {
+  const bool is_in_group = environment.group != nullptr;
   environment.transport = std::make_unique<SocketTransport>(*this);
   environment.clock = std::shared_ptr<const Clock>(std::shared_ptr<void>(), this);
   environment.entropy = [&network](std::span<std::byte> output) { network.fill_random(output); };
   environment.wait_until = [this](TimePoint time) { wait_until(time); };
   endpoint_ = std::make_unique<Endpoint>(options, std::move(environment));
+  if (is_in_group) node_.server_threads.push_back(this);
+  if (!options.listen.empty()) return;
+  network_ports_[0] = address_.port;
   network_.bind_socket(address_, *this);
 }
 
@@ -48,24 +52,39 @@ VirtualThread::~VirtualThread() { terminate(true); }
 void VirtualThread::terminate(bool mute) {
   is_muted_ = is_muted_ || mute;
   if (std::exchange(is_terminated_, true)) return;
-  network_.unbind_socket(address_);
-  while (!source_ports_.empty()) close_source_port(*source_ports_.begin());
+  std::erase(node_.server_threads, this);
+  for (const auto& entry : network_ports_) unbind_port(entry.second);
   for (VirtualBatch* batch : std::exchange(receive_queue_, {})) network_.release_batch(*batch);
   set_due_time(TimePoint::max());
 }
 
-std::uint16_t VirtualThread::open_source_port() {
+std::uint16_t VirtualThread::bind_ephemeral_port() {
   const auto port = static_cast<std::uint16_t>(kFirstEphemeralPort | node_.opened_port_count++);
-  if (is_terminated_ || !node_.ephemeral_ports.insert(port).second) return 0;
-  source_ports_.insert(port);
+  if (is_terminated_ || network_ports_.contains(port) || !node_.ephemeral_ports.insert(port).second) return 0;
   network_.bind_socket({.ip = address_.ip, .port = port}, *this);
   return port;
 }
 
-void VirtualThread::close_source_port(std::uint16_t port) {
-  if (source_ports_.erase(port) == 0) return;
+void VirtualThread::unbind_port(std::uint16_t port) {
   node_.ephemeral_ports.erase(port);
   network_.unbind_socket({.ip = address_.ip, .port = port});
+}
+
+void VirtualThread::rebind_ports() {
+  for (auto& entry : network_ports_) {
+    if (const std::uint16_t port = bind_ephemeral_port()) unbind_port(std::exchange(entry.second, port));
+  }
+}
+
+std::uint16_t VirtualThread::open_source_port() {
+  const std::uint16_t port = bind_ephemeral_port();
+  if (port != 0) network_ports_[port] = port;
+  return port;
+}
+
+void VirtualThread::close_source_port(std::uint16_t port) {
+  if (!is_terminated_) unbind_port(network_ports_.at(port));
+  network_ports_.erase(port);
 }
 
 TimePoint VirtualThread::compute_due_time() const {
@@ -84,6 +103,8 @@ void VirtualThread::run_step() {
     ++network_.statistics.poll_count;
     busy_until_ = get_cpu_time() + node_.hardware.cpu_per_poll;
     endpoint_->poll();
+    // The poll may have passed a HELLO to another thread.
+    for (VirtualThread* thread : node_.server_threads) thread->update_due_time();
   }
   update_due_time();
 }
@@ -124,8 +145,10 @@ std::span<const ReceivedBatch> VirtualThread::receive_batches() {
     VirtualBatch& batch = *batch_storage_.emplace_back(receive_queue_.front());
     receive_queue_.pop_front();
     queued_bytes_ -= batch.bytes.size();
-    const LocalAddress destination{.port = batch.destination.port == address_.port ? std::uint16_t{0}
-                                                                                   : batch.destination.port};
+    LocalAddress destination;
+    for (const auto& [local_port, network_port] : network_ports_) {
+      if (network_port == batch.destination.port) destination.port = local_port;
+    }
     batch_.push_back({batch.source, batch.bytes, batch.segment_size, batch.arrival_time, destination});
     const auto datagram_count = static_cast<Duration::rep>(network_.record_reception(batch));
     busy_until_ =
@@ -144,9 +167,11 @@ void VirtualThread::send_batches(std::span<const OutgoingBatch> batches) {
   }
   if (is_dropping_replies_) return;
   for (const OutgoingBatch& batch : batches) {
-    const std::uint16_t port = batch.source.port;
-    network_.send_batch({.ip = address_.ip, .port = port != 0 ? port : address_.port}, batch, get_cpu_time(),
-                        is_muted_);
+    Address source = address_;
+    const auto entry = network_ports_.find(batch.source.port);
+    if (entry != network_ports_.end()) source.port = entry->second;
+    if (entry != network_ports_.end() || batch.source.port == 0)
+      network_.send_batch(source, batch, get_cpu_time(), is_muted_);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <set>
 #include <vector>
@@ -11,6 +12,8 @@
 
 namespace crpc::detail {
 
+class VirtualThread;
+
 /// What the threads of one node share.
 struct NodeState {
   testing::HardwareOptions hardware;
@@ -19,6 +22,8 @@ struct NodeState {
   std::size_t replies_to_drop = 0;
   std::size_t opened_port_count = 0;
   std::set<std::uint16_t> ephemeral_ports;
+  /// Empty unless the node is a multi-threaded server.
+  std::vector<VirtualThread*> server_threads;
 };
 
 /// One endpoint with its virtual socket, clock and CPU.
@@ -36,6 +41,9 @@ class VirtualThread final : public Scheduler::Actor, public VirtualSocket, publi
   /// Deferred calls that outlive the endpoint still read this object's clock.
   void destroy_endpoint() { endpoint_.reset(); }
 
+  /// See Node::rebind_ports.
+  void rebind_ports();
+
   void update_due_time() override;
   void run_step() override;
   bool enqueue_batch(VirtualBatch& batch) override;
@@ -48,6 +56,9 @@ class VirtualThread final : public Scheduler::Actor, public VirtualSocket, publi
   TimePoint get_cpu_time() const { return std::max(scheduler_.get_time(), busy_until_); }
   TimePoint compute_due_time() const;
   void wait_until(TimePoint local_time);
+  /// Returns a port that the node does not use, or zero.
+  std::uint16_t bind_ephemeral_port();
+  void unbind_port(std::uint16_t port);
   std::uint16_t open_source_port();
   void close_source_port(std::uint16_t port);
   std::span<const ReceivedBatch> receive_batches();
@@ -57,7 +68,8 @@ class VirtualThread final : public Scheduler::Actor, public VirtualSocket, publi
   Scheduler& scheduler_;
   NodeState& node_;
   Address address_;
-  std::set<std::uint16_t> source_ports_;
+  /// From LocalAddress::port to the port on the network. It omits a server's own port, which the node binds.
+  std::map<std::uint16_t, std::uint16_t> network_ports_;
   bool is_terminated_ = false;
   bool is_muted_ = false;
   bool is_blocked_ = false;

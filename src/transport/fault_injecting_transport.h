@@ -34,6 +34,9 @@ class FaultInjectingTransport final : public Transport {
   void close_source_port(std::uint16_t port) override { inner_->close_source_port(port); }
   std::vector<PathError> take_path_errors() override { return inner_->take_path_errors(); }
   int get_source_port_descriptor() const override { return inner_->get_source_port_descriptor(); }
+  TimePoint get_source_port_poll_time(TimePoint last_poll_time) const override {
+    return inner_->get_source_port_poll_time(last_poll_time);
+  }
   void close_inherited_descriptors() override { inner_->close_inherited_descriptors(); }
   Address get_local_address() const override { return inner_->get_local_address(); }
   void validate_destination(const Address& destination) const override {

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <system_error>
 
+#include "wire/datagram.h"
 #include "wire/gso_batch.h"
 
 namespace crpc::detail {
@@ -24,8 +25,13 @@ std::shared_ptr<const UdpSocket> SocketGroup::open_socket(const EndpointOptions&
 }
 
 void SocketGroup::attach_steering_program() const {
-  std::array<sock_filter, 3> instructions{{
+  // (type == HELLO ? random : thread_index) % socket_count
+  std::array<sock_filter, 7> instructions{{
+      {.code = BPF_LD | BPF_B | BPF_ABS, .k = 0},
+      {.code = BPF_JMP | BPF_JEQ | BPF_K, .jt = 2, .k = static_cast<std::uint32_t>(DatagramType::kHello)},
       {.code = BPF_LD | BPF_B | BPF_ABS, .k = kThreadIndexOffset},
+      {.code = BPF_JMP | BPF_JA, .k = 1},
+      {.code = BPF_LD | BPF_W | BPF_ABS, .k = static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_RANDOM)},
       {.code = BPF_ALU | BPF_MOD | BPF_K, .k = static_cast<std::uint32_t>(socket_count_)},
       {.code = BPF_RET | BPF_A},
   }};

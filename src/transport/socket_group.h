@@ -8,7 +8,8 @@
 namespace crpc::detail {
 
 /// The sockets of a server's threads, which share one port through SO_REUSEPORT. The kernel delivers a
-/// datagram to the socket whose index is the datagram's thread index modulo the socket count.
+/// datagram to the socket whose index is the datagram's thread index modulo the socket count. A HELLO goes to
+/// a random socket, so that a blocked thread does not stop every handshake.
 ///
 /// The sockets close together, because closing one would renumber the others. Owned by a std::shared_ptr.
 class SocketGroup : public std::enable_shared_from_this<SocketGroup> {

@@ -5,6 +5,13 @@
 #include <array>
 
 namespace crpc::detail {
+namespace {
+
+constexpr Duration kMinPollInterval = std::chrono::microseconds(20);
+/// An idle client still answers a drain before the server stops waiting for it.
+constexpr Duration kMaxPollInterval = std::chrono::milliseconds(50);
+
+}  // namespace
 
 SourcePortSet::SourcePortSet(const EndpointOptions& options, const Address& main_address, SocketApi& api,
                              PathErrorQueue& errors, Statistics& statistics)
@@ -37,6 +44,7 @@ void SourcePortSet::close_port(std::uint16_t port) {
 }
 
 void SourcePortSet::send_batch(const OutgoingBatch& batch) {
+  last_send_time_ = std::chrono::steady_clock::now();
   const auto entry = ports_.find(batch.source.port);
   if (entry != ports_.end()) entry->second->sender.send_batches({&batch, 1});
 }
@@ -48,6 +56,12 @@ SourcePortSet::ReadySockets SourcePortSet::list_ready_sockets() const {
   for (const epoll_event& event : std::span(events).first(static_cast<std::size_t>(std::max(event_count, 0))))
     sockets.push_back(static_cast<const UdpSocket*>(event.data.ptr));
   return sockets;
+}
+
+TimePoint SourcePortSet::get_poll_time(TimePoint last_poll_time) const {
+  if (ports_.empty()) return TimePoint::max();
+  return last_poll_time +
+         std::clamp((last_poll_time - last_send_time_) / 8, kMinPollInterval, kMaxPollInterval);
 }
 
 void SourcePortSet::close_inherited_descriptors() {

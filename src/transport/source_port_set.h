@@ -29,6 +29,7 @@ class SourcePortSet {
 
   /// See Transport.
   int get_descriptor() const { return epoll_.get(); }
+  TimePoint get_poll_time(TimePoint last_poll_time) const;
   void close_inherited_descriptors();
 
  private:
@@ -47,6 +48,7 @@ class SourcePortSet {
   PathErrorQueue& errors_;
   Statistics& statistics_;
   FileDescriptor epoll_;
+  TimePoint last_send_time_;
   std::map<std::uint16_t, std::unique_ptr<Port>> ports_;
 };
 

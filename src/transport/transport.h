@@ -32,6 +32,8 @@ class Transport : public DatagramSink {
   /// Returns a descriptor that is readable when datagrams have arrived at a further source port. It is -1
   /// until the first open_source_port, and constant afterwards.
   virtual int get_source_port_descriptor() const { return -1; }
+  /// Returns when to read the further source ports if only get_file_descriptor is watched.
+  virtual TimePoint get_source_port_poll_time(TimePoint /*last_poll_time*/) const { return TimePoint::max(); }
   /// For a child process, which then neither uses nor destroys the transport.
   virtual void close_inherited_descriptors() {}
   /// Returns when receive_batches has work that the descriptor does not signal.

@@ -13,9 +13,6 @@
 
 namespace crpc::detail {
 
-/// Returns the size of the IP and UDP headers of a datagram to or from `address`.
-inline std::size_t get_ip_udp_header_bytes(const Address& address) { return address.is_ipv4() ? 28 : 48; }
-
 /// A configured, bound, non-blocking UDP socket.
 class UdpSocket {
  public:

@@ -36,6 +36,9 @@ class UdpTransport final : public Transport {
   }
   int get_file_descriptor() const override { return socket_->get_file_descriptor(); }
   int get_source_port_descriptor() const override { return source_ports_.get_descriptor(); }
+  TimePoint get_source_port_poll_time(TimePoint last_poll_time) const override {
+    return source_ports_.get_poll_time(last_poll_time);
+  }
   void close_inherited_descriptors() override;
   TimePoint get_next_deadline() const override { return errors_.is_empty() ? TimePoint::max() : TimePoint{}; }
   std::size_t get_receive_capacity() const override { return socket_->get_receive_capacity(); }

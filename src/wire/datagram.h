@@ -7,6 +7,8 @@
 #include <cstdint>
 
 #include "crpc/address.h"
+#include "util/ip_address.h"
+#include "wire/gso_batch.h"
 #include "wire/integer.h"
 
 namespace crpc::detail {
@@ -44,7 +46,7 @@ struct Welcome {
   std::uint8_t version;
   std::uint8_t features;
   std::uint8_t thread_index;
-  WireInteger<2> port;  ///< Zero for the server's own address.
+  WireInteger<2> reserved;
   WireInteger<2> max_datagram_bytes;
   WireInteger<4> max_message_bytes;
   WireInteger<2> max_slots;
@@ -53,7 +55,12 @@ struct Welcome {
   std::uint8_t owns_address;  ///< Nonzero if the server listens on the dialled address of the HELLO.
 };
 
-enum class HelloPurpose : std::uint8_t { kConnect, kConnectRedirected, kAskIncarnation };
+enum class HelloPurpose : std::uint8_t {
+  kConnect,
+  kProbeRoute,
+  kAskIncarnation,
+  kInspect,  ///< As kConnect, but a draining server accepts it.
+};
 
 struct Hello {
   ControlHeader header;
@@ -63,20 +70,23 @@ struct Hello {
   std::uint8_t max_version;
   WireInteger<2> max_datagram_bytes;
   WireInteger<4> max_message_bytes;
-  /// The address of the session, also after a redirection.
+  /// The destination of this datagram, before any translation.
   std::array<std::uint8_t, 16> dialled_ip;
   WireInteger<2> dialled_port;
   std::uint8_t features;
-  std::array<std::byte, 24> padding;
+  /// The server's id of a retiring connection that this one replaces, or zero, and its thread.
+  WireInteger<8> predecessor_id;
+  std::uint8_t predecessor_thread_index;
+  std::array<std::byte, 15> padding;
 };
 
 enum class NoticeReason : std::uint8_t {
-  kRedirect,
-  kIncarnation,
+  kIncarnation = 1,
   kDraining,
   kConnectionLimit,
   kVersionMismatch,
   kKeyNotAccepted,  ///< Carries only a CRC. `value` is the key id << 32, plus 1 if the server is insecure.
+  kRouteAlive,      ///< Answers kProbeRoute. `value` is 1 if the server is draining.
 };
 
 /// An answer to a HELLO that creates no connection.
@@ -109,6 +119,8 @@ struct DataHeader {
   WireInteger<8> connection_id;  ///< Issued by the receiver.
   WireInteger<5> packet_number;
 };
+
+static_assert(offsetof(DataHeader, thread_index) == kThreadIndexOffset);
 
 inline constexpr std::uint64_t kMaxPacketNumber = WireInteger<5>::kMax;
 
@@ -151,7 +163,7 @@ inline constexpr std::uint32_t kMaxMtu = 9000;
 inline constexpr std::size_t kMinDatagramLimit = kMinMtu - 48;
 
 inline std::uint16_t get_max_datagram_bytes(std::uint32_t mtu, const Address& peer) {
-  return static_cast<std::uint16_t>(mtu - (peer.is_ipv4() ? 28 : 48));
+  return static_cast<std::uint16_t>(mtu - get_ip_udp_header_bytes(peer));
 }
 
 /// Returns the last 8 bytes of a data datagram, which end with its tag.

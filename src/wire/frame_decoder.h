@@ -37,13 +37,13 @@ bool decode_frames(ByteView bytes, Visitor visitor) {
 template <class Visitor>
 bool decode_client_frames(ByteView bytes, Visitor visitor) {
   return decode_frames<RequestsFrame, PushFrame, PullFrame, ReleaseFrame, PollFrame, CancelFrame, PingFrame,
-                       CloseFrame>(bytes, visitor);
+                       CloseFrame, MtuProbeFrame, PathResponseFrame>(bytes, visitor);
 }
 
 template <class Visitor>
 bool decode_server_frames(ByteView bytes, Visitor visitor) {
-  return decode_frames<AnswersFrame, DataFrame, OutcomesFrame, TimingFrame, MoreOutcomesFrame>(bytes,
-                                                                                               visitor);
+  return decode_frames<AnswersFrame, DataFrame, OutcomesFrame, TimingFrame, MoreOutcomesFrame, MtuReplyFrame,
+                       PathChallengeFrame>(bytes, visitor);
 }
 
 /// Passes each entry of the run `frame` to `visitor`. Returns false at the first one that is malformed.

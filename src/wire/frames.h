@@ -24,12 +24,16 @@ enum class FrameType : std::uint8_t {
   kPoll = 6,
   kPing = 7,
   kClose = 8,
+  kMtuProbe = 9,
+  kPathResponse = 10,
   // From the server.
   kAnswers = 16,
   kOutcomes = 17,
   kData = 18,
   kTiming = 19,
   kMoreOutcomes = 20,
+  kMtuReply = 21,
+  kPathChallenge = 22,
 };
 
 /// A run: the payload is entries with consecutive sequences.
@@ -124,6 +128,32 @@ struct TimingFrame {
   WireInteger<4> queued_ticks;
   WireInteger<4> handler_ticks;
 };
+
+template <FrameType kFrameType>
+struct MtuFrame {
+  static constexpr FrameType kType = kFrameType;
+  WireInteger<2> datagram_bytes;
+  std::uint8_t datagram_count;
+
+  bool is_valid() const { return datagram_count == 1 || datagram_count == 2; }
+};
+/// Asks for a GSO batch of padded datagrams, each with an MtuReplyFrame that repeats the fields.
+using MtuProbeFrame = MtuFrame<FrameType::kMtuProbe>;
+using MtuReplyFrame = MtuFrame<FrameType::kMtuReply>;
+
+template <FrameType kFrameType>
+struct PathFrame {
+  static constexpr FrameType kType = kFrameType;
+  WireInteger<8> token;
+};
+using PathChallengeFrame = PathFrame<FrameType::kPathChallenge>;
+using PathResponseFrame = PathFrame<FrameType::kPathResponse>;
+
+/// True if a server's `frames` test the path. Such a frame is alone in its datagram.
+inline bool starts_with_path_frame(ByteView frames) {
+  const FrameType type = frames.empty() ? FrameType::kPadding : static_cast<FrameType>(frames.front());
+  return type == FrameType::kMtuReply || type == FrameType::kPathChallenge;
+}
 
 /// The encoded size of a frame without its payload: the type byte and the layout.
 template <class Frame>

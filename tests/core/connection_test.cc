@@ -92,10 +92,10 @@ TEST_F(ConnectionTest, HandlerMayOutlastIdleAndGiveUpTimeouts) {
 
 TEST_F(ConnectionTest, PacedProbesKeepConnectionAliveAtShortestIdleTimeout) {
   // Every fragment is lost, so the pacing gap grows to many times the idle timeout.
-  simulation.set_default_link({.latency = 1ms, .mtu = 1500});
-  start_nodes({.tuning = {.mtu = 9000, .idle_timeout = 100ms}}, {.tuning = {.mtu = 9000}});
+  simulation.set_default_link({.latency = 1ms, .mtu = 500});
+  start_nodes({.tuning = {.idle_timeout = 100ms}});
   EXPECT_THAT(run_call(kEcho, make_payload(1 << 20), {.timeout = 20s}),
-              HasError(Status::kTimeout, Execution::kUnknown, "mtu"));
+              HasError(Status::kTimeout, Execution::kUnknown, "timeout"));
   EXPECT_EQ(get_server_statistics().connections_expired, 0U);
 }
 

@@ -50,14 +50,6 @@ TEST_F(LimitsTest, LowerMtuOfEitherPeerApplies) {
   EXPECT_EQ(simulation.get_statistics().link_drops, 0U);
 }
 
-TEST_F(LimitsTest, TimeoutNamesMtuIfPathDropsLargePackets) {
-  simulation.set_default_link({.mtu = 1000});
-  start_nodes();
-  EXPECT_THAT(run_call(kEcho, make_payload(1200)),
-              HasError(Status::kTimeout, Execution::kUnknown, "mtu, 1500 bytes"));
-  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
-}
-
 TEST_F(LimitsTest, LowerMessageLimitOfEitherPeerApplies) {
   for (const std::size_t limit : {100U, 5000U}) {
     const testing::NodeOptions limited{.limits = {.max_message_bytes = limit}};

@@ -32,7 +32,7 @@ class RouteSelectorTest : public ::testing::Test {
   }
 
   PortRecorder sink_;
-  SourcePortPool ports_{sink_, false};
+  SourcePortPool ports_{sink_};
   EntropySource entropy_ = fill_from_system_entropy;
   std::deque<RouteSelector> selectors_;
   TimePoint now_;

@@ -78,29 +78,12 @@ TEST_F(RoutingTest, NoticeOfAnotherServerFailsNoCall) {
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }
 
-TEST_F(RoutingTest, AnotherServerOnThePortOfARedirectionRunsNothing) {
-  start_nodes({.thread_count = 2});
-  connect_session();
-  session = add_client().open_session(*server);
-  const Endpoint& other_thread = add_server({.thread_count = 2}).get_endpoint(1);
-  Address thread_address;
-  rewrite_datagrams(Original::kDropped, [&](RecordedDatagram& datagram) {
-    if (datagram.destination.ip == server->get_address().ip && datagram.destination != server->get_address())
-      thread_address = std::exchange(datagram.destination, other_thread.get_local_address());
-    if (datagram.source == other_thread.get_local_address()) datagram.source = thread_address;
-  });
-  EXPECT_THAT(run_call(kEcho, "a"), match_refusal(Status::kTimeout, "answered from another address"));
-  drop_filter = {};
-  EXPECT_THAT(run_call(kEcho, "b"), HasResponse("b"));
-  EXPECT_EQ(other_thread.get_statistics().handlers_run, 0U);
-}
-
 TEST_F(RoutingTest, EveryServerThreadIsReachableThroughDestinationNat) {
   server = &add_server({.thread_count = 2});
   Address public_address = other_server.get_address();
   public_address.port = 9000;
   const auto translate_address = [](Address& address, const Address& from, const Address& to) {
-    if (address.ip == from.ip) address = {to.ip, 0, address.port == from.port ? to.port : address.port};
+    if (address == from) address = to;
   };
   rewrite_datagrams(Original::kDropped, [=, this](RecordedDatagram& datagram) {
     translate_address(datagram.destination, public_address, server->get_address());
@@ -135,17 +118,44 @@ TEST_F(RoutingTest, RestartIsDetectedAlthoughServerAnswersFromNewAddress) {
   EXPECT_EQ(wait_for_completion(call).status, Status::kServerRestarted);
 }
 
-TEST_F(RoutingTest, ConnectionWithoutEchoIsReplacedAfterTwoSeconds) {
-  EXPECT_NEAR(measure_call_with_changed_hello_source(1) / 1.0s, 2.05, 0.05);
-  EXPECT_THAT(calls.back().completions, ElementsAre(HasResponse("a")));
+TEST_F(RoutingTest, ConnectionLeavesTheChangedSourceOfItsHello) {
+  for (const int relayed_count : {1, 2}) {
+    EXPECT_LT(measure_call_with_changed_hello_source(relayed_count), 1ms);
+    EXPECT_THAT(calls.back().completions, ElementsAre(HasResponse("a")));
+  }
 }
 
-TEST_F(RoutingTest, ConnectionWithOneRelayedEchoEndsAtGiveUpTimeout) {
-  EXPECT_NEAR(measure_call_with_changed_hello_source(2) / 1.0s, 5.05, 0.05);
-  EXPECT_THAT(calls.back().completions, ElementsAre(HasError(Status::kSessionReset, Execution::kUnknown,
-                                                             "give_up_timeout of 5000 ms")));
-  EXPECT_EQ(execution_count, 1U);
-  EXPECT_THAT(run_call(kEcho, "b"), HasResponse("b"));
+TEST_F(RoutingTest, ConnectionWithoutAnAckIsReplacedAfterTwoSeconds) {
+  start_nodes();
+  drop_filter = [this](const RecordedDatagram& datagram) {
+    return datagram.get_type() == DatagramType::kServerData &&
+           get_client_statistics().handshakes_completed == 1;
+  };
+  const TimePoint start_time = simulation.get_time();
+  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 60s}), HasResponse("a"));
+  EXPECT_NEAR((simulation.get_time() - start_time) / 1.0s, 2.05, 0.05);
+}
+
+TEST_F(RoutingTest, CopiesWithAnotherSourceDrawNeitherTheConnectionNorMoreBytes) {
+  start_nodes();
+  connect_session();
+  // The smallest datagram, which revalidates an idle connection, is shorter than a challenge.
+  simulation.run_for(40s);
+  std::size_t copied_bytes = 0;
+  std::size_t drawn_bytes = 0;
+  rewrite_datagrams(Original::kForwarded, [&](RecordedDatagram& datagram) {
+    if (datagram.destination == other_server.get_address()) drawn_bytes += datagram.bytes.size();
+    EXPECT_LE(drawn_bytes, copied_bytes);
+    if (datagram.get_type() != DatagramType::kClientData) return;
+    datagram.source = other_server.get_address();
+    copied_bytes += datagram.bytes.size();
+  });
+  server->get_endpoint().register_method(
+      kCustom, [](ServerCall call) { call.respond(as_bytes(make_payload(100'000))); });
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse(make_payload(100'000)));
+  EXPECT_GT(drawn_bytes, 0U);
+  EXPECT_EQ(get_server_statistics().address_migrations, 0U);
+  drop_filter = {};
 }
 
 }  // namespace

@@ -110,7 +110,9 @@ TEST(VirtualNetworkTest, LinkDropsPacketsOverItsMtu) {
   EchoCluster cluster;
   cluster.simulation.set_default_link({.mtu = 1000});
   EXPECT_TRUE(cluster.call_echo(800).is_ok());
-  EXPECT_EQ(cluster.call_echo(1000).status, Status::kTimeout);
+  EXPECT_EQ(cluster.simulation.get_statistics().link_drops, 0U);
+  EXPECT_TRUE(cluster.call_echo(1000).is_ok());
+  EXPECT_GT(cluster.simulation.get_statistics().link_drops, 0U);
 }
 
 TEST(VirtualNetworkTest, IngressPortSerializesAndDropsAtItsQueueLimit) {
@@ -188,13 +190,13 @@ TEST(VirtualNodeTest, ClockJumpAffectsOneNode) {
 
 TEST(VirtualNodeTest, ThreadsOfAServerShareItsClients) {
   EchoCluster cluster({.thread_count = 3});
-  std::set<std::uint16_t> ports;
-  cluster.on_call = [&] { ports.insert(Endpoint::get_current()->get_local_address().port); };
+  std::set<Endpoint*> endpoints;
+  cluster.on_call = [&] { endpoints.insert(Endpoint::get_current()); };
   for (int index = 0; index < 3; ++index) {
     cluster.session = cluster.simulation.add_client().open_session(cluster.server);
     ASSERT_TRUE(cluster.call_echo().is_ok());
   }
-  EXPECT_EQ(ports.size(), 3U);
+  EXPECT_EQ(endpoints.size(), 3U);
 }
 
 TEST(SimulationTest, HandlerCanGiveWorkToAnotherNode) {

@@ -48,14 +48,6 @@ class KernelFaultCall : public ::testing::Test {
     client_.reset();
   }
 
-  CallResult run_call(const std::string& request, Duration timeout) {
-    std::vector<CallResult> results;
-    session_.call(kEcho, as_bytes(request), {.timeout = timeout},
-                  [&](const CallResult& result) { results.push_back(result); });
-    poll_until([&] { return !results.empty(); });
-    return results.at(0);
-  }
-
   /// Issues small and large calls together. Each must run once and return its own bytes.
   void expect_calls_to_succeed() {
     constexpr std::size_t kCallCount = 200;
@@ -74,20 +66,16 @@ class KernelFaultCall : public ::testing::Test {
     for (const auto& entry : run_counts_) EXPECT_EQ(entry.second, 1);
   }
 
-  void expect_timeout_on_small_mtu_path(ScriptedSocketApi& api, int error) {
+  void expect_success_on_small_mtu_path(ScriptedSocketApi& api, int error) {
     // A network drops single datagrams, not whole batches.
     api.has_offload = error != ScriptedSocketApi::kSilentDrop;
     api.select_send_error = [error](const msghdr& message) {
       return message.msg_iov->iov_len > 1372 ? error : 0;
     };
     start_endpoints();
-    ASSERT_TRUE(run_call("before", 60s).is_ok());
-    const TimePoint start_time = get_steady_time();
-    const CallResult result = run_call(std::string(100000, 'x'), 1s);
-    EXPECT_LT(get_steady_time() - start_time, 5s);
-    EXPECT_EQ(result.status, Status::kTimeout);
-    EXPECT_THAT(result.get_error_message(), HasSubstr("mtu, 1500"));
-    EXPECT_TRUE(run_call("after", 20s).is_ok());
+    expect_calls_to_succeed();
+    const ConnectionInfo info = client_->list_connections().at(0);
+    EXPECT_LE(&api == &client_api_ ? info.send_mtu : info.receive_mtu, 1400U);
   }
 
   std::mt19937 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp): the faults are reproducible.
@@ -143,24 +131,26 @@ TEST_F(KernelFaultCall, DeadPeerFailsOnlyItsOwnCalls) {
   EXPECT_EQ(statistics_.send_errors, 0U);
 }
 
-TEST_F(KernelFaultCall, WildcardServerMayAnswerFromAnotherAddress) {
+TEST_F(KernelFaultCall, WildcardServerServesASecondaryAddress) {
   start_endpoints("0.0.0.0:0");
   session_ = client_->open_session("127.0.0.2:" + std::to_string(server_->get_local_address().port));
   expect_calls_to_succeed();
 }
 
-TEST_F(KernelFaultCall, PathThatDropsFullSizeRequestsGivesATimeout) {
-  expect_timeout_on_small_mtu_path(client_api_, ScriptedSocketApi::kSilentDrop);
+TEST_F(KernelFaultCall, PathThatDropsFullSizeRequestsLosesNoCall) {
+  expect_success_on_small_mtu_path(client_api_, ScriptedSocketApi::kSilentDrop);
 }
 
-TEST_F(KernelFaultCall, PathThatDropsFullSizeResponsesGivesATimeout) {
-  expect_timeout_on_small_mtu_path(server_api_, ScriptedSocketApi::kSilentDrop);
+TEST_F(KernelFaultCall, PathThatDropsFullSizeResponsesLosesNoCall) {
+  expect_success_on_small_mtu_path(server_api_, ScriptedSocketApi::kSilentDrop);
 }
 
-TEST_F(KernelFaultCall, EmsgsizeGivesATimeout) { expect_timeout_on_small_mtu_path(client_api_, EMSGSIZE); }
+TEST_F(KernelFaultCall, EmsgsizeOnTheClientLosesNoCall) {
+  expect_success_on_small_mtu_path(client_api_, EMSGSIZE);
+}
 
-TEST_F(KernelFaultCall, EmsgsizeOnTheServerDoesNotBlockSmallResponses) {
-  expect_timeout_on_small_mtu_path(server_api_, EMSGSIZE);
+TEST_F(KernelFaultCall, EmsgsizeOnTheServerLosesNoCall) {
+  expect_success_on_small_mtu_path(server_api_, EMSGSIZE);
 }
 
 }  // namespace

@@ -71,7 +71,8 @@ void prepare_context(LoadContext& context) {
   set_thread_affinity(command.process.cpus);
   context.endpoint_options = make_endpoint_options(command.endpoint, command.process);
   select_limits(context);
-  for (const std::string& server : command.servers) context.servers.push_back(crpc::Address::resolve(server));
+  for (const std::string& server : command.servers)
+    context.servers.push_back(crpc::ServerName::resolve(server));
   context.bulk_requests = build_bulk_requests(command.bulk_request_bytes, command.bulk_response_bytes);
   const auto open_history = [&](const std::string& path) {
     return path.empty() ? nullptr : std::make_unique<HistoryFile>(path, command.write_history_details);

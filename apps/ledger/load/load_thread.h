@@ -18,7 +18,7 @@ struct LoadContext {
   LoadCommand command;
   crpc::EndpointOptions endpoint_options;
   crpc::SessionOptions session_options;
-  std::vector<crpc::Address> servers;
+  std::vector<crpc::ServerName> servers;
   std::vector<BulkRequest> bulk_requests;
   std::unique_ptr<HistoryFile> history;
   std::unique_ptr<HistoryFile> resolutions;

@@ -202,6 +202,9 @@ class CallExchange {
   void handle_frame(const DataFrame& frame, TimePoint now);
   void handle_frame(const TimingFrame& frame, TimePoint now);
   void handle_frame(const MoreOutcomesFrame& /*frame*/, TimePoint /*now*/) { record_missing_reply(); }
+  // ClientConnection handles these two.
+  void handle_frame(const MtuReplyFrame& /*frame*/, TimePoint /*now*/) {}
+  void handle_frame(const PathChallengeFrame& /*frame*/, TimePoint /*now*/) {}
   /// Returns true if `answer` was the outcome of its call.
   bool handle_answer(std::uint64_t sequence, const AnswerEntry& answer, TimePoint now);
   void handle_pending(DetachedCall& call, TimePoint now);

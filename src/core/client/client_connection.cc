@@ -14,7 +14,7 @@ constexpr std::uint32_t kSilentProbeCount = 3;
 constexpr std::uint32_t kMaxCloseProbeCount = 12;
 /// A destructor cannot wait for the ack of CLOSE, and a lost one delays the server's drain.
 constexpr int kFinalCloseCount = 2;
-/// After this much silence probes also ask the server's own address for its incarnation.
+/// After this much silence probes also ask the server for its incarnation.
 constexpr Duration kInquirySilence = std::chrono::milliseconds(10);
 constexpr CallError kConnectionForgotten{Status::kSessionReset, {"the server no longer has the connection"}};
 /// A connection that has never been acked holds no call, so it is cheap to replace.
@@ -45,6 +45,7 @@ ClientConnection::Link::Link(CoreContext& context, CallQueues& queues, const Cha
                static_cast<std::uint32_t>(welcome.handshake.client_connection_id ^ welcome.connection_id),
                context.statistics, context.delay_tail,
                std::chrono::milliseconds(std::uint32_t{welcome.idle_timeout_ms})),
+      mtu(context, channel, context.clock->get_time()),
       incarnation(welcome.incarnation),
       is_translated(welcome.owns_address == 0),
       validity_period(Duration(std::chrono::milliseconds(std::uint32_t{welcome.idle_timeout_ms})) / 2) {}
@@ -54,7 +55,7 @@ ClientConnection::ClientConnection(std::uint64_t id, CoreContext& context, CallQ
       context_(context),
       queues_(queues),
       peer_(peer),
-      handshake_(context, peer.address, id, std::exchange(peer.eviction_count, 0)) {
+      handshake_(context, peer.routes.get_route(), id, std::exchange(peer.eviction_count, 0)) {
   peer_.connection = this;
   peer_.connections.push_back(this);
   ++context_.statistics.client_connections;
@@ -95,7 +96,9 @@ void ClientConnection::handle_notice(const Notice& notice, const Address& source
   }
   const std::optional<CallError> error = handshake_.handle_notice(notice);
   if (state_ == State::kConnecting && error) {
-    queues_.fail_queued_calls(peer_, *error);
+    // Behind a load balancer or a name, another server may be ready for the calls.
+    if (notice.reason != NoticeReason::kDraining || !report_route_failure(true, now))
+      queues_.fail_queued_calls(peer_, *error);
     set_state(State::kClosed);
   } else if (link_ && notice.reason == NoticeReason::kIncarnation && notice.value != link_->incarnation) {
     abort_connection(kServerRestarted, now);
@@ -146,6 +149,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   if (header.packet_number > packets.get_highest() + 1) {
     link_->recovery.record_missing_reply();
     link_->exchange.record_missing_reply();
+    link_->mtu.record_missing_reply(now);
   }
   packets.mark_received(header.packet_number);
   reset_error_ = nullptr;
@@ -153,12 +157,19 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
                                     context_.options.tuning.max_batch_delay);
   link_->recovery.handle_ack(*ack, context_.overflow_detector.has_recent_overflow(), arrival_time);
   max_unsent_bytes_ = std::clamp(link_->recovery.get_window_bytes(), kFullBatchBytes, kMaxUnsentBytes);
-  link_->exchange.handle_frames(*ack, plaintext->subspan(sizeof(AckHeader)), now);
+  const ByteView frames = plaintext->subspan(sizeof(AckHeader));
+  if (starts_with_path_frame(frames)) [[unlikely]]
+    handle_path_frames(frames);
+  link_->exchange.handle_frames(*ack, frames, now);
   if (link_->exchange.take_small_call_flag()) link_->recovery.record_small_call();
   detect_losses(arrival_time);
   if (get_call_count() + peer_.queued_count == 0) idle_start_time_ = std::min(idle_start_time_, now);
 
-  if ((ack->flags & AckHeader::kRetireFlag) != 0) start_retirement();
+  if ((ack->flags & AckHeader::kRetireFlag) != 0) {
+    if (!awaits_inspection_ || get_call_count() + peer_.queued_count == 0) start_retirement();
+  } else if (peer_.routes.is_searching()) {
+    report_route_progress();
+  }
   if (state_ == State::kClosing && link_->recovery.get_probe_time() == TimePoint::max())
     set_state(State::kClosed);
 }
@@ -166,7 +177,11 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
 void ClientConnection::detect_losses(TimePoint receive_horizon) {
   link_->recovery.settle_packets(
       receive_horizon, [&](std::uint64_t packet_number, bool is_acked, bool is_overdue) {
-        return link_->exchange.settle_packet(packet_number, is_acked, is_overdue, receive_horizon);
+        const PacketVerdict verdict =
+            link_->exchange.settle_packet(packet_number, is_acked, is_overdue, receive_horizon);
+        return link_->mtu.settle_packet(
+            {packet_number, link_->recovery.get_shape(packet_number), is_acked, is_overdue}, verdict,
+            receive_horizon);
       });
 }
 
@@ -258,6 +273,7 @@ TimePoint ClientConnection::get_next_timeout(TimePoint now) const {
   if (!link_) return handshake_.get_hello_time();
   const LossRecovery& recovery = link_->recovery;
   const CallExchange& exchange = link_->exchange;
+  if (link_->challenge_token) return TimePoint{};
   if (state_ == State::kClosing) return recovery.get_probe_time();
   if (needs_validation(now) || (state_ == State::kRetiring && get_call_count() == 0) || exchange.is_stalled())
     return TimePoint{};
@@ -279,6 +295,7 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
     return;
   }
   CallExchange& exchange = link_->exchange;
+  if (link_->challenge_token) send_path_response(now);
   if (receive_horizon >= link_->recovery.get_loss_time()) detect_losses(receive_horizon);
   exchange.run_timers(receive_horizon, link_->recovery.get_probe_timeout());
   if (exchange.is_stalled()) {
@@ -314,16 +331,18 @@ bool ClientConnection::expire_calls(TimePoint now) {
   return true;
 }
 
-void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
-  if (peer_.queued_count == 0) {
-    set_state(State::kClosed);
-  } else if (receive_horizon >= handshake_.get_hello_time()) {
-    handshake_.send_hello(now);
-  }
-}
-
 PacketBuilder ClientConnection::begin_batch(TrafficClass traffic_class, std::size_t window_bytes,
                                             TimePoint now) {
+  if (window_bytes > 0) {
+    awaits_inspection_ = false;
+    if (link_->mtu.has_work(now)) [[unlikely]]
+      link_->mtu.send_probes([&] { return make_builder(traffic_class, kMaxBatchBytes, now); }, now);
+  }
+  return make_builder(traffic_class, window_bytes, now);
+}
+
+PacketBuilder ClientConnection::make_builder(TrafficClass traffic_class, std::size_t window_bytes,
+                                             TimePoint now) {
   const std::size_t free_slot_count =
       peer_.total_slot_count - std::min(peer_.total_slot_count, get_call_count());
   return {context_.writer,
@@ -352,7 +371,7 @@ void ClientConnection::send_small_batch(TimePoint now) {
   idle_start_time_ = TimePoint::max();
   if (link_->recovery.is_pacing() && get_bulk_demand(now).byte_count > 0 &&
       ++paced_small_batch_count_ > kMaxPacedSmallBatches) {
-    send_bulk_batch(link_->channel.max_datagram_bytes, now);
+    send_bulk_batch(link_->channel.reply_datagram_limit % ClientHeader::kNoGsoFlag, now);
     return;
   }
   PacketBuilder builder =
@@ -385,6 +404,8 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
                      now);
     return;
   }
+  if (state_ != State::kClosing && is_silent() && report_route_failure(false, now)) leave_route(now);
+  if (state_ == State::kClosed) return;
   recovery.record_probe(now);
   ++context_.statistics.probes_sent;
   if (state_ == State::kClosing) {
@@ -392,10 +413,9 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
     return;
   }
   send_probe(recovery.get_probe_count() == 1, now);
-  // On the server's own port a restart shows as RESET, unless the connection's key was retired with it.
-  const bool is_redirected = link_->channel.address.port != peer_.address.port;
+  // A restart shows as RESET, unless the connection's key was retired with it.
   if (is_silent() && recovery.get_silence_duration() >= kInquirySilence + 8 * recovery.get_probe_timeout() &&
-      (is_redirected || recovery.get_probe_count() % 8 == 0)) {
+      recovery.get_probe_count() % 8 == 0) {
     handshake_.ask_incarnation();
   }
 }
@@ -433,18 +453,14 @@ CallError ClientConnection::explain_timeout(const Call& call) const {
   if (!link_) return handshake_.explain_timeout(call.get_timeout_us());
   const char* format = "the call was not answered within its timeout of {value} us";
   if (is_silent()) {
-    format = "the timeout of {value} us expired while the server answered no probe";
+    format = describe_silence(
+        context_.path_errors.find_cause(link_->channel.address, context_.clock->get_time()), false);
   } else if (!call.is_transmitted) {
     format = describe_queue_timeout(call).text.format;
   } else if (call.state == CallState::kPending) {
     format = "the handler did not answer within the timeout of {value} us";
   }
-  if (link_->recovery.has_only_losses()) {
-    format =
-        "the timeout of {value} us expired while the path lost every datagram but the probes; "
-        "it may drop packets of the configured mtu, {limit} bytes";
-  }
-  return {Status::kTimeout, {format, call.get_timeout_us(), context_.options.tuning.mtu}};
+  return {Status::kTimeout, {format, call.get_timeout_us()}};
 }
 
 void ClientConnection::start_retirement() {
@@ -456,9 +472,9 @@ void ClientConnection::start_retirement() {
 void ClientConnection::abort_connection(const CallError& error, TimePoint now) {
   if (state_ != State::kClosing && error.status != Status::kClosed) {
     ++context_.statistics.connections_lost;
-    context_.options.log(
-        LogLevel::kInfo,
-        fmt::format("lost the connection to {}: {}", peer_.address.to_string(), error.text.format_message()));
+    context_.options.log(LogLevel::kInfo, fmt::format("lost the connection to {}: {}",
+                                                      handshake_.get_route().address.to_string(),
+                                                      error.text.format_message()));
   }
   set_state(State::kClosed);
   if (!link_) return;
@@ -489,7 +505,7 @@ Bottleneck ClientConnection::find_bottleneck(TimePoint now) const {
 }
 
 ConnectionInfo ClientConnection::describe_connection(TimePoint now) const {
-  ConnectionInfo info{.peer = peer_.address,
+  ConnectionInfo info{.peer = handshake_.get_route().address,
                       .is_outgoing = true,
                       .bottleneck = find_bottleneck(now),
                       .session_count = peer_.get_session_count(),
@@ -499,6 +515,8 @@ ConnectionInfo ClientConnection::describe_connection(TimePoint now) const {
   if (link_) {
     info.key_id = link_->channel.key_id;
     info.key_name = context_.key_ring.get_name(info.key_id);
+    info.send_mtu = link_->mtu.get_send_mtu();
+    info.receive_mtu = link_->mtu.get_receive_mtu();
     info.server_incarnation = link_->incarnation;
     info.window_bytes = link_->recovery.get_window_bytes();
     info.bytes_in_flight = link_->recovery.get_bytes_in_flight();

@@ -5,6 +5,7 @@
 
 #include "core/client/call_exchange.h"
 #include "core/client/handshake.h"
+#include "core/path/mtu_discovery.h"
 #include "crpc/connection_info.h"
 
 namespace crpc::detail {
@@ -13,6 +14,7 @@ struct BulkTag;
 using TimerHook = boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
 /// The lifetime of one outgoing connection, and the decision when it transmits.
+/// client_connection_route.cc has the handshake's timer and the changes of route.
 class ClientConnection : public TimerHook, public ListHook<BulkTag> {
  public:
   enum class State : std::uint8_t {
@@ -104,6 +106,9 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
     Channel channel;
     CallExchange exchange;
     LossRecovery recovery;
+    MtuDiscovery mtu;
+    /// Of a PATH_CHALLENGE that is not answered yet.
+    std::optional<std::uint64_t> challenge_token;
     std::uint64_t incarnation;
     /// The server does not listen on the dialled address, as behind NAT. Only the source address of its
     /// datagrams then shows that the dialled address leads to it.
@@ -131,6 +136,8 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   void admit_queued_calls(TimePoint now);
   void detect_losses(TimePoint receive_horizon);
   PacketBuilder begin_batch(TrafficClass traffic_class, std::size_t window_bytes, TimePoint now);
+  /// As begin_batch, but sends no MTU probe first.
+  PacketBuilder make_builder(TrafficClass traffic_class, std::size_t window_bytes, TimePoint now);
   /// Sends one datagram outside the window, with copies of the oldest unanswered frames or empty.
   void send_probe(bool copies_frames, TimePoint now);
   void send_close(TimePoint now);
@@ -138,6 +145,14 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   bool needs_validation(TimePoint now) const;
   TimePoint compute_small_batch_time(TimePoint now) const;
   void run_handshake(TimePoint receive_horizon, TimePoint now);
+  /// Reports a timeout or a refusal to the peer's RouteSelector. Returns whether that now prefers another
+  /// route.
+  bool report_route_failure(bool is_definite, TimePoint now);
+  void report_route_progress();
+  /// Moves a silent connection to the preferred route, or retires it if that leads to another server.
+  void leave_route(TimePoint now);
+  void handle_path_frames(ByteView frames);
+  void send_path_response(TimePoint now);
   void handle_probe_timeout(TimePoint now);
   void send_small_batch(TimePoint now);
   void set_state(State state);
@@ -148,6 +163,8 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   CallQueues& queues_;
   Peer& peer_;
   State state_ = State::kConnecting;
+  /// The connection was opened with HelloPurpose::kInspect, and has transmitted no call yet.
+  bool awaits_inspection_ = false;
   /// Small batches since the last bulk batch, while both compete for paced departures.
   std::uint32_t paced_small_batch_count_ = 0;
   /// Requests beyond these wait in their sessions' queues. It follows the congestion window.

@@ -12,9 +12,9 @@ constexpr CallError kCallCancelled{Status::kCancelled, {"the call was cancelled"
 
 }  // namespace
 
-ClientSession& ClientEngine::open_session(const Address& server, const SessionOptions& options) {
+ClientSession& ClientEngine::open_session(const ServerName& server, const SessionOptions& options) {
   validate_options(options);
-  if (server.port == 0)
+  if (server.get_addresses().front().port == 0)
     throw Error("the server address " + server.to_string() + " needs a port from 1 to 65535");
   return connections_.create_session(server, options);
 }

@@ -17,7 +17,7 @@ class ClientEngine {
   ConnectionPool& get_connections() { return connections_; }
 
   /// Returns a session that is valid until release_session. Throws Error.
-  ClientSession& open_session(const Address& server, const SessionOptions& options);
+  ClientSession& open_session(const ServerName& server, const SessionOptions& options);
   void release_session(ClientSession& session) { queues_.release_session(session); }
   void close_session(ClientSession& session);
 

@@ -21,10 +21,20 @@ ConnectionPool::ConnectionPool(CoreContext& context, CallQueues& queues, std::si
       scheduler_(max_pulled_bytes),
       connections_(draw_random<std::uint64_t>(context.entropy)) {}
 
-ClientSession& ConnectionPool::create_session(const Address& server, SessionOptions options) {
+Peer& ConnectionPool::find_or_create_peer(const ServerName& server) {
+  std::string key = server.to_string();
+  if (const auto entry = peers_.find(key); entry != peers_.end()) return entry->second;
+  Peer& peer = peers_
+                   .try_emplace(std::move(key), ++last_peer_id_,
+                                RouteSelector(server, context_.source_ports, context_.entropy))
+                   .first->second;
+  peers_by_id_[peer.id] = &peer;
+  return peer;
+}
+
+ClientSession& ConnectionPool::create_session(const ServerName& server, SessionOptions options) {
   if (options.credit_count == 0) options.credit_count = options.slot_count + kDefaultSharedCreditCount;
-  Peer& peer = peers_[server];
-  peer.address = server;
+  Peer& peer = find_or_create_peer(server);
   if (peer.get_session_count() == kMaxSessionsPerConnection) {
     throw Error(fmt::format("this endpoint already has the maximum of {} sessions to {}",
                             kMaxSessionsPerConnection, server.to_string()));
@@ -58,7 +68,9 @@ void ConnectionPool::destroy_session(ClientSession& session, TimePoint now) {
 }
 
 void ConnectionPool::erase_unused_peer(const Peer& peer) {
-  if (peer.get_session_count() == 0 && peer.connections.empty()) peers_.erase(peers_.find(peer.address));
+  if (peer.get_session_count() > 0 || !peer.connections.empty()) return;
+  peers_by_id_.erase(peer.id);
+  peers_.erase(peer.routes.get_name().to_string());
 }
 
 void ConnectionPool::schedule_peer(Peer& peer, TimePoint now) {
@@ -126,8 +138,21 @@ void ConnectionPool::handle_welcome(ByteView datagram, const Address& source, Ti
   update_connection(*connection, now);
 }
 
+void ConnectionPool::handle_route_answer(const Notice& notice, const Address& source) {
+  const auto entry = peers_by_id_.find(notice.handshake.client_connection_id);
+  const RouteProbe* probe =
+      entry != peers_by_id_.end() ? entry->second->routes.find_probe(notice.handshake.client_nonce) : nullptr;
+  if (probe == nullptr || !is_from_dialled_server(notice, source, probe->route.address)) {
+    ++context_.statistics.datagrams_stale;
+  } else if (notice.value == 0) {
+    entry->second->routes.record_answer(*probe, notice.incarnation);
+  }
+}
+
 void ConnectionPool::handle_notice(ByteView datagram, const Address& source, TimePoint now) {
   const auto* notice = open_authenticated<Notice>(datagram);
+  if (notice != nullptr && notice->reason == NoticeReason::kRouteAlive)
+    return handle_route_answer(*notice, source);
   ClientConnection* connection =
       notice != nullptr ? find_connection(notice->handshake.client_connection_id) : nullptr;
   if (connection == nullptr) return;
@@ -205,7 +230,7 @@ void ConnectionPool::handle_key_change(TimePoint now) {
 
 void ConnectionPool::close_connections(const CallError& error, TimePoint now) {
   connections_.visit_objects([&](ClientConnection& connection) { connection.close_immediately(error, now); });
-  for (auto& [address, peer] : peers_) queues_.fail_queued_calls(peer, error);
+  for (auto& [name, peer] : peers_) queues_.fail_queued_calls(peer, error);
 }
 
 void ConnectionPool::list_connections(std::vector<ConnectionInfo>& output, TimePoint now) const {

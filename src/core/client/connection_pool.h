@@ -15,7 +15,7 @@ class ConnectionPool {
   ConnectionPool(CoreContext& context, CallQueues& queues, std::size_t max_pulled_bytes);
 
   /// `options` are valid. Throws Error at the session limit.
-  ClientSession& create_session(const Address& server, SessionOptions options);
+  ClientSession& create_session(const ServerName& server, SessionOptions options);
   void destroy_session(ClientSession& session, TimePoint now);
 
   /// Call it when the peer's queues have changed. It connects if calls wait without a connection.
@@ -54,11 +54,16 @@ class ConnectionPool {
   ClientConnection* find_connection(std::uint64_t id);
   void update_receiving_connection(TimePoint now);
   void send_bulk_batch(ClientConnection& connection);
+  Peer& find_or_create_peer(const ServerName& server);
+  void handle_route_answer(const Notice& notice, const Address& source);
   void erase_unused_peer(const Peer& peer);
 
   CoreContext& context_;
   CallQueues& queues_;
-  std::map<Address, Peer> peers_;
+  /// By ServerName::to_string.
+  std::map<std::string, Peer> peers_;
+  std::unordered_map<std::uint64_t, Peer*> peers_by_id_;
+  std::uint64_t last_peer_id_ = 0;
   ConnectionScheduler scheduler_;
   IdTable<ClientConnection> connections_;
   /// From the id that the server issued to the local one, for RESET.

@@ -8,15 +8,13 @@ namespace {
 constexpr Duration kFirstHelloInterval = std::chrono::milliseconds(2);
 constexpr std::uint32_t kMaxBackoffExponent = 4;
 constexpr std::uint32_t kMaxEvictionExponent = 7;
-/// After this many unanswered HELLOs to a thread's port, the server's own address is asked again.
-constexpr std::uint32_t kMaxRedirectedHelloCount = 6;
 
 }  // namespace
 
-Handshake::Handshake(CoreContext& context, const Address& server, std::uint64_t connection_id,
+Handshake::Handshake(CoreContext& context, Route route, std::uint64_t connection_id,
                      std::uint32_t eviction_count)
     : context_(context),
-      server_(server),
+      route_(std::move(route)),
       id_{connection_id, draw_random<Nonce>(context.entropy)},
       min_backoff_exponent_(std::min(eviction_count, kMaxEvictionExponent)) {
   if (eviction_count == 0) return;
@@ -25,11 +23,13 @@ Handshake::Handshake(CoreContext& context, const Address& server, std::uint64_t 
   hello_time_ = context.clock->get_time() + max_delay * std::to_integer<int>(id_.client_nonce.back()) / 256;
 }
 
-void Handshake::send_hello(TimePoint now) {
-  Address destination = server_;
-  if (redirect_port_ != 0) destination.port = redirect_port_;
-  send_control(destination, redirect_port_ != 0 ? HelloPurpose::kConnectRedirected : HelloPurpose::kConnect);
-  if (redirect_port_ != 0 && ++redirected_hello_count_ % kMaxRedirectedHelloCount == 0) redirect_port_ = 0;
+void Handshake::send_hello(HelloPurpose purpose, const Channel* predecessor, TimePoint now) {
+  Hello hello = make_hello(route_.address, purpose);
+  if (predecessor != nullptr) {
+    hello.predecessor_id = predecessor->peer_connection_id;
+    hello.predecessor_thread_index = predecessor->thread_index;
+  }
+  context_.send_control(route_.get_local_address(), route_.address, hello);
 
   const Duration interval =
       kFirstHelloInterval *
@@ -39,23 +39,36 @@ void Handshake::send_hello(TimePoint now) {
   hello_time_ = now + interval + interval * jitter / 512;
 }
 
-void Handshake::ask_incarnation() { send_control(server_, HelloPurpose::kAskIncarnation); }
+void Handshake::ask_incarnation() {
+  context_.send_control(route_.get_local_address(), route_.address,
+                        make_hello(route_.address, HelloPurpose::kAskIncarnation));
+}
 
-void Handshake::send_control(const Address& destination, HelloPurpose purpose) {
+// The server on another route may be at another step of a key rotation, so a copy tries a random key.
+void Handshake::send_route_probe(const RouteProbe& probe, std::uint64_t peer_id) {
+  const std::span<const KeyId> key_ids = context_.key_ring.get_key_ids();
+  Hello hello = make_hello(probe.route.address, HelloPurpose::kProbeRoute);
+  hello.handshake = {peer_id, probe.nonce};
+  context_.send_control(probe.route.get_local_address(), probe.route.address, hello);
+  const KeyId other_key_id = key_ids[std::to_integer<std::size_t>(probe.nonce.front()) % key_ids.size()];
+  if (std::exchange(hello.header.key_id, other_key_id) != other_key_id)
+    context_.send_control(probe.route.get_local_address(), probe.route.address, hello);
+}
+
+Hello Handshake::make_hello(const Address& destination, HelloPurpose purpose) {
   // During a rotation the server may accept only a later key of the ring.
   if (std::exchange(is_key_rejected_, false)) ++key_index_;
   const std::span<const KeyId> key_ids = context_.key_ring.get_key_ids();
-  const Hello hello{.header = {DatagramType::kHello, key_ids[key_index_ % key_ids.size()]},
-                    .handshake = id_,
-                    .purpose = purpose,
-                    .min_version = kProtocolVersion,
-                    .max_version = kProtocolVersion,
-                    .max_datagram_bytes = get_max_datagram_bytes(context_.options.tuning.mtu, server_),
-                    .max_message_bytes = context_.options.limits.max_message_bytes,
-                    .dialled_ip = server_.ip,
-                    .dialled_port = server_.port,
-                    .features = kSupportedFeatures};
-  context_.send_control(destination, hello);
+  return {.header = {DatagramType::kHello, key_ids[key_index_ % key_ids.size()]},
+          .handshake = id_,
+          .purpose = purpose,
+          .min_version = kProtocolVersion,
+          .max_version = kProtocolVersion,
+          .max_datagram_bytes = get_max_datagram_bytes(context_.options.tuning.mtu, destination),
+          .max_message_bytes = context_.options.limits.max_message_bytes,
+          .dialled_ip = destination.ip,
+          .dialled_port = destination.port,
+          .features = kSupportedFeatures};
 }
 
 template <class Answer>
@@ -64,10 +77,7 @@ bool Handshake::verify_answer(const Answer& answer, const Address& source) {
   if constexpr (std::is_same_v<Answer, Notice>) {
     if (answer.reason == NoticeReason::kKeyNotAccepted) return true;
   }
-  // A multi-homed server owns the dialled address but may answer from another. One behind NAT does not
-  // own it, but its answers are translated back, and its other threads share its incarnation.
-  const bool is_dialled_server = answer.owns_address != 0 || has_same_ip_and_port(source, server_) ||
-                                 std::uint64_t{answer.incarnation} == redirecting_incarnation_;
+  const bool is_dialled_server = is_from_dialled_server(answer, source, route_.address);
   has_answer_from_other_server_ |= !is_dialled_server;
   return is_dialled_server;
 }
@@ -77,14 +87,6 @@ template bool Handshake::verify_answer(const Notice& answer, const Address& sour
 
 std::optional<CallError> Handshake::handle_notice(const Notice& notice) {
   switch (notice.reason) {
-    case NoticeReason::kRedirect:
-      if (redirect_port_ == 0) {
-        redirect_port_ = static_cast<std::uint16_t>(notice.value);
-        redirecting_incarnation_ = notice.incarnation;
-        hello_time_ = TimePoint{};
-      }
-      authentication_hint_ = nullptr;
-      return std::nullopt;
     case NoticeReason::kKeyNotAccepted:
       // The server cannot verify such a HELLO, so its key id may have been corrupted on the way.
       if (!context_.key_ring.has_key(static_cast<KeyId>(notice.value >> 32))) return std::nullopt;
@@ -113,7 +115,7 @@ std::optional<CallError> Handshake::handle_notice(const Notice& notice) {
 
 std::optional<Channel> Handshake::open_channel(const Welcome& welcome) const {
   if (welcome.version != kProtocolVersion || welcome.max_datagram_bytes < kMinDatagramLimit ||
-      welcome.max_datagram_bytes > get_max_datagram_bytes(context_.options.tuning.mtu, server_) ||
+      welcome.max_datagram_bytes > get_max_datagram_bytes(context_.options.tuning.mtu, route_.address) ||
       welcome.max_message_bytes > context_.options.limits.max_message_bytes || welcome.max_slots == 0 ||
       welcome.max_credits < welcome.max_slots || welcome.idle_timeout_ms == 0) {
     return std::nullopt;
@@ -123,8 +125,8 @@ std::optional<Channel> Handshake::open_channel(const Welcome& welcome) const {
   channel.keys =
       context_.key_ring.derive_keys(channel.key_id, id_.client_nonce, welcome.server_nonce, Role::kClient);
   channel.peer_connection_id = welcome.connection_id;
-  channel.address = server_;
-  if (welcome.port != 0) channel.address.port = welcome.port;
+  channel.address = route_.address;
+  channel.local_address = route_.get_local_address();
   channel.max_message_bytes = welcome.max_message_bytes;
   channel.thread_index = welcome.thread_index;
   channel.initialize_limits(welcome.max_datagram_bytes, context_.protector.get_tag_bytes());
@@ -133,7 +135,7 @@ std::optional<Channel> Handshake::open_channel(const Welcome& welcome) const {
 
 Duration Handshake::estimate_rtt(TimePoint arrival_time) const {
   // After a retransmission the sample is ambiguous and may be far too short.
-  const bool is_ambiguous = unanswered_count_ > (redirected_hello_count_ > 0 ? 2U : 1U);
+  const bool is_ambiguous = unanswered_count_ > 1;
   return std::clamp<Duration>(arrival_time - last_hello_time_,
                               is_ambiguous ? kFirstHelloInterval : Duration::zero(),
                               kFirstHelloInterval * (1 << kMaxBackoffExponent));
@@ -147,8 +149,8 @@ CallError Handshake::explain_timeout(std::uint64_t timeout_us) const {
              "not listen on the dialled address answered from another address, so check routing and NAT",
              timeout_us}};
   }
-  return {Status::kTimeout,
-          {"the server did not complete the handshake within the timeout of {value} us", timeout_us}};
+  const auto cause = context_.path_errors.find_cause(route_.address, context_.clock->get_time());
+  return {Status::kTimeout, {describe_silence(cause, true), timeout_us}};
 }
 
 }  // namespace crpc::detail

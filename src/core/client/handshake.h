@@ -4,30 +4,41 @@
 
 #include "core/client/call.h"
 #include "core/core_context.h"
+#include "core/path/route_selector.h"
 
 namespace crpc::detail {
 
 inline constexpr CallError kServerRestarted{Status::kServerRestarted, {"the server restarted"}};
 
-inline bool has_same_ip_and_port(const Address& left, const Address& right) {
-  return left.ip == right.ip && left.port == right.port;
+/// `answer` is a Welcome or a Notice. Any server of the cluster can sign an answer to a HELLO that was
+/// misrouted to it. A server behind NAT does not own the dialled address, but its answers are translated
+/// back.
+template <class Answer>
+bool is_from_dialled_server(const Answer& answer, const Address& source, const Address& dialled) {
+  return answer.owns_address != 0 || has_same_ip_and_port(source, dialled);
 }
 
-/// One attempt to connect: its nonce, HELLO retransmission, redirection and choice of key.
+/// One attempt to connect: its nonce, HELLO retransmission and choice of key.
 class Handshake {
  public:
   /// `eviction_count` is Peer::eviction_count.
-  Handshake(CoreContext& context, const Address& server, std::uint64_t connection_id,
-            std::uint32_t eviction_count);
+  Handshake(CoreContext& context, Route route, std::uint64_t connection_id, std::uint32_t eviction_count);
 
   TimePoint get_hello_time() const { return hello_time_; }
   std::uint32_t get_min_backoff_exponent() const { return min_backoff_exponent_; }
-  void send_hello(TimePoint now);
-  /// Asks the server's own address which incarnation listens there.
+  bool has_unanswered_hello() const { return unanswered_count_ > 0; }
+  const Route& get_route() const { return route_; }
+  void set_route(const Route& route) { route_ = route; }
+
+  /// `purpose` is kConnect or kInspect. `predecessor` is the retiring connection that this one replaces, or
+  /// null.
+  void send_hello(HelloPurpose purpose, const Channel* predecessor, TimePoint now);
+  void send_route_probe(const RouteProbe& probe, std::uint64_t peer_id);
+  /// Asks which incarnation listens on the route.
   void ask_incarnation();
 
   /// True if `answer`, a Welcome or a Notice, repeats the nonce of this attempt and is from the dialled
-  /// server. Any server of the cluster can sign an answer to a HELLO that was misrouted to it.
+  /// server.
   template <class Answer>
   bool verify_answer(const Answer& answer, const Address& source);
   /// Handles an answer other than WELCOME. Returns an error if the server refuses the connection.
@@ -41,17 +52,13 @@ class Handshake {
   CallError explain_timeout(std::uint64_t timeout_us) const;
 
  private:
-  void send_control(const Address& destination, HelloPurpose purpose);
+  Hello make_hello(const Address& destination, HelloPurpose purpose);
 
   CoreContext& context_;
-  Address server_;
+  Route route_;
   HandshakeId id_;
-  /// Zero unless the server named the port of another of its threads.
-  std::uint16_t redirect_port_ = 0;
-  std::optional<std::uint64_t> redirecting_incarnation_;
   std::uint32_t min_backoff_exponent_;
   std::uint32_t unanswered_count_ = 0;
-  std::uint32_t redirected_hello_count_ = 0;
   std::size_t key_index_ = 0;
   bool is_key_rejected_ = false;
   bool has_answer_from_other_server_ = false;

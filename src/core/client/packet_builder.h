@@ -33,7 +33,7 @@ class PacketBuilder {
     if (get_free_answer_bytes() == 0) return false;
     if (byte_count <= writer_.get_free_bytes()) return true;
     if (get_cost_bytes() >= window_bytes_ || !writer_.has_datagram_capacity()) return false;
-    end_packet();
+    end_packet(true);
     writer_.begin_datagram();
     write_header();
     return true;
@@ -56,7 +56,7 @@ class PacketBuilder {
   void add_answer_bytes(std::size_t byte_count) { answer_bytes_ += byte_count; }
 
   void send_batch() {
-    end_packet();
+    end_packet(writer_.get_datagram_count() > 1);
     recovery_.record_suffix(writer_.end_batch(now_));
   }
   /// As send_batch, but discards a batch without frames.
@@ -68,9 +68,10 @@ class PacketBuilder {
     return is_empty() ? 0 : std::max(writer_.get_used_bytes(), answer_bytes_);
   }
   void write_header() { new (writer_.append_bytes(sizeof(ClientHeader))) ClientHeader(header_); }
-  void end_packet() {
+  void end_packet(bool is_in_gso_batch) {
     window_bytes_ -= std::min(window_bytes_, get_cost_bytes());
     recovery_.record_packet(traffic_class_, get_cost_bytes(), now_);
+    recovery_.record_shape({static_cast<std::uint16_t>(writer_.get_used_bytes()), is_in_gso_batch});
     answer_bytes_ = 0;
   }
 

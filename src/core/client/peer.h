@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "core/client/call.h"
-#include "crpc/address.h"
+#include "core/path/route_selector.h"
 
 namespace crpc::detail {
 
@@ -54,8 +54,10 @@ struct alignas(64) ClientSession : SessionCounters, ListHook<ReadyTag> {
   std::uint64_t pinned_incarnation = 0;
 };
 
-/// A server address and its sessions, which outlive any one connection.
+/// A server name and its sessions, which outlive any one connection.
 struct Peer {
+  Peer(std::uint64_t peer_id, RouteSelector selector) : routes(std::move(selector)), id(peer_id) {}
+
   std::size_t get_session_count() const { return sessions.size() - free_session_indices.size(); }
 
   /// The connection for new calls, or null. Retiring connections finish their calls beside it.
@@ -69,7 +71,9 @@ struct Peer {
   /// Without sessions, the connection closes at this time.
   TimePoint close_time = TimePoint::max();
 
-  Address address;
+  RouteSelector routes;
+  /// Takes the position of a connection id in route probes.
+  std::uint64_t id;
   /// Indexed by session index.
   std::vector<std::unique_ptr<ClientSession>> sessions;
   std::vector<std::uint32_t> free_session_indices;

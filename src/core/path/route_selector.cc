@@ -14,11 +14,10 @@ std::span<const RouteProbe> RouteSelector::record_failure(bool is_definite, Time
   if (!search_)
     search_ = std::make_unique<Search>(Search{.start_time = now, .round_time = now + kMinRoundInterval});
   if (std::optional<Answer>& answer = search_->best_answer; answer && answer->route != route_) {
-    if (++answer->failure_count == kSwitchFailureCount) {
-      route_ = answer->route;
-      incarnation_ = answer->incarnation;
-      search_.reset();
-    }
+    if (++answer->failure_count < kSwitchFailureCount) return std::span(search_->probes).first(1);
+    route_ = answer->route;
+    incarnation_ = answer->incarnation;
+    search_.reset();
     return {};
   }
   if (now < search_->round_time && !(is_definite && search_->round_count == 0)) return {};

@@ -37,10 +37,11 @@ struct Route {
 /// Shares source ports among an endpoint's peers, so that an outage of many servers takes few descriptors.
 class SourcePortPool {
  public:
-  /// `sink` outlives the pool and its ports. With `is_main_port_shared` the main socket is unfit for outgoing
-  /// connections, because the kernel would steer their answers to any of the server's threads.
-  SourcePortPool(DatagramSink& sink, bool is_main_port_shared)
-      : sink_(sink), is_main_port_shared_(is_main_port_shared) {}
+  /// `sink` outlives the pool and its ports.
+  explicit SourcePortPool(DatagramSink& sink) : sink_(sink) {}
+
+  /// Call it if the main port is shared: the kernel would steer answers to any of the server's threads.
+  void avoid_main_port() { is_main_port_shared_ = true; }
 
   /// Returns the port on which every route starts.
   std::shared_ptr<const SourcePort> acquire_default_port() {
@@ -70,7 +71,7 @@ class SourcePortPool {
   }
 
   DatagramSink& sink_;
-  bool is_main_port_shared_;
+  bool is_main_port_shared_ = false;
   std::weak_ptr<const SourcePort> default_port_;
   std::weak_ptr<const SourcePort> newest_port_;
   std::uint64_t newest_serial_ = 0;

@@ -173,7 +173,6 @@ void LossRecovery::record_reordering() {
 
 void LossRecovery::retire_packet(double lost_fraction) {
   const SentPacket& packet = packets_.front();
-  if (packet.cost_bytes > 0) consecutive_loss_count_ = lost_fraction < 1 ? 0 : consecutive_loss_count_ + 1;
   const double datagram_count = std::max(1.0, packet.cost_bytes / kDatagramBytes);
   controller_->record_delivery(datagram_count, datagram_count * lost_fraction);
   in_flight_bytes_[static_cast<std::size_t>(packet.traffic_class)] -= packet.cost_bytes;

@@ -22,6 +22,13 @@ struct PacketVerdict {
   double lost_fraction = 0;
 };
 
+/// The properties of a packet for which a path may drop it every time.
+struct PacketShape {
+  /// Without padding.
+  std::uint16_t plaintext_bytes : 15 = 0;
+  bool is_in_gso_batch : 1 = false;
+};
+
 /// The packets in flight on one connection: round-trip time, loss detection, the probe timer, the
 /// congestion window and its pacing. Timers are compared with the receive horizon, the time up to which
 /// every arrived datagram has been handled, so a client that falls behind does not mistake that for loss.
@@ -34,6 +41,9 @@ class LossRecovery {
   void record_packet(TrafficClass traffic_class, std::size_t cost_bytes, TimePoint now);
   /// Records get_datagram_suffix of the latest packet.
   void record_suffix(std::uint64_t suffix) { packets_.back().suffix = suffix; }
+  void record_shape(PacketShape shape) { packets_.back().shape = shape; }
+  /// Requires that the packet is not settled yet.
+  PacketShape get_shape(std::uint64_t packet_number) const { return get_packet(packet_number).shape; }
   void record_probe(TimePoint now);
   /// Keeps the bulk window short for the next 16 MB.
   void record_small_call() { shared_bulk_bytes_ = std::size_t{16} << 20; }
@@ -74,9 +84,6 @@ class LossRecovery {
   std::uint32_t get_probe_count() const { return probe_count_; }
   /// Returns the sum of the timeouts of those probes. A pause of the client does not add to it.
   Duration get_silence_duration() const { return silence_duration_; }
-  /// True if the server acknowledges probes, but the latest packets with content or their answers were all
-  /// lost.
-  bool has_only_losses() const { return consecutive_loss_count_ >= 6; }
   std::uint64_t get_largest_acked() const { return largest_acked_; }
   /// Returns when the latest acked packet was sent, or TimePoint{}.
   TimePoint get_acked_send_time() const { return acked_send_time_; }
@@ -101,6 +108,7 @@ class LossRecovery {
     std::uint32_t cost_bytes;
     TrafficClass traffic_class;
     bool is_received;
+    PacketShape shape{};
   };
 
   SentPacket& get_packet(std::uint64_t packet_number) const {
@@ -144,7 +152,6 @@ class LossRecovery {
   TimePoint departure_time_;
   TimePoint probe_time_ = TimePoint::max();
   std::uint32_t probe_count_ = 0;
-  std::uint32_t consecutive_loss_count_ = 0;
   Duration silence_duration_{};
 };
 

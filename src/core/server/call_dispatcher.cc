@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "crpc/builtin_methods.h"
 #include "wire/frame_decoder.h"
 
 namespace crpc::detail {
@@ -63,7 +64,7 @@ inline bool CallDispatcher::is_at_deferral_limit(MethodId method) const {
 inline RefusalReason CallDispatcher::check_admission(const CallParameters& parameters,
                                                      std::size_t request_bytes) const {
   if (request_bytes > get_connection().channel.max_message_bytes) return RefusalReason::kRequestTooLarge;
-  if (connections_.is_draining()) return RefusalReason::kDraining;
+  if (connections_.is_draining() && !is_inspection_method(parameters.method)) return RefusalReason::kDraining;
   if (now_ >= get_connection().key_expiry_time) return RefusalReason::kKeyRetired;
   if (methods_.find_entry(parameters.method) == nullptr) return RefusalReason::kUnknownMethod;
   if (now_ >= arrival_time_ + parameters.get_remaining_time()) return RefusalReason::kDeadlineExpired;
@@ -226,6 +227,17 @@ void CallDispatcher::handle_frame(const CancelFrame& frame) {
 void CallDispatcher::handle_frame(const ReleaseFrame& frame) {
   get_connection().side_table.release_entries(
       {frame.first_sequence, frame.first_sequence + frame.sequence_count}, memory_);
+}
+
+void CallDispatcher::handle_frame(const MtuProbeFrame& frame) {
+  const std::uint32_t byte_count = frame.datagram_count * get_connection().channel.max_datagram_bytes;
+  if (take_pull_budget(byte_count) == byte_count) replies_.send_mtu_reply(frame);
+}
+
+void CallDispatcher::handle_frame(const PathResponseFrame& frame) {
+  ServerConnection& connection = get_connection();
+  if (connection.path_validator.handle_response(frame.token, connection.channel))
+    ++statistics_.address_migrations;
 }
 
 void CallDispatcher::send_deferred_replies() {

@@ -43,6 +43,8 @@ class CallDispatcher {
   void handle_frame(const PollFrame& frame) { replies_.repeat_outcomes(frame.packet_number); }
   void handle_frame(const PingFrame& /*frame*/) {}
   void handle_frame(const CloseFrame& /*frame*/) { is_closed_ = true; }
+  void handle_frame(const MtuProbeFrame& frame);
+  void handle_frame(const PathResponseFrame& frame);
 
   ServerConnection& get_connection() const { return *replies_.get_connection(); }
   /// False for a method that has always answered inline.

@@ -9,17 +9,15 @@ constexpr Duration kUnconfirmedTimeout = std::chrono::seconds(5);
 /// Calls that were already on their way when a key was retired still run.
 constexpr Duration kRetiredKeyGracePeriod = std::chrono::milliseconds(500);
 constexpr std::size_t kMaxExpiriesPerPoll = 32;
-constexpr std::size_t kAssignmentCacheSize = 4093;
 
 }  // namespace
 
 ConnectionTable::ConnectionTable(CoreContext& context, ServerMemory& memory,
-                                 std::shared_ptr<const ServerGroup> group, std::uint16_t group_index)
+                                 std::shared_ptr<ServerGroup> group, std::uint16_t group_index)
     : context_(context),
       memory_(memory),
-      group_(group ? std::move(group)
-                   : std::make_shared<ServerGroup>(ServerGroup{
-                         std::max<std::uint64_t>(1, draw_random<std::uint64_t>(context.entropy))})),
+      group_(std::move(group)),
+      incarnation_(group_ ? group_->get_incarnation() : draw_incarnation(context.entropy)),
       group_index_(group_index),
       connections_(draw_random<std::uint64_t>(context.entropy)) {}
 
@@ -27,14 +25,14 @@ void ConnectionTable::remove_all_connections() {
   connections_.visit_objects([this](ServerConnection& connection) { remove_connection(connection); });
 }
 
-void ConnectionTable::handle_hello(ByteView datagram, const Address& source, TimePoint now) {
+void ConnectionTable::handle_hello(ByteView datagram, const ReceivedBatch& batch, TimePoint now) {
   const auto* hello = read_layout<Hello>(datagram);
   if (hello != nullptr && !context_.key_ring.has_key(hello->header.key_id)) {
     ++context_.statistics.datagrams_unauthenticated;
     const std::uint64_t value = (std::uint64_t{KeyId{hello->header.key_id}} << 32) |
                                 (context_.key_ring.has_key(kInsecureKeyId) ? 1 : 0);
     context_.send_control(
-        source,
+        batch.destination, batch.source,
         Notice{
             {DatagramType::kNotice, kInsecureKeyId}, hello->handshake, NoticeReason::kKeyNotAccepted, value});
     return;
@@ -42,55 +40,73 @@ void ConnectionTable::handle_hello(ByteView datagram, const Address& source, Tim
   hello = context_.open_control<Hello>(datagram);
   if (hello == nullptr) return;
 
-  const auto send_notice = [&](NoticeReason reason, std::uint64_t value) {
-    context_.send_control(source, Notice{{DatagramType::kNotice, hello->header.key_id},
-                                         hello->handshake,
-                                         reason,
-                                         value,
-                                         get_incarnation(),
-                                         owns_dialled_address(*hello, now)});
-  };
-  const std::size_t max_connections = context_.options.limits.max_connections;
+  const ReceivedHello received{*hello, batch.source, batch.destination};
   if (hello->min_version > kProtocolVersion || hello->max_version < kProtocolVersion) {
-    send_notice(NoticeReason::kVersionMismatch, kProtocolVersion);
-  } else if (hello->purpose > HelloPurpose::kAskIncarnation ||
-             hello->max_datagram_bytes < kMinDatagramLimit) {
+    send_notice(received, NoticeReason::kVersionMismatch, kProtocolVersion);
+  } else if (hello->purpose > HelloPurpose::kInspect || hello->max_datagram_bytes < kMinDatagramLimit) {
     ++context_.statistics.datagrams_malformed;
   } else if (hello->purpose == HelloPurpose::kAskIncarnation) {
-    send_notice(NoticeReason::kIncarnation, get_incarnation());
-  } else if (is_draining_) {
-    send_notice(NoticeReason::kDraining, 0);
-  } else if (const std::size_t endpoint_index = assign_endpoint(*hello); endpoint_index != group_index_) {
-    send_notice(NoticeReason::kRedirect, group_->ports[endpoint_index]);
-  } else if (connections_.size() - unconfirmed_count_ >= max_connections || !connections_.has_unused_ids()) {
-    send_notice(NoticeReason::kConnectionLimit, max_connections);
+    send_notice(received, NoticeReason::kIncarnation, incarnation_);
+  } else if (hello->purpose == HelloPurpose::kProbeRoute) {
+    send_notice(received, NoticeReason::kRouteAlive, is_draining_ ? 1 : 0);
+  } else if (const std::size_t index =
+                 group_ ? group_->assign_thread(*hello, context_.options.limits.max_connections, now)
+                        : group_index_;
+             index != group_index_) {
+    group_->forward_hello(index, received, now);
   } else {
-    accept_connection(*hello, source, now);
+    admit_connection(received, now);
   }
 }
 
-bool ConnectionTable::owns_dialled_address(const Hello& hello, TimePoint now) {
-  const std::uint16_t port = group_index_ == 0 ? context_.listen_address.get_port() : group_->ports.front();
-  return hello.dialled_port == port && context_.listen_address.matches_ip({.ip = hello.dialled_ip}, now);
+void ConnectionTable::accept_forwarded_hellos(TimePoint now) {
+  for (const ReceivedHello& received : group_->take_hellos(group_index_)) {
+    // The threads change their keys one after another.
+    if (context_.key_ring.has_key(received.hello.header.key_id)) admit_connection(received, now);
+  }
 }
 
-std::size_t ConnectionTable::assign_endpoint(const Hello& hello) {
-  if (group_index_ != 0 || group_->ports.size() < 2 || hello.purpose != HelloPurpose::kConnect)
-    return group_index_;
-  assignments_.resize(kAssignmentCacheSize);
-  const std::uint64_t id = hello.handshake.client_connection_id;
-  Assignment& assignment = assignments_[id % kAssignmentCacheSize];
-  if (assignment.client_connection_id != id) assignment = {id, assignment_count_++ % group_->ports.size()};
-  return assignment.endpoint_index;
+bool ConnectionTable::owns_dialled_address(const ReceivedHello& received) const {
+  const Address dialled{.ip = received.hello.dialled_ip};
+  // A datagram to a wildcard address never leaves the client's host.
+  return received.hello.dialled_port == context_.listen_address.port &&
+         (dialled.ip == context_.listen_address.ip || dialled.ip == received.destination.ip ||
+          is_wildcard_address(dialled));
 }
 
-void ConnectionTable::accept_connection(const Hello& hello, const Address& source, TimePoint now) {
+void ConnectionTable::send_notice(const ReceivedHello& received, NoticeReason reason, std::uint64_t value) {
+  const Notice notice{{DatagramType::kNotice, received.hello.header.key_id},
+                      received.hello.handshake,
+                      reason,
+                      value,
+                      incarnation_,
+                      owns_dialled_address(received)};
+  context_.send_control(received.destination, received.source, notice);
+}
+
+// A client that replaces its connection, as in a key rotation, briefly has two, and only the new one counts.
+void ConnectionTable::admit_connection(const ReceivedHello& received, TimePoint now) {
+  if (is_draining_ && received.hello.purpose != HelloPurpose::kInspect)
+    return send_notice(received, NoticeReason::kDraining, 0);
+  const Limits& limits = context_.options.limits;
+  ServerConnection* predecessor = find_connection(received.hello.predecessor_id);
+  if (predecessor != nullptr && predecessor->is_confirmed && !predecessor->is_replaced &&
+      replaced_count_ < limits.max_connections) {
+    predecessor->is_replaced = true;
+    ++replaced_count_;
+  }
+  const std::size_t max_count = limits.max_connections + replaced_count_;
+  if (count_confirmed_connections() >= max_count || !connections_.has_unused_ids())
+    return send_notice(received, NoticeReason::kConnectionLimit, limits.max_connections);
+  if (unconfirmed_count_ >= limits.max_unconfirmed_connections || connections_.size() >= max_count)
+    remove_connection(unconfirmed_.front());
+  accept_connection(received, now);
+}
+
+void ConnectionTable::accept_connection(const ReceivedHello& received, TimePoint now) {
+  const auto& [hello, source, destination] = received;
   const Limits& limits = context_.options.limits;
   const Tuning& tuning = context_.options.tuning;
-  if (unconfirmed_count_ >= limits.max_unconfirmed_connections ||
-      connections_.size() >= limits.max_connections) {
-    remove_connection(unconfirmed_.front());
-  }
   ServerConnection& connection = connections_.create_object();
   connection.expiry_time = now + std::min(kUnconfirmedTimeout, tuning.idle_timeout);
   unconfirmed_.push_back(connection);
@@ -102,6 +118,7 @@ void ConnectionTable::accept_connection(const Hello& hello, const Address& sourc
       std::min<std::uint16_t>(hello.max_datagram_bytes, get_max_datagram_bytes(tuning.mtu, source));
   Channel& channel = connection.channel;
   channel.address = source;
+  channel.local_address = destination;
   channel.peer_connection_id = hello.handshake.client_connection_id;
   channel.key_id = hello.header.key_id;
   assign_identity(connection);
@@ -121,17 +138,18 @@ void ConnectionTable::accept_connection(const Hello& hello, const Address& sourc
       .version = kProtocolVersion,
       .features = static_cast<std::uint8_t>(hello.features & kSupportedFeatures),
       .thread_index = channel.thread_index,
-      .port = group_index_ == 0 ? std::uint16_t{0} : group_->ports[group_index_],
       .max_datagram_bytes = max_datagram_bytes,
       .max_message_bytes = channel.max_message_bytes,
       .max_slots = limits.max_slots_per_session,
       .max_credits = limits.max_credits_per_session,
       .idle_timeout_ms = static_cast<std::uint64_t>(tuning.idle_timeout / std::chrono::milliseconds(1)),
-      .owns_address = owns_dialled_address(hello, now)};
-  context_.send_control(source, welcome);
+      .owns_address = owns_dialled_address(received)};
+  context_.send_control(destination, source, welcome);
 }
 
-void ConnectionTable::send_reset(const DataHeader& header, ByteView datagram, const Address& source) {
+void ConnectionTable::send_reset(const DataHeader& header, ByteView datagram, const ReceivedBatch& batch) {
+  // GRO can append a datagram to a batch for another thread.
+  if (group_ && header.thread_index % group_->get_thread_count() != group_index_) return;
   // Several keys can match the hint. Successive packet numbers try each of them.
   const std::span<const KeyId> key_ids = context_.key_ring.get_key_ids();
   for (std::size_t offset = 0; offset < key_ids.size(); ++offset) {
@@ -147,7 +165,7 @@ void ConnectionTable::send_reset(const DataHeader& header, ByteView datagram, co
                       .datagram_suffix = get_datagram_suffix(datagram),
                       .incarnation = get_incarnation(),
                       .thread_index = static_cast<std::uint8_t>(group_index_)};
-    context_.send_control(source, reset);
+    context_.send_control(batch.destination, batch.source, reset);
     ++context_.statistics.resets_sent;
     return;
   }
@@ -157,6 +175,7 @@ void ConnectionTable::postpone_expiry(ServerConnection& connection, TimePoint no
   if (!std::exchange(connection.is_confirmed, true)) {
     --unconfirmed_count_;
     ++connection.key->connection_count;
+    publish_connection_count();
   }
   // The slack lets most datagrams skip this list update.
   const Duration idle_timeout = context_.options.tuning.idle_timeout;
@@ -175,7 +194,13 @@ void ConnectionTable::remove_connection(ServerConnection& connection) {
   connection.window.free_memory(memory_);
   context_.protector.erase_keys(connection.channel.keys);
   --context_.statistics.server_connections;
+  if (connection.is_replaced) --replaced_count_;
   connections_.destroy_object(connection);
+  publish_connection_count();
+}
+
+void ConnectionTable::publish_connection_count() {
+  if (group_) group_->get_load(group_index_).connection_count = count_confirmed_connections();
 }
 
 void ConnectionTable::expire_connections(TimePoint receive_horizon) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <vector>
 
 #include "core/core_context.h"
 #include "core/server/server_connection.h"
@@ -14,12 +13,18 @@ namespace crpc::detail {
 class ConnectionTable {
  public:
   /// Without `group` the endpoint is a server by itself.
-  ConnectionTable(CoreContext& context, ServerMemory& memory, std::shared_ptr<const ServerGroup> group,
+  ConnectionTable(CoreContext& context, ServerMemory& memory, std::shared_ptr<ServerGroup> group,
                   std::uint16_t group_index);
 
-  void handle_hello(ByteView datagram, const Address& source, TimePoint now);
-  /// Tells `source` that the connection of `datagram` does not exist.
-  void send_reset(const DataHeader& header, ByteView datagram, const Address& source);
+  void handle_hello(ByteView datagram, const ReceivedBatch& batch, TimePoint now);
+  bool has_forwarded_hellos() const { return group_ && group_->has_hellos(group_index_); }
+  void accept_forwarded_hellos(TimePoint now);
+  /// Tells the sender of `batch` that the connection of `datagram` does not exist, if this thread would own
+  /// it.
+  void send_reset(const DataHeader& header, ByteView datagram, const ReceivedBatch& batch);
+  void record_busy_period(TimePoint start_time, TimePoint end_time) {
+    if (group_) group_->get_load(group_index_).record_busy_period(start_time, end_time);
+  }
 
   ServerConnection* find_connection(std::uint64_t id) const { return connections_.find_object(id); }
   [[gnu::always_inline]] void prefetch_connection(std::uint64_t id) const { connections_.prefetch_entry(id); }
@@ -45,26 +50,27 @@ class ConnectionTable {
     return is_draining_ || connection.key_expiry_time != TimePoint::max();
   }
 
-  std::uint64_t get_incarnation() const { return group_->incarnation; }
+  std::uint64_t get_incarnation() const { return incarnation_; }
   IntrusiveList<ServerConnection, ExpiryTag>& get_confirmed_connections() { return confirmed_; }
 
  private:
-  /// A recent assignment, so that a repeated HELLO does not skew the round-robin.
-  struct Assignment {
-    std::uint64_t client_connection_id = 0;
-    std::size_t endpoint_index = 0;
-  };
-
-  bool owns_dialled_address(const Hello& hello, TimePoint now);
-  std::size_t assign_endpoint(const Hello& hello);
   /// Applies the current name of the connection's key.
   void assign_identity(ServerConnection& connection);
   void accept_connection(const Hello& hello, const Address& source, TimePoint now);
+  bool owns_dialled_address(const ReceivedHello& received) const;
+  void send_notice(const ReceivedHello& received, NoticeReason reason, std::uint64_t value);
+  /// Accepts or refuses a connection that was assigned to this thread.
+  void admit_connection(const ReceivedHello& received, TimePoint now);
+  void accept_connection(const ReceivedHello& received, TimePoint now);
+  std::size_t count_confirmed_connections() const { return connections_.size() - unconfirmed_count_; }
+  void publish_connection_count();
   void postpone_expiry(ServerConnection& connection, TimePoint now);
 
   CoreContext& context_;
   ServerMemory& memory_;
-  std::shared_ptr<const ServerGroup> group_;
+  /// Null for a single thread.
+  std::shared_ptr<ServerGroup> group_;
+  std::uint64_t incarnation_;
   std::uint16_t group_index_;
   bool is_draining_ = false;
   IdTable<ServerConnection> connections_;
@@ -72,8 +78,7 @@ class ConnectionTable {
   IntrusiveList<ServerConnection, ExpiryTag> confirmed_;
   IntrusiveList<ServerConnection, ExpiryTag> unconfirmed_;
   std::size_t unconfirmed_count_ = 0;
-  std::vector<Assignment> assignments_;
-  std::size_t assignment_count_ = 0;
+  std::size_t replaced_count_ = 0;
 };
 
 }  // namespace crpc::detail

@@ -63,6 +63,11 @@ class ReplyWriter {
   /// Answers a POLL.
   void repeat_outcomes(std::uint64_t max_packet_number);
 
+  /// Answers `probe` with a batch of its own, after what the open reply has so far.
+  void send_mtu_reply(const MtuProbeFrame& probe);
+  /// Sends `token` on the path of `batch`. No reply is open.
+  void send_path_challenge(ServerConnection& connection, const ReceivedBatch& batch, std::uint64_t token);
+
   Refusal describe_refusal(RefusalReason reason) const;
 
  private:

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <memory>
 
@@ -27,6 +28,11 @@ class SequenceWindow {
 
   unsigned get_order() const { return static_cast<unsigned>(std::countr_one(mask_)); }
   bool has_answers() const { return !blocks_.empty(); }
+  /// True if the watermark has passed every call that arrived. It reads the whole window.
+  bool is_empty() const {
+    return std::all_of(states_, states_ + mask_ + 1,
+                       [](SequenceState state) { return state == SequenceState::kUnseen; });
+  }
 
   /// Returns null if `sequence` is below the watermark or beyond the window. No such call is admitted.
   SequenceState* find_state(std::uint64_t sequence) const {

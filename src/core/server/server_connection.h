@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/channel.h"
+#include "core/path/path_validator.h"
 #include "core/server/sequence_window.h"
 #include "core/server/side_table.h"
 #include "crpc/statistics.h"
@@ -30,6 +31,9 @@ struct ServerConnection : ListHook<ExpiryTag> {
   /// Packets that were received since the latest reply left.
   std::uint32_t unacked_packet_count = 0;
   bool is_confirmed = false;
+  /// A HELLO has named it as its predecessor, so it no longer counts against max_connections.
+  bool is_replaced = false;
+  PathValidator path_validator;
 };
 
 }  // namespace crpc::detail

@@ -14,17 +14,19 @@ constexpr Duration kMaxNoticeInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
-ServerEngine::ServerEngine(CoreContext& context, std::shared_ptr<const ServerGroup> group,
+ServerEngine::ServerEngine(CoreContext& context, const std::shared_ptr<ServerGroup>& group,
                            std::uint16_t group_index, std::function<void()> wake_endpoint)
     : context_(context),
-      mailbox_(std::make_shared<ReplyMailbox>(context.clock, std::move(wake_endpoint))),
+      mailbox_(std::make_shared<ReplyMailbox>(context.clock, wake_endpoint)),
       memory_(context.pool, context.statistics.server_memory_bytes,
               context.options.limits.max_server_memory_bytes),
-      connections_(context, memory_, std::move(group), group_index),
+      connections_(context, memory_, group, group_index),
       batch_delay_(context.options.tuning.max_batch_delay),
       replies_(context, memory_, connections_, batch_delay_),
       withheld_responses_(context, memory_, connections_, replies_),
-      dispatcher_(context, memory_, connections_, replies_, withheld_responses_, mailbox_) {}
+      dispatcher_(context, memory_, connections_, replies_, withheld_responses_, mailbox_) {
+  if (group) group->set_wake_callback(group_index, std::move(wake_endpoint));
+}
 
 ServerEngine::~ServerEngine() {
   // In this order: side tables refer to deferred calls, which any thread may free once the mailbox is closed.
@@ -50,7 +52,7 @@ void ServerEngine::handle_data(ByteView datagram, const ReceivedBatch& batch, Du
   if (connection == nullptr) {
     ++context_.statistics.datagrams_stale;
     const bool is_last_of_batch = &datagram.back() == &batch.bytes.back();
-    if (is_last_of_batch) connections_.send_reset(header, datagram, batch.source);
+    if (is_last_of_batch) connections_.send_reset(header, datagram, batch);
     return;
   }
   const std::optional<ByteView> plaintext =
@@ -66,9 +68,26 @@ void ServerEngine::handle_data(ByteView datagram, const ReceivedBatch& batch, Du
     ++context_.statistics.datagrams_malformed;
     return;
   }
+  if (PathValidator::is_new_path(connection->channel, batch)) [[unlikely]]
+    challenge_path(datagram, batch);
   handle_staged_packet();
   staged_ = {header.connection_id, header.packet_number, *plaintext, batch.arrival_time, now, queue_delay};
   free_plaintext_index_ ^= 1;
+}
+
+void ServerEngine::challenge_path(ByteView datagram, const ReceivedBatch& batch) {
+  // The staged packet may close the connection or validate this path.
+  end_reply();
+  const auto& header = *read_layout<DataHeader>(datagram);
+  ServerConnection* connection = connections_.find_connection(header.connection_id);
+  if (connection == nullptr || !PathValidator::is_new_path(connection->channel, batch) ||
+      header.packet_number <= connection->channel.received_packets.get_highest())
+    return;
+  const std::size_t challenge_bytes = sizeof(DataHeader) + sizeof(AckHeader) +
+                                      kFrameBytes<PathChallengeFrame> + context_.protector.get_tag_bytes();
+  if (const auto token = connection->path_validator.record_datagram(batch, datagram.size(), challenge_bytes,
+                                                                    context_.entropy))
+    replies_.send_path_challenge(*connection, batch, *token);
 }
 
 void ServerEngine::handle_staged_packet() {
@@ -136,24 +155,30 @@ bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
   replies_.end_reply();
   if (receive_horizon >= replies_.get_release_time()) replies_.release_held_replies(receive_horizon);
   connections_.expire_connections(receive_horizon);
+  if (connections_.has_forwarded_hellos()) connections_.accept_forwarded_hellos(context_.clock->get_time());
+  if (receive_horizon >= drain_monitor_.get_check_time())
+    drain_monitor_.check_connections(connections_, receive_horizon);
   if (receive_horizon >= notice_time_) send_retirement_notices(receive_horizon);
   return has_replies;
 }
 
 TimePoint ServerEngine::get_next_deadline() const {
-  return mailbox_->has_calls() || withheld_responses_.has_queued_runs()
+  return mailbox_->has_calls() || withheld_responses_.has_queued_runs() || connections_.has_forwarded_hellos()
              ? TimePoint{}
-             : std::min({notice_time_, replies_.get_release_time(), connections_.get_next_expiry_time()});
+             : std::min({notice_time_, drain_monitor_.get_check_time(), replies_.get_release_time(),
+                         connections_.get_next_expiry_time()});
 }
 
 void ServerEngine::start_drain() {
+  if (!connections_.is_draining()) drain_monitor_.start_waiting(connections_, context_.clock->get_time());
   connections_.start_drain();
   dispatcher_.revoke_admission();
   schedule_retirement_notices();
 }
 
 bool ServerEngine::is_drained() const {
-  return connections_.is_draining() && context_.statistics.server_connections == 0 &&
+  return connections_.is_draining() &&
+         (context_.statistics.server_connections == 0 || !drain_monitor_.is_waiting()) &&
          context_.statistics.deferred_calls == 0;
 }
 

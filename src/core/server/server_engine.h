@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/server/call_dispatcher.h"
+#include "core/server/drain_monitor.h"
 #include "crpc/connection_info.h"
 
 namespace crpc::detail {
@@ -12,7 +13,7 @@ namespace crpc::detail {
 class ServerEngine {
  public:
   /// `wake_endpoint` is called from any thread after a deferred reply, also after destruction.
-  ServerEngine(CoreContext& context, std::shared_ptr<const ServerGroup> group, std::uint16_t group_index,
+  ServerEngine(CoreContext& context, const std::shared_ptr<ServerGroup>& group, std::uint16_t group_index,
                std::function<void()> wake_endpoint);
   ~ServerEngine();
 
@@ -22,8 +23,12 @@ class ServerEngine {
 
   void set_prefetch_callback(PrefetchCallback callback) { prefetch_callback_ = std::move(callback); }
 
-  void handle_hello(ByteView datagram, const Address& source, TimePoint now) {
-    connections_.handle_hello(datagram, source, now);
+  void handle_hello(ByteView datagram, const ReceivedBatch& batch, TimePoint now) {
+    connections_.handle_hello(datagram, batch, now);
+  }
+  /// Feeds the assignment of connections to threads.
+  void record_busy_period(TimePoint start_time, TimePoint end_time) {
+    connections_.record_busy_period(start_time, end_time);
   }
   /// Starts to load the connections that `batches` name.
   void prefetch_connections(std::span<const ReceivedBatch> batches) const;
@@ -65,6 +70,8 @@ class ServerEngine {
   void handle_staged_packet();
   /// Opens the reply to `connection`, whose staged packet has `header`.
   void prepare_reply(ServerConnection& connection, const ClientHeader& header);
+  /// Challenges the source of `batch`, from which the authentic `datagram` came, if that is the newest.
+  void challenge_path(ByteView datagram, const ReceivedBatch& batch);
   void schedule_retirement_notices();
   void send_retirement_notices(TimePoint now);
 
@@ -81,6 +88,7 @@ class ServerEngine {
   TimePoint notice_time_ = TimePoint::max();
   Duration notice_interval_{};
   WithheldResponses withheld_responses_;
+  DrainMonitor drain_monitor_;
   CallDispatcher dispatcher_;
   PrefetchCallback prefetch_callback_;
 };

@@ -15,18 +15,19 @@ constexpr std::size_t kAssignmentCacheSize = 4093;
 }  // namespace
 
 std::size_t ThreadBalancer::assign_thread(std::uint64_t client_connection_id,
-                                          const std::function<bool(std::size_t)>& is_stalled, TimePoint now) {
+                                          const std::function<bool(std::size_t)>& is_unavailable,
+                                          TimePoint now) {
   const std::scoped_lock lock(mutex_);
   assignments_.resize(kAssignmentCacheSize);
   Assignment& assignment = assignments_[client_connection_id % kAssignmentCacheSize];
-  if (assignment.client_connection_id == client_connection_id && !is_stalled(assignment.thread_index))
+  if (assignment.client_connection_id == client_connection_id && !is_unavailable(assignment.thread_index))
     return assignment.thread_index;
 
   if (now >= next_measurement_time_) measure_loads(now);
   assignment.client_connection_id = client_connection_id;
   double min_load = std::numeric_limits<double>::max();
   for (std::size_t index = 0; index < loads_.size(); ++index) {
-    if (expected_loads_[index] >= min_load || is_stalled(index)) continue;
+    if (expected_loads_[index] >= min_load || is_unavailable(index)) continue;
     min_load = expected_loads_[index];
     assignment.thread_index = index;
   }

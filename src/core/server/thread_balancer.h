@@ -49,9 +49,9 @@ class ThreadBalancer {
 
   ThreadLoad& get_load(std::size_t thread_index) { return loads_[thread_index]; }
   /// Returns the thread for a HELLO, and the same one for its retransmissions. It avoids the threads for
-  /// which `is_stalled` returns true.
+  /// which `is_unavailable` returns true.
   std::size_t assign_thread(std::uint64_t client_connection_id,
-                            const std::function<bool(std::size_t)>& is_stalled, TimePoint now);
+                            const std::function<bool(std::size_t)>& is_unavailable, TimePoint now);
 
  private:
   struct Assignment {

@@ -1,0 +1,91 @@
+#include <fmt/format.h>
+
+#include "core/client/client_connection.h"
+#include "crpc/builtin_methods.h"
+#include "wire/frame_decoder.h"
+
+namespace crpc::detail {
+namespace {
+
+/// A silent server may only be paused, so its calls keep their slots after another server has taken over.
+/// From this much silence on they give way to calls that wait for a slot.
+constexpr Duration kSupersededSilence = std::chrono::milliseconds(1500);
+constexpr CallError kSuperseded{Status::kSessionReset,
+                                {"the server was silent, and another one answers for its name or address"}};
+
+}  // namespace
+
+void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
+  if (peer_.queued_count == 0) return set_state(State::kClosed);
+  if (receive_horizon < handshake_.get_hello_time()) return;
+  const Route& route = handshake_.get_route();
+  if (handshake_.has_unanswered_hello()) {
+    // A closed port is normal during a restart, so it hastens the search only if there is another address.
+    const bool is_definite = context_.path_errors.find_cause(route.address, now) &&
+                             peer_.routes.get_name().get_addresses().size() > 1;
+    if (report_route_failure(is_definite, now)) return set_state(State::kClosed);
+  }
+
+  const Channel* predecessor = nullptr;
+  for (const ClientConnection* connection : peer_.connections) {
+    if (connection->link_ && connection->handshake_.get_route() == route && !connection->is_silent())
+      predecessor = connection->get_channel();
+  }
+  awaits_inspection_ = !peer_.ready_sessions.empty() &&
+                       is_inspection_method(peer_.ready_sessions.front().get_ready_call()->method);
+  handshake_.send_hello(awaits_inspection_ ? HelloPurpose::kInspect : HelloPurpose::kConnect, predecessor,
+                        now);
+}
+
+bool ClientConnection::report_route_failure(bool is_definite, TimePoint now) {
+  RouteSelector& routes = peer_.routes;
+  if (routes.get_route() != handshake_.get_route()) return true;
+  for (const RouteProbe& probe : routes.record_failure(is_definite, now))
+    handshake_.send_route_probe(probe, peer_.id);
+  const Route& route = routes.get_route();
+  if (route == handshake_.get_route()) return false;
+  ++context_.statistics.route_changes;
+  context_.options.log(
+      LogLevel::kInfo,
+      fmt::format(
+          "{} is now reached at {}{}", routes.get_name().to_string(), route.address.to_string(),
+          route.source_port != handshake_.get_route().source_port ? " from another source port" : ""));
+  return true;
+}
+
+void ClientConnection::report_route_progress() {
+  if (peer_.routes.get_route() != handshake_.get_route()) return;
+  peer_.routes.record_progress();
+  context_.path_errors.record_delivery(link_->channel.address);
+}
+
+// A transmitted call could not run on another server anyway: only its own has the connection's keys.
+void ClientConnection::leave_route(TimePoint now) {
+  if (peer_.routes.get_incarnation() != link_->incarnation) {
+    start_retirement();
+    const bool has_blocked_calls = peer_.queued_count > 0 && peer_.ready_sessions.empty();
+    if (has_blocked_calls && link_->recovery.get_silence_duration() >= kSupersededSilence)
+      abort_connection(kSuperseded, now);
+    return;
+  }
+  const Route& route = peer_.routes.get_route();
+  handshake_.set_route(route);
+  link_->channel.address = welcome_source_ = route.address;
+  link_->channel.local_address = route.get_local_address();
+  link_->mtu.handle_route_change(now);
+}
+
+void ClientConnection::handle_path_frames(ByteView frames) {
+  decode_server_frames(frames, [&]<class Frame>(const Frame& frame) {
+    if constexpr (std::is_same_v<Frame, MtuReplyFrame>) link_->mtu.handle_reply(frame);
+    if constexpr (std::is_same_v<Frame, PathChallengeFrame>) link_->challenge_token = frame.token;
+  });
+}
+
+void ClientConnection::send_path_response(TimePoint now) {
+  PacketBuilder builder = make_builder(TrafficClass::kSmall, 0, now);
+  builder.write_frame<PathResponseFrame>(*std::exchange(link_->challenge_token, std::nullopt));
+  builder.send_batch();
+}
+
+}  // namespace crpc::detail

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <vector>
+
+#include "core/server/connection_table.h"
+
+namespace crpc::detail {
+
+/// Decides how long a drain waits for the clients that have not closed their connections.
+class DrainMonitor {
+ public:
+  /// Covers several retirement notices, so that a live client learns of the drain despite loss.
+  static constexpr Duration kIdleSilence = std::chrono::milliseconds(100);
+  /// Applies while the client may still need an outcome.
+  static constexpr Duration kBusySilence = std::chrono::seconds(2);
+
+  /// Starts to wait for the current connections. Later ones only inspect the server.
+  void start_waiting(ConnectionTable& connections, TimePoint now) {
+    for (const ServerConnection& connection : connections.get_confirmed_connections())
+      clients_.push_back({connection.id, connection.channel.received_packets.get_highest(), now});
+    check_time_ = now;
+  }
+
+  bool is_waiting() const { return !clients_.empty(); }
+  TimePoint get_check_time() const { return is_waiting() ? check_time_ : TimePoint::max(); }
+
+  /// Stops waiting once every connection is closed or has been silent for long enough.
+  void check_connections(const ConnectionTable& connections, TimePoint receive_horizon) {
+    check_time_ = receive_horizon + kCheckInterval;
+    std::erase_if(clients_, [&](const Client& client) {
+      return connections.find_connection(client.connection_id) == nullptr;
+    });
+    bool are_all_silent = true;
+    for (Client& client : clients_) {
+      const ServerConnection& connection = *connections.find_connection(client.connection_id);
+      const std::uint64_t packet_number = connection.channel.received_packets.get_highest();
+      // The wait for the ack of an outcome starts when its handler finishes.
+      if (std::exchange(client.packet_number, packet_number) != packet_number ||
+          connection.side_table.count_running_calls() > 0)
+        client.activity_time = receive_horizon;
+      const Duration silence = receive_horizon - client.activity_time;
+      are_all_silent =
+          are_all_silent && silence >= kIdleSilence &&
+          (silence >= kBusySilence || (connection.side_table.empty() && connection.window.is_empty()));
+    }
+    if (are_all_silent) clients_.clear();
+  }
+
+ private:
+  static constexpr Duration kCheckInterval = std::chrono::milliseconds(5);
+
+  struct Client {
+    std::uint64_t connection_id;
+    /// The highest that was received, and when that was first noticed.
+    std::uint64_t packet_number;
+    TimePoint activity_time;
+  };
+
+  std::vector<Client> clients_;
+  TimePoint check_time_;
+};
+
+}  // namespace crpc::detail

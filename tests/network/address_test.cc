@@ -1,0 +1,123 @@
+#include <thread>
+
+#include "network/network_fixture.h"
+
+namespace crpc::test {
+namespace {
+
+class KernelAddress : public NetworkTest {
+ public:
+  void connect_through_source_nat() {
+    set_rules(kClientRouter, "nat", "postrouting", "oifname right masquerade random");
+    start_server();
+    open_session();
+    expect_calls_to_succeed();
+  }
+
+  void expect_only_one_connection() const {
+    EXPECT_EQ(client->get_statistics().handshakes_completed, 1U);
+    EXPECT_EQ(client->get_statistics().connections_lost, 0U);
+  }
+};
+CRPC_INSTANTIATE_FOR_IP_VERSIONS(KernelAddress);
+
+TEST_P(KernelAddress, EveryThreadServesThroughOnePublishedPort) {
+  Server& server = start_server(get_address(3, 2), 4);
+  publish_port(get_address(3, 2));
+  std::vector<std::pair<std::unique_ptr<Endpoint>, Session>> connected_clients;
+  for (int count = 0; count < 8; ++count) {
+    open_session(get_published_address());
+    EXPECT_EQ(run_call().get_error_message(), "");
+    connected_clients.emplace_back(replace_client(), session);
+  }
+  server.run_on_endpoints([](Endpoint& endpoint, std::size_t index) {
+    EXPECT_GT(endpoint.get_statistics().handlers_run, 0U) << "thread " << index;
+  });
+}
+
+TEST_P(KernelAddress, WildcardServerRepliesFromTheDialledAddress) {
+  add_addresses(kServer, "left", 3, 3);
+  set_rules(kClientRouter, "filter", "forward", "iifname right ct state != established drop");
+  start_server("[::]:7400");
+  for (const int number : {2, 3}) {
+    open_session(get_address(3, number));
+    expect_calls_to_succeed();
+  }
+}
+
+TEST_P(KernelAddress, ConnectionSurvivesNatRebinding) {
+  connect_through_source_nat();
+  run_on_host(kClientRouter, "conntrack -F");
+  expect_recovery();
+  expect_only_one_connection();
+}
+
+TEST_P(KernelAddress, ConnectionSurvivesNatExpiry) {
+  run_on_host(kClientRouter, "echo 1 | tee /proc/sys/net/netfilter/nf_conntrack_udp_timeout*");
+  connect_through_source_nat();
+  while (run_on_host(kClientRouter, "conntrack -L -p udp").find("dport=7400") != std::string::npos)
+    std::this_thread::sleep_for(100ms);
+  expect_recovery();
+  expect_only_one_connection();
+}
+
+TEST_P(KernelAddress, ConnectionLeavesASourcePortThatIsDropped) {
+  start_server();
+  open_session();
+  expect_calls_to_succeed();
+  set_rules(kClientRouter, "filter", "forward",
+            fmt::format("udp sport {} drop", client->get_local_address().port));
+  expect_recovery();
+  expect_only_one_connection();
+}
+
+TEST_P(KernelAddress, ReplacedBackendIsReachedDespiteTheConntrackEntry) {
+  Server& old_backend = start_server();
+  publish_port(get_address(3, 2));
+  open_session(get_published_address());
+  expect_calls_to_succeed();
+  old_backend.stop();
+  start_server(get_address(3, 2, 7401));
+  publish_port(get_address(3, 2, 7401));
+  expect_recovery();
+}
+
+TEST_P(KernelAddress, ConntrackEntryFromBeforeThePortWasPublishedIsAvoided) {
+  start_server();
+  set_rules(kServerRouter, "nat", "prerouting",
+            fmt::format("udp dport 1 dnat {} to {}", get_family(), get_address(3, 2)));
+  open_session(get_published_address());
+  EXPECT_EQ(run_call(32, 600ms).status, Status::kTimeout);
+  run_on_host(kServerRouter,
+              fmt::format("nft add rule inet nat_prerouting test udp dport 9000 dnat {} to '{}'",
+                          get_family(), get_address(3, 2)));
+  expect_recovery();
+}
+
+TEST_P(KernelAddress, NewAddressOfANameIsFollowed) {
+  Server& old_server = start_server();
+  set_host_name({get_ip(3, 2)});
+  open_session("server.test:7400");
+  expect_calls_to_succeed();
+  old_server.stop();
+  add_addresses(kServer, "left", 3, 3);
+  start_server(get_address(3, 3));
+  set_host_name({get_ip(3, 3)});
+  expect_recovery();
+}
+
+TEST_P(KernelAddress, EveryAddressOfANameIsTried) {
+  start_server();
+  set_host_name({get_ip(3, 8, true), get_ip(3, 9, false), get_ip(3, 2, !is_ipv4()), get_ip(3, 2)});
+  open_session("server.test:7400");
+  expect_recovery();
+}
+
+TEST_P(KernelAddress, NameResolvesToTheIpVersionWithARoute) {
+  run_on_host(kClient, is_ipv4() ? "ip -6 route delete default" : "ip -4 route delete default");
+  set_host_name({get_ip(3, 2, true), get_ip(3, 2, false)});
+  EXPECT_EQ(Address::resolve("server.test:7400").to_string(), get_address(3, 2));
+}
+
+}  // namespace
+}  // namespace crpc::test
