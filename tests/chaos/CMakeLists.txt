@@ -7,7 +7,7 @@ add_library(chaos_common INTERFACE)
 target_include_directories(chaos_common INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(chaos_common INTERFACE CLI11::CLI11 fmt::fmt nlohmann_json::nlohmann_json)
 
-add_library(chaos_auditor STATIC relay/connection_auditor.cc relay/decryptor.cc relay/flow_auditor.cc)
+add_library(chaos_auditor STATIC relay/connection_auditor.cc relay/decryptor.cc relay/datagram_auditor.cc)
 target_link_libraries(chaos_auditor PUBLIC chaos_common OpenSSL::Crypto ISAL::ISAL)
 
 add_executable(chaos-relay relay/main.cc relay/relay.cc)

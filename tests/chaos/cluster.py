@@ -12,6 +12,8 @@ from nodes import Client, ClusterError, Node, Relay, Server
 
 DATAGRAM_FAULTS = "loss=0.01,duplicate=0.01,corrupt=0.002,reorder=0.01"
 SESSION_LIMITS = ["--slots", "8", "--credits", "24"]
+# The relay counts credits in fragments of this MTU.
+RELAY_MTU = ["--mtu", "1500"]
 SERVER_FLAGS = {
     "threaded": "--threads 3",
     "single": "--threads 1 --idle-timeout-ms 400",
@@ -150,7 +152,7 @@ class Cluster:
 
     def _build_ledger_command(self, arguments: str) -> list[str]:
         return [str(self._binary_directory / "crpc-ledger"), *arguments.split(), "--accounts", "20000",
-                "--key-file", str(self._key_path), "--faults", DATAGRAM_FAULTS,
+                "--key-file", str(self._key_path), "--faults", DATAGRAM_FAULTS, *RELAY_MTU,
                 "--congestion-control", self._congestion_control, "--seed", str(next(self._seeds))]
 
     def _format_server_ip(self, server_name: str) -> str:

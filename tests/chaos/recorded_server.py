@@ -11,7 +11,7 @@ import signal
 import socket
 from pathlib import Path
 
-from cluster import SESSION_LIMITS
+from cluster import RELAY_MTU, SESSION_LIMITS
 from nodes import Relay, Server
 
 SERVER_IP = "127.0.0.2"
@@ -37,8 +37,8 @@ def main() -> None:
     relay = Relay(host, [str(Path(arguments.command[0]).with_name("chaos-relay")), "--server-ip", SERVER_IP,
                          "--port", port, "--link-ips", socket.gethostbyname(host), *key_flags,
                          "--events", str(directory / f"{host}.events"), *SESSION_LIMITS])
-    server = Server(host, [*arguments.command, "--listen", f"{SERVER_IP}:{port}", *key_flags], directory,
-                    relay)
+    server = Server(host, [*arguments.command, "--listen", f"{SERVER_IP}:{port}", *key_flags, *RELAY_MTU],
+                    directory, relay)
     relay.send_command("status")
     server.start_process()
     while stop_signal := RESTART_SIGNALS.get(received_signals.get()):

@@ -60,10 +60,9 @@ class EndpointPair {
     deferred_calls_.clear();
     advance_time(200s);
     const Statistics& statistics = server_.get_endpoint().get_statistics();
-    require_property(statistics.server_memory_bytes + statistics.server_sessions +
-                             statistics.server_connections + statistics.deferred_calls ==
-                         0,
-                     "the server frees everything after its client has gone");
+    require_property(
+        statistics.server_memory_bytes + statistics.server_connections + statistics.deferred_calls == 0,
+        "the server frees everything after its client has gone");
     check_completions();
   }
 
@@ -71,11 +70,11 @@ class EndpointPair {
   testing::NodeOptions get_node_options() const {
     return {.credentials = is_insecure_ ? Credentials::make_insecure() : Credentials(ClusterKey{}),
             .limits = {.max_message_bytes = kMaxMessageBytes,
+                       .max_response_memory_bytes = kMaxMessageBytes,
                        .max_server_memory_bytes = 2 * kMaxMessageBytes,
                        .max_deferred_calls = 4,
                        .max_connections = 4,
-                       .max_unconfirmed_connections = 2,
-                       .max_sessions = 4},
+                       .max_unconfirmed_connections = 2},
             .tuning = {.mtu = (flags_ & 2) != 0 ? 576U : 1500U},
             .log = [](LogLevel, std::string_view) {}};
   }
@@ -107,16 +106,19 @@ class EndpointPair {
                        "exactly the failures have a message");
     };
     int& completion_count = completion_counts_.emplace_back();
-    last_call_id_ =
-        session.call(input_.read_byte() % kMethodCount, ByteView(kPayload).first(kSizes[bits & 7]),
-                     {.timeout = (bits & 8) != 0 ? 100us : kMaxTimeout,
-                      .priority = static_cast<Priority>((bits >> 5) % 3),
-                      .record_timing = (bits & 16) != 0,
-                      .on_resolution = read_result},
-                     [&completion_count, read_result](const CallResult& result) {
-                       ++completion_count;
-                       read_result(result);
-                     });
+    const std::uint32_t method_bits = input_.read_byte();
+    Metadata metadata;
+    if (method_bits >= 192) metadata.set("key", as_text(kPayload).substr(0, (method_bits - 192) * 16));
+    last_call_id_ = session.call(method_bits % kMethodCount, ByteView(kPayload).first(kSizes[bits & 7]),
+                                 {.timeout = (bits & 8) != 0 ? 100us : kMaxTimeout,
+                                  .priority = static_cast<Priority>((bits >> 5) % 3),
+                                  .record_timing = (bits & 16) != 0,
+                                  .on_resolution = read_result,
+                                  .metadata = metadata},
+                                 [&completion_count, read_result](const CallResult& result) {
+                                   ++completion_count;
+                                   read_result(result);
+                                 });
   }
 
   void run_action() {
@@ -141,6 +143,9 @@ class EndpointPair {
       case 5:
         server_.get_endpoint().start_drain();
         break;
+      case 6:
+        simulation_.set_default_link({.mtu = std::array{9000U, 1280U}[bits >> 7]});
+        break;
       default:
         submit_call(session);
     }
@@ -153,6 +158,10 @@ class EndpointPair {
         [&] {
           require_property(statistics.server_memory_bytes <= 2 * kMaxMessageBytes,
                            "server memory obeys the limit");
+          require_property(
+              !client_.is_running() ||
+                  client_.get_endpoint().get_statistics().response_memory_bytes <= kMaxMessageBytes,
+              "response memory obeys the limit");
           return simulation_.get_statistics().poll_count > kMaxPollCount;
         },
         duration);

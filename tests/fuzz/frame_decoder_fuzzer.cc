@@ -1,13 +1,47 @@
 // Decodes arbitrary bytes as client frames and as server frames, and reads every decoded byte.
 
 #include <algorithm>
+#include <string>
 #include <vector>
 
+#include "crpc/metadata.h"
 #include "fuzz/require.h"
 #include "wire/frame_decoder.h"
 
 namespace crpc::fuzz {
 namespace {
+
+void check_parameters(const detail::CallParameters& parameters) {
+  const Duration time = parameters.get_remaining_time();
+  require_property(
+      detail::CallParameters{0, detail::CallParameters::encode_budget(time)}.get_remaining_time() == time,
+      "a decoded time budget is encoded exactly");
+}
+
+void check_entry(const detail::RequestEntry& entry) {
+  check_parameters(entry.parameters);
+  const std::string message = std::string(as_text(entry.get_request())).append(as_text(entry.get_metadata()));
+  require_property(as_text(entry.get_payload()).starts_with(message),
+                   "a request and its metadata lie in the payload");
+  require_property(entry.get_metadata().size() <= kMaxMetadataBytes, "metadata obeys the limit");
+}
+
+void check_entry(const detail::AnswerEntry& entry) {
+  require_property(entry.get_kind() <= detail::AnswerKind::kReceiving, "an answer has a defined kind");
+}
+
+template <class Frame>
+void check_run(const Frame& frame) {
+  std::string encoded;
+  const bool is_well_formed = detail::decode_entries(frame, [&](const auto& entry) {
+    encoded.append(as_text(detail::get_layout_bytes(entry))).append(as_text(entry.get_payload()));
+    check_entry(entry);
+  });
+  const std::string_view run = as_text(detail::get_payload(frame));
+  require_property(run.starts_with(encoded), "the decoded entries are a prefix of the run");
+  require_property(is_well_formed == (encoded.size() == run.size()),
+                   "a run is valid exactly if its entries fill it");
+}
 
 template <class Decoder>
 void check_decoder(ByteView input, Decoder decode) {
@@ -19,13 +53,8 @@ void check_decoder(ByteView input, Decoder decode) {
     encoded.push_back(static_cast<std::byte>(Frame::kType));
     append_bytes(detail::get_layout_bytes(frame));
     if constexpr (requires { frame.payload_bytes; }) append_bytes(detail::get_payload(frame));
-    if constexpr (requires { frame.status; })
-      require_property(!to_string(frame.status).empty(), "a status has a name");
-    if constexpr (requires { frame.budget; }) {
-      const Duration time = frame.budget.get_remaining_time();
-      require_property(detail::TimeBudget::encode(time, false).get_remaining_time() == time,
-                       "a decoded time budget is encoded exactly");
-    }
+    if constexpr (requires { frame.parameters; }) check_parameters(frame.parameters);
+    if constexpr (requires { typename Frame::Entry; }) check_run(frame);
   });
   require_property(as_text(input).starts_with(as_text(encoded)),
                    "the decoded frames are a prefix of the input");

@@ -11,12 +11,21 @@ namespace {
 
 constexpr std::size_t kHeaderBytes = 16;
 constexpr std::size_t kTagBytes = 16;
+constexpr std::size_t kPacketNumberOffset = 11;
+constexpr unsigned kKeyPhaseShift = 22;
 
 const unsigned char* to_input(std::string_view bytes) {
   return reinterpret_cast<const unsigned char*>(bytes.data());
 }
 
 unsigned char* to_output(std::string& bytes) { return reinterpret_cast<unsigned char*>(bytes.data()); }
+
+std::array<unsigned char, 12> make_nonce(std::uint64_t number, unsigned char suffix_byte) {
+  std::array<unsigned char, 12> nonce{};
+  nonce.fill(suffix_byte);
+  std::memcpy(nonce.data(), &number, sizeof number);
+  return nonce;
+}
 
 std::string compute_hkdf(int mode, std::string_view key, std::string_view info, std::size_t size) {
   const std::unique_ptr<EVP_PKEY_CTX, decltype(&EVP_PKEY_CTX_free)> owner(
@@ -44,8 +53,25 @@ std::string derive_connection_keys(std::string_view traffic_secret, std::string_
   return compute_hkdf(EVP_KDF_HKDF_MODE_EXPAND_ONLY, traffic_secret, nonces, 32);
 }
 
-Decryptor::Decryptor(std::string_view key) : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
-  if (EVP_DecryptInit_ex(context_.get(), EVP_aes_128_gcm(), nullptr, to_input(key), nullptr) != 1) {
+Decryptor::Decryptor(std::string_view key)
+    : connection_key_(key), context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
+  set_key_phase(0);
+}
+
+void Decryptor::set_key_phase(std::uint64_t phase) {
+  key_phase_ = phase;
+  std::string key = connection_key_;
+  EVP_CIPHER_CTX* context = context_.get();
+  if (phase > 0) {
+    const std::string zeros(key.size(), 0);
+    int size = 0;
+    if (EVP_EncryptInit_ex(context, EVP_aes_128_gcm(), nullptr, to_input(key),
+                           make_nonce(phase, 0xff).data()) != 1 ||
+        EVP_EncryptUpdate(context, to_output(key), &size, to_input(zeros), zeros.size()) != 1) {
+      throw std::runtime_error(fmt::format("OpenSSL cannot derive the key of phase {}", phase));
+    }
+  }
+  if (EVP_DecryptInit_ex(context, EVP_aes_128_gcm(), nullptr, to_input(key), nullptr) != 1) {
     throw std::runtime_error("OpenSSL cannot initialize AES-128-GCM");
   }
 }
@@ -56,8 +82,9 @@ std::string_view Decryptor::decrypt_datagram(std::string_view datagram) {
   const std::string_view ciphertext = reader.read_bytes(datagram.size() - kHeaderBytes - kTagBytes);
   std::array<char, kTagBytes> tag{};
   reader.read_bytes(kTagBytes).copy(tag.data(), kTagBytes);
-  std::array<unsigned char, 12> nonce{};
-  std::memcpy(nonce.data(), &header[10], 6);
+  const std::uint64_t packet_number = ByteReader(header.substr(kPacketNumberOffset)).read_integer(5);
+  if (packet_number >> kKeyPhaseShift != key_phase_) set_key_phase(packet_number >> kKeyPhaseShift);
+  const auto nonce = make_nonce(packet_number, 0);
 
   plaintext_.resize(ciphertext.size());
   EVP_CIPHER_CTX* context = context_.get();

@@ -2,6 +2,7 @@
 
 #include <openssl/evp.h>
 
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -21,6 +22,10 @@ class Decryptor {
   std::string_view decrypt_datagram(std::string_view datagram);
 
  private:
+  void set_key_phase(std::uint64_t phase);
+
+  std::string connection_key_;
+  std::uint64_t key_phase_ = 0;
   std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context_;
   std::string plaintext_;
 };

@@ -8,10 +8,10 @@
 namespace chaos {
 namespace {
 
-constexpr int kMaxTrainsPerSocket = 32;
+constexpr int kMaxBatchesPerSocket = 32;
 constexpr double kReplayProbability = 0.002;
 constexpr double kPartitionedReplayProbability = 0.5;
-constexpr std::size_t kMaxHeldTrains = 128;
+constexpr std::size_t kMaxHeldBatches = 384;
 constexpr std::uint64_t kMaxReplayDelayMs = 1500;
 
 sockaddr_in make_address(const std::string& ip, std::uint16_t port) {
@@ -38,13 +38,16 @@ struct SocketMessage {
 
 Relay::Relay(const RelayOptions& options, AuditContext& context)
     : context_(context),
-      server_ip_(options.server_ip),
+      server_address_(make_address(options.server_ip, options.port)),
       epoll_descriptor_(epoll_create1(0)),
       random_(options.seed) {
   for (const std::string& ip : options.link_ips) links_.push_back({.ip = ip});
   for (Link& link : links_) {
-    if (!mirror_port(link, options.port))
-      throw fmt::system_error(EADDRINUSE, "cannot bind {}:{}", link.ip, options.port);
+    link.socket = open_socket(make_address(link.ip, options.port),
+                              [this, &link](const sockaddr_in& source, Batch batch) {
+                                forward_to_server(link, find_or_create_flow(link, source), batch);
+                              });
+    if (link.socket < 0) throw fmt::system_error(EADDRINUSE, "cannot bind {}:{}", link.ip, options.port);
   }
 }
 
@@ -75,7 +78,7 @@ void Relay::disconnect_clients(std::size_t link_index) {
   for (auto& entry : links_.at(link_index).flows_by_client) entry.second.is_connected = false;
 }
 
-int Relay::open_socket(const sockaddr_in& address, TrainHandler handler) {
+int Relay::open_socket(const sockaddr_in& address, BatchHandler handler) {
   const int descriptor = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0);
   if (descriptor < 0) throw fmt::system_error(errno, "cannot create a UDP socket");
   if (bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
@@ -91,8 +94,8 @@ int Relay::open_socket(const sockaddr_in& address, TrainHandler handler) {
   return descriptor;
 }
 
-void Relay::receive_batches(int socket, const TrainHandler& handler) {
-  for (int count = 0; count < kMaxTrainsPerSocket; ++count) {
+void Relay::receive_batches(int socket, const BatchHandler& handler) {
+  for (int count = 0; count < kMaxBatchesPerSocket; ++count) {
     sockaddr_in source{};
     SocketMessage message(source, buffer_.data(), buffer_.size());
     const ssize_t size = recvmsg(socket, &message.header, 0);
@@ -106,98 +109,82 @@ void Relay::receive_batches(int socket, const TrainHandler& handler) {
   }
 }
 
-void Relay::send_train(int socket, sockaddr_in destination, Train train) {
-  SocketMessage message(destination, train.bytes.data(), train.bytes.size());
+void Relay::send_batch(int socket, sockaddr_in destination, Batch batch) {
+  SocketMessage message(destination, batch.bytes.data(), batch.bytes.size());
   cmsghdr* control = CMSG_FIRSTHDR(&message.header);
-  control->cmsg_len = CMSG_LEN(sizeof train.segment_bytes);
+  control->cmsg_len = CMSG_LEN(sizeof batch.segment_bytes);
   control->cmsg_level = SOL_UDP;
   control->cmsg_type = UDP_SEGMENT;
-  std::memcpy(CMSG_DATA(control), &train.segment_bytes, sizeof train.segment_bytes);
+  std::memcpy(CMSG_DATA(control), &batch.segment_bytes, sizeof batch.segment_bytes);
   if (sendmsg(socket, &message.header, 0) < 0 && errno != EAGAIN && errno != ENOBUFS) {
-    throw fmt::system_error(errno, "cannot send {} bytes", train.bytes.size());
+    throw fmt::system_error(errno, "cannot send {} bytes", batch.bytes.size());
   }
 }
 
-void Relay::audit_train(Flow& flow, Train train) {
-  for (std::size_t offset = 0; offset < train.bytes.size(); offset += train.segment_bytes) {
-    flow.auditor.audit_datagram(train.bytes.substr(offset, train.segment_bytes));
+void Relay::audit_batch(Batch batch) {
+  for (std::size_t offset = 0; offset < batch.bytes.size(); offset += batch.segment_bytes) {
+    auditor_.audit_datagram(batch.bytes.substr(offset, batch.segment_bytes));
   }
 }
 
 template <class Deliver>
-void Relay::forward_train(Train train, const bool& is_partitioned, Deliver deliver) {
+void Relay::forward_batch(Batch batch, const bool& is_partitioned, Deliver deliver) {
   if (is_partitioned) {
     ++context_.findings.counts["partition_drops"];
   } else {
-    deliver(train);
+    deliver(batch);
   }
   if (!std::bernoulli_distribution(is_partitioned ? kPartitionedReplayProbability
                                                   : kReplayProbability)(random_))
     return;
   const TimePoint due_time = context_.now + std::chrono::milliseconds(random_() % kMaxReplayDelayMs);
-  late_copies_.emplace(due_time, [=, this, &is_partitioned, bytes = std::string(train.bytes)] {
+  late_copies_.emplace(due_time, [=, this, &is_partitioned, bytes = std::string(batch.bytes)] {
     if (is_partitioned) return;
     ++context_.findings.counts["late_copies"];
-    deliver(Train{bytes, train.segment_bytes});
+    deliver(Batch{bytes, batch.segment_bytes});
   });
-}
-
-bool Relay::mirror_port(Link& link, std::uint16_t port) {
-  if (link.sockets_by_port.contains(port)) return true;
-  const sockaddr_in server_address = make_address(server_ip_, port);
-  const int socket =
-      open_socket(make_address(link.ip, port), [=, this, &link](const sockaddr_in& source, Train train) {
-        forward_to_server(link, find_or_create_flow(link, source), server_address, train);
-      });
-  if (socket >= 0) link.sockets_by_port[port] = socket;
-  return socket >= 0;
 }
 
 Relay::Flow& Relay::find_or_create_flow(Link& link, const sockaddr_in& client_address) {
   auto& flows = link.flows_by_client;
   const std::pair key(client_address.sin_addr.s_addr, client_address.sin_port);
   if (const auto position = flows.find(key); position != flows.end()) return position->second;
-  Flow& flow = flows.emplace(key, Flow{client_address, -1, FlowAuditor(context_)}).first->second;
+  Flow& flow = flows.emplace(key, Flow{client_address, -1}).first->second;
   flow.upstream_socket =
-      open_socket(make_address(link.ip, 0), [this, &link, &flow](const sockaddr_in& source, Train train) {
-        forward_train(train, link.drops_to_client,
-                      [this, &link, &flow, port = ntohs(source.sin_port)](Train copy) {
-                        deliver_to_client(link, flow, port, copy);
-                      });
+      open_socket(make_address(link.ip, 0), [this, &link, &flow](const sockaddr_in& /*source*/, Batch batch) {
+        forward_batch(batch, link.drops_to_client,
+                      [this, &link, &flow](Batch copy) { deliver_to_client(link, flow, copy); });
       });
   return flow;
 }
 
-void Relay::forward_to_server(Link& link, Flow& flow, const sockaddr_in& server_address, Train train) {
+void Relay::forward_to_server(Link& link, Flow& flow, Batch batch) {
   flow.is_connected = true;
   const std::uint64_t previous_cancel_count = context_.cancel_frame_count;
-  audit_train(flow, train);
-  const auto deliver = [&flow, server_address](Train copy) {
-    send_train(flow.upstream_socket, server_address, copy);
-  };
-  forward_train(train, link.drops_to_server, deliver);
+  audit_batch(batch);
+  const auto deliver = [this, &flow](Batch copy) { send_batch(flow.upstream_socket, server_address_, copy); };
+  forward_batch(batch, link.drops_to_server, deliver);
   if (link.drops_to_server) {
-    if (flow.held_trains.size() == kMaxHeldTrains) flow.held_trains.pop_front();
-    flow.held_trains.emplace_back([=, bytes = std::string(train.bytes)] {
-      deliver({bytes, train.segment_bytes});
+    if (link.held_batches.size() == kMaxHeldBatches) link.held_batches.pop_front();
+    link.held_batches.emplace_back([=, bytes = std::string(batch.bytes)] {
+      deliver({bytes, batch.segment_bytes});
     });
   } else if (context_.cancel_frame_count != previous_cancel_count) {
-    release_held_trains(flow);
+    release_held_batches(link);
   }
 }
 
-void Relay::release_held_trains(Flow& flow) {
-  for (; !flow.held_trains.empty(); flow.held_trains.pop_front()) {
-    flow.held_trains.front()();
+void Relay::release_held_batches(Link& link) {
+  for (; !link.held_batches.empty(); link.held_batches.pop_front()) {
+    link.held_batches.front()();
     ++context_.findings.counts["copies_after_cancel"];
   }
 }
 
-void Relay::deliver_to_client(Link& link, Flow& flow, std::uint16_t server_port, Train train) {
-  const auto announced_port = find_announced_port(train.bytes.substr(0, train.segment_bytes));
-  if (!flow.is_connected || !mirror_port(link, announced_port.value_or(server_port))) return;
-  audit_train(flow, train);
-  send_train(link.sockets_by_port.at(server_port), flow.client_address, train);
+void Relay::deliver_to_client(Link& link, Flow& flow, Batch batch) {
+  if (!flow.is_connected) return;
+  audit_batch(batch);
+  send_batch(link.socket, flow.client_address, batch);
 }
 
 }  // namespace chaos

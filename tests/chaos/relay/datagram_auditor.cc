@@ -1,24 +1,15 @@
-#include "relay/flow_auditor.h"
+#include "relay/datagram_auditor.h"
 
 namespace chaos {
 namespace {
 
-enum DatagramType : char { kHello = 1, kWelcome, kNotice, kReset, kClientData = 0x10, kServerData };
+enum DatagramType : char { kHello = 1, kWelcome, kNotice, kReset, kClientData = 0x20, kServerData };
 
 constexpr std::size_t kMaxDatagramBytes = 1500 - 28;
 
 }  // namespace
 
-std::optional<std::uint16_t> find_announced_port(std::string_view datagram) {
-  if (datagram.size() == 97 && datagram[0] == kWelcome)
-    return ByteReader(datagram.substr(64)).read_integer(2);
-  if (datagram.size() == 63 && datagram[0] == kNotice && datagram[29] == 0) {
-    return ByteReader(datagram.substr(30)).read_integer(2);
-  }
-  return std::nullopt;
-}
-
-void FlowAuditor::audit_datagram(std::string_view datagram) try {
+void DatagramAuditor::audit_datagram(std::string_view datagram) try {
   ++datagram_count_;
   if (datagram.size() > kMaxDatagramBytes) throw ProtocolError("it exceeds the MTU of 1500");
   ByteReader reader(datagram);
@@ -27,11 +18,11 @@ void FlowAuditor::audit_datagram(std::string_view datagram) try {
   if (type == kReset) ++context_.findings.counts["reset_datagrams"];
   if (type == kHello || type == kNotice || type == kReset) return;
 
-  reader.read_bytes(1);  // key_hint
+  reader.read_bytes(2);  // thread_index, key_hint
   const std::uint64_t connection_id = reader.read_integer(8);
   if (type == kClientData && handshakes_.contains(connection_id)) {
     Connection& connection = find_or_create_connection(connection_id);
-    connection.auditor.audit_client_payload(reader.read_integer(6),
+    connection.auditor.audit_client_payload(reader.read_integer(5),
                                             connection.client_decryptor.decrypt_datagram(datagram));
   } else if (type == kServerData && connections_by_client_id_.contains(connection_id)) {
     Connection& connection = *connections_by_client_id_[connection_id];
@@ -44,7 +35,7 @@ void FlowAuditor::audit_datagram(std::string_view datagram) try {
                                      error.what());
 }
 
-void FlowAuditor::record_welcome(ByteReader& reader) {
+void DatagramAuditor::record_welcome(ByteReader& reader) {
   reader.read_bytes(4);  // key_id
   const std::uint64_t client_connection_id = reader.read_integer(8);
   const std::string nonces(reader.read_bytes(32));
@@ -56,7 +47,7 @@ void FlowAuditor::record_welcome(ByteReader& reader) {
 }
 
 // A repeated HELLO draws several WELCOMEs. The client's first data datagram shows which one it accepted.
-FlowAuditor::Connection& FlowAuditor::find_or_create_connection(std::uint64_t server_connection_id) {
+DatagramAuditor::Connection& DatagramAuditor::find_or_create_connection(std::uint64_t server_connection_id) {
   auto position = connections_.find(server_connection_id);
   if (position != connections_.end()) return position->second;
   const Handshake& handshake = handshakes_[server_connection_id];

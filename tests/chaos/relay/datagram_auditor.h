@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <unordered_map>
 
 #include "relay/connection_auditor.h"
@@ -8,15 +7,12 @@
 
 namespace chaos {
 
-/// Returns the server port that a WELCOME or a redirecting NOTICE names.
-std::optional<std::uint16_t> find_announced_port(std::string_view datagram);
-
-/// Follows the handshakes between one client socket and one server, and audits their decrypted datagrams.
-class FlowAuditor {
+/// Follows the handshakes between one server and its clients, and audits their decrypted datagrams.
+class DatagramAuditor {
  public:
-  explicit FlowAuditor(AuditContext& context) : context_(context) {}
+  explicit DatagramAuditor(AuditContext& context) : context_(context) {}
 
-  /// For every datagram that the client sent, and every datagram that is forwarded to it.
+  /// For every datagram that a client sent, and every datagram that is forwarded to one.
   void audit_datagram(std::string_view datagram);
 
  private:
