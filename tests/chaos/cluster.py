@@ -12,6 +12,8 @@ from nodes import Client, ClusterError, Node, Relay, Server
 
 DATAGRAM_FAULTS = "loss=0.01,duplicate=0.01,corrupt=0.002,reorder=0.01"
 SESSION_LIMITS = ["--slots", "8", "--credits", "24"]
+# Those of the largest session between the replicas.
+REPLICATION_LIMITS = ["--slots", "512", "--credits", "1536"]
 # The relay counts credits in fragments of this MTU.
 RELAY_MTU = ["--mtu", "1500"]
 SERVER_FLAGS = {
@@ -128,7 +130,7 @@ class Cluster:
             "--link-ips", *(self._format_ip(name, index) for index in range(len(CLIENT_FLAGS))),
             "--key-file", str(self._key_path), "--events", str(self._record_directory / f"{name}.events"),
             "--port", str(self._port), "--seed", str(next(self._seeds)),
-            *(SESSION_LIMITS if name in CALLED_SERVERS else [])])
+            *(SESSION_LIMITS if name in CALLED_SERVERS else REPLICATION_LIMITS)])
         self._relays[name].send_command("status")
         return self._relays[name]
 

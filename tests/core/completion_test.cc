@@ -238,6 +238,27 @@ TEST_F(CompletionTest, CallOutlivesSessionHandleAndConnectionThenCloses) {
   EXPECT_EQ(get_server_statistics().server_connections, 0U);
 }
 
+TEST_F(CompletionTest, SealedRequestLeavesBeforeItsCancellationCompletes) {
+  start_nodes();
+  connect_session();
+  const Session other_session = std::exchange(session, client->open_session(add_server()));
+  connect_session();
+  bool was_sent = false;
+  client->pause();
+  const CallId id = other_session.call(kEcho, as_bytes("a"), {}, [&](const CallResult& result) {
+    EXPECT_THAT(result, HasError(Status::kCancelled, Execution::kUnknown, ""));
+    was_sent = !datagrams.empty();
+  });
+  simulation.run_for(1us);
+  session.call(kEcho, as_bytes("b"), {.timeout = 1us},
+               [&](const CallResult& /*result*/) { other_session.cancel(id); });
+  simulation.run_for(10us);
+  datagrams.clear();
+  client->resume();
+  simulation.run_for(1us);
+  EXPECT_TRUE(was_sent);
+}
+
 TEST_F(CompletionTest, CallbackMayDestroySessionHandleDuringBlockingCall) {
   start_nodes();
   session.call(kEcho, ByteView(), {.timeout = 0s}, [&](const CallResult& /*result*/) { session = {}; });

@@ -1,4 +1,5 @@
 #include "core/simulation_fixture.h"
+#include "wire/entries.h"
 
 namespace crpc::test {
 namespace {
@@ -127,7 +128,7 @@ TEST_F(ConnectionTest, SilenceFreesSlotOnlyAtGiveUpTimeout) {
 }
 
 TEST_F(ConnectionTest, SessionChurnReusesConnectionAndIndexes) {
-  start_nodes();
+  start_nodes({.credentials = Credentials::make_insecure()}, {.credentials = Credentials::make_insecure()});
   for (std::uint32_t index = 0; index < 100; ++index) {
     session = client->open_session(*server, {.slot_count = 1 + index % 7});
     for (int count = 0; count < 8; ++count) submit_call(kEcho, std::to_string(index));
@@ -136,6 +137,11 @@ TEST_F(ConnectionTest, SessionChurnReusesConnectionAndIndexes) {
   EXPECT_EQ(execution_count, 800U);
   EXPECT_EQ(get_client_statistics().handshakes_completed, 1U);
   EXPECT_LE(get_client_statistics().client_sessions, 2U);
+  submit_call(kEcho, "last request");
+  wait_until([&] { return datagrams.back().bytes.find("last request") != std::string::npos; });
+  const std::string_view bytes = datagrams.back().bytes;
+  const ByteView entry = as_bytes(bytes.substr(bytes.find("last request") - sizeof(detail::RequestEntry)));
+  EXPECT_LT(detail::read_layout<detail::RequestEntry>(entry)->get_session_index(), 2U);
 }
 
 TEST_F(ConnectionTest, DrainFinishesRunningCallAndRefusesNewCalls) {

@@ -152,6 +152,12 @@ TEST_F(SequenceTest, EntryAndPushOfOneSequenceAreOneCall) {
   EXPECT_EQ(execution_count, 1U);
 }
 
+TEST_F(SequenceTest, RepeatedRangeDoesNotCompleteRequest) {
+  open_connection();
+  EXPECT_THAT(exchange_frames(make_push("b", 1, 2) + make_push("b", 1, 2)), ElementsAre("receiving"));
+  EXPECT_THAT(exchange_frames(make_push("a", 0, 2)), ElementsAre("outcome response ab"));
+}
+
 TEST_F(SequenceTest, RetainedResponseTravelsAsRangesAfterDatagramLimitShrinks) {
   open_connection();
   exchange_frames(make_request(kCall, kEcho, make_payload(1400)));

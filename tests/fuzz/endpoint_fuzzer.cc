@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "crpc/testing.h"
+#include "fuzz/frame_generator.h"
 #include "fuzz/require.h"
 #include "simulation/datagram_cipher.h"
 
@@ -23,23 +24,6 @@ constexpr Duration kMaxTimeout = 20ms;
 constexpr std::size_t kMaxActionCount = 64;
 constexpr std::uint64_t kMaxPollCount = 200'000;
 constexpr std::array<std::byte, kMaxMessageBytes + 1> kPayload{};
-
-/// Returns zeros past the end of the input.
-class InputReader {
- public:
-  explicit InputReader(ByteView bytes) : bytes_(bytes) {}
-
-  bool is_empty() const { return bytes_.empty(); }
-  ByteView read_bytes(std::size_t count) {
-    const ByteView bytes = bytes_.first(std::min(count, bytes_.size()));
-    bytes_ = bytes_.subspan(bytes.size());
-    return bytes;
-  }
-  std::uint32_t read_byte() { return is_empty() ? 0 : static_cast<std::uint32_t>(read_bytes(1).front()); }
-
- private:
-  ByteView bytes_;
-};
 
 class EndpointPair {
  public:
@@ -188,13 +172,27 @@ class EndpointPair {
     } while ((bits & 128) != 0);
   }
 
-  Bytes edit_datagram(ByteView datagram, std::uint32_t packet_number_order) {
+  void insert_frames(Bytes& plaintext, bool is_from_client, std::uint32_t frame_count) {
+    const std::size_t header_bytes =
+        is_from_client ? sizeof(detail::ClientHeader) : sizeof(detail::AckHeader);
+    for (; frame_count > 0; --frame_count) {
+      const Bytes frame = FrameGenerator(input_).generate_frame(is_from_client);
+      plaintext.insert(plaintext.begin() + header_bytes, frame.begin(), frame.end());
+    }
+  }
+
+  /// An odd `selector` inserts frames. An even one edits bytes and may raise the packet number.
+  Bytes edit_datagram(ByteView datagram, std::uint32_t selector) {
     if (auto opened = cipher_.open_datagram(datagram)) {
       Bytes plaintext(opened->plaintext.begin(), opened->plaintext.end());
-      edit_bytes(plaintext);
+      if (selector % 2 != 0) {
+        insert_frames(plaintext, opened->header.type == detail::DatagramType::kClientData, 1 + selector / 6);
+      } else {
+        edit_bytes(plaintext);
+        opened->header.packet_number = std::min(
+            detail::kMaxPacketNumber, opened->header.packet_number + (std::uint64_t{1} << 3 * selector) - 1);
+      }
       opened->plaintext = plaintext;
-      opened->header.packet_number =
-          opened->header.packet_number + (std::uint64_t{1} << 3 * packet_number_order) - 1;
       return cipher_.seal_datagram(*opened);
     }
     Bytes body(datagram.begin(), datagram.end());

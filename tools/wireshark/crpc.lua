@@ -1,43 +1,46 @@
--- Wireshark dissector for version 1 of the crpc protocol (docs/protocol.md).
+-- Wireshark dissector for version 2 of the crpc protocol (docs/protocol.md).
 
 local crpc = Proto("crpc", "crpc")
 
-local HELLO, WELCOME, NOTICE, RESET, CLIENT_DATA, SERVER_DATA = 1, 2, 3, 4, 0x10, 0x11
+local HELLO, WELCOME, NOTICE, RESET, CLIENT_DATA, SERVER_DATA = 1, 2, 3, 4, 0x20, 0x21
 local PADDING = 0
-local HEADER_BYTES, ECHO_BYTES, TAG_BYTES, INSECURE_TAG_BYTES = 16, 20, 16, 4
+local HEADER_BYTES, TAG_BYTES, INSECURE_TAG_BYTES = 16, 16, 4
+local ENTRY_LENGTH_MODULUS = 4096
 
--- Returns a table from 0, 1, 2 and so on to the words of `text`.
+-- Returns a table from 0, 1, 2 and so on to the words of `text`. A number sets the value of the next word.
 local function enumerate_names(text)
   local names, value = {}, 0
-  for name in text:gmatch("%S+") do
-    names[value], value = name, value + 1
+  for word in text:gmatch("%S+") do
+    if tonumber(word) then value = tonumber(word) else names[value], value = word, value + 1 end
   end
   return names
 end
 
 local DATAGRAM_NAMES = {"HELLO", "WELCOME", "NOTICE", "RESET", [CLIENT_DATA] = "Client data",
                         [SERVER_DATA] = "Server data"}
-local FRAME_NAMES = enumerate_names(
-  "PADDING OPEN REQUEST PULL POLL CANCEL RELEASE CLOSE FRAGMENT RESPONSE FAILURE REFUSAL PENDING TIMING")
+local FRAME_NAMES = enumerate_names([[PADDING REQUESTS PUSH PULL CANCEL RELEASE POLL PING CLOSE MTU_PROBE
+  PATH_RESPONSE 16 ANSWERS OUTCOMES DATA TIMING MORE_OUTCOMES MTU_REPLY PATH_CHALLENGE]])
+local ANSWER_NAMES = enumerate_names("RESPONSE FAILURE REFUSAL PENDING RECEIVING")
 local VALUE_NAMES = {
   type = DATAGRAM_NAMES,
   frame_type = FRAME_NAMES,
-  purpose = enumerate_names("connect redirected query_incarnation"),
-  notice_reason = enumerate_names("redirect incarnation draining connection_limit version key_not_accepted"),
-  refusal_reason = enumerate_names([[invalid unknown_method deadline_expired cancelled request_too_large
-    memory_limit deferred_call_limit session_limit draining key_retired]]),
+  purpose = enumerate_names("connect probe_route query_incarnation inspect"),
+  notice_reason = enumerate_names(
+    "1 incarnation draining connection_limit version key_not_accepted route_alive"),
+  refusal_reason = enumerate_names([[1 unknown_method deadline_expired cancelled request_too_large
+    memory_limit deferred_call_limit draining key_retired]]),
   status = enumerate_names([[ok timeout cancelled queue_full server_overloaded server_draining unavailable
     unknown_method request_too_large response_too_large handler_error session_reset server_restarted closed
-    authentication_failed incompatible_peer would_deadlock invalid_message]]),
+    authentication_failed incompatible_peer would_deadlock invalid_message outcome_unknown resource_exhausted
+    permission_denied]]),
   execution = enumerate_names("executed not_executed unknown"),
 }
 local IS_HEXADECIMAL = {key_id = true, key_hint = true, connection_id = true, client_connection_id = true,
-                        incarnation = true, datagram_suffix = true, received_mask = true, flags = true,
-                        slot_id = true, budget = true}
+                        incarnation = true, datagram_suffix = true, ack_mask = true, flags = true,
+                        token = true, budget = true}
 
 local fields = {
-  session_index = ProtoField.uint32("crpc.session_index", "session_index"),
-  slot_index = ProtoField.uint32("crpc.slot_index", "slot_index"),
+  answer_kind = ProtoField.uint8("crpc.answer_kind", "answer_kind", base.DEC, ANSWER_NAMES),
   budget_us = ProtoField.double("crpc.budget_us", "budget_us"),
   dialled_ip = ProtoField.ipv6("crpc.dialled_ip", "dialled_ip"),
 }
@@ -45,9 +48,15 @@ for _, name in ipairs({"payload", "ciphertext", "tag", "padding", "client_nonce"
   fields[name] = ProtoField.bytes("crpc." .. name, name)
 end
 
-local FLAG_NAMES = {"retire", "delay_valid", "overflow"}
-for index, name in ipairs(FLAG_NAMES) do
-  fields[name] = ProtoField.bool("crpc.flags." .. name, name, 8, nil, math.floor(2 ^ (index - 1)))
+local FLAG_MASKS = {
+  flags = {retire = 1, delay_valid = 2, overflow = 4},
+  budget = {has_metadata = 0x4000, is_timed = 0x8000},
+  datagram_limit = {no_gso = 0x8000},
+}
+for field_name, masks in pairs(FLAG_MASKS) do
+  for name, mask in pairs(masks) do
+    fields[name] = ProtoField.bool(("crpc.%s.%s"):format(field_name, name), name, mask > 255 and 16 or 8, nil, mask)
+  end
 end
 
 -- Parses "name width, name width, ..." and defines an integer field for each new name.
@@ -67,33 +76,46 @@ end
 local HANDSHAKE = "type 1, key_id 4, client_connection_id 8, client_nonce 16, "
 local CONTROL_LAYOUTS = {
   [HELLO] = define_layout(HANDSHAKE .. [[purpose 1, min_version 1, max_version 1, max_datagram_bytes 2,
-    max_message_bytes 4, dialled_ip 16, dialled_port 2, padding 25]]),
+    max_message_bytes 4, dialled_ip 16, dialled_port 2, features 1, predecessor_id 8,
+    predecessor_thread_index 1, padding 15]]),
   [WELCOME] = define_layout(HANDSHAKE .. [[server_nonce 16, connection_id 8, incarnation 8, version 1,
-    endpoint_index 2, port 2, max_datagram_bytes 2, max_message_bytes 4, max_slots 2, max_credits 2,
-    idle_timeout_ms 4, owns_address 1]]),
+    features 1, thread_index 1, reserved 2, max_datagram_bytes 2, max_message_bytes 4, max_slots 2,
+    max_credits 2, idle_timeout_ms 4, owns_address 1]]),
   [NOTICE] = define_layout(HANDSHAKE .. "notice_reason 1, value 8, incarnation 8, owns_address 1"),
-  [RESET] = define_layout([[type 1, key_id 4, connection_id 8, packet_number 6, datagram_suffix 8,
-    incarnation 8, endpoint_index 2]]),
+  [RESET] = define_layout([[type 1, key_id 4, connection_id 8, packet_number 5, datagram_suffix 8,
+    incarnation 8, thread_index 1]]),
 }
-local HEADER_LAYOUT = define_layout("type 1, key_hint 1, connection_id 8, packet_number 6")
-local ECHO_LAYOUT = define_layout(
-  "flags 1, echoed_packet_number 6, received_mask 8, delay_ticks 3, batch_delay_us 2")
-local KEY = "frame_type 1, slot_id 4, sequence 5, "
+local HEADER_LAYOUT = define_layout("type 1, thread_index 1, key_hint 1, connection_id 8, packet_number 5")
+local PAYLOAD_HEADER_LAYOUTS = {
+  [CLIENT_DATA] = define_layout("watermark 6, datagram_limit 2, window_order 1"),
+  [SERVER_DATA] = define_layout(
+    "flags 1, largest_acked 5, ack_mask 8, ack_delay 3, batch_delay_us 2, window_order 1"),
+}
+local RUN_LAYOUT = define_layout("frame_type 1, first_sequence 6, length 2")
+local SIGNAL_LAYOUT = define_layout("frame_type 1, reserved 1")
+local MTU_LAYOUT = define_layout("frame_type 1, datagram_bytes 2, datagram_count 1")
+local PATH_LAYOUT = define_layout("frame_type 1, token 8")
+local CALL = "frame_type 1, sequence 6, "
 local FRAME_LAYOUTS = {
-  OPEN = define_layout("frame_type 1, session_index 3, generation 5, slot_count 2, credit_count 2"),
-  REQUEST = define_layout(KEY .. "method 2, budget 2, length 2"),
-  PULL = define_layout(KEY .. "first_fragment 4, fragment_count 2"),
-  POLL = define_layout(KEY),
-  CANCEL = define_layout(KEY),
-  RELEASE = define_layout(KEY),
-  CLOSE = define_layout("frame_type 1, reserved 1"),
-  FRAGMENT = define_layout(KEY .. "method 2, budget 2, message_bytes 4, fragment_index 4, length 2"),
-  RESPONSE = define_layout(KEY .. "length 2"),
-  FAILURE = define_layout(KEY .. "status 1, execution 1, length 2"),
-  REFUSAL = define_layout(KEY .. "refusal_reason 1, limit 6"),
-  PENDING = define_layout(KEY),
-  TIMING = define_layout(KEY .. "handler_ticks 4"),
+  REQUESTS = RUN_LAYOUT, ANSWERS = RUN_LAYOUT, OUTCOMES = RUN_LAYOUT,
+  PING = SIGNAL_LAYOUT, CLOSE = SIGNAL_LAYOUT, MORE_OUTCOMES = SIGNAL_LAYOUT,
+  MTU_PROBE = MTU_LAYOUT, MTU_REPLY = MTU_LAYOUT,
+  PATH_CHALLENGE = PATH_LAYOUT, PATH_RESPONSE = PATH_LAYOUT,
+  PUSH = define_layout(CALL .. [[session 3, method 2, budget 2, request_bytes 4, metadata_bytes 2, allowance 3,
+    offset 4, length 2]]),
+  PULL = define_layout(CALL .. "session 3, offset 4, byte_count 3"),
+  CANCEL = define_layout(CALL .. "session 3"),
+  RELEASE = define_layout("frame_type 1, first_sequence 6, count 2"),
+  POLL = define_layout("frame_type 1, polled_packet_number 5"),
+  DATA = define_layout(CALL .. "is_in_window 1, response_bytes 4, offset 4, length 2"),
+  TIMING = define_layout(CALL .. "queued_ticks 4, handler_ticks 4"),
 }
+local REQUEST_LAYOUT = define_layout("method 2, budget 2")
+local ANSWER_LAYOUTS = {
+  FAILURE = define_layout("status 1, execution 1, error_code 4"),
+  REFUSAL = define_layout("refusal_reason 1, limit 6"),
+}
+local EMPTY_LAYOUT = define_layout("")
 
 local malformed = ProtoExpert.new("crpc.malformed", "Malformed datagram", expert.group.MALFORMED,
                                   expert.severity.ERROR)
@@ -106,18 +128,46 @@ local function dissect_layout(layout, bytes, tree)
   for _, field in ipairs(layout) do
     local range = bytes:range(field.offset, field.width)
     local item = tree:add_le(fields[field.name], range)
-    if field.name == "slot_id" then
-      item:add(fields.session_index, range, math.floor(range:le_uint() / 4096))
-      item:add(fields.slot_index, range, range:le_uint() % 4096)
-    elseif field.name == "flags" then
-      for _, name in ipairs(FLAG_NAMES) do item:add(fields[name], range) end
-    elseif field.name == "budget" then
-      local exponent = math.floor(range:le_uint() / 1024) % 32
-      item:add(fields.budget_us, range, range:le_uint() % 1024 * 2 ^ exponent)
+    for name in pairs(FLAG_MASKS[field.name] or {}) do item:add_le(fields[name], range) end
+    if field.name == "budget" then
+      local exponent = math.floor(range:le_uint() / 512) % 32
+      item:add(fields.budget_us, range, range:le_uint() % 512 * 2 ^ exponent)
     end
     ranges[field.name] = range
   end
   return ranges
+end
+
+-- Returns the size of the entry at the start of `bytes`, or nil if it is malformed. An entry starts with an
+-- integer that packs its length with the session or the answer kind.
+local function dissect_entry(bytes, is_request, sequence, tree)
+  local packed_bytes = is_request and 4 or 2
+  if bytes:len() < packed_bytes then return nil end
+  local packed = bytes:range(0, packed_bytes)
+  local length = packed:le_uint() % ENTRY_LENGTH_MODULUS
+  local high_bits = math.floor(packed:le_uint() / ENTRY_LENGTH_MODULUS)
+  local name = is_request and "REQUEST" or ANSWER_NAMES[high_bits]
+  local layout = is_request and REQUEST_LAYOUT or ANSWER_LAYOUTS[name] or EMPTY_LAYOUT
+  local payload_offset = packed_bytes + layout.byte_count
+  local byte_count = (is_request and payload_offset or packed_bytes) + length
+  if not name or byte_count < payload_offset or byte_count > bytes:len() then return nil end
+  local entry = tree:add(bytes:range(0, byte_count), name)
+  entry:add(fields.sequence, packed, sequence):set_generated()
+  entry:add(is_request and fields.session or fields.answer_kind, packed, high_bits)
+  if layout.byte_count > 0 then dissect_layout(layout, bytes:range(packed_bytes), entry) end
+  if byte_count > payload_offset then
+    entry:add(fields.payload, bytes:range(payload_offset, byte_count - payload_offset))
+  end
+  return byte_count
+end
+
+local function dissect_entries(bytes, is_request, sequence, tree)
+  local offset = 0
+  while offset < bytes:len() do
+    local byte_count = dissect_entry(bytes:range(offset), is_request, sequence, tree)
+    if not byte_count then return tree:add_tvb_expert_info(malformed, bytes:range(offset), "Invalid entry") end
+    offset, sequence = offset + byte_count, sequence + 1
+  end
 end
 
 -- Returns the name and size of the frame at the start of `bytes`, or nil if it is malformed.
@@ -130,7 +180,8 @@ local function dissect_frame(bytes, tree)
     return nil
   end
   local frame = tree:add(bytes, name)
-  local length = bytes:len() >= layout.byte_count and dissect_layout(layout, bytes, frame).length
+  local ranges = bytes:len() >= layout.byte_count and dissect_layout(layout, bytes, frame) or {}
+  local length = ranges.length
   local byte_count = layout.byte_count + (length and length:le_uint() or 0)
   if byte_count > bytes:len() then
     local message = ("%s needs %d bytes; %d remain"):format(name, byte_count, bytes:len())
@@ -138,15 +189,20 @@ local function dissect_frame(bytes, tree)
     return nil
   end
   if byte_count > layout.byte_count then
-    frame:add(fields.payload, bytes:range(layout.byte_count, length:le_uint()))
+    local payload = bytes:range(layout.byte_count, length:le_uint())
+    if layout == RUN_LAYOUT then
+      dissect_entries(payload, name == "REQUESTS", ranges.first_sequence:le_uint64(), frame)
+    else
+      frame:add(fields.payload, payload)
+    end
   end
   frame:set_len(byte_count)
   return name, byte_count
 end
 
--- Returns a summary such as ", 1 OPEN, 3 REQUEST".
+-- Returns a summary such as ", 1 RELEASE, 3 REQUESTS".
 local function dissect_frames(bytes, offset, tree)
-  local counts = {}
+  local names, counts = {}, {}
   while offset < bytes:len() do
     if bytes:range(offset, 1):uint() == PADDING then
       tree:add(fields.padding, bytes:range(offset))
@@ -154,13 +210,12 @@ local function dissect_frames(bytes, offset, tree)
     end
     local name, byte_count = dissect_frame(bytes:range(offset), tree)
     if not name then break end
+    if not counts[name] then table.insert(names, name) end
     counts[name] = (counts[name] or 0) + 1
     offset = offset + byte_count
   end
   local summary = ""
-  for _, name in ipairs(FRAME_NAMES) do
-    if counts[name] then summary = ("%s, %d %s"):format(summary, counts[name], name) end
-  end
+  for _, name in ipairs(names) do summary = ("%s, %d %s"):format(summary, counts[name], name) end
   return summary
 end
 
@@ -190,11 +245,10 @@ local function dissect_data(datagram_type, buffer, tree)
   local summary = ", encrypted"
   if not is_insecure then
     tree:add(fields.ciphertext, payload)
-  elseif datagram_type == CLIENT_DATA then
-    summary = dissect_frames(payload, 0, tree)
   else
-    dissect_layout(ECHO_LAYOUT, payload, tree:add(payload:range(0, ECHO_BYTES), "Echo"))
-    summary = dissect_frames(payload, ECHO_BYTES, tree)
+    local layout = PAYLOAD_HEADER_LAYOUTS[datagram_type]
+    dissect_layout(layout, payload, tree:add(payload:range(0, layout.byte_count), "Header"))
+    summary = dissect_frames(payload, layout.byte_count, tree)
   end
   tree:add(fields.tag, buffer(tag_offset))
   return ", packet " .. tostring(header.packet_number:le_uint64()) .. summary
@@ -202,7 +256,8 @@ end
 
 -- Returns the type of the datagram, or nil if its type or size is invalid or the capture truncated it.
 local function read_datagram_type(buffer)
-  if buffer:len() < 40 or buffer:len() < buffer:reported_len() then return nil end
+  local min_bytes = HEADER_BYTES + PAYLOAD_HEADER_LAYOUTS[SERVER_DATA].byte_count + INSECURE_TAG_BYTES
+  if buffer:len() < min_bytes or buffer:len() < buffer:reported_len() then return nil end
   local datagram_type = buffer(0, 1):uint()
   local layout = CONTROL_LAYOUTS[datagram_type]
   local is_valid = (layout and buffer:len() == layout.byte_count + TAG_BYTES) or
@@ -223,11 +278,10 @@ function crpc.dissector(buffer, packet, root)
   return buffer:len()
 end
 
--- Server threads use arbitrary ports. Control datagrams are recognized by type and size, and data
--- datagrams by a connection id from a WELCOME.
+-- Control datagrams are recognized by type and size, and data datagrams by a connection id from a WELCOME.
 crpc:register_heuristic("udp", function(buffer, packet, root)
   local datagram_type = read_datagram_type(buffer)
-  if not datagram_type or not (CONTROL_LAYOUTS[datagram_type] or key_ids[buffer(2, 8):bytes():tohex()]) then
+  if not datagram_type or not (CONTROL_LAYOUTS[datagram_type] or key_ids[buffer(3, 8):bytes():tohex()]) then
     return false
   end
   crpc.dissector(buffer, packet, root)

@@ -37,7 +37,7 @@ class DissectorTest(unittest.TestCase):
         return process
 
     def start_server(self) -> subprocess.Popen[bytes]:
-        server = self.start_ledger(f"serve --listen 127.0.0.2:{self.port}")
+        server = self.start_ledger(f"serve --listen 127.0.0.2:{self.port} --mtu 1500")
         assert server.stdout
         self.assertIn(b"listening", server.stdout.readline())
         return server
@@ -87,14 +87,15 @@ class DissectorTest(unittest.TestCase):
 
     def test_decodes_every_frame_of_insecure_connection(self) -> None:
         totals = self.record_load()
-        types, errors, frame_types, sequences, slot_indexes, credit_counts, budgets = self.read_fields(
-            "type malformed frame_type sequence slot_index credit_count budget_us")
+        types, errors, frame_types, sequences, sessions, kinds, budgets, watermarks = self.read_fields(
+            "type malformed frame_type sequence session answer_kind budget_us watermark")
         self.assertEqual(types, [str(datagram[0]) for datagram in self.datagrams])
         self.assertEqual(errors, [])
-        self.assertLessEqual({"1", "2", "3", "8", "9"}, set(frame_types))
+        self.assertLessEqual({"1", "2", "3", "5", "16", "17", "18"}, set(frame_types))
         self.assertEqual(len(set(sequences)), totals["issued"] + 1)  # The client starts with one ping.
-        self.assertLess(max(map(int, slot_indexes)), 5)
-        self.assertEqual(set(credit_counts), {"9"})
+        self.assertEqual(max(map(int, watermarks)), max(map(int, sequences)) + 1)
+        self.assertEqual(set(sessions), {"0"})
+        self.assertIn("0", kinds)
         self.assertAlmostEqual(max(map(float, budgets)), 30e6, delta=1e6)
         self.assertNotEqual(self.read_fields("type", "crpc.flags.delay_valid == 1"), [[]])
 
@@ -106,10 +107,10 @@ class DissectorTest(unittest.TestCase):
         self.record_load()
         numbers, ciphertexts, frame_types, versions, idle_timeouts = self.read_fields(
             "packet_number ciphertext frame_type version idle_timeout_ms", "crpc.type != 4")
-        data = [datagram for datagram in self.datagrams if datagram[0] >= 0x10]
-        self.assertEqual(numbers, [str(int.from_bytes(datagram[10:16], "little")) for datagram in data])
+        data = [datagram for datagram in self.datagrams if datagram[0] >= 0x20]
+        self.assertEqual(numbers, [str(int.from_bytes(datagram[11:16], "little")) for datagram in data])
         self.assertEqual([text[:16] for text in ciphertexts], [datagram[16:24].hex() for datagram in data])
-        self.assertEqual((frame_types, set(versions), set(idle_timeouts)), ([], {"1"}, {"60000"}))
+        self.assertEqual((frame_types, set(versions), set(idle_timeouts)), ([], {"2"}, {"60000"}))
 
     def test_decodes_reset_after_restart(self) -> None:
         server = self.start_server()
@@ -118,7 +119,7 @@ class DissectorTest(unittest.TestCase):
         server.kill()
         server.wait()
         self.start_server()
-        stale_datagram = next(datagram for datagram in self.datagrams if datagram[0] == 0x10)
+        stale_datagram = next(datagram for datagram in self.datagrams if datagram[0] == 0x20)
         self.forwarder.sendto(stale_datagram, ("127.0.0.2", self.port))
         self.forward_until(lambda: len(self.datagrams) >= 1000)
         [welcome_incarnations] = self.read_fields("incarnation", 'crpc.type == "WELCOME"')
@@ -131,7 +132,7 @@ class DissectorTest(unittest.TestCase):
         longest = {datagram[0]: datagram for datagram in sorted(self.datagrams, key=len)}
         self.datagrams = [datagram[:size] for datagram in longest.values() for size in range(1, 97)]
         [types] = self.read_fields("type", "crpc.malformed", "-d", "udp.port==7400,crpc")
-        self.assertEqual(set(types), {"16", "17"})
+        self.assertEqual(set(types), {"32", "33"})
 
 
 if __name__ == "__main__":

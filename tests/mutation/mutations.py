@@ -1,0 +1,55 @@
+"""The seeded bugs."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Mutation:
+    name: str
+    expected_check: str
+    # An expression, or statements that end with ';'. It occurs once in src, in any formatting.
+    original: str
+    replacement: str
+
+
+MUTATIONS = [
+    Mutation("no-duplicate-check", "at-most-once", "*state++ = SequenceState::kAdmitted;", "++state;"),
+    Mutation("non-sticky-refusal", "not-executed",
+             "++statistics_.calls_refused; replies_.repeat_answer(sequence);",
+             "replies_.repeat_answer(sequence); state = SequenceState::kUnseen;"),
+    Mutation("reused-connection-id", "connection-id", "objects_.emplace_back();",
+             "objects_.emplace_back(); base_ = 0;"),
+    Mutation("repeated-nonce", "nonce", "channel_->next_packet_number++",
+             "index == 0 ? channel_->next_packet_number++ : channel_->next_packet_number - 1"),
+    Mutation("missed-deadline", "deadline", "min_deadline_ = std::min(min_deadline_, call.deadline);", ""),
+    Mutation("reply-to-wrong-sequence", "own-response", "success.payload = answer.get_payload();",
+             "if (success.payload.empty()) success.payload = answer.get_payload();"),
+    Mutation("ack-before-answer", "ack", "connection_->side_table.unreported_entries.empty()", "true"),
+    # Slots and credits.
+    Mutation("leaked-credit", "leak", "if (call.transfer) set_shared_credits(call, 0);", ""),
+    Mutation("ignored-credit-limit", "credits",
+             "1 + transfer.shared_credit_count + call.session->get_free_shared_credits()", "64U"),
+    Mutation("ignored-slot-limit", "slots", "session.used_slot_count >= session.slot_limit", "false"),
+    Mutation("allowance-without-credits", "credits", "1 + call.session->get_free_shared_credits()", "64U"),
+    Mutation("credits-freed-in-flight", "slots|credits",
+             "call.transfer && call.transfer->unsettled_range_count > 0",
+             "call.transfer && (set_shared_credits(call, 0), call.transfer->unsettled_range_count > 0)"),
+    # The watermark and the window.
+    Mutation("watermark-passes-open-call", "watermark",
+             "calls[sequence % kPageCalls].state == CallState::kDone",
+             "calls[sequence % kPageCalls].state >= CallState::kDetached"),
+    Mutation("watermark-moves-back", "at-most-once", "watermark > watermark_", "watermark != watermark_"),
+    Mutation("watermark-frees-open-block", "ack", "blocks_.front().end_sequence <= watermark",
+             "blocks_.front().first_sequence < watermark"),
+    Mutation("ignored-window", "window", "window_.size() + 1 < sequence_window_", "true"),
+    # The side table.
+    Mutation("release-of-next-call", "release", "if (!handle_answer(sequence, answer, now)) return;",
+             "if (!handle_answer(sequence, answer, now)) return; ++sequence;"),
+    Mutation("lost-release", "leak", "releases_.push_back(item.range);", ""),
+    Mutation("released-push-runs-again", "at-most-once", "state = SequenceState::kAdmitted;", ""),
+    Mutation("outcome-sent-once", "liveness", "table.sent_outcomes.push_back(entry);", ""),
+    # Repacking for a smaller datagram size.
+    Mutation("repacked-without-request", "integrity", "detach_call(sequence, true)",
+             "detach_call(sequence, false)"),
+    Mutation("repacked-response-forgotten", "watermark", "frame.is_in_window == 0", "true"),
+]
