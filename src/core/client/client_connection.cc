@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "util/knob.h"
 #include "wire/frame_decoder.h"
 
 namespace crpc::detail {
@@ -204,9 +203,6 @@ bool ClientConnection::is_batch_complete() const {
   if (link_->exchange.has_urgent_call()) return true;
   // Calls that did not fit the window have already waited for one batch delay.
   if (truncated_batch_count_ == 1) return true;
-  if (KNOB("NAGLE", 1) && batch_delay_ > Duration::zero() && link_->exchange.has_unanswered_request() &&
-      link_->exchange.get_unsent_bytes() < std::min<std::size_t>(max_unsent_bytes_, 56000))
-    return false;
   // Sending into every sliver of window that an ack frees would give an overloaded server the
   // shortest, and so the most expensive, batches.
   return is_batch_full() && link_->recovery.get_free_window(TrafficClass::kSmall) >=

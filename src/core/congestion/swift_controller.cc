@@ -1,6 +1,5 @@
 #include <algorithm>
 #include <cmath>
-#include "util/knob.h"
 
 #include "core/congestion/base_rtt_filter.h"
 #include "core/congestion/congestion_controller.h"
@@ -153,7 +152,7 @@ class SwiftController final : public CongestionController {
 
   void update_endpoint_window(const DelaySample& sample) {
     const double delay = to_microseconds(sample.endpoint_delay) / delay_scale_;
-    if (delay < kEndpointTarget || KNOB("NOEP",0)) {
+    if (delay < kEndpointTarget) {
       endpoint_window_ = std::min(kMaxWindow, endpoint_window_ + sample.echoed_count / 8);
     } else if (sample.send_time > endpoint_decrease_time_) {
       const double factor = std::max(0.5, kEndpointTarget / delay);
@@ -172,7 +171,7 @@ class SwiftController final : public CongestionController {
   }
 
   void publish_limits() {
-    const double window = KNOB("NOEP",0)==2 ? 200 : std::min(fabric_window_, endpoint_window_);
+    const double window = std::min(fabric_window_, endpoint_window_);
     window_bytes_ = static_cast<std::size_t>(window * kDatagramBytes);
     // A quarter of the smallest endpoint window would starve bulk, although a full train costs the server
     // little.

@@ -1,8 +1,5 @@
 #include "core/server/sequence_window.h"
 
-#include <immintrin.h>
-#include "util/knob.h"
-#include "util/prefetch.h"
 #include <algorithm>
 #include <boost/iterator/counting_iterator.hpp>
 
@@ -42,15 +39,6 @@ void SequenceWindow::retain_answers(const AnswersFrame& run, std::uint64_t end_s
   const ByteView entries = get_payload(run);
   blocks_.push_back(
       {run.first_sequence, entries.size(), end_sequence, memory.allocate_block(entries.size())});
-  if (KNOB("RET",0)==1) {
-    std::byte* d = blocks_.back().entries; std::size_t i = std::min<std::size_t>(entries.size(), -reinterpret_cast<std::uintptr_t>(d) & 63);
-    std::memcpy(d, entries.data(), i);
-    for (; i + 64 <= entries.size(); i += 64) for (int k=0;k<64;k+=16) _mm_stream_si128((__m128i*)(d+i+k), _mm_loadu_si128((const __m128i*)(entries.data()+i+k)));
-    std::memcpy(d+i, entries.data()+i, entries.size()-i);
-  } else if (KNOB("RET",0)==2) {
-    std::memcpy(blocks_.back().entries, entries.data(), entries.size());
-    std::byte* n = memory.allocate_block(entries.size()); prefetch_for_write(n, entries.size()); memory.free_block(n, entries.size());
-  } else
   std::memcpy(blocks_.back().entries, entries.data(), entries.size());
   for (std::size_t index = blocks_.size() - 1; index > 0 && blocks_[index - 1].end_sequence > end_sequence;
        --index)

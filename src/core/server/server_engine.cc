@@ -29,7 +29,6 @@ ServerEngine::ServerEngine(CoreContext& context, const std::shared_ptr<ServerGro
 }
 
 ServerEngine::~ServerEngine() {
-  if (getenv("DBG")) fprintf(stderr, "DBG calls/reply %.1f delay %ld us queue p50 %ld us\n", 1.0*context_.statistics.handlers_run/context_.statistics.server_delay.get_count(), batch_delay_.get_delay().count()/1000, context_.statistics.server_delay.get_quantile(0.5).count()/1000);
   // In this order: side tables refer to deferred calls, which any thread may free once the mailbox is closed.
   connections_.remove_all_connections();
   mailbox_->close_mailbox();
