@@ -41,10 +41,10 @@ void Endpoint::register_method(MethodId method, Handler handler, const MethodOpt
 
 Session Endpoint::open_session(const ServerName& server, const SessionOptions& options) {
   get_loop().validate_server(server);
-  auto backend =
-      detail::EndpointSession::create_session(*loop_, loop_->client_.open_session(server, options));
-  loop_->sessions_.push_back(*backend);
-  return Session(std::move(backend));
+  const auto session = std::make_shared<detail::EndpointSession>(*loop_);
+  loop_->client_.open_session(session, server, options);
+  loop_->sessions_.push_back(*session);
+  return Session(detail::EndpointSession::make_handle(session));
 }
 
 bool Endpoint::poll() { return get_loop().poll_once(); }

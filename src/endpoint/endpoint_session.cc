@@ -13,39 +13,37 @@ VirtualWaiter* find_virtual_waiter(const EventLoop* loop) {
 
 }  // namespace
 
-std::shared_ptr<EndpointSession> EndpointSession::create_session(EventLoop& loop, ClientSession& session) {
-  const auto destroy_on_endpoint_thread = [](EndpointSession* pointer) {
-    std::unique_ptr<EndpointSession> backend(pointer);
-    EventLoop* const owner = backend->loop_;
+std::shared_ptr<SessionBackend> EndpointSession::make_handle(std::shared_ptr<EndpointSession> session) {
+  EndpointSession* const pointer = session.get();
+  const auto release_on_endpoint_thread = [session = std::move(session)](EndpointSession* released) {
+    EventLoop* const owner = released->get_owner();
     if (owner == nullptr) return;
-    if (owner->is_inherited()) {
-      retain_inherited_object(backend.release());
-    } else if (owner->get_ownership().is_owned_by_other_thread()) {
-      owner->post_task([backend = std::shared_ptr(std::move(backend))] {});
-    }
+    const auto release_session = [owner, released] {
+      unlink_element<EndpointSession>(*released);  // Another thread may free it.
+      owner->get_client().release_session(*released);
+    };
+    // An inherited endpoint is never destroyed, so its reference keeps the session.
+    if (owner->is_inherited()) return;
+    owner->get_ownership().is_owned_by_other_thread() ? owner->post_task(release_session) : release_session();
   };
-  return {new EndpointSession(loop, session), destroy_on_endpoint_thread};
-}
-
-EndpointSession::~EndpointSession() {
-  if (loop_ != nullptr) loop_->get_client().release_session(session_);
+  return {pointer, release_on_endpoint_thread};
 }
 
 inline EventLoop* EndpointSession::get_loop() const {
-  if (loop_ == nullptr || loop_->is_inherited()) [[unlikely]]
+  if (get_owner() == nullptr || get_owner()->is_inherited()) [[unlikely]]
     return nullptr;
-  loop_->get_ownership().check_access();
-  return loop_;
+  get_owner()->get_ownership().check_access();
+  return get_owner();
 }
 
 CallId EndpointSession::submit_call(const Submission& submission, const CallOptions& options,
                                     CallCallback&& callback) {
   if (!callback) throw Error("Session::call: the callback is empty");
   if (EventLoop* loop = get_loop()) [[likely]]
-    return loop->get_client().submit_call(session_, submission, options, std::move(callback));
+    return loop->get_client().submit_call(*this, submission, options, std::move(callback));
   callback.invoke({.status = Status::kClosed,
                    .execution = Execution::kNotExecuted,
-                   .error = loop_ != nullptr ? kSessionInherited : kEndpointDestroyed.text});
+                   .error = get_owner() != nullptr ? kSessionInherited : kEndpointDestroyed.text});
   return ~CallId{0};
 }
 
@@ -80,19 +78,19 @@ CallResult EndpointSession::call_blocking(const Submission& submission, const Ca
 }
 
 void EndpointSession::cancel_call(CallId id) {
-  if (EventLoop* loop = get_loop()) loop->get_client().cancel_call(session_, id);
+  if (EventLoop* loop = get_loop()) loop->get_client().cancel_call(*this, id);
 }
 
 void EndpointSession::notify_on_capacity(std::size_t request_bytes, std::function<void()> callback) {
   if (EventLoop* loop = get_loop()) {
-    loop->get_client().notify_on_capacity(session_, request_bytes, std::move(callback));
+    loop->get_client().notify_on_capacity(*this, request_bytes, std::move(callback));
   } else {
     callback();
   }
 }
 
 void EndpointSession::close_session() {
-  if (EventLoop* loop = get_loop()) loop->get_client().close_session(session_);
+  if (EventLoop* loop = get_loop()) loop->get_client().close_session(*this);
 }
 
 bool EndpointSession::post_continuation(std::function<void()> continuation) {
@@ -101,11 +99,11 @@ bool EndpointSession::post_continuation(std::function<void()> continuation) {
 }
 
 TimePoint EndpointSession::get_time() const {
-  return loop_ != nullptr ? loop_->get_time() : std::chrono::steady_clock::now();
+  return get_owner() != nullptr ? get_owner()->get_time() : std::chrono::steady_clock::now();
 }
 
 void EndpointSession::run_loop_until(const std::function<bool()>& condition, Duration timeout) {
-  if (VirtualWaiter* waiter = find_virtual_waiter(loop_)) return waiter->wait_until(condition, timeout);
+  if (VirtualWaiter* waiter = find_virtual_waiter(get_owner())) return waiter->wait_until(condition, timeout);
   if (EventLoop* loop = get_loop()) {
     const TimePoint deadline = add_saturating(loop->get_time(), timeout);
     while (!condition()) {

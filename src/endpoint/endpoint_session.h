@@ -2,27 +2,25 @@
 
 #include <memory>
 
-#include "crpc/detail/session_backend.h"
+#include "core/client/peer.h"
 #include "util/intrusive_list.h"
 
 namespace crpc::detail {
 
 class EventLoop;
-struct ClientSession;
 
 inline constexpr ErrorText kSessionInherited{
     "the session was inherited through fork: the child process must create its own Client or Endpoint"};
 
 /// The backend of a session that an Endpoint opened. It may outlive the endpoint.
-class EndpointSession final : public SessionBackend, public ListHook<EndpointSession> {
+class EndpointSession final : public ClientSession, public ListHook<EndpointSession> {
  public:
-  EndpointSession(EventLoop& loop, ClientSession& session) : loop_(&loop), session_(session) {}
-  ~EndpointSession() override;
+  explicit EndpointSession(EventLoop& loop) { endpoint = &loop; }
 
-  /// The last reference may be released on any thread.
-  static std::shared_ptr<EndpointSession> create_session(EventLoop& loop, ClientSession& session);
+  /// Returns the application's reference to `session`. Its last copy may be released on any thread.
+  static std::shared_ptr<SessionBackend> make_handle(std::shared_ptr<EndpointSession> session);
 
-  void detach_from_loop() { loop_ = nullptr; }
+  void detach_from_loop() { endpoint = nullptr; }
 
   CallId submit_call(const Submission& submission, const CallOptions& options,
                      CallCallback&& callback) override;
@@ -39,9 +37,8 @@ class EndpointSession final : public SessionBackend, public ListHook<EndpointSes
   /// Returns null if the endpoint was destroyed or inherited through fork. Throws Error if another thread
   /// runs it.
   EventLoop* get_loop() const;
-
-  EventLoop* loop_;
-  ClientSession& session_;
+  /// Returns null if the endpoint was destroyed.
+  EventLoop* get_owner() const { return static_cast<EventLoop*>(endpoint); }
 };
 
 }  // namespace crpc::detail

@@ -29,9 +29,9 @@ DetachedCall& CallQueues::detach_request(Call&& call, const Buffer* storage, Byt
 
 void CallQueues::update_readiness(ClientSession& session) {
   if (session.get_ready_call() == nullptr) {
-    unlink_element<ReadyTag>(session);
-  } else if (!is_linked<ReadyTag>(session)) {
-    session.peer.ready_sessions.push_back(session);
+    session.ready_hook.unlink();
+  } else if (!session.ready_hook.is_linked()) {
+    session.peer->ready_sessions.push_back(session);
   }
 }
 
@@ -45,7 +45,7 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   }
   deadlines_.insert(deadlines_.end(), call);
   ++session.queued_count;
-  ++session.peer.queued_count;
+  ++session.peer->queued_count;
   ++statistics_.queued_calls;
   statistics_.queued_bytes += call.request_bytes;
   update_readiness(session);
@@ -57,7 +57,7 @@ void CallQueues::dequeue_call(DetachedCall& call) {
   unlink_element<QueueTag>(call);
   call.SetHook<DeadlineTag>::unlink();
   --session.queued_count;
-  --session.peer.queued_count;
+  --session.peer->queued_count;
   --statistics_.queued_calls;
   statistics_.queued_bytes -= call.request_bytes;
   ++dequeue_count_;

@@ -240,9 +240,8 @@ void ClientConnection::admit_queued_calls(TimePoint now) {
   for (std::uint32_t count = 1; can_admit_queued_call(now); ++count) {
     ClientSession& session = peer_.ready_sessions.front();
     DetachedCall& call = *session.get_ready_call();
-    if (session.options.pin_incarnation && session.pinned_incarnation == 0)
-      session.pinned_incarnation = link_->incarnation;
-    if (session.options.pin_incarnation && session.pinned_incarnation != link_->incarnation) {
+    if (session.is_pinned && session.pinned_incarnation == 0) session.pinned_incarnation = link_->incarnation;
+    if (session.is_pinned && session.pinned_incarnation != link_->incarnation) {
       queues_.fail_queued_call(
           call, {Status::kServerRestarted,
                  {"the server restarted, and the session is pinned to its earlier incarnation"}});
@@ -254,7 +253,7 @@ void ClientConnection::admit_queued_calls(TimePoint now) {
     } else {
       link_->exchange.admit_queued_call(call);
     }
-    if (count % kCallsPerSessionTurn == 0 || !can_admit_queued_call(now)) unlink_element<ReadyTag>(session);
+    if (count % kCallsPerSessionTurn == 0 || !can_admit_queued_call(now)) session.ready_hook.unlink();
     CallQueues::update_readiness(session);
   }
 }

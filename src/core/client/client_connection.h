@@ -51,7 +51,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
         !peer_.ready_sessions.empty() || !link_->exchange.has_room(max_unsent_bytes_) ||
         !link_->exchange.is_small_call(submission.method, submission.request.size(),
                                        call.options.metadata.get_bytes().size()) ||
-        (session.options.pin_incarnation && session.pinned_incarnation != link_->incarnation)) [[unlikely]] {
+        (session.is_pinned && session.pinned_incarnation != link_->incarnation)) [[unlikely]] {
       return nullptr;
     }
     return &link_->exchange.admit_new_call(call);

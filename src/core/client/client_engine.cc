@@ -12,11 +12,12 @@ constexpr CallError kCallCancelled{Status::kCancelled, {"the call was cancelled"
 
 }  // namespace
 
-ClientSession& ClientEngine::open_session(const ServerName& server, const SessionOptions& options) {
+void ClientEngine::open_session(std::shared_ptr<ClientSession> session, const ServerName& server,
+                                const SessionOptions& options) {
   validate_options(options);
   if (server.get_addresses().front().port == 0)
     throw Error("the server address " + server.to_string() + " needs a port from 1 to 65535");
-  return connections_.create_session(server, options);
+  connections_.add_session(std::move(session), server, options);
 }
 
 inline std::optional<CallError> ClientEngine::check_admission(const ClientSession& session,
@@ -56,7 +57,7 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
       submission.submit_time != TimePoint{} ? submission.submit_time : context_.clock->get_recent_time();
   const CallId id = submission.id != 0 ? submission.id : ++session.last_call_id;
   ++context_.statistics.calls_submitted;
-  ClientConnection* connection = session.is_closed || is_shut_down_ ? nullptr : session.peer.connection;
+  ClientConnection* connection = session.is_closed || is_shut_down_ ? nullptr : session.peer->connection;
   const Call* call =
       connection != nullptr
           ? connection->try_submit_call({session, id, submit_time, submission, options, callback})
@@ -64,7 +65,7 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
   if (call == nullptr) [[unlikely]] {
     queue_call({session, id, submit_time, submission, options, callback});
   } else if (!connections_.is_receiving(*connection) && connection->needs_scheduling(*call)) {
-    connections_.schedule_peer(session.peer, submit_time);
+    connections_.schedule_peer(*session.peer, submit_time);
   }
   return id;
 }
@@ -80,9 +81,9 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
       queues_.detach_request(queues_.make_call(call), submission.storage, call.options.metadata.get_bytes()),
       false);
   // A connection that is already due needs no new wake time.
-  const ClientConnection* connection = call.session.peer.connection;
+  const ClientConnection* connection = call.session.peer->connection;
   if (connection == nullptr || connection->wake_time > call.submit_time)
-    connections_.schedule_peer(call.session.peer, call.submit_time);
+    connections_.schedule_peer(*call.session.peer, call.submit_time);
 }
 
 // A callback that answers a refusal with another call would recurse without bound, so a nested refusal
@@ -139,8 +140,8 @@ void ClientEngine::abandon_calls(TimePoint now) {
   };
   std::unordered_set<const Peer*> visited_peers;
   for (ClientSession* session : sessions) {
-    if (visited_peers.insert(&session->peer).second)
-      connections_.abandon_calls(session->peer, select_call, now);
+    if (visited_peers.insert(session->peer).second)
+      connections_.abandon_calls(*session->peer, select_call, now);
     const std::unordered_set<CallId>& ids = ids_by_session[session];
     for (CallList* queue : {&session->large_queue, &session->queue}) {
       for (auto next = queue->begin(); next != queue->end() && !ids.empty();) {
@@ -156,7 +157,7 @@ bool ClientEngine::expire_calls(TimePoint now) {
   const bool has_expired = queues_.get_next_deadline() <= now;
   while (queues_.get_next_deadline() <= now) {
     DetachedCall& call = *queues_.find_earliest_call();
-    const ClientConnection* connection = call.session->peer.connection;
+    const ClientConnection* connection = call.session->peer->connection;
     queues_.fail_queued_call(
         call, connection != nullptr ? connection->explain_timeout(call) : describe_queue_timeout(call));
   }

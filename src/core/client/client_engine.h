@@ -16,8 +16,9 @@ class ClientEngine {
 
   ConnectionPool& get_connections() { return connections_; }
 
-  /// Returns a session that is valid until release_session. Throws Error.
-  ClientSession& open_session(const ServerName& server, const SessionOptions& options);
+  /// Takes a new session, and keeps it at least until release_session. Throws Error.
+  void open_session(std::shared_ptr<ClientSession> session, const ServerName& server,
+                    const SessionOptions& options);
   void release_session(ClientSession& session) { queues_.release_session(session); }
   void close_session(ClientSession& session);
 

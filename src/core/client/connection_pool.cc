@@ -32,7 +32,8 @@ Peer& ConnectionPool::find_or_create_peer(const ServerName& server) {
   return peer;
 }
 
-ClientSession& ConnectionPool::create_session(const ServerName& server, SessionOptions options) {
+void ConnectionPool::add_session(std::shared_ptr<ClientSession> session, const ServerName& server,
+                                 SessionOptions options) {
   if (options.credit_count == 0) options.credit_count = options.slot_count + kDefaultSharedCreditCount;
   Peer& peer = find_or_create_peer(server);
   if (peer.get_session_count() == kMaxSessionsPerConnection) {
@@ -45,18 +46,18 @@ ClientSession& ConnectionPool::create_session(const ServerName& server, SessionO
   }
   const std::uint32_t index = peer.free_session_indices.back();
   peer.free_session_indices.pop_back();
-  peer.sessions[index] = std::make_unique<ClientSession>(peer, index, options);
+  session->attach_session(peer, index, options);
+  peer.sessions[index] = std::move(session);
   peer.total_slot_count += options.slot_count;
   peer.close_time = TimePoint::max();
   ++context_.statistics.client_sessions;
-  return *peer.sessions[index];
 }
 
 // No call refers to the session, so all of its slots are resolved and its index can be reused.
 void ConnectionPool::destroy_session(ClientSession& session, TimePoint now) {
   CRPC_ASSERT(session.used_slot_count == 0 && session.queued_count == 0 && session.large_request_count == 0 &&
               session.used_shared_credit_count == 0);
-  Peer& peer = session.peer;
+  Peer& peer = *session.peer;
   peer.total_slot_count -= session.options.slot_count;
   peer.free_session_indices.push_back(session.index);
   peer.sessions[session.index].reset();

@@ -15,7 +15,7 @@ class ConnectionPool {
   ConnectionPool(CoreContext& context, CallQueues& queues, std::size_t max_pulled_bytes);
 
   /// `options` are valid. Throws Error at the session limit.
-  ClientSession& create_session(const ServerName& server, SessionOptions options);
+  void add_session(std::shared_ptr<ClientSession> session, const ServerName& server, SessionOptions options);
   void destroy_session(ClientSession& session, TimePoint now);
 
   /// Call it when the peer's queues have changed. It connects if calls wait without a connection.

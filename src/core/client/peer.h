@@ -5,30 +5,21 @@
 
 #include "core/client/call.h"
 #include "core/path/route_selector.h"
+#include "crpc/detail/session_backend.h"
 
 namespace crpc::detail {
 
 class ClientConnection;
 struct Peer;
-struct ReadyTag;
 
-/// What a call that finds a free slot reads or writes of its session. It fits one cache line.
-struct SessionCounters {
-  Peer& peer;
-  CallId last_call_id = 0;
-  std::uint32_t index = 0;
-  /// The lower of the session's option and the server's limit.
-  std::uint32_t slot_limit = 0;
-  std::uint32_t used_slot_count = 0;
-  std::uint32_t queued_count = 0;
-  /// The handle, calls, commands and capacity waiters. At zero the session is freed.
-  std::uint32_t reference_count = 1;
-  SessionOptions options;
-  bool is_closed = false;
-};
+using ReadyHook =
+    boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
-struct alignas(64) ClientSession : SessionCounters, ListHook<ReadyTag> {
-  ClientSession(Peer& owner, std::uint32_t session_index, const SessionOptions& session_options);
+/// A session, and the object behind its handles. The endpoint derives from it, so that a call that finds a
+/// free slot touches one cache line of its session: the first.
+struct alignas(64) ClientSession : SessionBackend {
+  /// Makes the session number `session_index` of `owner`.
+  void attach_session(Peer& owner, std::uint32_t session_index, const SessionOptions& session_options);
 
   std::uint32_t get_free_shared_credits() const;
 
@@ -45,6 +36,22 @@ struct alignas(64) ClientSession : SessionCounters, ListHook<ReadyTag> {
     return queue.empty() ? nullptr : &queue.front();
   }
 
+  /// For the derived class.
+  void* endpoint = nullptr;
+  Peer* peer = nullptr;
+  CallId last_call_id = 0;
+  std::uint32_t index = 0;
+  /// The lower of the session's option and the server's limit.
+  std::uint32_t slot_limit = 0;
+  std::uint32_t used_slot_count = 0;
+  std::uint32_t queued_count = 0;
+  /// The handles as one, calls, commands and capacity waiters. At zero the peer drops the session.
+  std::uint32_t reference_count = 1;
+  bool is_pinned = false;
+  bool is_closed = false;
+
+  SessionOptions options;
+  ReadyHook ready_hook;
   CallList queue;
   /// Requests of more than kMaxSmallMessageBytes, by descending priority.
   CallList large_queue;
@@ -63,7 +70,10 @@ struct Peer {
   /// The connection for new calls, or null. Retiring connections finish their calls beside it.
   ClientConnection* connection = nullptr;
   /// Sessions for which get_ready_call() is not null, served round-robin.
-  IntrusiveList<ClientSession, ReadyTag> ready_sessions;
+  boost::intrusive::list<ClientSession,
+                         boost::intrusive::member_hook<ClientSession, ReadyHook, &ClientSession::ready_hook>,
+                         boost::intrusive::constant_time_size<false>>
+      ready_sessions;
   std::size_t queued_count = 0;
   std::size_t total_slot_count = 0;
   std::uint32_t max_slots = kMaxSlotCount;
@@ -75,7 +85,7 @@ struct Peer {
   /// Takes the position of a connection id in route probes.
   std::uint64_t id;
   /// Indexed by session index.
-  std::vector<std::unique_ptr<ClientSession>> sessions;
+  std::vector<std::shared_ptr<ClientSession>> sessions;
   std::vector<std::uint32_t> free_session_indices;
   /// Every connection to the server, `connection` included.
   std::vector<ClientConnection*> connections;
@@ -83,15 +93,17 @@ struct Peer {
   std::uint32_t eviction_count = 0;
 };
 
-inline ClientSession::ClientSession(Peer& owner, std::uint32_t session_index,
-                                    const SessionOptions& session_options)
-    : SessionCounters{.peer = owner,
-                      .index = session_index,
-                      .slot_limit = std::min(session_options.slot_count, owner.max_slots),
-                      .options = session_options} {}
+inline void ClientSession::attach_session(Peer& owner, std::uint32_t session_index,
+                                          const SessionOptions& session_options) {
+  peer = &owner;
+  index = session_index;
+  slot_limit = std::min(session_options.slot_count, owner.max_slots);
+  is_pinned = session_options.pin_incarnation;
+  options = session_options;
+}
 
 inline std::uint32_t ClientSession::get_free_shared_credits() const {
-  const std::uint32_t shared_limit = std::min(options.credit_count, peer.max_credits) - slot_limit;
+  const std::uint32_t shared_limit = std::min(options.credit_count, peer->max_credits) - slot_limit;
   return shared_limit - std::min(shared_limit, used_shared_credit_count);
 }
 
