@@ -49,6 +49,14 @@ class CallCallback {
   explicit operator bool() const { return invoke_ != nullptr; }
   void invoke(const detail::Completion& completion) { invoke_(storage_, completion); }
 
+  /// Returns the start of the callable's captures, which is usually a pointer to what it will read. Only for
+  /// prefetching.
+  const void* get_first_word() const {
+    const void* word = nullptr;
+    std::memcpy(&word, storage_, sizeof(word));
+    return word;
+  }
+
   void reset() noexcept {
     invoke_ = nullptr;
     if (relocate_ != nullptr) std::exchange(relocate_, nullptr)(storage_, nullptr);

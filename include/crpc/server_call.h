@@ -35,9 +35,8 @@ struct ResponseSpace {
 
   ResponseSpace() = default;
   ResponseSpace(const ResponseSpace& /*other*/) {}
-  ResponseSpace& operator=(const ResponseSpace& /*other*/) {
-    return *this;
-  }  // NOLINT(bugprone-unhandled-self-assignment)
+  // NOLINTNEXTLINE(bugprone-unhandled-self-assignment)
+  ResponseSpace& operator=(const ResponseSpace& /*other*/) { return *this; }
   ~ResponseSpace() = default;
 
   std::byte* data = nullptr;

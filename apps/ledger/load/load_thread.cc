@@ -255,7 +255,7 @@ void LoadThread::issue_call(SessionEntry& entry, crpc::TimePoint arrival_time) {
   results_.recorder.record_issue();
   entry.session.call(
       call.request.get_method(), message, call_options_,
-      PendingCall{call.request, &entry, arrival_time, call.request_bytes, issue_delay.count()});
+      PendingCall{&entry, call.request, arrival_time, call.request_bytes, issue_delay.count()});
 }
 
 void LoadThread::complete_call(const PendingCall& call, const crpc::CallResult& result) {

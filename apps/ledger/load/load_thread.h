@@ -52,8 +52,8 @@ class LoadThread {
   };
   /// The completion callback of a small call, sized to avoid an allocation.
   struct PendingCall {
-    Request request;
     SessionEntry* entry;
+    Request request;
     crpc::TimePoint arrival_time;
     std::uint32_t request_bytes;
     /// From arrival_time to submission, in units of 16 ns.

@@ -8,8 +8,7 @@
 #include "core/client/stall_detector.h"
 #include "core/transfer/range_scheduler.h"
 #include "core/transfer/reassembly.h"
-#include "crpc/call_callback.h"
-#include "crpc/call_options.h"
+#include "crpc/detail/session_backend.h"
 #include "util/intrusive_list.h"
 #include "wire/frames.h"
 
@@ -46,7 +45,34 @@ struct CallExtras {
   CallTiming timing;
 };
 
+/// The arguments of Session::call. They are borrowed until the submission returns.
+struct NewCall {
+  ClientSession& session;
+  CallId id;
+  TimePoint submit_time;
+  const Submission& submission;
+  const CallOptions& options;
+  CallCallback& callback;
+};
+
 struct Call {
+  /// Makes the record of a call that is detached from the start.
+  Call() : deadline(TimePoint::max()), state(CallState::kDetached) {}
+  [[gnu::always_inline]] Call(const NewCall& call, CallExtras* call_extras)
+      : session(&call.session),
+        id(call.id),
+        submit_time(call.submit_time),
+        deadline(compute_deadline(call.options, call.submit_time)),
+        request(call.submission.request.data()),
+        request_bytes(static_cast<std::uint32_t>(call.submission.request.size())),
+        metadata_bytes(static_cast<std::uint16_t>(call.options.metadata.get_bytes().size())),
+        method(call.submission.method),
+        parameter_flags((call.options.record_timing ? CallParameters::kTimingFlag : 0) |
+                        (metadata_bytes > 0 ? CallParameters::kMetadataFlag : 0)),
+        priority(call.options.priority),
+        extras(call_extras),
+        callback(std::move(call.callback)) {}
+
   ByteView get_request() const { return {request, request_bytes}; }
   /// Returns the size of the call's RequestEntry.
   std::size_t get_entry_bytes() const {
@@ -65,23 +91,23 @@ struct Call {
   }
   bool is_timed() const { return (parameter_flags & CallParameters::kTimingFlag) != 0; }
 
-  ClientSession* session;
-  CallId id;
+  ClientSession* session = nullptr;
+  CallId id = 0;
   TimePoint submit_time;
   TimePoint deadline;
   /// In a block, the RequestEntry precedes these bytes and the metadata follows them.
-  const std::byte* request;
-  std::uint32_t request_bytes;
-  std::uint16_t metadata_bytes;
-  MethodId method;
-  std::uint16_t parameter_flags;
-  Priority priority;
+  const std::byte* request = nullptr;
+  std::uint32_t request_bytes = 0;
+  std::uint16_t metadata_bytes = 0;
+  MethodId method = 0;
+  std::uint16_t parameter_flags = 0;
+  Priority priority = Priority::kNormal;
   CallState state = CallState::kQueued;
   bool is_transmitted = false;
   /// The callback has run. The call stays until the server resolves it.
   bool is_completed = false;
   /// CallQueues::report_outcome frees it with the final outcome.
-  CallExtras* extras;
+  CallExtras* extras = nullptr;
   CallCallback callback;
 };
 static_assert(sizeof(Call) == 128);

@@ -13,9 +13,6 @@ constexpr std::size_t kLargeReleaseBytes = 4096;
 constexpr std::size_t kMaxAllowanceBytes = std::size_t{66} << 10;
 /// Slower handlers do not postpone the first POLL further.
 constexpr Duration kMaxDeferredTime = std::chrono::milliseconds(10);
-/// In calls. Their callbacks overlap the cache misses on a record, and then on its session.
-constexpr std::uint64_t kSessionPrefetchDistance = 4;
-constexpr std::uint64_t kRecordPrefetchDistance = 8;
 
 }  // namespace
 
@@ -39,6 +36,7 @@ void CallExchange::schedule_release(std::size_t freed_bytes, TimePoint now) {
 void CallExchange::handle_frame(const AnswersFrame& frame, TimePoint now) {
   std::uint32_t answer_count = 0;
   Completion success;
+  window_.prefetch_calls(frame.first_sequence);
   visit_entries(frame, [&](std::uint64_t sequence, const AnswerEntry& answer) {
     ++answer_count;
     if (!window_.contains(sequence) || answer.get_kind() != AnswerKind::kResponse ||
@@ -46,10 +44,6 @@ void CallExchange::handle_frame(const AnswersFrame& frame, TimePoint now) {
       handle_answer(sequence, answer, now);
       return;
     }
-    if (window_.contains(sequence + kRecordPrefetchDistance))
-      prefetch_object(window_[sequence + kRecordPrefetchDistance]);
-    if (window_.contains(sequence + kSessionPrefetchDistance))
-      __builtin_prefetch(window_[sequence + kSessionPrefetchDistance].session);
     has_small_call_ = true;
     success.payload = answer.get_payload();
     end_call(window_[sequence], success, now);

@@ -287,7 +287,7 @@ void CallExchange::write_push(PacketBuilder& builder, DetachedCall& call, std::s
   // A transfer takes its sequence only now, so that it does not hold the watermark back while it waits.
   if (!call.has_sequence()) {
     call.sequence = window_.get_end();
-    window_.append_call([] { return Call{.deadline = TimePoint::max(), .state = CallState::kDetached}; });
+    window_.append_call([] { return Call(); });
     detached_calls_.insert(detached_calls_.end(), call);
     if (call.is_timed()) record_timing(call, builder.get_time());
     call.is_transmitted = true;

@@ -10,16 +10,6 @@
 
 namespace crpc::detail {
 
-/// The arguments of Session::call. They are borrowed until the submission returns.
-struct NewCall {
-  ClientSession& session;
-  CallId id;
-  TimePoint submit_time;
-  const Submission& submission;
-  const CallOptions& options;
-  CallCallback& callback;
-};
-
 /// The part of an endpoint's calls that no connection owns: the sessions' queues and slots, and the
 /// application's callbacks.
 ///
@@ -30,23 +20,9 @@ class CallQueues {
 
   /// The result still refers to the caller's request.
   [[gnu::always_inline]] Call make_call(const NewCall& call) {
-    const CallOptions& options = call.options;
-    const Submission& submission = call.submission;
     ++call.session.reference_count;
-    return {.session = &call.session,
-            .id = call.id,
-            .submit_time = call.submit_time,
-            .deadline = compute_deadline(options, call.submit_time),
-            .request = submission.request.data(),
-            .request_bytes = static_cast<std::uint32_t>(submission.request.size()),
-            .metadata_bytes = static_cast<std::uint16_t>(call.options.metadata.get_bytes().size()),
-            .method = submission.method,
-            .parameter_flags = static_cast<std::uint16_t>(
-                (options.record_timing ? CallParameters::kTimingFlag : 0) |
-                (call.options.metadata.get_bytes().empty() ? 0 : CallParameters::kMetadataFlag)),
-            .priority = options.priority,
-            .extras = options.on_resolution || options.record_timing ? create_extras(options) : nullptr,
-            .callback = std::move(call.callback)};
+    return {call,
+            call.options.on_resolution || call.options.record_timing ? create_extras(call.options) : nullptr};
   }
   /// Moves `call` to the heap, without its request.
   DetachedCall& detach_call(Call&& call) {

@@ -4,12 +4,32 @@ namespace crpc::detail {
 
 void CallWindow::add_page() {
   pages_.push_back({static_cast<Call*>(pool_.allocate_block(kPageCalls * sizeof(Call))), TimePoint::max()});
+  if (pages_.size() > 1) prefetch_for_write(pages_.back().calls, kPageCalls * sizeof(Call));
 }
 
 void CallWindow::add_block() {
   block_cursor_ = static_cast<std::byte*>(pool_.allocate_block(kBlockBytes));
   block_end_ = block_cursor_ + kBlockBytes;
   blocks_.push_back({block_cursor_, end_ - 1});
+}
+
+void CallWindow::prefetch_calls(std::uint64_t sequence) {
+  // A record must have arrived before it can tell its session and the target of its callback.
+  constexpr std::uint64_t kTargetDistance = 24;
+  constexpr std::uint64_t kRecordDistance = 2 * kTargetDistance;
+  if (!contains(sequence)) return;
+  std::uint64_t next = std::max(sequence, prefetched_record_end_);
+  for (; next < std::min(end_, sequence + kRecordDistance); ++next)
+    prefetch_for_write(&(*this)[next], sizeof(Call));
+  prefetched_record_end_ = next;
+  for (next = std::max(sequence, prefetched_target_end_); next < std::min(end_, sequence + kTargetDistance);
+       ++next) {
+    const Call& call = (*this)[next];
+    if (call.state != CallState::kRequested) continue;
+    prefetch_for_write(call.session, 1);
+    __builtin_prefetch(call.callback.get_first_word());
+  }
+  prefetched_target_end_ = next;
 }
 
 // A record that is done owns nothing, so it needs no destructor call.

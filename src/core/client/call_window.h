@@ -4,6 +4,7 @@
 
 #include "core/client/call.h"
 #include "util/block_pool.h"
+#include "util/prefetch.h"
 #include "util/ring_queue.h"
 
 namespace crpc::detail {
@@ -44,8 +45,15 @@ class CallWindow {
   std::byte* append_bytes(std::size_t byte_count) {
     if (byte_count > static_cast<std::size_t>(block_end_ - block_cursor_)) [[unlikely]]
       add_block();
+    prefetch_for_write(
+        block_cursor_ + std::min<std::ptrdiff_t>(kWritePrefetchBytes, block_end_ - block_cursor_),
+        byte_count);
     return std::exchange(block_cursor_, block_cursor_ + byte_count);
   }
+
+  /// Starts to load what completing the calls from `sequence` on will read. With many connections it has left
+  /// the cache during the round trip.
+  void prefetch_calls(std::uint64_t sequence);
 
   /// Moves the watermark past the records that are done, and frees their memory.
   void advance_watermark();
@@ -58,6 +66,7 @@ class CallWindow {
  private:
   static constexpr std::size_t kPageCalls = 16;
   static constexpr std::size_t kBlockBytes = 4096;
+  static constexpr std::size_t kWritePrefetchBytes = 512;
   static_assert(kBlockBytes >= sizeof(RequestEntry) + kMaxSmallMessageBytes);
 
   struct Page {
@@ -81,6 +90,8 @@ class CallWindow {
   RingQueue<Page> pages_;
   RingQueue<Block> blocks_;
   BlockPool& pool_;
+  std::uint64_t prefetched_record_end_ = 0;
+  std::uint64_t prefetched_target_end_ = 0;
 };
 
 }  // namespace crpc::detail

@@ -40,6 +40,8 @@ void SequenceWindow::retain_answers(const AnswersFrame& run, std::uint64_t end_s
   blocks_.push_back(
       {run.first_sequence, entries.size(), end_sequence, memory.allocate_block(entries.size())});
   std::memcpy(blocks_.back().entries, entries.data(), entries.size());
+  // Stores that miss the cache would fill the store queue and stall the next handlers.
+  memory.prefetch_block(entries.size());
   for (std::size_t index = blocks_.size() - 1; index > 0 && blocks_[index - 1].end_sequence > end_sequence;
        --index)
     std::swap(blocks_[index - 1], blocks_[index]);
