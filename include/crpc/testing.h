@@ -25,6 +25,8 @@ struct LinkOptions {
   /// holds datagrams and releases them in order. Zero disables stalls.
   Duration mean_stall_interval{};
   Duration mean_stall_duration{};
+  /// Datagrams that leave in one GSO batch are dropped without notice, as by a faulty driver.
+  bool drops_gso_batches = false;
 };
 
 /// How a node receives: a switch port with a drop-tail queue, then a socket and a CPU per thread.

@@ -66,6 +66,7 @@ VirtualNetwork::Link VirtualNetwork::create_link(const testing::LinkOptions& opt
   faults.seed ^= random_();
   return {.latency = options.latency,
           .mtu = options.mtu,
+          .drops_gso_batches = options.drops_gso_batches,
           .faults = FaultModel(faults),
           .mean_stall_interval = options.mean_stall_interval,
           .mean_stall_duration = options.mean_stall_duration,
@@ -111,6 +112,7 @@ void VirtualNetwork::send_batch(const Address& source, const OutgoingBatch& batc
                                 const bool& is_muted) {
   // Consecutive datagrams with the same arrival time stay one batch, as with receive offload.
   VirtualBatch* open_batch = nullptr;
+  const bool is_gso_batch = batch.allows_gso && batch.bytes.size() > batch.segment_size;
   visit_segments(batch.bytes, batch.segment_size, [&](ByteView bytes) {
     if (is_muted) return;
     ++statistics.datagrams_sent;
@@ -123,7 +125,8 @@ void VirtualNetwork::send_batch(const Address& source, const OutgoingBatch& batc
     }
     Link* link = is_dropped ? nullptr : find_link(source, batch.destination);
     FaultDecision decision{.drop = true};
-    if (link != nullptr && bytes.size() + kPacketOverheadBytes <= link->mtu)
+    if (link != nullptr && bytes.size() + kPacketOverheadBytes <= link->mtu &&
+        !(is_gso_batch && link->drops_gso_batches))
       decision = link->faults.decide_faults(departure_time);
     if (decision.drop) {
       ++statistics.link_drops;

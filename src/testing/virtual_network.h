@@ -78,6 +78,7 @@ class VirtualNetwork {
   struct Link {
     Duration latency;
     std::uint32_t mtu;
+    bool drops_gso_batches;
     FaultModel faults;
     Duration mean_stall_interval;
     Duration mean_stall_duration;

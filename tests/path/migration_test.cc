@@ -1,0 +1,144 @@
+#include <map>
+
+#include "path/path_fixture.h"
+
+namespace crpc::test {
+namespace {
+
+class MigrationTest : public PathTest {
+ public:
+  /// Opens `session` through a load balancer that binds each new client address to the current `backend`.
+  void connect_through_load_balancer(const SessionOptions& options = {}) {
+    start_nodes();
+    backend = server;
+    const Address service{.ip = client->get_address().ip, .port = 9000};
+    drop_filter = [this, service, flows = std::map<Address, Address>()](RecordedDatagram datagram) mutable {
+      if (datagram.destination == service) {
+        datagram.destination = flows.try_emplace(datagram.source, backend->get_address()).first->second;
+      } else {
+        datagram.source = service;
+      }
+      inject_datagram(datagram, 10us);
+      return true;
+    };
+    session = client->get_endpoint().open_session(service, options);
+    connect_session();
+  }
+
+  std::uint64_t count_calls_on_other_server() const {
+    return other_server.get_endpoint().get_statistics().handlers_run;
+  }
+
+  testing::Node& other_server = add_server();
+  testing::Node* backend = nullptr;
+};
+
+TEST_F(MigrationTest, CallsSurviveNatRebindingAtAnyMoment) {
+  start_nodes({.thread_count = 3});
+  for (int index = 0; index < 40; ++index) {
+    submit_mixed_calls();
+    simulation.run_for(25us + index * 5us);
+    const TimePoint start_time = simulation.get_time();
+    client->rebind_ports();
+    expect_submitted_calls_to_succeed();
+    EXPECT_LT(simulation.get_time() - start_time, 100ms);
+  }
+  EXPECT_EQ(get_client_statistics().handshakes_completed, 1U);
+  EXPECT_EQ(execution_count, calls.size());
+}
+
+TEST_F(MigrationTest, DeferredResponseArrivesAfterNatExpiry) {
+  start_nodes();
+  const TrackedCall& call = start_deferred_call("", {.timeout = 12s});
+  simulation.run_for(10s);
+  client->rebind_ports();
+  deferred_calls.back().respond(as_bytes("a"));
+  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+  EXPECT_EQ(get_server_statistics().address_migrations, 1U);
+}
+
+TEST_F(MigrationTest, CallsInFlightMoveToANewSourcePortOfTheSameServer) {
+  start_nodes();
+  connect_session();
+  drop_filter = [this](const RecordedDatagram& datagram) {
+    return datagram.destination == client->get_address();
+  };
+  expect_mixed_calls_to_succeed();
+  EXPECT_EQ(get_client_statistics().route_changes, 1U);
+  EXPECT_EQ(get_client_statistics().handshakes_completed, 1U);
+}
+
+TEST_F(MigrationTest, PausedOrRestartedServerKeepsItsRoute) {
+  start_nodes();
+  for (int index = 0; index < 20; ++index) {
+    index % 2 == 0 ? server->pause() : server->crash();
+    const TrackedCall& call = submit_call(kEcho, "a", {.timeout = 10s});
+    simulation.run_for(index * 77ms);
+    index % 2 == 0 ? server->resume() : server->start();
+    wait_for_completion(call);
+    EXPECT_THAT(run_call(kEcho, "b", {.timeout = 100ms}), HasResponse("b"));
+  }
+  EXPECT_EQ(get_client_statistics().route_changes, 0U);
+}
+
+TEST_F(MigrationTest, ReplacedBackendGetsOnlyUntransmittedCallsWithinTwoSeconds) {
+  connect_through_load_balancer({.slot_count = 1});
+  server->crash();
+  backend = &other_server;
+  const TrackedCall& transmitted_call = submit_call(kEcho, "a", {.timeout = 60s});
+  EXPECT_THAT(run_call(kEcho, "b", {.timeout = 2s}), HasResponse("b"));
+  EXPECT_THAT(wait_for_completion(transmitted_call),
+              HasError(Status::kSessionReset, Execution::kUnknown, "another one answers"));
+  EXPECT_EQ(count_calls_on_other_server(), 1U);
+}
+
+TEST_F(MigrationTest, BackendThatAppearsAfterALongOutageIsReachedWithinTwoSeconds) {
+  connect_through_load_balancer();
+  server->crash();
+  for (int count = 0; count < 100; ++count) EXPECT_FALSE(run_call(kEcho, "a").is_ok());
+  backend = &other_server;
+  EXPECT_THAT(run_call(kEcho, "b", {.timeout = 2s}), HasResponse("b"));
+}
+
+TEST_F(MigrationTest, PausedBackendStillAnswersItsCallAfterAnotherHasTakenOver) {
+  connect_through_load_balancer();
+  server->pause();
+  backend = &other_server;
+  const TrackedCall& transmitted_call = submit_call(kEcho, "a", {.timeout = 60s});
+  simulation.run_for(10ms);
+  EXPECT_THAT(run_call(kEcho, "b"), HasResponse("b"));
+  simulation.run_for(10s);
+  server->resume();
+  EXPECT_THAT(wait_for_completion(transmitted_call), HasResponse("a"));
+  EXPECT_EQ(count_calls_on_other_server(), 1U);
+}
+
+TEST_F(MigrationTest, PinnedSessionFailsInsteadOfMoving) {
+  connect_through_load_balancer({.pin_incarnation = true});
+  server->pause();
+  backend = &other_server;
+  EXPECT_EQ(run_call(kEcho, "a").status, Status::kTimeout);
+  EXPECT_THAT(run_call(kEcho, "b"), match_refusal(Status::kServerRestarted, "pinned"));
+  EXPECT_EQ(count_calls_on_other_server(), 0U);
+}
+
+TEST_F(MigrationTest, ClientLeavesADrainingBackend) {
+  connect_through_load_balancer();
+  backend = &other_server;
+  server->get_endpoint().start_drain();
+  simulation.run_for(1ms);
+  for (int count = 0; count < 3; ++count)
+    EXPECT_THAT(run_call(kEcho, "a"), match_refusal(Status::kServerDraining, ""));
+  EXPECT_THAT(run_call(kEcho, "b"), HasResponse("b"));
+}
+
+TEST_F(MigrationTest, FirstCallReachesTheLastAddressOfAName) {
+  start_nodes();
+  server->crash();
+  session = client->get_endpoint().open_session(ServerName(
+      {server->get_address(), {.ip = server->get_address().ip, .port = 1}, other_server.get_address()}));
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+}
+
+}  // namespace
+}  // namespace crpc::test

@@ -1,0 +1,121 @@
+#include "path/path_fixture.h"
+
+namespace crpc::test {
+namespace {
+
+class MtuDiscoveryTest : public PathTest {
+ public:
+  void set_path(const testing::LinkOptions& to_server, const testing::LinkOptions& to_client) {
+    simulation.set_link(*client, *server, to_server);
+    simulation.set_link(*server, *client, to_client);
+  }
+
+  /// Probes need other packets to follow them.
+  void finish_searches() {
+    for (int count = 0; count < 100; ++count) ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  }
+
+  std::pair<int, int> get_mtus() const {
+    return {describe_connection().send_mtu, describe_connection().receive_mtu};
+  }
+};
+
+TEST_F(MtuDiscoveryTest, PathThatCarriesTheRouteMtuSeesNoProbe) {
+  start_nodes({}, {.hardware = {.mtu = 9000}});
+  expect_mixed_calls_to_succeed();
+  simulation.run_for(20s);
+  expect_mixed_calls_to_succeed();
+  EXPECT_EQ(get_mtus(), std::pair(9000, 9000));
+  EXPECT_EQ(get_client_statistics().mtu_searches, 0U);
+}
+
+TEST_F(MtuDiscoveryTest, EachDirectionFindsItsMtuAndLaterRaisesIt) {
+  start_nodes({}, {.hardware = {.mtu = 9000}});
+  set_path({.mtu = 1280}, {.mtu = 1450});
+  expect_mixed_calls_to_succeed();
+  finish_searches();
+  EXPECT_EQ(get_mtus(), std::pair(1280, 1450));
+
+  set_path({.mtu = 9000}, {.mtu = 4000});
+  simulation.run_for(10s);
+  finish_searches();
+  EXPECT_EQ(get_mtus(), std::pair(9000, 4000));
+  EXPECT_EQ(execution_count, calls.size());
+}
+
+TEST_F(MtuDiscoveryTest, CallsSurviveALowerMtuAtAnyMoment) {
+  std::minstd_rand random;  // NOLINT(cert-msc32-c,cert-msc51-cpp): the cases are reproducible.
+  const auto draw_link = [&] {
+    return testing::LinkOptions{.faults = {.loss = 0.01},
+                                .mtu = static_cast<std::uint32_t>(576 + random() % 925)};
+  };
+  for (int index = 0; index < 100; ++index) {
+    SCOPED_TRACE(index);
+    start_nodes({}, {.hardware = {.mtu = index % 2 == 0 ? 1500U : 9000U}});
+    submit_mixed_calls();
+    simulation.run_for(index * 5us);
+    const testing::LinkOptions to_server = draw_link();
+    set_path(to_server, draw_link());
+    expect_submitted_calls_to_succeed();
+    client->stop();
+    server->stop();
+  }
+  EXPECT_EQ(execution_count, calls.size());
+}
+
+TEST_F(MtuDiscoveryTest, SingleDeferredResponseCrossesABlackHole) {
+  start_nodes();
+  set_path({}, {.mtu = 1280});
+  const TrackedCall& call = start_deferred_call();
+  simulation.run_for(1ms);
+  deferred_calls.back().respond(as_bytes(make_payload(1300)));
+  EXPECT_THAT(wait_for_completion(call), HasResponse(make_payload(1300)));
+}
+
+TEST_F(MtuDiscoveryTest, FirstCallCrossesABlackHoleOfALongPathWithinTheDefaultTimeout) {
+  simulation.set_default_link({.latency = 5ms, .mtu = 1280});
+  start_nodes();
+  EXPECT_THAT(run_call(kEcho, make_payload(1300)), HasResponse(make_payload(1300)));
+}
+
+TEST_F(MtuDiscoveryTest, DroppedGsoBatchesTurnOffGsoForThatDirectionUntilTheyPass) {
+  for (const bool is_to_server : {true, false}) {
+    start_nodes();
+    set_path({.drops_gso_batches = is_to_server}, {.drops_gso_batches = !is_to_server});
+    expect_mixed_calls_to_succeed();
+    finish_searches();
+    EXPECT_EQ(get_client_statistics().gso_fallbacks, 1U);
+    const std::uint64_t drop_count = simulation.get_statistics().link_drops;
+    expect_mixed_calls_to_succeed();
+    EXPECT_EQ(simulation.get_statistics().link_drops, drop_count);
+    EXPECT_EQ(get_mtus(), std::pair(1500, 1500));
+
+    set_path({}, {});
+    simulation.run_for(10s);
+    finish_searches();
+    set_path({.drops_gso_batches = is_to_server}, {.drops_gso_batches = !is_to_server});
+    simulation.run_for(1s);
+    expect_mixed_calls_to_succeed();
+    finish_searches();
+    EXPECT_EQ(get_client_statistics().gso_fallbacks, 2U);
+  }
+}
+
+TEST_F(MtuDiscoveryTest, DeliveredRequestsDisproveABlackHole) {
+  start_nodes();
+  set_path({.faults = {.loss = 0.02}}, {});
+  expect_mixed_calls_to_succeed(30);
+  EXPECT_EQ(get_client_statistics().mtu_searches, 0U);
+}
+
+TEST_F(MtuDiscoveryTest, RandomlyLostRepliesStartFewSearchesAndKeepTheMtu) {
+  start_nodes();
+  set_path({}, {.faults = {.loss = 0.02}});
+  const TimePoint start_time = simulation.get_time();
+  expect_mixed_calls_to_succeed(30);
+  EXPECT_LE(get_client_statistics().mtu_searches, 1 + (simulation.get_time() - start_time) / 250ms);
+  EXPECT_EQ(get_mtus(), std::pair(1500, 1500));
+}
+
+}  // namespace
+}  // namespace crpc::test
