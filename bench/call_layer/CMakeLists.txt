@@ -1,0 +1,5 @@
+if(TARGET crpc::protoc-gen-crpc)
+  crpc_generate_stubs(call_bench_stubs PROTOS echo.proto)
+  add_executable(crpc-bench-call-layer main.cc)
+  target_link_libraries(crpc-bench-call-layer PRIVATE call_bench_stubs CLI11::CLI11 fmt::fmt)
+endif()
