@@ -11,8 +11,11 @@ namespace crpc {
 namespace detail {
 namespace {
 
+class RetryingSession;
+
 /// A call with everything that another attempt needs.
 struct RetriedCall {
+  std::shared_ptr<RetryingSession> session;
   CallId id = 0;
   MethodId method = 0;
   Buffer request;
@@ -25,6 +28,9 @@ struct RetriedCall {
 
   // After the first attempt is submitted, only the endpoint's thread uses these.
   std::uint32_t attempt_count = 0;
+  /// Owns this object until the attempt's final result, so that its callbacks need no allocation or
+  /// reference.
+  std::shared_ptr<RetriedCall> attempt_reference;
   /// The result of the latest attempt, from its completion to the next attempt.
   std::optional<CallResult> result;
   /// Ends the backoff, or the wait for a resolution.
@@ -47,8 +53,8 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
                      CallCallback&& callback) override {
     if (!callback || fork_detector_.is_inherited())
       return backend_.submit_call(submission, options, std::move(callback));
-    const auto self = shared_from_this();
     const auto call = std::make_shared<RetriedCall>();
+    call->session = shared_from_this();
     call->method = submission.method;
     call->request =
         submission.storage != nullptr ? *submission.storage : Buffer::copy_from(submission.request);
@@ -90,7 +96,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     if (entry == calls_.end()) return;
     const CallPointer call = entry->second;
     lock.unlock();
-    post_continuation([self = shared_from_this(), call] { self->abort_call(call, Status::kCancelled); });
+    post_continuation([this, call] { abort_call(call, Status::kCancelled); });
   }
 
   void close_session() override {
@@ -121,12 +127,24 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     const bool is_first = ++call->attempt_count == 1;
     call->result.reset();
     CallOptions options = call->options;
-    options.on_resolution = [self = shared_from_this(), call](const CallResult& resolution) {
-      self->handle_resolution(call, resolution);
+    options.on_resolution = [this, &state = *call](const CallResult& resolution) {
+      handle_resolution(std::exchange(state.attempt_reference, nullptr), resolution);
     };
-    const CallId attempt_id = backend_.submit_call(
-        {.method = call->method, .request = call->request.get_view(), .storage = &call->request}, options,
-        [self = shared_from_this(), call](const CallResult& result) { self->handle_result(call, result); });
+    const auto callback = [this, &state = *call](const CallResult& result) {
+      const bool is_final = result.execution != Execution::kUnknown;
+      handle_result(is_final ? std::exchange(state.attempt_reference, nullptr) : state.attempt_reference,
+                    result);
+    };
+    CallId attempt_id = 0;
+    call->attempt_reference = call;
+    try {
+      attempt_id = backend_.submit_call(
+          {.method = call->method, .request = call->request.get_view(), .storage = &call->request}, options,
+          callback);
+    } catch (...) {
+      call->attempt_reference.reset();
+      throw;
+    }
     const std::lock_guard lock(mutex_);
     // The endpoint's thread may have started the second attempt already.
     if (!is_first || call->attempt_id == 0) call->attempt_id = attempt_id;
@@ -139,8 +157,8 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
       return complete_call(*call, result.get_completion());
     call->result = result;
     // A resolution can arrive, and replace an unknown result, before the continuation runs.
-    const bool is_posted = post_continuation([self = shared_from_this(), call, execution = result.execution] {
-      if (call->callback && call->result->execution == execution) self->start_wait(call);
+    const bool is_posted = post_continuation([this, call, execution = result.execution] {
+      if (call->callback && call->result->execution == execution) start_wait(call);
     });
     if (!is_posted) complete_call(*call, result.get_completion());
   }
@@ -168,8 +186,8 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
                                     loop.get_context().entropy);
     }
     if (!delay) return complete_call(*call, call->result->get_completion());
-    call->timer = loop.start_timer(add_saturating(now, *delay), [self = shared_from_this(), call] {
-      if (std::exchange(call->timer, std::nullopt)) self->end_wait(call);
+    call->timer = loop.start_timer(add_saturating(now, *delay), [this, call] {
+      if (std::exchange(call->timer, std::nullopt)) end_wait(call);
     });
     if (!call->timer) complete_call(*call, call->result->get_completion());
   }
