@@ -67,6 +67,13 @@ TEST_F(MethodMetricsTest, UnknownMethodsAddNoServerSeries) {
               HasSubstr("\ncrpc_client_calls_total{method=\"3\",status=\"unknown_method\"} 1\n"));
 }
 
+TEST_F(MethodMetricsTest, ClientSeparatesMethodsWithTheSameLowByte) {
+  start_nodes();
+  for (const MethodId method : {0x0100, 0x0200, 0x0100}) run_call(method, "");
+  EXPECT_EQ(get_client_statistics().client_methods.find_row(0x0100)->get_call_count(Status::kUnknownMethod),
+            2U);
+}
+
 TEST_F(MethodMetricsTest, SumsSnapshotsAndEscapesNames) {
   start_nodes();
   server->get_endpoint().register_method(kCustom, [](ServerCall call) { call.refuse("", Status{200}); },

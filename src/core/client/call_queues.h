@@ -1,12 +1,12 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "core/client/call_errors.h"
 #include "core/client/peer.h"
 #include "core/core_context.h"
 #include "crpc/detail/session_backend.h"
-#include "util/method_table.h"
 
 namespace crpc::detail {
 
@@ -67,8 +67,10 @@ class CallQueues {
     run_callback(call, completion, now);
   }
   [[gnu::always_inline]] void count_call(MethodId method, Status status) {
-    MethodStatistics** statistics = method_statistics_.find_entry(method);
-    (statistics != nullptr ? *statistics : add_method(method))->count_calls(status);
+    CachedMethod& entry = method_cache_[method % method_cache_.size()];
+    if (entry.method != method) [[unlikely]]
+      load_method(entry, method);
+    entry.statistics->count_calls(status);
   }
   /// Ends a call that was never transmitted, holds no slot and is in no queue. Its callback runs in
   /// deliver_failures, so this is safe while a packet is being written.
@@ -92,6 +94,11 @@ class CallQueues {
   bool has_unreferenced_sessions() const { return !unreferenced_sessions_.empty(); }
 
  private:
+  struct CachedMethod {
+    int method = -1;
+    MethodStatistics* statistics = nullptr;
+  };
+
   struct Failure {
     DetachedCall* call;
     CallError error;
@@ -111,8 +118,8 @@ class CallQueues {
     call.callback.reset();
   }
 
-  [[gnu::cold, gnu::noinline]] MethodStatistics* add_method(MethodId method) {
-    return method_statistics_.set_entry(method, &statistics_.client_methods.find_or_add_row(method));
+  [[gnu::cold, gnu::noinline]] void load_method(CachedMethod& entry, MethodId method) {
+    entry = {method, &statistics_.client_methods.find_or_add_row(method)};
   }
   CallExtras* create_extras(const CallOptions& options);
   void report_with_extras(Call& call, Completion completion, bool is_final, TimePoint now);
@@ -123,7 +130,8 @@ class CallQueues {
   std::vector<Failure> failures_;
   std::vector<ClientSession*> unreferenced_sessions_;
   std::uint64_t dequeue_count_ = 0;
-  MethodTable<MethodStatistics*> method_statistics_;
+  /// A direct-mapped cache of Statistics::client_methods.
+  std::array<CachedMethod, 256> method_cache_;
 };
 
 }  // namespace crpc::detail
