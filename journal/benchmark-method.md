@@ -42,6 +42,28 @@ gave p99 6.8, 3.5 and 4.0 ms in that first version, so targets use the better of
 `rto_min` 5 ms raises 4 x 32 at 1% loss from 34k to 336k calls/s. Its p99 is 19 ms, not 5 ms; this kernel's
 timer tick is 4 ms. Both rows are printed. The 50x target refers to the default.
 
+## TLS
+
+A payments service would not run plaintext, so the TCP ledger also speaks TLS 1.3 (OpenSSL 3.0, AES-128-GCM, the
+cluster key as a pre-shared key). OpenSSL reads and writes memory through a small BIO. One `send` and one `recv`
+then carry any number of records, as in plaintext, and an idle poll never enters OpenSSL. Chunks are encrypted
+from the message and decrypted into it. A socket BIO and kernel TLS were not tried.
+
+Medians of three runs of 0.7 s on a loaded machine:
+
+| | Plaintext | TLS |
+|---|---|---|
+| `fleet`, saturated and loss-free, calls/s | 2.34M | 1.02M |
+| 7 x 1,024, calls/s | 29.5M | 13.6M |
+| 4 x 32, calls/s | 3.57M | 2.37M |
+| 4 MB requests, Gbit/s | 22.2 | 9.0 |
+| One call, p50 | 15.5 us | 18.9 us |
+
+In a profile of the saturated server with the small calls of `fleet`, libcrypto has 35% of the samples, the kernel
+27%, the ledger 22%, libc 12% and libssl 4%. So most of the loss is OpenSSL 3.0's cipher, which is slower than
+crpc's ([packet-protection.md](packet-protection.md)); a part of crpc's lead over TLS is due to that library.
+Chunks of 16 KB, 64 KB, 256 KB and 1 MB gave 5.7, 7.8, 6.8 and 7.1 Gbit/s in another series, so TLS uses 64 KB.
+
 ## gRPC
 
 It uses raw byte buffers, the minimal filter stack, and channels on existing sockets; these were not measured
@@ -55,7 +77,7 @@ TCP at 7 x 1,024 served 30.7M calls/s with 10,000 accounts, 18.5M with 1M and 15
 table the benchmark measures the handler's cache misses, which would also flatter crpc's ratio to TCP. So only
 the scenarios derived from `fleet` use 10M accounts, and `dense` prints both sizes.
 
-## The rate search
+## The rate search, which the area replaced
 
 Bisection from zero assumes that the tail grows with the load. It does not. In single runs, TCP with `rto_min`
 5 ms had p99 5.3 ms at 10k calls/s and 1.8 ms at 100k; loss-free crpc had 9.2 ms at 650k and 1.8 ms at 800k.
@@ -73,6 +95,44 @@ No peer held the SLO at 1% loss. "A p99 that the peer can hold" is 1.5 times the
 at 10% or 40% of its closed-loop rate (2.2 ms in one run). A looser limit favours TCP, which served 1M calls/s at
 p99 5.3 ms, so `fleet` also prints the saturated rates and the sweep.
 
+## The area
+
+The search above (last in commit 1249c1d) gave 600k and 200k calls/s for one build. Each step is one pass or fail, a
+vCPU halves its speed in phases, and one slow phase sends the search down for good. The area counts the share of
+100 ms windows within the SLO at each of a fixed series of rates, so a slow phase costs only its own windows.
+Builds alternate at every rate.
+
+As a check, 1249c1d ran against itself for eight rounds (147 s) while other cores compiled. Both areas were 560k.
+That they agree to three digits is chance: the worst single rounds were 300k and 460k, so one round is no result.
+
+| Rate | 100k | 300k | 500k | 700k | 900k | 1.1M | 1.3M |
+|---|---|---|---|---|---|---|---|
+| First row | 99% | 69% | 51% | 31% | 22% | 6% | 1% |
+| Second row | 94% | 74% | 54% | 35% | 11% | 12% | 0% |
+
+The first version ended a curve after any two rates without a good window. On shared CPUs that happened at 100k
+and 300k, which gave an area of zero, while other curves had good windows at 500k after none at 300k. A curve now
+has at least five rates.
+
+## Loss within one run
+
+With separate runs of 0.5 s for the two rates, 1% loss appeared to keep 94% to 120% of the rate in the five shapes.
+With loss switched every 250 ms by the steady clock, the same protocol kept 95% to 102% (one run each).
+
+## Idle polling in the time account
+
+Attributing each sample by its function counted a busy-polling server's empty iterations as work. No list of
+functions separates them, since they run the same code. `account.py` now also traces the return values of the
+socket calls: a sample between two empty polls is idle. One sample of 1 s each, in ns per call, commit 1249c1d:
+
+| Calls/s | Protocol, before | Protocol, after | Total, before | Total, after | Idle | Tracing |
+|---|---|---|---|---|---|---|
+| 20,000 | 13,075 | 2,760 | 51,250 | 13,820 | 27,510 | 10,240 |
+| 300,000 | 227 | 278 | 3,353 | 3,176 | 17 | 227 |
+
+The empty polls next to a datagram still count as its cost. At 300k calls/s that server is hardly ever idle,
+because its batches shrink until the core is busy.
+
 ## The bottleneck
 
 A queue on the sender's egress reports its drops to the sending socket, which a switch cannot do. The runner
@@ -83,7 +143,19 @@ selectively, so 300 uncontrolled senders of 64 KB still reached 96% goodput, wit
 for Swift. Goodput fell, to 52%, only when one client pulled from 300 servers (single runs).
 
 Waves of 300 x 4 small calls never overflowed the queue, even without control, so they tested nothing. Waves of
-300 x 16 do: 25% drops without control. The runner prints a note if the uncontrolled wave loses nothing.
+300 x 16 do: 25% drops without control.
+
+`tbf`'s drop counter counts a GSO batch once, and its packet counter counts datagrams, which understated drops.
+Drops are now the datagrams redirected to the queue minus those that left it.
+
+At 10 Gbit/s, the first guess was to keep the bucket below the queue's size, so that batches are split as on a wire.
+One TCP flow with a deep queue showed that the link itself then falls short:
+
+| Bucket | 16 KB | 32 KB | 60 KB | 82 KB | **162 KB (130 us)** | 162 KB, split at 16 KB by `peakrate` |
+|---|---|---|---|---|---|---|
+| Gbit/s | 2.6 | 4.1 | 5.0 | 8.7 | **9.55** | 3.9 |
+
+So batches stay whole at that rate, and traffic of single datagrams probably cannot fill this link.
 
 ## Failover timing
 

@@ -26,8 +26,8 @@ Sealing with a 16 B header and one key. Median (worst) of five runs, one library
 
 Only intel-ipsec-mb meets the budget at 500 B. It does use VAES on this AMD processor: `dladdr` on the function
 that it selects gives `aes_gcm_enc_128_vaes_avx512`. Its manager object takes 200,744 B, which would be 1 GB
-for 5,000 endpoints. The GCM functions are stateless, so crpc copies three function pointers once per process
-and frees the manager.
+for 5,000 endpoints. The GCM functions are stateless, so a process has one manager. The first version
+copied three function pointers and freed it, which version 3 of the library forbids by hiding its members.
 
 Where intel-ipsec-mb does not exist, OpenSSL is used, since HMAC and HKDF need it anyway. libgcrypt is faster
 here, but the fallback matters on Arm, where nothing was timed.
@@ -86,9 +86,55 @@ Median (worst) of five runs.
 `EVP_KDF` runs once per cluster key. Both traffic keys fit the first block of HKDF-Expand, which is a single
 HMAC under a precomputed key. The two tags and the keys of a handshake cost about 1 us together.
 
+The reused context was first restarted with a null key. OpenSSL 3.0.0 to 3.0.2 report success for that without
+restarting, so only a server's first handshake worked. Passing the key each time raises the derivation from 367 to
+728 ns (medians of 25 alternating runs), or about 1 us per handshake.
+
+## Key updates
+
+RFC 9001, section 6.6, allows 2^23 packets per AES-GCM key. One connection was seen to send 340 million. The key now
+depends on the phase `packet_number >> 22`. Only the chosen option was built.
+
+| Option | Assessment |
+|---|---|
+| A new handshake | Transmitted calls cannot move to another connection, so each update would drain one |
+| A key phase bit and a chain of keys, as in QUIC | Needs signalling, and the previous and next keys. Its forward secrecy is void here, since the cluster key yields every key |
+| Derive from the packet number, keep the key only in the cache | Adds no state, but beyond 1,024 connections every packet of an old connection would pay a derivation |
+| **Derive from the packet number, keep the current key per direction** | 80 B per connection instead of 40 |
+
+The derivation is one block of the traffic key's own keystream under a reserved nonce, so that key is used with one
+algorithm only. A packet of another phase is opened under a scratch key. Only an authentic one of a later phase
+changes the connection or the cache.
+
+Opening 500 B takes 90 ns, and 436 ns with a forged packet number (medians of 25). Sealing plus opening, alternating
+301 times within one process, median of five processes:
+
+| | 96 B | 500 B | 1,440 B |
+|---|---|---|---|
+| Before | 132 | 191 | 374 |
+| With key updates | 136 | 195 | 379 |
+
+## Other uses of intel-ipsec-mb
+
+A seal costs about 45 ns plus 0.1 ns per byte. Median of 21 alternating runs, and of three processes:
+
+| Variant | 100 B | 300 B | 700 B | 1,100 B | 1,440 B |
+|---|---|---|---|---|---|
+| **1.3, VAES, 16 B of associated data** | 58 | 77 | 111 | 158 | 187 |
+| 12 B of associated data | 56 | 75 | 110 | 160 | 188 |
+| No associated data | 49 | 70 | 105 | 152 | 180 |
+| Buffers aligned to 64 B | 58 | 77 | 112 | 159 | 186 |
+| In place | 58 | 76 | 111 | 161 | 192 |
+| AVX2 without VAES | 97 | 178 | 359 | 530 | 668 |
+| 3.0.1, VAES, 16 B of associated data (other processes) | 40 | 67 | 105 | 149 | 182 |
+
+Alignment and sealing in place gain nothing. Leaving the header unauthenticated would gain 6 to 9 ns per packet,
+or about 3 ns per call of `fleet`, which does not justify it. Version 3 gains 18 ns on small packets with no change
+to crpc.
+
 ## Result
 
-`build/release/bin/crypto_benchmark`, and the same program built with clang 14 and `-DCRPC_USE_IPSEC_MB=OFF`.
+Before key updates: `build/release/bin/crypto_benchmark`, and the same program built with clang 14 and `-DCRPC_USE_IPSEC_MB=OFF`.
 Best / median / worst of 25 alternating runs, per sealed packet.
 
 | Payload | Keys in use | intel-ipsec-mb | OpenSSL | Insecure (CRC32C) |

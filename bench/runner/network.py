@@ -18,10 +18,9 @@ CLONE_NEWNET = 0x40000000
 # Each server has its own address in this subnet. Clients send from 127.0.0.1.
 SERVER_SUBNET = ipaddress.ip_network("127.1.0.0/16")
 # tbf needs a bucket that covers the lateness of its timer, or it delivers less than its rate. It splits only
-# the GSO batches that exceed the bucket, so the bucket stays well below the queue's size.
+# the GSO batches that exceed the bucket, and queues or drops the others whole.
 TIMER_LATENESS_SECONDS = 130e-6
 MIN_BURST_BYTES = 16384
-MAX_BURST_BYTES = 32768
 
 
 @dataclass(frozen=True)
@@ -32,7 +31,7 @@ class Bottleneck:
 
     def get_burst_bytes(self) -> int:
         late_bytes = round(self.bits_per_second / 8 * TIMER_LATENESS_SECONDS)
-        return min(max(late_bytes, MIN_BURST_BYTES), MAX_BURST_BYTES)
+        return max(late_bytes, MIN_BURST_BYTES)
 
 
 @dataclass(frozen=True)

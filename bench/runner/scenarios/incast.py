@@ -15,6 +15,8 @@ FRAME_PAYLOAD_BYTES = 1440
 FRAMING_BYTES_PER_FRAGMENT = 8
 MEAN_SMALL_BYTES = (32 + 512) // 2
 LINK_RATES = {"250m": 250e6, "500m": 500e6, "1g": 1e9, "10g": 10e9}
+# The server gets a thread for each multiple of this link rate, so that the link is the limit.
+THREAD_BITS_PER_SECOND = 1.25e9
 CLIENT_COUNTS = (300, 1000)
 # A timeout is 4 times the wire time of all outstanding calls, but longer than a stall of a virtual machine.
 MIN_TIMEOUT_MS = 100
@@ -84,14 +86,18 @@ def measure_closed_loops(title: str, shape: Shape, loads: Configurations, benchm
         if label.endswith("crpc"):
             for metric, limit in zip(SUSTAINED_METRICS, (0.9, 0.02, 0.9, 0)):
                 table.check_metric(label, metric, limit)
+    if any(load.server_threads > 1 for load in loads.values()):
+        table.notes.append("the emulated link runs on one core, and reaches this rate only with GSO batches")
     table.note_busy_clients()
     return table
 
 
 def list_loads(benchmark: Benchmark, shape: Shape, bits_per_second: float, has_waves: bool) -> Configurations:
+    thread_count = min(int(bits_per_second / THREAD_BITS_PER_SECOND), benchmark.get_max_server_threads())
     loads = {}
     for count in CLIENT_COUNTS:
         load = shape.make_load(count, Bottleneck(bits_per_second=bits_per_second), has_waves)
+        load = replace(load, server_threads=max(1, thread_count))
         loads.update(benchmark.list_systems(load, f"{count} clients: "))
     return loads
 
