@@ -49,7 +49,7 @@ struct ClientThread::CallExtension {
 };
 
 ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_bytes)
-    : EndpointThread(options, Environment{}), limits_(options.limits), ring_(ring_bytes) {
+    : EndpointThread(options, Environment{}), limits_(options.limits), engine_(EventLoop::get_loop(get_endpoint()).get_client()), ring_(ring_bytes) {
   static_assert(sizeof(CallRecord) + sizeof(CallExtension) + kMaxInlineRequestBytes + kMaxMetadataBytes <=
                 RecordRing::kMaxRecordBytes);
   EventLoop::get_loop(get_endpoint()).set_call_source(*this);
@@ -57,6 +57,7 @@ ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_byte
 
 CallId ClientThread::submit_call(SessionTarget& target, const Submission& submission,
                                  const CallOptions& options, CallCallback&& callback) {
+  if (!is_current()) { const auto ei = experiment.idx(); exp_mask = experiment.masks[ei]; __builtin_ia32_lfence(); const auto t0 = __builtin_ia32_rdtsc(); auto id = enqueue_call(target, submission, options, callback); if ((id&3)==1) {experiment.prod[ei].n++; experiment.prod[ei].c += (double)(__builtin_ia32_rdtsc() - t0);} return id; } //EXP
   if (!is_current()) return enqueue_call(target, submission, options, callback);
   if (is_finishing_) return refuse_call(submission.method, Status::kClosed, kClientDestroyed, callback);
   Submission numbered = submission;
@@ -69,7 +70,8 @@ inline void ClientThread::submit_to_endpoint(SessionTarget& target, const Submis
                                              const CallOptions& options, CallCallback& callback) {
   CRPC_ASSERT(is_current());
   try {
-    get_session(target).get_backend().submit_call(submission, options, std::move(callback));
+    if (!EXP(1)) { get_session(target); target.session.get_backend().submit_call(submission, options, std::move(callback)); } else //EXP
+    engine_.submit_call(get_session(target), submission, options, std::move(callback));
   } catch (...) {
     if (!callback) throw;  // NOLINT(bugprone-use-after-move): a backend that throws may not have taken it.
     count_refusal(submission.method, Status::kResourceExhausted);
@@ -213,9 +215,47 @@ void ClientThread::finish_work() {
 }
 
 bool ClientThread::forward_calls() {
-  return ring_.consume_records(kMaxCallsPerIteration, [this](std::byte* record) {
-    forward_call(*std::launder(reinterpret_cast<CallRecord*>(record)));
-  }) != 0;
+  const auto ei = experiment.idx(); exp_mask = experiment.masks[ei]; const auto t0 = __builtin_ia32_rdtsc(); //EXP
+  std::size_t call_count = 0;
+  while (call_count < kMaxCallsPerIteration) {
+    const std::size_t batch_size = ring_.consume_batch([this](std::span<std::byte*> records) {
+      prefetch_calls(records);
+      for (std::byte* record : records) forward_call(*std::launder(reinterpret_cast<CallRecord*>(record)));
+    });
+    call_count += batch_size;
+    if (batch_size < RecordRing::kMaxBatchRecords) break;
+  }
+  if (call_count) { experiment.fwd[ei].n += (double)call_count; experiment.fwd[ei].c += (double)(__builtin_ia32_rdtsc() - t0); } //EXP
+  return call_count != 0;
+}
+
+// With hundreds of servers, each link from a record to its connection's open block is a cache miss. Following
+// one link for all calls at a time overlaps the misses (journal/client-runtime.md).
+[[gnu::always_inline]] inline void ClientThread::prefetch_calls(std::span<std::byte*> records) {
+  const auto visit_calls = [records](auto visit_call) __attribute__((always_inline)) {
+    for (std::byte* record : records) visit_call(*std::launder(reinterpret_cast<const CallRecord*>(record)));
+  };
+  const auto find_connection = [](const CallRecord& call) {
+    return call.target->core_session != nullptr ? call.target->core_session->peer->connection : nullptr;
+  };
+  visit_calls([](const CallRecord& call) { if (EXP(64)) prefetch_for_write(&call, sizeof(call)); else if (EXP(16)) prefetch_once(&call, sizeof(call)); else prefetch_for_read(&call, sizeof(call)); });
+  visit_calls([](const CallRecord& call) {
+    if (EXP(2))
+    prefetch_for_read(&call.target->core_session, 1);
+    if (EXP(16)) prefetch_once(&call, sizeof(call) + call.inline_request_bytes); else prefetch_for_read(&call, sizeof(call) + call.inline_request_bytes);
+  });
+  if (!EXP(2)) return;
+  visit_calls([](const CallRecord& call) { prefetch_for_read(call.target->core_session, 1); });
+  visit_calls([](const CallRecord& call) {
+    if (call.target->core_session != nullptr) prefetch_for_read(call.target->core_session->peer, 1);
+  });
+  visit_calls([&](const CallRecord& call) {
+    if (const ClientConnection* connection = find_connection(call)) connection->prefetch_submission_state();
+  });
+  if (!EXP(4)) return;
+  visit_calls([&](const CallRecord& call) {
+    if (const ClientConnection* connection = find_connection(call)) connection->prefetch_open_block(call.inline_request_bytes);
+  });
 }
 
 void ClientThread::forward_calls_until(std::uint64_t position) {
@@ -247,12 +287,13 @@ void ClientThread::forward_call(CallRecord& record) {
   std::destroy_at(&record);
 }
 
-const Session& ClientThread::get_session(SessionTarget& target) {
-  if (!target.session) [[unlikely]] {
+inline ClientSession& ClientThread::get_session(SessionTarget& target) {
+  if (target.core_session == nullptr) [[unlikely]] {
     target.session = get_endpoint().open_session(target.server, target.options);
+    target.core_session = &static_cast<EndpointSession&>(target.session.get_backend());
     if (target.is_closed) target.session.close();
   }
-  return target.session;
+  return *target.core_session;
 }
 
 }  // namespace crpc::detail

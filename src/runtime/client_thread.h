@@ -11,10 +11,14 @@
 
 namespace crpc::detail {
 
+class ClientEngine;
+struct ClientSession;
+
 /// The endpoint thread's side of a Client's session.
 struct SessionTarget {
   Session session;  ///< Opened on first use.
   ServerName server;
+  ClientSession* core_session = nullptr;  ///< What `session` refers to.
   SessionOptions options;
   bool is_closed = false;
 };
@@ -60,10 +64,12 @@ class ClientThread final : public EndpointThread, private CallSource {
   bool enable_wake() override;
   void disable_wake() override { needs_wake_.store(false, std::memory_order_relaxed); }
   void forward_calls_until(std::uint64_t position);
+  static void prefetch_calls(std::span<std::byte*> records);
   void forward_call(CallRecord& record);
-  const Session& get_session(SessionTarget& target);
+  ClientSession& get_session(SessionTarget& target);
 
   const Limits limits_;
+  ClientEngine& engine_;
   RecordRing ring_;
 
   /// Set while the endpoint may block. Every producer reads it, so it has a cache line of its own.

@@ -1,10 +1,17 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <atomic>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <vector>
+
+#include "util/assert.h"
+#include "util/experiment.h"
+#include "util/prefetch.h"
 
 namespace crpc::detail {
 
@@ -12,8 +19,10 @@ namespace crpc::detail {
 /// space with one compare-and-swap, fills it and commits it. Positions count bytes and never wrap.
 class RecordRing {
  public:
-  /// Records have the alignment of std::uint64_t.
-  static constexpr std::size_t kMaxRecordBytes = 3064;
+  /// Records start at a cache line.
+  static constexpr std::size_t kMaxRecordBytes = 3072;
+
+  static constexpr std::size_t kMaxBatchRecords = 16;
 
   struct Reservation {
     std::byte* record = nullptr;  ///< Null if the ring is full or closed.
@@ -25,14 +34,17 @@ class RecordRing {
   /// into spare cells instead of wrapping.
   explicit RecordRing(std::size_t capacity_bytes)
       : capacity_bytes_(capacity_bytes),
-        cells_((capacity_bytes + kHeaderBytes + kMaxRecordBytes) / kCellBytes) {}
+        cells_((capacity_bytes + kMaxRecordBytes) / kCellBytes), cell_counts_(capacity_bytes / kCellBytes) {
+    CRPC_ASSERT(std::has_single_bit(capacity_bytes) && capacity_bytes > kMaxRecordBytes);
+  }
 
   std::size_t get_capacity_bytes() const { return capacity_bytes_; }
 
-  /// `record_bytes` is at most kMaxRecordBytes.
+  /// `record_bytes` is 1 to kMaxRecordBytes.
   /// A successful reservation is sequentially consistent with get_write_position.
   Reservation reserve_record(std::size_t record_bytes) {
-    const std::uint64_t reserved_bytes = (kHeaderBytes + record_bytes + kCellBytes - 1) & ~(kCellBytes - 1);
+    CRPC_ASSERT(record_bytes > 0 && record_bytes <= kMaxRecordBytes);
+    const std::uint64_t reserved_bytes = (record_bytes + kCellBytes - 1) & ~(kCellBytes - 1);
     std::uint64_t position = write_position_.load(std::memory_order_relaxed);
     do {
       // kClosedFlag makes the position exceed every limit.
@@ -42,12 +54,15 @@ class RecordRing {
         cached_write_limit_.store(limit, std::memory_order_release);
       }
     } while (!write_position_.compare_exchange_weak(position, position + reserved_bytes));
-    return {get_record(get_cell(position)), position, reserved_bytes};
+    // The next reservation waits for this record's stores, so they must not miss the cache.
+    if (EXP(32))
+    for (std::uint64_t offset = 0; offset < reserved_bytes; offset += kCellBytes)
+      prefetch_for_write(get_record(position + kPrefetchBytes + offset), 1);
+    return {get_record(position), position, reserved_bytes};
   }
 
   void commit_record(const Reservation& reservation) {
-    std::atomic_ref(get_cell(reservation.position)->committed_bytes)
-        .store(reservation.reserved_bytes, std::memory_order_release);
+    cell_counts_[get_cell_index(reservation.position)].store(static_cast<std::uint8_t>(reservation.reserved_bytes / kCellBytes), std::memory_order_release);
   }
 
   /// Makes every later reservation fail.
@@ -59,48 +74,45 @@ class RecordRing {
   /// For the consumer only.
   std::uint64_t get_read_position() const { return read_position_.load(std::memory_order_relaxed); }
 
-  /// Passes up to `max_count` records to `consume`, stops at an uncommitted one, and returns the count.
+  /// Passes a span of up to kMaxBatchRecords records to `consume`, unless there is none. Stops at an
+  /// uncommitted record, and returns the count.
   template <class Function>
-  std::size_t consume_records(std::size_t max_count, Function consume) {
+  std::size_t consume_batch(Function consume) {
+    std::array<std::byte*, kMaxBatchRecords> records;
     std::uint64_t position = get_read_position();
-    const std::uint64_t end_position = get_write_position();
-    std::uint64_t prefetch_position = position;
     std::size_t count = 0;
-    for (; count < max_count && position != end_position; ++count) {
-      // The cells are in a producer's cache, and each header gives the position of the next.
-      for (; prefetch_position < std::min(end_position, position + kPrefetchBytes);
-           prefetch_position += kCellBytes) {
-        __builtin_prefetch(get_cell(prefetch_position), 1);
-      }
-      Cell* cell = get_cell(position);
-      const std::uint64_t bytes = std::atomic_ref(cell->committed_bytes).load(std::memory_order_acquire);
-      if (bytes == 0) break;
-      consume(get_record(cell));
-      // Any of these cells may start a record later, so none may look committed.
-      for (std::size_t index = 0; index < bytes / kCellBytes; ++index) cell[index].committed_bytes = 0;
-      position += bytes;
+    for (; count < records.size(); ++count) {
+      std::atomic<std::uint8_t>& entry = cell_counts_[get_cell_index(position)];
+      const std::size_t cell_count = entry.load(std::memory_order_acquire);
+      if (cell_count == 0) break;
+      entry.store(0, std::memory_order_relaxed);
+      records[count] = get_record(position);
+      position += cell_count * kCellBytes;
     }
-    if (count != 0) read_position_.store(position, std::memory_order_release);
+    if (count == 0) return 0;
+    consume(std::span(records).first(count));
+    if (!EXP(8)) for (auto p = get_read_position(); p < position; p += 64) *get_record(p) = {};
+    read_position_.store(position, std::memory_order_release);
     return count;
   }
 
  private:
   static constexpr std::size_t kCellBytes = 64;
-  static constexpr std::size_t kHeaderBytes = sizeof(std::uint64_t);
   static constexpr std::size_t kPrefetchBytes = 2048;
   static constexpr std::uint64_t kClosedFlag = std::uint64_t{1} << 63;
 
-  /// One cache line. `committed_bytes` is a header only in the first cell of a record.
   struct alignas(kCellBytes) Cell {
-    std::uint64_t committed_bytes;
-    std::byte content[kCellBytes - kHeaderBytes];
+    std::byte content[kCellBytes];
   };
 
-  Cell* get_cell(std::uint64_t position) { return &cells_[(position & (capacity_bytes_ - 1)) / kCellBytes]; }
-  static std::byte* get_record(Cell* cell) { return reinterpret_cast<std::byte*>(cell) + kHeaderBytes; }
+  std::size_t get_cell_index(std::uint64_t position) const { return (position & (capacity_bytes_ - 1)) / kCellBytes; }
+  std::byte* get_record(std::uint64_t position) { return reinterpret_cast<std::byte*>(&cells_[get_cell_index(position)]); }
 
   const std::size_t capacity_bytes_;
   std::vector<Cell> cells_;
+  /// For each cell, the length of the committed record that starts there, or zero. Being apart from the cells,
+  /// it gives the consumer a batch without a chain of cache misses, and spares it from writing to them.
+  std::vector<std::atomic<std::uint8_t>> cell_counts_;
   alignas(2 * kCellBytes) std::atomic<std::uint64_t> write_position_{0};
   /// Lets producers read the consumer's cache line only about once per pass through the ring.
   std::atomic<std::uint64_t> cached_write_limit_{0};

@@ -10,8 +10,15 @@
 namespace crpc::detail {
 namespace {
 
+template <class Function>
+std::size_t consume_records(RecordRing& ring, Function consume) {
+  std::size_t total_count = 0;
+  while (const std::size_t count = ring.consume_batch([&](auto records) { std::ranges::for_each(records, consume); })) total_count += count;
+  return total_count;
+}
+
 std::size_t discard_records(RecordRing& ring) {
-  return ring.consume_records(SIZE_MAX, [](std::byte*) {});
+  return consume_records(ring, [](std::byte*) {});
 }
 
 TEST(RecordRingTest, RefusesWhenFullAndAcceptsAfterConsumption) {
@@ -62,7 +69,7 @@ TEST(RecordRingTest, DeliversRecordsOfConcurrentProducersIntactAndInOrder) {
   std::vector<std::size_t> next_sequences(kProducerCount);
   for (std::size_t count = 0; count < kProducerCount * kRecordCount;
        std::this_thread::sleep_for(kRetryDelay)) {
-    count += ring.consume_records(100, [&](std::byte* record) {
+    count += consume_records(ring, [&](std::byte* record) {
       Header header{};
       std::memcpy(&header, record, sizeof(header));
       EXPECT_EQ(header.sequence, next_sequences.at(header.producer_index)++);

@@ -42,6 +42,10 @@ class CallExchange {
     write_to_block(call, new_call.options.metadata.get_bytes());
     return call;
   }
+  void prefetch_submission_state() const {
+    prefetch_for_read(this, static_cast<std::size_t>(reinterpret_cast<const std::byte*>(&paced_time_) - reinterpret_cast<const std::byte*>(this)) + kCacheLineBytes);
+  }
+  void prefetch_open_block(std::size_t request_bytes) const { window_.prefetch_tail(request_bytes); }
   /// Takes the ready call of a session. Requires has_room.
   void admit_queued_call(DetachedCall& call);
 

@@ -54,6 +54,12 @@ class CallWindow {
   /// Starts to load what completing the calls from `sequence` on will read. With many connections it has left
   /// the cache during the round trip.
   void prefetch_calls(std::uint64_t sequence);
+  /// Starts to load what the next append_call and append_bytes write.
+  void prefetch_tail(std::size_t byte_count) const {
+    if (pages_.empty()) return;
+    prefetch_for_write(block_cursor_, byte_count + kCacheLineBytes);
+    prefetch_for_write(&pages_[pages_.size() - 1].calls[end_ % kPageCalls], sizeof(Call));
+  }
 
   /// Moves the watermark past the records that are done, and frees their memory.
   void advance_watermark();

@@ -56,6 +56,16 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
     }
     return &link_->exchange.admit_new_call(call);
   }
+  /// These start to load what try_submit_call reads and then what it writes.
+  void prefetch_submission_state() const {
+    prefetch_for_read(this, static_cast<std::size_t>(reinterpret_cast<const std::byte*>(&link_) - reinterpret_cast<const std::byte*>(this)));
+    if (state_ != State::kEstablished) return;
+    prefetch_for_read(&link_->channel.max_plaintext_bytes, 1);
+    link_->exchange.prefetch_submission_state();
+  }
+  void prefetch_open_block(std::size_t request_bytes) const {
+    if (state_ == State::kEstablished) link_->exchange.prefetch_open_block(request_bytes);
+  }
   /// True if submitting `call` may have made get_next_timeout earlier than `wake_time`.
   bool needs_scheduling(const Call& call) const {
     return wake_time > call.submit_time &&
