@@ -106,6 +106,7 @@ EventLoop::EventLoop(Endpoint& owner, const EndpointOptions& options, Environmen
 
 EventLoop::~EventLoop() {
   waker_->wait_for_producers();
+  CRPC_ASSERT(!is_polling_ && continuations_.empty());
   for (EndpointSession& session : sessions_) session.detach_from_loop();
   sessions_.clear();
 }

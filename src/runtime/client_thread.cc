@@ -25,6 +25,11 @@ CallId make_call_id(CallOrigin origin, std::uint64_t number) {
   return number << 2 | static_cast<CallId>(origin);
 }
 
+/// Returns null until a call has opened the session.
+ClientSession* find_session(const SessionTarget& target) {
+  return target.session ? &static_cast<ClientSession&>(target.session.get_backend()) : nullptr;
+}
+
 }  // namespace
 
 /// A call in the ring. A CallExtension, if any, the inline request and the metadata follow it.
@@ -49,7 +54,10 @@ struct ClientThread::CallExtension {
 };
 
 ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_bytes)
-    : EndpointThread(options, Environment{}), limits_(options.limits), engine_(EventLoop::get_loop(get_endpoint()).get_client()), ring_(ring_bytes) {
+    : EndpointThread(options, Environment{}),
+      limits_(options.limits),
+      engine_(EventLoop::get_loop(get_endpoint()).get_client()),
+      ring_(ring_bytes) {
   static_assert(sizeof(CallRecord) + sizeof(CallExtension) + kMaxInlineRequestBytes + kMaxMetadataBytes <=
                 RecordRing::kMaxRecordBytes);
   EventLoop::get_loop(get_endpoint()).set_call_source(*this);
@@ -57,7 +65,6 @@ ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_byte
 
 CallId ClientThread::submit_call(SessionTarget& target, const Submission& submission,
                                  const CallOptions& options, CallCallback&& callback) {
-  if (!is_current()) { const auto ei = experiment.idx(); exp_mask = experiment.masks[ei]; __builtin_ia32_lfence(); const auto t0 = __builtin_ia32_rdtsc(); auto id = enqueue_call(target, submission, options, callback); if ((id&3)==1) {experiment.prod[ei].n++; experiment.prod[ei].c += (double)(__builtin_ia32_rdtsc() - t0);} return id; } //EXP
   if (!is_current()) return enqueue_call(target, submission, options, callback);
   if (is_finishing_) return refuse_call(submission.method, Status::kClosed, kClientDestroyed, callback);
   Submission numbered = submission;
@@ -70,7 +77,6 @@ inline void ClientThread::submit_to_endpoint(SessionTarget& target, const Submis
                                              const CallOptions& options, CallCallback& callback) {
   CRPC_ASSERT(is_current());
   try {
-    if (!EXP(1)) { get_session(target); target.session.get_backend().submit_call(submission, options, std::move(callback)); } else //EXP
     engine_.submit_call(get_session(target), submission, options, std::move(callback));
   } catch (...) {
     if (!callback) throw;  // NOLINT(bugprone-use-after-move): a backend that throws may not have taken it.
@@ -212,10 +218,10 @@ void ClientThread::finish_work() {
   ring_.close();
   // The endpoint's destructor completes these calls without transmitting them.
   forward_calls_until(ring_.get_write_position());
+  CRPC_ASSERT(buffered_request_bytes_ == 0);
 }
 
 bool ClientThread::forward_calls() {
-  const auto ei = experiment.idx(); exp_mask = experiment.masks[ei]; const auto t0 = __builtin_ia32_rdtsc(); //EXP
   std::size_t call_count = 0;
   while (call_count < kMaxCallsPerIteration) {
     const std::size_t batch_size = ring_.consume_batch([this](std::span<std::byte*> records) {
@@ -225,37 +231,38 @@ bool ClientThread::forward_calls() {
     call_count += batch_size;
     if (batch_size < RecordRing::kMaxBatchRecords) break;
   }
-  if (call_count) { experiment.fwd[ei].n += (double)call_count; experiment.fwd[ei].c += (double)(__builtin_ia32_rdtsc() - t0); } //EXP
   return call_count != 0;
 }
 
 // With hundreds of servers, each link from a record to its connection's open block is a cache miss. Following
 // one link for all calls at a time overlaps the misses (journal/client-runtime.md).
 [[gnu::always_inline]] inline void ClientThread::prefetch_calls(std::span<std::byte*> records) {
-  const auto visit_calls = [records](auto visit_call) __attribute__((always_inline)) {
-    for (std::byte* record : records) visit_call(*std::launder(reinterpret_cast<const CallRecord*>(record)));
+  const auto get_call = [](std::byte* record) {
+    return std::launder(reinterpret_cast<const CallRecord*>(record));
   };
-  const auto find_connection = [](const CallRecord& call) {
-    return call.target->core_session != nullptr ? call.target->core_session->peer->connection : nullptr;
+  const auto find_connection = [&](std::byte* record) {
+    const ClientSession* session = find_session(*get_call(record)->target);
+    return session != nullptr ? session->peer->connection : nullptr;
   };
-  visit_calls([](const CallRecord& call) { if (EXP(64)) prefetch_for_write(&call, sizeof(call)); else if (EXP(16)) prefetch_once(&call, sizeof(call)); else prefetch_for_read(&call, sizeof(call)); });
-  visit_calls([](const CallRecord& call) {
-    if (EXP(2))
-    prefetch_for_read(&call.target->core_session, 1);
-    if (EXP(16)) prefetch_once(&call, sizeof(call) + call.inline_request_bytes); else prefetch_for_read(&call, sizeof(call) + call.inline_request_bytes);
-  });
-  if (!EXP(2)) return;
-  visit_calls([](const CallRecord& call) { prefetch_for_read(call.target->core_session, 1); });
-  visit_calls([](const CallRecord& call) {
-    if (call.target->core_session != nullptr) prefetch_for_read(call.target->core_session->peer, 1);
-  });
-  visit_calls([&](const CallRecord& call) {
-    if (const ClientConnection* connection = find_connection(call)) connection->prefetch_submission_state();
-  });
-  if (!EXP(4)) return;
-  visit_calls([&](const CallRecord& call) {
-    if (const ClientConnection* connection = find_connection(call)) connection->prefetch_open_block(call.inline_request_bytes);
-  });
+  for (std::byte* record : records) prefetch_for_write(record, sizeof(CallRecord));
+  for (std::byte* record : records) {
+    prefetch_for_read(get_call(record)->target, 1);
+    prefetch_for_read(record, sizeof(CallRecord) + get_call(record)->inline_request_bytes);
+  }
+  // The state of one busy session is already in the cache.
+  if (get_call(records.front())->target == get_call(records.back())->target) return;
+  for (std::byte* record : records) prefetch_for_read(find_session(*get_call(record)->target), 1);
+  for (std::byte* record : records) {
+    if (const ClientSession* session = find_session(*get_call(record)->target))
+      prefetch_for_read(session->peer, 1);
+  }
+  for (std::byte* record : records) {
+    if (const ClientConnection* connection = find_connection(record)) connection->prefetch_submission_state();
+  }
+  for (std::byte* record : records) {
+    if (const ClientConnection* connection = find_connection(record))
+      connection->prefetch_open_block(get_call(record)->inline_request_bytes);
+  }
 }
 
 void ClientThread::forward_calls_until(std::uint64_t position) {
@@ -281,6 +288,7 @@ void ClientThread::forward_call(CallRecord& record) {
   if (!storage.empty()) {
     submission.request = storage.get_view();
     submission.storage = &storage;
+    CRPC_ASSERT(buffered_request_bytes_ >= storage.size());
     buffered_request_bytes_ -= storage.size();
   }
   submit_to_endpoint(*record.target, submission, options, record.callback);
@@ -288,12 +296,11 @@ void ClientThread::forward_call(CallRecord& record) {
 }
 
 inline ClientSession& ClientThread::get_session(SessionTarget& target) {
-  if (target.core_session == nullptr) [[unlikely]] {
+  if (!target.session) [[unlikely]] {
     target.session = get_endpoint().open_session(target.server, target.options);
-    target.core_session = &static_cast<EndpointSession&>(target.session.get_backend());
     if (target.is_closed) target.session.close();
   }
-  return *target.core_session;
+  return *find_session(target);
 }
 
 }  // namespace crpc::detail

@@ -18,7 +18,6 @@ struct ClientSession;
 struct SessionTarget {
   Session session;  ///< Opened on first use.
   ServerName server;
-  ClientSession* core_session = nullptr;  ///< What `session` refers to.
   SessionOptions options;
   bool is_closed = false;
 };

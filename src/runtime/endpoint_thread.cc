@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "endpoint/event_loop.h"
+#include "util/assert.h"
 #include "util/start_thread.h"
 
 namespace crpc::detail {
@@ -37,6 +38,7 @@ EndpointThread::EndpointThread(const EndpointOptions& options, Environment&& env
     : endpoint_(std::make_unique<Endpoint>(options, std::move(environment))) {}
 
 void EndpointThread::start(const std::string& name, std::optional<int> cpu) {
+  CRPC_ASSERT(!thread_.joinable() && !is_joined_);
   thread_ = start_thread(name, [self = shared_from_this()] { self->run_event_loop(); });
   if (!cpu) return;
   cpu_set_t cpu_set;

@@ -3,6 +3,7 @@
 #include "endpoint/endpoint_session.h"
 #include "runtime/refusal_delivery.h"
 #include "runtime/result_waiter.h"
+#include "util/assert.h"
 
 namespace crpc::detail {
 namespace {
@@ -69,7 +70,9 @@ class ProxySession final : public SessionBackend {
   }
 
   bool has_own_thread() const override { return true; }
-  void run_loop_until(const std::function<bool()>& /*condition*/, Duration /*timeout*/) override {}
+  void run_loop_until(const std::function<bool()>& /*condition*/, Duration /*timeout*/) override {
+    CRPC_ASSERT(!has_own_thread());
+  }
   TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
 
  private:

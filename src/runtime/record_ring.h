@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "util/assert.h"
-#include "util/experiment.h"
 #include "util/prefetch.h"
 
 namespace crpc::detail {
@@ -34,7 +33,8 @@ class RecordRing {
   /// into spare cells instead of wrapping.
   explicit RecordRing(std::size_t capacity_bytes)
       : capacity_bytes_(capacity_bytes),
-        cells_((capacity_bytes + kMaxRecordBytes) / kCellBytes), cell_counts_(capacity_bytes / kCellBytes) {
+        cells_((capacity_bytes + kMaxRecordBytes) / kCellBytes),
+        cell_counts_(capacity_bytes / kCellBytes) {
     CRPC_ASSERT(std::has_single_bit(capacity_bytes) && capacity_bytes > kMaxRecordBytes);
   }
 
@@ -55,14 +55,14 @@ class RecordRing {
       }
     } while (!write_position_.compare_exchange_weak(position, position + reserved_bytes));
     // The next reservation waits for this record's stores, so they must not miss the cache.
-    if (EXP(32))
     for (std::uint64_t offset = 0; offset < reserved_bytes; offset += kCellBytes)
       prefetch_for_write(get_record(position + kPrefetchBytes + offset), 1);
     return {get_record(position), position, reserved_bytes};
   }
 
   void commit_record(const Reservation& reservation) {
-    cell_counts_[get_cell_index(reservation.position)].store(static_cast<std::uint8_t>(reservation.reserved_bytes / kCellBytes), std::memory_order_release);
+    cell_counts_[get_cell_index(reservation.position)].store(
+        static_cast<std::uint8_t>(reservation.reserved_bytes / kCellBytes), std::memory_order_release);
   }
 
   /// Makes every later reservation fail.
@@ -91,7 +91,6 @@ class RecordRing {
     }
     if (count == 0) return 0;
     consume(std::span(records).first(count));
-    if (!EXP(8)) for (auto p = get_read_position(); p < position; p += 64) *get_record(p) = {};
     read_position_.store(position, std::memory_order_release);
     return count;
   }
@@ -105,13 +104,18 @@ class RecordRing {
     std::byte content[kCellBytes];
   };
 
-  std::size_t get_cell_index(std::uint64_t position) const { return (position & (capacity_bytes_ - 1)) / kCellBytes; }
-  std::byte* get_record(std::uint64_t position) { return reinterpret_cast<std::byte*>(&cells_[get_cell_index(position)]); }
+  std::size_t get_cell_index(std::uint64_t position) const {
+    return (position & (capacity_bytes_ - 1)) / kCellBytes;
+  }
+  std::byte* get_record(std::uint64_t position) {
+    return reinterpret_cast<std::byte*>(&cells_[get_cell_index(position)]);
+  }
 
   const std::size_t capacity_bytes_;
   std::vector<Cell> cells_;
-  /// For each cell, the length of the committed record that starts there, or zero. Being apart from the cells,
-  /// it gives the consumer a batch without a chain of cache misses, and spares it from writing to them.
+  /// For each cell, the length of the committed record that starts there, or zero. Being apart from the
+  /// cells, it gives the consumer a batch without a chain of cache misses, and spares it from writing to
+  /// them.
   std::vector<std::atomic<std::uint8_t>> cell_counts_;
   alignas(2 * kCellBytes) std::atomic<std::uint64_t> write_position_{0};
   /// Lets producers read the consumer's cache line only about once per pass through the ring.

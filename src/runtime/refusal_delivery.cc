@@ -2,6 +2,8 @@
 
 #include <exception>
 
+#include "util/assert.h"
+
 namespace crpc::detail {
 namespace {
 
@@ -33,6 +35,7 @@ void deliver_refusal(CallCallback callback, const Completion& completion) {
     for (; !queue.empty(); queue.pop_front()) invoke_callback(queue.front().first, queue.front().second);
     nesting.queue = nullptr;
   }
+  CRPC_ASSERT(nesting.depth > 0 && nesting.queue == nullptr);
   --nesting.depth;
   if (exception) std::rethrow_exception(exception);
 }

@@ -22,7 +22,6 @@ template <class Object>
     __builtin_prefetch(static_cast<const std::byte*>(address) + offset);
   asm volatile("");  // Keeps GCC from deleting the caller.
 }
-[[gnu::always_inline]] inline void prefetch_once(const void* address, std::size_t byte_count) { for (std::size_t offset = 0; offset < byte_count; offset += kCacheLineBytes) __builtin_prefetch(static_cast<const std::byte*>(address) + offset, 0, 0); asm volatile(""); } //EXP
 
 /// Starts to take ownership of the cache lines at `address` and every 64 bytes of the `byte_count` after it.
 [[gnu::always_inline]] inline void prefetch_for_write(const void* address, std::size_t byte_count) {

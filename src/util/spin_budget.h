@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "crpc/types.h"
+#include "util/assert.h"
 
 namespace crpc::detail {
 
@@ -39,7 +40,10 @@ class SpinBudget {
   /// One part in this many of the time in blocking waits is saved for probing whether spinning pays again.
   static constexpr int kProbeDivisor = 200;
 
-  void add_to_balance(Duration amount) { balance_ = std::min(balance_ + amount, kMaxBalance); }
+  void add_to_balance(Duration amount) {
+    balance_ = std::min(balance_ + amount, kMaxBalance);
+    CRPC_ASSERT(balance_ >= Duration::zero());
+  }
 
   Duration balance_ = kMaxBalance;
   bool is_spinning_ = true;

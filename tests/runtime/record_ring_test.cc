@@ -13,7 +13,9 @@ namespace {
 template <class Function>
 std::size_t consume_records(RecordRing& ring, Function consume) {
   std::size_t total_count = 0;
-  while (const std::size_t count = ring.consume_batch([&](auto records) { std::ranges::for_each(records, consume); })) total_count += count;
+  while (const std::size_t count =
+             ring.consume_batch([&](auto records) { std::ranges::for_each(records, consume); }))
+    total_count += count;
   return total_count;
 }
 

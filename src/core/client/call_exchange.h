@@ -43,7 +43,9 @@ class CallExchange {
     return call;
   }
   void prefetch_submission_state() const {
-    prefetch_for_read(this, static_cast<std::size_t>(reinterpret_cast<const std::byte*>(&paced_time_) - reinterpret_cast<const std::byte*>(this)) + kCacheLineBytes);
+    prefetch_for_read(this, static_cast<std::size_t>(reinterpret_cast<const std::byte*>(&paced_time_) -
+                                                     reinterpret_cast<const std::byte*>(this)) +
+                                kCacheLineBytes);
   }
   void prefetch_open_block(std::size_t request_bytes) const { window_.prefetch_tail(request_bytes); }
   /// Takes the ready call of a session. Requires has_room.

@@ -58,7 +58,8 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   }
   /// These start to load what try_submit_call reads and then what it writes.
   void prefetch_submission_state() const {
-    prefetch_for_read(this, static_cast<std::size_t>(reinterpret_cast<const std::byte*>(&link_) - reinterpret_cast<const std::byte*>(this)));
+    prefetch_for_read(this, static_cast<std::size_t>(reinterpret_cast<const std::byte*>(&link_) -
+                                                     reinterpret_cast<const std::byte*>(this)));
     if (state_ != State::kEstablished) return;
     prefetch_for_read(&link_->channel.max_plaintext_bytes, 1);
     link_->exchange.prefetch_submission_state();
