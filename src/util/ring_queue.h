@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 
 namespace crpc::detail {
@@ -24,19 +25,19 @@ class RingQueue {
 
  private:
   [[gnu::noinline]] void grow_storage() {
-    const std::size_t capacity = std::max<std::size_t>(4, 2 * capacity_);
+    const std::uint32_t capacity = std::max(4U, 2 * capacity_);
     auto elements = std::make_unique<Element[]>(capacity);
     for (std::size_t index = 0; index < size(); ++index) elements[index] = (*this)[index];
-    tail_ = size();
+    tail_ -= head_;
     head_ = 0;
     capacity_ = capacity;
     elements_ = std::move(elements);
   }
 
   std::unique_ptr<Element[]> elements_;
-  std::size_t capacity_ = 0;
-  std::size_t head_ = 0;
-  std::size_t tail_ = 0;
+  std::uint32_t capacity_ = 0;
+  std::uint32_t head_ = 0;
+  std::uint32_t tail_ = 0;
 };
 
 }  // namespace crpc::detail

@@ -150,7 +150,7 @@ struct AckHeader {
   std::uint8_t window_order;  ///< The base-2 logarithm of the server's sequence window.
 };
 
-inline constexpr unsigned kInitialWindowOrder = 6;
+inline constexpr unsigned kInitialWindowOrder = 3;
 inline constexpr unsigned kMaxWindowOrder = 18;
 /// Every sequence of the window fits its field on the wire.
 inline constexpr std::uint64_t kMaxWatermark = WireInteger<6>::kMax - (std::uint64_t{1} << kMaxWindowOrder);

@@ -92,7 +92,7 @@ class FrameClient {
     return answers;
   }
 
-  detail::ClientHeader client_header{.watermark = 0, .datagram_limit = 1472};
+  detail::ClientHeader client_header{.watermark = 0, .datagram_limit = 1472, .window_order = 6};
 
  private:
   void send_datagram(std::string_view bytes) {

@@ -41,7 +41,7 @@ class CallDispatcher {
   void handle_frame(const CancelFrame& frame);
   void handle_frame(const ReleaseFrame& frame);
   void handle_frame(const PollFrame& frame) { replies_.repeat_outcomes(frame.packet_number); }
-  void handle_frame(const PingFrame& /*frame*/) {}
+  void handle_frame(const PingFrame& /*frame*/) { get_connection().window.trim_memory(); }
   void handle_frame(const CloseFrame& /*frame*/) { is_closed_ = true; }
   void handle_frame(const MtuProbeFrame& frame);
   void handle_frame(const PathResponseFrame& frame);

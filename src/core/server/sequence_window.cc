@@ -24,8 +24,7 @@ void SequenceWindow::grow_window(unsigned order, ServerMemory& memory) {
   auto states = std::make_unique<SequenceState[]>(size);
   for (std::uint64_t sequence = watermark_; sequence <= watermark_ + mask_; ++sequence)
     states[sequence & (size - 1)] = states_[sequence & mask_];
-  grown_states_ = std::move(states);
-  states_ = grown_states_.get();
+  replace_states(states.release());
   mask_ = size - 1;
 }
 

@@ -25,6 +25,7 @@ class SequenceWindow {
   SequenceWindow() = default;
   SequenceWindow(const SequenceWindow&) = delete;
   SequenceWindow& operator=(const SequenceWindow&) = delete;
+  ~SequenceWindow() { replace_states(nullptr); }
 
   unsigned get_order() const { return static_cast<unsigned>(std::countr_one(mask_)); }
   bool has_answers() const { return !blocks_.empty(); }
@@ -52,6 +53,10 @@ class SequenceWindow {
   }
   /// Grows the window towards 2^`order` sequences, as far as `memory` allows.
   void grow_window(unsigned order, ServerMemory& memory);
+  /// Frees the index of the blocks if there are none. For a connection that has become idle.
+  void trim_memory() {
+    if (blocks_.empty()) blocks_ = {};
+  }
   /// Call it before destruction.
   void free_memory(ServerMemory& memory);
 
@@ -69,15 +74,19 @@ class SequenceWindow {
   };
 
   void forget_sequences(std::uint64_t watermark, ServerMemory& memory);
+  void replace_states(SequenceState* states) {
+    if (states_ != initial_states_.data()) delete[] states_;
+    states_ = states;
+  }
   std::size_t get_grown_bytes() const { return mask_ + 1 - initial_states_.size(); }
 
   std::array<SequenceState, 1U << kInitialWindowOrder> initial_states_{};
   std::uint64_t watermark_ = 0;
   std::uint64_t mask_ = (1U << kInitialWindowOrder) - 1;
+  /// Owned once the window has grown. A server has a window per connection, so a second pointer would count.
   SequenceState* states_ = initial_states_.data();
   /// In order of sequence.
   RingQueue<Block> blocks_;
-  std::unique_ptr<SequenceState[]> grown_states_;
 };
 
 }  // namespace crpc::detail

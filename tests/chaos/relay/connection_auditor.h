@@ -100,7 +100,7 @@ class ConnectionAuditor {
   /// The network duplicated or reordered the current client packet, so its calls and pulls may have ended.
   bool is_packet_late_ = false;
   std::uint64_t watermark_ = 0;
-  std::uint64_t window_size_ = 64;
+  std::uint64_t window_size_ = 8;
   /// By sequence, until the server may forget the call.
   std::map<std::uint64_t, Call> calls_;
   /// By session index.
