@@ -29,8 +29,8 @@ class SimulatedReplica {
   /// Does nothing if the process is running.
   void start_process(const SimulatedReplica& peer) {
     if (process_) return;
-    process_ = std::make_unique<Process>(
-        ReplicaOptions{role_, peer.node_.get_address(), random_.draw_bits() | 1, thread_count_});
+    process_ =
+        std::make_unique<Process>(ReplicaOptions{role_, peer.node_.get_address(), random_.draw_bits() | 1});
     for (std::size_t index = 0; index < thread_count_; ++index)
       process_->handlers.emplace_back(process_->accounts, &process_->replica, nullptr, crpc::Duration());
     start_server();

@@ -5,7 +5,7 @@
 namespace ledger {
 
 Replica::Replica(AccountTable& accounts, const ReplicaOptions& options)
-    : options_(options), table_(accounts, options.thread_count != 1) {}
+    : options_(options), table_(accounts) {}
 
 void Replica::register_methods(crpc::Endpoint& endpoint) {
   endpoint.register_method(kStatusMethod,

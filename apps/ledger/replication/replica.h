@@ -17,8 +17,6 @@ struct ReplicaOptions {
   crpc::Address peer_address;
   /// Nonzero, and different for every process.
   std::uint64_t process_id = 0;
-  /// Endpoint threads that serve the replica. With one, accounts are not locked.
-  std::size_t thread_count = 0;
 };
 
 /// The result of one status call to the peer address.

@@ -5,7 +5,6 @@
 namespace ledger {
 
 std::int64_t VersionedTable::lock_account(std::uint32_t account) {
-  if (!is_shared_) return versions_[account].load(std::memory_order_relaxed);
   for (unsigned attempt = 1;; ++attempt) {
     const std::int64_t version = versions_[account].exchange(-1, std::memory_order_acquire);
     if (version >= 0) return version;

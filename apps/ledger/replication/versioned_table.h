@@ -7,12 +7,11 @@
 
 namespace ledger {
 
-/// Adds to each account of a table a version that counts its updates.
+/// Adds to each account of a table a version that counts its updates. Thread-safe.
 class VersionedTable {
  public:
-  /// With `is_shared` it is thread-safe, at the cost of a locked instruction per access.
-  VersionedTable(AccountTable& accounts, bool is_shared)
-      : accounts_(accounts), versions_(accounts.get_account_count(), 0), is_shared_(is_shared) {}
+  explicit VersionedTable(AccountTable& accounts)
+      : accounts_(accounts), versions_(accounts.get_account_count(), 0) {}
 
   void prefetch_version(std::uint32_t account) const { versions_.prefetch_element(account); }
   std::uint32_t get_account_count() const { return accounts_.get_account_count(); }
@@ -35,7 +34,6 @@ class VersionedTable {
   AccountTable& accounts_;
   /// A negative value means that the account is locked.
   HugePageArray versions_;
-  bool is_shared_;
 };
 
 }  // namespace ledger

@@ -23,8 +23,7 @@ std::unique_ptr<Replica> create_replica(const ServeCommand& command, AccountTabl
       accounts, ReplicaOptions{.role = is_primary ? Role::kPrimary : Role::kBackup,
                                .peer_address = crpc::Address::resolve(is_primary ? command.backup_address
                                                                                  : command.primary_address),
-                               .process_id = std::uniform_int_distribution<std::uint64_t>(1)(device),
-                               .thread_count = command.process.thread_count});
+                               .process_id = std::uniform_int_distribution<std::uint64_t>(1)(device)});
 }
 
 /// Calls the member `check` of `replica` on endpoint thread 0, and waits for the argument of its callback.
