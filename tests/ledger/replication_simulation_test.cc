@@ -188,10 +188,16 @@ class FaultRun {
   EventCounts& counts_;
 };
 
+#ifdef NDEBUG
+constexpr const char* kDefaultSeeds = "1-100";
+#else
+constexpr const char* kDefaultSeeds = "1-40";  // A seed takes 20 times as long under a sanitizer.
+#endif
+
 /// LEDGER_SIMULATION_SEEDS selects other seeds, as N or A-B.
 TEST(ReplicationSimulation, OverlappingFaultsLoseNoConfirmedUpdateWhileOneCopyLives) {
   const char* seeds = std::getenv("LEDGER_SIMULATION_SEEDS");
-  const auto [first_seed, last_seed] = parse_range(seeds != nullptr ? seeds : "1-100", 0, 1U << 31);
+  const auto [first_seed, last_seed] = parse_range(seeds != nullptr ? seeds : kDefaultSeeds, 0, 1U << 31);
   EventCounts counts;
   for (std::uint32_t seed = first_seed; seed <= last_seed && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
