@@ -29,7 +29,7 @@ Limits draw_small_limits(Random& random) {
 }
 
 testing::HardwareOptions draw_hardware(Random& random) {
-  testing::HardwareOptions hardware;
+  testing::HardwareOptions hardware{.mtu = random.draw_value<std::uint32_t>({1500, 1500, 9000})};
   if (random.draw_event(0.2)) {
     hardware.ingress_bits_per_second = 1e6 * static_cast<double>(random.draw_log_uniform(100, 25'000));
     hardware.ingress_queue_bytes = random.draw_log_uniform(3000, 65536);
@@ -72,7 +72,7 @@ testing::NodeOptions Cluster::draw_node_options(bool is_server) {
   if (random.draw_event(0.3)) options.limits = draw_small_limits(random);
   if (is_server && random.draw_event(0.25)) options.thread_count = random.draw_uniform(2, 3);
   Tuning& tuning = options.tuning;
-  if (random.draw_event(0.4)) tuning.mtu = random.draw_value<std::uint32_t>({576, 577, 1280, 4000, 9000});
+  if (random.draw_event(0.4)) tuning.mtu = random.draw_value<std::uint32_t>({576, 577, 1280, 1500, 4000});
   if (random.draw_event(0.15)) tuning.congestion_control = CongestionControl::kTimely;
   if (random.draw_event(0.1)) tuning.offload = false;
   if (random.draw_event(0.2)) tuning.max_batch_delay = 0ns;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <deque>
+#include <set>
 #include <vector>
 
 #include "crpc/testing.h"
@@ -13,6 +14,8 @@
 namespace crpc::simulation {
 
 using namespace std::chrono_literals;  // NOLINT(google-build-using-namespace)
+
+inline constexpr std::size_t kIpv4AndUdpHeaderBytes = 28;
 
 /// A node, and what has been done to it.
 struct Machine {
@@ -27,6 +30,9 @@ struct Machine {
   Duration clock_offset{};
   /// The local time at the end of the last pause or clock jump.
   TimePoint stall_end;
+
+  /// Connections that a HELLO named as its predecessor. They do not count against max_connections.
+  std::set<std::uint64_t> replaced_connection_ids{};
 
   bool is_drained() const;
   bool has_small_memory() const {
@@ -93,9 +99,6 @@ class Cluster {
   /// Set once a datagram has reached the wrong machine and a control reply has had its source address
   /// changed. Together these imitate NAT, so that reply can count as one of the dialled server.
   bool may_impersonate_server = false;
-  /// The longest give_up_timeout of a client that received both the WELCOME and an ack of a connection
-  /// that answers to another address. Such a connection is silent for that long.
-  Duration relayed_give_up_timeout{};
   testing::Simulation simulation;
 
  private:

@@ -4,10 +4,12 @@
 
 namespace crpc::simulation {
 
-void RangesInFlight::add_range(std::uint64_t packet_number, std::size_t byte_count,
+void RangesInFlight::add_range(std::uint64_t packet_number, std::size_t offset, std::size_t byte_count,
                                std::size_t fragment_bytes) {
   if (byte_count == 0) return;
-  fragment_bytes_ = empty() ? fragment_bytes : std::max(fragment_bytes_, fragment_bytes);
+  fragment_bytes_ =
+      empty() && offset >= end_offset_ ? fragment_bytes : std::max(fragment_bytes_, fragment_bytes);
+  end_offset_ = std::max(end_offset_, offset + byte_count);
   ranges_[packet_number] += byte_count;
   byte_count_ += byte_count;
 }

@@ -11,7 +11,8 @@ namespace crpc::simulation {
 class RangesInFlight {
  public:
   /// One credit covers `fragment_bytes` at the current datagram size.
-  void add_range(std::uint64_t packet_number, std::size_t byte_count, std::size_t fragment_bytes);
+  void add_range(std::uint64_t packet_number, std::size_t offset, std::size_t byte_count,
+                 std::size_t fragment_bytes);
   void settle_ranges(std::uint64_t largest_acked);
   void settle_all_ranges() { settle_ranges(UINT64_MAX); }
 
@@ -23,7 +24,8 @@ class RangesInFlight {
   /// Byte counts by packet number.
   std::map<std::uint64_t, std::size_t> ranges_;
   std::size_t byte_count_ = 0;
-  /// The largest since the ranges were last empty.
+  std::size_t end_offset_ = 0;
+  /// The largest since nothing was outstanding: lost bytes keep their credits if the datagram size shrinks.
   std::size_t fragment_bytes_ = 0;
 };
 

@@ -26,7 +26,11 @@ std::string describe_type(FrameType type) {
                                                        {FrameType::kOutcomes, "OUTCOMES"},
                                                        {FrameType::kData, "DATA"},
                                                        {FrameType::kTiming, "TIMING"},
-                                                       {FrameType::kMoreOutcomes, "MORE_OUTCOMES"}};
+                                                       {FrameType::kMoreOutcomes, "MORE_OUTCOMES"},
+                                                       {FrameType::kMtuProbe, "MTU_PROBE"},
+                                                       {FrameType::kMtuReply, "MTU_REPLY"},
+                                                       {FrameType::kPathChallenge, "PATH_CHALLENGE"},
+                                                       {FrameType::kPathResponse, "PATH_RESPONSE"}};
   return kNames.contains(type) ? kNames.at(type) : fmt::format("type={}", static_cast<int>(type));
 }
 

@@ -14,6 +14,9 @@ const std::vector<FaultInjector::FaultType> FaultInjector::kFaultTypes = {
     {"long_delays", &FaultInjector::inject_long_delays, false},
     {"partition", &FaultInjector::inject_partition, true},
     {"mtu_black_hole", &FaultInjector::inject_mtu_black_hole, true},
+    {"mtu_change", &FaultInjector::inject_mtu_change, false},
+    {"gso_black_hole", &FaultInjector::inject_gso_black_hole, false},
+    {"nat_rebinding", &FaultInjector::inject_nat_rebinding, false},
     {"late_duplicates", &FaultInjector::inject_late_duplicates, false},
     {"altered_duplicate", &FaultInjector::inject_altered_duplicate, false},
     {"misrouted_duplicate", &FaultInjector::inject_misrouted_duplicate, true},
@@ -42,6 +45,10 @@ FaultInjector::FaultInjector(Cluster& cluster) : cluster_(cluster), random_(clus
 }
 
 testing::Verdict FaultInjector::filter_datagram(const testing::Datagram& datagram) {
+  const auto path = path_mtus_.find(
+      {cluster_.get_machine(datagram.source).index, cluster_.get_machine(datagram.destination).index});
+  if (path != path_mtus_.end() && datagram.bytes.size() + kIpv4AndUdpHeaderBytes > path->second)
+    return testing::Verdict::kDrop;
   if (is_ended_) return testing::Verdict::kForward;
   if (recording_.size() < kMaxRecordedDatagrams) {
     recording_.push_back(
@@ -141,6 +148,16 @@ void FaultInjector::inject_mtu_black_hole(Machine& machine) {
   set_link_faults(machine,
                   {.latency = cluster_.latency, .mtu = random_.draw_value<std::uint32_t>({500, 1400})});
   schedule_recovery([this, &machine] { set_link_faults(machine, {.latency = cluster_.latency}); });
+}
+
+void FaultInjector::inject_mtu_change(Machine& machine) {
+  const auto mtu =
+      random_.draw_value<std::size_t>({576, 576, 1280, 1500, 9000, random_.draw_log_uniform(576, 4000)});
+  cluster_.write_trace("path mtu={}", mtu);
+  for (const Machine& peer : cluster_.machines) {
+    if (random_.draw_event(0.6)) path_mtus_[{machine.index, peer.index}] = mtu;
+    if (random_.draw_event(0.6)) path_mtus_[{peer.index, machine.index}] = mtu;
+  }
 }
 
 const FaultInjector::RecordedDatagram& FaultInjector::draw_recent_datagram() {

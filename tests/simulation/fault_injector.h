@@ -15,7 +15,7 @@ class FaultInjector {
   /// Records `datagram` for replay, and may drop it or hold it back.
   testing::Verdict filter_datagram(const testing::Datagram& datagram);
   void inject_random_fault();
-  /// Repairs every link and gives every machine a running process with valid keys.
+  /// Repairs every link, except for its MTU, and gives every machine a running process with valid keys.
   void end_faults();
   /// Delivers every recorded datagram again, in order.
   void replay_all_datagrams();
@@ -49,6 +49,11 @@ class FaultInjector {
   void inject_long_delays(Machine& machine);
   void inject_partition(Machine& machine);
   void inject_mtu_black_hole(Machine& machine);
+  void inject_mtu_change(Machine& machine);
+  void inject_gso_black_hole(Machine& machine) {
+    set_link_faults(machine, {.latency = cluster_.latency, .drops_gso_batches = true});
+  }
+  void inject_nat_rebinding(Machine& machine) { machine.node->rebind_ports(); }
   void inject_late_duplicates(Machine& machine);
   void inject_altered_duplicate(Machine& machine);
   void inject_misrouted_duplicate(Machine& machine);
@@ -72,6 +77,8 @@ class FaultInjector {
   bool has_changed_reply_source_ = false;
   bool has_lost_or_delayed_ = false;
   std::vector<RecordedDatagram> recording_;
+  /// By the indexes of source and destination. These remain after the faults end.
+  std::map<std::pair<std::size_t, std::size_t>, std::size_t> path_mtus_;
   /// Bit 0 applies to the next datagram.
   std::uint64_t drop_mask_ = 0;
   std::uint64_t delay_mask_ = 0;

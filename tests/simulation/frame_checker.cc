@@ -117,9 +117,9 @@ void FrameChecker::check_frame(const detail::PushFrame& frame) {
   if (call == nullptr) return;
   if (call->has_entry) cluster_.count_event("wire", "repacked_request");
   call->pushed_ranges.add_range(
-      packet_number_, frame.payload_bytes,
+      packet_number_, frame.offset, frame.payload_bytes,
       max_client_plaintext_bytes_ - sizeof(ClientHeader) - kFrameBytes<detail::PushFrame>);
-  call->pulled_ranges.add_range(packet_number_, frame.allowance_bytes, pull_fragment_bytes_);
+  call->pulled_ranges.add_range(packet_number_, 0, frame.allowance_bytes, pull_fragment_bytes_);
   call->granted_bytes += frame.allowance_bytes;
   if (frame.allowance_bytes > 0) cluster_.count_event("wire", "allowance");
   queries_.emplace(packet_number_, Query{frame.sequence, call->answer_count, true});
@@ -131,7 +131,7 @@ void FrameChecker::check_frame(const detail::PullFrame& frame) {
   if (call == nullptr) return;
   cluster_.require(frame.byte_count == 0 || call->is_answered, "credits",
                    "call {} pulls a response of which it knows nothing", call->record->index);
-  call->pulled_ranges.add_range(packet_number_, frame.byte_count, pull_fragment_bytes_);
+  call->pulled_ranges.add_range(packet_number_, frame.offset, frame.byte_count, pull_fragment_bytes_);
   call->granted_bytes += frame.byte_count;
   queries_.emplace(packet_number_, Query{frame.sequence, call->answer_count, false});
   check_session(*call, frame.session_index);

@@ -15,10 +15,7 @@ bool is_usable(const SessionRecord& session) {
 }  // namespace
 
 LivenessChecker::LivenessChecker(Cluster& cluster, CallHistory& history, Workload& workload)
-    : cluster_(cluster),
-      history_(history),
-      workload_(workload),
-      recovery_timeout_(kRecoveryTimeout + cluster.relayed_give_up_timeout) {
+    : cluster_(cluster), history_(history), workload_(workload) {
   for (const Machine& machine : cluster.machines) {
     longest_idle_timeout_ = std::max(longest_idle_timeout_, machine.options.tuning.idle_timeout);
   }
@@ -40,7 +37,7 @@ void LivenessChecker::check_drains_finish() {
   for (Machine& machine : cluster_.machines) {
     if (!machine.is_draining) continue;
     const bool is_drained = cluster_.run_until([&] { return machine.is_drained(); },
-                                               2 * longest_idle_timeout_ + recovery_timeout_);
+                                               2 * longest_idle_timeout_ + kRecoveryTimeout);
     cluster_.require(is_drained, "liveness", "the drain of m{} does not finish", machine.index);
     cluster_.terminate_process(machine, false);
     machine.node->start();
@@ -48,10 +45,10 @@ void LivenessChecker::check_drains_finish() {
 }
 
 void LivenessChecker::check_calls_finish() {
-  if (!cluster_.run_until([&] { return history_.find_unfinished_call() == nullptr; }, recovery_timeout_)) {
+  if (!cluster_.run_until([&] { return history_.find_unfinished_call() == nullptr; }, kRecoveryTimeout)) {
     const CallRecord& call = *history_.find_unfinished_call();
     cluster_.require(false, "liveness", "call {} has no {} {} s after the last fault", call.index,
-                     call.completion ? "resolution" : "completion", recovery_timeout_ / 1s);
+                     call.completion ? "resolution" : "completion", kRecoveryTimeout / 1s);
   }
   wait_for_zero({{"queued_calls", &Statistics::queued_calls},
                  {"queued_bytes", &Statistics::queued_bytes},
@@ -59,7 +56,7 @@ void LivenessChecker::check_calls_finish() {
                  {"shared_credits_in_use", &Statistics::shared_credits_in_use},
                  {"response_memory_bytes", &Statistics::response_memory_bytes},
                  {"deferred_calls", &Statistics::deferred_calls}},
-                recovery_timeout_);
+                kRecoveryTimeout);
   cluster_.require(cluster_.run_until([&] { return workload_.get_capacity_waiter_count() == 0; }, 1s),
                    "capacity", "a notify_on_capacity callback did not run although the queues are empty");
   wait_for_free_server_memory();
@@ -71,7 +68,7 @@ void LivenessChecker::wait_for_free_server_memory() {
                                std::any_of(cluster_.machines.begin(), cluster_.machines.end(),
                                            [](const Machine& machine) { return machine.generation > 0; });
   wait_for_zero({{"server_memory_bytes", &Statistics::server_memory_bytes}},
-                may_need_expiry ? 2 * longest_idle_timeout_ + recovery_timeout_ : 2s);
+                may_need_expiry ? 2 * longest_idle_timeout_ + kRecoveryTimeout : 2s);
 }
 
 void LivenessChecker::check_new_calls_succeed() {
@@ -87,8 +84,8 @@ void LivenessChecker::check_new_calls_succeed() {
     for (const CallPlan& plan : plans) {
       // A small budget has no room beside the unacknowledged responses of the preceding calls.
       if (session.server->has_small_memory()) wait_for_free_server_memory();
-      const CallRecord& call = workload_.submit_call(session, plan, {.timeout = recovery_timeout_});
-      cluster_.run_until([&] { return call.completion.has_value(); }, 2 * recovery_timeout_);
+      const CallRecord& call = workload_.submit_call(session, plan, {.timeout = kRecoveryTimeout});
+      cluster_.run_until([&] { return call.completion.has_value(); }, 2 * kRecoveryTimeout);
       if (&plan != plans.data()) check_call_succeeded(call);
     }
   }
@@ -115,7 +112,7 @@ void LivenessChecker::check_resources_return() {
                  {"client_connections", &Statistics::client_connections},
                  {"server_connections", &Statistics::server_connections},
                  {"server_memory_bytes", &Statistics::server_memory_bytes}},
-                2 * longest_idle_timeout_ + recovery_timeout_);
+                2 * longest_idle_timeout_ + kRecoveryTimeout);
   cluster_.run_for(10s);
   const std::uint64_t poll_count = cluster_.simulation.get_statistics().poll_count;
   cluster_.run_for(100s);

@@ -28,7 +28,6 @@ class LivenessChecker {
   Cluster& cluster_;
   CallHistory& history_;
   Workload& workload_;
-  Duration recovery_timeout_;
   Duration longest_idle_timeout_{};
 };
 

@@ -33,7 +33,9 @@ TEST(SimulationCoverageTest, SeedsReachEveryOutcome) {
        {"ok", "timeout", "cancelled", "queue_full", "server_overloaded", "server_draining", "unavailable",
         "unknown_method", "request_too_large", "response_too_large", "handler_error", "session_reset",
         "server_restarted", "closed", "authentication_failed", "outcome_unknown"}},
-      {"wire", {"allowance", "full_window", "outcome_after_many_windows"}},
+      {"wire",
+       {"allowance", "full_window", "outcome_after_many_windows", "repacked_request", "repacked_response",
+        "unvalidated_address"}},
       {"resolution", {"executed", "not_executed", "unknown"}},
       {"drop", {"link", "ingress_queue", "receive_queue"}},
       {"cluster", {"secure", "insecure", "completed_key_rotation"}}};

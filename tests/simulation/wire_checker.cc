@@ -11,7 +11,6 @@ namespace {
 using detail::DatagramType;
 using detail::read_layout;
 
-constexpr std::size_t kIpv4AndUdpHeaderBytes = 28;
 /// Long enough that ciphertext does not contain these bytes by chance.
 constexpr std::size_t kVisiblePayloadBytes = 12;
 
@@ -50,6 +49,8 @@ void WireChecker::check_sent_datagram(const testing::Datagram& datagram) {
     check_data(datagram);
   } else if (!has_type(datagram.bytes, DatagramType::kHello)) {
     check_control_reply(datagram);
+  } else if (const std::uint64_t id = read_layout<detail::Hello>(datagram.bytes)->predecessor_id; id != 0) {
+    cluster_.get_machine(datagram.destination).replaced_connection_ids.insert(id);
   }
 }
 
@@ -80,7 +81,9 @@ void WireChecker::check_control_reply(const testing::Datagram& datagram) {
   cluster_.require(
       traffic_keys_.insert(keys.send_key).second && traffic_keys_.insert(keys.receive_key).second, "nonce",
       "connection {} repeats a traffic key", connections_.size());
-  connections_.push_back({datagram.destination, datagram.destination, datagram.source,
+  connections_.push_back({{datagram.destination},
+                          datagram.source,
+                          welcome.connection_id,
                           FrameChecker(cluster_, history_, credits_, connections_.size(),
                                        cluster_.get_machine(datagram.source).generation)});
 }
@@ -92,13 +95,15 @@ void WireChecker::check_data(const testing::Datagram& datagram) {
   Connection& connection = connections_[opened->connection_index];
   const bool is_from_client = opened->header.type == DatagramType::kClientData;
   if (is_from_client) {
-    connection.client = datagram.source;
+    connection.client = &cluster_.get_machine(datagram.source);
     cluster_.require(datagram.destination == connection.server || cluster_.may_impersonate_server,
                      "server-identity",
                      "the client of connection {} accepted the WELCOME of a server that it did not dial",
                      opened->connection_index);
+  } else {
+    check_server_destination(connection, datagram);
   }
-  check_mtu(datagram, cluster_.get_machine(is_from_client ? datagram.destination : connection.client));
+  check_mtu(datagram, is_from_client ? cluster_.get_machine(datagram.destination) : *connection.client);
   const std::uint64_t packet_number = opened->header.packet_number;
   const std::uint64_t previous_number = std::exchange(
       is_from_client ? connection.client_packet_number : connection.server_packet_number, packet_number);
@@ -109,14 +114,30 @@ void WireChecker::check_data(const testing::Datagram& datagram) {
   const bool is_valid = is_well_formed(plaintext, is_from_client);
   cluster_.require(is_valid, "encoding", "packet {} has a malformed frame", packet_number);
   if (!is_valid) return;
-  const auto check_payload = [&](const auto& frame) { check_payload_is_hidden(frame, datagram.bytes); };
+  const auto check_frame = [&]<class Frame>(const Frame& frame) {
+    check_payload_is_hidden(frame, datagram.bytes);
+    if constexpr (std::is_same_v<Frame, detail::PathChallengeFrame>)
+      connection.challenged_addresses[frame.token] = datagram.destination;
+    if constexpr (std::is_same_v<Frame, detail::PathResponseFrame>)
+      connection.validated_addresses.insert(connection.challenged_addresses[frame.token]);
+  };
   if (is_from_client) {
-    detail::decode_client_frames(plaintext.subspan(sizeof(detail::ClientHeader)), check_payload);
+    detail::decode_client_frames(plaintext.subspan(sizeof(detail::ClientHeader)), check_frame);
     connection.frames.check_client_packet(packet_number, plaintext);
   } else {
-    detail::decode_server_frames(plaintext.subspan(sizeof(detail::AckHeader)), check_payload);
+    detail::decode_server_frames(plaintext.subspan(sizeof(detail::AckHeader)), check_frame);
     connection.frames.check_server_packet(plaintext);
   }
+}
+
+void WireChecker::check_server_destination(const Connection& connection, const testing::Datagram& datagram) {
+  if (connection.validated_addresses.contains(datagram.destination)) return;
+  cluster_.count_event("wire", "unvalidated_address");
+  std::int64_t& unanswered_bytes = unanswered_bytes_[{connection.id, datagram.destination}];
+  unanswered_bytes -= std::ssize(datagram.bytes);
+  cluster_.require(unanswered_bytes >= 0, "amplification",
+                   "the server sent more to the unvalidated address {} than it received from there",
+                   datagram.destination.to_string());
 }
 
 template <class Frame>
@@ -132,26 +153,24 @@ void WireChecker::check_payload_is_hidden(const Frame& frame, ByteView datagram)
 void WireChecker::record_received_datagram(const testing::Datagram& datagram) {
   trace_datagram("receive", datagram);
   if (std::exchange(stimulus_time_, cluster_.simulation.get_time()) != cluster_.simulation.get_time())
-    stimuli_.clear();
+    std::erase_if(stimuli_, [](const Stimulus& stimulus) { return !stimulus.is_hello; });
   const ByteView bytes = datagram.bytes;
   if (!has_type(bytes, DatagramType::kServerData)) {
     if (bytes.size() < sizeof(detail::ControlHeader) + sizeof(detail::HandshakeId)) return;
-    const std::uint64_t token = has_type(bytes, DatagramType::kHello) ? get_client_connection_id(bytes)
-                                                                      : detail::get_datagram_suffix(bytes);
-    stimuli_.push_back({datagram.source, datagram.destination, token, bytes.size()});
+    const bool is_hello = has_type(bytes, DatagramType::kHello);
+    const std::uint64_t token =
+        is_hello ? get_client_connection_id(bytes) : detail::get_datagram_suffix(bytes);
+    stimuli_.push_back({datagram.source, datagram.destination, token, bytes.size(), is_hello});
+    if (has_type(bytes, DatagramType::kClientData))
+      unanswered_bytes_[{read_layout<detail::DataHeader>(bytes)->connection_id, datagram.source}] +=
+          std::ssize(bytes);
     return;
   }
   const auto opened = cluster_.cipher.open_datagram(bytes);
-  if (!opened || connections_[opened->connection_index].client != datagram.destination) return;
+  if (!opened) return;
   Connection& connection = connections_[opened->connection_index];
-  if (connection.client != connection.reply_address) {
-    // The client takes the relayed ack for a working connection, although the answers go elsewhere.
-    cluster_.may_lose_connections = true;
-    cluster_.relayed_give_up_timeout =
-        std::max(cluster_.relayed_give_up_timeout,
-                 cluster_.get_machine(connection.client).options.tuning.give_up_timeout);
-  }
-  if (!cluster_.has_violation()) connection.frames.record_delivered_packet(opened->plaintext);
+  if (!cluster_.has_violation() && connection.client == &cluster_.get_machine(datagram.destination))
+    connection.frames.record_delivered_packet(opened->plaintext);
 }
 
 }  // namespace crpc::simulation

@@ -16,13 +16,17 @@ class WireChecker {
 
  private:
   struct Connection {
-    Address client;
-    /// The source address of the HELLO, which a fault may have changed.
-    Address reply_address;
+    /// The source of the HELLO, and each address whose challenge the client has answered.
+    std::set<Address> validated_addresses;
     Address server;
+    std::uint64_t id;
     FrameChecker frames;
     std::uint64_t client_packet_number = 0;
     std::uint64_t server_packet_number = 0;
+    /// Null until the client sends data.
+    const Machine* client = nullptr;
+    /// By token.
+    std::map<std::uint64_t, Address> challenged_addresses{};
   };
 
   /// A received datagram, which may draw one control datagram.
@@ -32,11 +36,14 @@ class WireChecker {
     /// What the reply repeats: the client's connection id or the datagram's suffix.
     std::uint64_t token = 0;
     std::size_t byte_count = 0;
+    /// A server may pass a HELLO to another thread, which answers later.
+    bool is_hello = false;
   };
 
   void trace_datagram(std::string_view action, const testing::Datagram& datagram);
   void check_control_reply(const testing::Datagram& datagram);
   void check_data(const testing::Datagram& datagram);
+  void check_server_destination(const Connection& connection, const testing::Datagram& datagram);
   void check_mtu(const testing::Datagram& datagram, const Machine& machine);
   template <class Frame>
   void check_payload_is_hidden(const Frame& frame, ByteView datagram);
@@ -49,6 +56,9 @@ class WireChecker {
   std::set<detail::TrafficKey> traffic_keys_;
   std::vector<Stimulus> stimuli_;
   TimePoint stimulus_time_;
+  /// By connection id and address: what the server has received from there, less what it sent before
+  /// validation.
+  std::map<std::pair<std::uint64_t, Address>, std::int64_t> unanswered_bytes_;
 };
 
 }  // namespace crpc::simulation

@@ -4,11 +4,12 @@
 #include <memory>
 
 #include "util/clock.h"
+#include "wire/entries.h"
 
 namespace crpc::simulation {
 namespace {
 constexpr std::size_t kMaxRandomCallCount = 600;
-/// Few enough that the sequence window keeps its initial size.
+/// Few enough that the sequence window stays at 64.
 constexpr std::uint32_t kChainBatchCalls = 10;
 
 std::uint64_t count_queued_calls(const Process& client) {
@@ -145,10 +146,11 @@ std::size_t Workload::draw_message_bytes(const SessionRecord& session) {
   const testing::NodeOptions& server = session.server->options;
   const std::size_t limit = std::min(client.limits.max_message_bytes, server.limits.max_message_bytes);
   if (limit < kMaxPayloadBytes && random_.draw_event(0.2)) return limit + random_.draw_index(2);
+  if (random_.draw_event(0.02)) return detail::kMaxSmallMessageBytes + random_.draw_index(2);
   if (random_.draw_event(0.4)) {
     // Around a multiple of the payload of a datagram, whatever the exact size of the headers.
     const std::size_t payload_bytes =
-        std::min(client.tuning.mtu, server.tuning.mtu) - random_.draw_uniform(40, 130);
+        std::min({client.tuning.mtu, server.tuning.mtu, client.hardware.mtu}) - random_.draw_uniform(40, 130);
     const std::size_t multiple = payload_bytes * random_.draw_value<std::size_t>({1, 1, 2, 3});
     return multiple + random_.draw_index(2);
   }

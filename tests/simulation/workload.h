@@ -28,7 +28,7 @@ class Workload {
  private:
   void run_action(const Process& process);
   void run_reentrant_action(SessionRecord& session);
-  /// Submits more calls at once than the initial sequence window holds, on the connection of `sibling`.
+  /// Submits more calls at once than a small sequence window holds, on the connection of `sibling`.
   void fill_window(const SessionRecord& sibling);
   /// Submits a call whose handler answers only after a chain of several windows of further calls.
   void start_long_call(const SessionRecord& sibling);
