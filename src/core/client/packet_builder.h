@@ -15,7 +15,7 @@ class PacketBuilder {
         recovery_(recovery),
         header_(header),
         traffic_class_(traffic_class),
-        plaintext_bytes_(channel.max_plaintext_bytes),
+        reply_datagram_bytes_(channel.reply_datagram_limit % ClientHeader::kNoGsoFlag),
         window_bytes_(window_bytes),
         now_(now) {
     writer_.begin_batch(channel, DatagramType::kClientData);
@@ -50,7 +50,7 @@ class PacketBuilder {
   /// Returns how many more bytes the current packet may draw from the server. Short requests with long
   /// answers can exhaust the window within one datagram.
   std::size_t get_free_answer_bytes() const {
-    const std::size_t limit = std::max(window_bytes_, plaintext_bytes_);
+    const std::size_t limit = std::max(window_bytes_, reply_datagram_bytes_);
     return limit - std::min(limit, answer_bytes_);
   }
   void add_answer_bytes(std::size_t byte_count) { answer_bytes_ += byte_count; }
@@ -79,7 +79,7 @@ class PacketBuilder {
   LossRecovery& recovery_;
   ClientHeader header_;
   TrafficClass traffic_class_;
-  std::size_t plaintext_bytes_;
+  std::size_t reply_datagram_bytes_;
   std::size_t window_bytes_;
   std::size_t answer_bytes_ = 0;
   TimePoint now_;

@@ -164,7 +164,8 @@ void MtuDiscovery::finish_probe(Direction& direction, TimePoint now) {
   if (!search.is_running()) {
     direction.loss_score = 0;
     direction.has_loss_in_round = false;
-    direction.holdoff_time = now + kHoldoffDuration;
+    // The next black hole must be found before it ends the connection.
+    direction.holdoff_time = now + std::min(kHoldoffDuration, context_.options.tuning.give_up_timeout / 4);
   }
   apply_state();
 }
