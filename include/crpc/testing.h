@@ -99,6 +99,9 @@ class Node {
 
   /// Moves this node's monotonic clock forward. Throws Error if `jump` is negative.
   virtual void advance_clock(Duration jump) = 0;
+  /// Keeps an endpoint's thread busy for `duration`, as a handler that computes. Throws Error as get_endpoint
+  /// does, or if `duration` is negative.
+  virtual void consume_cpu_time(Duration duration, std::size_t thread_index) = 0;
   /// Replaces the keys of the running endpoints and of later starts.
   virtual void set_credentials(const Credentials& credentials) = 0;
   /// Drops what the node sends in the next poll that runs a handler, which includes an inline reply.

@@ -132,6 +132,12 @@ void VirtualNode::advance_clock(Duration jump) {
   network_.get_scheduler().invalidate_due_times();
 }
 
+void VirtualNode::consume_cpu_time(Duration duration, std::size_t thread_index) {
+  require_at_least<Duration::rep>("the CPU time in ns", duration.count(), 0);
+  get_endpoint(thread_index);  // Validates thread_index.
+  threads_[thread_index]->consume_cpu_time(duration);
+}
+
 void VirtualNode::set_credentials(const Credentials& credentials) {
   for (std::size_t index = 0; index < thread_count_ && is_running(); ++index)
     get_endpoint(index).set_credentials(credentials);

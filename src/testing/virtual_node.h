@@ -34,6 +34,7 @@ class VirtualNode final : public testing::Node, private VirtualSocket {
   void resume() override { set_paused(false); }
   bool is_paused() const override { return state_.is_paused; }
   void advance_clock(Duration jump) override;
+  void consume_cpu_time(Duration duration, std::size_t thread_index) override;
   void set_credentials(const Credentials& credentials) override;
   void drop_next_reply() override { ++state_.replies_to_drop; }
 

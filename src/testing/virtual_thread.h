@@ -48,6 +48,7 @@ class VirtualThread final : public Scheduler::Actor, public VirtualSocket, publi
   void run_step() override;
   bool enqueue_batch(VirtualBatch& batch) override;
   TimePoint get_time() const override { return get_cpu_time() + node_.clock_offset; }
+  void consume_cpu_time(Duration duration) { busy_until_ = get_cpu_time() + duration; }
 
  private:
   class SocketTransport;

@@ -25,6 +25,35 @@ TEST_F(ObservabilityTest, TimingSeparatesQueueNetworkAndHandler) {
   EXPECT_EQ(run_call(kEcho, "").get_timing().network, 0s);
 }
 
+TEST_F(ObservabilityTest, TimingAttributesBlockedServerThreadToServerQueue) {
+  start_nodes();
+  connect_session();
+  server->pause();
+  const TrackedCall& call = submit_call(kEcho, "", {.record_timing = true});
+  simulation.run_for(47ms);
+  server->resume();
+  const CallTiming timing = wait_for_completion(call).get_timing();
+  EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(timing.server_queued).count(), 47);
+  EXPECT_LT(timing.network, 1ms);
+}
+
+TEST_F(ObservabilityTest, FailuresAndRefusalsOfHandlersAreCounted) {
+  start_nodes();
+  server->get_endpoint().register_method(kCustom, [](ServerCall call) {
+    if (as_text(call.request()) == "throw") throw Error("thrown");
+    as_text(call.request()) == "fail" ? call.fail("") : call.refuse("");
+  });
+  run_call(kEcho, "");
+  for (const char* request : {"throw", "fail", "refuse"}) run_call(kCustom, request);
+  start_deferred_call();
+  deferred_calls.back().fail("");
+  start_deferred_call();
+  deferred_calls.back().refuse("", Status::kServerOverloaded);  // As the worker pool does.
+  simulation.run_for(1ms);
+  EXPECT_EQ(get_server_statistics().handlers_failed, 3U);
+  EXPECT_EQ(get_server_statistics().calls_refused, 2U);
+}
+
 TEST_F(ObservabilityTest, BottleneckFollowsConnectionState) {
   start_nodes({}, {}, {.slot_count = 1});
   submit_call(kEcho, "");

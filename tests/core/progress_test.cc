@@ -1,0 +1,153 @@
+// No call holds back another, or its own resources, for longer than its cause lasts.
+
+#include "core/frame_client.h"
+
+namespace crpc::test {
+namespace {
+
+class ProgressTest : public SimulationTest {
+ public:
+  /// Makes kCustom answer with `response`.
+  void register_fixed_response(const std::string& response) const {
+    server->get_endpoint().register_method(
+        kCustom, [buffer = Buffer::copy_from(as_bytes(response))](ServerCall call) { call.respond(buffer); });
+  }
+};
+
+TEST_F(ProgressTest, UndefinedStatusKeepsItsExecutionAndSparesItsDatagram) {
+  start_nodes();
+  server->get_endpoint().register_method(kCustom, [](ServerCall call) { call.refuse("text", Status{200}); });
+  connect_session();
+  const TrackedCall& earlier_call = submit_call(kEcho, "a");
+  const TrackedCall& refused_call = submit_call(kCustom, "");
+  const TrackedCall& later_call = submit_call(kEcho, "b");
+  EXPECT_THAT(wait_for_completion(refused_call), match_refusal(Status::kUnavailable, "text"));
+  EXPECT_THAT(earlier_call.completions, ElementsAre(HasResponse("a")));
+  EXPECT_THAT(later_call.completions, ElementsAre(HasResponse("b")));
+  EXPECT_EQ(get_client_statistics().retransmissions, 0U);
+}
+
+TEST_F(ProgressTest, UndeliverableResponseEndsConnectionAlthoughProbesAreAcknowledged) {
+  start_nodes({}, {.tuning = {.give_up_timeout = 2s}});
+  register_fixed_response(make_payload(400));
+  connect_session();
+  drop_filter = [](const RecordedDatagram& datagram) {
+    return datagram.get_type() == DatagramType::kServerData && datagram.bytes.size() > 400;
+  };
+  const TimePoint start_time = simulation.get_time();
+  const TrackedCall& call = submit_call(kCustom, "");
+  EXPECT_THAT(wait_for_resolution(call), HasError(Status::kSessionReset, Execution::kUnknown, "no progress"));
+  EXPECT_LT(simulation.get_time() - start_time, 10s);
+  EXPECT_EQ(get_client_statistics().slots_in_use, 0U);
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+}
+
+TEST_F(ProgressTest, UploadOutlastsKeyRotation) {
+  start_nodes({.hardware = {.ingress_bits_per_second = 100e6}});
+  const std::string request = make_payload(std::size_t{16} << 20);
+  const TrackedCall& call = submit_call(kDefer, request, {.timeout = 10s});
+  simulation.run_for(100ms);
+  const ClusterKey new_key{{std::byte{1}}};
+  server->set_credentials(new_key);
+  client->set_credentials(new_key);
+  simulation.run_for(1s);
+  ASSERT_THAT(deferred_calls, IsEmpty());
+  wait_until([&] { return !deferred_calls.empty(); });
+  EXPECT_TRUE(as_text(deferred_calls[0].request()) == request);
+  deferred_calls[0].respond(as_bytes("a"));
+  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+}
+
+TEST_F(ProgressTest, FramesOfManySessionsStayWithinServerMemoryLimit) {
+  constexpr std::size_t kMaxBytes = 1'000'000;
+  start_nodes({.limits = {.max_server_memory_bytes = kMaxBytes}});
+  FrameClient frame_client(*this);
+  frame_client.client_header.window_order = detail::kMaxWindowOrder;
+  for (unsigned sequence = 0; sequence < 8000;) {
+    std::string frames;
+    for (int count = 0; count < 20; ++count, sequence += 2) {
+      frames += make_frame<detail::CancelFrame>("", sequence, sequence) +
+                make_frame<detail::PullFrame>("", sequence, sequence + 10000, 0U, 0U) +
+                make_frame<detail::PushFrame>("a", sequence + 1, sequence + 1, make_parameters(kEcho), 3000U,
+                                              0U, 0U, 0U);
+    }
+    ASSERT_EQ(frame_client.exchange_frames(frames).size(), 60U);
+    ASSERT_LE(get_server_statistics().server_memory_bytes, kMaxBytes);
+  }
+  EXPECT_GT(get_server_statistics().calls_refused, 7800U);
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+}
+
+TEST_F(ProgressTest, ResponsesBeyondClientMemoryLimitWaitInServer) {
+  start_nodes({}, {.limits = {.max_response_memory_bytes = 250'000}});
+  const std::string response = make_payload(100'000);
+  register_fixed_response(response);
+  for (int count = 0; count < 16; ++count) submit_call(kCustom, "");
+  std::uint64_t peak_bytes = 0;
+  wait_until([&] {
+    peak_bytes = std::max(peak_bytes, get_client_statistics().response_memory_bytes.get_value());
+    return get_client_statistics().calls_succeeded == calls.size();
+  });
+  EXPECT_EQ(peak_bytes, 200'000U);
+  for (const TrackedCall& call : calls) EXPECT_THAT(call.completions, ElementsAre(HasResponse(response)));
+}
+
+TEST_F(ProgressTest, EachOfManyQueuedCallsTimesOutAtItsDeadline) {
+  constexpr std::uint32_t kCallCount = 250'000;
+  start_nodes({}, {}, {.max_queued_calls = kCallCount});
+  server->pause();
+  Duration max_error{};
+  for (std::uint32_t index = 0; index < kCallCount; ++index) {
+    const Duration timeout = 1s + index * 7919 % 100'000 * 1us;
+    session.call(kEcho, ByteView(), {.timeout = timeout},
+                 [&, deadline = simulation.get_time() + timeout](const CallResult& /*result*/) {
+                   max_error = std::max(max_error, std::chrono::abs(simulation.get_time() - deadline));
+                 });
+  }
+  wait_until([&] { return get_client_statistics().calls_failed == kCallCount; });
+  EXPECT_LT(max_error, 1us);
+}
+
+TEST_F(ProgressTest, PendingCallsShareOneInfrequentPoll) {
+  start_nodes();
+  for (int count = 0; count < 32; ++count) start_deferred_call("", {.timeout = 100s});
+  simulation.run_for(2s);
+  const std::uint64_t previous_count = get_client_statistics().datagrams_sent;
+  simulation.run_for(10s);
+  EXPECT_LE(get_client_statistics().datagrams_sent - previous_count, 21U);
+}
+
+TEST_F(ProgressTest, PendingCallsHoldNoSharedCredits) {
+  start_nodes({}, {}, {.slot_count = 128});
+  const TrackedCall& first_call = start_deferred_call();
+  deferred_calls[0].respond(as_bytes(make_payload(60'000)));  // Later calls carry an allowance.
+  ASSERT_TRUE(wait_for_completion(first_call).is_ok());
+  for (int count = 0; count < 64; ++count) submit_call(kDefer, "");
+  wait_until([&] { return get_client_statistics().shared_credits_in_use > 0; });
+  simulation.run_for(50ms);
+  EXPECT_EQ(deferred_calls.size(), 65U);
+  EXPECT_EQ(get_client_statistics().shared_credits_in_use, 0U);
+}
+
+TEST_F(ProgressTest, HighPriorityCallWithoutSlotLeavesBatchingOn) {
+  start_nodes({.hardware = {.cpu_per_batch = 20us}}, {}, {.slot_count = 1});
+  start_deferred_call();
+  const Session other_session = client->open_session(*server, {.slot_count = 256});
+  std::vector<Session> neighbor_sessions(30);
+  for (Session& neighbor_session : neighbor_sessions) neighbor_session = add_client().open_session(*server);
+  const auto count_datagrams = [&] {
+    const std::uint64_t previous_count = get_client_statistics().call_datagrams_sent;
+    for (std::size_t index = 0; index < 4000; ++index) {
+      for (const Session& target : {other_session, neighbor_sessions[index % neighbor_sessions.size()]})
+        target.call(kEcho, ByteView(), {}, [](const CallResult& /*result*/) {});
+      simulation.run_for(10us);
+    }
+    return get_client_statistics().call_datagrams_sent - previous_count;
+  };
+  ASSERT_LT(count_datagrams(), 200U);
+  submit_call(kEcho, "", {.priority = Priority::kHigh});
+  EXPECT_LT(count_datagrams(), 200U);
+}
+
+}  // namespace
+}  // namespace crpc::test
