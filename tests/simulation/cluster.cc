@@ -51,6 +51,13 @@ bool Machine::is_drained() const {
   return is_draining;
 }
 
+bool Machine::has_incoming_connections() const {
+  for (std::size_t thread_index = 0; thread_index < options.thread_count; ++thread_index) {
+    if (node->get_endpoint(thread_index).get_statistics().server_connections > 0) return true;
+  }
+  return false;
+}
+
 Cluster::Cluster(std::uint64_t seed, std::FILE* trace_file)
     : random(seed),
       server_count(random.draw_value<std::size_t>({1, 1, 2, 3})),
@@ -119,7 +126,8 @@ void Cluster::start_machines(const std::function<void(Machine&, Endpoint&)>& on_
 void Cluster::terminate_process(Machine& machine, bool is_crash) {
   if (!machine.node->is_running()) return;
   write_trace("m{} {}", machine.index, is_crash ? "crashes" : "exits");
-  if (is_crash || !machine.is_drained()) may_lose_connections = true;
+  if (is_crash || !machine.is_drained() || (has_rebound_ports && machine.has_incoming_connections()))
+    may_lose_connections = true;
   ++machine.generation;
   machine.is_draining = false;
   if (is_crash) {

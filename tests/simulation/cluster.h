@@ -35,6 +35,7 @@ struct Machine {
   std::set<std::uint64_t> replaced_connection_ids{};
 
   bool is_drained() const;
+  bool has_incoming_connections() const;
   bool has_small_memory() const {
     return options.limits.max_server_memory_bytes < Limits{}.max_server_memory_bytes;
   }
@@ -96,6 +97,8 @@ class Cluster {
   /// Set when a machine first gets a key that its peers lack.
   bool may_fail_authentication = false;
   bool has_retired_key = false;
+  /// An idle client whose port has changed misses the notice of a drain, which then ends without it.
+  bool has_rebound_ports = false;
   /// Set once a datagram has reached the wrong machine and a control reply has had its source address
   /// changed. Together these imitate NAT, so that reply can count as one of the dialled server.
   bool may_impersonate_server = false;

@@ -13,6 +13,10 @@ class RangesInFlight {
   /// One credit covers `fragment_bytes` at the current datagram size.
   void add_range(std::uint64_t packet_number, std::size_t offset, std::size_t byte_count,
                  std::size_t fragment_bytes);
+  /// After the datagram size has grown, the same bytes need fewer credits.
+  void raise_fragment_bytes(std::size_t fragment_bytes) {
+    fragment_bytes_ = std::max(fragment_bytes_, fragment_bytes);
+  }
   void settle_ranges(std::uint64_t largest_acked);
   void settle_all_ranges() { settle_ranges(UINT64_MAX); }
 

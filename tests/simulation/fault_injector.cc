@@ -160,6 +160,11 @@ void FaultInjector::inject_mtu_change(Machine& machine) {
   }
 }
 
+void FaultInjector::inject_nat_rebinding(Machine& machine) {
+  cluster_.has_rebound_ports = true;
+  machine.node->rebind_ports();
+}
+
 const FaultInjector::RecordedDatagram& FaultInjector::draw_recent_datagram() {
   return recording_[recording_.size() - random_.draw_log_uniform(1, recording_.size())];
 }

@@ -53,7 +53,7 @@ class FaultInjector {
   void inject_gso_black_hole(Machine& machine) {
     set_link_faults(machine, {.latency = cluster_.latency, .drops_gso_batches = true});
   }
-  void inject_nat_rebinding(Machine& machine) { machine.node->rebind_ports(); }
+  void inject_nat_rebinding(Machine& machine);
   void inject_late_duplicates(Machine& machine);
   void inject_altered_duplicate(Machine& machine);
   void inject_misrouted_duplicate(Machine& machine);

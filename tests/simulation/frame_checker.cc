@@ -32,13 +32,28 @@ bool is_final(AnswerKind kind) { return kind != AnswerKind::kPending && kind != 
 void FrameChecker::check_client_packet(std::uint64_t packet_number, ByteView plaintext) {
   const auto& header = *read_layout<ClientHeader>(plaintext);
   packet_number_ = packet_number;
-  pull_fragment_bytes_ = header.datagram_limit % ClientHeader::kNoGsoFlag -
-                         cluster_.cipher.get_overhead_bytes() - sizeof(AckHeader) - kFrameBytes<DataFrame>;
-  max_pull_fragment_bytes_ = std::max(max_pull_fragment_bytes_, pull_fragment_bytes_);
-  max_client_plaintext_bytes_ = std::max(max_client_plaintext_bytes_, plaintext.size());
+  update_fragment_bytes(header, plaintext.size());
   check_watermark(header.watermark);
   detail::decode_client_frames(plaintext.subspan(sizeof(header)),
                                [this](const auto& frame) { this->check_frame(frame); });
+}
+
+// The client's datagram size is not on the wire, so its largest datagram stands for it.
+void FrameChecker::update_fragment_bytes(const ClientHeader& header, std::size_t plaintext_bytes) {
+  const std::size_t pull_bytes = header.datagram_limit % ClientHeader::kNoGsoFlag -
+                                 cluster_.cipher.get_overhead_bytes() - sizeof(AckHeader) -
+                                 kFrameBytes<DataFrame>;
+  const std::size_t push_bytes =
+      plaintext_bytes - std::min(plaintext_bytes, sizeof(ClientHeader) + kFrameBytes<detail::PushFrame>);
+  if (pull_bytes > pull_fragment_bytes_ || push_bytes > push_fragment_bytes_) {
+    for (auto& [sequence, call] : calls_) {
+      call.pulled_ranges.raise_fragment_bytes(pull_bytes);
+      call.pushed_ranges.raise_fragment_bytes(push_bytes);
+    }
+  }
+  pull_fragment_bytes_ = pull_bytes;
+  max_pull_fragment_bytes_ = std::max(max_pull_fragment_bytes_, pull_bytes);
+  push_fragment_bytes_ = std::max(push_fragment_bytes_, push_bytes);
 }
 
 void FrameChecker::check_watermark(std::uint64_t watermark) {
@@ -116,9 +131,7 @@ void FrameChecker::check_frame(const detail::PushFrame& frame) {
       check_request(frame.sequence, frame.session_index, frame.parameters, request_prefix);
   if (call == nullptr) return;
   if (call->has_entry) cluster_.count_event("wire", "repacked_request");
-  call->pushed_ranges.add_range(
-      packet_number_, frame.offset, frame.payload_bytes,
-      max_client_plaintext_bytes_ - sizeof(ClientHeader) - kFrameBytes<detail::PushFrame>);
+  call->pushed_ranges.add_range(packet_number_, frame.offset, frame.payload_bytes, push_fragment_bytes_);
   call->pulled_ranges.add_range(packet_number_, 0, frame.allowance_bytes, pull_fragment_bytes_);
   call->granted_bytes += frame.allowance_bytes;
   if (frame.allowance_bytes > 0) cluster_.count_event("wire", "allowance");
@@ -133,6 +146,7 @@ void FrameChecker::check_frame(const detail::PullFrame& frame) {
                    "call {} pulls a response of which it knows nothing", call->record->index);
   call->pulled_ranges.add_range(packet_number_, frame.offset, frame.byte_count, pull_fragment_bytes_);
   call->granted_bytes += frame.byte_count;
+  call->has_pulled |= frame.byte_count > 0;
   queries_.emplace(packet_number_, Query{frame.sequence, call->answer_count, false});
   check_session(*call, frame.session_index);
 }
@@ -237,11 +251,11 @@ void FrameChecker::record_delivered_packet(ByteView plaintext) {
 
 void FrameChecker::record_delivered_answer(std::uint64_t sequence, AnswerKind kind) {
   TransmittedCall* call = find_call(sequence);
-  if (call == nullptr || call->is_answered) return;
-  call->is_answered = is_final(kind);
+  if (call == nullptr) return;
+  call->is_answered |= is_final(kind);
   call->is_in_side_table |= !is_final(kind);
   // PENDING shows that the whole request has arrived and that the server has dropped the allowance.
-  if (kind == AnswerKind::kPending) {
+  if (kind == AnswerKind::kPending && !call->has_pulled) {
     call->pushed_ranges.settle_all_ranges();
     call->pulled_ranges.settle_all_ranges();
   }

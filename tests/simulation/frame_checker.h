@@ -30,6 +30,7 @@ class FrameChecker {
     std::uint32_t session_index = 0;
     /// Set once the request has been sent as an entry of a run.
     bool has_entry = false;
+    bool has_pulled = false;
     /// Set once the client has received that the side table has the call.
     bool is_in_side_table = false;
     /// How often the server has sent the state or the outcome of the call.
@@ -68,6 +69,7 @@ class FrameChecker {
   TransmittedCall* check_request(std::uint64_t sequence, std::uint32_t session_index,
                                  const detail::CallParameters& parameters, ByteView request_prefix);
   void check_session(TransmittedCall& call, std::uint32_t session_index);
+  void update_fragment_bytes(const detail::ClientHeader& header, std::size_t plaintext_bytes);
   void check_watermark(std::uint64_t watermark);
 
   void check_answer(std::uint64_t sequence, detail::AnswerKind kind, ByteView payload);
@@ -91,8 +93,7 @@ class FrameChecker {
   std::size_t pull_fragment_bytes_ = 0;
 
   std::size_t max_pull_fragment_bytes_ = 0;
-  /// The client's datagram size is not on the wire, so its largest datagram stands for it.
-  std::size_t max_client_plaintext_bytes_ = 0;
+  std::size_t push_fragment_bytes_ = 0;
   unsigned sent_window_order_ = detail::kInitialWindowOrder;
   unsigned delivered_window_order_ = detail::kInitialWindowOrder;
 };
