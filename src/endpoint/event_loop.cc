@@ -225,12 +225,14 @@ bool EventLoop::receive_datagrams(TimePoint now) {
 void EventLoop::dispatch_datagram(ByteView datagram, const ReceivedBatch& batch, TimePoint now) {
   const auto type = static_cast<DatagramType>(datagram.front());
   ConnectionPool& connections = client_.get_connections();
-  if (type == DatagramType::kClientData && server_) {
+  // The source ports of outgoing connections must not be a way around a firewall rule for the listen port.
+  const bool is_for_server = server_ && batch.destination.port == 0;
+  if (type == DatagramType::kClientData && is_for_server) {
     // The time to wake up from blocking is not queueing, so it must not cause batching.
     server_->handle_data(datagram, batch, now - std::max(batch.arrival_time, busy_start_time_), now);
   } else if (type == DatagramType::kServerData) {
     connections.handle_data(datagram, batch.source, batch.arrival_time, now);
-  } else if (type == DatagramType::kHello && server_) {
+  } else if (type == DatagramType::kHello && is_for_server) {
     server_->handle_hello(datagram, batch, now);
   } else if (type == DatagramType::kWelcome) {
     connections.handle_welcome(datagram, batch.source, batch.arrival_time, now);

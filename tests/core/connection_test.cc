@@ -127,6 +127,18 @@ TEST_F(ConnectionTest, SilenceFreesSlotOnlyAtGiveUpTimeout) {
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }
 
+TEST_F(ConnectionTest, ServerAcceptsNoConnectionOnItsSourcePort) {
+  server = &add_server({.thread_count = 2});
+  session = server->open_session(*server);
+  connect_session();
+  RecordedDatagram hello = find_last_datagram(DatagramType::kHello);
+  std::swap(hello.source, hello.destination);
+  datagrams.clear();
+  deliver_datagram(hello);
+  EXPECT_EQ(datagrams.size(), 0U);
+  EXPECT_EQ(get_server_statistics().datagrams_malformed, 1U);
+}
+
 TEST_F(ConnectionTest, SessionChurnReusesConnectionAndIndexes) {
   start_nodes({.credentials = Credentials::make_insecure()}, {.credentials = Credentials::make_insecure()});
   for (std::uint32_t index = 0; index < 100; ++index) {
