@@ -117,6 +117,15 @@ TEST_F(SequenceTest, FullWindowUnderMemoryPressureRefusesWithoutMemory) {
               ElementsAre("refusal 5", "response a"));
 }
 
+TEST_F(SequenceTest, MemoryLimitBoundsBlocksOfEmptyAnswers) {
+  constexpr std::size_t kMinBlockBytes = 24 + 32;  // The index entry and the pool's smallest block.
+  open_connection({.max_server_memory_bytes = 16384});
+  get_header().window_order = 10;
+  for (unsigned sequence = 0; sequence < 1024; ++sequence) exchange_frames(make_request(sequence, kEcho, ""));
+  EXPECT_LE(execution_count, 16384 / kMinBlockBytes);
+  EXPECT_EQ(execution_count + get_server_statistics().calls_refused, 1024U);
+}
+
 TEST_F(SequenceTest, SideTableKeepsCallBelowWatermarkUntilRelease) {
   open_connection();
   EXPECT_THAT(exchange_frames(make_request(kCall, kDefer)), ElementsAre("pending"));

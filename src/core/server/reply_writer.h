@@ -48,7 +48,9 @@ class ReplyWriter {
     new (writer_.append_bytes(sizeof(AnswerEntry) + response_bytes)) AnswerEntry{response_bytes};
   }
   /// Returns the bytes of new answers that ServerMemory does not count yet.
-  std::size_t get_unretained_bytes() const { return run_ != nullptr ? get_run_bytes() : 0; }
+  std::size_t get_unretained_bytes() const {
+    return run_ != nullptr ? get_run_bytes() + SequenceWindow::kBlockOverheadBytes : 0;
+  }
   /// Makes the new answers so far visible in the window.
   void end_run();
 

@@ -12,8 +12,10 @@ void SequenceWindow::forget_sequences(std::uint64_t watermark, ServerMemory& mem
   std::memset(states_ + first_index, 0, count_before_wrap);
   if (count > count_before_wrap) std::memset(states_, 0, count - count_before_wrap);
   watermark_ = watermark;
-  for (; !blocks_.empty() && blocks_.front().end_sequence <= watermark; blocks_.pop_front())
+  for (; !blocks_.empty() && blocks_.front().end_sequence <= watermark; blocks_.pop_front()) {
     memory.free_block(blocks_.front().entries, blocks_.front().byte_count);
+    memory.refund_bytes(kBlockOverheadBytes);
+  }
 }
 
 void SequenceWindow::grow_window(unsigned order, ServerMemory& memory) {
@@ -38,6 +40,7 @@ void SequenceWindow::retain_answers(const AnswersFrame& run, std::uint64_t end_s
   const ByteView entries = get_payload(run);
   blocks_.push_back(
       {run.first_sequence, entries.size(), end_sequence, memory.allocate_block(entries.size())});
+  memory.charge_bytes(kBlockOverheadBytes);
   std::memcpy(blocks_.back().entries, entries.data(), entries.size());
   // Stores that miss the cache would fill the store queue and stall the next handlers.
   memory.prefetch_block(entries.size());

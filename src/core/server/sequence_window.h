@@ -22,6 +22,9 @@ enum class SequenceState : std::uint8_t {
 /// answers that the watermark has not passed.
 class SequenceWindow {
  public:
+  /// Charged for each block: its index entry, and the smallest allocation.
+  static constexpr std::size_t kBlockOverheadBytes = 80;
+
   SequenceWindow() = default;
   SequenceWindow(const SequenceWindow&) = delete;
   SequenceWindow& operator=(const SequenceWindow&) = delete;
