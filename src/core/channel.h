@@ -73,6 +73,7 @@ struct Channel {
     return std::min(
         {std::size_t{max_message_bytes}, kMaxSmallMessageBytes, max_plaintext_bytes - kOverheadBytes});
   }
+  std::size_t get_reply_datagram_bytes() const { return reply_datagram_limit % ClientHeader::kNoGsoFlag; }
   std::size_t get_fragment_bytes() const { return compute_fragment_bytes(max_plaintext_bytes); }
 };
 

@@ -12,7 +12,8 @@
 namespace crpc::detail {
 namespace {
 
-constexpr std::size_t kMinPulledBytes = 16384;
+/// Pulls resume when half of the limit is free, which must hold a datagram of any size.
+constexpr std::size_t kMinPulledBytes = std::size_t{2} * kMaxMtu;
 
 thread_local Endpoint* current_endpoint = nullptr;
 

@@ -1,3 +1,6 @@
+#include <poll.h>
+
+#include <future>
 #include <thread>
 
 #include "network/network_fixture.h"
@@ -69,6 +72,50 @@ TEST_P(KernelAddress, ConnectionLeavesASourcePortThatIsDropped) {
             fmt::format("udp sport {} drop", client->get_local_address().port));
   expect_recovery();
   expect_only_one_connection();
+}
+
+TEST_P(KernelAddress, ForeignEventLoopSeesRepliesOnANewSourcePort) {
+  start_server();
+  set_rules(kClientRouter, "filter", "forward",
+            fmt::format("udp sport {} drop", client->get_local_address().port));
+  pollfd descriptor{.fd = client->get_file_descriptor(), .events = POLLIN};
+  open_session();
+  expect_recovery();
+  const auto wait_until_idle = [&] {
+    while (client->poll() || client->get_next_deadline() != TimePoint::max())
+      std::this_thread::sleep_for(1ms);
+  };
+  wait_until_idle();
+  submit_call(32, kTimeout, [](const CallResult& /*result*/) {});
+  client->poll();
+  EXPECT_EQ(poll(&descriptor, 1, kTimeout / 1ms), 1);
+
+  wait_until_idle();
+  client->get_socket_descriptor();
+  EXPECT_LE(client->get_next_deadline(), client->get_time() + 50ms);
+}
+
+TEST_P(KernelAddress, SecondServerOnTheSharedPortIsAnErrorUntilTheFirstStops) {
+  Server& server = start_server();
+  EXPECT_THAT([&] { start_server(); }, ::testing::ThrowsMessage<Error>(HasSubstr("Address already in use")));
+  server.stop();
+  start_server();
+  open_session();
+  expect_calls_to_succeed();
+}
+
+TEST_P(KernelAddress, BlockedServerThreadStopsNoNewClient) {
+  Server& server = start_server();
+  for (const std::size_t index : {0, 1}) {
+    std::promise<void> release;
+    server.post_task(index,
+                     [future = release.get_future().share()](Endpoint& /*endpoint*/) { future.wait(); });
+    for (int count = 0; count < 3; ++count) {
+      replace_client();
+      open_session();
+      EXPECT_EQ(run_call().get_error_message(), "");
+    }
+  }
 }
 
 TEST_P(KernelAddress, ReplacedBackendIsReachedDespiteTheConntrackEntry) {

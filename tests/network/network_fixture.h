@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include <filesystem>
 #include <fstream>
 #include <map>
 #include <mutex>
@@ -40,6 +39,9 @@ class NetworkTest : public ::testing::TestWithParam<IpVersion> {
                   "ip link add name right type veth peer name left netns " + hosts_[subnet].get_path());
       add_addresses(Host(subnet - 1), "right", subnet, 1);
       add_addresses(Host(subnet), "left", subnet, 2);
+      // A query makes the kernel apply the carrier change, which would otherwise delay IPv6 by a second.
+      run_on_host(Host(subnet - 1), "ip link show right");
+      run_on_host(Host(subnet), "ip link show left");
     }
     set_gateway(kClient, 1, 2);
     set_gateway(kClientRouter, 2, 2);
@@ -53,7 +55,7 @@ class NetworkTest : public ::testing::TestWithParam<IpVersion> {
     client.reset();
     servers_.clear();
     for (const auto& [id, count] : execution_counts_) ASSERT_EQ(count, 1) << "request " << id;
-    if (!hosts_path_.empty()) std::filesystem::remove(hosts_path_);
+    if (!hosts_path_.empty()) run_script(fmt::format("umount /etc/hosts; rm '{}'", hosts_path_));
   }
 
   static bool is_ipv4() { return GetParam() == IpVersion::kIpv4; }
@@ -66,6 +68,8 @@ class NetworkTest : public ::testing::TestWithParam<IpVersion> {
     const std::string ip = get_ip(subnet, number);
     return fmt::format("{}:{}", is_ipv4() ? ip : "[" + ip + "]", port);
   }
+
+  std::string get_namespace_path(Host host) const { return hosts_[host].get_path(); }
 
   std::string run_on_host(Host host, const std::string& script) const {
     hosts_[host].enter_namespace();

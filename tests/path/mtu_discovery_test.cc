@@ -63,6 +63,13 @@ TEST_F(MtuDiscoveryTest, CallsSurviveALowerMtuAtAnyMoment) {
   EXPECT_EQ(execution_count, calls.size());
 }
 
+TEST_F(MtuDiscoveryTest, JumboResponsesArePulledWithAWindowBelowOneOfTheirDatagrams) {
+  start_nodes({}, {.hardware = {.ingress_bits_per_second = 2e7, .mtu = 9000}});
+  set_path({.mtu = 1280}, {});
+  EXPECT_TRUE(run_call(kEcho, make_payload(2'000'000), {.timeout = 3s}).is_ok());
+  EXPECT_EQ(get_mtus(), std::pair(1280, 9000));
+}
+
 TEST_F(MtuDiscoveryTest, SingleDeferredResponseCrossesABlackHole) {
   start_nodes();
   set_path({}, {.mtu = 1280});

@@ -370,7 +370,7 @@ void ClientConnection::send_small_batch(TimePoint now) {
   idle_start_time_ = TimePoint::max();
   if (link_->recovery.is_pacing() && get_bulk_demand(now).byte_count > 0 &&
       ++paced_small_batch_count_ > kMaxPacedSmallBatches) {
-    send_bulk_batch(link_->channel.reply_datagram_limit % ClientHeader::kNoGsoFlag, now);
+    send_bulk_batch(link_->channel.get_reply_datagram_bytes(), now);
     return;
   }
   PacketBuilder builder =

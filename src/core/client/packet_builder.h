@@ -15,7 +15,7 @@ class PacketBuilder {
         recovery_(recovery),
         header_(header),
         traffic_class_(traffic_class),
-        reply_datagram_bytes_(channel.reply_datagram_limit % ClientHeader::kNoGsoFlag),
+        reply_datagram_bytes_(channel.get_reply_datagram_bytes()),
         window_bytes_(window_bytes),
         now_(now) {
     writer_.begin_batch(channel, DatagramType::kClientData);
