@@ -57,7 +57,21 @@ class CallResult {
       : status(completion.status), execution(completion.execution), completion_(completion) {}
   CallResult(const CallResult& other);
   CallResult& operator=(const CallResult& other);
-  CallResult(CallResult&& other) noexcept;
+  CallResult(CallResult&& other) noexcept
+      : status(other.status),
+        execution(other.execution),
+        completion_(other.completion_),
+        resolution_(std::move(other.resolution_)) {
+    if (completion_.storage != &other.payload_storage_) {
+      copy_borrowed_bytes();
+      return;
+    }
+    payload_storage_ = std::move(other.payload_storage_);
+    timing_storage_ = std::move(other.timing_storage_);
+    completion_.storage = &payload_storage_;
+    other.completion_.payload = {};
+    other.completion_.timing = nullptr;
+  }
   CallResult& operator=(CallResult&& other) noexcept;
   ~CallResult() = default;
 
@@ -84,6 +98,9 @@ class CallResult {
 
  private:
   friend class detail::ResolutionState;
+
+  /// Makes `completion_` refer to this object's own storage.
+  void copy_borrowed_bytes();
 
   detail::Completion completion_;
   Buffer payload_storage_;

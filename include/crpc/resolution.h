@@ -45,4 +45,6 @@ class Resolution {
   std::shared_ptr<detail::ResolutionState> state_;
 };
 
+inline Resolution CallResult::get_resolution() const { return Resolution(resolution_); }
+
 }  // namespace crpc

@@ -123,11 +123,13 @@ inline std::string format_parse_error(const std::string& message_kind, MethodId 
 
 template <class Response>
 TypedResult<Response> decode_result(MethodId method, const CallResult& result) {
-  TypedResult<Response> typed{.status = result.status,
-                              .execution = result.execution,
-                              .timing = result.get_timing(),
-                              .resolution = result.get_resolution(),
-                              .error_code = result.get_error_code()};
+  // With a braced list, GCC first clears the whole object with a slow string instruction.
+  TypedResult<Response> typed;
+  typed.status = result.status;
+  typed.execution = result.execution;
+  typed.timing = result.get_timing();
+  typed.resolution = result.get_resolution();
+  typed.error_code = result.get_error_code();
   if (!result.is_ok()) {
     typed.error_message = result.get_error_message();
   } else if (!Codec<Response>::decode_message(result.response(), typed.response)) {

@@ -69,8 +69,6 @@ CallResult ResolutionState::wait_for_result(Duration timeout) {
 
 }  // namespace detail
 
-Resolution CallResult::get_resolution() const { return Resolution(resolution_); }
-
 const std::shared_ptr<detail::ResolutionState>& Resolution::get_state() const {
   if (!state_)
     throw Error(
