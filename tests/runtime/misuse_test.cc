@@ -145,5 +145,21 @@ TEST_F(ResourceLimitTest, ServerThatCannotOpenItsWakeDescriptorStillAnswers) {
   EXPECT_THAT(results.take_value(), HasResponse("answer"));
 }
 
+TEST_F(ResourceLimitTest, SessionBeyondTheLimitFailsItsCallsUntilAnotherIsFreed) {
+  start_and_connect();
+  std::vector<Session> other_sessions;
+  const auto open_all_sessions = [&](Endpoint& endpoint, std::size_t) {
+    for (const Address address = server->get_local_address();;)
+      other_sessions.push_back(endpoint.open_session(address));
+  };
+  ASSERT_THAT([&] { client->run_on_endpoints(open_all_sessions); }, ThrowsError("maximum of"));
+  session.cancel(1);
+  EXPECT_THAT(call_text(kEcho, ""), AllOf(IsRefusal(Status::kResourceExhausted), HasErrorText("maximum of")));
+  other_sessions.pop_back();
+  ASSERT_TRUE(wait_until([&] { return client->get_statistics().client_sessions == other_sessions.size(); }));
+  EXPECT_THAT(call_text(kEcho, "opened"), HasResponse("opened"));
+  client.reset();
+}
+
 }  // namespace
 }  // namespace crpc::test

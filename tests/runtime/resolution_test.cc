@@ -87,6 +87,25 @@ TEST_F(ResolutionTest, CallbackOfAnEndpointRunsAfterTheBlockingCallReturns) {
   EXPECT_EQ(resolutions.take_value().execution, Execution::kUnknown);
 }
 
+TEST_F(ResolutionTest, UnknownOutcomeOfAHandlerIsFinal) {
+  create_server();
+  server->register_method(kCustom, [](ServerCall call) { call.report_unknown_outcome("no answer"); });
+  start_and_connect();
+  const CallResult result = session.call_blocking(kCustom, ByteView{}, kTrackedOptions);
+  const auto is_unknown =
+      AllOf(HasOutcome(Status::kOutcomeUnknown, Execution::kUnknown), HasErrorText("no answer"));
+  EXPECT_THAT(result, is_unknown);
+  EXPECT_THAT(result.get_resolution().wait_for_result(kTestTimeout), is_unknown);
+}
+
+TEST_F(ResolutionTest, DiscardedResponseIsNotReportedAsOverload) {
+  create_server({.limits = {.max_message_bytes = 1 << 22, .max_server_memory_bytes = 1 << 20}});
+  server->register_method(kCustom,
+                          [](ServerCall call) { call.respond(as_bytes(std::string(1 << 21, 'x'))); });
+  start_and_connect();
+  EXPECT_THAT(call_text(kCustom, ""), HasOutcome(Status::kResponseTooLarge, Execution::kExecuted));
+}
+
 class GatewayTest : public LoopbackTest, public ::testing::WithParamInterface<Dispatch> {};
 
 TEST_P(GatewayTest, ForwardsTheExecutionOfANestedCall) {
