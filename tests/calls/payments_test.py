@@ -1,4 +1,7 @@
-"""Runs examples/payments as separate processes under loss and restarts. Usage: payments_test.py EXAMPLE CRPC"""
+"""Runs examples/payments as separate processes under loss and restarts.
+
+Usage: payments_test.py EXAMPLE CRPC
+"""
 
 import json
 import os
@@ -28,7 +31,8 @@ class PaymentsTest(unittest.TestCase):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         for name in ["frontend", "gateway", "analytics"]:
             self.run_command(sys.argv[2], "keygen", f"{name}.key", "--name", name)
-        (self.directory / "shard.key").write_text(self.read_file("gateway.key") + self.read_file("analytics.key"))
+        shard_keys = self.read_file("gateway.key") + self.read_file("analytics.key")
+        (self.directory / "shard.key").write_text(shard_keys)
         self.servers: dict[str, subprocess.Popen[str]] = {}
         for name in ADDRESSES:
             self.start_server(name)
@@ -54,14 +58,16 @@ class PaymentsTest(unittest.TestCase):
         return dict(json.loads(self.run_tool("stats", server))["metrics"])
 
     def start_process(self, arguments: list[str], output_descriptor: int) -> "subprocess.Popen[str]":
-        process = self.enterContext(subprocess.Popen([sys.argv[1], *arguments, *FAULTS], cwd=self.directory, text=True,
-                                                     stdin=subprocess.PIPE, stdout=output_descriptor))
+        process = subprocess.Popen([sys.argv[1], *arguments, *FAULTS], cwd=self.directory, text=True,
+                                   stdin=subprocess.PIPE, stdout=output_descriptor)
+        self.enterContext(process)
         self.addCleanup(process.kill)
         return process
 
     def start_server(self, name: str) -> None:
         if name == "gateway":
-            arguments = ["gateway", ADDRESSES[name], "--key-file", "frontend.key", "--shard-key-file", "gateway.key",
+            arguments = ["gateway", ADDRESSES[name], "--key-file", "frontend.key",
+                         "--shard-key-file", "gateway.key",
                          "--shards", ADDRESSES["shard0"], ADDRESSES["shard1"]]
         else:
             arguments = ["shard", ADDRESSES[name], "--key-file", "shard.key", "--journal", f"{name}.journal"]
@@ -77,8 +83,8 @@ class PaymentsTest(unittest.TestCase):
     def submit_transfer(self, source: int, destination: int, amount: int) -> None:
         transfer_id = len(self.transfers) + 1
         self.transfers[transfer_id] = (source, destination, amount)
-        print(transfer_id, source, destination, amount, format_traceparent(transfer_id), file=self.frontend.stdin,
-              flush=True)
+        print(transfer_id, source, destination, amount, format_traceparent(transfer_id),
+              file=self.frontend.stdin, flush=True)
 
     def check_next_result(self) -> str:
         """Compares the frontend's next result with a model of the balances, and returns it."""
@@ -96,20 +102,23 @@ class PaymentsTest(unittest.TestCase):
 
     def check_shards(self) -> None:
         for index, shard in enumerate(["shard0", "shard1"]):
-            total = sum(balance for account, balance in self.expected_balances.items() if account % 2 == index)
-            output = self.run_command(sys.argv[1], "analytics", ADDRESSES[shard], "--key-file", "analytics.key")
+            total = sum(balance for account, balance in self.expected_balances.items()
+                        if account % 2 == index)
+            output = self.run_command(sys.argv[1], "analytics", ADDRESSES[shard],
+                                      "--key-file", "analytics.key")
             self.assertEqual(output, f"total: {total}\ndebit: permission_denied, not_executed\n")
             audit_records = set(self.read_file(f"{shard}.audit").splitlines())
             for transfer_id, (source, destination, _) in self.transfers.items():
                 if self.results[transfer_id] == "ok" and index in (source % 2, destination % 2):
                     self.assertIn(f"{format_traceparent(transfer_id)} gateway ok", audit_records)
-        # A total of zero has an empty encoding.
-        self.assertEqual(json.loads(self.run_tool("call", "gateway", "payments.Gateway/GetTotal"))["response_hex"], "")
+        report = json.loads(self.run_tool("call", "gateway", "payments.Gateway/GetTotal"))
+        self.assertEqual(report["response_hex"], "")  # The encoding of a total of zero.
 
     def test_balances_match_the_results_across_restarts(self) -> None:
         for server in ADDRESSES:
             for _ in range(100):
-                self.submit_transfer(self.random.randrange(8), self.random.randrange(8), self.random.randint(1, 900))
+                self.submit_transfer(self.random.randrange(8), self.random.randrange(8),
+                                     self.random.randint(1, 900))
             for index in range(100):
                 if index == 10:
                     self.restart_server(server)
@@ -119,7 +128,8 @@ class PaymentsTest(unittest.TestCase):
 
         metrics = self.get_metrics("shard0")
         for suffix in ['DebitAccount",status="permission_denied"}', 'identity="gateway"}']:
-            self.assertGreaterEqual(sum(value for name, value in metrics.items() if name.endswith(suffix)), 1, suffix)
+            count = sum(value for name, value in metrics.items() if name.endswith(suffix))
+            self.assertGreaterEqual(count, 1, suffix)
 
     def test_transfer_completes_after_a_crash_between_its_legs(self) -> None:
         for server in ["shard1", "gateway"]:

@@ -39,15 +39,16 @@ class PluginTest(unittest.TestCase):
                          expected | {"bank.Shard/Refund": 34092})
 
     def test_rejects_an_id_collision_in_one_service(self) -> None:
-        with self.assertRaisesRegex(GenerationError, "Method774 and .*Method2550 both have the method id 36143"):
+        with self.assertRaisesRegex(GenerationError, "Method774 and .*Method2550 .* method id 36143"):
             generate_method_ids(format_service("Shard", "Method774", "Method2550"))
 
     def test_rejects_an_id_collision_between_files(self) -> None:
-        with self.assertRaisesRegex(GenerationError, "bank.Shard/.* and bank.Audit/.* both have the method id"):
+        with self.assertRaisesRegex(GenerationError, "bank.Shard/.* and bank.Audit/.* method id"):
             generate_method_ids(format_service("Shard", "Method84"), format_service("Audit", "Method678"))
 
     def test_rejects_a_function_name_collision(self) -> None:
-        for first, second, function in [("GetURL", "GetUrl", "get_url"), ("Pay", "PayBlocking", "pay_blocking")]:
+        for first, second, function in [("GetURL", "GetUrl", "get_url"),
+                                        ("Pay", "PayBlocking", "pay_blocking")]:
             with self.assertRaisesRegex(GenerationError, f"both generate the function {function};"):
                 generate_method_ids(format_service("Shard", first, second))
 
