@@ -11,7 +11,7 @@
 namespace crpc {
 
 struct ClientOptions {
-  /// Endpoint threads: 1 to 256. Each server address is assigned to one of them, round-robin.
+  /// Endpoint threads: 1 to 256. Each server name or address is assigned to one of them, round-robin.
   std::size_t thread_count = 1;
   Credentials credentials{};
   /// Endpoint thread `i` is pinned to `cpus[i % cpus.size()]`. If empty, no thread is pinned.

@@ -89,7 +89,8 @@ class Endpoint {
 
   /// Refuses new calls and connections as not executed, and asks clients to close their connections.
   void start_drain();
-  /// True after start_drain once every handler has answered and every client has closed its connection.
+  /// True after start_drain once every handler has answered and every client has closed its connection or
+  /// has been silent: for 100 ms, or for 2 s if it has not acknowledged an outcome.
   bool is_drained() const;
 
   /// Replaces the keys. Connections under a key that is no longer listed drain, and clients reconnect

@@ -14,7 +14,7 @@ namespace crpc {
 struct ServerOptions {
   /// The address to serve, such as "0.0.0.0:7400"; port 0 selects a free port.
   std::string listen{};
-  /// Endpoint threads: 1 to 256. Each thread after the first binds a free port of the same IP address.
+  /// Endpoint threads: 1 to 256. They share the port of `listen`.
   std::size_t thread_count = 1;
   Credentials credentials{};
   /// Endpoint thread `i` is pinned to `cpus[i % cpus.size()]`. If empty, no thread is pinned.
@@ -67,7 +67,8 @@ class Server {
   /// the sockets. Throws Error on one of this server's own threads.
   void stop();
   /// Refuses new calls as not executed, and waits until every handler has answered and every client has
-  /// closed its connection. Returns false if `timeout` or stop comes first. Call stop next. Blocking.
+  /// closed its connection or is silent, as in Endpoint::is_drained. Returns false if `timeout` or stop comes
+  /// first. Call stop next. Blocking.
   bool drain(SaturatingDuration timeout);
 
   /// Calls Endpoint::set_credentials on every thread. Blocking.
