@@ -5,7 +5,10 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
+#include <vector>
 
+#include "crypto/constant_time.h"
 #include "crypto/crc32c.h"
 #include "crypto/key_cache.h"
 #include "util/assert.h"
@@ -24,12 +27,18 @@ GcmNonce make_nonce(std::uint64_t number, NonceDomain domain = NonceDomain::kPac
 }
 
 std::uint32_t get_phase_number(std::uint64_t packet_number) {
-  return static_cast<std::uint32_t>(packet_number >> KeyPhase::kPacketNumberBits);
+  return static_cast<std::uint32_t>(packet_number >> kKeyPhaseShift);
 }
 
-const TrafficKey& get_phase_key(const TrafficKey& traffic_key, const KeyPhase& phase) {
-  return phase.number == 0 ? traffic_key : phase.derived_key;
-}
+/// The current key of one direction of a connection that has left phase 0, whose key is the traffic key.
+struct DerivedKey {
+  ~DerivedKey() { OPENSSL_cleanse(this, sizeof(*this)); }
+
+  TrafficKey traffic_key{};
+  TrafficKey key{};
+  std::uint32_t phase_number = 0;
+  std::uint32_t cache_hint = 0;
+};
 
 Checksum compute_checksum(const TrafficKey& key, std::uint64_t packet_number, ByteView header,
                           ByteView payload) {
@@ -43,45 +52,86 @@ Checksum compute_checksum(const TrafficKey& key, std::uint64_t packet_number, By
 
 }  // namespace
 
+/// A hint of ConnectionKeys is a KeyCache hint in phase 0, and later kFirstDerivedHint plus an index of
+/// `derived_keys`.
 struct PacketProtector::State {
-  AesGcmKey& get_expanded_key(const TrafficKey& traffic_key, KeyPhase& phase) {
-    return cache.get_expanded_key(get_phase_key(traffic_key, phase), phase.cache_hint);
+  static constexpr std::uint32_t kFirstDerivedHint = KeyCache::kMaxEntries;
+
+  DerivedKey* find_derived_key(const TrafficKey& traffic_key, std::uint32_t hint) const {
+    const std::uint32_t index = hint - kFirstDerivedHint;
+    DerivedKey* entry = index < derived_keys.size() ? derived_keys[index].get() : nullptr;
+    return entry != nullptr && are_blocks_equal(entry->traffic_key.data(), traffic_key.data()) ? entry
+                                                                                               : nullptr;
   }
 
-  /// A phase's key is one block of the traffic key's keystream, under a nonce that no packet uses.
-  KeyPhase derive_phase(const TrafficKey& traffic_key, std::uint32_t number) {
-    KeyPhase phase{.number = number};
+  /// Returns null unless `phase_number` is the current phase.
+  AesGcmKey* find_expanded_key(const TrafficKey& traffic_key, std::uint32_t& hint,
+                               std::uint32_t phase_number) {
+    DerivedKey* entry = find_derived_key(traffic_key, hint);
+    if (entry == nullptr) return phase_number == 0 ? &cache.get_expanded_key(traffic_key, hint) : nullptr;
+    return phase_number == entry->phase_number ? &cache.get_expanded_key(entry->key, entry->cache_hint)
+                                               : nullptr;
+  }
+
+  /// A later phase's key is one block of the traffic key's keystream, under a nonce that no packet uses.
+  DerivedKey derive_key(const TrafficKey& traffic_key, std::uint32_t phase_number) {
+    DerivedKey entry{traffic_key, traffic_key, phase_number};
+    if (phase_number == 0) return entry;
     std::array<std::byte, sizeof(TrafficKey) + kGcmTagBytes> sealed;
     scratch_key.set_key(traffic_key);
-    scratch_key.seal_message(make_nonce(number, NonceDomain::kKeyDerivation), {}, TrafficKey{},
+    scratch_key.seal_message(make_nonce(phase_number, NonceDomain::kKeyDerivation), {}, TrafficKey{},
                              sealed.data());
-    std::copy_n(sealed.begin(), sizeof(TrafficKey), phase.derived_key.begin());
+    std::copy_n(sealed.begin(), sizeof(TrafficKey), entry.key.begin());
     OPENSSL_cleanse(sealed.data(), sealed.size());
-    return phase;
+    return entry;
   }
 
-  void replace_phase(const TrafficKey& traffic_key, KeyPhase& phase, const KeyPhase& new_phase) {
-    cache.erase_key(get_phase_key(traffic_key, phase), phase.cache_hint);
-    phase = new_phase;
+  void erase_current_key(const TrafficKey& traffic_key, std::uint32_t hint) {
+    const DerivedKey* entry = find_derived_key(traffic_key, hint);
+    if (entry == nullptr) return cache.erase_key(traffic_key, hint);
+    cache.erase_key(entry->key, entry->cache_hint);
+    derived_keys[hint - kFirstDerivedHint].reset();
+    free_hints.push_back(hint);
   }
 
-  [[gnu::noinline]] void update_send_phase(ConnectionKeys& keys, std::uint32_t number) {
-    replace_phase(keys.send_key, keys.send_phase, derive_phase(keys.send_key, number));
+  /// Returns the hint of the copy.
+  std::uint32_t store_derived_key(const DerivedKey& entry) {
+    if (free_hints.empty()) {
+      derived_keys.emplace_back();
+      free_hints.push_back(kFirstDerivedHint + static_cast<std::uint32_t>(derived_keys.size() - 1));
+    }
+    const std::uint32_t hint = free_hints.back();
+    derived_keys[hint - kFirstDerivedHint] = std::make_unique<DerivedKey>(entry);
+    free_hints.pop_back();
+    return hint;
+  }
+
+  [[gnu::noinline]] AesGcmKey& enter_phase(const TrafficKey& traffic_key, std::uint32_t& hint,
+                                           std::uint32_t phase_number) {
+    const std::uint32_t new_hint =
+        phase_number == 0 ? 0 : store_derived_key(derive_key(traffic_key, phase_number));
+    // A stale hint may name the entry that was free until now.
+    if (hint != new_hint) erase_current_key(traffic_key, std::exchange(hint, new_hint));
+    return *find_expanded_key(traffic_key, hint, phase_number);
   }
 
   /// Bypasses the cache, because `packet_number` is not authenticated yet. The receive phase only advances,
   /// so a reordered or replayed packet changes nothing either.
   [[gnu::noinline]] bool open_in_other_phase(ConnectionKeys& keys, std::uint64_t packet_number,
                                              ByteView header, ByteView sealed, std::byte* output) {
-    const KeyPhase phase = derive_phase(keys.receive_key, get_phase_number(packet_number));
-    scratch_key.set_key(get_phase_key(keys.receive_key, phase));
+    const std::uint32_t phase_number = get_phase_number(packet_number);
+    scratch_key.set_key(derive_key(keys.receive_key, phase_number).key);
     if (!scratch_key.open_message(make_nonce(packet_number), header, sealed, output)) return false;
-    if (phase.number > keys.receive_phase.number) replace_phase(keys.receive_key, keys.receive_phase, phase);
+    const DerivedKey* current = find_derived_key(keys.receive_key, keys.receive_hint);
+    if (current == nullptr || phase_number > current->phase_number)
+      enter_phase(keys.receive_key, keys.receive_hint, phase_number);
     return true;
   }
 
   AesGcmKey scratch_key;
   KeyCache cache;
+  std::vector<std::unique_ptr<DerivedKey>> derived_keys;
+  std::vector<std::uint32_t> free_hints;
 };
 
 PacketProtector::PacketProtector(bool is_insecure)
@@ -99,12 +149,11 @@ void PacketProtector::seal_packet(ConnectionKeys& keys, std::uint64_t packet_num
     std::ranges::copy(compute_checksum(keys.send_key, packet_number, header, plaintext), tag);
     return;
   }
-  CRPC_ASSERT(get_phase_number(packet_number) == packet_number >> KeyPhase::kPacketNumberBits);
-  if (get_phase_number(packet_number) != keys.send_phase.number) [[unlikely]] {
-    state_->update_send_phase(keys, get_phase_number(packet_number));
-  }
-  const GcmNonce nonce = make_nonce(packet_number);
-  state_->get_expanded_key(keys.send_key, keys.send_phase).seal_message(nonce, header, plaintext, output);
+  CRPC_ASSERT(get_phase_number(packet_number) == packet_number >> kKeyPhaseShift);
+  AesGcmKey* key = state_->find_expanded_key(keys.send_key, keys.send_hint, get_phase_number(packet_number));
+  if (key == nullptr) [[unlikely]]
+    key = &state_->enter_phase(keys.send_key, keys.send_hint, get_phase_number(packet_number));
+  key->seal_message(make_nonce(packet_number), header, plaintext, output);
 }
 
 bool PacketProtector::open_packet(ConnectionKeys& keys, std::uint64_t packet_number, ByteView header,
@@ -116,18 +165,17 @@ bool PacketProtector::open_packet(ConnectionKeys& keys, std::uint64_t packet_num
     return std::ranges::equal(compute_checksum(keys.receive_key, packet_number, header, payload),
                               sealed.last<sizeof(Checksum)>());
   }
-  if (get_phase_number(packet_number) != keys.receive_phase.number) [[unlikely]] {
+  AesGcmKey* key =
+      state_->find_expanded_key(keys.receive_key, keys.receive_hint, get_phase_number(packet_number));
+  if (key == nullptr) [[unlikely]]
     return state_->open_in_other_phase(keys, packet_number, header, sealed, output);
-  }
-  const GcmNonce nonce = make_nonce(packet_number);
-  return state_->get_expanded_key(keys.receive_key, keys.receive_phase)
-      .open_message(nonce, header, sealed, output);
+  return key->open_message(make_nonce(packet_number), header, sealed, output);
 }
 
 void PacketProtector::erase_keys(ConnectionKeys& keys) {
   if (!is_insecure_) {
-    state_->replace_phase(keys.send_key, keys.send_phase, {});
-    state_->replace_phase(keys.receive_key, keys.receive_phase, {});
+    state_->erase_current_key(keys.send_key, keys.send_hint);
+    state_->erase_current_key(keys.receive_key, keys.receive_hint);
     if (!state_->scratch_key.has_key(TrafficKey{})) state_->scratch_key.set_key(TrafficKey{});
   }
   OPENSSL_cleanse(&keys, sizeof(keys));

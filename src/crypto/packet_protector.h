@@ -13,7 +13,7 @@ namespace crpc::detail {
 /// keys. Input and output never overlap.
 ///
 /// Keys are updated without signalling: both peers derive a packet's key from the traffic key and the high
-/// bits of the packet number (KeyPhase). A sealed packet's number is below 2^54.
+/// bits of the packet number (kKeyPhaseShift). A sealed packet's number is below 2^54.
 class PacketProtector {
  public:
   /// Throws Error if AES-GCM is required and not available.

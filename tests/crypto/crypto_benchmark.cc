@@ -41,7 +41,7 @@ void open_packets(benchmark::State& state) {
   fill_from_system_entropy(keys.send_key);
   keys.receive_key = keys.send_key;
   protector.seal_packet(keys, 1, header, plaintext, sealed.data());
-  const std::uint64_t packet_number = is_forged ? 1 << KeyPhase::kPacketNumberBits : 1;
+  const std::uint64_t packet_number = is_forged ? 1 << kKeyPhaseShift : 1;
   while (state.KeepRunning()) {
     if (protector.open_packet(keys, packet_number, header, sealed, plaintext.data()) == is_forged) {
       state.SkipWithError("open_packet returned the wrong result");

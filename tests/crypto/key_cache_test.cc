@@ -48,10 +48,10 @@ TEST(KeyCache, FullCacheAdmitsBothKeysOfAnActiveConnection) {
   for (std::uint32_t index = 0; index < KeyCache::kMaxEntries; ++index) insert_key(cache, index + 2);
   ConnectionKeys keys{make_traffic_key(0), make_traffic_key(1)};
   for (std::uint32_t round = 0; round < KeyCache::kMissesPerEviction; ++round) {
-    cache.get_expanded_key(keys.send_key, keys.send_phase.cache_hint);
-    cache.get_expanded_key(keys.receive_key, keys.receive_phase.cache_hint);
+    cache.get_expanded_key(keys.send_key, keys.send_hint);
+    cache.get_expanded_key(keys.receive_key, keys.receive_hint);
   }
-  EXPECT_NE(keys.send_phase.cache_hint, keys.receive_phase.cache_hint);
+  EXPECT_NE(keys.send_hint, keys.receive_hint);
 }
 
 }  // namespace

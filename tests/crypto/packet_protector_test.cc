@@ -158,7 +158,8 @@ TEST_F(KeyUpdateTest, OnlyAnAuthenticPacketOfALaterPhaseChangesTheReceiver) {
   for (std::uint64_t phase = 0; phase <= KeyCache::kMaxEntries; ++phase)
     ASSERT_FALSE(open_packet(old_packet, phase * kPacketsPerPhase));
   ASSERT_TRUE(open_packet(old_packet, 1));
-  // A lookup of an evicted key would change its cache hint.
+  // Each change of the receive phase changes the hint.
+  EXPECT_EQ(format_server_keys(), initial_keys);
   ASSERT_TRUE(open_packet(seal_packet(2 * kPacketsPerPhase + 1), 2 * kPacketsPerPhase + 1));
   EXPECT_EQ(format_server_keys(), initial_keys);
   ASSERT_TRUE(open_packet(seal_packet(3 * kPacketsPerPhase), 3 * kPacketsPerPhase));

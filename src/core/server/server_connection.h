@@ -17,7 +17,13 @@ struct ServerConnection : ListHook<ExpiryTag> {
   std::uint64_t get_id() const { return id; }
 
   std::uint64_t id;
-  Channel channel;
+  /// The next three members fill its tail padding.
+  [[no_unique_address]] Channel channel;
+  bool is_confirmed = false;
+  /// A HELLO has named it as its predecessor, so it no longer counts against max_connections.
+  bool is_replaced = false;
+  /// Packets that were received since the latest reply left.
+  std::uint32_t unacked_packet_count = 0;
   /// Its name is the identity of the caller.
   StatisticsTable<KeyStatistics>::Row* key = nullptr;
   SequenceWindow window;
@@ -28,11 +34,6 @@ struct ServerConnection : ListHook<ExpiryTag> {
   TimePoint arrival_time;
   /// Set when the connection's key is retired: new calls are refused from this time on.
   TimePoint key_expiry_time = TimePoint::max();
-  /// Packets that were received since the latest reply left.
-  std::uint32_t unacked_packet_count = 0;
-  bool is_confirmed = false;
-  /// A HELLO has named it as its predecessor, so it no longer counts against max_connections.
-  bool is_replaced = false;
   PathValidator path_validator;
 };
 
