@@ -63,7 +63,8 @@ class BatchWriter {
   static constexpr Duration kFlushDelay = std::chrono::microseconds(10);
 
   struct Buffers {
-    alignas(64) std::array<std::byte, kMaxBatchBytes> plaintext;
+    /// ColdCopy reads up to a cache line past a datagram.
+    alignas(64) std::array<std::byte, kMaxBatchBytes + 64> plaintext;
     alignas(64) std::array<std::byte, kFlushBytes + kMaxBatchBytes> sealed;
     std::array<std::uint16_t, kMaxBatchDatagrams> plaintext_sizes;
   };

@@ -8,8 +8,6 @@
 #include <utility>
 #include <vector>
 
-#include "util/prefetch.h"
-
 namespace crpc::detail {
 
 #if defined(__has_feature)
@@ -42,12 +40,6 @@ class BlockPool {
     void* const block = blocks.back();
     blocks.pop_back();
     return block;
-  }
-
-  /// Starts to load the block that the next allocation of `size` bytes will return.
-  void prefetch_block(std::size_t size) const {
-    const std::vector<void*>& blocks = free_lists_[get_size_class(size).index];
-    if (!blocks.empty()) prefetch_for_write(blocks.back(), size);
   }
 
   /// `size` is the size that `block` was allocated with.

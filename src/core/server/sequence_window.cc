@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/iterator/counting_iterator.hpp>
 
+#include "util/cold_copy.h"
+
 namespace crpc::detail {
 
 void SequenceWindow::forget_sequences(std::uint64_t watermark, ServerMemory& memory) {
@@ -13,7 +15,7 @@ void SequenceWindow::forget_sequences(std::uint64_t watermark, ServerMemory& mem
   if (count > count_before_wrap) std::memset(states_, 0, count - count_before_wrap);
   watermark_ = watermark;
   for (; !blocks_.empty() && blocks_.front().end_sequence <= watermark; blocks_.pop_front()) {
-    memory.free_block(blocks_.front().entries, blocks_.front().byte_count);
+    memory.free_block(blocks_.front().storage, ColdCopy::count_storage_bytes(blocks_.front().byte_count));
     memory.refund_bytes(kBlockOverheadBytes);
   }
 }
@@ -38,12 +40,10 @@ void SequenceWindow::free_memory(ServerMemory& memory) {
 void SequenceWindow::retain_answers(const AnswersFrame& run, std::uint64_t end_sequence,
                                     ServerMemory& memory) {
   const ByteView entries = get_payload(run);
-  blocks_.push_back(
-      {run.first_sequence, entries.size(), end_sequence, memory.allocate_block(entries.size())});
+  blocks_.push_back({run.first_sequence, entries.size(), end_sequence,
+                     memory.allocate_block(ColdCopy::count_storage_bytes(entries.size()))});
   memory.charge_bytes(kBlockOverheadBytes);
-  std::memcpy(blocks_.back().entries, entries.data(), entries.size());
-  // Stores that miss the cache would fill the store queue and stall the next handlers.
-  memory.prefetch_block(entries.size());
+  ColdCopy::write_bytes(blocks_.back().storage, entries);
   for (std::size_t index = blocks_.size() - 1; index > 0 && blocks_[index - 1].end_sequence > end_sequence;
        --index)
     std::swap(blocks_[index - 1], blocks_[index]);
@@ -55,7 +55,7 @@ const AnswerEntry* SequenceWindow::find_answer(std::uint64_t sequence) const {
       Index(0), Index(static_cast<std::uint32_t>(blocks_.size())),
       [&](std::size_t candidate) { return blocks_[candidate].end_sequence <= sequence; });
   if (index == blocks_.size() || sequence < blocks_[index].first_sequence) return nullptr;
-  const std::byte* entry = blocks_[index].entries;
+  const std::byte* entry = ColdCopy::find_bytes(blocks_[index].storage, blocks_[index].byte_count);
   for (std::uint64_t skipped = blocks_[index].first_sequence; skipped < sequence; ++skipped)
     entry += reinterpret_cast<const AnswerEntry*>(entry)->get_entry_bytes();
   return reinterpret_cast<const AnswerEntry*>(entry);

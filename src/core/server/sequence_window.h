@@ -73,7 +73,7 @@ class SequenceWindow {
     std::uint64_t first_sequence : 48;
     std::uint64_t byte_count : 16;
     std::uint64_t end_sequence;
-    std::byte* entries;
+    std::byte* storage;  ///< Of a ColdCopy of the entries.
   };
 
   void forget_sequences(std::uint64_t watermark, ServerMemory& memory);

@@ -30,7 +30,6 @@ class ServerMemory {
     charge_bytes(byte_count);
     return static_cast<std::byte*>(pool_.allocate_block(byte_count));
   }
-  void prefetch_block(std::size_t byte_count) const { pool_.prefetch_block(byte_count); }
   void free_block(void* block, std::size_t byte_count) {
     refund_bytes(byte_count);
     pool_.free_block(block, byte_count);
