@@ -49,11 +49,18 @@ bool decode_server_frames(ByteView bytes, Visitor visitor) {
 /// Passes each entry of the run `frame` to `visitor`. Returns false at the first one that is malformed.
 template <class Frame, class Visitor>
 bool decode_entries(const Frame& frame, Visitor visitor) {
+  using Entry = typename Frame::Entry;
   for (ByteView bytes = get_payload(frame); !bytes.empty();) {
-    const auto* entry = read_layout<typename Frame::Entry>(bytes);
-    if (entry == nullptr || entry->get_entry_bytes() > bytes.size() || !entry->is_valid()) return false;
-    bytes = bytes.subspan(entry->get_entry_bytes());
-    visitor(*entry);
+    const auto* entry = read_layout<Entry>(bytes);
+    if (entry == nullptr) return false;
+    // While entries have equal sizes, the address of the next does not wait for a load.
+    const std::size_t entry_bytes = entry->get_entry_bytes();
+    do {
+      if (entry_bytes > bytes.size() || !entry->is_valid()) return false;
+      bytes = bytes.subspan(entry_bytes);
+      visitor(*entry);
+      entry = read_layout<Entry>(bytes);
+    } while (entry != nullptr && entry->get_entry_bytes() == entry_bytes);
   }
   return true;
 }
