@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <concepts>
 #include <functional>
 #include <memory>
@@ -150,6 +151,17 @@ class ServerCall {
     detail::copy_bytes(space.data, response);
     if (CRPC_HAS_ADDRESS_SANITIZER) request_copy_.reset();
   }
+  /// Sends a response of `size` bytes that `write_response(std::span<std::byte>)` fills completely. That
+  /// saves a copy: the span is usually in the outgoing datagram. The request stays valid meanwhile, but
+  /// `write_response` must not answer or move the call.
+  template <std::invocable<std::span<std::byte>> WriteResponse>
+  void respond_in_place(std::size_t size, WriteResponse write_response) {
+    detail::ResponseSpace& space = get_context().response_space;
+    if (size >= space.size_limit) [[unlikely]]
+      return respond_with_copy(size, std::move(write_response));
+    write_response(std::span(space.data, size));
+    take_context().response_space.used_bytes = size;
+  }
   /// Sends a large response without copying it.
   void respond(const Buffer& response) { send_reply({.payload = response.get_view(), .storage = &response}); }
   /// Copies `response`, and sends it at the next Endpoint::send_withheld_responses(`group_id`). Until then
@@ -194,6 +206,18 @@ class ServerCall {
 
  private:
   friend class Handler;
+
+  template <class WriteResponse>
+  [[gnu::noinline]] void respond_with_copy(std::size_t size, WriteResponse write_response) {
+    std::array<std::byte, 2048> small_response;
+    if (size <= small_response.size()) {
+      write_response(std::span(small_response.data(), size));
+      return respond(ByteView(small_response.data(), size));
+    }
+    const Buffer response(size);
+    write_response(std::span(response.data(), size));
+    respond(response);
+  }
 
   detail::CallContext& get_context() const {
     if (context_ == nullptr) throw Error("ServerCall is empty: it was already answered or moved from");

@@ -36,6 +36,28 @@ TEST_F(HandlerTest, SecondReplyThrowsAndFirstReplyStands) {
   EXPECT_THAT(log_text, HasSubstr("already answered"));
 }
 
+TEST_F(HandlerTest, ResponsesWrittenInPlaceSurviveLossAtEverySize) {
+  start_nodes();
+  server->get_endpoint().register_method(kCustom, [](ServerCall call) {
+    const ByteView request = call.request();
+    call.respond_in_place(request.size(), [&](std::span<std::byte> response) {
+      if (request.size() % 10 == 3) throw Error("cannot encode");
+      std::copy(request.begin(), request.end(), response.begin());
+    });
+    if (request.size() % 10 == 4) throw Error("after the response");
+  });
+  simulation.set_default_link({.faults = {.loss = 0.1}});
+  for (std::size_t size = 0; size < 2500; ++size) submit_call(kCustom, make_payload(size), {.timeout = 60s});
+  for (std::size_t size = 0; size < 2500; ++size) {
+    if (size % 10 == 3) {
+      ASSERT_THAT(wait_for_completion(calls[size]),
+                  HasError(Status::kHandlerError, Execution::kExecuted, "cannot encode"));
+    } else {
+      ASSERT_THAT(wait_for_completion(calls[size]), HasResponse(make_payload(size)));
+    }
+  }
+}
+
 TEST_F(HandlerTest, DroppedCallBecomesHandlerError) {
   EXPECT_THAT(run_handler([](ServerCall /*call*/) {}), match_handler_error("dropped the call"));
   const TrackedCall& call = start_deferred_call();

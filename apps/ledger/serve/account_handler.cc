@@ -8,6 +8,14 @@ AccountHandler::AccountHandler(AccountTable& accounts, Replica* replica, Executi
   if (execution_log != nullptr) log_writer_.emplace(*execution_log);
 }
 
+[[gnu::always_inline]] inline void AccountHandler::apply_request(crpc::ServerCall& call,
+                                                                 const Request& request) {
+  call.respond_in_place(request.response_bytes,
+                        [response = accounts_.apply_request(request)](std::span<std::byte> message) {
+                          encode_message(response, message);
+                        });
+}
+
 void AccountHandler::attach_endpoint(crpc::Endpoint& endpoint) {
   if (replica_ != nullptr) {
     replica_->register_methods(endpoint);
@@ -20,7 +28,16 @@ void AccountHandler::attach_endpoint(crpc::Endpoint& endpoint) {
     endpoint.set_prefetch_callback(
         [this](crpc::MethodId method, crpc::ByteView request) { prefetch_account(method, request); });
   }
-  endpoint.register_method(kAccountMethod, [this](crpc::ServerCall call) { handle_call(call); });
+  if (replica_ != nullptr || log_writer_ || handler_time_ > crpc::Duration::zero())
+    return endpoint.register_method(kAccountMethod, [this](crpc::ServerCall call) { handle_call(call); });
+  // Without those steps, the request stays in registers.
+  endpoint.register_method(kAccountMethod, [this](crpc::ServerCall call) {
+    const std::optional<Request> request = decode_request(call.request());
+    if (!request || request->handler_ns != 0) [[unlikely]]
+      return handle_call(call);
+    ++run_count_;
+    apply_request(call, *request);
+  });
 }
 
 void AccountHandler::prefetch_account(crpc::MethodId method, crpc::ByteView message) {
@@ -47,7 +64,7 @@ void AccountHandler::handle_call(crpc::ServerCall& call) {
   spin_for(handler_time_ + crpc::Duration(request->is_slow != 0 ? 0 : request->handler_ns));
   if (commit_stream_ && request->account < accounts_.get_account_count())
     return commit_stream_->execute_call(call, *request);
-  call.respond(encoder_.encode_fields(accounts_.apply_request(*request), request->response_bytes));
+  apply_request(call, *request);
 }
 
 void AccountHandler::reject_request(crpc::ServerCall& call) {

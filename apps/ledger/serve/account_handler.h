@@ -26,11 +26,11 @@ class AccountHandler {
 
  private:
   void prefetch_account(crpc::MethodId method, crpc::ByteView message);
+  void apply_request(crpc::ServerCall& call, const Request& request);
 
   AccountTable& accounts_;
   Replica* replica_;
   crpc::Duration handler_time_;
-  MessageEncoder encoder_;
   crpc::Counter run_count_;
   crpc::Counter invalid_request_count_;
   std::optional<ExecutionLog::Writer> log_writer_;

@@ -127,7 +127,7 @@ inline bool verify_message(crpc::ByteView message) {
 }
 
 /// Returns the request, or nothing if any byte of `message` is wrong.
-inline std::optional<Request> decode_request(crpc::ByteView message) {
+[[gnu::always_inline]] inline std::optional<Request> decode_request(crpc::ByteView message) {
   if (!verify_message(message)) return std::nullopt;
   const auto request = load_value<Request>(message);
   if (request.operation > Operation::kCredit || request.response_bytes < kHeaderBytes ||
