@@ -8,6 +8,9 @@ namespace ledger {
 
 /// Readable endpoints, and due endpoints, per iteration. It bounds how long new arrivals wait.
 constexpr int kBatchSize = 16;
+/// Over loopback the server's send runs the callback of the receiver's epoll set, which a busy-polling client
+/// on another machine would not cost it. Up to this many sockets, a scan is also as fast.
+constexpr std::size_t kMaxScannedSockets = 128;
 
 EndpointPoller::EndpointPoller(crpc::EndpointOptions options, std::size_t endpoint_count)
     : busy_poll_(options.tuning.busy_poll),
@@ -18,8 +21,10 @@ EndpointPoller::EndpointPoller(crpc::EndpointOptions options, std::size_t endpoi
     options.faults.seed = seeds.draw_bits();
     crpc::Endpoint& endpoint = endpoints_.emplace_back(options);
     epoll_event event{.events = EPOLLIN, .data = {.u32 = index}};
-    if (!tree_.empty() &&
-        epoll_ctl(epoll_.get_number(), EPOLL_CTL_ADD, endpoint.get_socket_descriptor(), &event) != 0) {
+    if (busy_poll_ && endpoint_count <= kMaxScannedSockets) {
+      scanned_sockets_.push_back({endpoint.get_socket_descriptor(), POLLIN, 0});
+    } else if (!tree_.empty() &&
+               epoll_ctl(epoll_.get_number(), EPOLL_CTL_ADD, endpoint.get_socket_descriptor(), &event) != 0) {
       throw fmt::system_error(errno, "epoll_ctl for endpoint {}", index);
     }
   }
@@ -39,14 +44,28 @@ bool EndpointPoller::poll_endpoints(crpc::TimePoint now, crpc::TimePoint wake_ti
     poll_endpoint(tree_[1].endpoint_index, now);
 
   const crpc::Duration max_wait = std::min(wake_time, tree_[1].deadline) - now;
-  const timespec timeout =
-      to_timespec(due_count > 0 ? crpc::Duration() : std::max(max_wait, crpc::Duration()));
+  const bool has_received = scanned_sockets_.empty()
+                                ? wait_for_sockets(now, due_count > 0 ? crpc::Duration() : max_wait)
+                                : scan_sockets(now);
+  return due_count > 0 || has_received;
+}
+
+bool EndpointPoller::scan_sockets(crpc::TimePoint now) {
+  if (poll(scanned_sockets_.data(), scanned_sockets_.size(), 0) <= 0) return false;
+  for (std::uint32_t index = 0; index < scanned_sockets_.size(); ++index) {
+    if (scanned_sockets_[index].revents != 0) poll_endpoint(index, now);
+  }
+  return true;
+}
+
+bool EndpointPoller::wait_for_sockets(crpc::TimePoint now, crpc::Duration max_wait) {
+  const timespec timeout = to_timespec(std::max(max_wait, crpc::Duration()));
   std::array<epoll_event, kBatchSize> events;
   const int readable_count = epoll_pwait2(epoll_.get_number(), events.data(), kBatchSize, &timeout, nullptr);
   if (readable_count < 0 && errno != EINTR)
     throw fmt::system_error(errno, "epoll_pwait2 (Linux 5.11 or later)");
   for (int index = 0; index < readable_count; ++index) poll_endpoint(events[index].data.u32, now);
-  return due_count > 0 || readable_count > 0;
+  return readable_count > 0;
 }
 
 void EndpointPoller::poll_endpoint(std::uint32_t index, crpc::TimePoint now) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <poll.h>
+
 #include <deque>
 #include <vector>
 
@@ -45,10 +47,15 @@ class EndpointPoller {
   };
 
   void poll_endpoint(std::uint32_t index, crpc::TimePoint now);
+  /// Each returns whether a socket was readable.
+  bool scan_sockets(crpc::TimePoint now);
+  bool wait_for_sockets(crpc::TimePoint now, crpc::Duration max_wait);
   void update_deadline(std::uint32_t index, crpc::TimePoint earliest);
 
   bool busy_poll_;
   Descriptor epoll_;
+  /// If not empty, these are scanned and `epoll_` is unused.
+  std::vector<pollfd> scanned_sockets_;
   /// A tournament tree: leaf i is at endpoint count + i, and node 1 has the earliest deadline. Empty for a
   /// single endpoint, which is polled directly.
   std::vector<Node> tree_;
