@@ -76,6 +76,17 @@ LoadThread::SessionEntry& LoadThread::draw_session(std::vector<SessionEntry>& en
   return candidates[random_.draw_below(candidates.size())];
 }
 
+LoadThread::SessionEntry& LoadThread::take_next_session() {
+  for (SessionEntry*& entry : next_sessions_) {
+    if (entry == nullptr) entry = &draw_session(sessions_, draw_endpoint_index());
+  }
+  __builtin_prefetch(&next_sessions_[1]->session.get_backend());
+  __builtin_prefetch(next_sessions_[2]);
+  SessionEntry& entry = *next_sessions_[0];
+  next_sessions_ = {next_sessions_[1], next_sessions_[2], nullptr};
+  return entry;
+}
+
 LoadThread::SessionEntry& LoadThread::draw_bulk_session(std::uint32_t endpoint_index) {
   return draw_session(bulk_sessions_.empty() ? sessions_ : bulk_sessions_, endpoint_index);
 }
@@ -172,9 +183,9 @@ void LoadThread::issue_due_calls(crpc::TimePoint now) {
   };
 
   for (int count = 0; is_due(call_schedule_.get_next_time(), count); ++count) {
-    const std::uint32_t endpoint_index = draw_endpoint_index();
-    issue_call(draw_session(sessions_, endpoint_index), call_schedule_.get_next_time());
-    poller_.notify_submission(endpoint_index, now);
+    SessionEntry& entry = take_next_session();
+    issue_call(entry, call_schedule_.get_next_time());
+    poller_.notify_submission(entry.endpoint_index, now);
     call_schedule_.advance_by(random_.draw_exponential(1));
   }
   for (int count = 0; is_due(wave_time_, count); ++count) issue_wave_call(now);

@@ -72,6 +72,8 @@ class LoadThread {
   std::vector<SessionEntry> open_sessions(std::uint32_t count_per_connection);
   void reopen_session(SessionEntry& entry);
   SessionEntry& draw_session(std::vector<SessionEntry>& entries, std::uint32_t endpoint_index);
+  /// Returns the session of an open-loop call. It was drawn two calls earlier, so that it is in the cache.
+  SessionEntry& take_next_session();
   SessionEntry& draw_bulk_session(std::uint32_t endpoint_index);
   std::uint32_t draw_endpoint_index() { return random_.draw_below(endpoint_count_); }
 
@@ -102,6 +104,7 @@ class LoadThread {
   std::size_t next_bulk_index_;
   std::uint64_t unresolved_count_ = 0;
 
+  std::array<SessionEntry*, 3> next_sessions_{};
   ArrivalSchedule call_schedule_;
   ArrivalSchedule bulk_schedule_;
   ArrivalSchedule churn_schedule_;
