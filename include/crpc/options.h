@@ -18,10 +18,6 @@ enum class LogLevel : std::uint8_t { kInfo, kWarning, kError };
 /// Runs on endpoint threads, possibly on several at once.
 using LogCallback = std::function<void(LogLevel level, std::string_view message)>;
 
-/// kTimely and kNone exist for comparison in benchmarks (journal/congestion-control.md). kNone has no
-/// window and a fixed retransmission timer, and collapses under incast.
-enum class CongestionControl : std::uint8_t { kSwift, kTimely, kNone };
-
 /// Resource limits of one endpoint, that is, of one thread of a Server or Client.
 struct Limits {
   /// Largest request or response: at most 1 GiB. The lower value of the two peers applies.
@@ -58,7 +54,6 @@ struct Tuning {
   bool offload = true;
   /// Requested size of each socket buffer. The kernel caps it at net.core.rmem_max and wmem_max.
   std::size_t socket_buffer_bytes = std::size_t{4} << 20;
-  CongestionControl congestion_control = CongestionControl::kSwift;
   /// Longest wait of a call for others to share its datagram that a busy server asks for, and that a
   /// client accepts. Zero disables batching by delay.
   Duration max_batch_delay = std::chrono::milliseconds(2);

@@ -17,7 +17,7 @@ inline constexpr std::size_t kMinFragmentBytes = 64;
 
 /// Returns the message bytes of a PUSH or DATA frame that fills `plaintext_bytes`. One credit covers them.
 constexpr std::size_t compute_fragment_bytes(std::size_t plaintext_bytes) {
-  static_assert(sizeof(ClientHeader) + kFrameBytes<PushFrame> == sizeof(AckHeader) + kFrameBytes<DataFrame>);
+  static_assert(sizeof(ClientHeader) + kFrameBytes<PushFrame> <= sizeof(AckHeader) + kFrameBytes<DataFrame>);
   return plaintext_bytes - sizeof(AckHeader) - kFrameBytes<DataFrame>;
 }
 

@@ -37,13 +37,11 @@ std::optional<ByteView> CoreContext::open_datagram(Channel& channel, const DataH
   return ByteView(output.bytes.data(), sealed.size() - tag_bytes);
 }
 
-bool CoreContext::accept_packet(const Channel& channel, std::uint64_t packet_number, std::size_t byte_count,
-                                TimePoint now) {
+bool CoreContext::accept_packet(const Channel& channel, std::uint64_t packet_number) {
   if (channel.received_packets.is_received(packet_number)) {
     ++statistics.datagrams_stale;
     return false;
   }
-  overflow_detector.record_packet(packet_number, channel.received_packets.get_highest(), byte_count, now);
   return true;
 }
 

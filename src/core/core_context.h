@@ -4,8 +4,7 @@
 #include <optional>
 
 #include "core/batch_writer.h"
-#include "core/congestion/delay_tail_estimator.h"
-#include "core/congestion/overflow_detector.h"
+#include "core/congestion/link_load.h"
 #include "core/path/path_error_log.h"
 #include "core/path/source_port_pool.h"
 #include "crpc/options.h"
@@ -36,8 +35,7 @@ class CoreContext {
   std::optional<ByteView> open_datagram(Channel& channel, const DataHeader& header, ByteView datagram,
                                         PlaintextBuffer& output);
   /// Counts and rejects an authentic packet that was received before. The caller marks it as received.
-  bool accept_packet(const Channel& channel, std::uint64_t packet_number, std::size_t byte_count,
-                     TimePoint now);
+  bool accept_packet(const Channel& channel, std::uint64_t packet_number);
 
   /// Returns the body of a control datagram whose tag is valid under a key of the ring or under
   /// kInsecureKeyId; the caller checks which. Counts and rejects any other datagram.
@@ -70,12 +68,12 @@ class CoreContext {
   PacketProtector protector;
   BatchWriter writer;
   BlockPool pool;
-  OverflowDetector overflow_detector;
+  LoadMeter client_load;
+  LoadMeter server_load;
   DatagramSink& sink;
   SourcePortPool source_ports;
   PathErrorLog path_errors;
   Address listen_address;
-  DelayTailEstimator delay_tail;
 
  private:
   bool verify_control(ByteView datagram, std::size_t body_bytes);

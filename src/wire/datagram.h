@@ -132,14 +132,22 @@ struct ClientHeader {
   WireInteger<6> watermark;       ///< The client needs no answer from the window below this sequence.
   WireInteger<2> datagram_limit;  ///< The largest datagram that the server may send.
   std::uint8_t window_order;      ///< The base-2 logarithm of the sequence window that the client asks for.
+  std::uint8_t backlogged_rate =
+      0;  ///< The client's rate code while it fills its window, and otherwise zero.
+};
+
+/// What an endpoint measures over its backlogged connections, which are taken to share its link.
+struct LinkLoad {
+  std::uint8_t total_rate;  ///< A rate code.
+  std::uint8_t mean_rate;   ///< A rate code. Each connection's rate is weighted by its bytes.
+  WireInteger<2> clock;     ///< In units of 2^17 ns.
 };
 
 /// The start of the plaintext of every server datagram.
 struct AckHeader {
   static constexpr std::uint8_t kRetireFlag = 1;
   static constexpr std::uint8_t kDelayFlag = 2;
-  static constexpr std::uint8_t kOverflowFlag = 4;
-  /// The remaining bits of `flags` hold the bit width of the number of other active connections.
+  /// The five high bits of `flags` hold the bit width of the number of other active connections.
   static constexpr unsigned kPeerOrderShift = 3;
 
   std::uint8_t flags;
@@ -148,6 +156,7 @@ struct AckHeader {
   WireInteger<3> ack_delay_ticks;  ///< With kDelayFlag: the time that packet spent in the server.
   WireInteger<2> batch_delay_us;
   std::uint8_t window_order;  ///< The base-2 logarithm of the server's sequence window.
+  LinkLoad load;
 };
 
 inline constexpr unsigned kInitialWindowOrder = 3;

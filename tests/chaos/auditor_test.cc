@@ -15,7 +15,7 @@ using testing::Key;
 
 constexpr std::uint64_t kShortBudget = 500;
 constexpr std::uint64_t kLongBudget = 500 | 21 << 9;
-constexpr std::uint64_t kFragmentBytes = 1402;
+constexpr std::uint64_t kFragmentBytes = 1398;
 
 /// Each field is a value and a width in bytes.
 std::string encode_fields(std::initializer_list<std::pair<std::uint64_t, std::size_t>> fields) {
@@ -73,12 +73,13 @@ class AuditorTest : public testing::Test {
  protected:
   void send_to_server(const std::string& frames) { send_packet(++packet_number, frames); }
   void send_packet(std::uint64_t number, const std::string& frames) {
-    auditor.audit_client_payload(number, encode_fields({{watermark, 6}, {0, 3}}) + frames);
+    auditor.audit_client_payload(number, encode_fields({{watermark, 6}, {0, 4}}) + frames);
   }
 
   void send_to_client(const std::string& frames, std::uint64_t ack_mask = 0) {
     auditor.audit_server_payload(
-        encode_fields({{0, 1}, {packet_number, 5}, {ack_mask, 8}, {0, 5}, {window_order, 1}}) + frames);
+        encode_fields({{0, 1}, {packet_number, 5}, {ack_mask, 8}, {0, 5}, {window_order, 1}, {0, 4}}) +
+        frames);
   }
 
   void push_fragments(CallFrames call, std::uint64_t count, std::uint64_t budget = kLongBudget) {

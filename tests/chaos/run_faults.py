@@ -37,7 +37,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--gap-seconds", type=float, default=0.1, help="wait before each fault")
     parser.add_argument("--sessions", type=int, default=4,
                         help="sessions per thread and server of the closed-loop client")
-    parser.add_argument("--congestion-control", choices=["swift", "timely", "none"], default="swift",
+    parser.add_argument("--congestion-control", choices=["queue-budget", "timely", "none"],
+                        default="queue-budget",
                         help="passed to every process")
     parser.add_argument("--min-calls", type=int, default=1, help="fail if fewer calls were checked")
     parser.add_argument("--record-directory", type=Path,

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <atomic>
+#include <numeric>
 #include <thread>
 #include <vector>
 
@@ -68,6 +69,7 @@ void print_summary(const std::vector<Row>& rows) {
 int run_command(int argument_count, char** arguments) {
   std::uint64_t first_seed = 1;
   std::size_t seed_count = 100;
+  std::vector<std::uint64_t> seeds;
   std::size_t row_count = 20;
   unsigned job_count = std::max(1U, std::thread::hardware_concurrency());
   double duration_scale = 1;
@@ -77,20 +79,25 @@ int run_command(int argument_count, char** arguments) {
       "under 2% queue drops, a Jain index of 0.9 among equal senders, and 0.5 to 2 times a TCP flow's rate.");
   app.option_defaults()->always_capture_default();
   app.add_option("--first-seed", first_seed, "Seed of the first scenario");
-  app.add_option("--seeds", seed_count, "Number of scenarios")->check(CLI::Range(1, 1000000));
+  app.add_option("--seed-count", seed_count, "Number of scenarios")->check(CLI::Range(1, 1000000));
+  app.add_option("--seed", seeds, "These seeds instead of a range");
   app.add_option("--rows", row_count, "Number of scenarios to print, the worst first");
   app.add_option("--jobs", job_count, "Number of threads")->check(CLI::Range(1, 1024));
   app.add_option("--duration-scale", duration_scale, "Factor on the simulated time")
       ->check(CLI::Range(0.1, 100.0));
   CLI11_PARSE(app, argument_count, arguments);
 
-  std::vector<Row> rows(seed_count);
+  if (seeds.empty()) {
+    seeds.resize(seed_count);
+    std::iota(seeds.begin(), seeds.end(), first_seed);
+  }
+  std::vector<Row> rows(seeds.size());
   std::atomic<std::size_t> next_index = 0;
   std::vector<std::thread> threads(job_count);
   for (std::thread& thread : threads) {
     thread = std::thread([&] {
       for (std::size_t index = next_index++; index < rows.size(); index = next_index++) {
-        Scenario scenario = draw_scenario(first_seed + index);
+        Scenario scenario = draw_scenario(seeds[index]);
         scenario.duration_scale = duration_scale;
         rows[index] = {scenario, run_scenario(scenario)};
       }

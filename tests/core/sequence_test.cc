@@ -17,7 +17,7 @@ std::string make_push(std::string_view payload, unsigned offset, unsigned reques
 }
 
 std::string make_fragment(unsigned index, unsigned request_bytes = 1500) {
-  constexpr unsigned kFragmentBytes = 1402;
+  constexpr unsigned kFragmentBytes = 1398;
   return make_push(make_payload(std::min(kFragmentBytes, request_bytes - index * kFragmentBytes)),
                    index * kFragmentBytes, request_bytes);
 }
@@ -171,8 +171,8 @@ TEST_F(SequenceTest, RetainedResponseTravelsAsRangesAfterDatagramLimitShrinks) {
   open_connection();
   exchange_frames(make_request(kCall, kEcho, make_payload(1400)));
   get_header().datagram_limit = 1200;
-  EXPECT_THAT(exchange_frames(make_push(make_payload(1400), 0, 1400)), ElementsAre("data 0-1130"));
-  EXPECT_THAT(exchange_frames(make_pull(1130, 1000)), ElementsAre("data 1130-1400"));
+  EXPECT_THAT(exchange_frames(make_push(make_payload(1400), 0, 1400)), ElementsAre("data 0-1126"));
+  EXPECT_THAT(exchange_frames(make_pull(1126, 1000)), ElementsAre("data 1126-1400"));
   EXPECT_EQ(execution_count, 1U);
 }
 
@@ -180,8 +180,8 @@ TEST_F(SequenceTest, AllowanceBoundsImmediateResponse) {
   open_connection();
   exchange_frames(make_fragment(0, 3000));
   exchange_frames(make_fragment(1, 3000));
-  EXPECT_THAT(exchange_frames(make_push(make_payload(196), 2804, 3000, 2000)),
-              ElementsAre("data 0-1402", "data 1402-2000"));
+  EXPECT_THAT(exchange_frames(make_push(make_payload(204), 2796, 3000, 2000)),
+              ElementsAre("data 0-1398", "data 1398-2000"));
 }
 
 TEST_F(SequenceTest, PendingDropsAllowance) {
@@ -197,7 +197,7 @@ TEST_F(SequenceTest, PullsOfOnePacketAreBounded) {
   open_connection();
   server->get_endpoint().register_method(
       kCustom, [](ServerCall call) { call.respond(as_bytes(make_payload(1 << 20))); });
-  EXPECT_THAT(exchange_frames(make_request(kCall, kCustom)), ElementsAre("data 0-1402"));
+  EXPECT_THAT(exchange_frames(make_request(kCall, kCustom)), ElementsAre("data 0-1398"));
   EXPECT_THAT(exchange_frames(make_pull(0, 90'000) + make_pull(90'000, 90'000)).back(),
               ::testing::EndsWith("-98304"));
   EXPECT_EQ(get_server_statistics().datagrams_malformed, 1U);

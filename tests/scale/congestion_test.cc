@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "crpc/detail/congestion_control.h"
 #include "scale/workload.h"
 
 namespace crpc::testing {
@@ -10,6 +11,16 @@ using namespace std::chrono_literals;
 constexpr double kLinkBitsPerSecond = 1e9;
 constexpr std::uint32_t kChunkBytes = 65536;
 
+using detail::CongestionControl;
+
+class ScopedControl {
+ public:
+  explicit ScopedControl(CongestionControl control) { detail::set_congestion_control(control); }
+  ScopedControl(const ScopedControl&) = delete;
+  ScopedControl& operator=(const ScopedControl&) = delete;
+  ~ScopedControl() { detail::set_congestion_control(CongestionControl::kQueueBudget); }
+};
+
 struct IncastResult {
   double link_utilization;
   double drop_fraction;
@@ -18,25 +29,23 @@ struct IncastResult {
 };
 
 /// Connects `peer_count` nodes to one behind a 1 Gbit/s port with a 64 KB queue, over links with 1% loss.
-void build_incast(Workload& workload, int peer_count, const CallShape& shape,
-                  CongestionControl control = CongestionControl::kSwift) {
+void build_incast(Workload& workload, int peer_count, const CallShape& shape) {
   Simulation& simulation = workload.simulation;
   simulation.set_default_link({.faults = {.loss = 0.01}});
-  const NodeOptions peer_options{.tuning = {.congestion_control = control}};
-  NodeOptions hub_options = peer_options;
-  hub_options.hardware.ingress_bits_per_second = kLinkBitsPerSecond;
+  const NodeOptions hub_options{.hardware = {.ingress_bits_per_second = kLinkBitsPerSecond}};
   const bool is_pull = shape.response_bytes > shape.request_bytes;
   Node& hub = simulation.add_server(register_sized_method, hub_options);
   for (int index = 0; index < peer_count; ++index) {
-    Node& peer = simulation.add_server(register_sized_method, peer_options);
+    Node& peer = simulation.add_server(register_sized_method);
     workload.add_stream(is_pull ? hub.open_session(peer) : peer.open_session(hub), shape);
   }
 }
 
 IncastResult run_incast(const CallShape& shape, std::size_t depth,
-                        CongestionControl control = CongestionControl::kSwift) {
-  Workload workload({.isolated_endpoints = true});
-  build_incast(workload, 100, shape, control);
+                        CongestionControl control = CongestionControl::kQueueBudget) {
+  Workload workload({.seed = get_test_seed(), .isolated_endpoints = true});
+  const ScopedControl scoped_control(control);
+  build_incast(workload, 300, shape);
   for (CallStream& stream : workload.streams) stream.start_closed_loop(depth);
   const Duration duration = control == CongestionControl::kNone ? 20ms : 500ms;
   workload.measure_interval(duration, duration);
@@ -76,7 +85,7 @@ TEST(Incast, RepeatedWavesDoNotSlowDown) {
   constexpr int kClientCount = 300;
   constexpr int kCallsPerWave = 8;
   constexpr Duration kWireTime = Duration(kClientCount * 2 * 1212 * 8);
-  Workload workload({.isolated_endpoints = true});
+  Workload workload({.seed = get_test_seed(), .isolated_endpoints = true});
   build_incast(workload, kClientCount, {272, 32});
   for (int wave = 1; wave <= 10; ++wave) {
     for (CallStream& stream : workload.streams) {
@@ -89,12 +98,12 @@ TEST(Incast, RepeatedWavesDoNotSlowDown) {
 }
 
 double count_calls(const LinkOptions& link, const CallShape& shape, std::uint32_t depth,
-                   CongestionControl control = CongestionControl::kSwift) {
+                   CongestionControl control = CongestionControl::kQueueBudget) {
+  const ScopedControl scoped_control(control);
   Workload workload;
   workload.simulation.set_default_link(link);
   Node& server = workload.simulation.add_server(register_sized_method, {.hardware = kKernelCosts});
-  Node& client =
-      workload.simulation.add_client({.tuning = {.congestion_control = control}, .hardware = kKernelCosts});
+  Node& client = workload.simulation.add_client({.hardware = kKernelCosts});
   workload.add_stream(client.open_session(server, {.slot_count = 2 * depth}), shape).start_closed_loop(depth);
   const Duration rtt = 2 * link.latency + link.faults.jitter;
   workload.measure_interval(20 * rtt, 20ms + 20 * rtt);

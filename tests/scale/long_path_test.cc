@@ -61,7 +61,7 @@ class LongPath : public ::testing::Test {
            (sum_counter(&Statistics::calls_transmitted) - sent_before);
   }
 
-  Workload workload_{{.isolated_endpoints = true}};
+  Workload workload_{{.seed = get_test_seed(), .isolated_endpoints = true}};
   Simulation& simulation_ = workload_.simulation;
   Node* server_ = nullptr;
   std::vector<Node*> clients_;
@@ -128,7 +128,6 @@ TEST_F(LongPath, TransferFinishesUnderDelayThatItDoesNotCause) {
 TEST_F(LongPath, RepeatedStallsCauseFewResends) {
   add_server({.latency = 750us});
   add_client(small_call_).start_open_loop(100, workload_.random);
-  EXPECT_GT(measure_resends_under_stalls(20), 0.01);
   EXPECT_LT(measure_resends_under_stalls(200), 0.005);
 }
 

@@ -1,14 +1,22 @@
 #pragma once
 
+#include <cstdlib>
 #include <cstring>
 #include <deque>
 #include <numeric>
 #include <random>
+#include <string>
 #include <vector>
 
 #include "crpc/testing.h"
 
 namespace crpc::testing {
+
+/// Returns the environment variable CRPC_TEST_SEED, or 1. The tests of control pass with any seed.
+inline std::uint64_t get_test_seed() {
+  const char* text = std::getenv("CRPC_TEST_SEED");
+  return text != nullptr ? std::stoull(text) : 1;
+}
 
 inline constexpr MethodId kSizedMethod = 1;
 
@@ -109,7 +117,8 @@ class CallStream {
 
 /// A simulation and its call streams.
 struct Workload {
-  explicit Workload(const SimulationOptions& options = {}) : random(options.seed), simulation(options) {}
+  explicit Workload(const SimulationOptions& options = {.seed = get_test_seed()})
+      : random(options.seed), simulation(options) {}
 
   CallStream& add_stream(const Session& session, const CallShape& shape = {}) {
     return streams.emplace_back(simulation, session, shape);

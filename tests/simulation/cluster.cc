@@ -80,7 +80,6 @@ testing::NodeOptions Cluster::draw_node_options(bool is_server) {
   if (is_server && random.draw_event(0.25)) options.thread_count = random.draw_uniform(2, 3);
   Tuning& tuning = options.tuning;
   if (random.draw_event(0.4)) tuning.mtu = random.draw_value<std::uint32_t>({576, 577, 1280, 1500, 4000});
-  if (random.draw_event(0.15)) tuning.congestion_control = CongestionControl::kTimely;
   if (random.draw_event(0.1)) tuning.offload = false;
   if (random.draw_event(0.2)) tuning.max_batch_delay = 0ns;
   // Both timeouts stay far above the round-trip time, as in any working configuration.

@@ -49,7 +49,7 @@ for _, name in ipairs({"payload", "ciphertext", "tag", "padding", "client_nonce"
 end
 
 local FLAG_MASKS = {
-  flags = {retire = 1, delay_valid = 2, overflow = 4},
+  flags = {retire = 1, delay_valid = 2},
   budget = {has_metadata = 0x4000, is_timed = 0x8000},
   datagram_limit = {no_gso = 0x8000},
 }
@@ -87,9 +87,10 @@ local CONTROL_LAYOUTS = {
 }
 local HEADER_LAYOUT = define_layout("type 1, thread_index 1, key_hint 1, connection_id 8, packet_number 5")
 local PAYLOAD_HEADER_LAYOUTS = {
-  [CLIENT_DATA] = define_layout("watermark 6, datagram_limit 2, window_order 1"),
+  [CLIENT_DATA] = define_layout("watermark 6, datagram_limit 2, window_order 1, backlogged_rate 1"),
   [SERVER_DATA] = define_layout(
-    "flags 1, largest_acked 5, ack_mask 8, ack_delay 3, batch_delay_us 2, window_order 1"),
+    "flags 1, largest_acked 5, ack_mask 8, ack_delay 3, batch_delay_us 2, window_order 1, "
+    .. "total_rate 1, mean_rate 1, clock 2"),
 }
 local RUN_LAYOUT = define_layout("frame_type 1, first_sequence 6, length 2")
 local SIGNAL_LAYOUT = define_layout("frame_type 1, reserved 1")

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "crpc/detail/congestion_control.h"
 #include "crpc/options.h"
 #include "workload/load_options.h"
 
@@ -13,10 +14,11 @@ struct EndpointFlags {
   bool is_insecure = false;
   bool disable_offload = false;
   crpc::Tuning tuning;
+  crpc::detail::CongestionControl congestion_control = crpc::detail::CongestionControl::kQueueBudget;
   crpc::FaultOptions faults;
 };
 
-/// Loads the key file. Throws crpc::Error.
+/// Loads the key file and selects the congestion control of the process. Throws crpc::Error.
 inline crpc::EndpointOptions make_endpoint_options(const EndpointFlags& flags,
                                                    const ProcessOptions& process) {
   if (flags.key_file.empty() && !flags.is_insecure) {
@@ -30,6 +32,7 @@ inline crpc::EndpointOptions make_endpoint_options(const EndpointFlags& flags,
   options.tuning.busy_poll = process.busy_poll;
   options.tuning.offload = !flags.disable_offload;
   options.faults.seed = process.seed;
+  crpc::detail::set_congestion_control(flags.congestion_control);
   return options;
 }
 

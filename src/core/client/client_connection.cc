@@ -41,10 +41,9 @@ ClientConnection::Link::Link(CoreContext& context, CallQueues& queues, const Cha
                              const Welcome& welcome, Duration initial_rtt)
     : channel(opened_channel),
       exchange(context, queues, channel),
-      recovery(context.options.tuning.congestion_control, initial_rtt,
+      recovery(initial_rtt,
                static_cast<std::uint32_t>(welcome.handshake.client_connection_id ^ welcome.connection_id),
-               context.statistics, context.delay_tail,
-               std::chrono::milliseconds(std::uint32_t{welcome.idle_timeout_ms})),
+               context.statistics, context.client_load),
       mtu(context, channel, context.clock->get_time()),
       incarnation(welcome.incarnation),
       is_translated(welcome.owns_address == 0),
@@ -135,8 +134,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   }
   PlaintextBuffer buffer;
   const std::optional<ByteView> plaintext = context_.open_datagram(link_->channel, header, datagram, buffer);
-  if (!plaintext || !context_.accept_packet(link_->channel, header.packet_number, plaintext->size(), now))
-    return;
+  if (!plaintext || !context_.accept_packet(link_->channel, header.packet_number)) return;
   const auto* ack = read_layout<AckHeader>(*plaintext);
   if (ack == nullptr || !link_->recovery.is_ack_valid(*ack) ||
       !validate_server_frames(plaintext->subspan(sizeof(AckHeader)))) {
@@ -155,7 +153,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   reset_error_ = nullptr;
   batch_delay_ = std::min<Duration>(std::chrono::microseconds(std::uint16_t{ack->batch_delay_us}),
                                     context_.options.tuning.max_batch_delay);
-  link_->recovery.handle_ack(*ack, context_.overflow_detector.has_recent_overflow(), arrival_time);
+  link_->recovery.handle_ack(*ack, arrival_time);
   max_unsent_bytes_ = std::clamp(link_->recovery.get_window_bytes(), kFullBatchBytes, kMaxUnsentBytes);
   const ByteView frames = plaintext->subspan(sizeof(AckHeader));
   if (starts_with_path_frame(frames)) [[unlikely]]
@@ -163,7 +161,6 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   link_->exchange.handle_frames(*ack, frames, now);
   if (link_->exchange.take_small_call_flag()) link_->recovery.record_small_call();
   detect_losses(arrival_time);
-  if (get_call_count() + peer_.queued_count == 0) idle_start_time_ = std::min(idle_start_time_, now);
 
   if ((ack->flags & AckHeader::kRetireFlag) != 0) {
     if (!awaits_inspection_ || get_call_count() + peer_.queued_count == 0) start_retirement();
@@ -366,8 +363,6 @@ void ClientConnection::send_close(TimePoint now) {
 }
 
 void ClientConnection::send_small_batch(TimePoint now) {
-  if (now > idle_start_time_) link_->recovery.record_idle_period(now - idle_start_time_);
-  idle_start_time_ = TimePoint::max();
   if (link_->recovery.is_pacing() && get_bulk_demand(now).byte_count > 0 &&
       ++paced_small_batch_count_ > kMaxPacedSmallBatches) {
     send_bulk_batch(link_->channel.get_reply_datagram_bytes(), now);
@@ -405,13 +400,13 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
   }
   if (state_ != State::kClosing && is_silent() && report_route_failure(false, now)) leave_route(now);
   if (state_ == State::kClosed) return;
-  recovery.record_probe(now);
+  const bool copies_frames = recovery.record_probe(now);
   ++context_.statistics.probes_sent;
   if (state_ == State::kClosing) {
     send_close(now);
     return;
   }
-  send_probe(recovery.get_probe_count() == 1, now);
+  send_probe(copies_frames, now);
   // A restart shows as RESET, unless the connection's key was retired with it.
   if (is_silent() && recovery.get_silence_duration() >= kInquirySilence + 8 * recovery.get_probe_timeout() &&
       recovery.get_probe_count() % 8 == 0) {
@@ -426,8 +421,8 @@ CallExchange::BulkDemand ClientConnection::get_bulk_demand(TimePoint now) const 
   const std::size_t free_bytes = link_->recovery.get_free_window(TrafficClass::kBulk);
   if (free_bytes == 0) return {};
   const CallExchange::BulkDemand demand = link_->exchange.get_bulk_demand();
-  return free_bytes >=
-                 std::min({demand.byte_count, kMinBulkBatchBytes, link_->recovery.get_bulk_window() / 4})
+  return free_bytes >= std::min({demand.byte_count, kMinBulkBatchBytes, link_->recovery.get_bulk_window() / 4,
+                                 link_->recovery.get_limits().burst_bytes})
              ? demand
              : CallExchange::BulkDemand{};
 }

@@ -187,8 +187,6 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   /// Consecutive small batches of the current batch that left ready calls queued.
   std::uint32_t truncated_batch_count_ = 0;
   TimePoint last_bulk_time_;
-  /// Since when the peer has had no calls, or TimePoint::max().
-  TimePoint idle_start_time_ = TimePoint::max();
   std::optional<Link> link_;
   Handshake handshake_;
   Address welcome_source_;

@@ -18,6 +18,7 @@ class PacketBuilder {
         reply_datagram_bytes_(channel.get_reply_datagram_bytes()),
         window_bytes_(window_bytes),
         now_(now) {
+    header_.backlogged_rate = recovery.get_limits().backlogged_rate;
     writer_.begin_batch(channel, DatagramType::kClientData);
     write_header();
   }

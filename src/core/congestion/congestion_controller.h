@@ -3,68 +3,85 @@
 #include <cstddef>
 #include <memory>
 
-#include "core/congestion/rtt_estimator.h"
-#include "crpc/options.h"
+#include "core/congestion/link_load.h"
 
 namespace crpc::detail {
 
-/// The unit of windows, in bytes.
+/// About one full packet.
 inline constexpr double kDatagramBytes = 1400;
 
-struct DelaySample {
+/// What one ack shows.
+struct AckSample {
   TimePoint send_time;
   TimePoint now;
-  Duration fabric_rtt;
-  Duration endpoint_delay;
-  /// Datagrams echoed since the previous sample.
-  double echoed_count;
-  /// Whether the sender used at least half of its window, or was paced, since the previous sample.
-  bool is_window_limited;
-  /// Whether the OverflowDetector of either endpoint has seen heavy loss recently.
-  bool has_overflow;
-  /// An upper estimate of the connections that share the overflowing queue.
-  int sender_count;
+  /// The round-trip time less `ack_delay`, and the minimum of that.
+  Duration network_rtt;
+  Duration base_rtt;
+  /// The time that the packet spent in the server.
+  Duration ack_delay;
+  /// These two cover the time since the previous sample. Lost packets count too.
+  std::size_t acked_bytes;
+  std::size_t max_bytes_in_flight;
+  /// Of the endpoint with more backlogged connections.
+  LinkLoad load;
+  /// An upper estimate of the server's active connections.
+  int client_count;
 };
 
-/// Sets the window and the pacing rate of one connection. This base class sets no limit.
+/// The defaults set no limit.
+struct SendLimits {
+  /// A datagram may leave while fewer bytes than this are in flight. At least one datagram.
+  std::size_t window_bytes = std::size_t{1} << 30;
+  /// Bulk may have this in flight even if the window has less room.
+  std::size_t bulk_reserve_bytes = 0;
+  /// What a datagram takes from the window at least.
+  std::size_t min_cost_bytes = 0;
+  /// The size of one GSO batch, or of the answers that it draws.
+  std::size_t burst_bytes = std::size_t{1} << 30;
+  /// The gap after each byte that is sent, and after each that is acknowledged.
+  double send_gap_ns_per_byte = 0;
+  double ack_gap_ns_per_byte = 0;
+  /// Until `drain_end_time`, this gap follows each byte that is sent.
+  double drain_gap_ns_per_byte = 0;
+  TimePoint drain_end_time;
+  /// The network round-trip time, which bounds the bulk data that is not waiting in a socket.
+  Duration path_rtt{};
+  /// The connection's rate while it fills its window, and otherwise zero. See encode_rate.
+  std::uint8_t backlogged_rate = 0;
+};
+
+enum class PathDirection : std::uint8_t { kToServer, kToClient };
+
+/// Sets the SendLimits of one connection. This base class sets none.
 class CongestionController {
  public:
   virtual ~CongestionController() = default;
-  virtual void record_delay(const DelaySample& /*sample*/, const RttEstimator& /*rtt*/) {}
-  /// One packet stood for `datagram_count` datagrams in its busier direction; `lost_count` were lost.
-  virtual void record_delivery(double /*datagram_count*/, double /*lost_count*/) {}
-  /// The connection had no calls for `duration`.
-  virtual void record_idle_period(Duration /*duration*/) {}
+  virtual void record_ack(const AckSample& sample) { limits_.path_rtt = sample.base_rtt; }
 
-  /// A datagram may leave while fewer bytes than this are in flight. Never zero.
-  std::size_t get_window_bytes() const { return window_bytes_; }
-  /// Returns what a datagram takes from the window at least.
-  std::size_t get_min_cost_bytes() const { return min_cost_bytes_; }
-  /// Returns the bytes that bulk may have in flight even if the window has less room.
-  std::size_t get_bulk_reserve_bytes() const { return bulk_reserve_bytes_; }
-  bool is_pacing() const { return pacing_ns_per_byte_ > 0; }
-  Duration get_pacing_gap(std::size_t byte_count) const {
-    return Duration(static_cast<Duration::rep>(pacing_ns_per_byte_ * static_cast<double>(byte_count)));
+  /// `lost_count` of `datagram_count` datagrams were lost.
+  void record_delivery(PathDirection direction, double datagram_count, double lost_count) {
+    DeliveryCounts& counts = deliveries_[static_cast<std::size_t>(direction)];
+    counts.datagram_count += datagram_count;
+    counts.lost_count += lost_count;
   }
+  const SendLimits& get_limits() const { return limits_; }
+  /// True if a packet counts as lost after a fixed time, without a probe.
+  virtual bool has_fixed_timer() const { return false; }
 
  protected:
-  std::size_t window_bytes_ = std::size_t{1} << 30;
-  std::size_t min_cost_bytes_ = 0;
-  std::size_t bulk_reserve_bytes_ = 0;
-  double pacing_ns_per_byte_ = 0;
+  struct DeliveryCounts {
+    double datagram_count = 0;
+    double lost_count = 0;
+  };
+
+  SendLimits limits_;
+  /// By PathDirection. A controller that reads them resets them.
+  std::array<DeliveryCounts, 2> deliveries_;
 };
 
-std::unique_ptr<CongestionController> make_swift_controller();
+std::unique_ptr<CongestionController> make_queue_budget_controller();
 std::unique_ptr<CongestionController> make_timely_controller();
-
-inline std::unique_ptr<CongestionController> make_congestion_controller(CongestionControl kind) {
-  if (kind == CongestionControl::kSwift) return make_swift_controller();
-  return kind == CongestionControl::kTimely ? make_timely_controller()
-                                            : std::make_unique<CongestionController>();
-}
-
-inline double to_microseconds(Duration duration) {
-  return std::chrono::duration<double, std::micro>(duration).count();
-}
+/// Returns the controller that set_congestion_control has selected.
+std::unique_ptr<CongestionController> make_congestion_controller();
 
 }  // namespace crpc::detail

@@ -18,9 +18,10 @@ constexpr int kHyperactiveSampleCount = 5;
 /// Timely: a sending rate that follows the gradient of the round-trip time and ignores loss.
 class TimelyController final : public CongestionController {
  public:
-  void record_delay(const DelaySample& sample, const RttEstimator& rtt) override {
-    const double base_rtt = std::max(1.0, to_microseconds(rtt.get_base_rtt()));
-    const double delay = to_microseconds(sample.fabric_rtt + sample.endpoint_delay) - base_rtt;
+  void record_ack(const AckSample& sample) override {
+    CongestionController::record_ack(sample);
+    const double base_rtt = std::max(1.0, to_microseconds(sample.base_rtt));
+    const double delay = to_microseconds(sample.network_rtt + sample.ack_delay) - base_rtt;
     delay_change_ += kGradientGain * (delay - previous_delay_ - delay_change_);
     falling_sample_count_ = delay < previous_delay_ ? falling_sample_count_ + 1 : 0;
     previous_delay_ = delay;
@@ -37,7 +38,7 @@ class TimelyController final : public CongestionController {
       rate *= 1 - kDecreaseGain * delay_change_ / base_rtt;
     }
     rate_ = std::clamp(std::max(rate, rate_ / 2), kMinRate, kMaxRate);
-    pacing_ns_per_byte_ = rate_ < kMaxRate ? 1000 / rate_ : 0;
+    limits_.send_gap_ns_per_byte = rate_ < kMaxRate ? 1000 / rate_ : 0;
   }
 
  private:

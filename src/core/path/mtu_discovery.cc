@@ -125,7 +125,7 @@ PacketVerdict MtuDiscovery::examine_packet(const PacketReport& packet, PacketVer
     if (direction == &send_ && packet.is_acked) send_.is_probe_delivered = true;
     if (!direction->is_probe_delivered && !packet.is_overdue) return {};
     if (packet.number == direction->last_probe_number) finish_probe(*direction, now);
-    return {.is_settled = true};
+    return {.is_settled = true, .is_mtu_probe = true};
   }
   if (!verdict.is_settled) return verdict;
   if (packet.number >= round_end_number_) {

@@ -7,95 +7,54 @@ namespace {
 
 /// Short enough that calls succeed within 100 ms of a server's return.
 constexpr Duration kMaxProbeBackoff = std::chrono::milliseconds(32);
-/// These bound how long a first probe is postponed, so that one loss cannot expire the connection.
-constexpr Duration kMaxProbeDelay = std::chrono::milliseconds(64);
-constexpr int kProbeDelaysPerIdleTimeout = 16;
+/// Between later probes, for each client of the server. All clients together then send a stalled server
+/// fewer probes than it can discard in the same time.
+constexpr Duration kProbeSpacing = std::chrono::microseconds(2);
 /// A longer delay comes from a pause or a clock jump. As a first sample it would stall every timer.
 constexpr Duration kMaxDelaySample = std::chrono::milliseconds(250);
-/// IP, UDP, the data header and the tag.
-constexpr std::size_t kHeaderBytes = 60;
 /// The retransmission timer of CongestionControl::kNone.
 constexpr Duration kFixedTimeout = std::chrono::milliseconds(1);
-/// Bulk data in flight beyond the bandwidth-delay product waits in the receiver's socket, ahead of
-/// small calls. Three full batches keep both processors busy.
-constexpr std::size_t kBulkQueueBytes = 3 * 62000;
-constexpr std::size_t kBulkQueueBytesBesideSmallCalls = 62000;
-constexpr std::size_t kBulkBytesPerNanosecond = 4;
 constexpr int kMaxPeerOrder = 13;
-
-/// Returns 1 us for each of the server's first 255 other clients, and half of that for larger numbers.
-Duration compute_probe_margin(int other_client_count) {
-  return std::chrono::microseconds(std::max(std::min(other_client_count, 255), other_client_count / 2));
-}
+/// Eight rate codes are a factor of two.
+constexpr int kLoadHysteresisCodes = 6;
 
 }  // namespace
 
-LossRecovery::LossRecovery(CongestionControl control, Duration initial_rtt, std::uint32_t jitter_seed,
-                           Statistics& statistics, DelayTailEstimator& delay_tail, Duration idle_timeout)
+LossRecovery::LossRecovery(Duration initial_rtt, std::uint32_t jitter_seed, Statistics& statistics,
+                           LoadMeter& client_load)
     : statistics_(statistics),
-      delay_tail_(delay_tail),
-      controller_(make_congestion_controller(control)),
-      has_fixed_timer_(control == CongestionControl::kNone),
-      rtt_(initial_rtt),
-      jitter_source_(jitter_seed),
-      max_probe_delay_(std::min(kMaxProbeDelay, idle_timeout / kProbeDelaysPerIdleTimeout)) {}
-
-Duration LossRecovery::add_jitter(Duration duration) {
-  return duration / 2 + duration * static_cast<std::int64_t>(jitter_source_() % 1024) / 1024;
-}
+      client_load_(client_load),
+      controller_(make_congestion_controller()),
+      limiter_(controller_->get_limits(), jitter_seed),
+      has_fixed_timer_(controller_->has_fixed_timer()),
+      rtt_(initial_rtt) {}
 
 void LossRecovery::record_packet(TrafficClass traffic_class, std::size_t cost_bytes, TimePoint now) {
-  if (cost_bytes > 0) cost_bytes = std::max(cost_bytes + kHeaderBytes, controller_->get_min_cost_bytes());
+  cost_bytes = limiter_.charge_packet(traffic_class, cost_bytes, now);
   const TimePoint loss_time = has_fixed_timer_ && cost_bytes > 0
                                   ? now + std::max(kFixedTimeout, 2 * rtt_.get_base_rtt())
                                   : TimePoint::max();
   packets_.push_back({now, loss_time, 0, static_cast<std::uint32_t>(cost_bytes), traffic_class, false});
-  in_flight_bytes_[static_cast<std::size_t>(traffic_class)] += cost_bytes;
-  if (traffic_class == TrafficClass::kBulk) shared_bulk_bytes_ -= std::min(shared_bulk_bytes_, cost_bytes);
   // The server does not answer an empty probe that its reply has overtaken.
   if (cost_bytes > 0) last_awaited_packet_number_ = first_packet_number_ + packets_.size() - 1;
-  is_window_limited_ |= 2 * get_bytes_in_flight() >= get_window_bytes();
-  if (is_pacing()) {
-    is_window_limited_ = true;
-    departure_time_ = std::max(departure_time_, now) + add_jitter(controller_->get_pacing_gap(cost_bytes));
-  }
-  if (probe_time_ == TimePoint::max()) {
-    // A client that sends as soon as it is answered adds no load during a stall, and needs fast recovery.
-    probe_margin_ =
-        std::clamp(now - last_ack_time_, Duration::zero(), compute_probe_margin(client_count_ - 1));
-    probe_time_ = now + compute_first_probe_timeout();
-  }
+  if (probe_time_ == TimePoint::max()) probe_time_ = now + get_probe_timeout();
 }
 
-Duration LossRecovery::compute_first_probe_timeout() const {
-  if (!is_long()) return get_probe_timeout();
-  return get_probe_timeout() +
-         std::min(delay_tail_.compute_probe_delay(rtt_.get_base_rtt()), max_probe_delay_);
-}
-
-// A probe obeys pacing, but not for so long that the server could expire the connection.
-TimePoint LossRecovery::get_probe_time() const {
-  return probe_time_ >= departure_time_ ? probe_time_
-                                        : std::min(departure_time_, probe_time_ + kMaxProbeBackoff);
-}
-
-void LossRecovery::record_probe(TimePoint now) {
-  if (++probe_count_ == 1) first_probe_number_ = first_packet_number_ + packets_.size();
-  const Duration timeout = get_probe_timeout();
-  // The first three intervals are equal: a short burst of loss is still more likely than a stall.
-  const Duration backoff = timeout * (std::int64_t{1} << (std::clamp(probe_count_, 2U, 18U) - 2));
-  const Duration interval = std::max(timeout, add_jitter(std::min(backoff, kMaxProbeBackoff)));
+bool LossRecovery::record_probe(TimePoint now) {
+  ++probe_count_;
+  // The intervals grow by a quarter each. With doubling, a burst of ten lost probes would cost a thousand
+  // probe timeouts.
+  const Duration backoff = silence_duration_ / 4 + (client_count_ - 1) * kProbeSpacing;
+  const Duration interval =
+      std::max(get_probe_timeout(), limiter_.add_jitter(std::min(backoff, kMaxProbeBackoff)));
   probe_time_ = now + interval;
   silence_duration_ += interval;
+  // A copy saves a round trip after a loss, and only adds load during a stall.
+  return std::exchange(has_loss_since_probe_, false) && probe_count_ == 1;
 }
 
-void LossRecovery::handle_ack(const AckHeader& ack, bool has_local_overflow, TimePoint arrival_time) {
-  has_overflow_ = has_local_overflow || (ack.flags & AckHeader::kOverflowFlag) != 0;
-  last_ack_time_ = arrival_time;
+void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time) {
   client_count_ = 1 << std::min(ack.flags >> AckHeader::kPeerOrderShift, kMaxPeerOrder);
-  sender_count_ = has_local_overflow
-                      ? std::max(client_count_, static_cast<int>(statistics_.client_connections))
-                      : client_count_;
   const std::uint64_t acked = ack.largest_acked;
   if (acked < largest_acked_) {
     // A reordered ack can still cover packets that have left the mask of the later one.
@@ -121,49 +80,48 @@ void LossRecovery::handle_ack(const AckHeader& ack, bool has_local_overflow, Tim
     if (packet.loss_time == TimePoint::max()) packet.loss_time = arrival_time + reorder_window_;
     unsampled_bytes_ += packet.cost_bytes;
   }
-  if (is_long()) update_delay_tail(ack, arrival_time);
   largest_acked_ = acked;
   probe_count_ = 0;
   silence_duration_ = {};
   if (acked >= first_packet_number_) {
     const SentPacket& packet = get_packet(acked);
     acked_send_time_ = packet.send_time;
-    if ((ack.flags & AckHeader::kDelayFlag) != 0)
-      record_rtt_sample(packet, kTick * std::int64_t{ack.ack_delay_ticks}, arrival_time);
+    if ((ack.flags & AckHeader::kDelayFlag) != 0) record_rtt_sample(packet, ack, arrival_time);
   }
   const bool has_unacked_packets = acked < last_awaited_packet_number_;
-  probe_time_ = has_unacked_packets ? arrival_time + compute_first_probe_timeout() : TimePoint::max();
+  probe_time_ = has_unacked_packets ? arrival_time + get_probe_timeout() : TimePoint::max();
 }
 
-void LossRecovery::update_delay_tail(const AckHeader& ack, TimePoint arrival_time) {
-  if (probe_count_ == 0) return delay_tail_.record_timely_packet();
-  const bool is_probe_late = ack.largest_acked >= first_packet_number_ &&
-                             arrival_time > get_packet(ack.largest_acked).send_time + get_probe_timeout();
-  if (ack.largest_acked < first_probe_number_ || is_probe_late) return delay_tail_.record_late_packet();
-  const std::uint64_t distance = ack.largest_acked - first_probe_number_ + 1;
-  if (distance < 64 && ((ack.ack_mask >> distance) & 1) == 0) delay_tail_.record_lost_packet();
-}
-
-void LossRecovery::record_rtt_sample(const SentPacket& packet, Duration endpoint_delay,
-                                     TimePoint arrival_time) {
-  Duration rtt = arrival_time - packet.send_time;
-  if (rtt < endpoint_delay) return;  // One of the clocks jumped.
+void LossRecovery::record_rtt_sample(const SentPacket& packet, const AckHeader& ack, TimePoint arrival_time) {
+  const Duration rtt = arrival_time - packet.send_time;
+  Duration ack_delay = kTick * std::int64_t{ack.ack_delay_ticks};
+  if (rtt < ack_delay) return;  // One of the clocks jumped.
   statistics_.round_trip_time.record_duration(rtt);
-  const Duration fabric_rtt = std::min(rtt - endpoint_delay, kMaxDelaySample);
-  endpoint_delay = std::min(endpoint_delay, kMaxDelaySample);
-  rtt = fabric_rtt + endpoint_delay;
-  rtt_.record_sample(rtt, fabric_rtt, arrival_time);
-  controller_->record_delay(
-      {.send_time = packet.send_time,
-       .now = arrival_time,
-       .fabric_rtt = fabric_rtt,
-       .endpoint_delay = endpoint_delay,
-       .echoed_count = static_cast<double>(std::exchange(unsampled_bytes_, 0)) / kDatagramBytes,
-       .is_window_limited = std::exchange(is_window_limited_, false),
-       .has_overflow = has_overflow_,
-       .sender_count = sender_count_},
-      rtt_);
-  reorder_window_ -= reorder_window_ / 1024;
+  const Duration network_rtt = std::min(rtt - ack_delay, kMaxDelaySample);
+  ack_delay = std::min(ack_delay, kMaxDelaySample);
+  rtt_.record_sample(network_rtt + ack_delay, network_rtt, arrival_time);
+  const std::size_t acked_bytes = std::exchange(unsampled_bytes_, 0);
+  client_load_.record_packet(LoadMeter::kSent, acked_bytes, get_limits().backlogged_rate);
+  controller_->record_ack({.send_time = packet.send_time,
+                           .now = arrival_time,
+                           .network_rtt = network_rtt,
+                           .base_rtt = rtt_.get_base_rtt(),
+                           .ack_delay = ack_delay,
+                           .acked_bytes = acked_bytes,
+                           .max_bytes_in_flight = limiter_.take_max_bytes_in_flight(),
+                           .load = select_load(ack.load, arrival_time),
+                           .client_count = client_count_});
+  limiter_.apply_ack_gap(acked_bytes, arrival_time);
+}
+
+// The bottleneck is taken to be at the endpoint with more backlogged connections.
+LinkLoad LossRecovery::select_load(const LinkLoad& server_load, TimePoint now) {
+  client_load_.update_load(now);
+  const LinkLoad& load = client_load_.get_load();
+  const int difference = std::max(0, load.total_rate - load.mean_rate) -
+                         std::max(0, server_load.total_rate - server_load.mean_rate);
+  if (std::abs(difference) > kLoadHysteresisCodes) uses_client_load_ = difference > 0;
+  return uses_client_load_ ? load : server_load;
 }
 
 void LossRecovery::record_reordering() {
@@ -171,38 +129,30 @@ void LossRecovery::record_reordering() {
   reorder_window_ = std::clamp(2 * reorder_window_, rtt / 4, rtt);
 }
 
-void LossRecovery::retire_packet(double lost_fraction) {
+void LossRecovery::retire_packet(const PacketVerdict& verdict) {
   const SentPacket& packet = packets_.front();
-  const double datagram_count = std::max(1.0, packet.cost_bytes / kDatagramBytes);
-  controller_->record_delivery(datagram_count, datagram_count * lost_fraction);
-  in_flight_bytes_[static_cast<std::size_t>(packet.traffic_class)] -= packet.cost_bytes;
+  if (!verdict.is_mtu_probe) record_delivery(packet, verdict.lost_fraction);
+  limiter_.release_packet(packet.traffic_class, packet.cost_bytes);
   packets_.pop_front();
   ++first_packet_number_;
+}
+
+void LossRecovery::record_delivery(const SentPacket& packet, double lost_fraction) {
+  controller_->record_delivery(PathDirection::kToServer, 1, packet.is_received ? 0 : 1);
+  if (packet.is_received) {
+    const double datagram_count = std::max(1.0, packet.cost_bytes * (1 / kDatagramBytes));
+    controller_->record_delivery(PathDirection::kToClient, datagram_count, datagram_count * lost_fraction);
+  }
+  if (!packet.is_received || lost_fraction > 0) {
+    has_loss_since_probe_ = true;
+    reorder_window_ -= reorder_window_ / 64;
+  }
 }
 
 bool LossRecovery::is_reset_current(const Reset& reset) const {
   const std::uint64_t number = reset.packet_number;
   return number > largest_acked_ && number - first_packet_number_ < packets_.size() &&
          get_packet(number).suffix == reset.datagram_suffix && reset.datagram_suffix != 0;
-}
-
-std::size_t LossRecovery::get_bulk_window() const {
-  const std::size_t queue_bytes = shared_bulk_bytes_ > 0 ? kBulkQueueBytesBesideSmallCalls : kBulkQueueBytes;
-  const auto base_rtt_ns = static_cast<std::size_t>(rtt_.get_base_rtt().count());
-  return std::min(std::max(get_window_bytes(), controller_->get_bulk_reserve_bytes()),
-                  queue_bytes + kBulkBytesPerNanosecond * base_rtt_ns);
-}
-
-std::size_t LossRecovery::get_free_window(TrafficClass traffic_class) const {
-  const std::size_t window = get_window_bytes();
-  const std::size_t own_bytes = in_flight_bytes_[static_cast<std::size_t>(traffic_class)];
-  const std::size_t reserve_bytes = controller_->get_bulk_reserve_bytes();
-  std::size_t other_bytes = get_bytes_in_flight() - own_bytes;
-  if (traffic_class == TrafficClass::kSmall) other_bytes -= std::min(other_bytes, reserve_bytes);
-  std::size_t limit = window - std::min(other_bytes, window * 3 / 4);
-  if (traffic_class == TrafficClass::kBulk)
-    limit = std::min(std::max(limit, reserve_bytes), get_bulk_window());
-  return limit - std::min(limit, own_bytes);
 }
 
 }  // namespace crpc::detail

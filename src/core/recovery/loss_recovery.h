@@ -2,24 +2,21 @@
 
 #include <algorithm>
 #include <memory>
-#include <optional>
-#include <random>
-#include <utility>
 
-#include "core/congestion/congestion_controller.h"
-#include "core/congestion/delay_tail_estimator.h"
+#include "core/congestion/send_limiter.h"
+#include "core/recovery/rtt_estimator.h"
 #include "crpc/statistics.h"
 #include "util/ring_queue.h"
 #include "wire/datagram.h"
 
 namespace crpc::detail {
 
-enum class TrafficClass : std::uint8_t { kSmall, kBulk };
-
 /// What the sender of a packet knows about its effect. A packet can be acknowledged and its answers lost.
 struct PacketVerdict {
   bool is_settled = false;
   double lost_fraction = 0;
+  /// Its loss is no sign of congestion.
+  bool is_mtu_probe = false;
 };
 
 /// The properties of a packet for which a path may drop it every time.
@@ -29,13 +26,15 @@ struct PacketShape {
   bool is_in_gso_batch : 1 = false;
 };
 
-/// The packets in flight on one connection: round-trip time, loss detection, the probe timer, the
-/// congestion window and its pacing. Timers are compared with the receive horizon, the time up to which
-/// every arrived datagram has been handled, so a client that falls behind does not mistake that for loss.
+/// The packets in flight on one connection: round-trip time, loss detection and the probe timeout (PTO) of
+/// RFC 9002. It drives the congestion controller. Timers are compared with the receive horizon, the time up
+/// to which every arrived datagram has been handled, so a client that falls behind does not mistake that for
+/// loss.
 class LossRecovery {
  public:
-  LossRecovery(CongestionControl control, Duration initial_rtt, std::uint32_t jitter_seed,
-               Statistics& statistics, DelayTailEstimator& delay_tail, Duration idle_timeout);
+  /// `client_load` is shared by the outgoing connections of the endpoint.
+  LossRecovery(Duration initial_rtt, std::uint32_t jitter_seed, Statistics& statistics,
+               LoadMeter& client_load);
 
   /// `cost_bytes` is the larger of the packet's size and the expected size of its answers.
   void record_packet(TrafficClass traffic_class, std::size_t cost_bytes, TimePoint now);
@@ -44,22 +43,19 @@ class LossRecovery {
   void record_shape(PacketShape shape) { packets_.back().shape = shape; }
   /// Requires that the packet is not settled yet.
   PacketShape get_shape(std::uint64_t packet_number) const { return get_packet(packet_number).shape; }
-  void record_probe(TimePoint now);
-  /// Keeps the bulk window short for the next 16 MB.
-  void record_small_call() { shared_bulk_bytes_ = std::size_t{16} << 20; }
-  void record_idle_period(Duration duration) { controller_->record_idle_period(duration); }
+  /// Returns true if the probe should copy unanswered frames.
+  bool record_probe(TimePoint now);
+  void record_small_call() { limiter_.record_small_call(); }
 
   /// False if `ack` names a packet that was never sent.
   bool is_ack_valid(const AckHeader& ack) const {
     return ack.largest_acked < first_packet_number_ + packets_.size();
   }
-  void handle_ack(const AckHeader& ack, bool has_local_overflow, TimePoint arrival_time);
+  void handle_ack(const AckHeader& ack, TimePoint arrival_time);
   /// Widens the time that a packet may lag behind a later one before it counts as lost.
   void record_reordering();
-  /// The server's packet numbers have a gap. Call it before handle_ack.
-  void record_missing_reply() {
-    if (probe_count_ > 0 && is_long()) delay_tail_.record_lost_packet();
-  }
+  /// The server's packet numbers have a gap.
+  void record_missing_reply() { has_loss_since_probe_ = true; }
   /// True if `reset` was caused by a packet of this path that the server has not acked.
   bool is_reset_current(const Reset& reset) const;
 
@@ -74,12 +70,12 @@ class LossRecovery {
       if (!packet.is_received && !is_overdue) return;
       const PacketVerdict verdict = settle_packet(first_packet_number_, packet.is_received, is_overdue);
       if (!verdict.is_settled) return;
-      retire_packet(verdict.lost_fraction);
+      retire_packet(verdict);
     }
   }
 
   TimePoint get_loss_time() const { return packets_.empty() ? TimePoint::max() : packets_.front().loss_time; }
-  TimePoint get_probe_time() const;
+  TimePoint get_probe_time() const { return probe_time_; }
   /// Returns the number of probes since the last ack of a new packet.
   std::uint32_t get_probe_count() const { return probe_count_; }
   /// Returns the sum of the timeouts of those probes. A pause of the client does not add to it.
@@ -88,15 +84,19 @@ class LossRecovery {
   /// Returns when the latest acked packet was sent, or TimePoint{}.
   TimePoint get_acked_send_time() const { return acked_send_time_; }
 
-  /// Returns the bytes that `traffic_class` may put in flight. Each class keeps a quarter of the window.
-  std::size_t get_free_window(TrafficClass traffic_class) const;
-  std::size_t get_bulk_window() const;
-  std::size_t get_bytes_in_flight() const { return in_flight_bytes_[0] + in_flight_bytes_[1]; }
-  std::size_t get_window_bytes() const { return controller_->get_window_bytes(); }
-  bool is_pacing() const { return controller_->is_pacing(); }
-  /// Returns the earliest departure time that the congestion controller allows.
-  TimePoint get_departure_time() const { return departure_time_; }
-  Duration get_probe_timeout() const { return rtt_.get_probe_timeout() + probe_margin_; }
+  // See SendLimiter.
+  std::size_t get_free_window(TrafficClass traffic_class) const {
+    return limiter_.get_free_window(traffic_class);
+  }
+  std::size_t get_bulk_window() const { return limiter_.get_bulk_window(); }
+  std::size_t get_bytes_in_flight() const { return limiter_.get_bytes_in_flight(); }
+  TimePoint get_departure_time() const { return limiter_.get_departure_time(); }
+
+  const SendLimits& get_limits() const { return controller_->get_limits(); }
+  std::size_t get_window_bytes() const { return get_limits().window_bytes; }
+  /// True if both traffic classes may be waiting for the same departure time.
+  bool is_pacing() const { return get_limits().backlogged_rate != 0; }
+  Duration get_probe_timeout() const { return rtt_.get_probe_timeout(); }
   const RttEstimator& get_rtt() const { return rtt_; }
 
  private:
@@ -114,24 +114,20 @@ class LossRecovery {
   SentPacket& get_packet(std::uint64_t packet_number) const {
     return packets_[packet_number - first_packet_number_];
   }
-  void record_rtt_sample(const SentPacket& packet, Duration endpoint_delay, TimePoint arrival_time);
-  bool is_long() const { return rtt_.get_base_rtt() >= DelayTailEstimator::kMinBaseRtt; }
-  /// `ack` names a new packet.
-  void update_delay_tail(const AckHeader& ack, TimePoint arrival_time);
-  Duration compute_first_probe_timeout() const;
-  void retire_packet(double lost_fraction);
-  Duration add_jitter(Duration duration);
+  void record_rtt_sample(const SentPacket& packet, const AckHeader& ack, TimePoint arrival_time);
+  LinkLoad select_load(const LinkLoad& server_load, TimePoint now);
+  void retire_packet(const PacketVerdict& verdict);
+  void record_delivery(const SentPacket& packet, double lost_fraction);
 
   Statistics& statistics_;
-  DelayTailEstimator& delay_tail_;
+  LoadMeter& client_load_;
   std::unique_ptr<CongestionController> controller_;
+  SendLimiter limiter_;
   bool has_fixed_timer_;
-  bool is_window_limited_ = false;
-  bool has_overflow_ = false;
+  bool has_loss_since_probe_ = false;
+  bool uses_client_load_ = false;
   int client_count_ = 1;
-  int sender_count_ = 1;
   RttEstimator rtt_;
-  std::minstd_rand jitter_source_;
 
   RingQueue<SentPacket> packets_;
   std::uint64_t first_packet_number_ = 1;
@@ -139,17 +135,10 @@ class LossRecovery {
   std::uint64_t first_probe_number_ = 0;
   std::uint64_t largest_acked_ = 0;
   std::uint64_t ack_mask_ = 1;
-  std::array<std::size_t, 2> in_flight_bytes_{};
   std::size_t unsampled_bytes_ = 0;
-  std::size_t shared_bulk_bytes_ = 0;
 
   Duration reorder_window_{};
-  /// Grows with the number of clients of the server, whose probes after a short stall would prolong it.
-  Duration probe_margin_{};
-  Duration max_probe_delay_;
-  TimePoint last_ack_time_;
   TimePoint acked_send_time_;
-  TimePoint departure_time_;
   TimePoint probe_time_ = TimePoint::max();
   std::uint32_t probe_count_ = 0;
   Duration silence_duration_{};

@@ -40,6 +40,7 @@ void ReplyWriter::send_reply() {
   }
   end_run();
   const TimePoint now = context_.clock->get_time();
+  context_.server_load.update_load(now);
   if (const TimePoint arrival_time = std::exchange(connection_->arrival_time, {});
       arrival_time != TimePoint{}) {
     context_.statistics.server_delay.record_duration(now - arrival_time);
@@ -86,7 +87,8 @@ void ReplyWriter::reserve_bytes(std::size_t byte_count) {
 // this datagram or an earlier one. The client's loss detection depends on that.
 void ReplyWriter::write_ack_header(std::uint8_t flags, Duration ack_delay) {
   if (connections_.is_retiring(*connection_)) flags |= AckHeader::kRetireFlag;
-  if (context_.overflow_detector.has_recent_overflow()) flags |= AckHeader::kOverflowFlag;
+  context_.server_load.record_packet(LoadMeter::kSent, writer_.get_used_bytes() + kPacketHeaderBytes,
+                                     connection_->backlogged_rate);
   flags |= std::bit_width(static_cast<std::uint32_t>(batch_delay_.count_other_connections()))
            << AckHeader::kPeerOrderShift;
   const PacketWindow packets = connection_->side_table.unreported_entries.empty()
@@ -99,7 +101,8 @@ void ReplyWriter::write_ack_header(std::uint8_t flags, Duration ack_delay) {
                                                packets.get_recent_mask(),
                                                encode_ticks<3>(ack_delay),
                                                batch_delay_us,
-                                               static_cast<std::uint8_t>(connection_->window.get_order())};
+                                               static_cast<std::uint8_t>(connection_->window.get_order()),
+                                               context_.server_load.get_load()};
 }
 
 void ReplyWriter::begin_run(RunType type, std::uint64_t sequence, std::size_t entry_bytes) {

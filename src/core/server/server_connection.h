@@ -19,6 +19,8 @@ struct ServerConnection : ListHook<ExpiryTag> {
   std::uint64_t id;
   /// The next three members fill its tail padding.
   [[no_unique_address]] Channel channel;
+  /// Of the latest ClientHeader.
+  std::uint8_t backlogged_rate = 0;
   bool is_confirmed = false;
   /// A HELLO has named it as its predecessor, so it no longer counts against max_connections.
   bool is_replaced = false;

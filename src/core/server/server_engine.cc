@@ -94,9 +94,7 @@ void ServerEngine::handle_staged_packet() {
   const ByteView plaintext = std::exchange(staged_.plaintext, {});
   ServerConnection* connection =
       plaintext.empty() ? nullptr : connections_.find_connection(staged_.connection_id);
-  if (connection == nullptr ||
-      !context_.accept_packet(connection->channel, staged_.packet_number, plaintext.size(), staged_.now))
-    return;
+  if (connection == nullptr || !context_.accept_packet(connection->channel, staged_.packet_number)) return;
   const auto& header = *read_layout<ClientHeader>(plaintext);
   const ByteView frames = plaintext.subspan(sizeof(ClientHeader));
   PacketWindow& packets = connection->channel.received_packets;
@@ -110,6 +108,9 @@ void ServerEngine::handle_staged_packet() {
     return;
   }
 
+  connection->backlogged_rate = header.backlogged_rate;
+  context_.server_load.record_packet(LoadMeter::kReceived, plaintext.size() + kPacketHeaderBytes,
+                                     header.backlogged_rate);
   prepare_reply(*connection, header);
   const bool is_open = dispatcher_.handle_frames(frames, staged_.arrival_time, staged_.now);
   packets.mark_received(staged_.packet_number);

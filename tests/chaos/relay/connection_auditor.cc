@@ -37,7 +37,7 @@ const FrameSizes kSkippedClientFrames{
 const FrameSizes kSkippedServerFrames{{kTiming, 14}, {kMoreOutcomes, 1}, {kMtuReply, 3}, {kPathChallenge, 8}};
 
 /// What one credit covers at the largest datagram size that the relay accepts.
-constexpr std::size_t kFragmentBytes = 1402;
+constexpr std::size_t kFragmentBytes = 1398;
 /// Every first byte range of a request has at least these bytes, or all.
 constexpr std::size_t kRequestPrefixBytes = 16;
 
@@ -71,7 +71,7 @@ void ConnectionAuditor::audit_client_payload(std::uint64_t packet_number, std::s
   highest_packet_number_ = std::max(highest_packet_number_, packet_number);
   ByteReader reader(payload);
   const std::uint64_t watermark = reader.read_integer(6);
-  reader.read_bytes(3);  // datagram_limit, window_order
+  reader.read_bytes(4);  // datagram_limit, window_order, backlogged_rate
   if (is_packet_late_) {
     ++context_.findings.counts["late_client_packets"];
   } else {
@@ -256,6 +256,7 @@ void ConnectionAuditor::apply_ack(ByteReader& reader) {
   const std::uint64_t ack_mask = reader.read_integer(8);
   reader.read_bytes(5);  // ack_delay, batch_delay_us
   window_size_ = std::max(window_size_, std::uint64_t{1} << reader.read_integer(1));
+  reader.read_bytes(4);  // total_rate, mean_rate, clock
   for (Call* call : transferring_calls_) {
     if (largest_acked >= call->allowance_packet_number) call->allowance_bytes = 0;
     std::erase_if(call->pushes_by_packet, [&](const auto& entry) {

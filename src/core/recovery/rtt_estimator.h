@@ -12,8 +12,8 @@ class RttEstimator {
   /// `initial_rtt` applies until the first sample.
   explicit RttEstimator(Duration initial_rtt) : smoothed_(initial_rtt), variation_(initial_rtt / 2) {}
 
-  /// `fabric_rtt` is `rtt` less the time spent in the server.
-  void record_sample(Duration rtt, Duration fabric_rtt, TimePoint now) {
+  /// `network_rtt` is `rtt` less the time spent in the server.
+  void record_sample(Duration rtt, Duration network_rtt, TimePoint now) {
     // The estimate also restarts if it began with a stall, which smoothing would take 50 samples to forget.
     if (current_minimum_ == Duration::max() || smoothed_ > kMinStallDuration + 8 * rtt) {
       smoothed_ = rtt;
@@ -29,10 +29,10 @@ class RttEstimator {
 
     if (now >= period_end_time_) {
       previous_minimum_ = current_minimum_;
-      current_minimum_ = fabric_rtt;
+      current_minimum_ = network_rtt;
       period_end_time_ = now + kMinimumPeriod;
     }
-    current_minimum_ = std::min(current_minimum_, fabric_rtt);
+    current_minimum_ = std::min(current_minimum_, network_rtt);
   }
 
   Duration get_smoothed_rtt() const { return smoothed_; }

@@ -1,0 +1,58 @@
+#include "core/congestion/delay_floor_estimator.h"
+
+#include <utility>
+
+namespace crpc::detail {
+namespace {
+
+// A period is a power of two of clock ticks, so that drains coincide even if the periods differ.
+constexpr double kMinRoundsPerPeriod = 64;
+constexpr double kMinPeriodTicks = 32;
+constexpr double kMaxPeriodTicks = 32768;
+constexpr double kDrainFraction = 0.0625;
+/// The queue needs this part of a drain to empty.
+constexpr double kSettlingFraction = 0.6;
+/// The weight of the old floor, in samples.
+constexpr double kFloorWeight = 1;
+/// A drain counts as at most this multiple of the previous one, because a stall may have hit it.
+constexpr double kMaxIncrease = 3;
+
+}  // namespace
+
+bool DelayFloorEstimator::start_due_drain(const AckSample& sample, double round_time) {
+  const std::uint16_t clock = sample.load.clock;
+  const unsigned changed_bits = clock ^ std::exchange(clock_, clock).value_or(clock);
+  if (changed_bits < kMinPeriodTicks || is_draining()) return false;
+  const double min_ticks = kMinRoundsPerPeriod * round_time / to_microseconds(kLoadClockTick);
+  const unsigned period_ticks =
+      std::bit_ceil(static_cast<unsigned>(std::clamp(min_ticks, kMinPeriodTicks, kMaxPeriodTicks)));
+  if (changed_bits < period_ticks) return false;
+
+  const TimePoint start_time = sample.now - clock % period_ticks * kLoadClockTick;
+  const double duration = kDrainFraction * std::clamp<double>(min_ticks, period_ticks, 4.0 * period_ticks) *
+                          to_microseconds(kLoadClockTick);
+  sample_start_time_ = start_time + from_microseconds(kSettlingFraction * duration);
+  end_time_ = start_time + from_microseconds(duration);
+  has_joined_ = false;
+  delay_sum_ = 0;
+  sample_count_ = 0;
+  return true;
+}
+
+void DelayFloorEstimator::record_delay(const AckSample& sample, double delay) {
+  if (sample.send_time <= sample_start_time_) return;
+  if (sample.send_time <= end_time_) {
+    delay_sum_ += delay;
+    ++sample_count_;
+    return;
+  }
+  end_time_ = {};
+  if (sample_count_ == 0) return;
+  const double mean_delay = delay_sum_ / sample_count_;
+  double estimate = std::min(mean_delay, kMaxIncrease * previous_mean_delay_.value_or(mean_delay));
+  if (!has_joined_) estimate = std::min(estimate, floor_);
+  floor_ += (estimate - floor_) * sample_count_ / (sample_count_ + kFloorWeight);
+  previous_mean_delay_ = mean_delay;
+}
+
+}  // namespace crpc::detail

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+
+#include "core/congestion/congestion_controller.h"
+
+namespace crpc::detail {
+
+/// Measures the floor: the delay above the base round-trip time that remains while the senders on a link
+/// slow down. It comes from jitter and from other protocols' queues, so a lower rate would not remove it.
+/// The senders drain together, because the drains follow LinkLoad::clock. Times are in microseconds.
+class DelayFloorEstimator {
+ public:
+  /// `round_time` is how long the senders take to respond to a change. Returns true if a drain starts.
+  bool start_due_drain(const AckSample& sample, double round_time);
+  /// The connection slows down until the returned end of the drain that has just started. Otherwise the delay
+  /// may be its own queue, so the drain can only lower the floor.
+  TimePoint join_drain() {
+    has_joined_ = true;
+    return end_time_;
+  }
+  void record_delay(const AckSample& sample, double delay);
+
+  double get_floor() const { return floor_; }
+  /// True until an ack arrives for a packet that was sent after the drain.
+  bool is_draining() const { return end_time_ != TimePoint{}; }
+
+ private:
+  double floor_ = 0;
+  std::optional<double> previous_mean_delay_;
+  std::optional<std::uint16_t> clock_;
+
+  // Of the current drain.
+  bool has_joined_ = false;
+  TimePoint sample_start_time_;
+  TimePoint end_time_;
+  double delay_sum_ = 0;
+  double sample_count_ = 0;
+};
+
+}  // namespace crpc::detail

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstdint>
+
+#include "crpc/types.h"
+#include "wire/datagram.h"
+
+namespace crpc::detail {
+
+/// IP, UDP, the data header and the tag.
+inline constexpr std::size_t kPacketHeaderBytes = 60;
+inline constexpr Duration kLoadClockTick{1 << 17};
+
+inline double to_microseconds(Duration duration) { return static_cast<double>(duration.count()) * 1e-3; }
+inline Duration from_microseconds(double value) { return Duration(static_cast<Duration::rep>(value * 1e3)); }
+
+// A rate code is the five low exponent bits and the three high mantissa bits of a float, in bytes per
+// microsecond. Code 0 stands for no rate.
+inline constexpr std::uint32_t kRateCodeOffset = (127 - 14) << 3;
+
+inline std::uint8_t encode_rate(double rate) {
+  const std::uint32_t code = (std::bit_cast<std::uint32_t>(static_cast<float>(rate)) + (1U << 19)) >> 20;
+  return static_cast<std::uint8_t>(std::clamp(code, kRateCodeOffset + 1, kRateCodeOffset + 255) -
+                                   kRateCodeOffset);
+}
+
+inline double decode_rate(std::uint8_t code) { return std::bit_cast<float>((code + kRateCodeOffset) << 20); }
+
+/// Measures the LinkLoad of an endpoint's backlogged connections. It needs no state per connection, because
+/// each packet comes with the rate of its own.
+class LoadMeter {
+ public:
+  enum Direction : std::uint8_t { kReceived, kSent };
+
+  /// Ignores the packet if `rate_code` is zero.
+  void record_packet(Direction direction, std::size_t byte_count, std::uint8_t rate_code) {
+    if (rate_code == 0) return;
+    byte_counts_[direction] += byte_count;
+    weighted_rate_sum_ += static_cast<double>(byte_count) * decode_rate(rate_code);
+  }
+
+  void update_load(TimePoint now) {
+    load_.clock = static_cast<std::uint16_t>(now.time_since_epoch() / kLoadClockTick);
+    const std::size_t byte_count = std::max(byte_counts_[kReceived], byte_counts_[kSent]);
+    const Duration elapsed = now - start_time_;
+    if (elapsed < (byte_count >= kSampleBytes ? kMinSampleDuration : kMaxSampleDuration)) return;
+    const auto byte_sum = static_cast<double>(byte_counts_[kReceived] + byte_counts_[kSent]);
+    load_.total_rate =
+        byte_count == 0 ? 0 : encode_rate(static_cast<double>(byte_count) / to_microseconds(elapsed));
+    load_.mean_rate = byte_count == 0 ? 0 : encode_rate(weighted_rate_sum_ / byte_sum);
+    start_time_ = now;
+    byte_counts_ = {};
+    weighted_rate_sum_ = 0;
+  }
+
+  /// As of the latest update_load.
+  const LinkLoad& get_load() const { return load_; }
+
+ private:
+  static constexpr std::size_t kSampleBytes = 250000;
+  static constexpr Duration kMinSampleDuration = std::chrono::microseconds(200);
+  static constexpr Duration kMaxSampleDuration = std::chrono::milliseconds(100);
+
+  LinkLoad load_{};
+  TimePoint start_time_;
+  std::array<std::size_t, 2> byte_counts_{};
+  double weighted_rate_sum_ = 0;
+};
+
+}  // namespace crpc::detail
