@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import Generic
 
 from . import _native
-from ._event_loop import wait_until_ready
+from ._event_loop import Dispatcher, get_dispatcher
 from ._process_local import ProcessLocal
 from ._result import CallResult, Response
 
@@ -22,31 +22,33 @@ class Call(ProcessLocal, Generic[Response]):
 
     def wait_for_result_blocking(self) -> CallResult[Response]:
         """Returns the result, which arrives by the call's deadline. Other threads run meanwhile."""
-        return self._make_result(self._pending.wait_for_fields(None))
+        return CallResult(self._pending, self._decode_response)
 
     async def wait_for_result(self) -> CallResult[Response]:
         """The asyncio form of wait_for_result_blocking."""
-        await wait_until_ready(self._pending)
-        return self._make_result(self._pending.get_fields())
-
-    def _make_result(self, fields: "_native._Fields | None") -> CallResult[Response]:
-        assert fields is not None
-        return CallResult(fields, self._pending, self._decode_response)
+        await get_dispatcher().wait_until_ready(self._pending)
+        return CallResult(self._pending, self._decode_response)
 
 
-def wait_or_cancel_blocking(call: Call[Response]) -> CallResult[Response]:
-    """Waits for `call`, and cancels it if an exception such as KeyboardInterrupt ends the wait."""
+def wait_or_cancel_blocking(pending: _native.PendingResult,
+                            decode_response: Callable[[bytes], Response]) -> CallResult[Response]:
+    """Waits for a call, and cancels it if an exception such as KeyboardInterrupt ends the wait."""
     try:
-        return call.wait_for_result_blocking()
+        return CallResult(pending, decode_response)
     except BaseException:
-        call.cancel()
+        pending.cancel_call()
         raise
 
 
-async def wait_or_cancel(call: Call[Response]) -> CallResult[Response]:
-    """Waits for `call`, and cancels it if the task is cancelled."""
+async def wait_or_cancel(dispatcher: Dispatcher, pending: _native.PendingResult,
+                         decode_response: Callable[[bytes], Response]) -> CallResult[Response]:
+    """Waits for a call, and cancels it if the task is cancelled.
+
+    Get `dispatcher` before submitting the call, so that an Error always means that nothing was submitted.
+    """
     try:
-        return await call.wait_for_result()
+        await dispatcher.create_future(pending)
     except BaseException:
-        call.cancel()
+        pending.cancel_call()
         raise
+    return CallResult(pending, decode_response)

@@ -1,63 +1,69 @@
 """Wakes asyncio tasks when their results are ready, through one eventfd per event loop."""
 
 import asyncio
-import itertools
 import weakref
 
 from . import _native
 
 
-class _Dispatcher:
-    def __init__(self) -> None:
-        self.queue = _native.CompletionQueue()
-        self.tokens = itertools.count()
-        self.futures: dict[int, asyncio.Future[None]] = {}
+class Dispatcher:
+    """Completes the futures of one event loop."""
 
-    def complete_futures(self) -> None:
-        for token in self.queue.take_tokens():
-            if token in self.futures:
-                _complete_future(self.futures.pop(token))
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._loop = loop
+        self._queue = _native.CompletionQueue()
+        self._last_token = 0
+        self._futures: dict[int, asyncio.Future[None]] = {}
+        loop.add_reader(self._queue.get_descriptor(), self._handle_readable_queue)
 
-    def spin_for_result(self, pending: _native.PendingResult, token: int) -> None:
+    def create_future(self, pending: _native.PendingResult) -> asyncio.Future[None]:
+        """Returns a future that completes when `pending` is ready, and stays registered until then."""
+        token = self._last_token = self._last_token + 1
+        # A result that is already ready also goes through the queue. Otherwise a task that repeats a locally
+        # refused call would never yield to the event loop.
+        pending.add_listener(self._queue, token)
+        if not self._futures:
+            # The spin is deferred so that the other ready tasks submit their calls first.
+            self._loop.call_soon(self._spin_for_result, pending, token)
+        future = self._futures[token] = self._loop.create_future()
+        return future
+
+    async def wait_until_ready(self, pending: _native.PendingResult, timeout: float | None = None) -> None:
+        """Returns when `pending` is ready or after `timeout` seconds. It leaves nothing registered."""
+        future = self.create_future(pending)
+        token = self._last_token
+        timer = None if timeout is None else self._loop.call_later(timeout, self._complete_futures, [token])
+        try:
+            await future
+        finally:
+            if timer is not None:
+                timer.cancel()
+            self._futures.pop(token, None)
+            pending.remove_listener(self._queue, token)
+
+    def _handle_readable_queue(self) -> None:
+        self._complete_futures(self._queue.take_tokens())
+
+    def _spin_for_result(self, pending: _native.PendingResult, token: int) -> None:
         """Keeps the loop from blocking while its only call is about to finish (journal/bindings.md)."""
-        if len(self.futures) == 1 and token in self.futures and pending.spin_until_ready():
-            _complete_future(self.futures.pop(token))
+        if len(self._futures) == 1 and token in self._futures and pending.spin_until_ready():
+            self._complete_futures([token])
+
+    def _complete_futures(self, tokens: list[int]) -> None:
+        for token in tokens:
+            future = self._futures.pop(token, None)
+            if future is not None and not future.done():
+                future.set_result(None)
 
 
-# Only the loop's reader callback owns a dispatcher, so closing the loop releases the eventfd.
-_dispatchers = weakref.WeakValueDictionary[asyncio.AbstractEventLoop, _Dispatcher]()
+# By id of the loop. Only the loop's reader callback owns a dispatcher, so closing the loop frees the eventfd.
+_dispatchers = weakref.WeakValueDictionary[int, Dispatcher]()
 
 
-def _complete_future(future: asyncio.Future[None]) -> None:
-    if not future.done():
-        future.set_result(None)
-
-
-def _get_dispatcher(loop: asyncio.AbstractEventLoop) -> _Dispatcher:
-    dispatcher = _dispatchers.get(loop)
-    if dispatcher is None:
-        dispatcher = _dispatchers[loop] = _Dispatcher()
-        loop.add_reader(dispatcher.queue.get_descriptor(), dispatcher.complete_futures)
-    return dispatcher
-
-
-async def wait_until_ready(pending: _native.PendingResult, timeout: float | None = None) -> None:
-    """Returns when `pending` is ready or `timeout` seconds have passed."""
+def get_dispatcher() -> Dispatcher:
+    """Returns the dispatcher of the running event loop. Raises Error if no file descriptor is free."""
     loop = asyncio.get_running_loop()
-    dispatcher = _get_dispatcher(loop)
-    token = next(dispatcher.tokens)
-    # A result that is already ready also goes through the queue. Otherwise a task that repeats a locally
-    # refused call would never yield to the event loop.
-    pending.add_listener(dispatcher.queue, token)
-    future = dispatcher.futures[token] = loop.create_future()
-    if len(dispatcher.futures) == 1:
-        # The spin is deferred so that the other ready tasks submit their calls first.
-        loop.call_soon(dispatcher.spin_for_result, pending, token)
-    timer = None if timeout is None else loop.call_later(timeout, _complete_future, future)
-    try:
-        await future
-    finally:
-        if timer is not None:
-            timer.cancel()
-        if dispatcher.futures.pop(token, None) is not None:
-            pending.remove_listener(dispatcher.queue, token)
+    dispatcher = _dispatchers.get(id(loop))
+    if dispatcher is None:
+        dispatcher = _dispatchers[id(loop)] = Dispatcher(loop)
+    return dispatcher

@@ -3,9 +3,6 @@ from collections.abc import Mapping
 
 VERSION: str
 
-# The names of the status and the execution, the response, the error message and the error code.
-_Fields = tuple[str, str, bytes, str, int]
-
 
 class Credentials:
     @staticmethod
@@ -22,8 +19,10 @@ class CompletionQueue:
 
 
 class PendingResult:
-    def get_fields(self) -> _Fields | None: ...
-    def wait_for_fields(self, timeout: float | None, /) -> _Fields | None: ...
+    def wait_for_fields(self) -> tuple[str, str, bytes, str, int]:
+        """Returns the status, the execution, the response, the error message and the error code."""
+
+    def wait_until_ready(self, timeout: float, /) -> bool: ...
     def spin_until_ready(self) -> bool: ...
     def add_listener(self, queue: CompletionQueue, token: int, /) -> None: ...
     def remove_listener(self, queue: CompletionQueue, token: int, /) -> None: ...

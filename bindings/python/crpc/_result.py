@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Callable
 from typing import Any, Generic, NoReturn, TypeVar
 
 from . import _native
 from ._enums import Execution, Status
 from ._errors import Error, ExecutedError, NotExecutedError, UnknownOutcomeError
-from ._event_loop import wait_until_ready
+from ._event_loop import get_dispatcher
 
 Response = TypeVar("Response")
 
@@ -28,9 +29,9 @@ class CallResult(Generic[Response]):
     __slots__ = ("status", "execution", "error_message", "error_code", "_response", "_resolution",
                  "_decode_response")
 
-    def __init__(self, fields: _native._Fields, pending: _native.PendingResult,
-                 decode_response: Callable[[bytes], Response]) -> None:
-        status, execution, response, error_message, error_code = fields
+    def __init__(self, pending: _native.PendingResult, decode_response: Callable[[bytes], Response]) -> None:
+        """Blocks until `pending` is ready."""
+        status, execution, response, error_message, error_code = pending.wait_for_fields()
         self.status: Status = _STATUSES[status]
         self.execution: Execution = _EXECUTIONS[execution]
         self.error_message: str = error_message
@@ -61,22 +62,20 @@ class CallResult(Generic[Response]):
         """
         if self.execution is not Execution.UNKNOWN:
             return self
-        return self._make_resolved_result(self._get_resolution().wait_for_fields(timeout))
+        is_resolved = self._get_resolution().wait_until_ready(math.inf if timeout is None else timeout)
+        return CallResult(self._resolution, self._decode_response) if is_resolved else self
 
     async def resolve_outcome(self, timeout: float | None = None) -> CallResult[Response]:
         """The asyncio form of resolve_outcome_blocking."""
         if self.execution is not Execution.UNKNOWN:
             return self
-        await wait_until_ready(self._get_resolution(), timeout)
-        return self._make_resolved_result(self._resolution.get_fields())
+        await get_dispatcher().wait_until_ready(self._get_resolution(), timeout)
+        return self.resolve_outcome_blocking(timeout=0)
 
     def _get_resolution(self) -> _native.PendingResult:
         if not hasattr(self, "_resolution"):
             raise Error("a copied or unpickled CallResult cannot be resolved; resolve the original")
         return self._resolution
-
-    def _make_resolved_result(self, fields: _native._Fields | None) -> CallResult[Response]:
-        return self if fields is None else CallResult(fields, self._resolution, self._decode_response)
 
     def __bool__(self) -> NoReturn:
         raise TypeError("a CallResult has no truth value, because a call that did not succeed may still have "

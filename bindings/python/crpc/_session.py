@@ -8,6 +8,7 @@ from typing import Generic, TypeVar
 from . import _native
 from ._call import Call, wait_or_cancel, wait_or_cancel_blocking
 from ._enums import Priority
+from ._event_loop import get_dispatcher
 from ._process_local import ProcessLocal
 from ._result import CallResult, Response
 
@@ -31,7 +32,7 @@ class Session(ProcessLocal):
         neither, the timeout is 1 s. Ctrl-C cancels the call, which may still have taken effect.
         """
         pending = self._native_session.start_call(method, request, timeout, deadline, priority, metadata)
-        return wait_or_cancel_blocking(Call(pending, bytes))
+        return wait_or_cancel_blocking(pending, bytes)
 
     async def call(self, method: int, request: BytesLike, *, timeout: float | None = None,
                    deadline: float | None = None, priority: Priority = Priority.NORMAL,
@@ -41,8 +42,9 @@ class Session(ProcessLocal):
         Cancelling the task cancels the call, which may still have taken effect. To learn whether it did, use
         start_call.
         """
+        dispatcher = get_dispatcher()
         pending = self._native_session.start_call(method, request, timeout, deadline, priority, metadata)
-        return await wait_or_cancel(Call(pending, bytes))
+        return await wait_or_cancel(dispatcher, pending, bytes)
 
     def start_call(self, method: int, request: BytesLike, *, timeout: float | None = None,
                    deadline: float | None = None, priority: Priority = Priority.NORMAL,
@@ -92,18 +94,23 @@ class BoundMethod(ProcessLocal, Generic[Request, Response]):
     def call_blocking(self, request: Request, *, timeout: float | None = None,
                       deadline: float | None = None, priority: Priority = Priority.NORMAL,
                       metadata: Metadata | None = None) -> CallResult[Response]:
-        return wait_or_cancel_blocking(self.start_call(
-            request, timeout=timeout, deadline=deadline, priority=priority, metadata=metadata))
+        pending = self._submit_request(request, timeout, deadline, priority, metadata)
+        return wait_or_cancel_blocking(pending, self._decode_response)
 
     async def call(self, request: Request, *, timeout: float | None = None,
                    deadline: float | None = None, priority: Priority = Priority.NORMAL,
                    metadata: Metadata | None = None) -> CallResult[Response]:
-        return await wait_or_cancel(self.start_call(
-            request, timeout=timeout, deadline=deadline, priority=priority, metadata=metadata))
+        dispatcher = get_dispatcher()
+        pending = self._submit_request(request, timeout, deadline, priority, metadata)
+        return await wait_or_cancel(dispatcher, pending, self._decode_response)
 
     def start_call(self, request: Request, *, timeout: float | None = None,
                    deadline: float | None = None, priority: Priority = Priority.NORMAL,
                    metadata: Metadata | None = None) -> Call[Response]:
-        pending = self._native_session.start_call(
-            self.method_id, self._encode_request(request), timeout, deadline, priority, metadata)
+        pending = self._submit_request(request, timeout, deadline, priority, metadata)
         return Call(pending, self._decode_response)
+
+    def _submit_request(self, request: Request, timeout: float | None, deadline: float | None,
+                        priority: Priority, metadata: Metadata | None) -> _native.PendingResult:
+        return self._native_session.start_call(
+            self.method_id, self._encode_request(request), timeout, deadline, priority, metadata)

@@ -107,8 +107,8 @@ void define_session(py::module_& module) {
       .def("close", [](const SessionHandle& handle) { handle.session.close(); });
 }
 
-py::object get_result_fields(const ResultHandle& handle) {
-  if (!handle.get_pending_result().is_ready()) return py::none();
+py::tuple wait_for_fields(const ResultHandle& handle) {
+  handle.wait_until_ready(Duration::max());
   const CallResult& result = handle.get_pending_result().get_result();
   return py::make_tuple(to_string(result.status), to_string(result.execution),
                         py::bytes(as_text(result.response())), decode_text(result.get_error_message()),
@@ -122,12 +122,10 @@ void define_result(py::module_& module) {
       .def("take_tokens", &CompletionQueue::take_tokens);
 
   py::class_<ResultHandle>(module, "PendingResult")
-      .def("get_fields", &get_result_fields)
-      .def("wait_for_fields",
+      .def("wait_for_fields", &wait_for_fields)
+      .def("wait_until_ready",
            [](const ResultHandle& handle, py::handle timeout) {
-             handle.wait_until_ready(timeout.is_none() ? Duration::max()
-                                                       : convert_duration(timeout, "timeout"));
-             return get_result_fields(handle);
+             return handle.wait_until_ready(convert_duration(timeout, "timeout"));
            })
       .def("spin_until_ready", &ResultHandle::spin_until_ready)
       .def("add_listener",
