@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "crypto/aes_gcm_key.h"
+#include "util/prefetch.h"
 
 namespace crpc::detail {
 
@@ -23,6 +24,9 @@ class KeyCache {
   /// Returns the expansion of `key`, valid until the next call, and updates `hint`.
   AesGcmKey& get_expanded_key(const TrafficKey& key, std::uint32_t& hint) {
     return is_cached(key, hint) ? *entries_[hint] : expand_key(key, hint);
+  }
+  void prefetch_entry(std::uint32_t hint) const {
+    if (hint < entries_.size()) prefetch_for_read(entries_[hint].get(), sizeof(AesGcmKey));
   }
   /// Overwrites the expansion of `key`, if it is cached, and frees its entry.
   void erase_key(const TrafficKey& key, std::uint32_t hint);

@@ -172,6 +172,11 @@ bool PacketProtector::open_packet(ConnectionKeys& keys, std::uint64_t packet_num
   return key->open_message(make_nonce(packet_number), header, sealed, output);
 }
 
+void PacketProtector::prefetch_keys(const ConnectionKeys& keys) const {
+  state_->cache.prefetch_entry(keys.receive_hint);
+  state_->cache.prefetch_entry(keys.send_hint);
+}
+
 void PacketProtector::erase_keys(ConnectionKeys& keys) {
   if (!is_insecure_) {
     state_->erase_current_key(keys.send_key, keys.send_hint);

@@ -28,6 +28,8 @@ class PacketProtector {
   /// Verifies `sealed` and writes its plaintext to `output`, whose contents are unspecified on failure.
   [[nodiscard]] bool open_packet(ConnectionKeys& keys, std::uint64_t packet_number, ByteView header,
                                  ByteView sealed, std::byte* output);
+  /// Starts to load the expanded keys of both directions.
+  void prefetch_keys(const ConnectionKeys& keys) const;
   /// Erases `keys` and frees their cache entry.
   void erase_keys(ConnectionKeys& keys);
 

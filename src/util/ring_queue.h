@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <memory>
 
+#include "util/prefetch.h"
+
 namespace crpc::detail {
 
 /// A growing FIFO of trivially copyable elements. Unlike std::deque it does not allocate in steady state.
@@ -16,6 +18,11 @@ class RingQueue {
   Element& operator[](std::size_t index) const { return elements_[(head_ + index) & (capacity_ - 1)]; }
   Element& front() const { return (*this)[0]; }
   Element& back() const { return (*this)[size() - 1]; }
+  /// Starts to load the oldest elements.
+  void prefetch_front() const {
+    for (std::size_t index = 0; index < std::min<std::size_t>(size(), 16); ++index)
+      prefetch_for_write(&(*this)[index], 1);
+  }
   void pop_front() { ++head_; }
 
   void push_back(const Element& element) {

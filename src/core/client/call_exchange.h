@@ -64,6 +64,10 @@ class CallExchange {
 
   // Receiving.
 
+  void prefetch_oldest_calls() {
+    items_.prefetch_front();
+    window_.prefetch_records(window_.get_watermark());
+  }
   /// Handles the well-formed `frames` of a packet with the header `ack`. Runs callbacks.
   void handle_frames(const AckHeader& ack, ByteView frames, TimePoint now);
   /// The server's packet numbers have a gap, which may have carried the outcome of a pending call.

@@ -13,17 +13,18 @@ void CallWindow::add_block() {
   blocks_.push_back({block_cursor_, end_ - 1});
 }
 
-void CallWindow::prefetch_calls(std::uint64_t sequence) {
-  // A record must have arrived before it can tell its session and the target of its callback.
-  constexpr std::uint64_t kTargetDistance = 24;
-  constexpr std::uint64_t kRecordDistance = 2 * kTargetDistance;
-  if (!contains(sequence)) return;
+void CallWindow::prefetch_records(std::uint64_t sequence) {
   std::uint64_t next = std::max(sequence, prefetched_record_end_);
   for (; next < std::min(end_, sequence + kRecordDistance); ++next)
     prefetch_for_write(&(*this)[next], sizeof(Call));
   prefetched_record_end_ = next;
-  for (next = std::max(sequence, prefetched_target_end_); next < std::min(end_, sequence + kTargetDistance);
-       ++next) {
+}
+
+void CallWindow::prefetch_calls(std::uint64_t sequence) {
+  if (!contains(sequence)) return;
+  prefetch_records(sequence);
+  std::uint64_t next = std::max(sequence, prefetched_target_end_);
+  for (; next < std::min(end_, sequence + kTargetDistance); ++next) {
     const Call& call = (*this)[next];
     if (call.state != CallState::kRequested) continue;
     prefetch_for_write(call.session, 1);

@@ -54,6 +54,8 @@ class CallWindow {
   /// Starts to load what completing the calls from `sequence` on will read. With many connections it has left
   /// the cache during the round trip.
   void prefetch_calls(std::uint64_t sequence);
+  /// The first step of prefetch_calls.
+  void prefetch_records(std::uint64_t sequence);
   /// Starts to load what the next append_call and append_bytes write.
   void prefetch_tail(std::size_t byte_count) const {
     if (pages_.empty()) return;
@@ -73,6 +75,9 @@ class CallWindow {
   static constexpr std::size_t kPageCalls = 16;
   static constexpr std::size_t kBlockBytes = 4096;
   static constexpr std::size_t kWritePrefetchBytes = 512;
+  /// In calls. A record must have arrived before it can tell its session and the target of its callback.
+  static constexpr std::uint64_t kTargetDistance = 24;
+  static constexpr std::uint64_t kRecordDistance = 2 * kTargetDistance;
   static_assert(kBlockBytes >= sizeof(RequestEntry) + kMaxSmallMessageBytes);
 
   struct Page {

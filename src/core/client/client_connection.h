@@ -64,6 +64,13 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
     prefetch_for_read(&link_->channel.max_plaintext_bytes, 1);
     link_->exchange.prefetch_submission_state();
   }
+  /// Starts to load what the datagrams of a batch will need, so that the cache misses overlap.
+  void prefetch_receive_state() {
+    prefetch_for_write(this, sizeof(*this) - sizeof(handshake_));
+    if (!link_) return;
+    context_.protector.prefetch_keys(link_->channel.keys);
+    link_->exchange.prefetch_oldest_calls();
+  }
   void prefetch_open_block(std::size_t request_bytes) const {
     if (state_ == State::kEstablished) link_->exchange.prefetch_open_block(request_bytes);
   }

@@ -121,7 +121,10 @@ void ConnectionPool::handle_data(ByteView datagram, const Address& source, TimeP
   if (header == nullptr) {
     ++context_.statistics.datagrams_malformed;
   } else if (ClientConnection* connection = find_connection(header->connection_id)) {
-    if (connection != receiving_connection_) update_receiving_connection(now);
+    if (connection != receiving_connection_) {
+      connection->prefetch_receive_state();
+      update_receiving_connection(now);
+    }
     receiving_connection_ = connection;
     connection->handle_data(*header, datagram, source, arrival_time, now);
   }
