@@ -66,7 +66,7 @@ class CallExchange {
 
   void prefetch_oldest_calls() {
     items_.prefetch_front();
-    window_.prefetch_records(window_.get_watermark());
+    window_.prefetch_records({window_.get_watermark(), next_unsent_});
   }
   /// Handles the well-formed `frames` of a packet with the header `ack`. Runs callbacks.
   void handle_frames(const AckHeader& ack, ByteView frames, TimePoint now);

@@ -36,7 +36,7 @@ void CallExchange::schedule_release(std::size_t freed_bytes, TimePoint now) {
 void CallExchange::handle_frame(const AnswersFrame& frame, TimePoint now) {
   std::uint32_t answer_count = 0;
   Completion success;
-  window_.prefetch_calls(frame.first_sequence);
+  window_.prefetch_calls({frame.first_sequence, next_unsent_});
   visit_entries(frame, [&](std::uint64_t sequence, const AnswerEntry& answer) {
     ++answer_count;
     if (!window_.contains(sequence) || answer.get_kind() != AnswerKind::kResponse ||

@@ -13,18 +13,18 @@ void CallWindow::add_block() {
   blocks_.push_back({block_cursor_, end_ - 1});
 }
 
-void CallWindow::prefetch_records(std::uint64_t sequence) {
-  std::uint64_t next = std::max(sequence, prefetched_record_end_);
-  for (; next < std::min(end_, sequence + kRecordDistance); ++next)
+void CallWindow::prefetch_records(Range sequences) {
+  std::uint64_t next = std::max(sequences.begin, prefetched_record_end_);
+  for (; next < std::min(sequences.end, sequences.begin + kRecordDistance); ++next)
     prefetch_for_write(&(*this)[next], sizeof(Call));
   prefetched_record_end_ = next;
 }
 
-void CallWindow::prefetch_calls(std::uint64_t sequence) {
-  if (!contains(sequence)) return;
-  prefetch_records(sequence);
-  std::uint64_t next = std::max(sequence, prefetched_target_end_);
-  for (; next < std::min(end_, sequence + kTargetDistance); ++next) {
+void CallWindow::prefetch_calls(Range sequences) {
+  if (!contains(sequences.begin)) return;
+  prefetch_records(sequences);
+  std::uint64_t next = std::max(sequences.begin, prefetched_target_end_);
+  for (; next < std::min(sequences.end, sequences.begin + kTargetDistance); ++next) {
     const Call& call = (*this)[next];
     if (call.state != CallState::kRequested) continue;
     prefetch_for_write(call.session, 1);

@@ -51,11 +51,11 @@ class CallWindow {
     return std::exchange(block_cursor_, block_cursor_ + byte_count);
   }
 
-  /// Starts to load what completing the calls from `sequence` on will read. With many connections it has left
-  /// the cache during the round trip.
-  void prefetch_calls(std::uint64_t sequence);
+  /// Starts to load what completing the first transmitted `sequences` will read. With many connections it has
+  /// left the cache during the round trip.
+  void prefetch_calls(Range sequences);
   /// The first step of prefetch_calls.
-  void prefetch_records(std::uint64_t sequence);
+  void prefetch_records(Range sequences);
   /// Starts to load what the next append_call and append_bytes write.
   void prefetch_tail(std::size_t byte_count) const {
     if (pages_.empty()) return;
