@@ -20,7 +20,7 @@ class CallExchange {
   using CallSelector = std::function<std::optional<CallError>(const Call&)>;
 
   CallExchange(CoreContext& context, CallQueues& queues, const Channel& channel)
-      : window_(context.pool), queues_(queues), channel_(channel), context_(context) {}
+      : queues_(queues), channel_(channel), context_(context) {}
 
   // Admission.
 

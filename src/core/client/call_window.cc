@@ -1,14 +1,36 @@
 #include "core/client/call_window.h"
 
+#include "util/block_pool.h"
+#include "util/thread_scratch.h"
+
 namespace crpc::detail {
+namespace {
+
+/// Borrows the pool that all windows of a thread share, so that the memory which one frees is still in the
+/// cache when the next needs some.
+class SharedBlockPool {
+ public:
+  ~SharedBlockPool() { scratch_.release_storage(); }
+  BlockPool* operator->() { return &scratch_.acquire_storage().pool; }
+
+ private:
+  struct Storage {
+    BlockPool pool{std::size_t{2} << 20};
+  };
+
+  ThreadScratch<Storage> scratch_;
+};
+
+}  // namespace
 
 void CallWindow::add_page() {
-  pages_.push_back({static_cast<Call*>(pool_.allocate_block(kPageCalls * sizeof(Call))), TimePoint::max()});
+  pages_.push_back(
+      {static_cast<Call*>(SharedBlockPool()->allocate_block(kPageCalls * sizeof(Call))), TimePoint::max()});
   if (pages_.size() > 1) prefetch_for_write(pages_.back().calls, kPageCalls * sizeof(Call));
 }
 
 void CallWindow::add_block() {
-  block_cursor_ = static_cast<std::byte*>(pool_.allocate_block(kBlockBytes));
+  block_cursor_ = static_cast<std::byte*>(SharedBlockPool()->allocate_block(kBlockBytes));
   block_end_ = block_cursor_ + kBlockBytes;
   blocks_.push_back({block_cursor_, end_ - 1});
 }
@@ -42,12 +64,12 @@ void CallWindow::advance_watermark() {
     while (sequence < page_end && calls[sequence % kPageCalls].state == CallState::kDone) ++sequence;
     watermark_ = sequence;
     if (sequence < page_end) break;
-    pool_.free_block(calls, kPageCalls * sizeof(Call));
+    SharedBlockPool()->free_block(calls, kPageCalls * sizeof(Call));
     pages_.pop_front();
   }
   for (; !blocks_.empty() && (blocks_.size() > 1 ? blocks_[1].first_sequence : end_) <= watermark_;
        blocks_.pop_front())
-    pool_.free_block(blocks_.front().bytes, kBlockBytes);
+    SharedBlockPool()->free_block(blocks_.front().bytes, kBlockBytes);
   if (size() > 0) return;
   block_cursor_ = nullptr;
   block_end_ = nullptr;

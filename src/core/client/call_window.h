@@ -3,7 +3,6 @@
 #include <array>
 
 #include "core/client/call.h"
-#include "util/block_pool.h"
 #include "util/prefetch.h"
 #include "util/ring_queue.h"
 
@@ -14,7 +13,7 @@ namespace crpc::detail {
 /// use.
 class CallWindow {
  public:
-  explicit CallWindow(BlockPool& pool) : pool_(pool) {}
+  CallWindow() = default;
   CallWindow(const CallWindow&) = delete;
   CallWindow& operator=(const CallWindow&) = delete;
   ~CallWindow() { CRPC_ASSERT(size() == 0 && pages_.empty() && blocks_.empty()); }
@@ -100,7 +99,6 @@ class CallWindow {
   TimePoint min_deadline_ = TimePoint::max();
   RingQueue<Page> pages_;
   RingQueue<Block> blocks_;
-  BlockPool& pool_;
   std::uint64_t prefetched_record_end_ = 0;
   std::uint64_t prefetched_target_end_ = 0;
 };
