@@ -27,6 +27,10 @@ Three allocations and three mutex acquisitions per call remain. Using the first 
 the map and the mutex from the success path. It was not built: a cancellation can overtake the handling of a refusal, and
 would then be lost.
 
+The first version consulted the budget on the endpoint's thread. While that thread was stalled, every call that a full ring
+refused waited for it, without a bound. The budget is now charged on the thread that sees the refusal, and bounds the calls
+in backoff.
+
 A backoff needs a timer that also runs when the endpoint is destroyed, or the call would never complete.
 `Endpoint::schedule_task` discards its tasks, so the event loop got `start_timer`. `sleep_for` uses it too.
 

@@ -14,7 +14,8 @@ struct RetryOptions {
   SaturatingDuration initial_backoff = std::chrono::milliseconds(2);
   SaturatingDuration max_backoff = std::chrono::milliseconds(500);
   /// The session's retry budget is a token bucket that starts full, with `budget_burst` tokens. Each call
-  /// adds `budget_ratio` tokens and each retry takes one.
+  /// adds `budget_ratio` tokens and each retry takes one. At most `budget_burst` calls are in backoff at a
+  /// time.
   double budget_ratio = 0.1;
   std::uint32_t budget_burst = 1000;
   /// How long a call with an unknown outcome waits for its resolution, also beyond its deadline.

@@ -248,7 +248,7 @@ DetachedTask run_coroutine_handler(std::shared_ptr<Function> function, ServerCal
   try {
     task.emplace((*function)(std::move(call)));
     auto& started_task = *task;
-    co_await started_task;
+    co_await started_task;  // NOLINT(bugprone-use-after-move): reported for the coroutine's parameters.
   } catch (...) {
     fail_dropped_calls([&] {
       task.reset();

@@ -35,17 +35,25 @@ bool RetryPolicy::is_retryable(const CallResult& result) {
   }
 }
 
-std::optional<Duration> RetryPolicy::reserve_retry(std::uint32_t attempt_count, Duration remaining_time,
-                                                   const EntropySource& entropy) {
-  if (attempt_count >= options_.max_attempts || token_count_ < 1) return std::nullopt;
+Duration RetryPolicy::get_backoff(std::uint32_t attempt_count) const {
   const std::uint32_t shift = std::min(attempt_count - 1, 63U);
-  const auto initial_ns = static_cast<std::uint64_t>(options_.initial_backoff.count());
-  const auto max_ns = static_cast<std::uint64_t>(options_.max_backoff.count());
-  const std::uint64_t backoff_ns = initial_ns > max_ns >> shift ? max_ns : initial_ns << shift;
-  const Duration delay(backoff_ns - draw_random<std::uint64_t>(entropy) % (backoff_ns / 2 + 1));
-  if (delay >= remaining_time) return std::nullopt;
+  const Duration::rep initial_ns = options_.initial_backoff.count();
+  const Duration::rep max_ns = options_.max_backoff.count();
+  return Duration(initial_ns > max_ns >> shift ? max_ns : initial_ns << shift);
+}
+
+bool RetryPolicy::reserve_retry(std::uint32_t attempt_count, Duration remaining_time) {
+  if (attempt_count >= options_.max_attempts || get_backoff(attempt_count) / 2 >= remaining_time)
+    return false;
+  if (token_count_ < 1 || waiting_call_count_ >= options_.budget_burst) return false;
   token_count_ -= 1;
-  return delay;
+  ++waiting_call_count_;
+  return true;
+}
+
+Duration RetryPolicy::draw_delay(std::uint32_t attempt_count, const EntropySource& entropy) const {
+  const Duration backoff = get_backoff(attempt_count);
+  return backoff - Duration(draw_random<std::uint64_t>(entropy) % (backoff.count() / 2 + 1));
 }
 
 }  // namespace detail

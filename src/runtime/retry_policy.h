@@ -1,7 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
 
 #include "crpc/retry.h"
 #include "util/entropy.h"
@@ -19,13 +18,18 @@ class RetryPolicy {
   void record_call() {
     token_count_ = std::min<double>(token_count_ + options_.budget_ratio, options_.budget_burst);
   }
-  /// Returns the delay before the next attempt and charges the budget, or nothing if the call must end.
-  std::optional<Duration> reserve_retry(std::uint32_t attempt_count, Duration remaining_time,
-                                        const EntropySource& entropy);
+  /// Charges the budget for another attempt. Returns false if the call must end.
+  bool reserve_retry(std::uint32_t attempt_count, Duration remaining_time);
+  /// Follows each successful reserve_retry, when the call stops waiting.
+  void end_backoff() { --waiting_call_count_; }
+  Duration draw_delay(std::uint32_t attempt_count, const EntropySource& entropy) const;
 
  private:
-  RetryOptions options_;
+  Duration get_backoff(std::uint32_t attempt_count) const;
+
+  const RetryOptions options_;
   double token_count_;
+  std::uint32_t waiting_call_count_ = 0;
 };
 
 }  // namespace crpc::detail

@@ -33,6 +33,7 @@ struct RetriedCall {
   std::shared_ptr<RetriedCall> attempt_reference;
   /// The result of the latest attempt, from its completion to the next attempt.
   std::optional<CallResult> result;
+  bool is_in_backoff = false;
   /// Ends the backoff, or the wait for a resolution.
   std::optional<TimerId> timer;
   /// Status::kCancelled or Status::kClosed once the application has ended the call.
@@ -125,6 +126,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
  private:
   void start_attempt(const CallPointer& call) {
     const bool is_first = ++call->attempt_count == 1;
+    end_backoff(*call);
     call->result.reset();
     CallOptions options = call->options;
     options.on_resolution = [this, &state = *call](const CallResult& resolution) {
@@ -155,6 +157,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     const bool is_unknown = result.execution == Execution::kUnknown;
     if (is_unknown ? call->abort_status != Status::kOk : !RetryPolicy::is_retryable(result))
       return complete_call(*call, result.get_completion());
+    if (!is_unknown && !begin_backoff(*call)) return complete_call(*call, result.get_completion());
     call->result = result;
     // A resolution can arrive, and replace an unknown result, before the continuation runs.
     const bool is_posted = post_continuation([this, call, execution = result.execution] {
@@ -175,18 +178,29 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     if (must_report) report_resolution();
   }
 
+  bool begin_backoff(RetriedCall& call) {
+    const Duration remaining_time = call.options.deadline - get_time();
+    const std::lock_guard lock(mutex_);
+    call.is_in_backoff = policy_.reserve_retry(call.attempt_count, remaining_time);
+    return call.is_in_backoff;
+  }
+
+  void end_backoff(RetriedCall& call) {
+    if (!std::exchange(call.is_in_backoff, false)) return;
+    const std::lock_guard lock(mutex_);
+    policy_.end_backoff();
+  }
+
   void start_wait(const CallPointer& call) {
     if (call->abort_status != Status::kOk) return end_wait(call);
     EventLoop& loop = EventLoop::get_current();
     const TimePoint now = loop.get_time();
-    std::optional<Duration> delay = resolution_timeout_;
-    if (call->result->execution == Execution::kNotExecuted) {
-      const std::lock_guard lock(mutex_);
-      delay = policy_.reserve_retry(call->attempt_count, call->options.deadline - now,
-                                    loop.get_context().entropy);
+    Duration delay = resolution_timeout_;
+    if (call->is_in_backoff) {
+      delay = policy_.draw_delay(call->attempt_count, loop.get_context().entropy);
+      if (delay >= call->options.deadline - now) return complete_call(*call, call->result->get_completion());
     }
-    if (!delay) return complete_call(*call, call->result->get_completion());
-    call->timer = loop.start_timer(add_saturating(now, *delay), [this, call] {
+    call->timer = loop.start_timer(add_saturating(now, delay), [this, call] {
       if (std::exchange(call->timer, std::nullopt)) end_wait(call);
     });
     if (!call->timer) complete_call(*call, call->result->get_completion());
@@ -227,6 +241,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
 
   void complete_call(RetriedCall& call, const Completion& completion) {
     remove_call(call);
+    end_backoff(call);
     cancel_timer(call);
     CallCallback(std::move(call.callback)).invoke(completion);
   }

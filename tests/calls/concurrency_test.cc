@@ -47,6 +47,18 @@ TEST_F(ConcurrencyTest, DestroyingTheClientEndsABackoff) {
   EXPECT_THAT(call_text(kEcho, ""), IsRefusal(Status::kClosed));
 }
 
+TEST_F(ConcurrencyTest, RetryingSessionHoldsABoundedNumberOfRefusedCalls) {
+  start_and_connect({.ring_bytes = 1 << 14});
+  session = make_retrying_session(session, {.budget_burst = 10});
+  session.get_backend().post_continuation([this] { blocker.block_thread(); });
+  blocker.wait_until_blocked();
+  for (int index = 0; index < 10000; ++index) submit_text(kEcho, "");
+  constexpr std::size_t kMaxCallsInRing = (1 << 14) / 64;
+  EXPECT_GE(results.get_count(), 10000 - kMaxCallsInRing - 10);
+  blocker.release_thread();
+  EXPECT_EQ(results.take_values(10000).size(), 10000U);
+}
+
 TEST_F(ConcurrencyTest, BlockingRetriedCallIsRefusedOnAnEndpointThread) {
   start_and_connect();
   session = make_retrying_session(session);

@@ -52,6 +52,10 @@ class PluginTest(unittest.TestCase):
             with self.assertRaisesRegex(GenerationError, f"both generate the function {function};"):
                 generate_method_ids(format_service("Shard", first, second))
 
+    def test_rejects_a_class_name_collision(self) -> None:
+        with self.assertRaisesRegex(GenerationError, "the type bank.ShardClient has the name of a class"):
+            generate_method_ids(format_service("Shard", "Debit") + " message ShardClient {}")
+
     def test_rejects_streaming(self) -> None:
         for prefix in ["Watch(", "returns ("]:
             with self.assertRaisesRegex(GenerationError, "bank.Shard/Watch is a streaming method"):

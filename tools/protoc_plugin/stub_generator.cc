@@ -107,6 +107,14 @@ std::string get_function_name(const MethodDescriptor& method, const std::string&
 }
 
 void check_service(const ServiceDescriptor& service) {
+  for (const char* suffix : {"Service", "Client"}) {
+    const std::string class_name = fmt::format("{}{}", service.full_name(), suffix);
+    const auto& pool = *service.file()->pool();
+    if (pool.FindMessageTypeByName(class_name) != nullptr || pool.FindEnumTypeByName(class_name) != nullptr) {
+      throw crpc::Error(fmt::format("the type {} has the name of a class that {} generates; rename the type",
+                                    class_name, service.full_name()));
+    }
+  }
   std::map<std::string, std::string> methods_by_function;
   for (int index = 0; index < service.method_count(); ++index) {
     const MethodDescriptor& method = *service.method(index);
