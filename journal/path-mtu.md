@@ -44,3 +44,8 @@ A batch could always ask for one datagram of replies, but measured that by the c
 back and a window under 18 KB, a pull was rounded down to zero fragments and the connection spun until the timeout. It showed in about
 one run in 40 on two contended cores, and in none of 500 simulated runs of the same calls. The connection dump gave it away:
 `congestion_window` with no bytes in flight.
+
+## The lowest size
+
+The floor was 528 bytes, from an MTU of 576. But one ICMP message can lower a Linux route to 552 for ten minutes, after which every
+full datagram failed with EMSGSIZE. The floor is now 524.

@@ -169,7 +169,8 @@ inline constexpr std::size_t kMinClientDatagramBytes = 56;
 
 inline constexpr std::uint32_t kMinMtu = 576;
 inline constexpr std::uint32_t kMaxMtu = 9000;
-inline constexpr std::size_t kMinDatagramLimit = kMinMtu - 48;
+/// Fits 552 bytes, the lowest MTU to which an ICMP message can bring an IPv4 route on Linux.
+inline constexpr std::size_t kMinDatagramLimit = 524;
 
 inline std::uint16_t get_max_datagram_bytes(std::uint32_t mtu, const Address& peer) {
   return static_cast<std::uint16_t>(mtu - get_ip_udp_header_bytes(peer));

@@ -153,6 +153,18 @@ TEST_P(KernelAddress, NewAddressOfANameIsFollowed) {
   expect_recovery();
 }
 
+TEST_P(KernelAddress, AddressThatLeftItsNameGetsNoNewConnection) {
+  set_host_name({get_ip(3, 2)});
+  open_session("server.test:7400");
+  add_addresses(kServer, "left", 3, 3);
+  set_host_name({get_ip(3, 3)});
+  submit_call(32, kTimeout, [](const CallResult& /*result*/) {});
+  wait_for_result([&](const CallResult& /*result*/) { return client->get_statistics().route_changes > 0; });
+  const Server& unrelated_server = start_server();
+  EXPECT_EQ(run_call(32, 300ms).status, Status::kTimeout);
+  EXPECT_EQ(unrelated_server.get_statistics().datagrams_received, 0U);
+}
+
 TEST_P(KernelAddress, EveryAddressOfANameIsTried) {
   start_server();
   set_host_name({get_ip(3, 8, true), get_ip(3, 9, false), get_ip(3, 2, !is_ipv4()), get_ip(3, 2)});

@@ -60,6 +60,8 @@ TEST_P(KernelMtu, SmallLinkOfTheServer) {
 TEST_P(KernelMtu, SmallLinkBetweenRoutersWithIcmp) {
   set_mtu(2, 1280);
   start_nodes();
+  EXPECT_TRUE(run_call(1300).is_ok());
+  EXPECT_EQ(client->list_connections().at(0).send_mtu, 1280U) << "the ICMP message replaces the search";
   expect_path_mtu(1280, 1280);
 }
 
@@ -111,6 +113,18 @@ TEST_P(KernelMtu, FallsDuringARequestWithIcmp) {
 TEST_P(KernelMtu, FallsDuringAResponseWithoutIcmp) {
   drop_icmp_errors();
   expect_transfer_to_survive_lower_mtu(&Statistics::bytes_received);
+}
+
+TEST_P(KernelMtu, IcmpWithATinyMtuStopsNoCall) {
+  start_nodes();
+  const std::string route = fmt::format("{} via {} mtu lock 300", get_ip(3, 2), get_ip(2, 2));
+  run_on_host(kClientRouter, "ip route add " + route);
+  wait_for_result([&](const CallResult& /*result*/) {
+    run_call(1300, 100ms);
+    return run_script("ip route get " + get_ip(3, 2)).find("mtu") != std::string::npos;
+  });
+  run_on_host(kClientRouter, "ip route delete " + route);
+  expect_calls_to_succeed();
 }
 
 TEST_P(KernelMtu, PathThatDropsGsoBatches) {

@@ -68,6 +68,27 @@ TEST_F(MigrationTest, CallsInFlightMoveToANewSourcePortOfTheSameServer) {
   EXPECT_EQ(get_client_statistics().handshakes_completed, 1U);
 }
 
+TEST_F(MigrationTest, NewRouteIsSearchedForALargerMtu) {
+  simulation.set_default_link({.mtu = 1280});
+  start_nodes();
+  expect_mixed_calls_to_succeed(5);
+  simulation.set_default_link({});
+  drop_filter = [this](const RecordedDatagram& datagram) { return datagram.source == client->get_address(); };
+  expect_mixed_calls_to_succeed(5);
+  EXPECT_EQ(describe_connection().send_mtu, 1500U);
+}
+
+TEST_F(MigrationTest, NewBackendMayAcceptOnlyALaterKey) {
+  const ClusterKey new_key = ClusterKey::generate();
+  connect_through_load_balancer();
+  client->set_credentials(Credentials({key, new_key}));
+  other_server.set_credentials(new_key);
+  server->crash();
+  backend = &other_server;
+  run_call(kEcho, "a");
+  EXPECT_THAT(run_call(kEcho, "b"), HasResponse("b"));
+}
+
 TEST_F(MigrationTest, PausedOrRestartedServerKeepsItsRoute) {
   start_nodes();
   for (int index = 0; index < 20; ++index) {

@@ -26,8 +26,8 @@ TEST_F(SharedPortTest, RestartIsDetectedWhateverThreadOwnedTheConnection) {
     EXPECT_EQ(wait_for_completion(*call).status, Status::kServerRestarted);
 }
 
-TEST_F(SharedPortTest, NewConnectionsAvoidTheBusyThread) {
-  start_nodes({.thread_count = 2, .hardware = {.cpu_per_batch = 200us}});
+TEST_F(SharedPortTest, NewConnectionsAvoidTheBusyThreadUnlessTheOthersAreFull) {
+  start_nodes({.limits = {.max_connections = 2}, .thread_count = 2, .hardware = {.cpu_per_batch = 200us}});
   const TimePoint end_time = simulation.get_time() + 250ms;
   while (simulation.get_time() < end_time) run_call(kEcho, "a", {.priority = Priority::kHigh});
   std::vector<Session> sessions{session};
@@ -39,16 +39,29 @@ TEST_F(SharedPortTest, NewConnectionsAvoidTheBusyThread) {
   connect_session();
   EXPECT_EQ(server->get_endpoint(0).list_connections().size(), 1U);
   EXPECT_EQ(server->get_endpoint(1).list_connections().size(), 2U);
+  sessions.push_back(std::exchange(session, add_client().open_session(*server)));
+  connect_session();
+}
+
+TEST_F(SharedPortTest, ThreadIgnoresAForwardedHelloUnderAKeyThatItLacks) {
+  const ClusterKey new_key = ClusterKey::generate();
+  start_nodes({.thread_count = 2}, {.credentials = new_key});
+  server->get_endpoint(1).set_credentials(new_key);
+  const TrackedCall& call = submit_call(kEcho, "a");
+  simulation.run_for(20ms);
+  EXPECT_EQ(get_server_statistics().server_connections, 0U);
+  server->set_credentials(new_key);
+  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
 }
 
 TEST_F(SharedPortTest, KeyRotationAtTheConnectionLimitRefusesNoCall) {
   const ClusterKey new_key = ClusterKey::generate();
   start_nodes(
       {.credentials = Credentials({key, new_key}), .limits = {.max_connections = 1}, .thread_count = 2});
-  const TrackedCall& pending_call = start_deferred_call();
-  const Session first_session = std::exchange(session, add_client().open_session(*server));
   connect_session();
-  const Session second_session = std::exchange(session, first_session);
+  client = &add_client();
+  const Session first_session = std::exchange(session, client->open_session(*server));
+  const TrackedCall& pending_call = start_deferred_call();
 
   client->set_credentials(Credentials({new_key, key}));
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));

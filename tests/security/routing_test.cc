@@ -136,6 +136,28 @@ TEST_F(RoutingTest, ConnectionWithoutAnAckIsReplacedAfterTwoSeconds) {
   EXPECT_NEAR((simulation.get_time() - start_time) / 1.0s, 2.05, 0.05);
 }
 
+TEST_F(RoutingTest, ReplayFromAnotherSourceDrawsNoChallenge) {
+  start_nodes();
+  connect_session();
+  RecordedDatagram replay = find_last_datagram(DatagramType::kClientData);
+  replay.source = other_server.get_address();
+  datagrams.clear();
+  for (int count = 0; count < 3; ++count) deliver_datagram(replay);
+  EXPECT_THAT(datagrams, IsEmpty());
+}
+
+TEST_F(RoutingTest, MisroutedRouteProbeChangesNoRoute) {
+  start_nodes();
+  server->pause();
+  rewrite_datagrams(Original::kDropped, [this](RecordedDatagram& datagram) {
+    if (datagram.destination == server->get_address() && datagram.source != client->get_address())
+      datagram.destination = other_server.get_address();
+  });
+  EXPECT_EQ(run_call(kEcho, "a").status, Status::kTimeout);
+  EXPECT_GT(other_server.get_endpoint().get_statistics().datagrams_sent, 0U);
+  EXPECT_EQ(get_client_statistics().route_changes, 0U);
+}
+
 TEST_F(RoutingTest, CopiesWithAnotherSourceDrawNeitherTheConnectionNorMoreBytes) {
   start_nodes();
   connect_session();

@@ -166,6 +166,8 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   /// Reports a timeout or a refusal to the peer's RouteSelector. Returns whether that now prefers another
   /// route.
   bool report_route_failure(bool is_definite, TimePoint now);
+  /// As report_route_failure, after the selector has had its turn. It counts and logs a change.
+  bool detect_route_change();
   void report_route_progress();
   /// Moves a silent connection to the preferred route, or retires it if that leads to another server.
   void leave_route(TimePoint now);

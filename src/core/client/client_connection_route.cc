@@ -19,6 +19,9 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
   if (peer_.queued_count == 0) return set_state(State::kClosed);
   if (receive_horizon < handshake_.get_hello_time()) return;
   const Route& route = handshake_.get_route();
+  if (peer_.routes.get_route() != route) return set_state(State::kClosed);
+  peer_.routes.leave_removed_address();
+  if (detect_route_change()) return set_state(State::kClosed);
   if (handshake_.has_unanswered_hello()) {
     // A closed port is normal during a restart, so it hastens the search only if there is another address.
     const bool is_definite = context_.path_errors.find_cause(route.address, now) &&
@@ -42,6 +45,11 @@ bool ClientConnection::report_route_failure(bool is_definite, TimePoint now) {
   if (routes.get_route() != handshake_.get_route()) return true;
   for (const RouteProbe& probe : routes.record_failure(is_definite, now))
     handshake_.send_route_probe(probe, peer_.id);
+  return detect_route_change();
+}
+
+bool ClientConnection::detect_route_change() {
+  const RouteSelector& routes = peer_.routes;
   const Route& route = routes.get_route();
   if (route == handshake_.get_route()) return false;
   ++context_.statistics.route_changes;

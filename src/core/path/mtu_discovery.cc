@@ -30,9 +30,9 @@ MtuDiscovery::MtuDiscovery(CoreContext& context, Channel& channel, TimePoint now
 
 std::uint16_t MtuDiscovery::read_route_bytes() const {
   const std::uint32_t route_mtu = context_.sink.read_route_mtu(channel_.address);
-  const std::uint32_t mtu =
-      std::clamp(route_mtu != 0 ? route_mtu : kEthernetMtu, kMinMtu, context_.options.tuning.mtu);
-  return std::min(get_max_datagram_bytes(mtu, channel_.address), channel_.max_datagram_bytes);
+  const std::uint32_t mtu = std::min(route_mtu != 0 ? route_mtu : kEthernetMtu, kMaxMtu);
+  return std::clamp<std::uint16_t>(get_max_datagram_bytes(mtu, channel_.address), kMinDatagramLimit,
+                                   channel_.max_datagram_bytes);
 }
 
 void MtuDiscovery::apply_state() {

@@ -25,6 +25,14 @@ std::span<const RouteProbe> RouteSelector::record_failure(bool is_definite, Time
   return search_->probes;
 }
 
+void RouteSelector::leave_removed_address() {
+  const std::vector<Address> addresses = name_.get_addresses();
+  if (std::find(addresses.begin(), addresses.end(), route_.address) != addresses.end()) return;
+  route_ = {addresses.front(), ports_.acquire_default_port()};
+  incarnation_ = 0;
+  search_.reset();
+}
+
 void RouteSelector::start_round(TimePoint now) {
   std::vector<Address> addresses = name_.get_addresses();
   name_.start_refresh();

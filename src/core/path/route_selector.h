@@ -38,7 +38,7 @@ class RouteSelector {
 
   const ServerName& get_name() const { return name_; }
   const Route& get_route() const { return route_; }
-  /// Returns the incarnation that answered when the route was chosen, or zero for the first route.
+  /// Returns the incarnation that answered when the route was chosen, or zero if none did.
   std::uint64_t get_incarnation() const { return incarnation_; }
   bool is_searching() const { return search_ != nullptr; }
 
@@ -47,6 +47,9 @@ class RouteSelector {
   /// Records a timeout or a refusal on the current route, and may change the route. `is_definite` skips the
   /// delay before the first round. Returns the probes to send, valid until the next call.
   std::span<const RouteProbe> record_failure(bool is_definite, TimePoint now);
+
+  /// Changes to the first address of the name if a lookup has removed the current one.
+  void leave_removed_address();
 
   /// Returns the probe of the current round with `nonce`, or null.
   const RouteProbe* find_probe(const std::array<std::byte, 16>& nonce) const;
