@@ -46,10 +46,12 @@ MUTATIONS = [
     Mutation("release-of-next-call", "release", "if (!handle_answer(sequence, answer, now)) return;",
              "if (!handle_answer(sequence, answer, now)) return; ++sequence;"),
     Mutation("lost-release", "leak", "releases_.push_back(item.range);", ""),
-    Mutation("released-push-runs-again", "at-most-once", "state = SequenceState::kAdmitted;", ""),
+    Mutation("released-push-forgotten", "at-most-once|outcome|not-executed",
+             "state = SequenceState::kAdmitted;", ""),
     Mutation("outcome-sent-once", "liveness", "table.sent_outcomes.push_back(entry);", ""),
     # Repacking for a smaller datagram size.
-    Mutation("repacked-without-request", "integrity", "detach_call(sequence, true)",
-             "detach_call(sequence, false)"),
+    Mutation("repacked-with-new-sequence", "identity", "start_push(detach_call(sequence, true))",
+             "[&] { DetachedCall& pushed = detach_call(sequence, true); release_sequence(pushed);"
+             " pushed.SetHook<SequenceTag>::unlink(); start_push(pushed); }()"),
     Mutation("repacked-response-forgotten", "watermark", "frame.is_in_window == 0", "true"),
 ]

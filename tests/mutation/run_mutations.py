@@ -18,6 +18,7 @@ from mutations import MUTATIONS, Mutation
 ROOT = Path(__file__).resolve().parents[2]
 SEEDS_PER_RUN = 250
 MAX_SEED_COUNT = 20_000
+RUN_TIMEOUT_SECONDS = 30
 SELECTOR = "CRPC_SEEDED_BUG"
 
 
@@ -48,26 +49,30 @@ def run_build_step(directory: Path, *command: str) -> None:
         sys.exit(f"{result.stdout}{result.stderr}error: '{' '.join(command)}' failed")
 
 
-def run_seeds(directory: Path, mutation_name: str, first_seed: int,
-              seed_count: int) -> subprocess.CompletedProcess[str]:
-    return subprocess.run([str(directory / "build/bin/crpc-simulate"), f"--seed={first_seed}",
-                           f"--seed-count={seed_count}", f"--max-failures={seed_count}",
-                           f"--jobs={min(8, len(os.sched_getaffinity(0)))}"],
-                          text=True, capture_output=True, env={**os.environ, SELECTOR: mutation_name})
+def find_violation(directory: Path, mutation_name: str, check: str, seeds: range) -> re.Match[str] | None:
+    """Stops at the first violation of `check`, because a seeded bug may also crash or hang other seeds."""
+    command = ["timeout", str(RUN_TIMEOUT_SECONDS), str(directory / "build/bin/crpc-simulate"),
+               f"--seed={seeds.start}", f"--seed-count={len(seeds)}", f"--max-failures={len(seeds)}",
+               f"--jobs={min(8, len(os.sched_getaffinity(0)))}"]
+    with subprocess.Popen(command, text=True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL,
+                          env={**os.environ, SELECTOR: mutation_name}) as process:
+        for line in process.stdout or []:
+            if match := re.match(rf"seed (\d+): (?:{check}): .*", line):
+                process.terminate()
+                return match
+    return None
 
 
 def check_mutation(directory: Path, mutation: Mutation) -> bool:
-    """Returns true if a seed violates the expected check with the bug, and passes without it."""
+    """Returns true if a seed violates the expected check with the bug, and no check without it."""
     for first_seed in range(1, MAX_SEED_COUNT, SEEDS_PER_RUN):
-        output = run_seeds(directory, mutation.name, first_seed, SEEDS_PER_RUN).stdout
-        violations = re.findall(rf"^seed (\d+): ((?:{mutation.expected_check}): .*)$", output, re.MULTILINE)
-        if not violations:
-            continue
-        seed, violation = min(violations, key=lambda match: int(match[0]))
-        if run_seeds(directory, "", int(seed), 1).returncode != 0:
-            sys.exit(f"error: seed {seed} fails without a seeded bug")
-        print(f"caught  {mutation.name:<28} seed {seed}: {violation}", flush=True)
-        return True
+        seeds = range(first_seed, first_seed + SEEDS_PER_RUN)
+        if violation := find_violation(directory, mutation.name, mutation.expected_check, seeds):
+            seed = int(violation[1])
+            if find_violation(directory, "", ".*", range(seed, seed + 1)):
+                sys.exit(f"error: seed {seed} fails without a seeded bug")
+            print(f"caught  {mutation.name:<28} {violation[0]}", flush=True)
+            return True
     print(f"MISSED  {mutation.name}: no seed violated '{mutation.expected_check}'", flush=True)
     return False
 
