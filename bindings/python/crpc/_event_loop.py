@@ -1,9 +1,13 @@
 """Wakes asyncio tasks when their results are ready, through one eventfd per event loop."""
 
 import asyncio
+import time
 import weakref
 
 from . import _native
+
+# A callback that starts later than this, in seconds, has waited for other work of its event loop.
+_MAX_IDLE_LOOP_DELAY = 20e-6
 
 
 class Dispatcher:
@@ -24,7 +28,7 @@ class Dispatcher:
         pending.add_listener(self._queue, token)
         if not self._futures:
             # The spin is deferred so that the other ready tasks submit their calls first.
-            self._loop.call_soon(self._spin_for_result, pending, token)
+            self._loop.call_soon(self._spin_for_result, pending, token, time.monotonic())
         future = self._futures[token] = self._loop.create_future()
         return future
 
@@ -44,9 +48,10 @@ class Dispatcher:
     def _handle_readable_queue(self) -> None:
         self._complete_futures(self._queue.take_tokens())
 
-    def _spin_for_result(self, pending: _native.PendingResult, token: int) -> None:
-        """Keeps the loop from blocking while its only call is about to finish (journal/bindings.md)."""
-        if len(self._futures) == 1 and token in self._futures and pending.spin_until_ready():
+    def _spin_for_result(self, pending: _native.PendingResult, token: int, submit_time: float) -> None:
+        """Keeps an idle loop from blocking while its only call is about to finish (journal/bindings.md)."""
+        is_idle = len(self._futures) == 1 and time.monotonic() - submit_time < _MAX_IDLE_LOOP_DELAY
+        if is_idle and token in self._futures and pending.spin_until_ready():
             self._complete_futures([token])
 
     def _complete_futures(self, tokens: list[int]) -> None:
