@@ -175,6 +175,27 @@ TEST_F(LimitsTest, DeferredRequestCountsAgainstMemoryLimitAfterItsConnectionClos
   EXPECT_EQ(get_server_statistics().server_memory_bytes, 0U);
 }
 
+// The server repeats a large response's start until the client pulls it, which here waits for memory.
+TEST_F(LimitsTest, PollRepeatsEachWaitingResponseOnceAndBriefly) {
+  constexpr std::size_t kWaitingCount = 100;
+  start_nodes({}, {.limits = {.max_response_memory_bytes = 1024}});
+  const auto respond_large = [](ServerCall call) { call.respond(as_bytes(make_payload(10'000))); };
+  server->get_endpoint().register_method(kCustom, respond_large);
+  submit_call(kCustom, "", {.timeout = 60s});
+  wait_until([&] { return get_client_statistics().response_memory_bytes > 0; });
+  server->pause();
+
+  server = &add_server();
+  server->get_endpoint().register_method(kCustom, respond_large);
+  session = client->open_session(*server, {.slot_count = kWaitingCount + 1});
+  start_deferred_call("", {.timeout = 60s});
+  for (std::size_t count = 0; count < kWaitingCount; ++count) submit_call(kCustom, "", {.timeout = 60s});
+  simulation.run_for(100ms);
+  const std::uint64_t previous_bytes = get_server_statistics().bytes_sent;
+  simulation.run_for(100ms);  // The poll interval has grown to 50 ms.
+  EXPECT_LT(get_server_statistics().bytes_sent - previous_bytes, 3 * kWaitingCount * 100);
+}
+
 TEST_F(LimitsTest, ResponseOverMemoryLimitIsExecutedError) {
   start_nodes({.limits = {.max_server_memory_bytes = 100'000}});
   const TrackedCall& call = start_deferred_call();

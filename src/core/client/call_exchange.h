@@ -211,7 +211,7 @@ class CallExchange {
   void handle_frame(const OutcomesFrame& frame, TimePoint now);
   void handle_frame(const DataFrame& frame, TimePoint now);
   void handle_frame(const TimingFrame& frame, TimePoint now);
-  void handle_frame(const MoreOutcomesFrame& /*frame*/, TimePoint /*now*/) { record_missing_reply(); }
+  void handle_frame(const MoreOutcomesFrame& /*frame*/, TimePoint /*now*/) { has_more_outcomes_ = true; }
   // ClientConnection handles these two.
   void handle_frame(const MtuReplyFrame& /*frame*/, TimePoint /*now*/) {}
   void handle_frame(const PathChallengeFrame& /*frame*/, TimePoint /*now*/) {}
@@ -231,7 +231,9 @@ class CallExchange {
 
   // call_exchange_transmit.cc
 
-  bool is_poll_due() const { return pending_count_ > 0 && (has_missing_reply_ || is_poll_timer_due_); }
+  bool is_poll_due() const {
+    return pending_count_ > 0 && (has_missing_reply_ || has_more_outcomes_ || is_poll_timer_due_);
+  }
   void record_item(const PacketBuilder& builder, SentItem::Kind kind, std::uint64_t sequence, Range range);
   /// Each of these three returns false once the batch is full.
   bool write_releases(PacketBuilder& builder);
@@ -298,6 +300,10 @@ class CallExchange {
   TimePoint last_poll_time_;
   /// The typical time from PENDING to the outcome.
   Duration deferred_time_{};
+  /// The highest packet received before the current round of POLLs. Repeated outcomes lie above it, so the
+  /// round ends even if the client can release none of them yet.
+  std::uint64_t poll_packet_number_ = 0;
+  bool has_more_outcomes_ = false;
   bool has_missing_reply_ = false;
   bool is_poll_timer_due_ = false;
 

@@ -78,11 +78,12 @@ bool CallExchange::write_releases(PacketBuilder& builder) {
 bool CallExchange::write_queries(PacketBuilder& builder) {
   if (is_poll_due()) {
     // Outcomes in packets after the highest received one are probably still on their way.
-    if (!builder.write_frame<PollFrame>(is_poll_timer_due_ ? kMaxPacketNumber
-                                                           : channel_.received_packets.get_highest()))
+    if (has_missing_reply_ || is_poll_timer_due_)
+      poll_packet_number_ = channel_.received_packets.get_highest();
+    if (!builder.write_frame<PollFrame>(is_poll_timer_due_ ? kMaxPacketNumber : poll_packet_number_))
       return false;
     record_item(builder, SentItem::Kind::kPoll, 0, {});
-    has_missing_reply_ = false;
+    has_missing_reply_ = has_more_outcomes_ = false;
     last_poll_time_ = builder.get_time();
   }
   is_poll_timer_due_ = false;

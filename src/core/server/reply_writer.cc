@@ -129,14 +129,14 @@ void ReplyWriter::write_deferral(SideEntry& entry, bool is_new_call) {
   write_side_entry(entry);
 }
 
-void ReplyWriter::write_side_entry(SideEntry& entry) {
+void ReplyWriter::write_side_entry(SideEntry& entry, bool is_polled) {
   SideTable& table = connection_->side_table;
   if (!entry.is_finished()) {
     if (!is_linked<SideEntry>(entry)) table.unreported_entries.push_back(entry);
     return;
   }
   if (entry.run == nullptr) {
-    write_outcome(entry);
+    write_outcome(entry, is_polled);
   } else {
     for (std::uint64_t sequence = entry.sequence; sequence < entry.get_end_sequence(); ++sequence)
       write_run_outcome(entry, sequence);
@@ -146,7 +146,7 @@ void ReplyWriter::write_side_entry(SideEntry& entry) {
   table.sent_outcomes.push_back(entry);
 }
 
-void ReplyWriter::write_outcome(SideEntry& entry) {
+void ReplyWriter::write_outcome(SideEntry& entry, bool is_polled) {
   const bool is_timed = entry.handler_ticks != 0;
   const auto write_timing = [&](std::size_t following_bytes) {
     reserve_bytes(kFrameBytes<TimingFrame> + following_bytes);
@@ -164,7 +164,8 @@ void ReplyWriter::write_outcome(SideEntry& entry) {
   } else {
     if (is_timed) write_timing(kFrameBytes<DataFrame> + kMinFragmentBytes);
     const std::size_t allowance_bytes = std::exchange(entry.allowance_bytes, 0);
-    write_range(entry.sequence, payload, {0, std::max(allowance_bytes, channel.get_fragment_bytes())}, false);
+    const std::size_t first_bytes = is_polled ? kMinFragmentBytes : channel.get_fragment_bytes();
+    write_range(entry.sequence, payload, {0, std::max(allowance_bytes, first_bytes)}, false);
   }
 }
 
@@ -221,7 +222,7 @@ void ReplyWriter::repeat_outcomes(std::uint64_t max_packet_number) {
       writer_.append_frame<MoreOutcomesFrame>();
       return;
     }
-    write_side_entry(outcomes.front());
+    write_side_entry(outcomes.front(), true);
   }
 }
 

@@ -57,7 +57,9 @@ class ReplyWriter {
   /// Reports a call whose handler has just deferred it.
   void write_deferral(SideEntry& entry, bool is_new_call);
   /// Reports the state or the outcome of a call in the side table.
-  void write_side_entry(SideEntry& entry);
+  /// With `is_polled`, it sends only the first bytes of a large response, of which the client may already
+  /// know.
+  void write_side_entry(SideEntry& entry, bool is_polled = false);
   /// Repeats what the connection records about `sequence`, if anything.
   void repeat_answer(std::uint64_t sequence);
   /// Writes the bytes of `range` that `response` has.
@@ -99,7 +101,7 @@ class ReplyWriter {
     AnswerEntry::encode_entry(writer_.append_bytes(entry_bytes), kind, payload);
   }
 
-  void write_outcome(SideEntry& entry);
+  void write_outcome(SideEntry& entry, bool is_polled);
   /// Writes the outcome of one call of `entry.run`, unless the client has released it.
   void write_run_outcome(const SideEntry& entry, std::uint64_t sequence);
   void begin_run(RunType type, std::uint64_t sequence, std::size_t entry_bytes);
