@@ -3,7 +3,6 @@
 namespace crpc::detail {
 namespace {
 
-using ::testing::AllOf;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 
