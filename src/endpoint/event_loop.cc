@@ -170,6 +170,12 @@ bool EventLoop::poll_once() {
   TimePoint now = has_work ? context_.clock->get_time() : start_time;
   has_work |= receive_datagrams(now);
   transport_->release_batches();
+  if (server_ && server_->has_postponed_batches()) [[unlikely]] {
+    server_->serve_postponed_batches([this](const ReceivedBatch& batch, TimePoint time) {
+      dispatch_batch(batch, time - batch.arrival_time, time);
+    });
+    has_work = true;
+  }
   if (call_source_ != nullptr) has_work |= call_source_->forward_calls();
   for (const PathError& error : transport_->take_path_errors()) context_.path_errors.record_error(error, now);
   if (tasks_.get_next_deadline() <= now) {
@@ -187,6 +193,7 @@ bool EventLoop::poll_once() {
   context_.writer.flush_batches();
 
   waker_->watch_source_ports(transport_->get_source_port_descriptor());
+  memory_trimmer_.record_usage(*statistics_, context_.pool, now);
   poll_time_ = now;
   if (has_work) {
     if (wait_state_ == WaitState::kSpinning) spin_budget_.record_spinning_wait(start_time - last_work_time_);
@@ -211,26 +218,32 @@ bool EventLoop::receive_datagrams(TimePoint now) {
   if (server_ && batches.size() > 1) server_->prefetch_connections(batches);
   for (const ReceivedBatch& batch : batches) {
     now = context_.clock->get_time();
-    statistics_->bytes_received += batch.bytes.size();
-    for (ByteView bytes = batch.bytes; !bytes.empty();) {
-      const ByteView datagram = bytes.first(std::min(bytes.size(), batch.segment_size));
-      bytes = bytes.subspan(datagram.size());
-      ++statistics_->datagrams_received;
-      dispatch_datagram(datagram, batch, now);
-    }
+    // The time to wake up from blocking is not queueing, so it must not cause batching.
+    if (!server_ || !server_->postpone_batch(batch, now))
+      dispatch_batch(batch, now - std::max(batch.arrival_time, busy_start_time_), now);
     receive_horizon_ = std::max(receive_horizon_, batch.arrival_time);
   }
   return true;
 }
 
-void EventLoop::dispatch_datagram(ByteView datagram, const ReceivedBatch& batch, TimePoint now) {
+void EventLoop::dispatch_batch(const ReceivedBatch& batch, Duration queue_delay, TimePoint now) {
+  statistics_->bytes_received += batch.bytes.size();
+  for (ByteView bytes = batch.bytes; !bytes.empty();) {
+    const ByteView datagram = bytes.first(std::min(bytes.size(), batch.segment_size));
+    bytes = bytes.subspan(datagram.size());
+    ++statistics_->datagrams_received;
+    dispatch_datagram(datagram, batch, queue_delay, now);
+  }
+}
+
+void EventLoop::dispatch_datagram(ByteView datagram, const ReceivedBatch& batch, Duration queue_delay,
+                                  TimePoint now) {
   const auto type = static_cast<DatagramType>(datagram.front());
   ConnectionPool& connections = client_.get_connections();
   // The source ports of outgoing connections must not be a way around a firewall rule for the listen port.
   const bool is_for_server = server_ && batch.destination.port == 0;
   if (type == DatagramType::kClientData && is_for_server) {
-    // The time to wake up from blocking is not queueing, so it must not cause batching.
-    server_->handle_data(datagram, batch, now - std::max(batch.arrival_time, busy_start_time_), now);
+    server_->handle_data(datagram, batch, queue_delay, now);
   } else if (type == DatagramType::kServerData) {
     connections.handle_data(datagram, batch.source, batch.arrival_time, now);
   } else if (type == DatagramType::kHello && is_for_server) {
@@ -278,7 +291,7 @@ TimePoint EventLoop::get_next_deadline() const {
   if (!continuations_.empty()) return TimePoint{};
   return std::min(
       {client_.get_next_deadline(), server_ ? server_->get_next_deadline() : TimePoint::max(),
-       tasks_.get_next_deadline(), transport_->get_next_deadline(),
+       tasks_.get_next_deadline(), transport_->get_next_deadline(), memory_trimmer_.get_trim_time(),
        is_socket_exposed_ ? transport_->get_source_port_poll_time(poll_time_) : TimePoint::max()});
 }
 

@@ -9,6 +9,7 @@
 #include "endpoint/call_source.h"
 #include "endpoint/endpoint_session.h"
 #include "endpoint/environment.h"
+#include "endpoint/memory_trimmer.h"
 #include "endpoint/task_queue.h"
 #include "endpoint/thread_ownership.h"
 #include "endpoint/waker.h"
@@ -73,7 +74,9 @@ class EventLoop {
   bool run_continuations();
   /// Returns whether any datagram arrived.
   bool receive_datagrams(TimePoint now);
-  void dispatch_datagram(ByteView datagram, const ReceivedBatch& batch, TimePoint now);
+  /// `queue_delay` is the time that `batch` waited behind other work.
+  void dispatch_batch(const ReceivedBatch& batch, Duration queue_delay, TimePoint now);
+  void dispatch_datagram(ByteView datagram, const ReceivedBatch& batch, Duration queue_delay, TimePoint now);
 
   const ForkDetector fork_detector_;
   ThreadOwnership ownership_;
@@ -98,6 +101,7 @@ class EventLoop {
   TimePoint poll_time_;
   TimePoint last_work_time_;
   SpinBudget spin_budget_;
+  MemoryTrimmer memory_trimmer_;
   WaitState wait_state_ = WaitState::kNone;
   bool is_polling_ = false;
   /// The application may watch only the main socket.

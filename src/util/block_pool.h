@@ -20,13 +20,17 @@ namespace crpc::detail {
 /// operator new, so one that outlives the pool goes to operator delete.
 class BlockPool {
  public:
-  explicit BlockPool(std::size_t max_cached_bytes) : spare_bytes_(kIsCaching ? max_cached_bytes : 0) {}
+  explicit BlockPool(std::size_t max_cached_bytes)
+      : spare_bytes_(kIsCaching ? max_cached_bytes : 0), max_cached_bytes_(spare_bytes_) {}
   BlockPool(const BlockPool&) = delete;
   BlockPool& operator=(const BlockPool&) = delete;
-  ~BlockPool() {
-    for (const std::vector<void*>& blocks : free_lists_) {
-      for (void* block : blocks) ::operator delete(block);
+  ~BlockPool() { free_cached_blocks(); }
+
+  void free_cached_blocks() {
+    for (std::vector<void*>& blocks : free_lists_) {
+      for (void* block : std::exchange(blocks, {})) ::operator delete(block);
     }
+    spare_bytes_ = max_cached_bytes_;
   }
 
   /// Returns the size of the block that a request for `size` bytes occupies.
@@ -88,6 +92,7 @@ class BlockPool {
   }
 
   std::size_t spare_bytes_;
+  std::size_t max_cached_bytes_;
   /// Not linked through the blocks, which have often left the cache by the time they are freed or reused.
   std::array<std::vector<void*>, 101> free_lists_;
 };

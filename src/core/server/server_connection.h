@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/admission/time_share.h"
 #include "core/channel.h"
 #include "core/path/path_validator.h"
 #include "core/server/sequence_window.h"
@@ -17,19 +18,23 @@ struct ServerConnection : ListHook<ExpiryTag> {
   std::uint64_t get_id() const { return id; }
 
   std::uint64_t id;
-  /// The next three members fill its tail padding.
+  /// The next members start in its tail padding.
   [[no_unique_address]] Channel channel;
   /// Of the latest ClientHeader.
   std::uint8_t backlogged_rate = 0;
   bool is_confirmed = false;
+  /// One of its transfers has been slow since the latest that started without overload.
+  bool has_slow_transfer = false;
   /// A HELLO has named it as its predecessor, so it no longer counts against max_connections.
   bool is_replaced = false;
   /// Packets that were received since the latest reply left.
-  std::uint32_t unacked_packet_count = 0;
+  std::uint16_t unacked_packet_count = 0;
   /// Its name is the identity of the caller.
   StatisticsTable<KeyStatistics>::Row* key = nullptr;
   SequenceWindow window;
-  SideTable side_table;
+  [[no_unique_address]] SideTable side_table;
+  /// Occupies the tail padding of `side_table`.
+  TimeShare time_share;
   TimePoint expiry_time;
   TimePoint last_reply_time;
   /// When the highest packet arrived, until an ack has reported its delay. Otherwise TimePoint{}.

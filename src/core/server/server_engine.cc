@@ -9,6 +9,8 @@ namespace {
 
 /// Below the 64 packets that an ack header covers, so that every packet appears in one.
 constexpr std::size_t kMaxDatagramsPerReply = 48;
+constexpr Duration kIsolationDuration = std::chrono::milliseconds(100);
+constexpr Duration kPostponedSlice = std::chrono::microseconds(200);
 constexpr Duration kFirstNoticeInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxNoticeInterval = std::chrono::milliseconds(250);
 
@@ -24,7 +26,8 @@ ServerEngine::ServerEngine(CoreContext& context, const std::shared_ptr<ServerGro
       batch_delay_(context.options.tuning.max_batch_delay),
       replies_(context, memory_, connections_, batch_delay_),
       withheld_responses_(context, memory_, connections_, replies_),
-      dispatcher_(context, memory_, connections_, replies_, withheld_responses_, mailbox_) {
+      dispatcher_(context, memory_, connections_, replies_, withheld_responses_, batch_delay_, turns_,
+                  mailbox_) {
   if (group) group->set_wake_callback(group_index, std::move(wake_endpoint));
 }
 
@@ -38,6 +41,34 @@ void ServerEngine::prefetch_connections(std::span<const ReceivedBatch> batches) 
   for (const ReceivedBatch& batch : batches) {
     if (const auto* header = read_layout<DataHeader>(batch.bytes))
       connections_.prefetch_connection(header->connection_id);
+  }
+}
+
+bool ServerEngine::postpone_if_heavy(const ReceivedBatch& batch, TimePoint now) {
+  const auto* header = read_layout<DataHeader>(batch.bytes);
+  if (header == nullptr || header->type != DatagramType::kClientData) return false;
+  const ServerConnection* connection = connections_.find_connection(header->connection_id);
+  if (connection == nullptr) return false;
+  if (connection->time_share.is_light(now)) {
+    isolation_end_time_ = now + kIsolationDuration;
+    return false;
+  }
+  // Without light connections the copy gains nothing.
+  if (postponed_.empty() && now >= isolation_end_time_) return false;
+  postponed_.push_back(batch);
+  return true;
+}
+
+void ServerEngine::serve_postponed_batches(
+    const std::function<void(const ReceivedBatch&, TimePoint now)>& handle_batch) {
+  TimePoint now = context_.clock->get_time();
+  const TimePoint end_time = now < isolation_end_time_ ? now + kPostponedSlice : TimePoint::max();
+  while (!postponed_.empty() &&
+         (now < end_time || postponed_.get_byte_count() > context_.options.tuning.socket_buffer_bytes)) {
+    handle_batch(postponed_.front(), now);
+    handle_staged_packet();
+    postponed_.pop_front();
+    now = context_.clock->get_time();
   }
 }
 
@@ -112,7 +143,8 @@ void ServerEngine::handle_staged_packet() {
   context_.server_load.record_packet(LoadMeter::kReceived, plaintext.size() + kPacketHeaderBytes,
                                      header.backlogged_rate);
   prepare_reply(*connection, header);
-  const bool is_open = dispatcher_.handle_frames(frames, staged_.arrival_time, staged_.now);
+  const bool is_overtaking = !postponed_.empty() && postponed_.front().arrival_time < staged_.arrival_time;
+  const bool is_open = dispatcher_.handle_frames(frames, staged_.arrival_time, is_overtaking, staged_.now);
   packets.mark_received(staged_.packet_number);
   if (packets.get_highest() == staged_.packet_number) connection->arrival_time = staged_.arrival_time;
   ++connection->unacked_packet_count;
@@ -151,10 +183,15 @@ bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
   const bool has_replies = mailbox_->has_calls() || withheld_responses_.has_queued_runs();
   if (has_replies) {
     withheld_responses_.send_queued_runs();
-    dispatcher_.send_deferred_replies();
+    dispatcher_.send_deferred_replies(receive_horizon);
+  }
+  for (TurnScheduler* scheduler : {&turns_.pushes, &turns_.pulls}) {
+    if (receive_horizon >= scheduler->get_update_time())
+      dispatcher_.update_turns(*scheduler, receive_horizon);
   }
   replies_.end_reply();
   if (receive_horizon >= replies_.get_release_time()) replies_.release_held_replies(receive_horizon);
+  if (!postponed_.empty()) receive_horizon = std::min(receive_horizon, postponed_.front().arrival_time);
   connections_.expire_connections(receive_horizon);
   if (connections_.has_forwarded_hellos()) connections_.accept_forwarded_hellos(context_.clock->get_time());
   if (receive_horizon >= drain_monitor_.get_check_time())
@@ -164,10 +201,12 @@ bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
 }
 
 TimePoint ServerEngine::get_next_deadline() const {
-  return mailbox_->has_calls() || withheld_responses_.has_queued_runs() || connections_.has_forwarded_hellos()
+  return mailbox_->has_calls() || withheld_responses_.has_queued_runs() ||
+                 connections_.has_forwarded_hellos() || !postponed_.empty()
              ? TimePoint{}
              : std::min({notice_time_, drain_monitor_.get_check_time(), replies_.get_release_time(),
-                         connections_.get_next_expiry_time()});
+                         connections_.get_next_expiry_time(), turns_.pushes.get_update_time(),
+                         turns_.pulls.get_update_time()});
 }
 
 void ServerEngine::start_drain() {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "core/admission/postponed_queue.h"
 #include "core/server/call_dispatcher.h"
 #include "core/server/drain_monitor.h"
 #include "crpc/connection_info.h"
@@ -32,6 +33,14 @@ class ServerEngine {
   }
   /// Starts to load the connections that `batches` name.
   void prefetch_connections(std::span<const ReceivedBatch> batches) const;
+  /// Queues a copy of `batch`, and returns true, if it is from a heavy connection that delays light ones.
+  bool postpone_batch(const ReceivedBatch& batch, TimePoint now) {
+    return (!postponed_.empty() || now - batch.arrival_time >= AdmissionController::kDrainedWait) &&
+           postpone_if_heavy(batch, now);
+  }
+  /// Passes the oldest postponed batches to `handle_batch` until the socket is due to be read again.
+  void serve_postponed_batches(const std::function<void(const ReceivedBatch&, TimePoint now)>& handle_batch);
+  bool has_postponed_batches() const { return !postponed_.empty(); }
   /// Authenticates one datagram of `batch`, and handles the previous one. `queue_delay` is the time that it
   /// waited behind other work. Consecutive datagrams of a connection share a reply.
   void handle_data(ByteView datagram, const ReceivedBatch& batch, Duration queue_delay, TimePoint now);
@@ -67,6 +76,7 @@ class ServerEngine {
     Duration queue_delay{};
   };
 
+  bool postpone_if_heavy(const ReceivedBatch& batch, TimePoint now);
   void handle_staged_packet();
   /// Opens the reply to `connection`, whose staged packet has `header`.
   void prepare_reply(ServerConnection& connection, const ClientHeader& header);
@@ -78,6 +88,7 @@ class ServerEngine {
   CoreContext& context_;
   std::shared_ptr<ReplyMailbox> mailbox_;
   ServerMemory memory_;
+  TransferTurns turns_;
   ConnectionTable connections_;
   BatchDelayController batch_delay_;
   ReplyWriter replies_;
@@ -91,6 +102,9 @@ class ServerEngine {
   DrainMonitor drain_monitor_;
   CallDispatcher dispatcher_;
   PrefetchCallback prefetch_callback_;
+  PostponedQueue postponed_;
+  /// Until this time, a light connection counts as present.
+  TimePoint isolation_end_time_;
 };
 
 }  // namespace crpc::detail
