@@ -10,29 +10,30 @@
 namespace crpc {
 namespace {
 
+using detail::get_buffer_pool;
 using detail::LargeBlockPool;
 
 constexpr std::size_t kMaxIdleBytes = std::size_t{256} << 20;
 constexpr std::size_t kMaxBufferBytes = std::size_t{1} << 40;
 
-LargeBlockPool& get_shared_pool() {
+[[gnu::constructor]] void register_fork_handlers() {
+  const auto unlock_pool = [] { get_buffer_pool().get_mutex().unlock(); };
+  pthread_atfork([] { get_buffer_pool().get_mutex().lock(); }, unlock_pool, unlock_pool);
+}
+
+}  // namespace
+
+LargeBlockPool& detail::get_buffer_pool() {
   // Never destroyed: static Buffers may be released after it.
   static auto* const pool = new LargeBlockPool(kMaxIdleBytes);
   return *pool;
 }
 
-[[gnu::constructor]] void register_fork_handlers() {
-  const auto unlock_pool = [] { get_shared_pool().get_mutex().unlock(); };
-  pthread_atfork([] { get_shared_pool().get_mutex().lock(); }, unlock_pool, unlock_pool);
-}
-
-}  // namespace
-
 Buffer::Buffer(std::size_t size) {
   if (size == 0) return;
   if (size > kMaxBufferBytes)
     throw Error(fmt::format("Buffer size {} exceeds the limit of {} bytes", size, kMaxBufferBytes));
-  header_ = new (get_shared_pool().allocate_block(sizeof(Header) + size)) Header{1, size};
+  header_ = new (get_buffer_pool().allocate_block(sizeof(Header) + size)) Header{1, size};
 }
 
 Buffer Buffer::copy_from(ByteView bytes) {
@@ -43,7 +44,7 @@ Buffer Buffer::copy_from(ByteView bytes) {
 
 void Buffer::release_reference() noexcept {
   if (header_->reference_count.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
-  get_shared_pool().free_block(header_, sizeof(Header) + header_->size);
+  get_buffer_pool().free_block(header_, sizeof(Header) + header_->size);
 }
 
 }  // namespace crpc

@@ -187,6 +187,7 @@ bool EventLoop::poll_once() {
   context_.writer.flush_batches();
 
   waker_->watch_source_ports(transport_->get_source_port_descriptor());
+  memory_trimmer_.record_usage(*statistics_, now);
   poll_time_ = now;
   if (has_work) {
     if (wait_state_ == WaitState::kSpinning) spin_budget_.record_spinning_wait(start_time - last_work_time_);
@@ -278,7 +279,7 @@ TimePoint EventLoop::get_next_deadline() const {
   if (!continuations_.empty()) return TimePoint{};
   return std::min(
       {client_.get_next_deadline(), server_ ? server_->get_next_deadline() : TimePoint::max(),
-       tasks_.get_next_deadline(), transport_->get_next_deadline(),
+       tasks_.get_next_deadline(), transport_->get_next_deadline(), memory_trimmer_.get_trim_time(),
        is_socket_exposed_ ? transport_->get_source_port_poll_time(poll_time_) : TimePoint::max()});
 }
 

@@ -9,6 +9,7 @@
 #include "endpoint/call_source.h"
 #include "endpoint/endpoint_session.h"
 #include "endpoint/environment.h"
+#include "endpoint/memory_trimmer.h"
 #include "endpoint/task_queue.h"
 #include "endpoint/thread_ownership.h"
 #include "endpoint/waker.h"
@@ -98,6 +99,7 @@ class EventLoop {
   TimePoint poll_time_;
   TimePoint last_work_time_;
   SpinBudget spin_budget_;
+  MemoryTrimmer memory_trimmer_;
   WaitState wait_state_ = WaitState::kNone;
   bool is_polling_ = false;
   /// The application may watch only the main socket.

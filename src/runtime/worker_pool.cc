@@ -14,10 +14,13 @@ namespace {
 
 /// How long one idle worker polls the queue before it blocks (journal/client-runtime.md).
 constexpr Duration kIdleSpinDuration = std::chrono::microseconds(50);
-/// Lets workers start while the endpoint still decodes a long train.
+/// Lets workers start while the endpoint still decodes a long GSO batch.
 constexpr std::size_t kMaxBatchCalls = 64;
 
 thread_local const WorkerPool* current_pool = nullptr;
+
+/// Reads the clock of the call's endpoint, which is virtual in a simulation.
+TimePoint read_time(const ServerCall& call) { return call.get_deadline() - call.get_remaining_time(); }
 
 /// Forwards to a deferred call. On the worker's stack it ignores drop_call, so that the worker can still
 /// answer with the message of the exception that destroyed the handler's ServerCall.
@@ -49,7 +52,7 @@ class WorkerContext final : public CallContext {
     return is_on_heap_ ? this : new WorkerContext(std::move(call_), true);
   }
   bool is_cancelled() const override { return call_.is_cancelled(); }
-  TimePoint get_time() const override { return deadline - call_.get_remaining_time(); }
+  TimePoint get_time() const override { return read_time(call_); }
 
   void fail_if_unanswered(std::string_view message) {
     if (call_) call_.fail(message);
@@ -68,14 +71,6 @@ class WorkerContext final : public CallContext {
 void refuse_after_stop(ServerCall& call) { call.refuse("the server is stopping", Status::kServerDraining); }
 
 void run_handler(const Handler& handler, ServerCall call) {
-  if (call.get_remaining_time() <= Duration::zero()) {
-    call.refuse("the deadline expired while the call waited for a worker thread", Status::kTimeout);
-    return;
-  }
-  if (call.is_cancelled()) {
-    call.refuse("the call was cancelled while it waited for a worker thread", Status::kCancelled);
-    return;
-  }
   WorkerContext context(std::move(call), false);
   try {
     handler.invoke(context);
@@ -87,7 +82,7 @@ void run_handler(const Handler& handler, ServerCall call) {
 }  // namespace
 
 Handler WorkerPool::wrap_handler(const Handler& handler) {
-  const Handler* handlers = handlers_.emplace_back(thread_count_, handler).data();
+  WorkerHandler* handlers = handlers_.emplace_back(thread_count_, WorkerHandler{handler}).data();
   return [this, handlers](ServerCall call) { collect_call(call, handlers); };
 }
 
@@ -115,7 +110,7 @@ void WorkerPool::stop() {
 
 bool WorkerPool::is_current() const { return current_pool == this; }
 
-void WorkerPool::collect_call(ServerCall& call, const Handler* handlers) {
+void WorkerPool::collect_call(ServerCall& call, WorkerHandler* handlers) {
   thread_local std::vector<QueuedCall> calls;  // An endpoint thread belongs to one Server.
   if (calls.empty()) Endpoint::get_current()->post_task([this] { enqueue_calls(calls); });
   calls.push_back({std::move(call), handlers});
@@ -126,6 +121,7 @@ void WorkerPool::enqueue_calls(std::vector<QueuedCall>& calls) {
   if (calls.empty()) return;
   auto batch = std::make_shared<Batch>();
   batch->calls.reserve(calls.size());
+  batch->enqueue_time = read_time(calls.front().call);
 
   std::unique_lock lock(mutex_);
   const bool is_stopped = is_stopped_;
@@ -196,18 +192,43 @@ void WorkerPool::unlock_and_wake(std::unique_lock<std::mutex>& lock) {
   if (should_wake) condition_.notify_one();
 }
 
+void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, TimePoint enqueue_time) {
+  ServerCall call = std::move(queued.call);
+  WorkerHandler& target = queued.handlers[worker_index];
+  Worker& worker = workers_[worker_index];
+  const TimePoint now = read_time(call);
+  // The worker was busy since the previous start if this call was already queued then.
+  WorkerHandler* previous = std::exchange(worker.previous_handler, nullptr);
+  if (previous != nullptr && enqueue_time <= worker.previous_start_time)
+    previous->handler_time = smooth_handler_time(previous->handler_time, now - worker.previous_start_time);
+
+  const auto verdict = worker.limiter.check_call(now - enqueue_time, call.get_deadline() - enqueue_time,
+                                                 target.handler_time, now);
+  if (verdict == QueueDelayLimiter::Verdict::kOverloaded) {
+    call.refuse("the server is overloaded: calls wait too long for a worker thread",
+                Status::kServerOverloaded);
+  } else if (verdict == QueueDelayLimiter::Verdict::kLate) {
+    call.refuse("the call waited for a worker thread until it could not meet its deadline", Status::kTimeout);
+  } else if (call.is_cancelled()) {
+    call.refuse("the call was cancelled while it waited for a worker thread", Status::kCancelled);
+  } else {
+    worker.previous_handler = &target;
+    worker.previous_start_time = now;
+    run_handler(target.handler, std::move(call));
+  }
+}
+
 void WorkerPool::run_queued_call(std::size_t worker_index) {
   current_pool = this;
   std::shared_ptr<Batch> batch;
-  if (QueuedCall* queued = dequeue_call(batch))
-    run_handler(queued->handlers[worker_index], std::move(queued->call));
+  if (QueuedCall* queued = dequeue_call(batch)) dispatch_call(worker_index, *queued, batch->enqueue_time);
 }
 
 void WorkerPool::run_worker(std::size_t worker_index) {
   current_pool = this;
   std::shared_ptr<Batch> batch;
   while (QueuedCall* queued = dequeue_call(batch)) {
-    run_handler(queued->handlers[worker_index], std::move(queued->call));
+    dispatch_call(worker_index, *queued, batch->enqueue_time);
   }
 }
 

@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "core/admission/queue_delay_limiter.h"
 #include "crpc/server_call.h"
 
 namespace crpc::detail {
@@ -18,7 +19,7 @@ namespace crpc::detail {
 class WorkerPool {
  public:
   WorkerPool(std::size_t thread_count, std::size_t max_queued_calls)
-      : thread_count_(thread_count), max_queued_calls_(max_queued_calls) {}
+      : thread_count_(thread_count), max_queued_calls_(max_queued_calls), workers_(thread_count) {}
   WorkerPool(const WorkerPool&) = delete;
   WorkerPool& operator=(const WorkerPool&) = delete;
   ~WorkerPool() { stop(); }
@@ -38,9 +39,22 @@ class WorkerPool {
   void run_queued_call(std::size_t worker_index);
 
  private:
+  struct alignas(64) WorkerHandler {
+    Handler handler;
+    Duration handler_time{};
+  };
+
+  /// Each worker applies admission control by itself, so that no state is shared.
+  struct alignas(64) Worker {
+    QueueDelayLimiter limiter;
+    /// The handler of the previous call, or null if that was refused.
+    WorkerHandler* previous_handler = nullptr;
+    TimePoint previous_start_time;
+  };
+
   struct QueuedCall {
     ServerCall call;
-    const Handler* handlers = nullptr;  ///< One copy per worker.
+    WorkerHandler* handlers = nullptr;  ///< One copy per worker.
   };
 
   /// Consecutive calls of one endpoint thread. Workers claim them one by one, without the mutex.
@@ -55,11 +69,12 @@ class WorkerPool {
     }
 
     std::vector<QueuedCall> calls;
+    TimePoint enqueue_time;
     std::atomic<std::size_t> next_index{0};
   };
 
   /// Adds `call` to the calling endpoint's batch, which is queued when it is full or the poll ends.
-  void collect_call(ServerCall& call, const Handler* handlers);
+  void collect_call(ServerCall& call, WorkerHandler* handlers);
   /// Empties `calls`. Refuses those that exceed the queue's limit, or all after stop.
   void enqueue_calls(std::vector<QueuedCall>& calls);
   /// Blocks until it can claim a call, and sets `batch` to the call's owner. Returns null after stop.
@@ -69,11 +84,14 @@ class WorkerPool {
   bool trim_queue();
   /// Releases `lock`, and wakes a worker if a call is queued and no other worker is about to wake.
   void unlock_and_wake(std::unique_lock<std::mutex>& lock);
+  /// Runs or refuses a claimed call.
+  void dispatch_call(std::size_t worker_index, QueuedCall& queued, TimePoint enqueue_time);
   void run_worker(std::size_t worker_index);
 
   const std::size_t thread_count_;
   const std::size_t max_queued_calls_;
-  std::deque<std::vector<Handler>> handlers_;
+  std::deque<std::vector<WorkerHandler>> handlers_;
+  std::vector<Worker> workers_;
   std::vector<std::jthread> threads_;
 
   std::mutex mutex_;

@@ -27,8 +27,14 @@ std::size_t get_class_index(std::size_t size) {
 
 }  // namespace
 
-LargeBlockPool::~LargeBlockPool() {
-  for (Prefix* prefix : free_lists_) {
+void LargeBlockPool::free_cached_blocks() {
+  std::unique_lock lock(mutex_);
+  const auto free_lists = std::exchange(free_lists_, {});
+  for (const Prefix* prefix : free_lists) {
+    for (; prefix != nullptr; prefix = prefix->next) idle_bytes_ -= prefix->peak_bytes;
+  }
+  lock.unlock();
+  for (Prefix* prefix : free_lists) {
     while (prefix != nullptr) ::operator delete(std::exchange(prefix, prefix->next));
   }
 }

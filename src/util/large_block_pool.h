@@ -15,11 +15,13 @@ class LargeBlockPool {
   explicit LargeBlockPool(std::size_t max_idle_bytes) : max_idle_bytes_(max_idle_bytes) {}
   LargeBlockPool(const LargeBlockPool&) = delete;
   LargeBlockPool& operator=(const LargeBlockPool&) = delete;
-  ~LargeBlockPool();
+  ~LargeBlockPool() { free_cached_blocks(); }
 
   void* allocate_block(std::size_t size);
   /// `size` is the size that `block` was allocated with.
   void free_block(void* block, std::size_t size) noexcept;
+
+  void free_cached_blocks();
 
   /// Returns the bytes that were in use once and are not now: cached blocks, and the tails of reused ones.
   std::size_t get_idle_bytes();
@@ -39,5 +41,8 @@ class LargeBlockPool {
   std::size_t idle_bytes_ = 0;
   std::array<Prefix*, 6> free_lists_{};
 };
+
+/// Returns the pool of all Buffers.
+LargeBlockPool& get_buffer_pool();
 
 }  // namespace crpc::detail

@@ -88,6 +88,7 @@ enum class AnswerKind : std::uint8_t {
   kRefusal = 2,    ///< A Refusal: the call did not run and never will.
   kPending = 3,    ///< The handler is running, and the side table has the call.
   kReceiving = 4,  ///< The request is incomplete, and the side table has the call.
+  kWaiting = 5,    ///< The transfer awaits its turn, and the side table has the call.
 };
 
 struct FailureHeader {
@@ -106,6 +107,9 @@ enum class RefusalReason : std::uint8_t {
   kDeferredCallLimit = 6,
   kDraining = 7,
   kKeyRetired = 8,
+  kOverloaded = 9,
+  kHandlerBacklog = 10,
+  kTransferBacklog = 11,
 };
 
 constexpr Status get_refusal_status(RefusalReason reason) {
@@ -120,6 +124,9 @@ constexpr Status get_refusal_status(RefusalReason reason) {
       return Status::kRequestTooLarge;
     case RefusalReason::kMemoryLimit:
     case RefusalReason::kDeferredCallLimit:
+    case RefusalReason::kOverloaded:
+    case RefusalReason::kHandlerBacklog:
+    case RefusalReason::kTransferBacklog:
       return Status::kServerOverloaded;
     case RefusalReason::kDraining:
       return Status::kServerDraining;
@@ -155,7 +162,7 @@ struct AnswerEntry {
       return true;
     if (get_kind() == AnswerKind::kFailure) return get_payload().size() >= sizeof(FailureHeader);
     if (get_kind() == AnswerKind::kRefusal) return get_payload().size() >= sizeof(Refusal);
-    return get_kind() <= AnswerKind::kReceiving;
+    return get_kind() <= AnswerKind::kWaiting;
   }
 };
 

@@ -27,7 +27,7 @@ void check_entry(const detail::RequestEntry& entry) {
 }
 
 void check_entry(const detail::AnswerEntry& entry) {
-  require_property(entry.get_kind() <= detail::AnswerKind::kReceiving, "an answer has a defined kind");
+  require_property(entry.get_kind() <= detail::AnswerKind::kWaiting, "an answer has a defined kind");
 }
 
 template <class Frame>

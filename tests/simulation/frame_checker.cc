@@ -25,7 +25,7 @@ void visit_answers(ByteView plaintext, EntryVisitor visit_entry, DataVisitor vis
   });
 }
 
-bool is_final(AnswerKind kind) { return kind != AnswerKind::kPending && kind != AnswerKind::kReceiving; }
+bool is_final(AnswerKind kind) { return kind < AnswerKind::kPending; }
 
 }  // namespace
 

@@ -20,7 +20,7 @@ local DATAGRAM_NAMES = {"HELLO", "WELCOME", "NOTICE", "RESET", [CLIENT_DATA] = "
                         [SERVER_DATA] = "Server data"}
 local FRAME_NAMES = enumerate_names([[PADDING REQUESTS PUSH PULL CANCEL RELEASE POLL PING CLOSE MTU_PROBE
   PATH_RESPONSE 16 ANSWERS OUTCOMES DATA TIMING MORE_OUTCOMES MTU_REPLY PATH_CHALLENGE]])
-local ANSWER_NAMES = enumerate_names("RESPONSE FAILURE REFUSAL PENDING RECEIVING")
+local ANSWER_NAMES = enumerate_names("RESPONSE FAILURE REFUSAL PENDING RECEIVING WAITING")
 local VALUE_NAMES = {
   type = DATAGRAM_NAMES,
   frame_type = FRAME_NAMES,
@@ -28,7 +28,7 @@ local VALUE_NAMES = {
   notice_reason = enumerate_names(
     "1 incarnation draining connection_limit version key_not_accepted route_alive"),
   refusal_reason = enumerate_names([[1 unknown_method deadline_expired cancelled request_too_large
-    memory_limit deferred_call_limit draining key_retired]]),
+    memory_limit deferred_call_limit draining key_retired overloaded handler_backlog transfer_backlog]]),
   status = enumerate_names([[ok timeout cancelled queue_full server_overloaded server_draining unavailable
     unknown_method request_too_large response_too_large handler_error session_reset server_restarted closed
     authentication_failed incompatible_peer would_deadlock invalid_message outcome_unknown resource_exhausted

@@ -86,8 +86,8 @@ struct Call {
   }
   /// Under overload a queue delivers calls just before their deadline. Sending those would occupy the server
   /// with work that nobody waits for, and turn safe failures into unknown outcomes.
-  bool is_too_late(TimePoint now, Duration smoothed_rtt) const {
-    return deadline - now < smoothed_rtt * 3 / 2 && deadline - now < now - submit_time;
+  bool is_too_late(TimePoint now, Duration send_margin) const {
+    return deadline - now < send_margin && deadline - now < now - submit_time;
   }
   bool is_timed() const { return (parameter_flags & CallParameters::kTimingFlag) != 0; }
 
@@ -133,6 +133,8 @@ struct Transfer {
   std::uint32_t unsettled_range_count = 0;
   /// A connection serves its transfers in order of descending rank.
   int rank = 0;
+  /// The server has answered WAITING, so only lost bytes are sent.
+  bool is_waiting = false;
 };
 
 struct QueueTag;
@@ -150,6 +152,10 @@ struct DetachedCall : Call, ListHook<QueueTag>, SetHook<DeadlineTag>, SetHook<Se
   explicit DetachedCall(Call&& call) : Call(std::move(call)) {}
 
   bool has_sequence() const { return SetHook<SequenceTag>::is_linked(); }
+  bool needs_query() const {
+    if (state == CallState::kPushing || state == CallState::kPulling) return transfer->is_waiting;
+    return state == CallState::kQuerying || (state == CallState::kPending && is_completed);
+  }
 
   std::uint64_t sequence = 0;
   /// Holds the metadata, and the request unless that is in the trailing bytes.

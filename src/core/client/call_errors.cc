@@ -13,7 +13,7 @@ Completion describe_refusal(const Call& call, const Refusal& refusal) {
     case RefusalReason::kUnknownMethod:
       return make_completion("the server has no handler for method {value}", call.method);
     case RefusalReason::kDeadlineExpired:
-      return make_completion("the deadline passed while the call waited in the server");
+      return make_completion("the call waited in the server until it could not meet its deadline");
     case RefusalReason::kCancelled:
       return make_completion("the server recorded the cancellation before the call ran");
     case RefusalReason::kRequestTooLarge:
@@ -24,6 +24,13 @@ Completion describe_refusal(const Call& call, const Refusal& refusal) {
           call.request_bytes);
     case RefusalReason::kDeferredCallLimit:
       return make_completion("the server refused the call: max_deferred_calls is {limit}");
+    case RefusalReason::kOverloaded:
+      return make_completion("the server is overloaded: calls wait too long in its socket");
+    case RefusalReason::kHandlerBacklog:
+      return make_completion(
+          "the server is overloaded: too many calls are ahead of this call to method {value}", call.method);
+    case RefusalReason::kTransferBacklog:
+      return make_completion("the server is overloaded: too many large messages are in progress");
     case RefusalReason::kDraining:
       return make_completion("the server is draining");
     case RefusalReason::kKeyRetired:

@@ -13,6 +13,15 @@ inline CallError describe_queue_timeout(const Call& call) {
            call.get_timeout_us()}};
 }
 
+/// For a call that is_too_late to be sent.
+inline CallError describe_late_call(const Call& call, bool is_shedding) {
+  if (!is_shedding) return describe_queue_timeout(call);
+  return {Status::kServerOverloaded,
+          {"the server or the path is overloaded: the call spent half of its timeout of {value} us in the "
+           "client's queue",
+           call.get_timeout_us()}};
+}
+
 /// Returns the completion of a call that ends without a final answer. This alone infers an Execution.
 Completion describe_error(const Call& call, const CallError& error);
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "core/admission/load_shedder.h"
 #include "core/client/call_queues.h"
 #include "core/client/call_window.h"
 #include "core/client/packet_builder.h"
@@ -48,6 +49,13 @@ class CallExchange {
                                 kCacheLineBytes);
   }
   void prefetch_open_block(std::size_t request_bytes) const { window_.prefetch_tail(request_bytes); }
+  LoadShedder& get_shedder() { return shedder_; }
+  const LoadShedder& get_shedder() const { return shedder_; }
+  /// Returns the error of a call that is_too_late to be sent.
+  CallError shed_call(const Call& call) {
+    shedder_.record_late_call();
+    return describe_late_call(call, shedder_.is_shedding());
+  }
   /// Takes the ready call of a session. Requires has_room.
   void admit_queued_call(DetachedCall& call);
 
@@ -84,8 +92,8 @@ class CallExchange {
   void write_bulk_frames(PacketBuilder& builder, std::size_t max_pull_bytes);
   /// Writes copies of the oldest unanswered requests and queries. The probe's ack settles the originals.
   void write_probe_frames(PacketBuilder& builder);
-  /// Makes a POLL due if the pending calls have been silent for long enough. Starts pulls that waited for
-  /// memory.
+  /// Makes a POLL due if the pending calls have been silent for long enough. Resumes transfers that waited
+  /// for memory, a turn or a backoff.
   void run_timers(TimePoint receive_horizon, Duration probe_timeout);
 
   struct BulkDemand {
@@ -136,6 +144,7 @@ class CallExchange {
   enum class Transmission : std::uint8_t { kFirst, kRepeated, kProbe };
 
   static constexpr std::size_t kAnswerBytesScale = 4;
+  static constexpr Duration kTurnQueryInterval = std::chrono::milliseconds(50);
 
   // call_exchange.cc
 
@@ -214,6 +223,10 @@ class CallExchange {
   /// Returns true if `answer` was the outcome of its call.
   bool handle_answer(std::uint64_t sequence, const AnswerEntry& answer, TimePoint now);
   void handle_pending(DetachedCall& call, TimePoint now);
+  /// Handles RECEIVING or WAITING.
+  void handle_turn(DetachedCall& call, bool is_waiting, TimePoint now);
+  /// Backs off if the final `answer` to `call` is a refusal that asks for it.
+  void record_refusal(const Call& call, const AnswerEntry& answer, TimePoint now);
   /// Returns the transmitted call `sequence` as a DetachedCall, or null if its outcome is known.
   DetachedCall* find_open_call(std::uint64_t sequence);
   void start_pull(DetachedCall& call, const DataFrame& frame);
@@ -287,6 +300,12 @@ class CallExchange {
   std::size_t pulled_bytes_ = 0;
   std::uint32_t bulk_batch_count_ = 0;
   TimePoint allocation_retry_time_ = TimePoint::max();
+  /// When waiting transfers ask whether they have missed their turn.
+  TimePoint turn_query_time_ = TimePoint::max();
+  RefusalBackoff transfer_backoff_;
+  /// No transfer starts until the end of `transfer_backoff_`.
+  bool is_transfer_backoff_active_ = false;
+  LoadShedder shedder_;
 
   std::size_t pending_count_ = 0;
   /// When a call last entered or left kPending.

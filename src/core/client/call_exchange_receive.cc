@@ -72,8 +72,9 @@ DetachedCall* CallExchange::find_open_call(std::uint64_t sequence) {
 
 bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answer, TimePoint now) {
   const AnswerKind kind = answer.get_kind();
-  if (kind == AnswerKind::kReceiving) {
-    if (const DetachedCall* call = find_detached_call(sequence)) release_sequence(*call);
+  if (kind == AnswerKind::kReceiving || kind == AnswerKind::kWaiting) {
+    if (DetachedCall* call = find_detached_call(sequence))
+      handle_turn(*call, kind == AnswerKind::kWaiting, now);
     return false;
   }
   // The memory that the server lacks may be answers that this client has yet to release.
@@ -83,6 +84,7 @@ bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answ
   }
   if (kind != AnswerKind::kPending && window_.contains(sequence) &&
       window_[sequence].state == CallState::kRequested) {
+    record_refusal(window_[sequence], answer, now);
     end_call(window_[sequence], describe_answer(window_[sequence], answer), now);
     return true;
   }
@@ -94,8 +96,33 @@ bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answ
   }
   has_small_call_ |= !call->transfer;
   record_outcome(*call, 0, now);
+  record_refusal(*call, answer, now);
   finish_call(*call, describe_answer(*call, answer), now);
   return true;
+}
+
+void CallExchange::handle_turn(DetachedCall& call, bool is_waiting, TimePoint now) {
+  release_sequence(call);
+  if (call.transfer) call.transfer->is_waiting = is_waiting;
+  if (is_waiting) turn_query_time_ = std::min(turn_query_time_, now + kTurnQueryInterval);
+}
+
+void CallExchange::record_refusal(const Call& call, const AnswerEntry& answer, TimePoint now) {
+  if (answer.get_kind() != AnswerKind::kRefusal) return;
+  const RefusalReason reason = read_layout<Refusal>(answer.get_payload())->reason;
+  const bool is_large_request = call.request_bytes > kMaxSmallMessageBytes;
+  if (reason == RefusalReason::kOverloaded) shedder_.record_overload_refusal(now);
+  if (reason == RefusalReason::kTransferBacklog ||
+      (is_large_request && get_refusal_status(reason) == Status::kServerOverloaded)) {
+    transfer_backoff_.record_refusal();
+    is_transfer_backoff_active_ = true;
+  }
+  // The server expects a large response. The method's next calls thus become transfers, which back off
+  // without delaying other small calls.
+  if (reason == RefusalReason::kTransferBacklog && !is_large_request) {
+    predicted_method_ = call.method;
+    predicted_response_bytes_ = static_cast<std::uint32_t>(get_reply_fragment_bytes());
+  }
 }
 
 void CallExchange::handle_pending(DetachedCall& call, TimePoint now) {
@@ -152,6 +179,7 @@ void CallExchange::handle_frame(const DataFrame& frame, TimePoint now) {
       start_pull(*call, frame);
       if (!call->transfer->response) allocation_retry_time_ = now;
     }
+    if (frame.offset == 0) call->transfer->is_waiting = false;
     std::optional<Reassembly>& reassembly = call->transfer->response;
     if (!reassembly) return;
     if (frame.response_bytes != call->transfer->response_bytes ||

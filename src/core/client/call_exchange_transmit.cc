@@ -23,11 +23,14 @@ ClientHeader CallExchange::make_header(std::size_t queued_count) const {
 // A gap in the server's packet numbers reveals a lost outcome, unless it was in the last packet. The timer
 // covers that case: first just after an outcome is usually due, then ever more rarely.
 TimePoint CallExchange::get_timer_time(Duration probe_timeout) const {
-  if (pending_count_ == 0 || is_poll_timer_due_) return allocation_retry_time_;
+  const TimePoint transfer_time =
+      std::min({allocation_retry_time_, turn_query_time_,
+                is_transfer_backoff_active_ ? transfer_backoff_.get_end_time() : TimePoint::max()});
+  if (pending_count_ == 0 || is_poll_timer_due_) return transfer_time;
   const TimePoint poll_time =
       std::max(pending_change_time_ + deferred_time_ * 3 / 2,
                last_poll_time_ + std::min((last_poll_time_ - pending_change_time_) / 2, kMaxPollInterval));
-  return std::min(allocation_retry_time_, poll_time + probe_timeout);
+  return std::min(transfer_time, poll_time + probe_timeout);
 }
 
 void CallExchange::run_timers(TimePoint receive_horizon, Duration probe_timeout) {
@@ -38,6 +41,15 @@ void CallExchange::run_timers(TimePoint receive_horizon, Duration probe_timeout)
     });
     allocation_retry_time_ = is_waiting ? receive_horizon + kAllocationRetryInterval : TimePoint::max();
   }
+  if (receive_horizon >= turn_query_time_) {
+    turn_query_time_ = TimePoint::max();
+    for (const DetachedCall& call : transfers_) {
+      if (!call.transfer->is_waiting) continue;
+      lost_queries_.push_back(call.sequence);
+      turn_query_time_ = receive_horizon + kTurnQueryInterval;
+    }
+  }
+  is_transfer_backoff_active_ &= receive_horizon < transfer_backoff_.get_end_time();
   is_poll_timer_due_ |= receive_horizon >= get_timer_time(probe_timeout);
 }
 
@@ -88,9 +100,7 @@ bool CallExchange::write_queries(PacketBuilder& builder) {
   is_poll_timer_due_ = false;
   for (; !lost_queries_.empty(); lost_queries_.pop_front()) {
     const DetachedCall* call = find_detached_call(lost_queries_.front());
-    if (call == nullptr ||
-        (call->state != CallState::kQuerying && !(call->state == CallState::kPending && call->is_completed)))
-      continue;
+    if (call == nullptr || !call->needs_query()) continue;
     if (!write_query(builder, *call)) return false;
     record_item(builder, SentItem::Kind::kQuery, call->sequence, {});
   }
@@ -137,8 +147,9 @@ std::uint64_t CallExchange::write_requests(PacketBuilder& builder, Range sequenc
     Call& call = window_[sequence];
     if (call.state != (is_first ? CallState::kUnsent : CallState::kRequested)) {
       ++sequence;
-    } else if (is_first && call.is_too_late(builder.get_time(), builder.get_smoothed_rtt())) {
-      const CallError error = describe_queue_timeout(call);
+    } else if (is_first &&
+               call.is_too_late(builder.get_time(), shedder_.get_send_margin(builder.get_smoothed_rtt()))) {
+      const CallError error = shed_call(call);
       queues_.fail_call(remove_unsent_call(call), error);
     } else if (call.get_entry_bytes() > sizeof(RequestEntry) + channel_.get_small_message_limit()) {
       // The datagram size has shrunk. A transmitted call keeps its sequence.
@@ -157,7 +168,7 @@ std::uint64_t CallExchange::write_run(PacketBuilder& builder, Range sequences, T
   const bool is_first = transmission == Transmission::kFirst;
   const CallState state = is_first ? CallState::kUnsent : CallState::kRequested;
   const TimePoint now = builder.get_time();
-  const Duration smoothed_rtt = builder.get_smoothed_rtt();
+  const Duration send_margin = shedder_.get_send_margin(builder.get_smoothed_rtt());
   const std::size_t answer_bytes = scaled_answer_bytes_ / kAnswerBytesScale;
   if (sequences.size() * answer_bytes > builder.get_free_answer_bytes())
     sequences.end = sequences.begin + (builder.get_free_answer_bytes() - 1) / answer_bytes + 1;
@@ -175,7 +186,7 @@ std::uint64_t CallExchange::write_run(PacketBuilder& builder, Range sequences, T
     Call& call = window_[sequence];
     const std::size_t entry_bytes = call.get_entry_bytes();
     if (call.state != state || run_bytes + entry_bytes > max_bytes ||
-        (is_first && call.is_too_late(now, smoothed_rtt)))
+        (is_first && call.is_too_late(now, send_margin)))
       break;
     std::byte* const entry = const_cast<std::byte*>(call.request) - sizeof(RequestEntry);
     if (entry != uncopied.data() + uncopied.size()) {
@@ -216,9 +227,11 @@ std::uint64_t CallExchange::write_run(PacketBuilder& builder, Range sequences, T
 std::size_t CallExchange::count_sendable_bytes(const DetachedCall& call) const {
   const Transfer& transfer = *call.transfer;
   const bool is_pull = call.state == CallState::kPulling;
-  if (is_pull ? !transfer.response : !call.has_sequence() && window_.size() >= sequence_window_) return 0;
+  if (is_pull && !transfer.response) return 0;
+  if (!call.has_sequence() && (window_.size() >= sequence_window_ || is_transfer_backoff_active_)) return 0;
   const RangeScheduler& scheduler = transfer.scheduler;
-  if (scheduler.get_lost_bytes() > 0 || scheduler.get_unsent_bytes() == 0) return scheduler.get_lost_bytes();
+  if (scheduler.get_lost_bytes() > 0 || scheduler.get_unsent_bytes() == 0 || transfer.is_waiting)
+    return scheduler.get_lost_bytes();
   const std::size_t credit_bytes =
       (1 + transfer.shared_credit_count + call.session->get_free_shared_credits()) *
       (is_pull ? get_reply_fragment_bytes() : channel_.get_fragment_bytes());
@@ -292,6 +305,8 @@ void CallExchange::write_push(PacketBuilder& builder, DetachedCall& call, std::s
     if (call.is_timed()) record_timing(call, builder.get_time());
     call.is_transmitted = true;
     ++context_.statistics.calls_transmitted;
+    transfer_backoff_.record_transmission(builder.get_time());
+    is_transfer_backoff_active_ = builder.get_time() < transfer_backoff_.get_end_time();
   }
   BatchWriter& writer = builder.get_writer();
   Transfer& transfer = *call.transfer;

@@ -248,8 +248,9 @@ void ClientConnection::admit_queued_calls(TimePoint now) {
     } else if (const std::size_t limit = link_->channel.max_message_bytes; call.request_bytes > limit) {
       queues_.fail_queued_call(
           call, {Status::kRequestTooLarge, {kServerMessageLimitFormat, call.request_bytes, limit}});
-    } else if (call.is_too_late(now, link_->recovery.get_rtt().get_smoothed_rtt())) {
-      queues_.fail_queued_call(call, describe_queue_timeout(call));
+    } else if (call.is_too_late(now, link_->exchange.get_shedder().get_send_margin(
+                                         link_->recovery.get_rtt().get_smoothed_rtt()))) {
+      queues_.fail_queued_call(call, link_->exchange.shed_call(call));
     } else {
       link_->exchange.admit_queued_call(call);
     }
@@ -261,7 +262,8 @@ void ClientConnection::admit_queued_calls(TimePoint now) {
 TimePoint ClientConnection::compute_small_batch_time(TimePoint now) const {
   TimePoint time = std::max(link_->exchange.get_flush_time(), batch_start_time_);
   if (link_->exchange.get_unsent_count() > 0 && is_validated(now)) {
-    time = std::min(time, is_batch_complete() ? batch_start_time_ : get_batch_end_time());
+    time = std::min(time, std::max(is_batch_complete() ? batch_start_time_ : get_batch_end_time(),
+                                   link_->exchange.get_shedder().get_batch_time()));
   }
   if (time == TimePoint::max() || is_silent() || link_->recovery.get_free_window(TrafficClass::kSmall) == 0)
     return TimePoint::max();
@@ -326,7 +328,7 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
 
 bool ClientConnection::expire_calls(TimePoint now) {
   if (!link_ || now < link_->exchange.get_min_deadline()) return false;
-  link_->exchange.expire_calls([this](const Call& call) { return explain_timeout(call); }, now);
+  link_->exchange.expire_calls([this](const Call& call) { return record_timeout(call); }, now);
   return true;
 }
 
@@ -375,9 +377,13 @@ void ClientConnection::send_small_batch(TimePoint now) {
   }
   PacketBuilder builder =
       begin_batch(TrafficClass::kSmall, link_->recovery.get_free_window(TrafficClass::kSmall), now);
-  link_->exchange.write_small_frames(builder, is_validated(now) ? compute_batch_call_limit() : 0,
+  LoadShedder& shedder = link_->exchange.get_shedder();
+  const bool has_new_calls =
+      link_->exchange.get_unsent_count() > 0 && is_validated(now) && now >= shedder.get_batch_time();
+  link_->exchange.write_small_frames(builder, has_new_calls ? compute_batch_call_limit() : 0,
                                      std::max(get_batch_end_time(), link_->recovery.get_departure_time()));
   builder.send_frames();
+  shedder.record_batch(has_new_calls, link_->exchange.get_unsent_count() + peer_.queued_count > 0, now);
   if (now >= batch_start_time_ + batch_delay_) truncated_batch_count_ = 0;
   truncated_batch_count_ = link_->exchange.get_unsent_count() > 0 ? truncated_batch_count_ + 1 : 0;
   batch_start_time_ = now;
@@ -448,8 +454,9 @@ std::size_t ClientConnection::get_pulled_bytes() const {
   return !link_ || state_ > State::kRetiring || is_silent() ? 0 : link_->exchange.get_pulled_bytes();
 }
 
-CallError ClientConnection::explain_timeout(const Call& call) const {
+CallError ClientConnection::record_timeout(const Call& call) {
   if (!link_) return handshake_.explain_timeout(call.get_timeout_us());
+  link_->exchange.get_shedder().record_late_call();
   const char* format = "the call was not answered within its timeout of {value} us";
   if (is_silent()) {
     format = describe_silence(

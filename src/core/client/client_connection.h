@@ -92,7 +92,8 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
     if (link_) link_->exchange.abandon_calls(select_call, now);
   }
   /// Explains the timeout of a call that holds a slot on this connection or waits for one.
-  CallError explain_timeout(const Call& call) const;
+  /// Returns the error of a call whose deadline has passed.
+  CallError record_timeout(const Call& call);
   /// Leaves new calls to another connection, and closes once the current ones are resolved.
   void start_retirement();
   /// Fails the transmitted calls and returns the others to their queues.

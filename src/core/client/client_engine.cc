@@ -157,9 +157,9 @@ bool ClientEngine::expire_calls(TimePoint now) {
   const bool has_expired = queues_.get_next_deadline() <= now;
   while (queues_.get_next_deadline() <= now) {
     DetachedCall& call = *queues_.find_earliest_call();
-    const ClientConnection* connection = call.session->peer->connection;
+    ClientConnection* connection = call.session->peer->connection;
     queues_.fail_queued_call(
-        call, connection != nullptr ? connection->explain_timeout(call) : describe_queue_timeout(call));
+        call, connection != nullptr ? connection->record_timeout(call) : describe_queue_timeout(call));
   }
   return has_expired;
 }

@@ -18,15 +18,27 @@ void CallDispatcher::register_method(MethodId method, Handler handler, std::stri
 }
 
 inline TimePoint CallDispatcher::begin_run(RegisteredMethod& target) {
-  call_.set_statistics(*target.statistics);
-  return now_ >= target.next_sample_time ? context_.clock->get_time() : TimePoint{};
+  call_.set_target(target);
+  if (admission_.take_due_reply()) flush_reply();
+  if (admission_.get_time() < target.next_sample_time) [[likely]]
+    return {};
+  target.large_response_bytes = target.large_response_bytes * 7 / 8;
+  return context_.clock->get_time();
 }
 
-inline void CallDispatcher::end_run(RegisteredMethod& target, std::size_t response_count,
+void CallDispatcher::flush_reply() {
+  ServerConnection& connection = get_connection();
+  replies_.send_reply();
+  replies_.begin_reply(connection);
+  context_.writer.flush_batches();
+}
+
+inline void CallDispatcher::end_run(RegisteredMethod& target, std::size_t call_count, bool has_last_responded,
                                     TimePoint sample_time) {
-  target.statistics->count_calls(Status::kOk, response_count);
+  target.statistics->count_calls(Status::kOk, call_count - (has_last_responded ? 0 : 1));
   if (sample_time != TimePoint{}) [[unlikely]]
     call_.record_sample(target, sample_time);
+  admission_.record_run(target, call_count);
 }
 
 void CallDispatcher::count_refusal(MethodId method, RefusalReason reason) {
@@ -34,20 +46,26 @@ void CallDispatcher::count_refusal(MethodId method, RefusalReason reason) {
     target->statistics->count_calls(get_refusal_status(reason));
 }
 
-inline void CallDispatcher::count_deferred_reply(const DeferredCall& call, Status status) {
-  ServerMethodStatistics& statistics = *methods_.find_entry(call.method)->statistics;
+inline void CallDispatcher::count_deferred_reply(const DeferredCall& call, Status status, TimePoint now) {
+  RegisteredMethod& target = *methods_.find_entry(call.method);
+  target.deferral_limiter.remove_call();
+  if (status == Status::kOk) {
+    target.deferral_limiter.record_response(call.deadline, now);
+    target.record_response(call.get_reply()->payload.size());
+  }
+  ServerMethodStatistics& statistics = *target.statistics;
   statistics.count_calls(status);
   if (call.sample_time != TimePoint{})
     statistics.handler_time.record_duration(context_.clock->get_time() - call.sample_time);
 }
 
 bool CallDispatcher::handle_frames(ByteView frames, TimePoint arrival_time, TimePoint now) {
-  arrival_time_ = arrival_time;
-  now_ = now;
+  admission_.begin_packet(arrival_time, now);
   pull_budget_bytes_ = kMaxPulledBytesPerPacket;
   is_closed_ = false;
   call_.set_connection(get_connection());
   decode_client_frames(frames, [this](const auto& frame) { handle_frame(frame); });
+  admission_.end_packet(get_connection());
   return !is_closed_;
 }
 
@@ -62,14 +80,15 @@ inline bool CallDispatcher::is_at_deferral_limit(MethodId method) const {
 }
 
 inline RefusalReason CallDispatcher::check_admission(const CallParameters& parameters,
-                                                     std::size_t request_bytes) const {
+                                                     std::size_t request_bytes) {
   if (request_bytes > get_connection().channel.max_message_bytes) return RefusalReason::kRequestTooLarge;
   if (connections_.is_draining() && !is_inspection_method(parameters.method)) return RefusalReason::kDraining;
-  if (now_ >= get_connection().key_expiry_time) return RefusalReason::kKeyRetired;
-  if (methods_.find_entry(parameters.method) == nullptr) return RefusalReason::kUnknownMethod;
-  if (now_ >= arrival_time_ + parameters.get_remaining_time()) return RefusalReason::kDeadlineExpired;
+  if (admission_.get_time() >= get_connection().key_expiry_time) return RefusalReason::kKeyRetired;
+  RegisteredMethod* target = methods_.find_entry(parameters.method);
+  if (target == nullptr) return RefusalReason::kUnknownMethod;
   if (is_at_deferral_limit(parameters.method)) return RefusalReason::kDeferredCallLimit;
-  return count_affordable_calls() == 0 ? RefusalReason::kMemoryLimit : RefusalReason::kNone;
+  if (count_affordable_calls() == 0) return RefusalReason::kMemoryLimit;
+  return admission_.check_call(get_connection(), *target, parameters.get_remaining_time());
 }
 
 void CallDispatcher::refuse_call(std::uint64_t sequence, SequenceState& state, RefusalReason reason) {
@@ -81,7 +100,7 @@ void CallDispatcher::refuse_call(std::uint64_t sequence, SequenceState& state, R
 
 void CallDispatcher::refuse_transfer(SideEntry& entry, RefusalReason reason) {
   const Refusal refusal = replies_.describe_refusal(reason);
-  SideTable::store_answer(entry, AnswerKind::kRefusal, get_layout_bytes(refusal), memory_);
+  get_connection().side_table.store_answer(entry, AnswerKind::kRefusal, get_layout_bytes(refusal), memory_);
   ++statistics_.calls_refused;
   replies_.write_side_entry(entry);
 }
@@ -112,14 +131,14 @@ void CallDispatcher::handle_frame(const RequestsFrame& frame) {
   RegisteredMethod& target = *methods_.find_entry(first.parameters.method);
   const TimePoint sample_time = begin_run(target);
   const auto parameters = std::bit_cast<std::uint32_t>(first.parameters);
-  call_.set_parameters(first.parameters, arrival_time_, first.get_metadata());
+  call_.set_parameters(first.parameters, admission_.get_arrival_time(), first.get_metadata());
   // The window has no room for the timing of a call.
   if (first.parameters.is_timed())
     call_.set_entry(get_connection().side_table.create_entry(requests.get_sequence(), memory_), nullptr);
   const bool admits_several = sample_time == TimePoint{} && !first.parameters.has_metadata() &&
                               get_connection().channel.max_message_bytes >= kMaxSmallMessageBytes;
   SequenceState* state = states.data();
-  admitted_end_ = state + (admits_several ? states.size() : 1);
+  admitted_end_ = state + (admits_several ? std::min(states.size(), target.max_run_calls) : 1);
   for (ByteView request = first.get_request();; request = requests.get_entry().get_payload()) {
     *state++ = SequenceState::kAdmitted;
     const std::uint64_t sequence = requests.get_sequence();
@@ -128,8 +147,7 @@ void CallDispatcher::handle_frame(const RequestsFrame& frame) {
     if (!has_responded || requests.is_finished() || !std::less()(state, admitted_end_) ||
         *state != SequenceState::kUnseen ||
         std::bit_cast<std::uint32_t>(requests.get_entry().parameters) != parameters) {
-      return end_run(target, static_cast<std::size_t>(state - states.data()) - (has_responded ? 0 : 1),
-                     sample_time);
+      return end_run(target, static_cast<std::size_t>(state - states.data()), has_responded, sample_time);
     }
   }
 }
@@ -137,9 +155,9 @@ void CallDispatcher::handle_frame(const RequestsFrame& frame) {
 SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame& frame) {
   replies_.end_run();
   RefusalReason reason = check_admission(frame.parameters, frame.request_bytes);
-  const std::size_t needed_bytes = SideTable::kCallReserveBytes + frame.request_bytes + frame.metadata_bytes;
-  if (reason == RefusalReason::kNone && !memory_.has_room_for_message(needed_bytes))
-    reason = RefusalReason::kMemoryLimit;
+  const std::size_t message_bytes = std::size_t{frame.request_bytes} + frame.metadata_bytes;
+  const Duration budget = frame.parameters.get_remaining_time();
+  if (reason == RefusalReason::kNone) reason = admission_.check_push(get_connection(), message_bytes, budget);
   if (reason != RefusalReason::kNone) {
     count_refusal(frame.parameters.method, reason);
     refuse_call(frame.sequence, state, reason);
@@ -147,7 +165,9 @@ SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame&
   }
   state = SequenceState::kAdmitted;
   SideEntry& entry = get_connection().side_table.create_entry(frame.sequence, memory_);
-  SideTable::start_request(entry, frame, memory_);
+  get_connection().side_table.start_request(entry, frame, memory_);
+  entry.turn = turns_.pushes.create_turn({get_connection().id, frame.sequence}, message_bytes,
+                                         admission_.get_arrival_time() + budget, admission_.get_time());
   return &entry;
 }
 
@@ -167,8 +187,13 @@ void CallDispatcher::handle_frame(const PushFrame& frame) {
   } else if (entry->request->is_complete()) {
     entry->allowance_bytes = take_pull_budget(frame.allowance_bytes);
     execute_transfer(*entry, frame.parameters);
-  } else if (state != nullptr) {
-    replies_.write_side_entry(*entry);  // The client's watermark still waits for RECEIVING.
+  } else {
+    if (entry->turn)
+      turns_.pushes.record_range(*entry->turn,
+                                 {frame.offset, std::uint64_t{frame.offset} + frame.payload_bytes},
+                                 admission_.get_time());
+    // Within the window, the client's watermark still waits for an answer.
+    if (state != nullptr || entry->is_waiting()) replies_.write_side_entry(*entry);
   }
 }
 
@@ -176,19 +201,19 @@ void CallDispatcher::handle_frame(const PushFrame& frame) {
 void CallDispatcher::execute_transfer(SideEntry& entry, const CallParameters& parameters) {
   RegisteredMethod* target = methods_.find_entry(parameters.method);
   if (target == nullptr) return refuse_transfer(entry, RefusalReason::kUnknownMethod);
-  const bool is_expired = now_ >= arrival_time_ + parameters.get_remaining_time();
+  const bool is_expired = admission_.is_call_late(*target, parameters.get_remaining_time());
   if (is_expired || is_at_deferral_limit(parameters.method)) {
     const RefusalReason reason =
         is_expired ? RefusalReason::kDeadlineExpired : RefusalReason::kDeferredCallLimit;
     count_refusal(parameters.method, reason);
     return refuse_transfer(entry, reason);
   }
-  const Message message = entry.request->get_message();
-  SideTable::clear_entry(entry, memory_);
-  call_.set_parameters(parameters, arrival_time_, message.metadata.get_view());
-  call_.set_entry(entry, &message.body);
   const TimePoint sample_time = begin_run(*target);
-  end_run(*target, call_.run_handler(target->handler, entry.sequence, message.body.get_view()) ? 1 : 0,
+  const Message message = entry.request->get_message();
+  get_connection().side_table.clear_entry(entry, memory_);
+  call_.set_parameters(parameters, admission_.get_arrival_time(), message.metadata.get_view());
+  call_.set_entry(entry, &message.body);
+  end_run(*target, 1, call_.run_handler(target->handler, entry.sequence, message.body.get_view()),
           sample_time);
 }
 
@@ -210,8 +235,22 @@ void CallDispatcher::handle_frame(const PullFrame& frame) {
   // The client knows of the outcome, so a POLL need not repeat it.
   if (entry != nullptr && entry->run == nullptr) unlink_element<SideEntry>(*entry);
   const std::uint64_t offset = frame.offset;
-  replies_.write_range(frame.sequence, response, {offset, offset + take_pull_budget(frame.byte_count)},
-                       entry == nullptr);
+  const Range range{offset, offset + take_pull_budget(frame.byte_count)};
+  replies_.write_range(frame.sequence, response, range, entry == nullptr);
+  if (entry == nullptr || !entry->turn) return;
+  turns_.pulls.record_range(*entry->turn, range, admission_.get_time());
+  if (entry->is_waiting()) replies_.write_side_entry(*entry);
+}
+
+void CallDispatcher::update_turns(TurnScheduler& scheduler, TimePoint now) {
+  for (const auto& [connection_id, sequence] : scheduler.update_turns(now)) {
+    ServerConnection& connection = *connections_.find_connection(connection_id);
+    SideEntry& entry = *connection.side_table.find_entry(sequence);
+    if (entry.is_waiting() && !entry.request) continue;  // A response is final, however late it is.
+    if (replies_.get_connection() != &connection) replies_.begin_reply(connection);
+    entry.is_waiting() ? refuse_transfer(entry, RefusalReason::kTransferBacklog)
+                       : replies_.write_side_entry(entry);
+  }
 }
 
 void CallDispatcher::handle_frame(const CancelFrame& frame) {
@@ -240,7 +279,7 @@ void CallDispatcher::handle_frame(const PathResponseFrame& frame) {
     ++statistics_.address_migrations;
 }
 
-void CallDispatcher::send_deferred_replies() {
+void CallDispatcher::send_deferred_replies(TimePoint now) {
   mailbox_->take_calls(answered_calls_);
   std::sort(answered_calls_.begin(), answered_calls_.end(),
             [](const DeferredCall* left, const DeferredCall* right) {
@@ -257,9 +296,9 @@ void CallDispatcher::send_deferred_replies() {
       if (replies_.get_connection() != connection) replies_.begin_reply(*connection);
       status = outcomes_.record_reply(call->sequence, call->entry,
                                       reply != nullptr ? *reply : make_missing_reply(call->exception_message),
-                                      call->start_time);
+                                      call->start_time, call->deadline);
     }
-    count_deferred_reply(*call, status);
+    count_deferred_reply(*call, status, now);
     --statistics_.deferred_calls;
     call->destroy_call(context_.pool);
   }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/server/admission_controller.h"
 #include "core/server/inline_call.h"
 #include "util/method_table.h"
 #include "wire/frame_decoder.h"
@@ -15,6 +16,7 @@ class CallDispatcher {
  public:
   CallDispatcher(CoreContext& context, ServerMemory& memory, ConnectionTable& connections,
                  ReplyWriter& replies, WithheldResponses& withheld_responses,
+                 const BatchDelayController& batch_delay, TransferTurns& turns,
                  const std::shared_ptr<ReplyMailbox>& mailbox)
       : context_(context),
         statistics_(context.statistics),
@@ -22,7 +24,9 @@ class CallDispatcher {
         connections_(connections),
         replies_(replies),
         mailbox_(mailbox),
-        outcomes_(context, memory, replies),
+        turns_(turns),
+        admission_(*context.clock, memory, batch_delay, turns),
+        outcomes_(context, memory, replies, turns.pulls),
         call_(context, memory, replies, outcomes_, withheld_responses, mailbox) {}
 
   void register_method(MethodId method, Handler handler, std::string_view name);
@@ -30,7 +34,9 @@ class CallDispatcher {
   /// Handles well-formed `frames` of the connection whose reply is open. Returns false if they close it.
   bool handle_frames(ByteView frames, TimePoint arrival_time, TimePoint now);
   /// Sends the replies in the mailbox, coalesced per connection.
-  void send_deferred_replies();
+  void send_deferred_replies(TimePoint now);
+  /// Tells clients that their transfers may continue, and refuses the requests that have waited too long.
+  void update_turns(TurnScheduler& scheduler, TimePoint now);
   /// Makes the next call pass the full admission check, even within the current datagram.
   void revoke_admission() { admitted_end_ = nullptr; }
 
@@ -50,7 +56,7 @@ class CallDispatcher {
   /// False for a method that has always answered inline.
   bool is_at_deferral_limit(MethodId method) const;
   /// Returns why a new call is refused, or kNone.
-  RefusalReason check_admission(const CallParameters& parameters, std::size_t request_bytes) const;
+  RefusalReason check_admission(const CallParameters& parameters, std::size_t request_bytes);
   /// Returns how many more calls fit the server's memory, whatever their handlers do.
   std::size_t count_affordable_calls() const;
   /// Runs the next request, which is admitted, and the unseen ones with equal parameters that follow it, at
@@ -64,9 +70,12 @@ class CallDispatcher {
   /// These two enclose consecutive handlers of one method. begin_run returns the current time if the run must
   /// be one call, as a sample of handler time, or else TimePoint{}.
   TimePoint begin_run(RegisteredMethod& target);
-  void end_run(RegisteredMethod& target, std::size_t response_count, TimePoint sample_time);
+  void end_run(RegisteredMethod& target, std::size_t call_count, bool has_last_responded,
+               TimePoint sample_time);
+  /// Sends the answers so far, and reopens the reply.
+  void flush_reply();
   void count_refusal(MethodId method, RefusalReason reason);
-  void count_deferred_reply(const DeferredCall& call, Status status);
+  void count_deferred_reply(const DeferredCall& call, Status status, TimePoint now);
   /// Returns the part of `byte_count` that the current packet may still ask for.
   std::uint32_t take_pull_budget(std::uint32_t byte_count);
 
@@ -77,12 +86,12 @@ class CallDispatcher {
   ReplyWriter& replies_;
   std::shared_ptr<ReplyMailbox> mailbox_;
   std::vector<DeferredCall*> answered_calls_;
+  TransferTurns& turns_;
+  AdmissionController admission_;
   OutcomeRecorder outcomes_;
   InlineCall call_;
 
   // Of the datagram being handled.
-  TimePoint arrival_time_;
-  TimePoint now_;
   std::uint32_t pull_budget_bytes_ = 0;
   bool is_closed_ = false;
   /// The end of the states that execute_requests may use.

@@ -11,7 +11,9 @@ void InlineCall::send_reply(const Reply& reply) {
     replies_.write_new_answer(sequence_, AnswerKind::kResponse, reply.payload);
   } else {
     progress_ = Progress::kAnswered;
-    method_statistics_->count_calls(outcomes_.record_reply(sequence_, entry_, reply, start_time_));
+    const Status status = outcomes_.record_reply(sequence_, entry_, reply, start_time_, deadline);
+    target_->statistics->count_calls(status);
+    if (status == Status::kOk) target_->record_response(reply.payload.size());
   }
 }
 
@@ -25,9 +27,10 @@ CallContext* InlineCall::defer_call() {
   call.sequence = sequence_;
   call.entry = entry_;
   call.start_time = start_time_;
-  SideTable::store_running_call(*entry_, call, memory_);
+  connection.side_table.store_running_call(*entry_, call, memory_);
   memory_.charge_bytes(call.get_memory_bytes());
   ++statistics_.deferred_calls;
+  target_->deferral_limiter.add_call();
   deferring_methods_[method] = true;
   progress_ = Progress::kDeferred;
   replies_.write_deferral(*entry_, is_new_call);
@@ -35,11 +38,13 @@ CallContext* InlineCall::defer_call() {
 }
 
 void InlineCall::record_sample(RegisteredMethod& target, TimePoint sample_time) {
+  const Duration duration = get_time() - sample_time;
+  target.record_inline_time(duration);
   target.next_sample_time = sample_time + RegisteredMethod::kMinSampleInterval;
   if (progress_ == Progress::kDeferred) {
     entry_->running_call->sample_time = sample_time;
   } else {
-    target.statistics->handler_time.record_duration(get_time() - sample_time);
+    target.statistics->handler_time.record_duration(duration);
   }
 }
 
@@ -53,7 +58,7 @@ bool InlineCall::withhold_response(ResponseGroupId group_id, ByteView response) 
   if (result == Result::kStartedRun) {
     // A run takes more memory than the admission reserved, so the next call is checked again.
     progress_ = Progress::kAnswered;
-    method_statistics_->count_calls(Status::kOk);
+    target_->statistics->count_calls(Status::kOk);
   }
   return true;
 }

@@ -39,7 +39,7 @@ class InlineCall final : public CallContext {
     window_response_limit_ = small_message_limit_ + 1;
   }
   /// Applies to the following calls. The caller counts those for which run_handler returns true.
-  void set_statistics(MethodStatistics& statistics) { method_statistics_ = &statistics; }
+  void set_target(RegisteredMethod& target) { target_ = &target; }
   /// Makes `entry` hold the outcome of the next call. `storage` is null or holds exactly its request.
   void set_entry(SideEntry& entry, const Buffer* storage) {
     entry_ = &entry;
@@ -101,7 +101,7 @@ class InlineCall final : public CallContext {
   SideEntry* entry_ = nullptr;
   ReplyWriter& replies_;
   Statistics& statistics_;
-  MethodStatistics* method_statistics_ = nullptr;
+  RegisteredMethod* target_ = nullptr;
   TimePoint arrival_time_;
   /// TimePoint{} unless the client asked for timing.
   TimePoint start_time_;

@@ -11,13 +11,13 @@ Reply make_missing_reply(std::string_view exception_message) {
 }
 
 Status OutcomeRecorder::record_reply(std::uint64_t sequence, SideEntry* entry, const Reply& reply,
-                                     TimePoint start_time) {
+                                     TimePoint start_time, TimePoint deadline) {
   if (entry != nullptr && start_time != TimePoint{})
     entry->handler_ticks = encode_ticks<4>(std::max(kTick, context_.clock->get_time() - start_time));
   if (reply.status != Status::kOk) {
     record_failure(sequence, entry, reply);
   } else if (reply.payload.size() > replies_.get_connection()->channel.get_small_message_limit()) {
-    return record_large_response(sequence, entry, reply);
+    return record_large_response(sequence, entry, reply, deadline);
   } else {
     record_answer(sequence, entry, AnswerKind::kResponse, reply.payload);
   }
@@ -27,7 +27,7 @@ Status OutcomeRecorder::record_reply(std::uint64_t sequence, SideEntry* entry, c
 void OutcomeRecorder::record_answer(std::uint64_t sequence, SideEntry* entry, AnswerKind kind,
                                     ByteView payload) {
   if (entry == nullptr) return replies_.write_new_answer(sequence, kind, payload);
-  SideTable::store_answer(*entry, kind, payload, memory_);
+  replies_.get_connection()->side_table.store_answer(*entry, kind, payload, memory_);
   replies_.write_side_entry(*entry);
 }
 
@@ -43,7 +43,8 @@ void OutcomeRecorder::record_failure(std::uint64_t sequence, SideEntry* entry, c
   record_answer(sequence, entry, AnswerKind::kFailure, {payload.data(), sizeof(FailureHeader) + size});
 }
 
-Status OutcomeRecorder::record_large_response(std::uint64_t sequence, SideEntry* entry, const Reply& reply) {
+Status OutcomeRecorder::record_large_response(std::uint64_t sequence, SideEntry* entry, const Reply& reply,
+                                              TimePoint deadline) {
   ServerConnection& connection = *replies_.get_connection();
   const std::size_t response_bytes = reply.payload.size();
   // Not kServerOverloaded, which invites the caller to repeat a call that has run.
@@ -57,11 +58,13 @@ Status OutcomeRecorder::record_large_response(std::uint64_t sequence, SideEntry*
     return discard_response("the connection's max_message_bytes", connection.channel.max_message_bytes);
   replies_.end_run();
   if (entry == nullptr) entry = &connection.side_table.create_entry(sequence, memory_);
-  SideTable::clear_entry(*entry, memory_);
+  connection.side_table.clear_entry(*entry, memory_);
   if (!memory_.has_room_for_message(response_bytes))
     return discard_response("max_server_memory_bytes", context_.options.limits.max_server_memory_bytes);
-  SideTable::store_response(
+  connection.side_table.store_response(
       *entry, reply.storage != nullptr ? *reply.storage : Buffer::copy_from(reply.payload), memory_);
+  entry->turn = pull_turns_.create_turn({connection.id, sequence}, response_bytes, deadline,
+                                        context_.clock->get_recent_time());
   replies_.write_side_entry(*entry);
   return Status::kOk;
 }

@@ -11,21 +11,24 @@ Reply make_missing_reply(std::string_view exception_message);
 /// Turns a handler's reply into an outcome within the limits, stores it and sends it.
 class OutcomeRecorder {
  public:
-  OutcomeRecorder(CoreContext& context, ServerMemory& memory, ReplyWriter& replies)
-      : context_(context), memory_(memory), replies_(replies) {}
+  OutcomeRecorder(CoreContext& context, ServerMemory& memory, ReplyWriter& replies, TurnScheduler& pull_turns)
+      : context_(context), memory_(memory), replies_(replies), pull_turns_(pull_turns) {}
 
   /// The call belongs to the connection whose reply is open. `entry` is null unless the side table has the
   /// call. `start_time` is TimePoint{} unless the call is timed. Returns the status that the client gets.
-  Status record_reply(std::uint64_t sequence, SideEntry* entry, const Reply& reply, TimePoint start_time);
+  Status record_reply(std::uint64_t sequence, SideEntry* entry, const Reply& reply, TimePoint start_time,
+                      TimePoint deadline);
 
  private:
   void record_answer(std::uint64_t sequence, SideEntry* entry, AnswerKind kind, ByteView payload);
   void record_failure(std::uint64_t sequence, SideEntry* entry, const Reply& reply);
-  Status record_large_response(std::uint64_t sequence, SideEntry* entry, const Reply& reply);
+  Status record_large_response(std::uint64_t sequence, SideEntry* entry, const Reply& reply,
+                               TimePoint deadline);
 
   CoreContext& context_;
   ServerMemory& memory_;
   ReplyWriter& replies_;
+  TurnScheduler& pull_turns_;
 };
 
 }  // namespace crpc::detail

@@ -1,20 +1,41 @@
 #pragma once
 
+#include "core/admission/deferral_limiter.h"
+#include "core/admission/queue_delay_limiter.h"
 #include "crpc/server_call.h"
 #include "crpc/statistics.h"
+#include "wire/entries.h"
 
 namespace crpc::detail {
 
-/// The handler of a method, and its metrics.
+/// The handler of a method, its metrics, and what admission control has measured of it.
 struct RegisteredMethod {
   /// Two clock readings take longer than a small call, so handler time is sampled.
   static constexpr Duration kMinSampleInterval = std::chrono::milliseconds(1);
+  /// The estimated handler time after which the dispatcher reads the clock.
+  static constexpr Duration kClockInterval = std::chrono::microseconds(100);
 
   explicit operator bool() const { return statistics != nullptr; }
+
+  void record_inline_time(Duration sample) {
+    inline_time = smooth_handler_time(inline_time, sample);
+    max_run_calls = static_cast<std::size_t>(kClockInterval / std::max(inline_time, Duration(1))) + 1;
+  }
+  void record_response(std::size_t payload_bytes) {
+    if (payload_bytes > kMaxSmallMessageBytes)
+      large_response_bytes = std::max(large_response_bytes, payload_bytes);
+  }
 
   Handler handler;
   ServerMethodStatistics* statistics = nullptr;
   TimePoint next_sample_time;
+  /// The mean time until the handler returns.
+  Duration inline_time{};
+  /// The calls that take about kClockInterval.
+  std::size_t max_run_calls = 1;
+  /// A maximum of the large responses that decays with each sample.
+  std::size_t large_response_bytes = 0;
+  DeferralLimiter deferral_limiter;
 };
 
 }  // namespace crpc::detail

@@ -33,7 +33,8 @@ void ReplyWriter::end_reply() {
 void ReplyWriter::send_reply() {
   for (auto& entries = connection_->side_table.unreported_entries; !entries.empty(); entries.pop_front()) {
     SideEntry& entry = entries.front();
-    const AnswerKind kind = entry.request ? AnswerKind::kReceiving : AnswerKind::kPending;
+    AnswerKind kind = entry.request ? AnswerKind::kReceiving : AnswerKind::kPending;
+    if (entry.is_waiting()) kind = AnswerKind::kWaiting;
     for (std::uint64_t sequence = entry.sequence; sequence < entry.get_end_sequence(); ++sequence)
       write_entry(RunType::kRepeatedAnswers, sequence, kind, {});
     entry.allowance_bytes = 0;  // The client takes it back with this ack.
@@ -131,6 +132,11 @@ void ReplyWriter::write_side_entry(SideEntry& entry) {
   if (!entry.is_finished()) {
     if (!is_linked<SideEntry>(entry)) table.unreported_entries.push_back(entry);
     return;
+  }
+  // Only a PULL makes a response wait, so the client knows of the outcome.
+  if (entry.is_waiting()) {
+    unlink_element<SideEntry>(entry);
+    return write_entry(RunType::kRepeatedAnswers, entry.sequence, AnswerKind::kWaiting, {});
   }
   if (entry.run == nullptr) {
     write_outcome(entry);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/admission/time_share.h"
 #include "core/channel.h"
 #include "core/path/path_validator.h"
 #include "core/server/sequence_window.h"
@@ -27,7 +28,9 @@ struct ServerConnection : ListHook<ExpiryTag> {
   /// Its name is the identity of the caller.
   StatisticsTable<KeyStatistics>::Row* key = nullptr;
   SequenceWindow window;
-  SideTable side_table;
+  [[no_unique_address]] SideTable side_table;
+  /// Occupies the tail padding of `side_table`.
+  TimeShare time_share;
   TimePoint expiry_time;
   TimePoint last_reply_time;
   /// When the highest packet arrived, until an ack has reported its delay. Otherwise TimePoint{}.

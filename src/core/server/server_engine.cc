@@ -24,7 +24,8 @@ ServerEngine::ServerEngine(CoreContext& context, const std::shared_ptr<ServerGro
       batch_delay_(context.options.tuning.max_batch_delay),
       replies_(context, memory_, connections_, batch_delay_),
       withheld_responses_(context, memory_, connections_, replies_),
-      dispatcher_(context, memory_, connections_, replies_, withheld_responses_, mailbox_) {
+      dispatcher_(context, memory_, connections_, replies_, withheld_responses_, batch_delay_, turns_,
+                  mailbox_) {
   if (group) group->set_wake_callback(group_index, std::move(wake_endpoint));
 }
 
@@ -150,7 +151,11 @@ bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
   const bool has_replies = mailbox_->has_calls() || withheld_responses_.has_queued_runs();
   if (has_replies) {
     withheld_responses_.send_queued_runs();
-    dispatcher_.send_deferred_replies();
+    dispatcher_.send_deferred_replies(receive_horizon);
+  }
+  for (TurnScheduler* scheduler : {&turns_.pushes, &turns_.pulls}) {
+    if (receive_horizon >= scheduler->get_update_time())
+      dispatcher_.update_turns(*scheduler, receive_horizon);
   }
   replies_.end_reply();
   if (receive_horizon >= replies_.get_release_time()) replies_.release_held_replies(receive_horizon);
@@ -166,7 +171,8 @@ TimePoint ServerEngine::get_next_deadline() const {
   return mailbox_->has_calls() || withheld_responses_.has_queued_runs() || connections_.has_forwarded_hellos()
              ? TimePoint{}
              : std::min({notice_time_, drain_monitor_.get_check_time(), replies_.get_release_time(),
-                         connections_.get_next_expiry_time()});
+                         connections_.get_next_expiry_time(), turns_.pushes.get_update_time(),
+                         turns_.pulls.get_update_time()});
 }
 
 void ServerEngine::start_drain() {

@@ -78,6 +78,7 @@ class ServerEngine {
   CoreContext& context_;
   std::shared_ptr<ReplyMailbox> mailbox_;
   ServerMemory memory_;
+  TransferTurns turns_;
   ConnectionTable connections_;
   BatchDelayController batch_delay_;
   ReplyWriter replies_;

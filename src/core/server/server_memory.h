@@ -20,6 +20,8 @@ class ServerMemory {
     return byte_count + max_bytes_ / 16 <= get_free_bytes();
   }
 
+  bool is_nearly_empty() const { return call_bytes_ < max_bytes_ / 16; }
+
   void charge_bytes(std::size_t byte_count) { call_bytes_ += byte_count; }
   void refund_bytes(std::size_t byte_count) {
     CRPC_ASSERT(byte_count <= call_bytes_);

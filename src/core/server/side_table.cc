@@ -3,14 +3,12 @@
 #include <algorithm>
 
 namespace crpc::detail {
-namespace {
 
-void charge_entry(SideEntry& entry, std::size_t byte_count, ServerMemory& memory) {
+void SideTable::charge_entry(SideEntry& entry, std::size_t byte_count, ServerMemory& memory) {
   entry.charged_bytes = static_cast<std::uint32_t>(byte_count);
+  charged_kib_ += entry.charged_bytes >> 10;
   memory.charge_bytes(byte_count);
 }
-
-}  // namespace
 
 std::size_t SideTable::count_running_calls() const {
   std::size_t count = 0;
@@ -56,11 +54,13 @@ void SideTable::free_memory(ServerMemory& memory) {
 }
 
 void SideTable::clear_entry(SideEntry& entry, ServerMemory& memory) {
+  charged_kib_ -= entry.charged_bytes >> 10;
   memory.refund_bytes(std::exchange(entry.charged_bytes, 0));
   if (AnswerEntry* answer = std::exchange(entry.answer, nullptr))
     memory.free_block(answer, answer->get_entry_bytes());
   if (ResponseRun* run = std::exchange(entry.run, nullptr)) memory.free_block(run, sizeof(ResponseRun));
   entry.request.reset();
+  entry.turn.reset();
   entry.running_call = nullptr;
   entry.response = {};
 }

@@ -3,6 +3,7 @@
 #include <boost/intrusive/set.hpp>
 #include <memory>
 
+#include "core/admission/turn_scheduler.h"
 #include "core/server/deferred_call.h"
 #include "core/server/response_run.h"
 #include "core/server/server_memory.h"
@@ -20,6 +21,7 @@ struct SideEntry : boost::intrusive::set_base_hook<boost::intrusive::optimize_si
   bool is_finished() const {
     return answer != nullptr || !response.empty() || (run != nullptr && !run->is_withheld());
   }
+  bool is_waiting() const { return turn && turn->is_waiting(); }
   std::uint64_t get_end_sequence() const { return sequence + (run != nullptr ? run->get_call_count() : 1); }
   /// Returns the small final answer to `call_sequence`, or null.
   const AnswerEntry* find_answer(std::uint64_t call_sequence) const {
@@ -34,6 +36,8 @@ struct SideEntry : boost::intrusive::set_base_hook<boost::intrusive::optimize_si
   /// A large response.
   Buffer response;
   ResponseRun* run = nullptr;
+  /// Set if `request` or `response` is long enough to take turns.
+  std::unique_ptr<Turn> turn;
   /// The server packet that last carried the outcome.
   std::uint64_t packet_number = 0;
   /// What `request`, `running_call` or `response` is charged.
@@ -55,6 +59,8 @@ class SideTable {
 
   bool empty() const { return entries_.empty(); }
   std::size_t count_running_calls() const;
+  /// Returns the sum of SideEntry::charged_bytes, each rounded down to KiB.
+  std::size_t get_charged_bytes() const { return std::size_t{charged_kib_} << 10; }
   SideEntry* find_entry(std::uint64_t sequence) {
     const auto position = find_first_from(sequence);
     return position != entries_.end() && position->sequence <= sequence ? &*position : nullptr;
@@ -72,12 +78,12 @@ class SideTable {
   void free_memory(ServerMemory& memory);
 
   // Each of these replaces what `entry` holds.
-  static void clear_entry(SideEntry& entry, ServerMemory& memory);
-  static void start_request(SideEntry& entry, const PushFrame& frame, ServerMemory& memory);
-  static void start_run(SideEntry& entry, std::uint64_t group_number, ServerMemory& memory);
-  static void store_running_call(SideEntry& entry, DeferredCall& call, ServerMemory& memory);
-  static void store_answer(SideEntry& entry, AnswerKind kind, ByteView payload, ServerMemory& memory);
-  static void store_response(SideEntry& entry, Buffer response, ServerMemory& memory);
+  void clear_entry(SideEntry& entry, ServerMemory& memory);
+  void start_request(SideEntry& entry, const PushFrame& frame, ServerMemory& memory);
+  void start_run(SideEntry& entry, std::uint64_t group_number, ServerMemory& memory);
+  void store_running_call(SideEntry& entry, DeferredCall& call, ServerMemory& memory);
+  void store_answer(SideEntry& entry, AnswerKind kind, ByteView payload, ServerMemory& memory);
+  void store_response(SideEntry& entry, Buffer response, ServerMemory& memory);
 
   /// Unfinished calls whose state the next ack must follow.
   EntryList unreported_entries;
@@ -93,11 +99,13 @@ class SideTable {
   using EntrySet = boost::intrusive::set<SideEntry, boost::intrusive::key_of_value<SequenceKey>,
                                          boost::intrusive::constant_time_size<false>>;
 
-  static void destroy_entry(SideEntry* entry, ServerMemory& memory);
+  void charge_entry(SideEntry& entry, std::size_t byte_count, ServerMemory& memory);
+  void destroy_entry(SideEntry* entry, ServerMemory& memory);
   /// Returns the first entry that holds `sequence` or a later one.
   EntrySet::iterator find_first_from(std::uint64_t sequence);
 
   EntrySet entries_;
+  std::uint32_t charged_kib_ = 0;
 };
 
 }  // namespace crpc::detail

@@ -22,7 +22,7 @@ WithheldResponses::Result WithheldResponses::store_response(ResponseGroupId grou
                                       replies_.get_unretained_bytes()))
       return Result::kRejected;
     entry = &connection.side_table.create_entry(sequence, memory_);
-    SideTable::start_run(*entry, group.serial_number, memory_);
+    connection.side_table.start_run(*entry, group.serial_number, memory_);
     group.runs.push_back({connection.id, entry});
   }
   entry->run->append_response(response);

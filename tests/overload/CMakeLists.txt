@@ -1,0 +1,1 @@
+crpc_add_test(overload_test crpc::testing)

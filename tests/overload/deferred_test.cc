@@ -1,0 +1,108 @@
+#include <memory>
+
+#include "crpc/sleep.h"
+#include "crpc/task.h"
+#include "crpc/when_all.h"
+#include "overload/overload_fixture.h"
+
+namespace crpc::testing {
+namespace {
+
+class WorkerOverload : public OverloadTest {
+ public:
+  static constexpr double kCapacity = 400;
+
+  WorkerOverload() : OverloadTest(false) {}
+
+  void start_workers(std::size_t worker_count = 4, Duration handler_time = 10ms) {
+    const auto start_service = [handler_time](Server& service, Client& client) {
+      const auto handle_call = [handler_time,
+                                session = client.open_session(service.get_local_address())](ServerCall call) {
+        sync_wait(when_all(sleep_for(session, handler_time)));
+        respond_with_requested_size(call);
+      };
+      service.register_method(kSizedMethod, handle_call, Dispatch::kWorkerPool);
+      return nullptr;
+    };
+    server = &simulation.add_service(start_service, {.worker_thread_count = worker_count});
+  }
+
+  void expect_full_goodput(int client_count, double load_factor) {
+    simulation.set_default_link({.faults = kStandardLoss});
+    start_workers();
+    add_open_loop_clients(client_count, load_factor * kCapacity, {});
+    EXPECT_GT(measure_goodput(6s, 2s), 0.95 * kCapacity);
+    EXPECT_LT(compute_unknown_ratio(), 0.003);
+    EXPECT_LT(get_server_statistics().deferred_calls, kCapacity * load_factor / 4);
+  }
+};
+
+TEST_F(WorkerOverload, ManyClientsJustAboveCapacity) { expect_full_goodput(40, 1.25); }
+TEST_F(WorkerOverload, FewClientsAtTenTimesCapacity) { expect_full_goodput(3, 10); }
+
+TEST_F(WorkerOverload, HandlerThatWouldOutlastDeadlineDoesNotStart) {
+  start_workers(1, 350ms);
+  CallStream& stream = add_client({});
+  for (int count = 0; count < 4; ++count) stream.issue_call();
+  simulation.run_for(2s);
+  EXPECT_EQ(stream.ok_count, 2U);
+  EXPECT_EQ(stream.unknown_count, 0U);
+  EXPECT_EQ(get_server_statistics().calls_refused, 2U);
+}
+
+TEST_F(WorkerOverload, BurstThatFitsItsTimeoutSucceeds) {
+  start_workers();
+  CallStream& stream = add_client({}, {.slot_count = 300});
+  for (int count = 0; count < 300; ++count) stream.issue_call();
+  simulation.run_for(1s);
+  EXPECT_EQ(stream.ok_count, 300U);
+}
+
+/// The application has a FIFO queue of its own that ignores deadlines.
+class DeferredOverload : public OverloadTest {
+ public:
+  DeferredOverload() {
+    simulation.set_default_link({.faults = kStandardLoss});
+    server = &simulation.add_server([this](Endpoint& endpoint) {
+      endpoint.register_method(kSizedMethod, [this, &endpoint](ServerCall call) {
+        idle_time_ = std::max(idle_time_, simulation.get_time()) + service_time;
+        endpoint.schedule_task(idle_time_ - simulation.get_time() + latency,
+                               [deferred = std::make_shared<ServerCall>(std::move(call))] {
+                                 respond_with_requested_size(*deferred);
+                               });
+      });
+    });
+  }
+
+  /// Calls take the first one after another, and the second concurrently.
+  Duration service_time = 1ms;
+  Duration latency = 5ms;
+
+ private:
+  TimePoint idle_time_;
+};
+
+TEST_F(DeferredOverload, ManyClientsAtThreeTimesCapacity) {
+  add_open_loop_clients(100, 3000, {.options = {.timeout = 100ms}});
+  EXPECT_GT(measure_goodput(3s, 5s), 950);
+  EXPECT_LT(compute_unknown_ratio(), 0.01);
+}
+
+TEST_F(DeferredOverload, ClientWhoseSlotsLimitItsRate) {
+  add_open_loop_clients(1, 3000, {});
+  EXPECT_GT(measure_goodput(3s, 5s), 950);
+  EXPECT_LT(compute_unknown_ratio(), 0.01);
+}
+
+TEST_F(DeferredOverload, SlowCallsThatDoNotQueueAreNotLimited) {
+  service_time = 0s;
+  latency = 110ms;
+  add_open_loop_clients(100, 1000, {.options = {.timeout = 100ms}});
+  simulation.run_for(2s);
+  EXPECT_GT(get_server_statistics().calls_refused, 0U);
+  latency = 60ms;
+  EXPECT_GT(measure_goodput(2s, 5s), 950);
+}
+
+}  // namespace
+}  // namespace crpc::testing

@@ -1,0 +1,67 @@
+#include <unistd.h>
+
+#include <fstream>
+
+#include "overload/overload_fixture.h"
+#include "util/block_pool.h"
+
+namespace crpc::testing {
+namespace {
+
+constexpr std::size_t kMiB = std::size_t{1} << 20;
+
+using MemoryOverload = OverloadTest;
+
+TEST_F(MemoryOverload, PausedClientHoldsHalfOfTheLimitAtMost) {
+  start_inline_server(0s, {.limits = {.max_server_memory_bytes = 64 * kMiB}});
+  add_client({4, kMiB, {}}, {.slot_count = 512}).start_closed_loop(512);
+  ASSERT_TRUE(simulation.run_until([&] { return workload.streams[0].failure_count > 0; }));
+  last_client->pause();
+  simulation.run_for(100ms);
+  EXPECT_GT(get_server_statistics().server_memory_bytes, 16 * kMiB);
+  EXPECT_LT(get_server_statistics().server_memory_bytes, 32 * kMiB);
+
+  add_client({4, kMiB, {}}).start_closed_loop(8);
+  EXPECT_GT(measure_goodput(0s, 20ms), 500);
+  EXPECT_EQ(count_failures(), 0);
+  EXPECT_EQ(get_server_statistics().handlers_failed, 0U);
+}
+
+class MemoryReturn : public OverloadTest, public ::testing::WithParamInterface<std::uint32_t> {
+ public:
+  static double read_resident_mib() {
+    std::size_t total_page_count = 0;
+    std::size_t resident_page_count = 0;
+    std::ifstream("/proc/self/statm") >> total_page_count >> resident_page_count;
+    return static_cast<double>(resident_page_count) * getpagesize() / kMiB;
+  }
+};
+
+TEST_P(MemoryReturn, ResidentMemoryFallsAfterPeak) {
+#if defined(__SANITIZE_THREAD__) || CRPC_HAS_FEATURE(thread_sanitizer)
+  GTEST_SKIP() << "ThreadSanitizer replaces the allocator";
+#endif
+  if (!detail::BlockPool::kIsCaching) GTEST_SKIP() << "AddressSanitizer replaces the allocator";
+  std::vector<ServerCall> calls;
+  server = &simulation.add_server([&](Endpoint& endpoint) {
+    endpoint.register_method(kSizedMethod, [&](ServerCall call) { calls.push_back(std::move(call)); });
+  });
+  const std::uint32_t slot_count = 32 * kMiB / GetParam();
+  for (int index = 0; index < 4; ++index) {
+    CallStream& stream = add_client({4, GetParam(), {.timeout = 10s}}, {.slot_count = slot_count});
+    for (std::uint32_t count = 0; count < slot_count; ++count) stream.issue_call();
+  }
+  ASSERT_TRUE(simulation.run_until([&] { return calls.size() == std::size_t{4} * slot_count; }));
+  for (ServerCall& call : calls) respond_with_requested_size(call);
+  const Buffer heap_top(30'000);  // As the application's own allocations, it keeps the heap from shrinking.
+  const double peak_mib = read_resident_mib();
+  simulation.run_for(3s);
+  EXPECT_EQ(workload.sum_counts(&CallStream::ok_count), 4.0 * slot_count);
+  EXPECT_GT(record_value("returned_mib", peak_mib - read_resident_mib()), 96);
+}
+
+INSTANTIATE_TEST_SUITE_P(ResponseBytes, MemoryReturn, ::testing::Values(8192, kMiB),
+                         ::testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace crpc::testing

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "scale/workload.h"
+
+namespace crpc::testing {
+
+using namespace std::chrono_literals;
+
+inline constexpr FaultOptions kStandardLoss{.loss = 0.01};
+
+/// One server and its clients. `--gtest_random_seed` selects the seed, and `--gtest_output` shows the
+/// measured values.
+class OverloadTest : public ::testing::Test {
+ public:
+  explicit OverloadTest(bool isolated_endpoints = true)
+      : workload({.seed = static_cast<std::uint64_t>(::testing::GTEST_FLAG(random_seed)),
+                  .isolated_endpoints = isolated_endpoints}) {}
+
+  /// The handler computes for `handler_time`.
+  void start_inline_server(Duration handler_time, const NodeOptions& options = {.hardware = kKernelCosts}) {
+    const auto handle_call = [this, handler_time](ServerCall call) {
+      server->consume_cpu_time(handler_time, 0);
+      respond_with_requested_size(call);
+    };
+    server = &simulation.add_server(
+        [=](Endpoint& endpoint) { endpoint.register_method(kSizedMethod, handle_call); }, options);
+  }
+
+  CallStream& add_client(const CallShape& shape, const SessionOptions& options = {}) {
+    last_client = &simulation.add_client(client_options);
+    return workload.add_stream(last_client->open_session(*server, options), shape);
+  }
+  void add_open_loop_clients(int client_count, double total_rate, const CallShape& shape) {
+    for (int index = 0; index < client_count; ++index) {
+      CallStream& stream = add_client(shape);
+      stream.start_open_loop(*last_client, total_rate / client_count, workload.random);
+    }
+  }
+
+  /// Returns the successful calls per second.
+  double measure_goodput(Duration warmup, Duration duration) {
+    workload.measure_interval(warmup, duration);
+    return record_value("goodput", workload.sum_counts(&CallStream::ok_count) / (duration / 1.0s));
+  }
+  double count_failures() const {
+    return record_value("failure_count", workload.sum_counts(&CallStream::failure_count));
+  }
+  /// Relative to the successes, so that refusals do not dilute it.
+  double compute_unknown_ratio() const {
+    return record_value("unknown", workload.sum_counts(&CallStream::unknown_count) /
+                                       workload.sum_counts(&CallStream::ok_count));
+  }
+  const Statistics& get_server_statistics() const { return server->get_endpoint().get_statistics(); }
+
+  static double record_value(const char* name, double value) {
+    RecordProperty(name, std::to_string(value));
+    return value;
+  }
+
+  Workload workload;
+  Simulation& simulation = workload.simulation;
+  NodeOptions client_options;
+  Node* server = nullptr;
+  Node* last_client = nullptr;
+};
+
+}  // namespace crpc::testing

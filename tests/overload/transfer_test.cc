@@ -1,0 +1,104 @@
+#include "overload/overload_fixture.h"
+
+namespace crpc::testing {
+namespace {
+
+constexpr std::uint32_t kMessageBytes = 800'000;
+/// The link carries about 14 messages within the default timeout.
+constexpr HardwareOptions kBottleneck{.ingress_bits_per_second = 100e6, .ingress_queue_bytes = 250'000};
+constexpr double kCapacity = 14.3;
+
+/// The parameter is true for large requests, and false for large responses.
+class TransferOverload : public OverloadTest, public ::testing::WithParamInterface<bool> {
+ public:
+  static CallShape make_shape(std::uint32_t message_bytes = kMessageBytes, Duration timeout = 1s) {
+    return {GetParam() ? message_bytes : 32, GetParam() ? 32 : message_bytes, {.timeout = timeout}};
+  }
+
+  /// Adds streams whose large messages all pass kBottleneck.
+  void share_link(std::size_t client_count, const CallShape& shape = make_shape(),
+                  const Limits& limits = {}) {
+    start_inline_server(0s, {.limits = limits, .hardware = kBottleneck});
+    last_client = &simulation.add_client({.thread_count = client_count, .hardware = kBottleneck});
+    for (std::size_t index = 0; index < client_count; ++index)
+      workload.add_stream(last_client->get_endpoint(index).open_session(server->get_address()), shape);
+  }
+  void start_closed_loops() {
+    for (CallStream& stream : workload.streams) stream.start_closed_loop(1);
+  }
+};
+
+TEST_P(TransferOverload, FiftyClientsKeepLinkUseful) {
+  simulation.set_default_link({.faults = kStandardLoss});
+  share_link(50);
+  start_closed_loops();
+  EXPECT_GT(measure_goodput(2s, 6s), 0.9 * kCapacity);
+  EXPECT_LT(compute_unknown_ratio(), 0.05);
+}
+
+TEST_P(TransferOverload, ClientsBeyondMemoryLimitKeepLinkUseful) {
+  simulation.set_default_link({.faults = kStandardLoss});
+  share_link(100, make_shape(), {.max_server_memory_bytes = 8 * std::size_t{kMessageBytes}});
+  start_closed_loops();
+  EXPECT_GT(measure_goodput(2s, 6s), 0.9 * kCapacity);
+  EXPECT_EQ(get_server_statistics().handlers_failed, 0U);
+}
+
+TEST_P(TransferOverload, LongPathKeepsLinkUseful) {
+  simulation.set_default_link({.latency = 10ms});
+  share_link(50);
+  start_closed_loops();
+  EXPECT_GT(measure_goodput(3s, 6s), 0.8 * kCapacity);
+}
+
+TEST_P(TransferOverload, OneBurstFinishesMostOfWhatFits) {
+  share_link(50);
+  for (CallStream& stream : workload.streams) stream.issue_call();
+  EXPECT_GE(measure_goodput(0s, 1s), 10);
+  EXPECT_LT(compute_unknown_ratio(), 0.6);
+}
+
+TEST_P(TransferOverload, FeasibleLoadOnLongPathLosesNothing) {
+  simulation.set_default_link({.latency = 10ms});
+  share_link(9);
+  start_closed_loops();
+  EXPECT_GT(measure_goodput(2s, 6s), 0.9 * kCapacity);
+  EXPECT_EQ(count_failures(), 0);
+}
+
+TEST_P(TransferOverload, LostAndReorderedTurnsAreRecovered) {
+  simulation.set_default_link({.faults = {.loss = 0.05, .duplicate = 0.02, .reorder = 0.02}});
+  share_link(9);
+  start_closed_loops();
+  EXPECT_GT(measure_goodput(0s, 8s), 0.75 * kCapacity);
+  EXPECT_EQ(count_failures(), 0);
+}
+
+TEST_P(TransferOverload, ClientsWithBottlenecksOfTheirOwnAllKeepMoving) {
+  start_inline_server(0s);
+  // The credits limit each client to a message in 0.7 s.
+  simulation.set_default_link({.latency = 5ms});
+  for (int index = 0; index < 20; ++index) add_client(make_shape(), {.slot_count = 1, .credit_count = 8});
+  start_closed_loops();
+  EXPECT_GT(measure_goodput(0s, 8s), 24);
+  EXPECT_EQ(count_failures(), 0);
+}
+
+TEST_P(TransferOverload, StalledTransfersLoseTheirTurns) {
+  share_link(50);
+  start_closed_loops();
+  simulation.run_for(1500ms);
+  last_client->pause();
+  client_options.hardware = kBottleneck;
+  simulation.run_for(300ms);
+  CallStream& stream = add_client(make_shape(kMessageBytes, 150ms));
+  stream.start_closed_loop(1);
+  EXPECT_GT(measure_goodput(0s, 2s), 0.9 * kCapacity);
+  EXPECT_EQ(stream.failure_count, 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(, TransferOverload, ::testing::Bool(),
+                         [](const auto& instance) { return instance.param ? "Push" : "Pull"; });
+
+}  // namespace
+}  // namespace crpc::testing
