@@ -1,6 +1,7 @@
 #pragma once
 
 #include "crpc/types.h"
+#include "util/variant.h"
 
 namespace crpc::detail {
 
