@@ -1,7 +1,6 @@
 #include "core/batch_writer.h"
 
 #include <algorithm>
-#include "util/clock.h"
 
 #include "util/prefetch.h"
 
@@ -77,7 +76,7 @@ std::uint64_t BatchWriter::end_batch(TimePoint now) {
   channel_ = nullptr;
 
   const std::uint64_t suffix = get_datagram_suffix({batch, batch_bytes});
-  flush_time_ = std::min(flush_time_, now + std::chrono::microseconds(KNOB("FLUSH",10)));
+  flush_time_ = std::min(flush_time_, now + kFlushDelay);
   if (now >= flush_time_ || sealed_bytes_ >= kFlushBytes) flush_batches();
   return suffix;
 }

@@ -166,7 +166,6 @@ bool EventLoop::poll_once() {
   const PollScope scope(*this);
   waker_->prepare_poll();
   const TimePoint start_time = context_.clock->get_time();
-  select_variant(start_time);
   bool has_work = run_continuations();
   TimePoint now = has_work ? context_.clock->get_time() : start_time;
   has_work |= receive_datagrams(now);

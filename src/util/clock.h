@@ -1,7 +1,6 @@
 #pragma once
 
 #include "crpc/types.h"
-#include "util/variant.h"
 
 namespace crpc::detail {
 

@@ -190,7 +190,6 @@ bool ClientConnection::is_validated(TimePoint now) const {
 // The batch delay counts from the oldest queued call, because the time before that call delays nobody. A
 // call that follows a whole idle interval leaves at once.
 TimePoint ClientConnection::get_batch_end_time() const {
-  if (KNOB("NAGLE", 0) && link_->exchange.has_unanswered_request()) return batch_start_time_ + 3 * batch_delay_;
   const TimePoint interval_end_time = batch_start_time_ + batch_delay_;
   const TimePoint first_unsent_time = link_->exchange.get_first_unsent_time();
   if (first_unsent_time >= interval_end_time) return interval_end_time;
@@ -220,7 +219,7 @@ bool ClientConnection::is_silent() const { return link_->recovery.get_probe_coun
 // A server that asks for batching has little spare time, and back-to-back bulk batches would queue ahead
 // of the small calls of every other client.
 TimePoint ClientConnection::get_bulk_time() const {
-  return std::max(link_->recovery.get_departure_time(), last_bulk_time_ + batch_delay_ * KNOB("BULK",100) / 100);
+  return std::max(link_->recovery.get_departure_time(), last_bulk_time_ + batch_delay_);
 }
 
 bool ClientConnection::needs_validation(TimePoint now) const {

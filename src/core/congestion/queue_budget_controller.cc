@@ -1,4 +1,3 @@
-#include "util/clock.h"
 #include <algorithm>
 #include <limits>
 #include <utility>
@@ -266,7 +265,7 @@ class QueueBudgetController final : public CongestionController {
   }
 
   void publish_limits() {
-    const double window = KNOB("WIN",0) ? 300000 : std::clamp(window_, kDatagramBytes, server_window_);
+    const double window = std::clamp(window_, kDatagramBytes, server_window_);
     const double pacing_rate = kPacingGain * window / base_rtt_;
     const double min_burst = backlogged_rounds_ > 0 ? kDatagramBytes : kGsoBatchBytes;
     limits_.window_bytes = static_cast<std::size_t>(window);

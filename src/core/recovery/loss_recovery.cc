@@ -1,6 +1,5 @@
 #include "core/recovery/loss_recovery.h"
 
-#include "util/clock.h"
 #include <bit>
 
 namespace crpc::detail {
@@ -38,7 +37,7 @@ void LossRecovery::record_packet(TrafficClass traffic_class, std::size_t cost_by
   packets_.push_back({now, loss_time, 0, static_cast<std::uint32_t>(cost_bytes), traffic_class, false});
   // The server does not answer an empty probe that its reply has overtaken.
   if (cost_bytes > 0) last_awaited_packet_number_ = first_packet_number_ + packets_.size() - 1;
-  if (probe_time_ == TimePoint::max()) probe_time_ = now + get_probe_timeout() + std::chrono::microseconds(KNOB("MARGIN",0) + batch_delay_us_ / KNOB("MDIV",100000));
+  if (probe_time_ == TimePoint::max()) probe_time_ = now + get_probe_timeout();
 }
 
 bool LossRecovery::record_probe(TimePoint now) {
@@ -51,12 +50,11 @@ bool LossRecovery::record_probe(TimePoint now) {
   probe_time_ = now + interval;
   silence_duration_ += interval;
   // A copy saves a round trip after a loss, and only adds load during a stall.
-  return (std::exchange(has_loss_since_probe_, false) || KNOB("COPY",0)) && probe_count_ == 1;
+  return std::exchange(has_loss_since_probe_, false) && probe_count_ == 1;
 }
 
 void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time) {
   client_count_ = 1 << std::min(ack.flags >> AckHeader::kPeerOrderShift, kMaxPeerOrder);
-  batch_delay_us_ = ack.batch_delay_us;
   const std::uint64_t acked = ack.largest_acked;
   if (acked < largest_acked_) {
     // A reordered ack can still cover packets that have left the mask of the later one.

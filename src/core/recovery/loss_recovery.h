@@ -126,7 +126,6 @@ class LossRecovery {
   bool has_fixed_timer_;
   bool has_loss_since_probe_ = false;
   bool uses_client_load_ = false;
-  int batch_delay_us_ = 0;
   int client_count_ = 1;
   RttEstimator rtt_;
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "util/clock.h"
+#include "crpc/types.h"
 
 namespace crpc::detail {
 
@@ -44,12 +44,10 @@ class BatchDelayController {
     active_connections_.record_activity(previous_time, now);
     const Duration limit =
         std::clamp(busy_connections_.count_others() * kMaxDelayPerConnection, Duration::zero(), max_delay_);
-    const Duration target = std::max(kMinTargetQueueDelay, delay_ / KNOB("TDIV",10));
+    const Duration target = std::max(kMinTargetQueueDelay, delay_ / kTargetDivisor);
     delay_ = std::clamp(delay_ + std::min(queue_delay - target, kMaxError) / kGainDivisor, Duration::zero(),
                         limit);
-    delay_ = std::min<Duration>(delay_, std::chrono::microseconds(KNOB("CAP",2000)));
-    if (KNOB("FIX",0)) delay_ = std::min<Duration>(limit, std::chrono::microseconds(KNOB("FIX",0)));
-    next_interval_ = std::clamp(delay_ + queue_delay - std::chrono::microseconds(KNOB("FREEQ",0)), delay_, limit);
+    next_interval_ = std::clamp(delay_ + queue_delay, delay_, limit);
   }
 
   /// Returns the interval for the sender of the latest batch. It includes that batch's wait, so that the next
