@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "core/recovery/loss_recovery.h"
 #include "core/server/batch_delay_controller.h"
 #include "simulation_fixture.h"
 
@@ -90,6 +91,47 @@ TEST_F(BatchTimingTest, DelayCountsFromOldestCallUnlessConnectionWasIdle) {
   const Duration batch_delay = client->get_endpoint().list_connections().at(0).batch_delay;
   ASSERT_GT(batch_delay, 300us);
   EXPECT_EQ(measure_wait(), batch_delay);
+}
+
+TEST_F(BatchTimingTest, QueueOfBusyServerDrawsFewProbes) {
+  server = &add_server({.hardware = {.cpu_per_batch = 8us, .cpu_per_datagram = 1us}});
+  std::vector<testing::Node*> clients(75);
+  std::vector<Session> sessions;
+  for (testing::Node*& node : clients) {
+    node = &add_client();
+    sessions.push_back(node->open_session(*server));
+  }
+  const auto count_probes = [&] {
+    std::uint64_t count = 0;
+    for (testing::Node* node : clients) count += node->get_endpoint().get_statistics().probes_sent;
+    return count;
+  };
+  std::minstd_rand random(1);
+  const std::string request = test::make_payload(60000);
+  const auto submit_calls = [&](int call_count) {
+    for (int index = 0; index < call_count; ++index) {
+      sessions[random() % sessions.size()].call(
+          test::kEcho, as_bytes(request).first(index % 500 == 0 ? request.size() : 32), {},
+          [](const CallResult& /*result*/) {});
+      simulation.run_for(4us);
+    }
+  };
+  submit_calls(15000);
+  const std::uint64_t initial_probe_count = count_probes();
+  const std::uint64_t initial_reply_count = get_server_statistics().server_delay.get_count();
+  submit_calls(10000);
+  EXPECT_LT(count_probes() - initial_probe_count,
+            (get_server_statistics().server_delay.get_count() - initial_reply_count) / 1000);
+}
+
+TEST(ProbeTest, FirstProbeCopiesCallsThatWaitedForALongBatchDelay) {
+  for (const unsigned batch_delay_us : {0U, 700U}) {
+    Statistics statistics;
+    LoadMeter load;
+    LossRecovery recovery(20us, 1, statistics, load);
+    recovery.handle_ack({.batch_delay_us = batch_delay_us}, TimePoint(1s));
+    EXPECT_EQ(recovery.record_probe(TimePoint(2s)), batch_delay_us > 0);
+  }
 }
 
 }  // namespace

@@ -10,6 +10,10 @@ constexpr Duration kMaxProbeBackoff = std::chrono::milliseconds(32);
 /// Between later probes, for each client of the server. All clients together then send a stalled server
 /// fewer probes than it can discard in the same time.
 constexpr Duration kProbeSpacing = std::chrono::microseconds(2);
+/// A server asks for a batch delay because batches queue, and its queue varies more than one client's few
+/// samples show. The first probe waits for this part of that delay too, since a needless one costs as much as
+/// a batch.
+constexpr int kProbeMarginDivisor = 6;
 /// A longer delay comes from a pause or a clock jump. As a first sample it would stall every timer.
 constexpr Duration kMaxDelaySample = std::chrono::milliseconds(250);
 /// The retransmission timer of CongestionControl::kNone.
@@ -37,7 +41,8 @@ void LossRecovery::record_packet(TrafficClass traffic_class, std::size_t cost_by
   packets_.push_back({now, loss_time, 0, static_cast<std::uint32_t>(cost_bytes), traffic_class, false});
   // The server does not answer an empty probe that its reply has overtaken.
   if (cost_bytes > 0) last_awaited_packet_number_ = first_packet_number_ + packets_.size() - 1;
-  if (probe_time_ == TimePoint::max()) probe_time_ = now + get_probe_timeout();
+  if (probe_time_ == TimePoint::max())
+    probe_time_ = now + get_probe_timeout() + batch_delay_ / kProbeMarginDivisor;
 }
 
 bool LossRecovery::record_probe(TimePoint now) {
@@ -49,12 +54,15 @@ bool LossRecovery::record_probe(TimePoint now) {
       std::max(get_probe_timeout(), limiter_.add_jitter(std::min(backoff, kMaxProbeBackoff)));
   probe_time_ = now + interval;
   silence_duration_ += interval;
-  // A copy saves a round trip after a loss, and only adds load during a stall.
-  return std::exchange(has_loss_since_probe_, false) && probe_count_ == 1;
+  // A copy saves a round trip after a loss, and only adds load during a stall. A call that has
+  // waited for a long batch delay cannot spare that round trip.
+  return (std::exchange(has_loss_since_probe_, false) || batch_delay_ > get_probe_timeout()) &&
+         probe_count_ == 1;
 }
 
 void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time) {
   client_count_ = 1 << std::min(ack.flags >> AckHeader::kPeerOrderShift, kMaxPeerOrder);
+  batch_delay_ = std::chrono::microseconds(std::uint16_t{ack.batch_delay_us});
   const std::uint64_t acked = ack.largest_acked;
   if (acked < largest_acked_) {
     // A reordered ack can still cover packets that have left the mask of the later one.

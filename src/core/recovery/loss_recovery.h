@@ -126,6 +126,7 @@ class LossRecovery {
   bool has_fixed_timer_;
   bool has_loss_since_probe_ = false;
   bool uses_client_load_ = false;
+  Duration batch_delay_{};
   int client_count_ = 1;
   RttEstimator rtt_;
 
