@@ -262,8 +262,11 @@ class CallExchange {
   std::size_t count_sendable_bytes(const DetachedCall& call) const;
   /// Returns false once the batch is full.
   bool write_transfer(PacketBuilder& builder, DetachedCall& call, std::size_t& pull_budget);
+  /// Writes up to `max_bytes` as consecutive frames. The datagram has room for the first.
   void write_push(PacketBuilder& builder, DetachedCall& call, std::size_t max_bytes,
                   std::size_t& pull_budget);
+  /// Returns the allowance for the last range of the request.
+  std::size_t grant_allowance(PacketBuilder& builder, DetachedCall& call, std::size_t& pull_budget);
   void record_pull(PacketBuilder& builder, DetachedCall& call, SentItem::Kind kind, Range range,
                    std::size_t& pull_budget);
 

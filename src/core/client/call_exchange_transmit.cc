@@ -12,6 +12,11 @@ constexpr std::size_t kWindowHeadroom = 4;
 constexpr Duration kMaxPollInterval = std::chrono::milliseconds(500);
 constexpr Duration kAllocationRetryInterval = std::chrono::milliseconds(1);
 
+/// Makes room for a PUSH with the start of `byte_count` bytes.
+[[gnu::always_inline]] inline bool reserve_push(PacketBuilder& builder, std::size_t byte_count) {
+  return builder.reserve_bytes(kFrameBytes<PushFrame> + std::min(byte_count, kMinFragmentBytes));
+}
+
 }  // namespace
 
 ClientHeader CallExchange::make_header(std::size_t queued_count) const {
@@ -265,8 +270,7 @@ void CallExchange::write_bulk_frames(PacketBuilder& builder, std::size_t max_pul
 bool CallExchange::write_transfer(PacketBuilder& builder, DetachedCall& call, std::size_t& pull_budget) {
   for (std::size_t byte_count = 0; (byte_count = count_sendable_bytes(call)) > 0; update_credits(call)) {
     if (call.state == CallState::kPushing) {
-      if (!builder.reserve_bytes(kFrameBytes<PushFrame> + std::min(byte_count, kMinFragmentBytes)))
-        return false;
+      if (!reserve_push(builder, byte_count)) return false;
       write_push(builder, call, byte_count, pull_budget);
       continue;
     }
@@ -314,31 +318,48 @@ void CallExchange::write_push(PacketBuilder& builder, DetachedCall& call, std::s
   BatchWriter& writer = builder.get_writer();
   Transfer& transfer = *call.transfer;
   const bool is_new_range = transfer.scheduler.get_lost_bytes() == 0;
-  const Range range =
-      transfer.scheduler.take_range(std::min(max_bytes, writer.get_free_bytes() - kFrameBytes<PushFrame>));
-  record_item(builder, SentItem::Kind::kPush, call.sequence, range);
-  ++transfer.unsettled_range_count;
-  ++context_.statistics.fragments_transferred;
+  const std::size_t message_bytes = call.message.size();
+  const PushFrame common_fields{call.sequence,
+                                call.session->index,
+                                call.make_parameters(builder.get_time()),
+                                call.request_bytes,
+                                call.metadata_bytes,
+                                0,
+                                0,
+                                0};
+  Range range;
+  do {
+    range =
+        transfer.scheduler.take_range(std::min(max_bytes, writer.get_free_bytes() - kFrameBytes<PushFrame>));
+    max_bytes -= range.size();
+    record_item(builder, SentItem::Kind::kPush, call.sequence, range);
+    ++transfer.unsettled_range_count;
+    ++context_.statistics.fragments_transferred;
 
-  std::size_t allowance_bytes =
-      is_new_range && range.end >= call.message.size() ? predict_response_bytes(call.method) : 0;
-  if (allowance_bytes > 0) {
-    update_credits(call);
-    const std::size_t credit_bytes =
-        (1 + call.session->get_free_shared_credits()) * get_reply_fragment_bytes();
-    allowance_bytes = std::min({allowance_bytes, credit_bytes, pull_budget, builder.get_free_answer_bytes()});
-    transfer.allowance_bytes = static_cast<std::uint32_t>(allowance_bytes);
-    if (allowance_bytes > 0)
-      record_pull(builder, call, SentItem::Kind::kAllowance, {0, allowance_bytes}, pull_budget);
-  }
-  const Range bytes{range.begin, std::min(range.end, call.message.size())};
-  writer.append_frame<PushFrame>(call.sequence, call.session->index, call.make_parameters(builder.get_time()),
-                                 call.request_bytes, call.metadata_bytes, allowance_bytes, bytes.begin,
-                                 bytes.size());
-  call.message.visit_pieces(bytes, [&](ByteView piece) {
-    std::memcpy(writer.append_bytes(piece.size()), piece.data(), piece.size());
-  });
+    auto& frame = writer.append_frame<PushFrame>(common_fields);
+    if (range.end >= message_bytes) {
+      range.end = message_bytes;
+      if (is_new_range) frame.allowance_bytes = grant_allowance(builder, call, pull_budget);
+    }
+    frame.offset = range.begin;
+    frame.payload_bytes = range.size();
+    call.message.visit_pieces(range, [&](ByteView piece) {
+      std::memcpy(writer.append_bytes(piece.size()), piece.data(), piece.size());
+    });
+  } while (max_bytes > 0 && reserve_push(builder, max_bytes));
   writer.set_prefetch_range(call.message.get_body_from(range.end));
+}
+
+std::size_t CallExchange::grant_allowance(PacketBuilder& builder, DetachedCall& call,
+                                          std::size_t& pull_budget) {
+  std::size_t byte_count = predict_response_bytes(call.method);
+  if (byte_count == 0) return 0;
+  update_credits(call);
+  const std::size_t credit_bytes = (1 + call.session->get_free_shared_credits()) * get_reply_fragment_bytes();
+  byte_count = std::min({byte_count, credit_bytes, pull_budget, builder.get_free_answer_bytes()});
+  call.transfer->allowance_bytes = static_cast<std::uint32_t>(byte_count);
+  if (byte_count > 0) record_pull(builder, call, SentItem::Kind::kAllowance, {0, byte_count}, pull_budget);
+  return byte_count;
 }
 
 }  // namespace crpc::detail
