@@ -84,6 +84,9 @@ class CallExchange {
   bool take_small_call_flag() { return std::exchange(has_small_call_, false); }
   /// Schedules again what a packet has failed to achieve. See LossRecovery::settle_packets.
   PacketVerdict settle_packet(std::uint64_t packet_number, bool is_acked, bool is_overdue, TimePoint now);
+  /// Settles the acked packets from `first_number` on that each carry only a PUSH of the same call. Returns
+  /// their count.
+  std::size_t settle_acked_pushes(std::uint64_t first_number, const LossRecovery& recovery, TimePoint now);
 
   // Transmitting.
 

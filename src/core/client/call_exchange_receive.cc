@@ -230,6 +230,27 @@ PacketVerdict CallExchange::settle_packet(std::uint64_t packet_number, bool is_a
   return {true, lost_item_count > 0 ? lost_item_count / static_cast<double>(item_count) : 0.0};
 }
 
+std::size_t CallExchange::settle_acked_pushes(std::uint64_t first_number, const LossRecovery& recovery,
+                                              TimePoint now) {
+  if (items_.empty()) return 0;
+  // Only the size of a delivered range matters, so the ranges need not be adjacent.
+  SentItem run{first_number, items_.front().sequence, {}, SentItem::Kind::kPush};
+  for (; !items_.empty(); items_.pop_front(), ++run.packet_number) {
+    const SentItem& item = items_.front();
+    if (item.kind != run.kind || item.packet_number != run.packet_number || item.sequence != run.sequence ||
+        !recovery.is_acked(run.packet_number) ||
+        (items_.size() > 1 && items_[1].packet_number == run.packet_number))
+      break;
+    run.range.end += item.range.size();
+  }
+  const std::size_t packet_count = run.packet_number - first_number;
+  if (packet_count == 0) return 0;
+  DetachedCall& call = *find_detached_call(run.sequence);
+  call.transfer->unsettled_range_count -= static_cast<std::uint32_t>(packet_count - 1);
+  settle_range(call, run, 0, now);
+  return packet_count;
+}
+
 std::size_t CallExchange::count_missing(const SentItem& item, bool is_acked) {
   using Kind = SentItem::Kind;
   std::size_t count = 0;

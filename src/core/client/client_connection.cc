@@ -173,12 +173,22 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
 
 void ClientConnection::detect_losses(TimePoint receive_horizon) {
   link_->recovery.settle_packets(
-      receive_horizon, [&](std::uint64_t packet_number, bool is_acked, bool is_overdue) {
+      receive_horizon,
+      [&](std::uint64_t packet_number, bool is_acked, bool is_overdue) {
         const PacketVerdict verdict =
             link_->exchange.settle_packet(packet_number, is_acked, is_overdue, receive_horizon);
         return link_->mtu.settle_packet(
             {packet_number, link_->recovery.get_shape(packet_number), is_acked, is_overdue}, verdict,
             receive_horizon);
+      },
+      [&](std::uint64_t first_number) {
+        const std::size_t count =
+            link_->exchange.settle_acked_pushes(first_number, link_->recovery, receive_horizon);
+        for (std::uint64_t number = first_number; number < first_number + count; ++number) {
+          link_->mtu.settle_packet({number, link_->recovery.get_shape(number), true, true},
+                                   {.is_settled = true}, receive_horizon);
+        }
+        return count;
       });
 }
 

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "util/assert.h"
+
 namespace crpc::detail {
 namespace {
 
@@ -143,6 +145,18 @@ void LossRecovery::retire_packet(const PacketVerdict& verdict) {
   limiter_.release_packet(packet.traffic_class, packet.cost_bytes);
   packets_.pop_front();
   ++first_packet_number_;
+}
+
+void LossRecovery::retire_bulk_run(std::size_t packet_count) {
+  std::size_t cost_bytes = 0;
+  for (std::size_t index = 0; index < packet_count; ++index, packets_.pop_front()) {
+    CRPC_ASSERT(packets_.front().traffic_class == TrafficClass::kBulk && packets_.front().is_received);
+    cost_bytes += packets_.front().cost_bytes;
+  }
+  for (const PathDirection direction : {PathDirection::kToServer, PathDirection::kToClient})
+    controller_->record_delivery(direction, static_cast<double>(packet_count), 0);
+  limiter_.release_packet(TrafficClass::kBulk, cost_bytes);
+  first_packet_number_ += packet_count;
 }
 
 void LossRecovery::record_delivery(const SentPacket& packet, double lost_fraction) {

@@ -43,6 +43,8 @@ class LossRecovery {
   void record_shape(PacketShape shape) { packets_.back().shape = shape; }
   /// Requires that the packet is not settled yet.
   PacketShape get_shape(std::uint64_t packet_number) const { return get_packet(packet_number).shape; }
+  /// Requires that the packet is not settled yet.
+  bool is_acked(std::uint64_t packet_number) const { return get_packet(packet_number).is_received; }
   /// Returns true if the probe should copy unanswered frames.
   bool record_probe(TimePoint now);
   void record_small_call() { limiter_.record_small_call(); }
@@ -61,13 +63,20 @@ class LossRecovery {
 
   /// Retires packets in order, up to the first whose fate is still open. For each it calls
   /// `settle_packet(packet_number, is_acked, is_overdue)`, which returns a PacketVerdict. An overdue packet
-  /// must be settled.
-  template <class SettlePacket>
-  void settle_packets(TimePoint receive_horizon, SettlePacket settle_packet) {
+  /// must be settled. At an acked bulk packet it first calls `settle_run(packet_number)`, which returns how
+  /// many acked packets from that one on it has settled without loss.
+  template <class SettlePacket, class SettleRun>
+  void settle_packets(TimePoint receive_horizon, SettlePacket settle_packet, SettleRun settle_run) {
     while (get_loss_time() != TimePoint::max()) {
       const SentPacket& packet = packets_.front();
       const bool is_overdue = receive_horizon >= packet.loss_time;
       if (!packet.is_received && !is_overdue) return;
+      if (packet.traffic_class == TrafficClass::kBulk && packet.is_received) {
+        if (const std::size_t packet_count = settle_run(first_packet_number_); packet_count > 0) {
+          retire_bulk_run(packet_count);
+          continue;
+        }
+      }
       const PacketVerdict verdict = settle_packet(first_packet_number_, packet.is_received, is_overdue);
       if (!verdict.is_settled) return;
       retire_packet(verdict);
@@ -117,6 +126,7 @@ class LossRecovery {
   void record_rtt_sample(const SentPacket& packet, const AckHeader& ack, TimePoint arrival_time);
   LinkLoad select_load(const LinkLoad& server_load, TimePoint now);
   void retire_packet(const PacketVerdict& verdict);
+  void retire_bulk_run(std::size_t packet_count);
   void record_delivery(const SentPacket& packet, double lost_fraction);
 
   Statistics& statistics_;
