@@ -24,7 +24,7 @@ class SpinBudget {
   /// occurred, so it excludes this thread's wake-up.
   void record_blocking_wait(Duration duration) {
     const Duration remainder = balance_ - get_spin_limit();
-    add_to_balance(std::max(duration, Duration::zero()) / kProbeDivisor - get_spin_limit());
+    add_to_balance(std::clamp(duration, Duration::zero(), kMaxSpin) / kProbeDivisor - get_spin_limit());
     // Two threads that wait for each other see short waits only while both spin. A probe by one of them
     // therefore has to start the other.
     is_spinning_ =
@@ -33,12 +33,13 @@ class SpinBudget {
 
  private:
   /// The CPU time to block and to be woken, which is 10 to 35 us in a virtual machine.
-  static constexpr Duration kBlockingCost = std::chrono::microseconds(20);
+  static constexpr Duration kBlockingCost = std::chrono::microseconds(17);
   /// Covers the wake-up of a peer that has blocked.
   static constexpr Duration kMaxSpin = std::chrono::microseconds(250);
   static constexpr Duration kMaxBalance = 8 * kMaxSpin;
-  /// One part in this many of the time in blocking waits is saved for probing whether spinning pays again.
-  static constexpr int kProbeDivisor = 200;
+  /// One part in this many of each blocking wait, up to kMaxSpin, is saved for probing whether spinning pays
+  /// again.
+  static constexpr int kProbeDivisor = 50;
 
   void add_to_balance(Duration amount) {
     balance_ = std::min(balance_ + amount, kMaxBalance);

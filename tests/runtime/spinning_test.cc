@@ -39,7 +39,7 @@ TEST(SpinBudgetTest, BarelySpinsBetweenSparseArrivals) {
     waiter.wait_for_arrivals(1us, 100'000);
     waiter.spin_time = {};
     waiter.wait_for_arrivals(mean_interval, 10'000);
-    EXPECT_LT(waiter.spin_time, 10'000 * mean_interval / 50) << mean_interval.count();
+    EXPECT_LT(waiter.spin_time, 10'000 * mean_interval / 25) << mean_interval.count();
   }
 }
 
@@ -66,7 +66,7 @@ TEST(SpinBudgetTest, PeersThatWaitForEachOtherResumeSpinning) {
       has_blocked = peers[turn % 2].wait_for(7us + (has_blocked ? kWakeLatency : 0us));
       block_count += has_blocked ? 1 : 0;
     }
-    EXPECT_LT(block_count, 2000) << sparse_count;
+    EXPECT_LT(block_count, 600) << sparse_count;
   }
 }
 
