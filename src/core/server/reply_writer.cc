@@ -5,8 +5,9 @@ namespace {
 
 /// Covers a hand-over to another thread and back.
 constexpr Duration kMinHoldDuration = std::chrono::microseconds(20);
-/// A longer hold would look like loss to the client, whose PTO follows the replies that are not held.
-constexpr Duration kMaxHoldDuration = std::chrono::microseconds(100);
+/// A busy server holds for its batch delay. Beyond this, the ack delay would look like its queue to the
+/// client.
+constexpr Duration kMaxHoldDuration = std::chrono::milliseconds(1);
 /// A POLL takes no part of the congestion window, so its reply is short.
 constexpr std::uint64_t kMaxDatagramsPerPoll = 4;
 
