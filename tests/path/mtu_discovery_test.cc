@@ -80,7 +80,7 @@ TEST_F(MtuDiscoveryTest, SingleDeferredResponseCrossesABlackHole) {
 }
 
 TEST_F(MtuDiscoveryTest, FirstCallCrossesABlackHoleOfALongPathWithinTheDefaultTimeout) {
-  simulation.set_default_link({.latency = 5ms, .mtu = 1280});
+  simulation.set_default_link({.latency = 10ms, .mtu = 1280});
   start_nodes();
   EXPECT_THAT(run_call(kEcho, make_payload(1300)), HasResponse(make_payload(1300)));
 }

@@ -9,7 +9,6 @@
 #include <iterator>
 #include <memory>
 #include <sstream>
-#include <thread>
 #include <vector>
 
 #include "crpc/builtin_methods.h"
@@ -40,6 +39,12 @@ class ServerConnection {
 
   crpc::CallResult call_method(crpc::MethodId method, std::string_view request) {
     return session_.call_blocking(method, crpc::as_bytes(request), options_);
+  }
+
+ /// Unlike a sleep, this acknowledges outcomes and answers a drain.
+  void run_for(crpc::Duration duration) {
+    endpoint_.schedule_task(duration, [this] { endpoint_.stop(); });
+    endpoint_.run();
   }
 
  private:
@@ -168,7 +173,7 @@ ExitCode run_ping(const Arguments& arguments) {
   const std::string request(arguments.ping_bytes, 'p');
   ExitCode exit_code = kSuccess;
   for (std::uint32_t index = 0; index < arguments.ping_count; ++index) {
-    if (index != 0) std::this_thread::sleep_for(std::chrono::milliseconds(arguments.ping_interval_ms));
+    if (index != 0) connection.run_for(std::chrono::milliseconds(arguments.ping_interval_ms));
     const auto start_time = std::chrono::steady_clock::now();
     const crpc::CallResult result = connection.call_method(crpc::kPingMethod, request);
     const std::chrono::duration<double, std::micro> latency = std::chrono::steady_clock::now() - start_time;

@@ -158,8 +158,14 @@ void MtuDiscovery::record_sent_packet(const PacketReport& packet, TimePoint now)
 void MtuDiscovery::finish_probe(Direction& direction, TimePoint now) {
   MtuSearch& search = direction.search;
   const bool allowed_gso = search.allows_gso();
+ const std::uint16_t previous_bytes = search.get_datagram_bytes();
   direction.is_probe_delivered ? search.record_delivery() : search.record_loss();
   if (allowed_gso && !search.allows_gso()) ++context_.statistics.gso_fallbacks;
+  // Most paths are symmetric, so the other direction need not find the same black hole by its own losses.
+  Direction& other = &direction == &send_ ? receive_ : send_;
+  const bool has_shrunk = search.get_datagram_bytes() < previous_bytes;
+  if (has_shrunk) other.search.start_search(search.get_datagram_bytes());
+  if (has_shrunk || (allowed_gso && !search.allows_gso() && other.search.allows_gso())) start_search(other);
   direction.first_probe_number = direction.last_probe_number = 0;
   if (!search.is_running()) {
     direction.loss_score = 0;
