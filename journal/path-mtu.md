@@ -36,6 +36,12 @@ alternating runs, none with a failed call:
 | Drops GSO batches | 351, 333, 351 |
 | 1,500 with `--no-offload` | 373, 355, 304 |
 
+Repeated after the congestion controller was replaced, on a busier machine: 1,003, 892 and 686 at 1,500; 785, 646 and 894 at 1,280
+with ICMP; 770, 713 and 796 without.
+
+In simulation, the first echo of 1,300 bytes through a silent link of 1,280 took 65 round trips, because each direction waited for
+its own losses. It takes 37 now that one direction's fallback also applies to the other.
+
 A search from 9,000 down to exactly 1,400 took 38 probes and 9 ms on loopback. Calls ran at 1,200 from the third probe on.
 
 ## A bug that unequal sizes exposed
