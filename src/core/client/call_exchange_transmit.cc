@@ -254,7 +254,7 @@ CallExchange::BulkDemand CallExchange::get_bulk_demand() const {
 }
 
 void CallExchange::write_bulk_frames(PacketBuilder& builder, std::size_t max_pull_bytes) {
-  std::size_t pull_budget = std::min(max_pull_bytes, kMaxPulledBytesPerPacket);
+  std::size_t pull_budget = max_pull_bytes;
   if (!releases_.empty() && !write_releases(builder)) return;
   if (++bulk_batch_count_ % kOldestTransferPeriod == 0) {
     const auto is_older = [](const Call& left, const Call& right) {
@@ -270,15 +270,23 @@ void CallExchange::write_bulk_frames(PacketBuilder& builder, std::size_t max_pul
 bool CallExchange::write_transfer(PacketBuilder& builder, DetachedCall& call, std::size_t& pull_budget) {
   for (std::size_t byte_count = 0; (byte_count = count_sendable_bytes(call)) > 0; update_credits(call)) {
     if (call.state == CallState::kPushing) {
+      if (byte_count == call.transfer->scheduler.get_unsent_bytes())
+        builder.reserve_pull_bytes(std::min(pull_budget, predict_response_bytes(call.method)));
       if (!reserve_push(builder, byte_count)) return false;
       write_push(builder, call, byte_count, pull_budget);
       continue;
     }
-    // The reply is whole datagrams that fit one GSO batch.
+    // The reply is whole datagrams, and beyond one GSO batch whole batches.
     const std::size_t fragment_bytes = get_reply_fragment_bytes();
     const std::size_t batch_bytes = count_batch_fragments(fragment_bytes) * fragment_bytes;
-    pull_budget = std::min(pull_budget, batch_bytes);
-    const std::size_t max_bytes = std::min(pull_budget, builder.get_free_answer_bytes());
+    const std::size_t pulled_bytes = builder.get_batch_answer_bytes();
+    const std::size_t total_bytes = pulled_bytes + std::min(pull_budget, builder.get_free_answer_bytes());
+    const std::size_t rounded_bytes =
+        total_bytes < batch_bytes ? total_bytes : total_bytes / batch_bytes * batch_bytes;
+    std::size_t max_bytes = std::min(batch_bytes, rounded_bytes - std::min(rounded_bytes, pulled_bytes));
+    if (max_bytes < std::min(byte_count, fragment_bytes)) return true;
+    builder.reserve_pull_bytes(std::min(byte_count, max_bytes));
+    max_bytes = std::min(max_bytes, builder.get_free_pull_bytes());
     if (byte_count > max_bytes) byte_count = max_bytes / fragment_bytes * fragment_bytes;
     if (byte_count == 0) return true;
     if (!builder.reserve_bytes(kFrameBytes<PullFrame>)) return false;
@@ -356,7 +364,7 @@ std::size_t CallExchange::grant_allowance(PacketBuilder& builder, DetachedCall& 
   if (byte_count == 0) return 0;
   update_credits(call);
   const std::size_t credit_bytes = (1 + call.session->get_free_shared_credits()) * get_reply_fragment_bytes();
-  byte_count = std::min({byte_count, credit_bytes, pull_budget, builder.get_free_answer_bytes()});
+  byte_count = std::min({byte_count, credit_bytes, pull_budget, builder.get_free_pull_bytes()});
   call.transfer->allowance_bytes = static_cast<std::uint32_t>(byte_count);
   if (byte_count > 0) record_pull(builder, call, SentItem::Kind::kAllowance, {0, byte_count}, pull_budget);
   return byte_count;

@@ -32,12 +32,13 @@ class PacketBuilder {
   /// full.
   bool reserve_bytes(std::size_t byte_count) {
     if (get_free_answer_bytes() == 0) return false;
-    if (byte_count <= writer_.get_free_bytes()) return true;
-    if (get_cost_bytes() >= window_bytes_ || !writer_.has_datagram_capacity()) return false;
-    end_packet(true);
-    writer_.begin_datagram();
-    write_header();
-    return true;
+    return byte_count <= writer_.get_free_bytes() || begin_packet();
+  }
+
+  /// Starts a new packet if that one could pull more of `byte_count` bytes than the current one.
+  void reserve_pull_bytes(std::size_t byte_count) {
+    if (answer_bytes_ > 0 && std::min(byte_count, get_free_answer_bytes()) > get_free_pull_bytes())
+      begin_packet();
   }
 
   /// Writes a frame without payload. False if there is no room.
@@ -54,7 +55,15 @@ class PacketBuilder {
     const std::size_t limit = std::max(window_bytes_, reply_datagram_bytes_);
     return limit - std::min(limit, answer_bytes_);
   }
-  void add_answer_bytes(std::size_t byte_count) { answer_bytes_ += byte_count; }
+  /// As get_free_answer_bytes, within the limit for the PULL frames and allowances of one packet.
+  std::size_t get_free_pull_bytes() const {
+    return std::min(get_free_answer_bytes(), kMaxPulledBytesPerPacket - answer_bytes_);
+  }
+  void add_answer_bytes(std::size_t byte_count) {
+    answer_bytes_ += byte_count;
+    batch_answer_bytes_ += byte_count;
+  }
+  std::size_t get_batch_answer_bytes() const { return batch_answer_bytes_; }
 
   void send_batch() {
     end_packet(writer_.get_datagram_count() > 1);
@@ -67,6 +76,13 @@ class PacketBuilder {
   /// A packet costs the larger of its size and the expected size of its answers. An empty probe is free.
   std::size_t get_cost_bytes() const {
     return is_empty() ? 0 : std::max(writer_.get_used_bytes(), answer_bytes_);
+  }
+  bool begin_packet() {
+    if (get_cost_bytes() >= window_bytes_ || !writer_.has_datagram_capacity()) return false;
+    end_packet(true);
+    writer_.begin_datagram();
+    write_header();
+    return true;
   }
   void write_header() { new (writer_.append_bytes(sizeof(ClientHeader))) ClientHeader(header_); }
   void end_packet(bool is_in_gso_batch) {
@@ -83,6 +99,7 @@ class PacketBuilder {
   std::size_t reply_datagram_bytes_;
   std::size_t window_bytes_;
   std::size_t answer_bytes_ = 0;
+  std::size_t batch_answer_bytes_ = 0;
   TimePoint now_;
 };
 
