@@ -451,6 +451,8 @@ void ClientConnection::send_bulk_batch(std::size_t max_pull_bytes, TimePoint now
   PacketBuilder builder = begin_batch(
       TrafficClass::kBulk,
       std::min(recovery.get_free_window(TrafficClass::kBulk), recovery.get_bulk_window() / 2), now);
+  // A busy server sends at most one packet's pulls per batch delay.
+  if (batch_delay_ > Duration::zero()) max_pull_bytes = std::min(max_pull_bytes, kMaxPulledBytesPerPacket);
   link_->exchange.write_bulk_frames(builder, max_pull_bytes);
   builder.send_frames();
 }

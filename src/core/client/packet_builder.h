@@ -16,6 +16,7 @@ class PacketBuilder {
         header_(header),
         traffic_class_(traffic_class),
         reply_datagram_bytes_(channel.get_reply_datagram_bytes()),
+        initial_window_bytes_(window_bytes),
         window_bytes_(window_bytes),
         now_(now) {
     header_.backlogged_rate = recovery.get_limits().backlogged_rate;
@@ -55,9 +56,15 @@ class PacketBuilder {
     const std::size_t limit = std::max(window_bytes_, reply_datagram_bytes_);
     return limit - std::min(limit, answer_bytes_);
   }
-  /// As get_free_answer_bytes, within the limit for the PULL frames and allowances of one packet.
+  /// As get_free_answer_bytes, within the limit for the PULL frames and allowances of one packet. Pushed
+  /// bytes take from the congestion window, but not from the burst of the opposite direction.
   std::size_t get_free_pull_bytes() const {
-    return std::min(get_free_answer_bytes(), kMaxPulledBytesPerPacket - answer_bytes_);
+    const std::size_t burst_bytes =
+        initial_window_bytes_ - std::min(initial_window_bytes_, batch_answer_bytes_);
+    const std::size_t unused_bytes = recovery_.get_unused_window(traffic_class_);
+    const std::size_t free_bytes =
+        std::min(burst_bytes, unused_bytes - std::min(unused_bytes, answer_bytes_));
+    return std::min(std::max(free_bytes, get_free_answer_bytes()), kMaxPulledBytesPerPacket - answer_bytes_);
   }
   void add_answer_bytes(std::size_t byte_count) {
     answer_bytes_ += byte_count;
@@ -97,6 +104,7 @@ class PacketBuilder {
   ClientHeader header_;
   TrafficClass traffic_class_;
   std::size_t reply_datagram_bytes_;
+  std::size_t initial_window_bytes_;
   std::size_t window_bytes_;
   std::size_t answer_bytes_ = 0;
   std::size_t batch_answer_bytes_ = 0;

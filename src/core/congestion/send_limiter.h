@@ -44,6 +44,7 @@ class SendLimiter {
   }
   /// Keeps the bulk window short for the next 16 MB.
   void record_small_call() { shared_bulk_bytes_ = std::size_t{16} << 20; }
+  void set_only_client(bool is_only_client) { is_only_client_ = is_only_client; }
   std::size_t take_max_bytes_in_flight() { return std::exchange(max_bytes_in_flight_, 0); }
   /// Returns 0.5 to 1.5 times `duration`.
   Duration add_jitter(Duration duration) {
@@ -53,6 +54,10 @@ class SendLimiter {
   /// Returns the bytes that `traffic_class` may send in its next GSO batch. Each class keeps a quarter of the
   /// window.
   std::size_t get_free_window(TrafficClass traffic_class) const {
+    return std::min(get_unused_window(traffic_class), limits_.burst_bytes);
+  }
+  /// As get_free_window, without the limit of one burst.
+  std::size_t get_unused_window(TrafficClass traffic_class) const {
     const std::size_t window = limits_.window_bytes;
     const std::size_t own_bytes = in_flight_bytes_[static_cast<std::size_t>(traffic_class)];
     std::size_t other_bytes = get_bytes_in_flight() - own_bytes;
@@ -61,11 +66,11 @@ class SendLimiter {
     std::size_t limit = window - std::min(other_bytes, window * 3 / 4);
     if (traffic_class == TrafficClass::kBulk)
       limit = std::min(std::max(limit, limits_.bulk_reserve_bytes), get_bulk_window());
-    return std::min(limit - std::min(limit, own_bytes), limits_.burst_bytes);
+    return limit - std::min(limit, own_bytes);
   }
   std::size_t get_bulk_window() const {
-    const std::size_t queue_bytes =
-        shared_bulk_bytes_ > 0 ? kBulkQueueBytesBesideSmallCalls : kBulkQueueBytes;
+    std::size_t queue_bytes = is_only_client_ ? kBulkQueueBytesOfOnlyClient : kBulkQueueBytes;
+    if (shared_bulk_bytes_ > 0) queue_bytes = kBulkQueueBytesBesideSmallCalls;
     return std::min(
         std::max(limits_.window_bytes, limits_.bulk_reserve_bytes),
         queue_bytes + kBulkBytesPerNanosecond * static_cast<std::size_t>(limits_.path_rtt.count()));
@@ -78,6 +83,8 @@ class SendLimiter {
   /// calls. Three full batches keep both processors busy.
   static constexpr std::size_t kBulkQueueBytes = 3 * 62000;
   static constexpr std::size_t kBulkQueueBytesBesideSmallCalls = 62000;
+  /// With no other client to delay, one send can pull three batches while three more arrive.
+  static constexpr std::size_t kBulkQueueBytesOfOnlyClient = 2 * kBulkQueueBytes;
   static constexpr std::size_t kBulkBytesPerNanosecond = 4;
   /// Shorter gaps need no timer.
   static constexpr Duration kPacingCredit = std::chrono::microseconds(5);
@@ -92,6 +99,7 @@ class SendLimiter {
   std::size_t max_bytes_in_flight_ = 0;
   std::size_t shared_bulk_bytes_ = 0;
   TimePoint departure_time_;
+  bool is_only_client_ = false;
 };
 
 }  // namespace crpc::detail

@@ -65,6 +65,7 @@ bool LossRecovery::record_probe(TimePoint now) {
 void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time) {
   client_count_ = 1 << std::min(ack.flags >> AckHeader::kPeerOrderShift, kMaxPeerOrder);
   batch_delay_ = std::chrono::microseconds(std::uint16_t{ack.batch_delay_us});
+  limiter_.set_only_client(client_count_ == 1);
   const std::uint64_t acked = ack.largest_acked;
   if (acked < largest_acked_) {
     // A reordered ack can still cover packets that have left the mask of the later one.

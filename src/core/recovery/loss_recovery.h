@@ -97,6 +97,9 @@ class LossRecovery {
   std::size_t get_free_window(TrafficClass traffic_class) const {
     return limiter_.get_free_window(traffic_class);
   }
+  std::size_t get_unused_window(TrafficClass traffic_class) const {
+    return limiter_.get_unused_window(traffic_class);
+  }
   std::size_t get_bulk_window() const { return limiter_.get_bulk_window(); }
   std::size_t get_bytes_in_flight() const { return limiter_.get_bytes_in_flight(); }
   TimePoint get_departure_time() const { return limiter_.get_departure_time(); }
