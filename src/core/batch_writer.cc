@@ -11,7 +11,7 @@ void BatchWriter::begin_batch(Channel& channel, DatagramType type) {
   channel_ = &channel;
   type_ = type;
   datagram_count_ = 0;
-  fragment_count_ = 0;
+  prefetch_range_ = {};
   const std::size_t datagram_bytes =
       sizeof(DataHeader) + channel.max_plaintext_bytes + protector_.get_tag_bytes();
   max_datagram_count_ = std::min(kMaxBatchDatagrams, kMaxBatchBytes / datagram_bytes);
@@ -30,18 +30,6 @@ void BatchWriter::open_datagram(std::byte* start) {
   cursor_ = start;
   datagram_end_ = start + channel_->max_plaintext_bytes;
   ++datagram_count_;
-}
-
-inline void BatchWriter::gather_plaintext(ByteView plaintext, const Fragment& fragment, std::byte* output) {
-  // Sealing this many bytes takes longer than a cache miss.
-  constexpr std::size_t kPrefetchDistance = 4096;
-  const ByteView message(fragment.bytes, fragment.message_end);
-  const ByteView later_bytes = message.subspan(std::min(message.size(), kPrefetchDistance));
-  const ByteView suffix = plaintext.subspan(fragment.offset + fragment.size);
-  std::memcpy(output, plaintext.data(), fragment.offset);
-  std::memcpy(output + fragment.offset, fragment.bytes, fragment.size);
-  std::copy(suffix.begin(), suffix.end(), output + fragment.offset + fragment.size);
-  prefetch_for_read(later_bytes.data(), std::min<std::size_t>(later_bytes.size(), fragment.size));
 }
 
 std::uint64_t BatchWriter::end_batch(TimePoint now) {
@@ -68,16 +56,14 @@ std::uint64_t BatchWriter::end_batch(TimePoint now) {
   std::byte* const batch = queue_batch(
       {channel_->address, {}, segment_size, channel_->local_address, channel_->uses_gso}, batch_bytes);
 
-  std::span fragments(buffers.fragments.data(), fragment_count_);
+  std::size_t prefetch_offset = 0;
   for (std::size_t index = 0; index < datagram_count_; ++index) {
     std::byte* plaintext = buffers.plaintext.data() + index * channel_->max_plaintext_bytes;
     const std::size_t size = index == last_index ? last_size : common_size;
     std::fill(plaintext + sizes[index], plaintext + size, std::byte{0});
-    if (!fragments.empty() && fragments.front().datagram_index == index) {
-      gather_plaintext({plaintext, size}, fragments.front(), buffers.gathered.data());
-      plaintext = buffers.gathered.data();
-      fragments = fragments.subspan(1);
-    }
+    for (const std::size_t end = std::min(prefetch_offset + size, prefetch_range_.size());
+         prefetch_offset < end; prefetch_offset += kCacheLineBytes)
+      __builtin_prefetch(&prefetch_range_[prefetch_offset], 0, 2);
     const std::uint64_t packet_number = channel_->next_packet_number++;
     std::byte* output = batch + index * segment_size;
     const auto* header =
@@ -87,7 +73,7 @@ std::uint64_t BatchWriter::end_batch(TimePoint now) {
                            output + sizeof(DataHeader));
   }
   statistics_.datagrams_sent += datagram_count_;
-  discard_batch();
+  channel_ = nullptr;
 
   const std::uint64_t suffix = get_datagram_suffix({batch, batch_bytes});
   flush_time_ = std::min(flush_time_, now + kFlushDelay);

@@ -2,12 +2,10 @@
 
 #include <algorithm>
 #include <array>
-#include <cstring>
 #include <utility>
 #include <vector>
 
 #include "core/channel.h"
-#include "crpc/buffer.h"
 #include "crpc/statistics.h"
 #include "crypto/packet_protector.h"
 #include "util/assert.h"
@@ -28,10 +26,7 @@ class BatchWriter {
   void begin_datagram();
   /// Seals the batch and returns get_datagram_suffix of its last datagram.
   std::uint64_t end_batch(TimePoint now);
-  void discard_batch() {
-    channel_ = nullptr;
-    messages_.clear();
-  }
+  void discard_batch() { channel_ = nullptr; }
 
   bool has_datagram_capacity() const { return datagram_count_ < max_datagram_count_; }
   std::size_t get_max_datagram_count() const { return max_datagram_count_; }
@@ -54,24 +49,8 @@ class BatchWriter {
     return encode_frame<Frame>(append_bytes(kFrameBytes<Frame>), fields...);
   }
 
-  /// Appends `bytes`, which are a part of `message`. They may be read as late as in end_batch, where the
-  /// cipher hides their cache misses.
-  void append_fragment(const Buffer& message, ByteView bytes) {
-    const std::size_t offset = get_used_bytes();
-    std::byte* const output = append_bytes(bytes.size());
-    // At most one fragment fills more than half of a datagram.
-    if (2 * bytes.size() <= channel_->max_plaintext_bytes) {
-      std::memcpy(output, bytes.data(), bytes.size());
-      return;
-    }
-    if (messages_.empty() || messages_.back().data() != message.data()) messages_.push_back(message);
-    Fragment& fragment = buffers_.acquire_storage().fragments[fragment_count_++];
-    fragment.bytes = bytes.data();
-    fragment.message_end = message.data() + message.size();
-    fragment.size = bytes.size();
-    fragment.offset = offset;
-    fragment.datagram_index = datagram_count_ - 1;
-  }
+  /// Names the bytes that the next batch will probably carry. Sealing this batch overlaps their cache misses.
+  void set_prefetch_range(ByteView bytes) { prefetch_range_ = bytes; }
 
   /// Queues a control datagram. A batch may be open meanwhile.
   void write_control(const LocalAddress& source, const Address& destination, ByteView body, ByteView tag);
@@ -83,27 +62,14 @@ class BatchWriter {
   static constexpr std::size_t kFlushBytes = 16384;
   static constexpr Duration kFlushDelay = std::chrono::microseconds(10);
 
-  /// Bytes of a message that belong at `offset` of a datagram's plaintext, and are not there.
-  struct Fragment {
-    const std::byte* bytes;
-    const std::byte* message_end;
-    std::size_t size;
-    std::size_t offset;
-    std::size_t datagram_index;
-  };
-
   struct Buffers {
-    /// The whole plaintext of the datagram with a Fragment that is being sealed. It stays in the L1 cache.
-    alignas(64) std::array<std::byte, kMaxMtu> gathered;
     /// ColdCopy reads up to a cache line past a datagram.
     alignas(64) std::array<std::byte, kMaxBatchBytes + 64> plaintext;
     alignas(64) std::array<std::byte, kFlushBytes + kMaxBatchBytes> sealed;
     std::array<std::uint16_t, kMaxBatchDatagrams> plaintext_sizes;
-    std::array<Fragment, kMaxBatchDatagrams> fragments;
   };
 
   void open_datagram(std::byte* start);
-  static void gather_plaintext(ByteView plaintext, const Fragment& fragment, std::byte* output);
   /// Sets `batch.bytes` to new space of `byte_count` bytes, and returns its start.
   std::byte* queue_batch(OutgoingBatch batch, std::size_t byte_count);
 
@@ -115,9 +81,7 @@ class BatchWriter {
   DatagramType type_{};
   std::size_t datagram_count_ = 0;
   std::size_t max_datagram_count_ = 0;
-  std::size_t fragment_count_ = 0;
-  /// Keeps the fragments of the open batch alive.
-  std::vector<Buffer> messages_;
+  ByteView prefetch_range_;
 
   DatagramSink& sink_;
   PacketProtector& protector_;

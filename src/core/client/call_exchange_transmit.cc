@@ -335,8 +335,9 @@ void CallExchange::write_push(PacketBuilder& builder, DetachedCall& call, std::s
                                 0,
                                 0,
                                 0};
+  Range range;
   do {
-    Range range =
+    range =
         transfer.scheduler.take_range(std::min(max_bytes, writer.get_free_bytes() - kFrameBytes<PushFrame>));
     max_bytes -= range.size();
     record_item(builder, SentItem::Kind::kPush, call.sequence, range);
@@ -350,9 +351,11 @@ void CallExchange::write_push(PacketBuilder& builder, DetachedCall& call, std::s
     }
     frame.offset = range.begin;
     frame.payload_bytes = range.size();
-    call.message.visit_pieces(
-        range, [&](const Buffer& buffer, ByteView piece) { writer.append_fragment(buffer, piece); });
+    call.message.visit_pieces(range, [&](ByteView piece) {
+      std::memcpy(writer.append_bytes(piece.size()), piece.data(), piece.size());
+    });
   } while (max_bytes > 0 && reserve_push(builder, max_bytes));
+  writer.set_prefetch_range(call.message.get_body_from(range.end));
 }
 
 std::size_t CallExchange::grant_allowance(PacketBuilder& builder, DetachedCall& call,

@@ -236,8 +236,7 @@ void CallDispatcher::handle_frame(const PullFrame& frame) {
   if (entry != nullptr && entry->run == nullptr) unlink_element<SideEntry>(*entry);
   const std::uint64_t offset = frame.offset;
   const Range range{offset, offset + take_pull_budget(frame.byte_count)};
-  replies_.write_range(frame.sequence, response, range, entry == nullptr,
-                       entry != nullptr ? entry->response : Buffer());
+  replies_.write_range(frame.sequence, response, range, entry == nullptr);
   if (entry == nullptr || !entry->turn) return;
   admission_.record_range(get_connection(), *entry, range.end);
   if (entry->is_waiting()) replies_.write_side_entry(*entry);

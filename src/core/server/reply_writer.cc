@@ -172,7 +172,7 @@ void ReplyWriter::write_outcome(SideEntry& entry, bool is_polled) {
     if (is_timed) write_timing(kFrameBytes<DataFrame> + kMinFragmentBytes);
     const std::size_t allowance_bytes = std::exchange(entry.allowance_bytes, 0);
     const std::size_t first_bytes = is_polled ? kMinFragmentBytes : channel.get_fragment_bytes();
-    write_range(entry.sequence, payload, {0, std::max(allowance_bytes, first_bytes)}, false, entry.response);
+    write_range(entry.sequence, payload, {0, std::max(allowance_bytes, first_bytes)}, false);
   }
 }
 
@@ -207,19 +207,15 @@ void ReplyWriter::repeat_answer(std::uint64_t sequence) {
   }
 }
 
-void ReplyWriter::write_range(std::uint64_t sequence, ByteView response, Range range, bool is_in_window,
-                              const Buffer& storage) {
+void ReplyWriter::write_range(std::uint64_t sequence, ByteView response, Range range, bool is_in_window) {
   range.end = std::min(range.end, response.size());
   while (range.begin < range.end) {
     reserve_bytes(kFrameBytes<DataFrame> + std::min(range.size(), kMinFragmentBytes));
     const std::size_t size = std::min(range.size(), writer_.get_free_bytes() - kFrameBytes<DataFrame>);
     writer_.append_frame<DataFrame>(sequence, is_in_window, response.size(), range.begin, size);
-    if (storage.empty()) {
-      std::memcpy(writer_.append_bytes(size), &response[range.begin], size);
-    } else {
-      writer_.append_fragment(storage, response.subspan(range.begin, size));
-    }
+    std::memcpy(writer_.append_bytes(size), &response[range.begin], size);
     range.begin += size;
+    writer_.set_prefetch_range(response.subspan(range.begin));
   }
 }
 

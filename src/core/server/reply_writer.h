@@ -62,9 +62,8 @@ class ReplyWriter {
   void write_side_entry(SideEntry& entry, bool is_polled = false);
   /// Repeats what the connection records about `sequence`, if anything.
   void repeat_answer(std::uint64_t sequence);
-  /// Writes the bytes of `range` that `response` has. `storage` holds `response`, or is empty.
-  void write_range(std::uint64_t sequence, ByteView response, Range range, bool is_in_window,
-                   const Buffer& storage = {});
+  /// Writes the bytes of `range` that `response` has.
+  void write_range(std::uint64_t sequence, ByteView response, Range range, bool is_in_window);
   /// Answers a POLL.
   void repeat_outcomes(std::uint64_t max_packet_number);
 

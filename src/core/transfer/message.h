@@ -14,14 +14,14 @@ struct Message {
 
   std::size_t size() const { return body.size() + metadata.size(); }
 
-  /// Calls `visitor(buffer, piece)` for the one or two pieces of memory that hold `range`.
+  /// Passes the one or two pieces of memory that hold `range` to `visitor`.
   template <class Visitor>
   void visit_pieces(Range range, Visitor visitor) const {
     CRPC_ASSERT(range.end <= size());
     const std::size_t boundary = std::clamp<std::size_t>(body.size(), range.begin, range.end);
-    if (range.begin < boundary) visitor(body, std::span(body.data() + range.begin, boundary - range.begin));
+    if (range.begin < boundary) visitor(std::span(body.data() + range.begin, boundary - range.begin));
     if (boundary < range.end)
-      visitor(metadata, std::span(metadata.data() + (boundary - body.size()), range.end - boundary));
+      visitor(std::span(metadata.data() + (boundary - body.size()), range.end - boundary));
   }
 
   /// Returns the body from `offset` on, or no bytes if it ends before.

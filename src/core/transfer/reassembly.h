@@ -20,7 +20,7 @@ class Reassembly {
         offset > received_.get_prefix_end())
       return false;
     const Range range{offset, offset + bytes.size()};
-    message_.visit_pieces(range, [&](const Buffer& /*buffer*/, std::span<std::byte> piece) {
+    message_.visit_pieces(range, [&](std::span<std::byte> piece) {
       std::memcpy(piece.data(), bytes.data(), piece.size());
       bytes = bytes.subspan(piece.size());
     });
