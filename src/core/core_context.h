@@ -74,6 +74,8 @@ class CoreContext {
   SourcePortPool source_ports;
   PathErrorLog path_errors;
   Address listen_address;
+  /// Maintained by SilentPeerEntry.
+  int silent_peer_count = 0;
 
  private:
   bool verify_control(ByteView datagram, std::size_t body_bytes);

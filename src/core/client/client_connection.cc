@@ -83,6 +83,7 @@ void ClientConnection::handle_welcome(const Welcome& welcome, const Address& sou
   }
   link_.emplace(context_, queues_, *channel, welcome, handshake_.estimate_rtt(arrival_time));
   welcome_source_ = source;
+  silent_peer_entry_.set_silent(false);
   CallQueues::set_server_limits(peer_, welcome.max_slots, welcome.max_credits);
   set_state(State::kEstablished);
   ++context_.statistics.handshakes_completed;
@@ -154,6 +155,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   batch_delay_ = std::min<Duration>(std::chrono::microseconds(std::uint16_t{ack->batch_delay_us}),
                                     context_.options.tuning.max_batch_delay);
   link_->recovery.handle_ack(*ack, arrival_time);
+  silent_peer_entry_.set_silent(is_silent());
   max_unsent_bytes_ = std::clamp(link_->recovery.get_window_bytes(), kFullBatchBytes, kMaxUnsentBytes);
   const ByteView frames = plaintext->subspan(sizeof(AckHeader));
   if (starts_with_path_frame(frames)) [[unlikely]]
@@ -416,7 +418,9 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
   }
   if (state_ != State::kClosing && is_silent() && report_route_failure(false, now)) leave_route(now);
   if (state_ == State::kClosed) return;
-  const bool copies_frames = recovery.record_probe(now);
+  silent_peer_entry_.set_silent(is_silent());
+  const bool copies_frames =
+      recovery.record_probe(now, silent_peer_entry_.compute_min_backoff(recovery.get_silence_duration()));
   ++context_.statistics.probes_sent;
   if (state_ == State::kClosing) {
     send_close(now);

@@ -5,6 +5,7 @@
 
 #include "core/client/call_exchange.h"
 #include "core/client/handshake.h"
+#include "core/client/silent_peer_entry.h"
 #include "core/path/mtu_discovery.h"
 #include "crpc/connection_info.h"
 
@@ -183,6 +184,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   CoreContext& context_;
   CallQueues& queues_;
   Peer& peer_;
+  SilentPeerEntry silent_peer_entry_{context_.silent_peer_count};
   State state_ = State::kConnecting;
   /// The connection was opened with HelloPurpose::kInspect, and has transmitted no call yet.
   bool awaits_inspection_ = false;

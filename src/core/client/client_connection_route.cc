@@ -36,8 +36,10 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
   }
   awaits_inspection_ = !peer_.ready_sessions.empty() &&
                        is_inspection_method(peer_.ready_sessions.front().get_ready_call()->method);
+  const Duration silence_duration = handshake_.get_silence_duration();
+  silent_peer_entry_.set_silent(true);
   handshake_.send_hello(awaits_inspection_ ? HelloPurpose::kInspect : HelloPurpose::kConnect, predecessor,
-                        now);
+                        silent_peer_entry_.compute_min_backoff(silence_duration), now);
 }
 
 bool ClientConnection::report_route_failure(bool is_definite, TimePoint now) {

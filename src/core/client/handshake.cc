@@ -23,7 +23,8 @@ Handshake::Handshake(CoreContext& context, Route route, std::uint64_t connection
   hello_time_ = context.clock->get_time() + max_delay * std::to_integer<int>(id_.client_nonce.back()) / 256;
 }
 
-void Handshake::send_hello(HelloPurpose purpose, const Channel* predecessor, TimePoint now) {
+void Handshake::send_hello(HelloPurpose purpose, const Channel* predecessor, Duration min_backoff,
+                           TimePoint now) {
   Hello hello = make_hello(route_.address, purpose);
   if (predecessor != nullptr) {
     hello.predecessor_id = predecessor->peer_connection_id;
@@ -31,12 +32,13 @@ void Handshake::send_hello(HelloPurpose purpose, const Channel* predecessor, Tim
   }
   context_.send_control(route_.get_local_address(), route_.address, hello);
 
-  const Duration interval =
-      kFirstHelloInterval *
-      (1 << std::max(min_backoff_exponent_, std::min(unanswered_count_, kMaxBackoffExponent)));
+  const Duration interval = std::max(
+      min_backoff, kFirstHelloInterval * (1 << std::max(min_backoff_exponent_,
+                                                        std::min(unanswered_count_, kMaxBackoffExponent))));
   const auto jitter = std::to_integer<int>(id_.client_nonce[unanswered_count_++ % id_.client_nonce.size()]);
   last_hello_time_ = now;
   hello_time_ = now + interval + interval * jitter / 512;
+  silence_duration_ += hello_time_ - now;
 }
 
 void Handshake::ask_incarnation() {

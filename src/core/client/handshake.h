@@ -25,14 +25,16 @@ class Handshake {
   Handshake(CoreContext& context, Route route, std::uint64_t connection_id, std::uint32_t eviction_count);
 
   TimePoint get_hello_time() const { return hello_time_; }
+  /// Returns the sum of the intervals after all HELLOs so far.
+  Duration get_silence_duration() const { return silence_duration_; }
   std::uint32_t get_min_backoff_exponent() const { return min_backoff_exponent_; }
   bool has_unanswered_hello() const { return unanswered_count_ > 0; }
   const Route& get_route() const { return route_; }
   void set_route(const Route& route) { route_ = route; }
 
   /// `purpose` is kConnect or kInspect. `predecessor` is the retiring connection that this one replaces, or
-  /// null.
-  void send_hello(HelloPurpose purpose, const Channel* predecessor, TimePoint now);
+  /// null. The next HELLO is due after at least `min_backoff`.
+  void send_hello(HelloPurpose purpose, const Channel* predecessor, Duration min_backoff, TimePoint now);
   void send_route_probe(const RouteProbe& probe, std::uint64_t peer_id);
   /// Asks which incarnation listens on the route.
   void ask_incarnation();
@@ -66,6 +68,7 @@ class Handshake {
   const char* authentication_hint_ = nullptr;
   TimePoint last_hello_time_;
   TimePoint hello_time_;
+  Duration silence_duration_{};
 };
 
 }  // namespace crpc::detail

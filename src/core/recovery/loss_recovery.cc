@@ -47,13 +47,13 @@ void LossRecovery::record_packet(TrafficClass traffic_class, std::size_t cost_by
     probe_time_ = now + get_probe_timeout() + batch_delay_ / kProbeMarginDivisor;
 }
 
-bool LossRecovery::record_probe(TimePoint now) {
+bool LossRecovery::record_probe(TimePoint now, Duration min_backoff) {
   ++probe_count_;
   // The intervals grow by a quarter each. With doubling, a burst of ten lost probes would cost a thousand
   // probe timeouts.
   const Duration backoff = silence_duration_ / 4 + (client_count_ - 1) * kProbeSpacing;
-  const Duration interval =
-      std::max(get_probe_timeout(), limiter_.add_jitter(std::min(backoff, kMaxProbeBackoff)));
+  const Duration interval = std::max(
+      get_probe_timeout(), limiter_.add_jitter(std::max(min_backoff, std::min(backoff, kMaxProbeBackoff))));
   probe_time_ = now + interval;
   silence_duration_ += interval;
   // A copy saves a round trip after a loss, and only adds load during a stall. A call that has

@@ -45,8 +45,9 @@ class LossRecovery {
   PacketShape get_shape(std::uint64_t packet_number) const { return get_packet(packet_number).shape; }
   /// Requires that the packet is not settled yet.
   bool is_acked(std::uint64_t packet_number) const { return get_packet(packet_number).is_received; }
-  /// Returns true if the probe should copy unanswered frames.
-  bool record_probe(TimePoint now);
+  /// Returns true if the probe should copy unanswered frames. `min_backoff` bounds the mean time until the
+  /// next probe from below.
+  bool record_probe(TimePoint now, Duration min_backoff = {});
   void record_small_call() { limiter_.record_small_call(); }
 
   /// False if `ack` names a packet that was never sent.
