@@ -47,6 +47,7 @@ def summarize_clients(records: list[ClientRecord]) -> dict[str, str]:
         "resent": f"{divide_totals('retransmissions', 'calls_transmitted'):.1%}",
         "probes": f"{divide_totals('probes_sent', 'datagrams_sent'):.1%}",
         "bulk MB/s": f"{sum(list_values('bulk_bytes_per_second')) / 1e6:,.1f}",
+        "bulk p50 ms": format_latency(median_high(list_values("bulk_p50_us"))),
         "bulk failed": str(sum(sum(record["bulk_errors"].values()) for record in records)),
         "client CPU": f"{divide_totals('cpu_seconds', 'seconds'):.0%}",
         "client MB": f"{max(list_values('peak_rss_bytes')) / 1e6:.0f}",

@@ -9,7 +9,8 @@ import time
 from pathlib import Path
 
 RESULT_NAMES = ("seconds", "calls_per_second", "p50_us", "p99_us", "p999_us", "measured_failed", "errors",
-                "wrong_responses", "bulk_bytes_per_second", "bulk_errors", "cpu_seconds", "peak_rss_bytes")
+                "wrong_responses", "bulk_bytes_per_second", "bulk_p50_us", "bulk_errors", "cpu_seconds",
+                "peak_rss_bytes")
 COUNTER_NAMES = ("calls_transmitted", "call_datagrams_sent", "datagrams_sent", "retransmissions",
                  "probes_sent")
 

@@ -2,6 +2,7 @@
 """Runs `crpc-ledger serve` behind a chaos-relay and records everything that chaos-checker needs from it.
 
 SIGUSR1 kills and restarts the server, SIGUSR2 drains and restarts it, and SIGTERM completes the record.
+The last replica of a pair needs SIGQUIT instead of SIGTERM.
 """
 
 import argparse
@@ -14,7 +15,6 @@ from pathlib import Path
 from cluster import RELAY_MTU, SESSION_LIMITS
 from nodes import Relay, Server
 
-SERVER_IP = "127.0.0.2"
 RESTART_SIGNALS: dict[int, signal.Signals] = {signal.SIGUSR1: signal.SIGKILL, signal.SIGUSR2: signal.SIGTERM}
 
 
@@ -22,7 +22,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path, help="receives files whose names start with `host`")
     parser.add_argument("host", help="this machine, as the clients' --servers spells it")
-    parser.add_argument("port")
+    parser.add_argument("port", type=int, help="for clients; replicas reach each other at `port` + 1")
     parser.add_argument("key_file")
     parser.add_argument("command", nargs=argparse.REMAINDER,
                         help="crpc-ledger serve without --listen and --key-file; chaos-relay is beside it")
@@ -30,21 +30,22 @@ def main() -> None:
     directory, host, port = arguments.output_directory, arguments.host, arguments.port
     directory.mkdir(parents=True, exist_ok=True)
     received_signals: queue.SimpleQueue[int] = queue.SimpleQueue()
-    for signal_number in (*RESTART_SIGNALS, signal.SIGINT, signal.SIGTERM):
+    for signal_number in (*RESTART_SIGNALS, signal.SIGINT, signal.SIGTERM, signal.SIGQUIT):
         signal.signal(signal_number, lambda number, _: received_signals.put(number))
 
     key_flags = ["--key-file", arguments.key_file]
-    relay = Relay(host, [str(Path(arguments.command[0]).with_name("chaos-relay")), "--server-ip", SERVER_IP,
-                         "--port", port, "--link-ips", socket.gethostbyname(host), *key_flags,
+    ip = socket.gethostbyname(host)
+    relay = Relay(host, [str(Path(arguments.command[0]).with_name("chaos-relay")), "--server-ip", ip,
+                         "--server-port", str(port + 1), "--port", str(port), "--link-ips", ip, *key_flags,
                          "--events", str(directory / f"{host}.events"), *SESSION_LIMITS])
-    server = Server(host, [*arguments.command, "--listen", f"{SERVER_IP}:{port}", *key_flags, *RELAY_MTU],
+    server = Server(host, [*arguments.command, "--listen", f"{ip}:{port + 1}", *key_flags, *RELAY_MTU],
                     directory, relay)
     relay.send_command("status")
     server.start_process()
-    while stop_signal := RESTART_SIGNALS.get(received_signals.get()):
-        server.stop_process(stop_signal)
+    while (received_signal := received_signals.get()) in RESTART_SIGNALS:
+        server.stop_process(RESTART_SIGNALS[received_signal])
         server.start_process()
-    server.stop_process(signal.SIGTERM)
+    server.stop_process(signal.SIGQUIT if received_signal == signal.SIGQUIT else signal.SIGTERM)
     (directory / f"{host}.server.json").write_text(json.dumps(server.collect_manifest_entry()))
 
 

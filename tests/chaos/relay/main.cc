@@ -45,7 +45,8 @@ int run_command_line(int argc, char** argv) {
   app.add_option("--server-ip", options.server_ip, "Address of the server")
       ->required()
       ->check(CLI::ValidIPV4);
-  app.add_option("--port", options.port, "Port of the server and of each link")->required();
+  app.add_option("--port", options.port, "Port of each link")->required();
+  app.add_option("--server-port", options.server_port, "Port of the server; default --port");
   app.add_option("--link-ips", options.link_ips, "One address per client")->required()->check(CLI::ValidIPV4);
   app.add_option("--key-file", key_path, "The cluster key")->required()->check(CLI::ExistingFile);
   app.add_option("--events", events_path, "Output file of requests and responses")->required();

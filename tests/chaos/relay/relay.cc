@@ -38,7 +38,8 @@ struct SocketMessage {
 
 Relay::Relay(const RelayOptions& options, AuditContext& context)
     : context_(context),
-      server_address_(make_address(options.server_ip, options.port)),
+      server_address_(
+          make_address(options.server_ip, options.server_port != 0 ? options.server_port : options.port)),
       epoll_descriptor_(epoll_create1(0)),
       random_(options.seed) {
   for (const std::string& ip : options.link_ips) links_.push_back({.ip = ip});

@@ -14,6 +14,7 @@ namespace chaos {
 
 struct RelayOptions {
   std::string server_ip;
+  std::uint16_t server_port = 0;  ///< Zero selects `port`.
   std::uint16_t port = 0;
   /// One address per client.
   std::vector<std::string> link_ips;
