@@ -113,6 +113,54 @@ The target is 275k calls/s per core, and 1.1M calls/s is 447k to 482k. Endpoint 
 because spare time becomes smaller datagrams and polling, so CPU time at a low rate says little about capacity. The full 3.3M
 calls/s was not run, and a p99 of 1 ms was not shown.
 
+## Forwarding to 400 servers
+
+With 6,400 sessions, a saturated endpoint thread spent 31% of its time in `forward_call` and `submit_call`. Each call
+followed a chain of pointers from its record to the connection's open block, and every link missed the cache. The floor
+is one overlapped miss per line. Commit 867dd3a switches the variants every 2^26 cycles within one run, at a load average
+of 30 to 55. Each row adds to the one before; two runs. The first row emulates the old ring on the new one.
+
+| Change | Gain by itself | Cycles to forward a call | Producer's cycles |
+|---|---|---|---|
+| None | | 2,694, 2,084 | 221, 270 |
+| Submit to the engine directly | 1.06, 1.03 | 2,218, 1,715 | 225, 256 |
+| Prefetch one link at a time for 16 calls | 1.29, 1.20 | 1,193, 1,066 | 217, 238 |
+| Prefetch the open block and the call record | 1.09, 1.15 | 920, 764 | 213, 222 |
+| Commit flags in an array, so that the consumer does not write to each cell | 1.02, 0.99 | 888, 751 | 266, 289 |
+| The producer prefetches 2 KB ahead for writing | 1.04, 1.04 | 917, 790 | 219, 229 |
+| Dropped: non-temporal prefetch of the records | 1.01, 1.03; 0.93 with one session | 885, 730 | 222, 227 |
+
+With one session, prefetching a record's header for writing gained 1.12 and 0.99, and the prefetch passes cost 10% and 7%,
+so a batch that starts and ends with the same session skips them.
+
+One producer and one endpoint thread, three alternating runs of 1 s. The right column includes protocol 2.
+
+| Servers, offered calls/s | 1249c1d | After |
+|---|---|---|
+| 400, 2M: completed calls/s | 422k, 425k, 444k | 760k, 795k, 844k |
+| 400, 100k: p99, ms | 4.7, 5.4, 5.5 | 2.9, 5.1, 5.2 |
+| 100, 250k: p99, ms | 1.4, 1.5, 1.7 | 1.4, 1.5, 1.5 |
+| 50, 125k: p99, ms | 0.75, 0.79, 0.92 | 0.66, 0.66, 0.76 |
+
+That is 1.9 times per endpoint thread against a target of 2, and the profile is flat. The tail hardly moved. Above about
+100,000 calls/s the thread is busy with system calls, and a call waits for one pass over the thread's connections, at 5 to
+8 us each. A p99 of 1 ms therefore needs a thread per 50 servers on this machine, whatever a call costs.
+
+## Typed and awaited calls
+
+Median ratio of 21 adjacent runs of 40 ms, 512 calls of 32 B. The unchanged callback path gave 1.05 and 1.00 in the same
+pairs, so only the first row is clear of the noise.
+
+| Change | Gain |
+|---|---|
+| `TypedResult` without a braced list, which GCC cleared with `rep stos` | typed 1.13 |
+| An inline move constructor for `CallResult` | awaitable 1.07 |
+| Dropped: no atomic decrement for a Buffer's last reference | awaitable 1.01 |
+| Dropped: a decoder capture without padding | typed 1.05 |
+
+Typed calls reach 0.88 to 0.96 of the callback rate. Awaited calls reach 0.6: each still makes two allocations and three
+atomic operations, which keep the session and the response alive and let the coroutine be destroyed.
+
 ## Failures found by the tests
 
 - A callback that destroyed its own Client left a detached thread, which ThreadSanitizer caught freeing OpenSSL objects

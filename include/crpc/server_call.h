@@ -250,7 +250,6 @@ DetachedTask run_coroutine_handler(std::shared_ptr<Function> function, ServerCal
     auto& started_task = *task;
     co_await started_task;  // NOLINT(bugprone-use-after-move): reported for the coroutine's parameters.
   } catch (...) {
-    // NOLINTNEXTLINE(bugprone-use-after-move): a coroutine with a reference parameter leaves `call` here.
     fail_dropped_calls([&] {
       task.reset();
       call = ServerCall();
