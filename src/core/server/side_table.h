@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/intrusive/set.hpp>
+#include <boost/intrusive/splay_set.hpp>
 #include <memory>
 
 #include "core/admission/turn_scheduler.h"
@@ -14,8 +14,7 @@ namespace crpc::detail {
 
 /// A call that outlives its datagram, or with `run` several calls from `sequence` on. Exactly one of
 /// `request`, `running_call`, `answer`, `response` and `run` is set, except while its handler runs inline.
-struct SideEntry : boost::intrusive::set_base_hook<boost::intrusive::optimize_size<true>>,
-                   ListHook<SideEntry> {
+struct SideEntry : boost::intrusive::bs_set_base_hook<>, ListHook<SideEntry> {
   explicit SideEntry(std::uint64_t call_sequence) : sequence(call_sequence) {}
 
   bool is_finished() const {
@@ -96,8 +95,8 @@ class SideTable {
     const type& operator()(const SideEntry& entry) const { return entry.sequence; }
   };
 
-  using EntrySet = boost::intrusive::set<SideEntry, boost::intrusive::key_of_value<SequenceKey>,
-                                         boost::intrusive::constant_time_size<false>>;
+  using EntrySet = boost::intrusive::splay_set<SideEntry, boost::intrusive::key_of_value<SequenceKey>,
+                                               boost::intrusive::constant_time_size<false>>;
 
   void charge_entry(SideEntry& entry, std::size_t byte_count, ServerMemory& memory);
   void destroy_entry(SideEntry* entry, ServerMemory& memory);
