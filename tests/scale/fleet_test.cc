@@ -40,10 +40,10 @@ class FleetOutage : public ::testing::Test {
 // Each probe or HELLO can be accompanied by two route probes.
 TEST_F(FleetOutage, ProbeAndHelloRatesAreBoundedPerEndpoint) {
   for (Node* server : servers_) server->crash();
-  EXPECT_LT(count_retry_datagrams(), 4000U);
+  EXPECT_LT(count_retry_datagrams(), 5000U);
 
   simulation_.run_for(60s);
-  EXPECT_LT(count_retry_datagrams(), 4000U);
+  EXPECT_LT(count_retry_datagrams(), 5000U);
 
   for (Node* server : servers_) server->start();
   simulation_.run_for(700ms);

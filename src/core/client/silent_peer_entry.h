@@ -32,7 +32,8 @@ class SilentPeerEntry {
 
  private:
   static constexpr Duration kBackoffPerSilentPeer = std::chrono::milliseconds(1);
-  static constexpr Duration kMaxBackoff = std::chrono::milliseconds(500);
+  /// A route change takes up to seven intervals, and must complete within 2 s.
+  static constexpr Duration kMaxBackoff = std::chrono::milliseconds(250);
 
   int& silent_peer_count_;
   bool is_silent_ = false;
