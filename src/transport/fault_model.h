@@ -29,7 +29,8 @@ class FaultModel {
   explicit FaultModel(const FaultOptions& options);
 
   FaultDecision decide_faults(TimePoint time) {
-    in_loss_burst_ = is_loss_active(time) && draw_event(in_loss_burst_ ? loss_after_loss_ : loss_after_delivery_);
+    in_loss_burst_ =
+        is_loss_active(time) && draw_event(in_loss_burst_ ? loss_after_loss_ : loss_after_delivery_);
     if (in_loss_burst_ || is_loss_only_) return {.drop = in_loss_burst_};
     return decide_delivery_faults();
   }

@@ -41,7 +41,7 @@ class ServerConnection {
     return session_.call_blocking(method, crpc::as_bytes(request), options_);
   }
 
- /// Unlike a sleep, this acknowledges outcomes and answers a drain.
+  /// Unlike a sleep, this acknowledges outcomes and answers a drain.
   void run_for(crpc::Duration duration) {
     endpoint_.schedule_task(duration, [this] { endpoint_.stop(); });
     endpoint_.run();

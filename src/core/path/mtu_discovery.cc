@@ -158,7 +158,7 @@ void MtuDiscovery::record_sent_packet(const PacketReport& packet, TimePoint now)
 void MtuDiscovery::finish_probe(Direction& direction, TimePoint now) {
   MtuSearch& search = direction.search;
   const bool allowed_gso = search.allows_gso();
- const std::uint16_t previous_bytes = search.get_datagram_bytes();
+  const std::uint16_t previous_bytes = search.get_datagram_bytes();
   direction.is_probe_delivered ? search.record_delivery() : search.record_loss();
   if (allowed_gso && !search.allows_gso()) ++context_.statistics.gso_fallbacks;
   // Most paths are symmetric, so the other direction need not find the same black hole by its own losses.
