@@ -64,3 +64,9 @@ Filling 4 MiB per call would stall the endpoint thread, so bulk messages are bui
 therefore carry no call id: the check distinguishes only the 4 or 16 variants in rotation. A large
 `--request-bytes` or `--response-bytes` gives the per-call check at any size. The first sliced builder was off
 by the 32 header bytes, which the verification caught on every response.
+
+## Polling many endpoints
+
+On loopback the server's send runs the client socket's wakeup, and an epoll registration makes that dearer. A busy-polling
+generator now calls `poll` on its sockets. The saturated server gained 2%, and 8% with batches of 8 calls. This is a gain of
+the harness, not of the library, and comparisons with 1249c1d include it.

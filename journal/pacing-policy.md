@@ -115,3 +115,22 @@ At 600k calls/s nine policies lay between 38 and 42%: no pacing serves that rate
 | `fleet`, against 50546b1 | 146, 253, 150k | 271, 720, 186k |
 
 These include the changes of [server-costs.md](server-costs.md).
+
+## With protocol 2
+
+Variants took turns within one run of `fleet` (028c826). Cells are the percentage of 20 ms windows within the SLO.
+
+| First PTO | 300k/s | 600k/s | 900k/s | 1.2M/s |
+|---|---|---|---|---|
+| RFC 9002 alone | 86 | 49 | 28 | 17 |
+| A margin of 130 us, and the probe carries copies | 100 | 88 | 61 | 35 |
+
+Without a margin, the queue of a busy server draws spurious probes, and each costs that server as much as a batch. The
+margin is now a sixth of the batch delay, so it is zero on an idle server.
+
+No consistent gain came from a fixed congestion window, a cap of 700 us on the batch delay, a fixed delay of 700 to 800 us,
+one batch in flight, other queue targets, a later watermark flush, or spacing out the bulk batches.
+
+A replicated server answered each batch twice, with PENDING and then with the outcomes, because a commit takes longer than
+the 100 us for which PENDING was held. Holding it for up to the batch delay (bba7f40) took p99 from 5.6 to 3.2 ms at 600k
+calls/s, and from 1.67 to 1.44 ms at 300k.

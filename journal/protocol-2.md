@@ -1,0 +1,95 @@
+# Protocol 2: books per connection, not per call
+
+## The problem
+
+Protocol 1 (1249c1d) batched on the wire but kept its books per call. A client call was a 208 B record on three linked
+lists, found three times through a 216 B session: about 26 cache misses. The server found a session and a slot, stored the
+response separately and needed a release for it. A stripped prototype with one sequence window per connection (the ledger's
+handler, AES-GCM, a duplicate check, retained responses and retransmission; no deadlines, congestion control or replication)
+ran 1.8 to 2.0 times as fast per server core here, and 2.7 to 3.3 times per client core. It is the bound used below.
+
+## Choices made on paper
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| When does a call get its sequence? | When it gets a slot, so that its record and its bytes are written once, in order. | At first transmission: the record would have to move, or be found through a second index. |
+| Is a block one datagram? | No. Requests lie back to back in 4 KB blocks, and datagram boundaries are chosen at transmission, with one `memcpy` per run. | A block per datagram needs a repacking path for a smaller MTU, for cancellations and for partly answered datagrams. With runs these are all the normal path. |
+| How does the server remember a sequence? | One byte in a ring that starts at 8 and grows by advertisement. The byte holds the refusal reason too. | Two bits: a refusal would need a record elsewhere, which a server out of memory cannot make. |
+| Where do answers stay? | An exact-size copy of each reply's answers, freed by the watermark. | Keeping the datagram's buffer costs 1.5 KB for a connection with one call, and needs trimming. |
+| Calls that outlive their datagram | Both sides move them out of the window (`DetachedCall`, `SideTable`). | Leaving them in place lets one slow handler hold the watermark. |
+| What does loss recovery track? | Packets, each with the sequence ranges and byte ranges that it carried. | Timers per block duplicate RFC 9002's state. |
+
+## How to compare two builds on a shared virtual machine
+
+Two runs of one build differed by up to 25%, which hid every step below. Variants behind a switch that flips within one run
+resolve 1%, but cannot compare commits. What worked: start a server and its load for every build on the same CPUs, and let
+them take turns of 50 ms with SIGSTOP and SIGCONT. The ratio of two copies of one build then stays within 3%. Gains of 3% or
+less in these tables are therefore weak evidence. The machine was a 32-vCPU AMD EPYC with AVX-512 VAES.
+
+The loads: *saturated* is `fleet` without replication on one server core, *client* the same with one client core as the
+bottleneck, and `dense` is 7 x 1,024 calls of 32 B.
+
+| Ratio to 1249c1d | Saturated | Client | `dense` |
+|---|---|---|---|
+| First working version (7d63ab0) | 1.48 | 1.34 | 1.26 |
+| After the steps below | 1.56 to 1.68 | 2.0 | 1.47 to 1.52 |
+| Prototype | 1.8 to 2.0 | 2.7 to 3.3 | 1.8 to 2.06 |
+
+The steps do not multiply to the total, because other work (identity, admission control, a shared port) added cost meanwhile.
+
+## Server
+
+| Change, by itself | Gain | Kept |
+|---|---|---|
+| Handlers write into the datagram, without a virtual call or a `Reply` (3f86de6) | `dense` 6% | Yes |
+| `respond_in_place`, and a ledger handler that uses it | `dense` 5%, saturated 3% | Yes |
+| Validate a run of equal-sized requests by one multiplication | `dense` 4% | Yes |
+| Unaligned non-temporal stores for retained answers (9c40a32) | saturated 4% | No |
+| Prefetch the next retained block (9c40a32, cb4be4c) | saturated 10% | Replaced |
+| Aligned non-temporal stores (7e8ed3b) | 2 to 5% over the prefetch | Yes |
+| No retention at all, as a bound | 8% over the prefetch | |
+| A splay tree for the side table (9c54ac6) | deferred calls 5% | Yes |
+| Free lists outside the pooled blocks | none | |
+| One batch in flight per connection, as in the prototype (9c40a32) | none | No |
+| Fewer messages per `recvmmsg` | none | No |
+| No receive timestamps | saturated 4% | No: deadlines, admission and the batch delay need the queueing delay |
+
+Only one retained block in a hundred is read again, but together they pushed the keys, the socket and the busy accounts out
+of the L2 cache. That is why writing them past the cache wins.
+
+Wrong guesses: that speculative store bypass was disabled in the virtual machine and explained a stall in the parser (it was
+a failed store forward, from returning `RunReader` by value); that the prototype's lead came from its single batch in flight.
+
+## Client
+
+| Change, by itself | Gain per client core | Kept |
+|---|---|---|
+| A thread's endpoints share their receive buffers | 8% | Yes |
+| A session and the object behind its handle are one (80b2910) | 17% | Yes |
+| Prefetch call records and sessions; no `rep stos` (cb4be4c) | 4% | Yes |
+| Prefetch the connection and its keys (8c3fc27) | 2% | Yes |
+| Fix the prefetch cursor, which skipped calls submitted from callbacks (a2516a0) | 9% | Yes |
+| A thread's endpoints share the pool of window pages (36ff67d) | 3% | Yes |
+| A heap on huge pages | 5% | No: the allocator is the application's choice |
+| Prefetch the event loop's state | 2% | No |
+| An IPv4-only socket | none | No |
+
+## What is left between the library and the prototype
+
+Nanoseconds per call from `perf`, in a slow phase of the machine.
+
+| | Library | Prototype | Parts, library against prototype |
+|---|---|---|---|
+| Saturated server | 449 | 373 | kernel 203 / 170; cipher 80 / 86; the library's retention 38 |
+| `dense` server | 46 | 35 | kernel 13.8 / 12.8; cipher 7.5 / 7.5; handler, dispatch, validation and retention 19.4 / 13.5 |
+| Client, before its last two steps | 940 | 627 | kernel 281 / 234; user code without the cipher 503 / 251 |
+
+Kernel and cipher are 63% of the saturated server, and the account's TLB miss another 7%. Twice the rate of 1249c1d would
+need the rest to shrink by more than half. Untried: a GSO batch needs equal segments, so datagrams are padded, which is
+about 14% of `fleet`'s bytes. Letting a call span two datagrams would remove that from both the kernel's copy and the
+cipher, at the price of tying the fates of two datagrams together.
+
+## Size
+
+The aim was a core no larger than before. `src/core` had 6,502 lines at 1249c1d and 7,472 with protocol 2. Congestion
+control, admission control, path handling and the call layer took it past 10,000.
