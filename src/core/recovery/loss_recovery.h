@@ -147,7 +147,6 @@ class LossRecovery {
   RingQueue<SentPacket> packets_;
   std::uint64_t first_packet_number_ = 1;
   std::uint64_t last_awaited_packet_number_ = 0;
-  std::uint64_t first_probe_number_ = 0;
   std::uint64_t largest_acked_ = 0;
   std::uint64_t ack_mask_ = 1;
   std::size_t unsampled_bytes_ = 0;
