@@ -43,7 +43,7 @@ The steps do not multiply to the total, because other work (identity, admission 
 |---|---|---|
 | Handlers write into the datagram, without a virtual call or a `Reply` (3f86de6) | `dense` 6% | Yes |
 | `respond_in_place`, and a ledger handler that uses it | `dense` 5%, saturated 3% | Yes |
-| Validate a run of equal-sized requests by one multiplication | `dense` 4% | Yes |
+| Validate requests of equal size without a dependent load (58a6fc2) | `dense` 4% | Yes |
 | Unaligned non-temporal stores for retained answers (9c40a32) | saturated 4% | No |
 | Prefetch the next retained block (9c40a32, cb4be4c) | saturated 10% | Replaced |
 | Aligned non-temporal stores (7e8ed3b) | 2 to 5% over the prefetch | Yes |
