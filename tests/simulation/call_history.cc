@@ -8,6 +8,7 @@ namespace {
 
 /// A response of up to this size fits one datagram at every MTU.
 constexpr std::size_t kMaxAlwaysSmallBytes = 400;
+constexpr std::size_t kTimingFrameBytes = 15;
 
 /// Returns pseudo-random bytes that differ for each `stream_index`.
 ByteView get_pattern(std::size_t stream_index, std::size_t size) {
@@ -168,7 +169,9 @@ void CallHistory::record_resolution(CallRecord& call, const CallResult& result) 
 void CallHistory::check_completion_time(const CallRecord& call, const CallResult& result) {
   const Process& client = call.session->client;
   if (!client.is_alive()) return;  // The process may have been paused until it was terminated.
-  const TimePoint now = cluster_.get_local_time(*client.machine);
+  // A handler that consumes CPU time moves its thread ahead of the machine.
+  const TimePoint now =
+      cluster_.has_overload ? client.endpoint->get_time() : cluster_.get_local_time(*client.machine);
   const Duration tolerance = 2 * get_longest_poll(client.machine->options.hardware);
   const Duration lateness = now - std::max(call.deadline, client.machine->stall_end);
   cluster_.require(lateness <= tolerance, "deadline", "call {} completed {} ns after its deadline",
@@ -232,7 +235,9 @@ bool CallHistory::is_status_justified(const CallRecord& call, const CallResult& 
   const bool is_refused = result.execution == Execution::kNotExecuted;
   // A call that is abandoned while it pulls a response of several datagrams is known to have run.
   const bool can_be_abandoned =
-      result.execution != Execution::kExecuted || (is_executed && plan.response_bytes > kMaxAlwaysSmallBytes);
+      result.execution != Execution::kExecuted ||
+      (is_executed &&
+       plan.response_bytes > std::min(kMaxAlwaysSmallBytes, message_limit - kTimingFrameBytes));
   const bool is_resolution = call.completion.has_value();
   const auto has_own_error = [&] {
     return result.get_error_code() == (plan.answer == Answer::kReportUnknown ? 0 : ~call.index) &&

@@ -63,6 +63,7 @@ struct CallPlan {
   Answer answer = Answer::kRespond;
   Dispatch dispatch = Dispatch::kInline;
   Duration handler_delay{};
+  Duration handler_cpu_time{};
   bool expects_resolution = false;
 };
 

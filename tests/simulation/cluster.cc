@@ -76,6 +76,7 @@ ClusterKey Cluster::draw_key() {
 
 testing::NodeOptions Cluster::draw_node_options(bool is_server) {
   testing::NodeOptions options{.credentials = credentials, .hardware = draw_hardware(random)};
+  if (has_overload) options.hardware.ingress_bits_per_second = 1e8;
   if (random.draw_event(0.3)) options.limits = draw_small_limits(random);
   if (is_server && random.draw_event(0.25)) options.thread_count = random.draw_uniform(2, 3);
   Tuning& tuning = options.tuning;

@@ -28,7 +28,7 @@ struct Machine {
   bool is_draining = false;
   bool has_drained = false;
   Duration clock_offset{};
-  /// The local time at the end of the last pause or clock jump.
+  /// The local time at the end of the last pause, clock jump or slow handler.
   TimePoint stall_end;
 
   /// Connections that a HELLO named as its predecessor. They do not count against max_connections.
@@ -90,6 +90,9 @@ class Cluster {
   /// The one-way delay of a link without faults.
   Duration latency;
   bool is_insecure;
+  /// The links are slow, and the workload exceeds their capacity or that of a server for long enough to start
+  /// admission control.
+  bool has_overload = random.draw_event(0.04);
   DatagramCipher cipher{is_insecure};
   Credentials credentials;
   /// Set by the first fault that can end a connection. Until then no call may report a lost connection.

@@ -278,7 +278,7 @@ void FaultInjector::resume_process(Machine& machine) {
   if (!machine.node->is_paused()) return;
   cluster_.write_trace("m{} resumes", machine.index);
   machine.node->resume();
-  machine.stall_end = cluster_.get_local_time(machine);
+  machine.stall_end = std::max(machine.stall_end, cluster_.get_local_time(machine));
 }
 
 void FaultInjector::inject_clock_jump(Machine& machine) {
@@ -287,7 +287,7 @@ void FaultInjector::inject_clock_jump(Machine& machine) {
   cluster_.write_trace("m{} advances its clock by {} ns", machine.index, jump.count());
   machine.node->advance_clock(jump);
   machine.clock_offset += jump;
-  machine.stall_end = cluster_.get_local_time(machine);
+  machine.stall_end = std::max(machine.stall_end + jump, cluster_.get_local_time(machine));
 }
 
 void FaultInjector::inject_idle_period(Machine& /*machine*/) {

@@ -183,7 +183,15 @@ void FrameChecker::check_answer(std::uint64_t sequence, AnswerKind kind, ByteVie
   TransmittedCall* call = find_call(sequence);
   if (call == nullptr) return;
   ++call->answer_count;
-  if (kind == AnswerKind::kRefusal) history_.record_refusal(*call->record);
+  if (kind == AnswerKind::kWaiting) {
+    cluster_.count_event("wire", call->outcome ? "waiting_response" : "waiting_request");
+    return;
+  }
+  if (kind == AnswerKind::kRefusal) {
+    history_.record_refusal(*call->record);
+    if (read_layout<detail::Refusal>(payload)->reason == detail::RefusalReason::kOverloaded)
+      cluster_.count_event("wire", "overload_refusal");
+  }
   // CallHistory checks the response. Of a refusal, only the reason is recorded.
   const std::size_t compared_bytes =
       kind == AnswerKind::kFailure ? payload.size() : std::size_t{kind == AnswerKind::kRefusal};

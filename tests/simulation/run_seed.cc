@@ -35,7 +35,9 @@ void check_limits(Cluster& cluster, CallHistory& history, const Process& process
 void run_random_steps(Cluster& cluster, CallHistory& history, Workload& workload, FaultInjector& injector) {
   Random& random = cluster.random;
   const double fault_probability = random.draw_value({0.02, 0.1, 0.3});
-  const Duration max_interval = cluster.latency * random.draw_value({1, 10, 100});
+  const Duration max_interval =
+      cluster.has_overload ? 100ms : cluster.latency * random.draw_value({1, 10, 100});
+  if (cluster.has_overload) workload.start_overload();
   for (std::size_t count = random.draw_log_uniform(10, 150); count > 0 && !cluster.has_violation(); --count) {
     if (random.draw_event(fault_probability)) {
       injector.inject_random_fault();

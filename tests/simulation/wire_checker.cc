@@ -64,14 +64,16 @@ void WireChecker::check_control_reply(const testing::Datagram& datagram) {
   const std::uint64_t token = has_type(datagram.bytes, DatagramType::kReset)
                                   ? std::uint64_t{read_layout<detail::Reset>(datagram.bytes)->datagram_suffix}
                                   : get_client_connection_id(datagram.bytes);
-  const auto cause = std::find_if(stimuli_.begin(), stimuli_.end(), [&](const Stimulus& stimulus) {
-    return stimulus.token == token && stimulus.byte_count >= datagram.bytes.size() &&
-           stimulus.source == datagram.destination && stimulus.destination == datagram.source;
+  const auto [begin, end] = stimuli_.equal_range(token);
+  const auto cause = std::find_if(begin, end, [&](const auto& entry) {
+    const Stimulus& stimulus = entry.second;
+    return stimulus.byte_count >= datagram.bytes.size() && stimulus.source == datagram.destination &&
+           stimulus.destination == datagram.source;
   });
-  cluster_.require(cause != stimuli_.end(), "amplification",
+  cluster_.require(cause != end, "amplification",
                    "a control datagram of {} bytes answers no datagram of at least that size",
                    datagram.bytes.size());
-  if (cause != stimuli_.end()) stimuli_.erase(cause);
+  if (cause != end) stimuli_.erase(cause);
   if (!has_type(datagram.bytes, DatagramType::kWelcome)) return;
 
   const auto& welcome = *read_layout<detail::Welcome>(datagram.bytes);
@@ -152,15 +154,13 @@ void WireChecker::check_payload_is_hidden(const Frame& frame, ByteView datagram)
 
 void WireChecker::record_received_datagram(const testing::Datagram& datagram) {
   trace_datagram("receive", datagram);
-  if (std::exchange(stimulus_time_, cluster_.simulation.get_time()) != cluster_.simulation.get_time())
-    std::erase_if(stimuli_, [](const Stimulus& stimulus) { return !stimulus.is_hello; });
   const ByteView bytes = datagram.bytes;
   if (!has_type(bytes, DatagramType::kServerData)) {
     if (bytes.size() < sizeof(detail::ControlHeader) + sizeof(detail::HandshakeId)) return;
     const bool is_hello = has_type(bytes, DatagramType::kHello);
     const std::uint64_t token =
         is_hello ? get_client_connection_id(bytes) : detail::get_datagram_suffix(bytes);
-    stimuli_.push_back({datagram.source, datagram.destination, token, bytes.size(), is_hello});
+    stimuli_.emplace(token, Stimulus{datagram.source, datagram.destination, bytes.size()});
     if (has_type(bytes, DatagramType::kClientData))
       unanswered_bytes_[{read_layout<detail::DataHeader>(bytes)->connection_id, datagram.source}] +=
           std::ssize(bytes);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <unordered_map>
 
 #include "simulation/frame_checker.h"
 
@@ -33,11 +34,7 @@ class WireChecker {
   struct Stimulus {
     Address source;
     Address destination;
-    /// What the reply repeats: the client's connection id or the datagram's suffix.
-    std::uint64_t token = 0;
     std::size_t byte_count = 0;
-    /// A server may pass a HELLO to another thread, which answers later.
-    bool is_hello = false;
   };
 
   void trace_datagram(std::string_view action, const testing::Datagram& datagram);
@@ -54,8 +51,8 @@ class WireChecker {
   std::deque<Connection> connections_;
   std::set<std::uint64_t> connection_ids_;
   std::set<detail::TrafficKey> traffic_keys_;
-  std::vector<Stimulus> stimuli_;
-  TimePoint stimulus_time_;
+  /// By what the reply repeats: the client's connection id or the datagram's suffix.
+  std::unordered_multimap<std::uint64_t, Stimulus> stimuli_;
   /// By connection id and address: what the server has received from there, less what it sent before
   /// validation.
   std::map<std::pair<std::uint64_t, Address>, std::int64_t> unanswered_bytes_;

@@ -105,9 +105,36 @@ void Workload::continue_call_chain(SessionRecord& session, std::uint32_t held_ca
   if (batch_count == 0 || !session.client.is_alive())
     return held_answers_.extract(held_call_index).mapped()();
   for (std::size_t index = 1; index < kChainBatchCalls; ++index) submit_call(session, {}, {.timeout = 24h});
-  submit_call(session, {}, {.timeout = 24h}, [this, &session, held_call_index, batch_count] {
-    continue_call_chain(session, held_call_index, batch_count - 1);
+  const std::size_t last_index = history_.get_calls().size();
+  submit_call(session, {}, {.timeout = 24h}, [=, this, &session] {
+    // The client backs off for as long as the held call keeps the server at a limit.
+    const bool is_overloaded =
+        history_.get_calls()[last_index].completion->status == Status::kServerOverloaded;
+    continue_call_chain(session, held_call_index, is_overloaded ? 0 : batch_count - 1);
   });
+}
+
+void Workload::start_overload() {
+  Machine& server = cluster_.draw_server();
+  CallPlan plan{.expects_resolution = random_.draw_event(0.5)};
+  Duration service_time = 12ms;  // Of a message on the slow link.
+  if (random_.draw_event(0.4)) {
+    service_time = plan.handler_cpu_time = random_.draw_duration(1ms, 4ms);
+  } else {
+    (random_.draw_event(0.5) ? plan.request_bytes : plan.response_bytes) = 150'000;
+  }
+  const Duration timeout = service_time * random_.draw_uniform(8, 30);
+  const Duration interval = service_time * processes_.size() / random_.draw_uniform(2, 4);
+  for (const Process& process : processes_)
+    continue_overload(open_session(process, server, 32), plan, timeout, interval, 500ms / interval);
+}
+
+void Workload::continue_overload(SessionRecord& session, const CallPlan& plan, Duration timeout,
+                                 Duration interval, std::size_t call_count) {
+  if (call_count == 0 || is_stopped_ || !session.handle || !session.client.is_alive()) return;
+  if (!session.client.machine->node->is_paused()) submit_call(session, plan, {.timeout = timeout});
+  cluster_.simulation.schedule_task(
+      interval, [=, this, &session] { continue_overload(session, plan, timeout, interval, call_count - 1); });
 }
 
 SessionRecord& Workload::draw_session(const Process& process) {
@@ -279,6 +306,7 @@ void Workload::handle_call(Process& server, ServerCall& server_call) {
     server.machine->node->start();
   }
   const CallPlan& plan = call->plan;
+  if (plan.handler_cpu_time > 0ns && server.is_alive()) consume_cpu_time(server, plan.handler_cpu_time);
   if (plan.dispatch == Dispatch::kInline || !server.is_alive()) {
     answer_call(*call, server_call);
     if (plan.answer == Answer::kThrow) throw std::runtime_error(CallHistory::get_error_text(*call));
@@ -332,6 +360,14 @@ void Workload::check_deferral(Process& server, const CallRecord& call) {
   cluster_.require(is_first_deferral, "limit", "call {} was admitted beyond max_deferred_calls of {}",
                    call.index, limit);
   ++server.unforeseen_deferral_count;
+}
+
+void Workload::consume_cpu_time(const Process& server, Duration duration) {
+  Machine& machine = *server.machine;
+  std::size_t thread_index = 0;
+  while (&machine.node->get_endpoint(thread_index) != server.endpoint) ++thread_index;
+  machine.node->consume_cpu_time(duration, thread_index);
+  machine.stall_end = std::max(machine.stall_end, cluster_.get_local_time(machine)) + duration;
 }
 
 void Workload::answer_call(CallRecord& call, ServerCall& server_call) {

@@ -14,6 +14,8 @@ class Workload {
   void start_endpoint(Machine& machine, Endpoint& endpoint);
   /// Performs one action on a random process that is running.
   void run_random_action();
+  /// Makes every process send one server an open-loop stream of slow calls or of large messages.
+  void start_overload();
   /// Ends the actions and crashes inside callbacks and handlers.
   void stop_random_actions() { is_stopped_ = true; }
 
@@ -33,6 +35,8 @@ class Workload {
   /// Submits a call whose handler answers only after a chain of several windows of further calls.
   void start_long_call(const SessionRecord& sibling);
   void continue_call_chain(SessionRecord& session, std::uint32_t held_call_index, std::size_t batch_count);
+  void continue_overload(SessionRecord& session, const CallPlan& plan, Duration timeout, Duration interval,
+                         std::size_t call_count);
   SessionRecord& draw_session(const Process& process);
   std::size_t draw_message_bytes(const SessionRecord& session);
   CallPlan draw_plan(const SessionRecord& session);
@@ -43,6 +47,7 @@ class Workload {
   /// Returns false if the endpoint does not withhold the response.
   bool withhold_response(Process& server, CallRecord& call, ServerCall& server_call);
   void check_deferral(Process& server, const CallRecord& call);
+  void consume_cpu_time(const Process& server, Duration duration);
   void answer_call(CallRecord& call, ServerCall& server_call);
 
   Cluster& cluster_;
