@@ -196,6 +196,15 @@ TEST_F(LimitsTest, PollRepeatsEachWaitingResponseOnceAndBriefly) {
   EXPECT_LT(get_server_statistics().bytes_sent - previous_bytes, 3 * kWaitingCount * 100);
 }
 
+TEST_F(LimitsTest, RequestsThatCanNeverFitServerMemoryDelayNoOtherTransfer) {
+  start_nodes({.limits = {.max_server_memory_bytes = 100'000}});
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_THAT(run_call(kEcho, make_payload(100'000), {.timeout = 4ms}),
+                match_refusal(Status::kServerOverloaded, "max_server_memory_bytes"));
+  }
+  EXPECT_TRUE(run_call(kEcho, make_payload(10'000), {.timeout = 4ms}).is_ok());
+}
+
 TEST_F(LimitsTest, ResponseOverMemoryLimitIsExecutedError) {
   start_nodes({.limits = {.max_server_memory_bytes = 100'000}});
   const TrackedCall& call = start_deferred_call();

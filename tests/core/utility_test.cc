@@ -1,4 +1,5 @@
 #include <set>
+#include "core/client/stall_detector.h"
 #include "core/packet_window.h"
 #include "core/simulation_fixture.h"
 #include "util/block_pool.h"
@@ -98,6 +99,15 @@ TEST(BlockPoolTest, BlockExceedsRequestByAtMostOneQuarter) {
     ASSERT_GE(detail::BlockPool::get_block_bytes(size), size);
     ASSERT_LE(detail::BlockPool::get_block_bytes(size), size + size / 4);
   }
+}
+
+TEST(StallDetectorTest, OneLongGapBetweenAttemptsIsNoStall) {
+  detail::StallDetector detector;
+  TimePoint now;
+  for (int count = 0; count < 100; ++count) ASSERT_FALSE(detector.record_loss(now += 1us, 1s));
+  EXPECT_FALSE(detector.record_loss(now += 1h, 1s));
+  for (int count = 0; count < 95; ++count) ASSERT_FALSE(detector.record_loss(now += 10ms, 1s));
+  EXPECT_TRUE(detector.record_loss(now += 30ms, 1s));
 }
 
 TEST(TimeBudgetTest, EncodingRoundsDownWithinItsPrecision) {

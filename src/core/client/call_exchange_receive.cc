@@ -112,7 +112,9 @@ void CallExchange::set_waiting(DetachedCall& call, bool is_waiting, TimePoint no
 
 void CallExchange::record_refusal(const Call& call, const AnswerEntry& answer, TimePoint now) {
   if (answer.get_kind() != AnswerKind::kRefusal) return;
-  const RefusalReason reason = read_layout<Refusal>(answer.get_payload())->reason;
+  const auto [reason, limit] = *read_layout<Refusal>(answer.get_payload());
+  // Waiting does not help a request that an idle server may refuse too.
+  if (reason == RefusalReason::kMemoryLimit && call.request_bytes > limit / 2) return;
   const bool is_large_request = call.request_bytes > kMaxSmallMessageBytes;
   if (reason == RefusalReason::kOverloaded) shedder_.record_overload_refusal(now);
   if (reason == RefusalReason::kTransferBacklog ||
