@@ -66,7 +66,8 @@ bool TurnScheduler::admit_message(std::size_t message_bytes, Duration budget, Ti
   if (message_bytes < kMinMessageBytes || !detector_.is_overloaded(now)) return true;
   if (demanded_rate_ > kMaxAdmittedLoad * total_rate_) {
     // If refusals lower the total rate, the transfers share no bottleneck, and the overload is left to end.
-    if (total_rate_ > kMinKeptRateRatio * unlimited_rate_) detector_.record_miss(now);
+    // Without transfers the rates are not measured, so refusals alone would sustain it for ever.
+    if (!turns_.empty() && total_rate_ > kMinKeptRateRatio * unlimited_rate_) detector_.record_miss(now);
     return false;
   }
   demanded_rate_ += compute_rate(message_bytes, budget);
@@ -128,7 +129,7 @@ std::vector<Turn::CallKey> TurnScheduler::update_turns(TimePoint now) {
     turn.is_slow = turn.is_waiting || is_too_slow(turn, now);
     if (is_overloaded && !turn.has_reservation && (turn.is_waiting || (turn.is_slow && has_reservations))) {
       turn.is_waiting = true;
-      detector_.record_miss(now);
+      if (now < turn.deadline) detector_.record_miss(now);
       if (turn.deadline - now < turn.budget / 8) keys.push_back(turn.key);
     } else if (turn.is_waiting) {
       start_turn(turn, now);
