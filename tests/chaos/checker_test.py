@@ -82,7 +82,7 @@ class RecordTestCase(unittest.TestCase):
     def write_record(self) -> None:
         server = {
             "events": "events", "is_replicated": True, "incarnation_first_seen_ns": [1, 505 * MILLISECOND],
-            "lives": [{"execution_log": f"log{index}", "start_ns": index * 500 * MILLISECOND}
+            "incarnations": [{"execution_log": f"log{index}", "start_ns": index * 500 * MILLISECOND}
                       for index in range(2)],
             "findings": {"violations": self.relay_violations, "examples": {}, "counts": {}, "maxima": {}}}
         texts = {
@@ -120,15 +120,15 @@ class ExecutionTest(RecordTestCase):
         self.execution_logs[0].append(5)
         self.assert_violations("ran_twice")
 
-    def test_reports_run_in_later_life(self) -> None:
+    def test_reports_run_in_later_incarnation(self) -> None:
         for later_log in ([5, 6, 7], [6, 7, 5]):
             self.execution_logs = [[1, 3], later_log]
-            self.assert_violations("ran_in_later_life")
+            self.assert_violations("ran_in_later_incarnation")
 
-    def test_reports_run_in_later_life_when_earlier_log_is_empty(self) -> None:
+    def test_reports_run_in_later_incarnation_when_earlier_log_is_empty(self) -> None:
         self.is_client_killed = True
         self.history, self.resolutions, self.execution_logs = [], [], [[], [5]]
-        self.assert_violations("ran_in_later_life")
+        self.assert_violations("ran_in_later_incarnation")
 
     def test_reports_call_moved_to_new_connection(self) -> None:
         self.requests.append(Event(5, incarnation_index=1))

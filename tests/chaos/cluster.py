@@ -107,10 +107,10 @@ class Cluster:
             # The backup holds the only copy by now, and would outlast SIGTERM.
             self.stop_server(name, signal.SIGQUIT if name == "backup" else signal.SIGTERM)
         server_entries = [self.servers[name].collect_manifest_entry() for name in SERVER_FLAGS]
-        reverse_entry = {"name": REVERSE_RELAY, "events": f"{REVERSE_RELAY}.events", "lives": [],
+        reverse_entry = {"name": REVERSE_RELAY, "events": f"{REVERSE_RELAY}.events", "incarnations": [],
                          "is_replicated": False, **self._relays[REVERSE_RELAY].collect_report()}
         manifest = {
-            "clients": [life for client in self.clients for life in client.lives],
+            "clients": [name for client in self.clients for name in client.incarnations],
             "servers": [*server_entries, reverse_entry],
         }
         (self._record_directory / "manifest.json").write_text(json.dumps(manifest))

@@ -35,7 +35,7 @@ def generate_faults(seed: int) -> Iterator[Fault]:
     while True:
         for action, target in generator.sample(COMBINATIONS, len(COMBINATIONS)):
             seconds = generator.uniform(0.05, 0.6)
-            # An immediate restart meets the most retransmissions for the previous life.
+            # An immediate restart meets the most retransmissions for the previous incarnation.
             if action in STOP_SIGNALS and generator.random() < 0.5:
                 seconds = 0
             link_indexes = generator.sample(range(link_count), generator.randint(1, link_count))

@@ -1,4 +1,4 @@
-"""The processes of a cluster under test. A node keeps its address over several lives."""
+"""The processes of a cluster under test. A node keeps its address over several incarnations."""
 
 import json
 import signal
@@ -64,7 +64,7 @@ class Node(ABC):
 
     @abstractmethod
     def start_process(self) -> None:
-        """Starts a new life and waits until it is ready."""
+        """Starts a new incarnation and waits until it is ready."""
 
     def pause_process(self, seconds: float) -> None:
         self._get_running_process().send_signal(signal.SIGSTOP)
@@ -96,12 +96,12 @@ class Server(Node):
     def __init__(self, name: str, command: list[str], record_directory: Path, relay: Relay) -> None:
         super().__init__(name, command, record_directory)
         self.relay = relay
-        self.lives: list[dict[str, object]] = []
+        self.incarnations: list[dict[str, object]] = []
 
     def start_process(self) -> None:
-        log_path = self._record_directory / f"{self.name}-{len(self.lives)}.executions"
+        log_path = self._record_directory / f"{self.name}-{len(self.incarnations)}.executions"
         self._output_path = log_path.with_suffix(".log")
-        self.lives.append({"execution_log": log_path.name, "start_ns": time.monotonic_ns()})
+        self.incarnations.append({"execution_log": log_path.name, "start_ns": time.monotonic_ns()})
         with self._output_path.open("w") as output:
             self.process = subprocess.Popen([*self._command, "--execution-log", log_path],
                                             stdout=output, stderr=output)
@@ -109,7 +109,7 @@ class Server(Node):
 
     def collect_manifest_entry(self) -> dict[str, object]:
         """Ends the relay."""
-        return {"name": self.name, "events": f"{self.name}.events", "lives": self.lives,
+        return {"name": self.name, "events": f"{self.name}.events", "incarnations": self.incarnations,
                 "is_replicated": "--replicate-to" in self._command, **self.relay.collect_report()}
 
 
@@ -117,14 +117,14 @@ class Client(Node):
     def __init__(self, name: str, command: list[str], record_directory: Path,
                  client_ids: Iterator[int]) -> None:
         super().__init__(name, command, record_directory)
-        self.lives: list[str] = []
+        self.incarnations: list[str] = []
         self._client_ids = client_ids
 
     def start_process(self) -> None:
         client_id = next(self._client_ids)
         directory = self._record_directory / f"{self.name}-{client_id}"
         self._output_path = directory / "output.log"
-        self.lives.append(directory.name)
+        self.incarnations.append(directory.name)
         # State T is not sampled, because pause_process records the exact interval.
         self.process, self._monitor = start_recorded_client(
             [*self._command, "--client-id", str(client_id)], directory, blocked_states={"D"})

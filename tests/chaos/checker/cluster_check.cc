@@ -67,15 +67,15 @@ class ClusterChecker {
     }
   }
 
-  // A life owns the incarnation of the first call in its log, unless the relay saw that incarnation before
-  // the life started or an earlier life owns it.
+  // A process owns the incarnation of the first call in its log, unless the relay saw that incarnation before
+  // the process started or an earlier process owns it.
   void check_execution_logs(const nlohmann::json& server, std::uint16_t server_index) {
     const std::vector<std::int64_t> first_seen_ns = server.at("incarnation_first_seen_ns");
     std::vector<bool> is_owned(first_seen_ns.size());
     std::int64_t& run_count = findings_.counts["handler_runs"];
-    for (const auto& life : server.at("lives")) {
-      const std::string name = life.at("execution_log");
-      const std::int64_t start_ns = life.at("start_ns");
+    for (const auto& process : server.at("incarnations")) {
+      const std::string name = process.at("execution_log");
+      const std::int64_t start_ns = process.at("start_ns");
       const MappedFile log(directory_ / name);
       int own_incarnation = -1;
       for (const std::uint64_t call_id : log.get_records<std::uint64_t>()) {
@@ -93,17 +93,18 @@ class ClusterChecker {
         if (own_incarnation < 0 && first_seen_ns.at(incarnation) >= start_ns && !is_owned[incarnation]) {
           own_incarnation = incarnation;
           is_owned[incarnation] = true;
-          ++findings_.counts["server_lives_with_calls"];
+          ++findings_.counts["incarnations_with_calls"];
         }
         if (incarnation != own_incarnation) {
-          findings_.report_violation("ran_in_later_life", "call {} in {} was sent to incarnation index {}",
-                                     call_id, name, incarnation);
+          findings_.report_violation("ran_in_later_incarnation",
+                                     "call {} in {} was sent to incarnation index {}", call_id, name,
+                                     incarnation);
         }
       }
     }
   }
 
-  // A server without a backup starts each life with a new ledger.
+  // A server without a backup starts each incarnation with a new ledger.
   void check_balances(std::span<const WireEvent> events, bool is_replicated) {
     std::unordered_map<int, BalanceModel> ledgers;
     for (const WireEvent& event : events) {

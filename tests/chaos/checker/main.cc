@@ -40,7 +40,7 @@ int run_command_line(int argc, char** argv) {
   command->callback([&] { findings = collect_exclusions(client_paths, output_path); });
 
   command = app.add_subcommand("summarize-server", "Distributed step 3: check and reduce one server's logs");
-  command->add_option("logs", log_paths, "The execution logs of all lives of the server");
+  command->add_option("logs", log_paths, "The execution logs of all incarnations of the server");
   command->add_option("--address", address, "The server as the clients' --servers spells it");
   command->add_option("--exclusions", exclusions_path, "The exclusions file");
   command->add_option("--output", output_path, "The server summary");
