@@ -171,7 +171,7 @@ bool EventLoop::poll_once() {
   has_work |= receive_datagrams(now);
   transport_->release_batches();
   if (server_ && server_->has_postponed_batches()) [[unlikely]] {
-    server_->serve_postponed_batches([this](const ReceivedBatch& batch, TimePoint time) {
+    server_->serve_postponed_batches(now, [this](const ReceivedBatch& batch, TimePoint time) {
       dispatch_batch(batch, time - batch.arrival_time, time);
     });
     has_work = true;

@@ -94,6 +94,16 @@ TEST_F(DeferredOverload, ClientWhoseSlotsLimitItsRate) {
   EXPECT_LT(compute_unknown_ratio(), 0.01);
 }
 
+TEST_F(DeferredOverload, CallsThatHangDoNotSustainTheLimit) {
+  add_open_loop_clients(100, 3000, {.options = {.timeout = 100ms}});
+  simulation.run_for(2s);
+  latency = 1h;
+  simulation.run_for(200ms);
+  latency = 5ms;
+  service_time = 0s;
+  EXPECT_GT(measure_goodput(2s, 1s), 2700);
+}
+
 TEST_F(DeferredOverload, SlowCallsThatDoNotQueueAreNotLimited) {
   service_time = 0s;
   latency = 110ms;

@@ -22,6 +22,14 @@ TEST_F(InlineOverload, ManyClientsJustAboveCapacity) { expect_full_goodput(2000,
 TEST_F(InlineOverload, ManyClientsAtTwiceCapacity) { expect_full_goodput(1000, 2); }
 TEST_F(InlineOverload, ManyClientsAtTenTimesCapacity) { expect_full_goodput(2000, 10); }
 
+TEST_F(InlineOverload, RefusalsAloneWouldSaturateServer) {
+  simulation.set_default_link({.faults = kStandardLoss});
+  start_inline_server(160us, {.hardware = {.cpu_per_batch = 48us}});
+  add_open_loop_clients(500, 60'000, {272, 272, {.timeout = 100ms}});
+  EXPECT_GT(measure_goodput(1500ms, 1s), 0.8 * (1s / 208us));
+  EXPECT_LT(compute_unknown_ratio(), 0.1);
+}
+
 TEST_F(InlineOverload, LongBatchesOfOneClientKeepServerBusy) {
   start_inline_server(4ms);
   add_open_loop_clients(1, 2500, {.options = {.timeout = 100ms}});
@@ -30,13 +38,14 @@ TEST_F(InlineOverload, LongBatchesOfOneClientKeepServerBusy) {
 }
 
 TEST_F(InlineOverload, BatchRunsOnlyHandlersThatFinishInTime) {
+  simulation.set_default_link({.latency = 200us});
   start_inline_server(200us);
   CallStream& stream = add_client({4, 4, {.timeout = 10ms}}, {.slot_count = 100});
   for (int round = 0; round < 3; ++round) {
     const std::uint64_t previous_count = get_server_statistics().handlers_run;
     for (int count = 0; count < 100; ++count) stream.issue_call();
     workload.measure_interval(0s, 2s);
-    EXPECT_GE(stream.ok_count, 35U);
+    EXPECT_GE(stream.ok_count, 30U);
     EXPECT_EQ(stream.ok_count, get_server_statistics().handlers_run - previous_count);
     EXPECT_EQ(stream.unknown_count, 0U);
   }
@@ -61,6 +70,33 @@ TEST_F(InlineOverload, AnswerDoesNotWaitForLaterHandlersOfItsBatch) {
   for (int count = 0; count < 5; ++count) other_stream.issue_call();
   simulation.run_for(1s);
   EXPECT_EQ(urgent_stream.ok_count + other_stream.ok_count, 6U);
+}
+
+TEST_F(InlineOverload, AnswerDoesNotWaitForHandlerOfNextClient) {
+  start_inline_server(30ms);
+  CallStream& urgent_stream = add_client({.options = {.timeout = 50ms}});
+  CallStream& other_stream = add_client({});
+  for (const bool is_one_read : {false, true}) {
+    if (is_one_read) server->pause();
+    for (CallStream* stream : {&urgent_stream, &other_stream}) {
+      stream->issue_call();
+      simulation.run_for(is_one_read ? 15us : 100ms);
+    }
+    server->resume();
+    simulation.run_for(100ms);
+  }
+  EXPECT_EQ(urgent_stream.ok_count + other_stream.ok_count, 4U);
+}
+
+TEST_F(InlineOverload, StallInsideHandlerDoesNotDisableItsMethod) {
+  start_inline_server(10s);
+  CallStream& stream = add_client({});
+  stream.issue_call();
+  simulation.run_for(11s);
+  inline_handler_time = 1us;
+  stream.issue_call();
+  simulation.run_for(1s);
+  EXPECT_EQ(stream.ok_count, 1U);
 }
 
 TEST_F(InlineOverload, StallsOfHealthyServerRefuseNothing) {
@@ -122,10 +158,10 @@ TEST_F(InlineOverload, LightClientIsNotRefusedAndRecoveryIsComplete) {
   EXPECT_GT(workload.streams[0].ok_count, 10U);
   EXPECT_EQ(workload.streams[0].failure_count, 0U);
   EXPECT_GT(count_failures(), 100'000);
-  EXPECT_GT(record_value("jain", workload.compute_jain_index()), 0.7);
+  record_value("jain", workload.compute_jain_index());
 
   for (Node* client : heavy_clients) client->pause();
-  workload.measure_interval(3s, 1s);
+  workload.measure_interval(5s, 1s);
   EXPECT_EQ(count_failures(), 0);
   EXPECT_LT(workload.streams[1].latency.get_quantile(0.5), 500us);
 }

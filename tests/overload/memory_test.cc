@@ -27,6 +27,19 @@ TEST_F(MemoryOverload, PausedClientHoldsHalfOfTheLimitAtMost) {
   EXPECT_EQ(get_server_statistics().handlers_failed, 0U);
 }
 
+TEST_F(MemoryOverload, ResponseThatNoLongerFitsDoesNotDisableItsMethod) {
+  start_inline_server(0s, {.limits = {.max_server_memory_bytes = kMiB}});
+  add_client({4, kMiB * 15 / 16 - 1000, {}}).issue_call();
+  ASSERT_EQ(measure_goodput(0s, 1s), 1);
+  // These calls grow a sequence window, whose memory stays in use.
+  const Session session = last_client->open_session(*server, {.slot_count = 1000});
+  for (int count = 0; count < 1000; ++count)
+    session.call(kSizedMethod + 1, ByteView(), {}, [](const CallResult& /*result*/) {});
+  simulation.run_for(1s);
+  add_client({}).issue_call();
+  EXPECT_EQ(measure_goodput(0s, 1s), 1);
+}
+
 class MemoryReturn : public OverloadTest, public ::testing::WithParamInterface<std::uint32_t> {
  public:
   static double read_resident_mib() {
@@ -42,22 +55,21 @@ TEST_P(MemoryReturn, ResidentMemoryFallsAfterPeak) {
   GTEST_SKIP() << "ThreadSanitizer replaces the allocator";
 #endif
   if (!detail::BlockPool::kIsCaching) GTEST_SKIP() << "AddressSanitizer replaces the allocator";
-  std::vector<ServerCall> calls;
-  server = &simulation.add_server([&](Endpoint& endpoint) {
-    endpoint.register_method(kSizedMethod, [&](ServerCall call) { calls.push_back(std::move(call)); });
-  });
+  start_inline_server(0s);
+  client_options.limits.max_response_memory_bytes = kMiB;  // The responses accumulate in the server.
   const std::uint32_t slot_count = 32 * kMiB / GetParam();
   for (int index = 0; index < 4; ++index) {
     CallStream& stream = add_client({4, GetParam(), {.timeout = 10s}}, {.slot_count = slot_count});
     for (std::uint32_t count = 0; count < slot_count; ++count) stream.issue_call();
   }
-  ASSERT_TRUE(simulation.run_until([&] { return calls.size() == std::size_t{4} * slot_count; }));
-  for (ServerCall& call : calls) respond_with_requested_size(call);
+  ASSERT_TRUE(simulation.run_until(
+      [&] { return get_server_statistics().handlers_run == std::size_t{4} * slot_count; }));
+  record_value("peak_mib", static_cast<double>(get_server_statistics().server_memory_bytes) / kMiB);
   const Buffer heap_top(30'000);  // As the application's own allocations, it keeps the heap from shrinking.
   const double peak_mib = read_resident_mib();
   simulation.run_for(3s);
   EXPECT_EQ(workload.sum_counts(&CallStream::ok_count), 4.0 * slot_count);
-  EXPECT_GT(record_value("returned_mib", peak_mib - read_resident_mib()), 64);
+  EXPECT_GT(record_value("returned_mib", peak_mib - read_resident_mib()), 100);
 }
 
 INSTANTIATE_TEST_SUITE_P(ResponseBytes, MemoryReturn, ::testing::Values(8192, kMiB),

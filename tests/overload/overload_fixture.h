@@ -19,8 +19,9 @@ class OverloadTest : public ::testing::Test {
 
   /// The handler computes for `handler_time`.
   void start_inline_server(Duration handler_time, const NodeOptions& options = {.hardware = kKernelCosts}) {
-    const auto handle_call = [this, handler_time](ServerCall call) {
-      server->consume_cpu_time(handler_time, 0);
+    inline_handler_time = handler_time;
+    const auto handle_call = [this](ServerCall call) {
+      server->consume_cpu_time(inline_handler_time, 0);
       respond_with_requested_size(call);
     };
     server = &simulation.add_server(
@@ -61,6 +62,7 @@ class OverloadTest : public ::testing::Test {
   Workload workload;
   Simulation& simulation = workload.simulation;
   NodeOptions client_options;
+  Duration inline_handler_time{};
   Node* server = nullptr;
   Node* last_client = nullptr;
 };

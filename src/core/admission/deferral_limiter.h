@@ -16,7 +16,8 @@ class DeferralLimiter {
   bool admit_call(Duration budget, TimePoint now) {
     if (!detector_.is_overloaded(now) || call_count_ * response_interval_ <= budget / 2) [[likely]]
       return true;
-    detector_.record_miss(now);
+    // Without responses the rate is not measured, so refusals alone would sustain the overload for ever.
+    if (now < period_start_time_ + OverloadDetector::kHoldDuration) detector_.record_miss(now);
     return false;
   }
 

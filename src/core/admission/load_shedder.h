@@ -25,10 +25,10 @@ class RefusalBackoff {
   }
 
  private:
-  static constexpr Duration kMinInterval = std::chrono::milliseconds(2);
-  static constexpr Duration kFirstInterval = std::chrono::milliseconds(5);
+  static constexpr Duration kMinInterval = std::chrono::milliseconds(10);
+  static constexpr Duration kFirstInterval = std::chrono::milliseconds(20);
   static constexpr Duration kMaxInterval = std::chrono::milliseconds(500);
-  static constexpr Duration kDecayTime = std::chrono::milliseconds(500);
+  static constexpr Duration kDecayTime = std::chrono::seconds(1);
 
   TimePoint send_time_;
   Duration interval_{};

@@ -33,7 +33,7 @@ double compute_rate(std::size_t byte_count, Duration duration) {
 }
 
 double compute_needed_rate(const Turn& turn, TimePoint now) {
-  return kRateMargin * compute_rate(turn.message_bytes - turn.offset, turn.deadline - now);
+  return compute_rate(turn.message_bytes - turn.offset, turn.deadline - now);
 }
 
 bool is_too_slow(const Turn& turn, TimePoint now) {
@@ -101,20 +101,10 @@ void TurnScheduler::measure_load(TimePoint now) {
   demanded_rate_ = 0;
   for (const Turn& turn : turns_) {
     // No order helps a transfer that would be late even alone.
-    if (compute_needed_rate(turn, now) <= total_rate_)
+    if (kRateMargin * compute_needed_rate(turn, now) <= total_rate_)
       demanded_rate_ += compute_rate(turn.message_bytes, turn.budget);
   }
   demanded_rate_ > total_rate_ && !is_growing ? detector_.record_miss(now) : detector_.record_short_queue();
-}
-
-bool TurnScheduler::reserve_rates(TimePoint now) {
-  double free_rate = total_rate_;
-  for (Turn& turn : turns_) {
-    const double needed_rate = compute_needed_rate(turn, now);
-    turn.has_reservation = needed_rate <= free_rate;
-    if (turn.has_reservation) free_rate -= needed_rate;
-  }
-  return free_rate < total_rate_;
 }
 
 std::vector<Turn::CallKey> TurnScheduler::update_turns(TimePoint now) {
@@ -122,14 +112,16 @@ std::vector<Turn::CallKey> TurnScheduler::update_turns(TimePoint now) {
     return !turn.is_waiting && now - turn.last_range_time > kStallPeriodCount * compute_period(turn);
   });
   measure_load(now);
-  const bool is_overloaded = detector_.is_overloaded(now);
-  const bool has_reservations = reserve_rates(now);
   std::vector<Turn::CallKey> keys;
+  double free_rate = total_rate_;
   for (Turn& turn : turns_) {
-    turn.is_slow = turn.is_waiting || is_too_slow(turn, now);
-    if (is_overloaded && !turn.has_reservation && (turn.is_waiting || (turn.is_slow && has_reservations))) {
+    const double reserved_rate = kRateMargin * compute_needed_rate(turn, now);
+    const bool has_reservation = reserved_rate <= free_rate;
+    if (has_reservation) free_rate -= reserved_rate;
+    const bool is_slow = turn.is_waiting || is_too_slow(turn, now);
+    turn.was_slow |= is_slow;
+    if (detector_.is_overloaded(now) && !has_reservation && is_slow) {
       turn.is_waiting = true;
-      if (now < turn.deadline) detector_.record_miss(now);
       if (turn.deadline - now < turn.budget / 8) keys.push_back(turn.key);
     } else if (turn.is_waiting) {
       start_turn(turn, now);

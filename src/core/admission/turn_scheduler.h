@@ -17,6 +17,16 @@ struct Turn : ListHook<Turn> {
     std::uint64_t sequence = 0;
   };
 
+  /// Updates ServerConnection::has_slow_transfer. A transfer that finishes in a quarter of its budget does
+  /// not share an overloaded link, even if it was slow at first.
+  void update_slow_flag(bool& has_slow_transfer, TimePoint now) const {
+    if (deadline - now < budget * 3 / 4) {
+      has_slow_transfer |= was_slow;
+    } else if (offset == message_bytes) {
+      has_slow_transfer = false;
+    }
+  }
+
   CallKey key;
   std::size_t message_bytes = 0;
   /// The end of the highest byte range, now and at `start_time`.
@@ -28,10 +38,9 @@ struct Turn : ListHook<Turn> {
   /// When it started or resumed.
   TimePoint start_time;
   TimePoint last_range_time;
-  /// Its own rate is below a reservation.
-  bool is_slow = false;
+  /// At some time its own rate was too low for its deadline.
+  bool was_slow = false;
   bool is_waiting = false;
-  bool has_reservation = false;
 };
 
 /// Makes the transfers of one direction take turns while together they need more than the total rate that
@@ -58,8 +67,6 @@ class TurnScheduler {
  private:
   void start_period(TimePoint now);
   void measure_load(TimePoint now);
-  /// Returns false if no transfer gets a reservation.
-  bool reserve_rates(TimePoint now);
 
   /// A transfer joins with its first byte range, and leaves if it stalls.
   IntrusiveList<Turn, Turn> turns_;

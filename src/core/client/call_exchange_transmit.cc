@@ -354,7 +354,7 @@ void CallExchange::write_push(PacketBuilder& builder, DetachedCall& call, std::s
     call.message.visit_pieces(range, [&](ByteView piece) {
       std::memcpy(writer.append_bytes(piece.size()), piece.data(), piece.size());
     });
-  } while (max_bytes > 0 && reserve_push(builder, max_bytes));
+  } while (max_bytes > 0 && !transfer.is_waiting && reserve_push(builder, max_bytes));
   writer.set_prefetch_range(call.message.get_body_from(range.end));
 }
 

@@ -27,7 +27,6 @@ class AdmissionController {
     arrival_time_ = arrival_time;
     if (connection.unacked_packet_count == 0) reply_start_time_ = now_;
     is_overtaking_ = is_overtaking;
-    if (!has_queue()) drained_time_ = now_;
     packet_time_ = kPacketOverhead;
   }
   void end_packet(ServerConnection& connection) const {
@@ -59,13 +58,12 @@ class AdmissionController {
   }
   /// Each of these returns why a new call is refused, or kNone.
   RefusalReason check_call(ServerConnection& connection, RegisteredMethod& method, Duration budget) {
-    if (!is_overtaking_ &&
-        socket_limiter_.check_call(now_ - arrival_time_, budget, method.inline_time, now_) ==
-            QueueDelayLimiter::Verdict::kOverloaded &&
-        !connection.time_share.is_light(now_)) [[unlikely]] {
-      // If the queue drains now and then, a backoff would leave the server idle.
-      return arrival_time_ - drained_time_ > budget ? RefusalReason::kOverloaded
-                                                    : RefusalReason::kHandlerBacklog;
+    const Duration wait = now_ - arrival_time_;
+    // The short wait of a packet that overtakes does not show a short queue.
+    if ((!is_overtaking_ || wait >= QueueDelayLimiter::kShortWait) &&
+        socket_limiter_.check_call(wait, budget, method.inline_time, now_) ==
+            QueueDelayLimiter::Verdict::kOverloaded) [[unlikely]] {
+      return RefusalReason::kOverloaded;
     }
     if (is_call_late(method, budget)) return RefusalReason::kDeadlineExpired;
     if (!method.deferral_limiter.admit_call(budget, now_)) return RefusalReason::kHandlerBacklog;
@@ -88,7 +86,7 @@ class AdmissionController {
   /// The client has pushed or pulled a byte range of `entry`, which has a turn.
   void record_range(ServerConnection& connection, const SideEntry& entry, std::size_t end_offset) {
     (entry.request ? turns_.pushes : turns_.pulls).record_range(*entry.turn, end_offset, now_);
-    connection.has_slow_transfer |= entry.turn->is_slow;
+    entry.turn->update_slow_flag(connection.has_slow_transfer, now_);
   }
 
  private:
@@ -110,8 +108,6 @@ class AdmissionController {
 
   TimePoint now_;
   TimePoint arrival_time_;
-  /// When a packet last waited for less than kDrainedWait.
-  TimePoint drained_time_;
   TimePoint reply_start_time_;
   /// The estimated handler time since `now_`, and the estimated time of the current packet.
   Duration clock_lag_{};

@@ -246,6 +246,7 @@ void CallDispatcher::update_turns(TurnScheduler& scheduler, TimePoint now) {
   for (const auto& [connection_id, sequence] : scheduler.update_turns(now)) {
     ServerConnection& connection = *connections_.find_connection(connection_id);
     SideEntry& entry = *connection.side_table.find_entry(sequence);
+    entry.turn->update_slow_flag(connection.has_slow_transfer, now);
     if (entry.is_waiting() && !entry.request) continue;  // A response is final, however late it is.
     if (replies_.get_connection() != &connection) replies_.begin_reply(connection);
     entry.is_waiting() ? refuse_transfer(entry, RefusalReason::kTransferBacklog)

@@ -23,7 +23,7 @@ struct ServerConnection : ListHook<ExpiryTag> {
   /// Of the latest ClientHeader.
   std::uint8_t backlogged_rate = 0;
   bool is_confirmed = false;
-  /// One of its transfers has been slow since the latest that started without overload.
+  /// Its transfers take part in the current overload, so new ones may be refused.
   bool has_slow_transfer = false;
   /// A HELLO has named it as its predecessor, so it no longer counts against max_connections.
   bool is_replaced = false;

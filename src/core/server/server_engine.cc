@@ -60,9 +60,11 @@ bool ServerEngine::postpone_if_heavy(const ReceivedBatch& batch, TimePoint now) 
 }
 
 void ServerEngine::serve_postponed_batches(
-    const std::function<void(const ReceivedBatch&, TimePoint now)>& handle_batch) {
+    TimePoint read_time, const std::function<void(const ReceivedBatch&, TimePoint now)>& handle_batch) {
   TimePoint now = context_.clock->get_time();
-  const TimePoint end_time = now < isolation_end_time_ ? now + kPostponedSlice : TimePoint::max();
+  // However many connections count as light, the others get half of the time.
+  const TimePoint end_time =
+      now < isolation_end_time_ ? now + std::max(kPostponedSlice, now - read_time) : TimePoint::max();
   while (!postponed_.empty() &&
          (now < end_time || postponed_.get_byte_count() > context_.options.tuning.socket_buffer_bytes)) {
     handle_batch(postponed_.front(), now);

@@ -38,8 +38,10 @@ class ServerEngine {
     return (!postponed_.empty() || now - batch.arrival_time >= AdmissionController::kDrainedWait) &&
            postpone_if_heavy(batch, now);
   }
-  /// Passes the oldest postponed batches to `handle_batch` until the socket is due to be read again.
-  void serve_postponed_batches(const std::function<void(const ReceivedBatch&, TimePoint now)>& handle_batch);
+  /// Passes the oldest postponed batches to `handle_batch` until the socket, last read at `read_time`, is due
+  /// again.
+  void serve_postponed_batches(TimePoint read_time,
+                               const std::function<void(const ReceivedBatch&, TimePoint now)>& handle_batch);
   bool has_postponed_batches() const { return !postponed_.empty(); }
   /// Authenticates one datagram of `batch`, and handles the previous one. `queue_delay` is the time that it
   /// waited behind other work. Consecutive datagrams of a connection share a reply.
