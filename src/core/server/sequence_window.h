@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "core/server/server_memory.h"
+#include "util/prefetch.h"
 #include "util/ring_queue.h"
 #include "wire/datagram.h"
 #include "wire/frames.h"
@@ -48,6 +49,16 @@ class SequenceWindow {
     const std::uint64_t offset = sequence - watermark_;
     if (offset > mask_) return {};
     return {&states_[sequence & mask_], mask_ + 1 - std::max(offset, sequence & mask_)};
+  }
+
+  /// Prepare advance_watermark in two stages, of which the second reads what the first has loaded.
+  void prefetch_block_index() const {
+    if (!blocks_.empty()) prefetch_for_write(&blocks_.front(), kCacheLineBytes);
+  }
+  void prefetch_oldest_block() const {
+    if (blocks_.empty()) return;
+    prefetch_for_write(&blocks_[blocks_.size()], kCacheLineBytes);
+    prefetch_for_write(blocks_.front().storage, kCacheLineBytes);
   }
 
   /// Forgets the sequences below `watermark`. A lower value than the current one has no effect.

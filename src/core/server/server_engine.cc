@@ -42,6 +42,16 @@ void ServerEngine::prefetch_connections(std::span<const ReceivedBatch> batches) 
     if (const auto* header = read_layout<DataHeader>(batch.bytes))
       connections_.prefetch_connection(header->connection_id);
   }
+  // Each pass overlaps the cache misses of all batches.
+  for (const auto prefetch :
+       {&SequenceWindow::prefetch_block_index, &SequenceWindow::prefetch_oldest_block}) {
+    for (const ReceivedBatch& batch : batches) {
+      const auto* header = read_layout<DataHeader>(batch.bytes);
+      const ServerConnection* connection =
+          header != nullptr ? connections_.find_connection(header->connection_id) : nullptr;
+      if (connection != nullptr) (connection->window.*prefetch)();
+    }
+  }
 }
 
 bool ServerEngine::postpone_if_heavy(const ReceivedBatch& batch, TimePoint now) {
