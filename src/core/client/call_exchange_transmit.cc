@@ -327,14 +327,7 @@ void CallExchange::write_push(PacketBuilder& builder, DetachedCall& call, std::s
   Transfer& transfer = *call.transfer;
   const bool is_new_range = transfer.scheduler.get_lost_bytes() == 0;
   const std::size_t message_bytes = call.message.size();
-  const PushFrame common_fields{call.sequence,
-                                call.session->index,
-                                call.make_parameters(builder.get_time()),
-                                call.request_bytes,
-                                call.metadata_bytes,
-                                0,
-                                0,
-                                0};
+  const CallParameters parameters = call.make_parameters(builder.get_time());
   Range range;
   do {
     range =
@@ -344,12 +337,13 @@ void CallExchange::write_push(PacketBuilder& builder, DetachedCall& call, std::s
     ++transfer.unsettled_range_count;
     ++context_.statistics.fragments_transferred;
 
-    auto& frame = writer.append_frame<PushFrame>(common_fields);
+    auto& frame =
+        writer.append_frame<PushFrame>(call.sequence, call.session->index, parameters, call.request_bytes,
+                                       call.metadata_bytes, 0U, range.begin, 0U);
     if (range.end >= message_bytes) {
       range.end = message_bytes;
       if (is_new_range) frame.allowance_bytes = grant_allowance(builder, call, pull_budget);
     }
-    frame.offset = range.begin;
     frame.payload_bytes = range.size();
     call.message.visit_pieces(range, [&](ByteView piece) {
       std::memcpy(writer.append_bytes(piece.size()), piece.data(), piece.size());
