@@ -83,7 +83,7 @@ class RecordTestCase(unittest.TestCase):
         server = {
             "events": "events", "is_replicated": True, "incarnation_first_seen_ns": [1, 505 * MILLISECOND],
             "incarnations": [{"execution_log": f"log{index}", "start_ns": index * 500 * MILLISECOND}
-                      for index in range(2)],
+                             for index in range(2)],
             "findings": {"violations": self.relay_violations, "examples": {}, "counts": {}, "maxima": {}}}
         texts = {
             "manifest.json": json.dumps({"clients": ["."], "servers": [server]}),
