@@ -66,10 +66,7 @@ class DeferredOverload : public OverloadTest {
     server = &simulation.add_server([this](Endpoint& endpoint) {
       endpoint.register_method(kSizedMethod, [this, &endpoint](ServerCall call) {
         idle_time_ = std::max(idle_time_, simulation.get_time()) + service_time;
-        endpoint.schedule_task(idle_time_ - simulation.get_time() + latency,
-                               [deferred = std::make_shared<ServerCall>(std::move(call))] {
-                                 respond_with_requested_size(*deferred);
-                               });
+        respond_after(endpoint, idle_time_ - simulation.get_time() + latency, std::move(call));
       });
     });
   }

@@ -27,6 +27,20 @@ TEST_F(MemoryOverload, PausedClientHoldsHalfOfTheLimitAtMost) {
   EXPECT_EQ(get_server_statistics().handlers_failed, 0U);
 }
 
+TEST_F(MemoryOverload, DeferredResponsesOfPausedClientLeaveRoomForOthers) {
+  const auto register_method = [](Endpoint& endpoint) {
+    endpoint.register_method(kSizedMethod,
+                             [&endpoint](ServerCall call) { respond_after(endpoint, 1ms, std::move(call)); });
+  };
+  server = &simulation.add_server(register_method, {.limits = {.max_server_memory_bytes = 64 * kMiB}});
+  add_client({4, kMiB, {}}, {.slot_count = 100}).start_closed_loop(100);
+  ASSERT_TRUE(simulation.run_until([&] { return get_server_statistics().deferred_calls == 100; }));
+  last_client->pause();
+  add_client({4, kMiB, {}}).start_closed_loop(1);
+  EXPECT_GT(measure_goodput(0s, 50ms), 500);
+  EXPECT_EQ(count_failures(), 0);
+}
+
 TEST_F(MemoryOverload, ResponseThatNoLongerFitsDoesNotDisableItsMethod) {
   start_inline_server(0s, {.limits = {.max_server_memory_bytes = kMiB}});
   add_client({4, kMiB * 15 / 16 - 1000, {}}).issue_call();

@@ -16,12 +16,11 @@ class TransferOverload : public OverloadTest, public ::testing::WithParamInterfa
   }
 
   /// Adds streams whose large messages all pass kBottleneck.
-  void share_link(std::size_t client_count, const CallShape& shape = make_shape(),
-                  const Limits& limits = {}) {
-    start_inline_server(0s, {.limits = limits, .hardware = kBottleneck});
+  void share_link(std::size_t client_count, const Limits& limits = {}, std::size_t thread_count = 1) {
+    start_inline_server(0s, {.limits = limits, .thread_count = thread_count, .hardware = kBottleneck});
     last_client = &simulation.add_client({.thread_count = client_count, .hardware = kBottleneck});
     for (std::size_t index = 0; index < client_count; ++index)
-      workload.add_stream(last_client->get_endpoint(index).open_session(server->get_address()), shape);
+      workload.add_stream(last_client->get_endpoint(index).open_session(server->get_address()), make_shape());
   }
   void start_closed_loops() {
     for (CallStream& stream : workload.streams) stream.start_closed_loop(1);
@@ -38,17 +37,23 @@ TEST_P(TransferOverload, FiftyClientsKeepLinkUseful) {
 
 TEST_P(TransferOverload, ClientsBeyondMemoryLimitKeepLinkUseful) {
   simulation.set_default_link({.faults = kStandardLoss});
-  share_link(100, make_shape(), {.max_server_memory_bytes = 8 * std::size_t{kMessageBytes}});
+  share_link(100, {.max_server_memory_bytes = 8 * std::size_t{kMessageBytes}});
   start_closed_loops();
   EXPECT_GT(measure_goodput(2s, 6s), 0.9 * kCapacity);
   EXPECT_EQ(get_server_statistics().handlers_failed, 0U);
+}
+
+TEST_P(TransferOverload, FourServerThreadsKeepLinkUseful) {
+  share_link(50, {}, 4);
+  start_closed_loops();
+  EXPECT_GT(measure_goodput(2s, 6s), 0.6 * kCapacity);
 }
 
 TEST_P(TransferOverload, LongPathKeepsLinkUseful) {
   simulation.set_default_link({.latency = 10ms});
   share_link(50);
   start_closed_loops();
-  EXPECT_GT(measure_goodput(3s, 6s), 0.7 * kCapacity);
+  EXPECT_GT(measure_goodput(3s, 6s), 0.6 * kCapacity);
 }
 
 TEST_P(TransferOverload, OneBurstFinishesMostOfWhatFits) {

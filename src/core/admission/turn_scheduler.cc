@@ -10,7 +10,7 @@ constexpr int kPeriodsPerBudget = 32;
 constexpr Duration kMinPeriod = std::chrono::milliseconds(10);
 constexpr Duration kMaxPeriod = std::chrono::milliseconds(250);
 /// A transfer moves for this many periods before its own rate is judged.
-constexpr int kTrialPeriodCount = 2;
+constexpr int kTrialPeriodCount = 5;
 constexpr int kStallPeriodCount = 4;
 
 /// A reservation is this multiple of the rate that would just meet the deadline.
