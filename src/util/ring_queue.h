@@ -10,7 +10,8 @@
 namespace crpc::detail {
 
 /// A growing FIFO of trivially copyable elements. Unlike std::deque it does not allocate in steady state.
-template <class Element>
+/// `kFirstCapacity` is a power of two.
+template <class Element, std::uint32_t kFirstCapacity = 4>
 class RingQueue {
  public:
   bool empty() const { return head_ == tail_; }
@@ -32,7 +33,7 @@ class RingQueue {
 
  private:
   [[gnu::noinline]] void grow_storage() {
-    const std::uint32_t capacity = std::max(4U, 2 * capacity_);
+    const std::uint32_t capacity = std::max(kFirstCapacity, 2 * capacity_);
     auto elements = std::make_unique<Element[]>(capacity);
     for (std::size_t index = 0; index < size(); ++index) elements[index] = (*this)[index];
     tail_ -= head_;

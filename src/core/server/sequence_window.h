@@ -99,8 +99,8 @@ class SequenceWindow {
   std::uint64_t mask_ = (1U << kInitialWindowOrder) - 1;
   /// Owned once the window has grown. A server has a window per connection, so a second pointer would count.
   SequenceState* states_ = initial_states_.data();
-  /// In order of sequence.
-  RingQueue<Block> blocks_;
+  /// In order of sequence. A connection with one call at a time needs only one element.
+  RingQueue<Block, 1> blocks_;
 };
 
 }  // namespace crpc::detail
