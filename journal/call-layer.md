@@ -82,3 +82,23 @@ A test of this found that `Server::drain` read the system clock and not the endp
 
 GCC 12 destroys the members of a braced aggregate inside a `co_await` expression twice. So `CallOptions::metadata` is a view,
 and the stop token is a parameter of `call` and not a member of `CallOptions`.
+
+## Cost of each feature
+
+`crpc-bench-call-layer --calls 300000 --rounds 21`: an encrypted 32 B echo with 512 calls in flight. One thread polls both
+endpoints over loopback, on a busy AMD EPYC virtual machine. Each figure is the median (range) of nanoseconds per call,
+system calls included.
+
+| Path | Client | Server |
+|---|---|---|
+| Callback | 83 (74-108) | 42 (38-50) |
+| `allowed_identities` | 87 (73-106) | 50 (42-56) |
+| Empty interceptor | 89 (74-108) | 47 (41-54) |
+| Interceptor with a reply observer | 91 (75-110) | 78 (63-92) |
+| A `traceparent` in the metadata | 101 (84-126) | 81 (70-92) |
+| Failure with an error code | 92 (76-113) | 64 (54-77) |
+| Retrying session, without a retry | 322 (221-368) | 50 (40-54) |
+| Stub, with a 9 B message | 124 (92-172) | 75 (57-96) |
+| `co_await` | 176 (129-237) | 48 (39-56) |
+| `co_await` with a stop token | 248 (214-359) | 47 (40-58) |
+| `when_all` of two calls | 294 (228-363) | 47 (40-54) |

@@ -2,7 +2,7 @@
 
 A connection was bound to the addresses of its handshake. After NAT rebinding no call succeeded until `give_up_timeout`, and the
 client's own probes kept a stale conntrack entry alive for ever. The options below were weighed by reasoning; only the chosen ones
-were built. docs/operations.md has their recovery times.
+were built. The last section has their recovery times.
 
 **Following a client.** QUIC switches at once and meters what it sends until the address is validated. Here only challenges go to a
 new address. That costs two round trips per rebinding, but needs no accounting where replies are written, and a copied datagram
@@ -25,3 +25,15 @@ sockets would explain nothing for the first 250 ms. It is now on everywhere, and
 **Drains** waited for every client's CLOSE, so one crashed client cost the whole timeout. Ending at once when no outcome is
 unacknowledged would give a live client that lost one notice an unknown outcome for its next call. 100 ms covers five notices. With
 an unacknowledged outcome the wait is 2 s: a client that is cut off for longer loses that outcome, as it did at the timeout.
+
+## Recovery times
+
+From the change to the next successful call, in four network namespaces on a 32-vCPU AMD EPYC virtual machine.
+`network_test --gtest_output=json` records them as `wait_ms`.
+
+| Change | Time |
+|---|---|
+| NAT changes or expires the client's mapping | Under 1 ms |
+| One flow is dropped, or a conntrack entry is stale | 0.3 to 0.4 s |
+| The backend behind an address is replaced | 0.3 to 0.4 s |
+| A name has several addresses, or gets a new one | 0.6 s |

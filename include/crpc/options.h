@@ -54,12 +54,13 @@ struct Tuning {
   bool offload = true;
   /// Requested size of each socket buffer. The kernel caps it at net.core.rmem_max and wmem_max.
   std::size_t socket_buffer_bytes = std::size_t{4} << 20;
-  /// Longest wait of a call for others to share its datagram that a busy server asks for, and that a
-  /// client accepts. Zero disables batching by delay.
+  /// Upper limit of the batch delay, for which calls to a busy server wait to share a datagram. The lower
+  /// value of the two peers applies. Zero disables the delay.
   Duration max_batch_delay = std::chrono::milliseconds(2);
   /// Server: forgets a connection that was silent for this long.
   Duration idle_timeout = std::chrono::seconds(60);
-  /// Client: abandons a connection whose probes were unanswered for this long.
+  /// Client: abandons a connection whose probes were unanswered, or whose calls made no progress, for
+  /// this long.
   Duration give_up_timeout = std::chrono::seconds(30);
 };
 

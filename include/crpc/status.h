@@ -11,7 +11,7 @@ enum class Status : std::uint8_t {
   kTimeout = 1,
   kCancelled = 2,
   kQueueFull = 3,         ///< The client's queue is at its limit.
-  kServerOverloaded = 4,  ///< The server is at a memory, table or queue limit. Never executed.
+  kServerOverloaded = 4,  ///< The server is overloaded or at one of its limits. Never executed.
   kServerDraining = 5,
   kUnavailable = 6,  ///< The service refused the call; see ServerCall::refuse.
   kUnknownMethod = 7,

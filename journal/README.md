@@ -1,0 +1,20 @@
+# Journal
+
+One file per design decision: the problem, every option that was tried with its measurements, and the wrong guesses. An
+entry describes the code of its time; [docs/](../README.md#documentation) describes the current product.
+
+Entries from before [protocol 2](protocol-2.md) use older terms: a *train* is a GSO batch, an *echo* of a packet is its ack,
+a *life* is an incarnation, and the *hint* is the batch delay.
+
+| Subject | Entries |
+|---|---|
+| Protocol | [Protocol 2](protocol-2.md), [the first core design](core-design.md), [large messages](large-messages.md), [packet protection](packet-protection.md) |
+| Loss recovery and batching | [Tail recovery](tail-recovery.md), [probe storms](probe-storms.md), [the batch delay](pacing-policy.md) |
+| Congestion and overload | [Congestion control](congestion-control.md), [admission control](admission-control.md), [separate machines](fleet.md) |
+| Network paths | [One port for all threads](one-port.md), [path MTU discovery](path-mtu.md), [addresses that change](routes.md) |
+| Sockets | [System calls and socket options](socket-api.md), [kernel errors and limits](udp-transport.md) |
+| Threads and CPU time | [Passing calls between threads](client-runtime.md), [idle spinning](idle-spinning.md), [server costs](server-costs.md), [server scaling](server-scaling.md) |
+| API | [Making misuse fail](api-safety.md), [the call layer](call-layer.md), [C and Python bindings](bindings.md) |
+| Ledger | [Replication](replication.md), [the load generator](load-generator.md) |
+| Measurement | [Baseline](baseline.md), [benchmark method](benchmark-method.md) |
+| Verification | [Simulation](simulation.md), [fault checks on real processes](fault-checks.md), [promise audits](promise-audit.md) |

@@ -1,0 +1,102 @@
+"""Checks the links of the Markdown pages, and compares the reference tables with the public headers."""
+
+import re
+import unittest
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+PAGE_DIRECTORIES = ("bench", "docs", "examples", "journal", "tests", "tools")
+# The sections of docs/configuration.md that describe one struct each, and the header of that struct.
+OPTION_HEADERS = {
+    "Limits": "options.h",
+    "Tuning": "options.h",
+    "SessionOptions": "call_options.h",
+    "CallOptions": "call_options.h",
+    "MethodOptions": "method_options.h",
+    "RetryOptions": "retry.h",
+    "FaultOptions": "fault_options.h",
+}
+
+
+def read_file(path: str | Path) -> str:
+    return (ROOT / path).read_text(encoding="utf-8")
+
+
+def read_prose(page: Path) -> str:
+    return re.sub(r"^```.*?^```", "", read_file(page), flags=re.MULTILINE | re.DOTALL)
+
+
+def list_anchors(page: Path) -> list[str]:
+    headings = re.findall(r"^#+ (.*)", read_prose(page), re.MULTILINE)
+    return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
+
+
+def list_broken_links(page: Path) -> list[str]:
+    broken_links = []
+    for link in re.findall(r"\]\(([^):\s]+)\)", re.sub(r"`[^`]*`", "", read_prose(page))):
+        path, _, anchor = link.partition("#")
+        target = page.parent / path if path else page
+        if not target.exists() or (anchor and anchor not in list_anchors(target)):
+            broken_links.append(f"{page.relative_to(ROOT)}: {link}")
+    return broken_links
+
+
+def read_section(page: str, heading: str) -> str:
+    return read_file(f"docs/{page}").split(f"\n## {heading}\n")[1].split("\n## ")[0]
+
+
+def list_row_names(section: str) -> set[str]:
+    """Returns the identifiers in the first column of the tables of `section`."""
+    return set(re.findall(r"`(\w+)`", " ".join(re.findall(r"^\|([^|]*)", section, re.MULTILINE))))
+
+
+def list_members(header: str, struct: str) -> set[str]:
+    body = read_file(f"include/crpc/{header}").split(f"struct {struct} {{")[1].split("\n};")[0]
+    return set(re.findall(r"^  \w[^=\n]* (\w+)(?: = |\{|;)", body, re.MULTILINE)) - {"const"}
+
+
+def list_enumerator_names(source: str) -> set[str]:
+    """Returns the strings of the first array in `source`."""
+    return set(re.findall(r'"(\w+)"', read_file(source).split("std::array")[1].split("};")[0]))
+
+
+class DocsTest(unittest.TestCase):
+    maxDiff = None
+
+    def test_relative_links_resolve(self) -> None:
+        pages = list(ROOT.glob("*.md"))
+        for directory in PAGE_DIRECTORIES:
+            pages += (ROOT / directory).rglob("*.md")
+        self.assertEqual([link for page in pages for link in list_broken_links(page)], [])
+
+    def test_configuration_lists_exactly_the_options(self) -> None:
+        for struct, header in OPTION_HEADERS.items():
+            with self.subTest(struct):
+                section = read_section("configuration.md", struct)
+                self.assertEqual(list_row_names(section), list_members(header, struct))
+        section = read_section("configuration.md", "EndpointOptions, ServerOptions and ClientOptions")
+        self.assertEqual(
+            list_row_names(section),
+            list_members("options.h", "EndpointOptions")
+            | list_members("server.h", "ServerOptions")
+            | list_members("client.h", "ClientOptions"),
+        )
+
+    def test_operations_lists_exactly_the_metrics(self) -> None:
+        expected_names = set(re.findall(r"^  X\((\w+),", read_file("include/crpc/statistics.h"), re.M))
+        histograms = re.findall(r'append_histogram\(output, "(\w+)"', read_file("src/api/statistics.cc"))
+        expected_names |= {f"{name}_seconds" for name in histograms}
+        rows = re.findall(r"^\|.*", read_section("operations.md", "Metrics"), re.MULTILINE)
+        self.assertEqual(set(re.findall(r"`(\w+)`", " ".join(rows))), expected_names)
+
+    def test_operations_lists_exactly_the_error_statuses(self) -> None:
+        section = read_section("operations.md", "Troubleshooting by status")
+        self.assertEqual(list_row_names(section), list_enumerator_names("src/api/status.cc") - {"ok"})
+
+    def test_operations_lists_exactly_the_bottlenecks(self) -> None:
+        names = list_row_names(read_section("operations.md", "The connection dump")) - {"limited_by"}
+        self.assertEqual(names, list_enumerator_names("src/api/connection_info.cc"))
+
+
+if __name__ == "__main__":
+    unittest.main()
