@@ -14,7 +14,7 @@
 namespace api_bench {
 namespace {
 
-constexpr crpc::MethodId kEcho = 1;
+constexpr crpc::MethodId kEchoMethod = 1;
 /// Producers sleep between batches of due calls, so that their CPU time is that of submission.
 constexpr crpc::Duration kProducerSleep = std::chrono::microseconds(50);
 
@@ -25,7 +25,7 @@ class ServerThread {
     for (std::size_t index = 0; index < server_count; ++index) {
       crpc::Endpoint& endpoint = endpoints_.emplace_back(
           crpc::EndpointOptions{.listen = "127.0.0.1:0", .credentials = key, .tuning = {.mtu = kMtu}});
-      endpoint.register_method(kEcho, [](crpc::ServerCall call) { call.respond(call.request()); });
+      endpoint.register_method(kEchoMethod, [](crpc::ServerCall call) { call.respond(call.request()); });
       epoll_event event{.events = EPOLLIN, .data = {.ptr = &endpoint}};
       if (epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, endpoint.get_file_descriptor(), &event) != 0) {
         throw fmt::system_error(errno, "epoll_ctl");
@@ -84,7 +84,8 @@ void produce_calls(const Settings& settings, const std::vector<crpc::Session>& s
       const std::uint64_t random = generator();
       const std::string_view request = random_bytes.substr(random % 4096, 32 + (random >> 12) % 481);
       sessions[(random >> 32) % sessions.size()].call(
-          kEcho, crpc::as_bytes(request), options, [request, arrival_time](const crpc::CallResult& result) {
+          kEchoMethod, crpc::as_bytes(request), options,
+          [request, arrival_time](const crpc::CallResult& result) {
             if (!result.is_ok()) return;
             if (crpc::as_text(result.response()) != request) has_wrong_response = true;
             get_thread_latency().record_duration(get_time() - arrival_time);
@@ -135,7 +136,7 @@ bool run_fan_out_benchmark(const Settings& settings) {
     for (const crpc::Endpoint& server : server_thread.get_endpoints()) {
       for (std::size_t index = 0; index < settings.sessions_per_server; ++index) {
         sessions.push_back(client.open_session(server.get_local_address()));
-        const crpc::CallResult result = sessions.back().call_blocking(kEcho, crpc::ByteView{});
+        const crpc::CallResult result = sessions.back().call_blocking(kEchoMethod, crpc::ByteView{});
         if (!result.is_ok()) throw crpc::Error("a warm-up call failed: " + result.get_error_message());
       }
     }

@@ -15,8 +15,8 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 
-const ClusterKey kFirstKey{make_sequence<32>(0)};
-const ClusterKey kSecondKey{make_sequence<32>(1)};
+const ClusterKey kFirstClusterKey{make_sequence<32>(0)};
+const ClusterKey kSecondClusterKey{make_sequence<32>(1)};
 const Nonce kClientNonce = make_sequence<16>(0x40);
 const Nonce kServerNonce = make_sequence<16>(0x80);
 
@@ -43,7 +43,7 @@ TEST(Hmac, MatchesRfc4231TestCase2WhenTheContextIsReused) {
 
 // The expected values were computed with the crypto module of Node.js.
 TEST(KeyRing, MatchesKnownAnswers) {
-  const KeyRing ring(kFirstKey);
+  const KeyRing ring(kFirstClusterKey);
   const KeyId id = ring.get_key_ids().front();
   EXPECT_EQ(id, 0xe6bd74c1U);
   EXPECT_EQ(format_hex(ring.compute_tag(id, as_bytes("hello"))), "ae2f67bc768a9fde43ea18c22f5bf9c9");
@@ -53,20 +53,20 @@ TEST(KeyRing, MatchesKnownAnswers) {
 }
 
 TEST(KeyRing, ListsEachKeyOnceInTheOrderOfTheCredentials) {
-  EXPECT_THAT(list_key_ids(Credentials({kSecondKey, kSecondKey, kFirstKey})),
-              ElementsAre(get_key_id(kSecondKey), get_key_id(kFirstKey)));
+  EXPECT_THAT(list_key_ids(Credentials({kSecondClusterKey, kSecondClusterKey, kFirstClusterKey})),
+              ElementsAre(get_key_id(kSecondClusterKey), get_key_id(kFirstClusterKey)));
   EXPECT_THAT(list_key_ids(Credentials::make_insecure()), ElementsAre(kInsecureKeyId));
-  EXPECT_FALSE(KeyRing(kFirstKey).has_key(kInsecureKeyId));
+  EXPECT_FALSE(KeyRing(kFirstClusterKey).has_key(kInsecureKeyId));
 }
 
 TEST(KeyRing, SelectsTheKeyByItsId) {
-  const KeyRing ring(Credentials({kFirstKey, kFirstKey, kSecondKey}));
-  const KeyRing peer(kSecondKey);
-  const KeyId id = get_key_id(kSecondKey);
+  const KeyRing ring(Credentials({kFirstClusterKey, kFirstClusterKey, kSecondClusterKey}));
+  const KeyRing peer(kSecondClusterKey);
+  const KeyId id = get_key_id(kSecondClusterKey);
   const ControlTag tag = peer.compute_tag(id, as_bytes("hello"));
   EXPECT_TRUE(ring.verify_tag(id, as_bytes("hello"), tag));
-  EXPECT_FALSE(ring.verify_tag(get_key_id(kFirstKey), as_bytes("hello"), tag));
-  EXPECT_FALSE(KeyRing(kFirstKey).verify_tag(id, as_bytes("hello"), tag));
+  EXPECT_FALSE(ring.verify_tag(get_key_id(kFirstClusterKey), as_bytes("hello"), tag));
+  EXPECT_FALSE(KeyRing(kFirstClusterKey).verify_tag(id, as_bytes("hello"), tag));
   EXPECT_EQ(ring.derive_keys(id, kClientNonce, kServerNonce, Role::kServer).receive_key,
             peer.derive_keys(id, kClientNonce, kServerNonce, Role::kClient).send_key);
 }
@@ -85,7 +85,7 @@ TEST(KeyRing, RejectsDifferentKeysWithTheSameId) {
 
 class KeyRingModeTest : public ::testing::TestWithParam<bool> {
  protected:
-  KeyRing ring_{GetParam() ? Credentials::make_insecure() : Credentials(kFirstKey)};
+  KeyRing ring_{GetParam() ? Credentials::make_insecure() : Credentials(kFirstClusterKey)};
   KeyId id_ = ring_.get_key_ids().front();
 };
 

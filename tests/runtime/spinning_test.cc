@@ -79,7 +79,10 @@ TEST_F(SpinningTest, EventLoopBlocksBetweenSparseEvents) {
   for (int index = 0; index < kEventCount; ++index) {
     bool has_run = false;
     endpoint.schedule_task(150us, [&has_run] { has_run = true; });
-    for (; !has_run; ++poll_count) endpoint.run_once();
+    while (!has_run) {
+      endpoint.run_once();
+      ++poll_count;
+    }
   }
   // Spinning through each interval takes more than 100 polls.
   EXPECT_LT(poll_count, 40 * kEventCount);

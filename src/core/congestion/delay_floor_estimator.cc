@@ -28,7 +28,7 @@ bool DelayFloorEstimator::start_due_drain(const AckSample& sample, double round_
       std::bit_ceil(static_cast<unsigned>(std::clamp(min_ticks, kMinPeriodTicks, kMaxPeriodTicks)));
   if (changed_bits < period_ticks) return false;
 
-  const TimePoint start_time = sample.now - clock % period_ticks * kLoadClockTick;
+  const TimePoint start_time = sample.now - (clock & (period_ticks - 1)) * kLoadClockTick;
   const double duration = kDrainFraction * std::clamp<double>(min_ticks, period_ticks, 4.0 * period_ticks) *
                           to_microseconds(kLoadClockTick);
   sample_start_time_ = start_time + from_microseconds(kSettlingFraction * duration);

@@ -24,7 +24,6 @@ class CallDispatcher {
         connections_(connections),
         replies_(replies),
         mailbox_(mailbox),
-        turns_(turns),
         admission_(*context.clock, memory, batch_delay, turns),
         outcomes_(context, memory, replies),
         call_(context, memory, replies, outcomes_, withheld_responses, mailbox) {}
@@ -86,7 +85,6 @@ class CallDispatcher {
   ReplyWriter& replies_;
   std::shared_ptr<ReplyMailbox> mailbox_;
   std::vector<DeferredCall*> answered_calls_;
-  TransferTurns& turns_;
   AdmissionController admission_;
   OutcomeRecorder outcomes_;
   InlineCall call_;
