@@ -78,3 +78,91 @@ Alternating separate runs of ab190ec and 976844b: the median of 15 to 20, and in
 The prefetch's gain on 4 MB responses did not show in the median of this series. Against TCP the six streams reach 0.42 to 0.76
 (medians of three runs), so that target is missed. At 1% loss five of them kept more than 80% and one kept 65%, but three runs
 cannot separate that from the machine's variation: another kept 130%.
+
+# Protocol 2
+
+## Problem and bound
+
+The target is 1.5 times the rate of 1249c1d, and protocol 2 started at 0.95 to 1.12. Below, builds take turns of 50 ms on the
+same two vCPUs for 0.4 to 0.8 s each, with busy polling at MTU 1,500. The machine was heavily loaded, so ratios repeat only
+within about 5%. A list gives every run.
+
+A program that only seals from a message, sends GSO batches, opens them into a message and acks each batch reached 1.45, 1.44
+(64 KB), 1.49 and 1.56 (4 MB) times 1249c1d. It verifies nothing and has 1,440 message bytes per datagram instead of 1,398. The
+target therefore equals the roofline of plain sockets and leaves nothing for a protocol.
+
+| Share of the core, after the first two changes below | Client that pushes 64 KB | Client that pulls 4 MB |
+|---|---|---|
+| Kernel | 50% (9% zeroes pages) | 33% (10% copies) |
+| AES-GCM | 29% | 22% |
+| Copy between message and plaintext | 3%; up to 10% from a 4 MB message | 3% |
+| Protocol, prefetching and application | 18% | 27% |
+| The ledger's verification | | 15% |
+
+The client is the limit in both directions. Timestamps around the system calls gave 20 to 30 us per batch, of which the send
+takes 9 to 12, reading an ack 1.5 to 2, and sending one PULL 5.5.
+
+## Kept
+
+| Change | Case | Gain by itself |
+|---|---|---|
+| Write a batch's PUSH frames in one loop, with one credit update | 64 KB and 4 MB requests | 1.05, 1.02 |
+| Settle a run of acked pushes at once | the same | 1.03, 1.02 |
+| Six batches in flight for a server's only client | 64 KB, 512 KB and 4 MB responses | 0.93, 1.03, 1.02 |
+| With six batches, several PULL packets in one GSO batch | the same | 1.17, 1.11, 1.07 |
+| Build the PUSH frame in place; copying it stalled store forwarding (2% of the profile) | requests | 0.98 to 1.01: none |
+| A push does not count against the burst limit of its allowance | one 64 KB call each way, 2 ms round trip | p50 4.46 to 2.42 ms |
+
+Neither pull change helps alone: with three batches, the second gave 0.96 and 0.99. A client that is the bottleneck read all
+three batches at once, sent a PULL for each, and waited for the first reply. A server with other active connections keeps the
+limit of three, because bulk queues ahead of their small calls, so its clients do not get this gain on short paths.
+
+## Dropped
+
+Nanoseconds per datagram in a microbenchmark that alternates the variants:
+
+| Variant | 256 KB of messages | 16 MB, best prefetch distance |
+|---|---|---|
+| Seal straight from the message, without a frame header (the bound) | 132 | 222 |
+| Copy the batch, then seal (kept) | 161 | 259 |
+| Copy each datagram just before sealing it | 155 | 240 |
+| Incremental GCM over the frame header and then the message | 171 | 252 |
+| Open straight into the message (the bound) | 132 | 198 |
+| Open, then copy (kept) | 150 | 242 |
+
+Both copies are thus about 5% of a datagram's 600 ns. Opening into the message would have to predict the offset before
+authentication and restore the bytes under the frame header; it was not built.
+
+| Option | Result |
+|---|---|
+| Copy each fragment just before it is sealed (the commit of that name) | 0.97 to 1.07, median 1.01 of 16 |
+| Huge pages for large buffers | 0.95, 0.99 |
+| Prefetch distance of 16 KB instead of 4 KB | 0.96, 1.01 |
+| Prefetch in the ledger's verification | 0.91, 1.00 |
+| One GSO batch for the acks of several received batches, with six or eight in flight | 0.99 to 1.05 |
+| Read one batch per system call | 1.01, 1.02 |
+| No congestion window and no pacing | 0.96 to 1.04, so the controller is not the limit |
+
+Wrong guess, for the second time: that the copies are the main cost. Not tried: frame headers as associated data, which would
+remove both copies but expose offsets and method ids, and a second thread for the send.
+
+## Result
+
+Against 1249c1d, median (worst) of three, with compilers competing for the same vCPUs.
+The target is missed. 1% loss kept 78% or more in each of the 18 runs, and 96% in the median.
+
+| | 64 KB | 512 KB | 4 MB |
+|---|---|---|---|
+| Requests | 1.03 (0.94) | 1.06 (1.02) | 1.05 (0.99) |
+| Responses | 1.19 (1.18) | 1.08 (1.04) | 0.97 (0.94); 1.05 to 1.15 in quieter runs |
+
+## One call per datagram
+
+With one 32 B call in flight, p50 is 2.0 to 2.8 us above the UDP echo in alternating turns (3.9 and 5.1 us in the separate runs of
+`bench/run latency`), and 0.3 to 0.4 us above 1249c1d. Each side spends 1.0 to 1.3 us between its receive and its send, and no
+function on that path has more than 1% of the profile. Nothing was changed.
+
+In `sparse`, the kernel is 75 to 79% of the server's profile and 98% of the echo's, which predicts 0.77 to 0.80 of the echo's rate.
+The cipher and its key expansion are 7%. Prefetching each connection's retained answers removed the largest other entry
+(`forget_sequences`, 3%), but three client cores cannot saturate the server, so the effect on the rate is not measured. Slowing the
+server with competing processes does not work as a substitute: the ratios varied by 25% between runs.

@@ -100,7 +100,8 @@ depends on the phase `packet_number >> 22`. Only the chosen option was built.
 | A new handshake | Transmitted calls cannot move to another connection, so each update would drain one |
 | A key phase bit and a chain of keys, as in QUIC | Needs signalling, and the previous and next keys. Its forward secrecy is void here, since the cluster key yields every key |
 | Derive from the packet number, keep the key only in the cache | Adds no state, but beyond 1,024 connections every packet of an old connection would pay a derivation |
-| **Derive from the packet number, keep the current key per direction** | 80 B per connection instead of 40 |
+| Derive from the packet number, keep the current key per direction in the connection | 80 B per connection instead of 40. `bench/run sessions` gave 535 B per connection against the target of 512 |
+| **The same, with derived keys in a table of the protector** | 40 B; only a connection past 2^22 packets has an entry. One run still gave 547 B, because retained answers vary more than that. With an answer index that starts at one element instead of four (80 B less), the median of three is 507 B and the worst 525 |
 
 The derivation is one block of the traffic key's own keystream under a reserved nonce, so that key is used with one
 algorithm only. A packet of another phase is opened under a scratch key. Only an authentic one of a later phase
