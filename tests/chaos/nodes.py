@@ -76,7 +76,10 @@ class Node(ABC):
         process.send_signal(signal_number)
         wait_until(lambda: process.poll() is not None, f"{self.name} to exit on {signal_number.name}")
         expected_exit_code = {signal.SIGKILL: -signal.SIGKILL, signal.SIGQUIT: 1}.get(signal_number, 0)
-        if process.returncode != expected_exit_code or "Sanitizer" in self._output_path.read_text():
+        output = self._output_path.read_text()
+        # An exception also exits with 1, but without the final statistics.
+        is_incomplete = signal_number == signal.SIGQUIT and "balance_digest" not in output
+        if process.returncode != expected_exit_code or is_incomplete or "Sanitizer" in output:
             raise self._make_exit_error(process.returncode)
 
     def _wait_until_ready(self, is_ready: Callable[[], bool]) -> None:
