@@ -248,7 +248,7 @@ bool ClientConnection::can_admit_queued_call(TimePoint now) const {
 void ClientConnection::admit_queued_calls(TimePoint now) {
   for (std::uint32_t count = 1; can_admit_queued_call(now); ++count) {
     ClientSession& session = peer_.ready_sessions.front();
-    DetachedCall& call = *session.get_ready_call();
+    DetachedCall& call = session.select_next_call();
     if (session.is_pinned && session.pinned_incarnation == 0) session.pinned_incarnation = link_->incarnation;
     if (session.is_pinned && session.pinned_incarnation != link_->incarnation) {
       queues_.fail_queued_call(

@@ -36,6 +36,19 @@ struct alignas(64) ClientSession : SessionBackend {
     return queue.empty() ? nullptr : &queue.front();
   }
 
+  /// Returns the call that takes the free slot. get_ready_call() must not be null. Every eighth slot of a
+  /// large request goes to the oldest queued call instead, so that neither a priority nor small calls starve.
+  DetachedCall& select_next_call() {
+    DetachedCall* call = get_ready_call();
+    if (call->request_bytes <= kMaxSmallMessageBytes || ++large_selection_count % 8 != 0) return *call;
+    if (call->priority != large_queue.back().priority) {
+      for (DetachedCall& other : large_queue) {
+        if (other.submit_time < call->submit_time) call = &other;
+      }
+    }
+    return !queue.empty() && queue.front().submit_time < call->submit_time ? queue.front() : *call;
+  }
+
   /// For the derived class.
   void* endpoint = nullptr;
   Peer* peer = nullptr;
@@ -49,6 +62,7 @@ struct alignas(64) ClientSession : SessionBackend {
   std::uint32_t reference_count = 1;
   bool is_pinned = false;
   bool is_closed = false;
+  std::uint8_t large_selection_count = 0;
 
   SessionOptions options;
   ReadyHook ready_hook;

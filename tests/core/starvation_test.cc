@@ -1,0 +1,47 @@
+#include "simulation_fixture.h"
+
+namespace crpc::test {
+namespace {
+
+class StarvationTest : public SimulationTest {
+ public:
+  /// Keeps the session's queue filled with large requests of `priority`, each replaced when it succeeds.
+  void start_large_requests(std::uint32_t slot_count, Priority priority) {
+    start_nodes({}, {}, {.slot_count = slot_count});
+    for (int index = 0; index < 8; ++index) submit_large_request(priority);
+  }
+
+  void submit_large_request(Priority priority) {
+    if (++large_request_count > kMaxLargeRequestCount) return;
+    session.call(kEcho, as_bytes(make_payload(5000)), {.priority = priority},
+                 [this, priority](const CallResult& result) {
+                   if (result.is_ok()) submit_large_request(priority);
+                 });
+  }
+
+  void expect_call_precedes_large_requests(const std::string& request, Priority priority) {
+    EXPECT_THAT(run_call(kEcho, request, {.priority = priority}), HasResponse(request));
+    EXPECT_LT(large_request_count, kMaxLargeRequestCount);
+  }
+
+  static constexpr int kMaxLargeRequestCount = 100;
+  int large_request_count = 0;
+};
+
+TEST_F(StarvationTest, LowPriorityRequestGetsSlotBesideNormalOnes) {
+  start_large_requests(4, Priority::kNormal);
+  expect_call_precedes_large_requests(make_payload(6000), Priority::kLow);
+}
+
+TEST_F(StarvationTest, NormalRequestGetsSlotBesideHighPriorityOnes) {
+  start_large_requests(4, Priority::kHigh);
+  expect_call_precedes_large_requests(make_payload(6000), Priority::kNormal);
+}
+
+TEST_F(StarvationTest, SmallCallGetsOnlySlotBesideLargeRequests) {
+  start_large_requests(1, Priority::kNormal);
+  expect_call_precedes_large_requests("small", Priority::kNormal);
+}
+
+}  // namespace
+}  // namespace crpc::test
