@@ -38,7 +38,11 @@ class WorkerOverload : public OverloadTest {
 };
 
 TEST_F(WorkerOverload, ManyClientsJustAboveCapacity) { expect_full_goodput(40, 1.25); }
-TEST_F(WorkerOverload, FewClientsAtTenTimesCapacity) { expect_full_goodput(3, 10); }
+TEST_F(WorkerOverload, FewClientsAtTenTimesCapacity) {
+  expect_full_goodput(3, 10);
+  record_value("jain", workload.compute_jain_index());
+  EXPECT_LT(last_client->get_endpoint().get_statistics().queued_calls, 0.6 * 10 * kCapacity / 3);
+}
 
 TEST_F(WorkerOverload, HandlerThatWouldOutlastDeadlineDoesNotStart) {
   start_workers(1, 350ms);

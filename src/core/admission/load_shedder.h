@@ -48,8 +48,8 @@ class LoadShedder {
   /// Returns when new small calls may leave.
   TimePoint get_batch_time() const { return backoff_.get_end_time(); }
 
-  /// A call has timed out or was too late to be sent. It counts with the next batch, so that the timeouts of
-  /// a silent server count once.
+  /// A call has timed out, was too late to be sent, or met an overload. It counts with the next batch, so
+  /// that the timeouts of a silent server count once.
   void record_late_call() { has_late_call_ = true; }
   void record_overload_refusal(TimePoint now) {
     detector_.record_overload(now);

@@ -111,14 +111,18 @@ void CallExchange::set_waiting(DetachedCall& call, bool is_waiting, TimePoint no
 }
 
 void CallExchange::record_refusal(const Call& call, const AnswerEntry& answer, TimePoint now) {
+  if (answer.get_kind() == AnswerKind::kResponse ||
+      describe_answer(call, answer).status != Status::kServerOverloaded)
+    return;
+  // Refusals can drain the client's queue just fast enough that no call in it times out.
+  shedder_.record_late_call();
   if (answer.get_kind() != AnswerKind::kRefusal) return;
   const auto [reason, limit] = *read_layout<Refusal>(answer.get_payload());
   // Waiting does not help a request that an idle server may refuse too.
   if (reason == RefusalReason::kMemoryLimit && call.request_bytes > limit / 2) return;
   const bool is_large_request = call.request_bytes > kMaxSmallMessageBytes;
   if (reason == RefusalReason::kOverloaded) shedder_.record_overload_refusal(now);
-  if (reason == RefusalReason::kTransferBacklog ||
-      (is_large_request && get_refusal_status(reason) == Status::kServerOverloaded)) {
+  if (reason == RefusalReason::kTransferBacklog || is_large_request) {
     transfer_backoff_.record_refusal();
     is_transfer_backoff_active_ = true;
   }
