@@ -148,13 +148,20 @@ remove both copies but expose offsets and method ids, and a second thread for th
 
 ## Result
 
-Against 1249c1d, median (worst) of three, with compilers competing for the same vCPUs.
-The target is missed. 1% loss kept 78% or more in each of the 18 runs, and 96% in the median.
+Against 1249c1d, median (worst) of three. The target is missed. 1% loss kept 87% or more in each of the 18 runs; in an
+earlier series, with compilers on the same vCPUs, one run kept 78%.
 
 | | 64 KB | 512 KB | 4 MB |
 |---|---|---|---|
-| Requests | 1.03 (0.94) | 1.06 (1.02) | 1.05 (0.99) |
-| Responses | 1.19 (1.18) | 1.08 (1.04) | 0.97 (0.94); 1.05 to 1.15 in quieter runs |
+| Requests | 1.00 (0.98) | 1.01 (0.99) | 1.00 (0.96) |
+| Responses | 1.24 (1.21) | 1.07 (1.01) | 1.08 (1.04) |
+
+The p99 of 20,000 small calls/s beside 4 MB messages, median of five separate runs of 0.6 s:
+
+| Beside | 1249c1d | Before these changes | After |
+|---|---|---|---|
+| Requests | 203 us | 160 us | 162 us |
+| Responses | 221 us | 225 us | 225 us |
 
 ## One call per datagram
 
