@@ -72,6 +72,8 @@ void LivenessChecker::wait_for_free_server_memory() {
 }
 
 void LivenessChecker::check_new_calls_succeed() {
+  if (cluster_.has_overload) cluster_.run_for(1s);  // Admission control outlasts its cause by this long.
+
   for (const Process& process : workload_.get_processes()) {
     if (process.is_alive()) workload_.open_session(process, cluster_.draw_server());
   }

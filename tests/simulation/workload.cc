@@ -97,21 +97,23 @@ void Workload::start_long_call(const SessionRecord& sibling) {
   plan.dispatch = Dispatch::kAfterCallChain;
   const std::uint32_t call_index = submit_call(call_session, plan, draw_call_options()).index;
   held_answers_[call_index] = [] {};
+  // The call itself can keep such a server at a limit, and the chain then waits behind the client's backoff.
+  const Machine& server = *sibling.server;
+  if (server.has_small_memory() || server.options.limits.max_deferred_calls < Limits{}.max_deferred_calls)
+    cluster_.simulation.schedule_task(3s, [this, call_index] { release_held_answer(call_index); });
   continue_call_chain(chain_session, call_index, random_.draw_uniform(15, 40));
 }
 
 void Workload::continue_call_chain(SessionRecord& session, std::uint32_t held_call_index,
                                    std::size_t batch_count) {
-  if (batch_count == 0 || !session.client.is_alive())
-    return held_answers_.extract(held_call_index).mapped()();
+  if (batch_count == 0 || !session.client.is_alive()) return release_held_answer(held_call_index);
   for (std::size_t index = 1; index < kChainBatchCalls; ++index) submit_call(session, {}, {.timeout = 24h});
-  const std::size_t last_index = history_.get_calls().size();
-  submit_call(session, {}, {.timeout = 24h}, [=, this, &session] {
-    // The client backs off for as long as the held call keeps the server at a limit.
-    const bool is_overloaded =
-        history_.get_calls()[last_index].completion->status == Status::kServerOverloaded;
-    continue_call_chain(session, held_call_index, is_overloaded ? 0 : batch_count - 1);
-  });
+  submit_call(session, {}, {.timeout = 24h},
+              [=, this, &session] { continue_call_chain(session, held_call_index, batch_count - 1); });
+}
+
+void Workload::release_held_answer(std::uint32_t call_index) {
+  if (const auto entry = held_answers_.extract(call_index)) entry.mapped()();
 }
 
 void Workload::start_overload() {

@@ -35,6 +35,7 @@ class Workload {
   /// Submits a call whose handler answers only after a chain of several windows of further calls.
   void start_long_call(const SessionRecord& sibling);
   void continue_call_chain(SessionRecord& session, std::uint32_t held_call_index, std::size_t batch_count);
+  void release_held_answer(std::uint32_t call_index);
   void continue_overload(SessionRecord& session, const CallPlan& plan, Duration timeout, Duration interval,
                          std::size_t call_count);
   SessionRecord& draw_session(const Process& process);
