@@ -163,6 +163,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   link_->exchange.handle_frames(*ack, frames, now);
   if (link_->exchange.take_small_call_flag()) link_->recovery.record_small_call();
   detect_losses(arrival_time);
+  if (get_call_count() + peer_.queued_count == 0) link_->recovery.record_idle_state();
 
   if ((ack->flags & AckHeader::kRetireFlag) != 0) {
     if (!awaits_inspection_ || get_call_count() + peer_.queued_count == 0) start_retirement();

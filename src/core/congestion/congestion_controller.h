@@ -64,6 +64,8 @@ class CongestionController {
     counts.datagram_count += datagram_count;
     counts.lost_count += lost_count;
   }
+  /// The connection has no calls.
+  void record_idle_state() { has_been_idle_ = true; }
   const SendLimits& get_limits() const { return limits_; }
   /// True if a packet counts as lost after a fixed time, without a probe.
   virtual bool has_fixed_timer() const { return false; }
@@ -75,8 +77,9 @@ class CongestionController {
   };
 
   SendLimits limits_;
-  /// By PathDirection. A controller that reads them resets them.
-  std::array<DeliveryCounts, 2> deliveries_;
+  // A controller that reads these resets them.
+  std::array<DeliveryCounts, 2> deliveries_;  ///< By PathDirection.
+  bool has_been_idle_ = false;
 };
 
 std::unique_ptr<CongestionController> make_queue_budget_controller();

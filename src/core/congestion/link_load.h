@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cmath>
 #include <cstdint>
 
 #include "crpc/types.h"
@@ -45,23 +46,31 @@ class LoadMeter {
   void update_load(TimePoint now) {
     load_.clock = static_cast<std::uint16_t>(now.time_since_epoch() / kLoadClockTick);
     const std::size_t byte_count = std::max(byte_counts_[kReceived], byte_counts_[kSent]);
+    if (byte_count == 0) {
+      load_.total_rate = 0;
+      load_.mean_rate = 0;
+      start_time_ = now;
+      return;
+    }
     const Duration elapsed = now - start_time_;
     if (elapsed < (byte_count >= kSampleBytes ? kMinSampleDuration : kMaxSampleDuration)) return;
-    const auto byte_sum = static_cast<double>(byte_counts_[kReceived] + byte_counts_[kSent]);
-    load_.total_rate =
-        byte_count == 0 ? 0 : encode_rate(static_cast<double>(byte_count) / to_microseconds(elapsed));
-    load_.mean_rate = byte_count == 0 ? 0 : encode_rate(weighted_rate_sum_ / byte_sum);
-    start_time_ = now;
-    byte_counts_ = {};
-    weighted_rate_sum_ = 0;
+    load_.total_rate = encode_rate(static_cast<double>(byte_count) / to_microseconds(elapsed));
+    load_.mean_rate =
+        encode_rate(weighted_rate_sum_ / static_cast<double>(byte_counts_[kReceived] + byte_counts_[kSent]));
+    // Half of a sample stays in the next, and less of it after a pause.
+    const int shift =
+        static_cast<int>(std::clamp<Duration::rep>(2 * elapsed / kMaxSampleDuration - 1, 1, 32));
+    start_time_ = now - std::min(elapsed, kMaxSampleDuration) / 2;
+    for (std::size_t& count : byte_counts_) count >>= shift;
+    weighted_rate_sum_ = std::ldexp(weighted_rate_sum_, -shift);
   }
 
   /// As of the latest update_load.
   const LinkLoad& get_load() const { return load_; }
 
  private:
-  static constexpr std::size_t kSampleBytes = 250000;
-  static constexpr Duration kMinSampleDuration = std::chrono::microseconds(200);
+  static constexpr std::size_t kSampleBytes = 500000;
+  static constexpr Duration kMinSampleDuration = std::chrono::milliseconds(1);
   static constexpr Duration kMaxSampleDuration = std::chrono::milliseconds(100);
 
   LinkLoad load_{};

@@ -54,9 +54,10 @@ constexpr double kMaxDrainRateFactor = 0.7;
 constexpr double kBackloggedFraction = 0.8;
 constexpr double kGrowthFraction = 0.5;
 constexpr double kBackloggedRounds = 8;
-/// A round this many times longer than its round trip and ack gap included an idle period.
+/// A round this many times longer than its round trip and ack gap included a stall or an idle period.
 constexpr double kIdleRounds = 4;
 constexpr double kRestartWindow = 1400;
+constexpr double kMaxSmoothingWeight = 0.5;
 constexpr double kSmoothingBytes = 11200;
 
 constexpr double kInitialWindow = 11200;
@@ -133,13 +134,13 @@ class QueueBudgetController final : public CongestionController {
     // The losses of one synchronized burst say nothing about the next.
     const double max_duration =
         kIdleRounds * (to_microseconds(sample.now - sample.send_time) + get_ack_gap()) + 1;
-    const bool was_idle = duration > max_duration && !floor_.is_draining();
-    if (was_idle) {
+    if (std::exchange(has_been_idle_, false) && duration > max_duration) {
       window_ = std::max(window_, kRestartWindow);
       loss_rates_ = {};
     }
 
-    const double weight = std::clamp(acked_bytes, kDatagramBytes, kSmoothingBytes) * (1 / kSmoothingBytes);
+    const double weight = std::clamp(acked_bytes, kDatagramBytes, kMaxSmoothingWeight * kSmoothingBytes) *
+                          (1 / kSmoothingBytes);
     smoothed_bytes_ += weight * (std::max(acked_bytes, 1.0) - smoothed_bytes_);
     smoothed_duration_ += weight * (std::min(duration, max_duration) - smoothed_duration_);
     smoothed_delay_ += weight * (delay_ - smoothed_delay_);

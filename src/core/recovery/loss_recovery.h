@@ -48,6 +48,7 @@ class LossRecovery {
   /// Returns true if the probe should copy unanswered frames. `min_backoff` bounds the mean time until the
   /// next probe from below.
   bool record_probe(TimePoint now, Duration min_backoff = {});
+  void record_idle_state() { controller_->record_idle_state(); }
   void record_small_call() { limiter_.record_small_call(); }
 
   /// False if `ack` names a packet that was never sent.
