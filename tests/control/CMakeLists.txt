@@ -6,3 +6,5 @@ target_link_libraries(crpc_control_scenarios PUBLIC crpc::testing fmt::fmt)
 
 add_executable(crpc-simulate-control control_main.cc)
 target_link_libraries(crpc-simulate-control PRIVATE crpc_control_scenarios CLI11::CLI11)
+
+crpc_add_test(control_test crpc_control_scenarios)

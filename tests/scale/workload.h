@@ -68,6 +68,7 @@ class CallStream {
                     if (result.status == Status::kClosed) return;
                     if (result.is_ok() && result.response().size() == shape_.response_bytes) {
                       ++ok_count;
+                      if (simulation_.get_time() - start_time > slow_latency) ++slow_count;
                       latency.record_duration(simulation_.get_time() - start_time);
                     } else {
                       ++failure_count;
@@ -82,12 +83,16 @@ class CallStream {
     ok_count = 0;
     failure_count = 0;
     unknown_count = 0;
+    slow_count = 0;
     latency = {};
   }
 
   std::uint64_t ok_count = 0;
   std::uint64_t failure_count = 0;
   std::uint64_t unknown_count = 0;
+  /// Successful calls that took longer than `slow_latency`.
+  std::uint64_t slow_count = 0;
+  Duration slow_latency = Duration::max();
   std::optional<CallResult> last_failure;
   LatencyHistogram latency;
 

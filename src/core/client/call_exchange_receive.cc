@@ -334,7 +334,8 @@ void CallExchange::settle_range(DetachedCall& call, const SentItem& item, std::s
     } else {
       transfer.visit_missing_ranges(item.range, [&](Range gap) { transfer.scheduler.mark_lost(gap); });
     }
-    const std::size_t fragment_count = (missing_count - 1) / channel_.get_fragment_bytes() + 1;
+    const std::size_t fragment_count =
+        item.kind == SentItem::Kind::kPush ? 1 : (missing_count - 1) / get_reply_fragment_bytes() + 1;
     context_.statistics.fragment_retransmissions += fragment_count;
     if (call.extras != nullptr) call.extras->timing.retransmission_count += fragment_count;
   }

@@ -30,7 +30,7 @@ struct AckSample {
 
 /// The defaults set no limit.
 struct SendLimits {
-  /// A datagram may leave while fewer bytes than this are in flight. At least one datagram.
+  /// A datagram may leave while fewer bytes than this are in flight. Never zero.
   std::size_t window_bytes = std::size_t{1} << 30;
   /// Bulk may have this in flight even if the window has less room.
   std::size_t bulk_reserve_bytes = 0;

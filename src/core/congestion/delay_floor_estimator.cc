@@ -14,7 +14,9 @@ constexpr double kDrainFraction = 0.0625;
 constexpr double kSettlingFraction = 0.6;
 /// The weight of the old floor, in samples.
 constexpr double kFloorWeight = 1;
-/// A drain counts as at most this multiple of the previous one, because a stall may have hit it.
+/// A drain with few samples counts as at most kMaxIncrease times the previous one, because a stall may have
+/// hit all of them.
+constexpr double kMinTrustedSampleCount = 5;
 constexpr double kMaxIncrease = 3;
 
 }  // namespace
@@ -39,17 +41,21 @@ bool DelayFloorEstimator::start_due_drain(const AckSample& sample, double round_
   return true;
 }
 
-void DelayFloorEstimator::record_delay(const AckSample& sample, double delay) {
+void DelayFloorEstimator::record_drain_sample(const AckSample& sample, double max_delay) {
   if (sample.send_time <= sample_start_time_) return;
   if (sample.send_time <= end_time_) {
-    delay_sum_ += delay;
+    delay_sum_ += std::clamp(to_microseconds(sample.network_rtt - sample.base_rtt), 1e-3, max_delay);
     ++sample_count_;
     return;
   }
   end_time_ = {};
+  standing_delay_ =
+      std::max(0.0, to_microseconds(std::exchange(min_rtt_, Duration::max()) - sample.base_rtt));
   if (sample_count_ == 0) return;
   const double mean_delay = delay_sum_ / sample_count_;
-  double estimate = std::min(mean_delay, kMaxIncrease * previous_mean_delay_.value_or(mean_delay));
+  double estimate = mean_delay;
+  if (sample_count_ < kMinTrustedSampleCount && previous_mean_delay_)
+    estimate = std::min(estimate, kMaxIncrease * *previous_mean_delay_);
   if (!has_joined_) estimate = std::min(estimate, floor_);
   floor_ += (estimate - floor_) * sample_count_ / (sample_count_ + kFloorWeight);
   previous_mean_delay_ = mean_delay;

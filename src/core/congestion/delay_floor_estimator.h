@@ -19,14 +19,25 @@ class DelayFloorEstimator {
     has_joined_ = true;
     return end_time_;
   }
-  void record_delay(const AckSample& sample, double delay);
+  /// `sample` counts for the floor with a delay of at most `max_delay`.
+  void record_ack(const AckSample& sample, double max_delay) {
+    min_rtt_ = std::min(min_rtt_, sample.network_rtt);
+    if (is_draining()) record_drain_sample(sample, max_delay);
+  }
 
   double get_floor() const { return floor_; }
+  /// Returns the part of the floor that every sample of the latest period had: a queue, not jitter.
+  double get_standing_floor() const { return std::min(floor_, standing_delay_); }
   /// True until an ack arrives for a packet that was sent after the drain.
   bool is_draining() const { return end_time_ != TimePoint{}; }
 
  private:
+  void record_drain_sample(const AckSample& sample, double max_delay);
+
   double floor_ = 0;
+  double standing_delay_ = 0;
+  /// Since the previous drain.
+  Duration min_rtt_ = Duration::max();
   std::optional<double> previous_mean_delay_;
   std::optional<std::uint16_t> clock_;
 

@@ -15,9 +15,12 @@ namespace {
 constexpr double kQueueBudget = 15000;
 /// The part of the difference between a budget and the queued bytes that one round corrects.
 constexpr double kGain = 0.5;
-/// The budget grows by what a connection at the mean rate has in flight during this many delay floors.
-constexpr double kFloorFactor = 1.4;
-/// As above, while a TCP flow would have as much in flight.
+/// Below this share, a round is much longer than the queue, so the steps need not shrink any further.
+constexpr double kMinGainShare = 0.005;
+/// The budget grows by the mean rate times these multiples of the two parts of the delay floor.
+constexpr double kJitterFactor = 1.7;
+constexpr double kStandingFloorFactor = 1.3;
+/// Up to this multiple, it grows to the window that a TCP flow would have.
 constexpr double kCompetingFloorFactor = 3;
 /// A connection far below the mean rate may have a bottleneck of its own.
 constexpr double kMaxMeanRateRatio = 3;
@@ -27,6 +30,8 @@ constexpr double kMaxDelayIncrease = 3;
 /// A connection moves toward the mean rate by up to this part of its window per round.
 constexpr double kFairnessGain = 0.3;
 constexpr double kMaxFairnessStep = 3000;
+/// Within this ratio, the rounding of the mean rate would move all connections in one direction.
+constexpr double kFairnessTolerance = 1.12;
 /// While the queue is below this part of the budget, each round adds kAcceleration to the relative growth.
 constexpr double kShortQueueFraction = 0.4;
 constexpr double kAcceleration = 0.03;
@@ -70,6 +75,8 @@ constexpr double kMaxAckGap = 250000;
 constexpr double kPacingGain = 1.25;
 constexpr double kBurstTime = 8;
 constexpr double kBurstBudgetFraction = 0.5;
+/// A limit that one datagram exhausts, even if it is not full.
+constexpr double kSingleDatagramBytes = 700;
 constexpr double kGsoBatchBytes = 65536;
 
 constexpr double kServerDelayBudget = 3000;
@@ -107,8 +114,7 @@ class QueueBudgetController final : public CongestionController {
 
     if (sample.send_time >= round_.start_time) complete_round(sample);
     if (floor_.start_due_drain(sample, round_time_)) join_drain();
-    if (floor_.is_draining())
-      floor_.record_delay(sample, clip_delay(to_microseconds(sample.network_rtt - sample.base_rtt)));
+    floor_.record_ack(sample, get_max_delay());
   }
 
  private:
@@ -129,12 +135,16 @@ class QueueBudgetController final : public CongestionController {
     const double duration = std::max(1.0, to_microseconds(sample.now - round.start_time));
     const double rate = acked_bytes / duration;
     base_rtt_ = std::max(1.0, to_microseconds(sample.base_rtt));
-    delay_ = clip_delay(to_microseconds(round.network_rtt_sum) / round.sample_count - base_rtt_);
+    // The lower bound avoids slow subnormal arithmetic in the average.
+    delay_ = std::clamp(to_microseconds(round.network_rtt_sum) / round.sample_count - base_rtt_, 1e-3,
+                        get_max_delay());
 
     // The losses of one synchronized burst say nothing about the next.
     const double max_duration =
         kIdleRounds * (to_microseconds(sample.now - sample.send_time) + get_ack_gap()) + 1;
-    if (std::exchange(has_been_idle_, false) && duration > max_duration) {
+    const bool was_busy = !std::exchange(has_been_idle_, false);
+    const bool was_idle = !was_busy && duration > max_duration;
+    if (was_idle) {
       window_ = std::max(window_, kRestartWindow);
       loss_rates_ = {};
     }
@@ -142,10 +152,11 @@ class QueueBudgetController final : public CongestionController {
     const double weight = std::clamp(acked_bytes, kDatagramBytes, kMaxSmoothingWeight * kSmoothingBytes) *
                           (1 / kSmoothingBytes);
     smoothed_bytes_ += weight * (std::max(acked_bytes, 1.0) - smoothed_bytes_);
-    smoothed_duration_ += weight * (std::min(duration, max_duration) - smoothed_duration_);
+    smoothed_duration_ += weight * ((was_idle ? max_duration : duration) - smoothed_duration_);
     smoothed_delay_ += weight * (delay_ - smoothed_delay_);
     smoothed_rate_ = smoothed_bytes_ / smoothed_duration_;
-    if (bytes_in_flight >= kBackloggedFraction * std::min(window_, server_window_)) {
+    if (bytes_in_flight >= kBackloggedFraction * std::min(window_, server_window_) ||
+        (was_busy && rate * delay_ > budget_)) {
       backlogged_rounds_ = kBackloggedRounds;
     } else if (backlogged_rounds_ > 0 && !floor_.is_draining()) {
       --backlogged_rounds_;
@@ -162,7 +173,7 @@ class QueueBudgetController final : public CongestionController {
     }
 
     const double loss_rate = update_loss_rates();
-    update_budget(share, mean_rate, loss_rate > 0);
+    update_budget(share, mean_rate, loss_rate);
     const double growth =
         compute_growth(rate, share, mean_rate, loss_rate, bytes_in_flight >= kGrowthFraction * window_);
     scale_window(1 + std::clamp(growth, -0.5, 1.0),
@@ -176,10 +187,7 @@ class QueueBudgetController final : public CongestionController {
     return smoothed_rate_ * std::max(0.1, 1 - std::max(loss_rates_[0], loss_rates_[1]));
   }
 
-  /// The lower bound avoids slow subnormal arithmetic in the averages.
-  double clip_delay(double delay) const {
-    return std::clamp(delay, 1e-3, kMaxDelayIncrease * std::max(target_delay_, delay_));
-  }
+  double get_max_delay() const { return kMaxDelayIncrease * std::max({target_delay_, delay_, 1.0}); }
 
   /// Returns the highest loss rate of the directions that lost a datagram in this round, or zero.
   double update_loss_rates() {
@@ -194,12 +202,17 @@ class QueueBudgetController final : public CongestionController {
     return loss_rate;
   }
 
-  void update_budget(double share, double mean_rate, bool has_loss) {
+  void update_budget(double share, double mean_rate, double loss_rate) {
     tcp_window_ =
-        has_loss ? kTcpDecreaseFactor * tcp_window_ : std::min(tcp_window_ + kTcpIncrease, 2 * window_);
+        loss_rate > 0 ? kTcpDecreaseFactor * tcp_window_ : std::min(tcp_window_ + kTcpIncrease, 2 * window_);
     const double floor_bytes = mean_rate * floor_.get_floor();
-    budget_ = std::max(share * kQueueBudget + kFloorFactor * floor_bytes,
-                       std::min(tcp_window_ - kMinTcpWindow, kCompetingFloorFactor * floor_bytes));
+    const double standing_bytes = mean_rate * floor_.get_standing_floor();
+    double standing_budget = kStandingFloorFactor * standing_bytes;
+    if (loss_rate > kToleratedLossWithQueue)
+      standing_budget = std::min(standing_budget, share * kQueueBudget);
+    budget_ =
+        std::max(share * kQueueBudget + kJitterFactor * (floor_bytes - standing_bytes) + standing_budget,
+                 std::min(tcp_window_ - kMinTcpWindow, kCompetingFloorFactor * floor_bytes));
     target_delay_ = budget_ / mean_rate;
   }
 
@@ -215,10 +228,14 @@ class QueueBudgetController final : public CongestionController {
       const bool is_queue_short =
           own_queue < kShortQueueFraction * (budget_ - mean_rate * floor_.get_floor());
       short_queue_rounds_ = is_queue_short ? short_queue_rounds_ + (is_window_used ? 1 : 0) : 0;
-      const double rate_ratio = smoothed_rate_ / mean_rate;
-      const double fairness_step =
-          std::min(kFairnessGain * window, kMaxFairnessStep) * (1 - rate_ratio) / std::max(1.0, rate_ratio);
-      growth = (kGain * (budget_ - rate * delay_) + fairness_step) / window +
+      const double rate_ratio = get_delivery_rate() / mean_rate;
+      const double deficit = std::max(0.0, 1 - rate_ratio * kFairnessTolerance) -
+                             std::max(0.0, 1 - kFairnessTolerance / rate_ratio);
+      const double fairness_step = std::min(kFairnessGain * window, kMaxFairnessStep) * deficit;
+      growth = (kGain * (window_ < kDatagramBytes ? std::max(1.0, kMinGainShare / share) : 1) *
+                    (budget_ - rate * delay_) +
+                fairness_step) /
+                   window +
                kAcceleration * std::max(0.0, short_queue_rounds_ - kAccelerationDelayRounds) /
                    std::max(0.5, rate_ratio);
     }
@@ -268,8 +285,8 @@ class QueueBudgetController final : public CongestionController {
   void publish_limits() {
     const double window = std::clamp(window_, kDatagramBytes, server_window_);
     const double pacing_rate = kPacingGain * window / base_rtt_;
-    const double min_burst = backlogged_rounds_ > 0 ? kDatagramBytes : kGsoBatchBytes;
-    limits_.window_bytes = static_cast<std::size_t>(window);
+    const double min_burst = backlogged_rounds_ > 0 ? kSingleDatagramBytes : kGsoBatchBytes;
+    limits_.window_bytes = static_cast<std::size_t>(window_ < kDatagramBytes ? kSingleDatagramBytes : window);
     limits_.burst_bytes = static_cast<std::size_t>(
         std::max(min_burst, kBurstBudgetFraction * budget_ + kBurstTime * pacing_rate));
     limits_.send_gap_ns_per_byte = 1000 / pacing_rate;
@@ -280,7 +297,7 @@ class QueueBudgetController final : public CongestionController {
     limits_.min_cost_bytes =
         static_cast<std::size_t>(server_window_ < kPerDatagramCostWindow ? kDatagramBytes : 0);
     limits_.bulk_reserve_bytes =
-        static_cast<std::size_t>(server_window_ < window_ / 2 ? std::min(window_ / 2, kBulkReserve) : 0);
+        static_cast<std::size_t>(server_window_ < window_ ? std::min(window_, kBulkReserve) : 0);
   }
 
   Round round_;

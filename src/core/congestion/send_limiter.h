@@ -27,8 +27,10 @@ class SendLimiter {
     const TimePoint start_time = std::max(departure_time_, now - kPacingCredit);
     departure_time_ = start_time + compute_gap(limits_.send_gap_ns_per_byte, cost_bytes);
     if (now < limits_.drain_end_time) [[unlikely]] {
+      // A limit at the end of the drain itself would release all senders at once.
       const TimePoint drain_time = start_time + compute_gap(limits_.drain_gap_ns_per_byte, cost_bytes);
-      departure_time_ = std::max(departure_time_, std::min(drain_time, limits_.drain_end_time));
+      departure_time_ =
+          std::max(departure_time_, std::min(drain_time, now + 2 * (limits_.drain_end_time - now)));
     }
     return cost_bytes;
   }

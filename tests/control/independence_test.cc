@@ -1,0 +1,154 @@
+#include <gtest/gtest.h>
+
+#include "scale/workload.h"
+
+namespace crpc::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// One server and its clients.
+struct Star {
+  explicit Star(const LinkOptions& link, const HardwareOptions& hardware = {})
+      : server(simulation.add_server(register_sized_method, {.hardware = hardware})) {
+    simulation.set_default_link(link);
+  }
+
+  CallStream& add_client(const CallShape& shape = {}, const HardwareOptions& hardware = {}) {
+    clients.push_back(&simulation.add_client({.hardware = hardware}));
+    return workload.add_stream(clients.back()->open_session(server, {.slot_count = 128}), shape);
+  }
+
+  void start_light_clients(int client_count, double total_call_rate) {
+    for (int index = 0; index < client_count; ++index) {
+      CallStream& stream = add_client();
+      stream.start_open_loop(*clients.back(), total_call_rate / client_count, workload.random);
+    }
+  }
+
+  double sum_counter(Counter Statistics::*counter) const {
+    std::uint64_t sum = 0;
+    for (Node* client : clients) sum += client->get_endpoint().get_statistics().*counter;
+    return static_cast<double>(sum);
+  }
+
+  Workload workload{{.seed = get_test_seed(), .isolated_endpoints = true}};
+  Simulation& simulation = workload.simulation;
+  Node& server;
+  std::vector<Node*> clients;
+};
+
+TEST(Independence, LossAtOneClientDoesNotThrottleAnother) {
+  const LinkOptions link{.latency = 1500us};
+  Star star(link);
+  CallStream& stream = star.add_client({32768, 32});
+  stream.start_closed_loop(8);
+  star.add_client({32768, 32}).start_closed_loop(16);
+  star.start_light_clients(16, 1600);
+  star.workload.measure_interval(200ms, 300ms);
+  const std::uint64_t count_before = stream.ok_count;
+
+  star.simulation.set_link(*star.clients[1], star.server, {.latency = 1500us, .faults = {.loss = 0.15}});
+  star.simulation.run_for(200ms);
+  star.simulation.set_link(*star.clients[1], star.server, link);
+  star.workload.measure_interval(0ms, 300ms);
+  EXPECT_GT(10 * stream.ok_count, 9 * count_before);
+}
+
+TEST(Independence, ClientsBehindUnequalLinksFillThemWithFewDrops) {
+  constexpr std::uint32_t kResponseBytes = 32768;
+  constexpr std::array kLinkRates{100e6, 100e6, 100e6, 2e9};
+  Star star({.latency = 1ms, .faults = {.jitter = 100us}});
+  for (const double rate : kLinkRates)
+    star.add_client({32, kResponseBytes},
+                    {.ingress_bits_per_second = rate,
+                     .ingress_queue_bytes = static_cast<std::size_t>(40000 + rate / 1e4)})
+        .start_closed_loop(32);
+  star.workload.measure_interval(600ms, 400ms);
+  for (std::size_t index = 0; index < kLinkRates.size(); ++index)
+    EXPECT_GT(8.0 * kResponseBytes * static_cast<double>(star.workload.streams[index].ok_count) / 0.4,
+              0.8 * kLinkRates[index]);
+  EXPECT_LT(
+      star.simulation.get_statistics().ingress_queue_drops - star.workload.network_before.ingress_queue_drops,
+      0.02 * 25 * star.workload.sum_counts(&CallStream::ok_count));
+}
+
+/// Returns the share of calls that take over 250 us at 1% loss.
+double measure_slow_fraction(int client_count) {
+  Star star({.faults = {.loss = 0.01}}, kKernelCosts);
+  star.start_light_clients(client_count, 25000);
+  for (CallStream& stream : star.workload.streams) stream.slow_latency = 250us;
+  star.workload.measure_interval(1s, 500ms);
+  return star.workload.sum_counts(&CallStream::slow_count) / star.workload.sum_counts(&CallStream::ok_count);
+}
+
+TEST(Probes, RecoveryTimeDoesNotGrowWithTheNumberOfClients) {
+  EXPECT_LT(measure_slow_fraction(10), 0.005);
+  EXPECT_LT(measure_slow_fraction(1600), 0.005);
+}
+
+TEST(Probes, StalledServerDrawsNoStorm) {
+  constexpr int kClientCount = 1000;
+  Star star({}, kKernelCosts);
+  star.start_light_clients(kClientCount, 100000);
+  star.simulation.run_for(150ms);
+  const double probes_before = star.sum_counter(&Statistics::probes_sent);
+  const double retransmissions_before = star.sum_counter(&Statistics::retransmissions);
+  star.server.pause();
+  star.simulation.run_for(10ms);
+  star.server.resume();
+  for (CallStream& stream : star.workload.streams) stream.slow_latency = 1ms;
+  star.workload.measure_interval(100ms, 20ms);
+  EXPECT_LT(star.sum_counter(&Statistics::probes_sent) - probes_before, 10 * kClientCount);
+  EXPECT_LT(star.sum_counter(&Statistics::retransmissions) - retransmissions_before, 0.02 * kClientCount);
+  EXPECT_EQ(star.workload.sum_counts(&CallStream::slow_count), 0);
+}
+
+/// Returns the calls that one client with `depth` calls in flight completes, and its retransmissions.
+std::pair<double, double> run_closed_loop(const FaultOptions& faults, std::size_t depth) {
+  Star star({.latency = 50us, .faults = faults});
+  star.add_client({1000, 32}).start_closed_loop(depth);
+  star.workload.measure_interval(0ms, 4000ms / depth);
+  return {star.workload.sum_counts(&CallStream::ok_count), star.sum_counter(&Statistics::retransmissions)};
+}
+
+TEST(Probes, CopyRepairsALossInOneRoundTrip) {
+  // One call in ten is lost. It takes about 1.4 further round trips with a copy, and 2.4 without.
+  EXPECT_GT(run_closed_loop({.loss = 0.05}, 1).first, 0.83 * run_closed_loop({}, 1).first);
+}
+
+TEST(Probes, BurstsOfLossDoNotEscalateTheBackoff) {
+  EXPECT_GT(run_closed_loop({.loss = 0.02, .burst_length = 4}, 1).first, 0.8 * run_closed_loop({}, 1).first);
+}
+
+TEST(Reordering, CausesFewRetransmissions) {
+  const auto [call_count, retransmission_count] = run_closed_loop({.jitter = 50us}, 32);
+  EXPECT_LT(retransmission_count, 0.01 * call_count);
+}
+
+TEST(BusyServer, BatchesOfSmallCallsAreNotSplit) {
+  constexpr int kCallsPerBatch = 64;
+  constexpr int kBatchCount = 200;
+  Star star({.latency = 25us}, kKernelCosts);
+  CallStream& stream = star.add_client({300, 300});
+  stream.slow_latency = 100us;
+  for (int batch = 0; batch < 2 * kBatchCount; ++batch) {
+    if (batch == kBatchCount) stream.reset_results();
+    for (int index = 0; index < kCallsPerBatch; ++index) stream.issue_call();
+    star.simulation.run_for(700us);
+  }
+  EXPECT_EQ(stream.ok_count, kCallsPerBatch * kBatchCount);
+  EXPECT_EQ(stream.slow_count, 0U);
+}
+
+TEST(BusyServer, BulkKeepsItsRateBesideSaturatingCalls) {
+  Star star({}, {.cpu_per_batch = 200us, .cpu_per_datagram = 1us});
+  CallStream& bulk = star.add_client({262144, 32});
+  bulk.start_closed_loop(2);
+  for (int index = 0; index < 40; ++index) star.add_client({300, 32}).start_closed_loop(64);
+  star.workload.measure_interval(500ms, 1s);
+  EXPECT_GT(bulk.ok_count, 15U);
+}
+
+}  // namespace
+}  // namespace crpc::testing
