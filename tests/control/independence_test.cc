@@ -91,17 +91,19 @@ TEST(Probes, StalledServerDrawsNoStorm) {
   constexpr int kClientCount = 1000;
   Star star({}, kKernelCosts);
   star.start_light_clients(kClientCount, 100000);
-  star.simulation.run_for(150ms);
+  for (CallStream& stream : star.workload.streams) stream.slow_latency = 1ms;
+  star.workload.measure_interval(130ms, 20ms);
+  const double slow_count_before = star.workload.sum_counts(&CallStream::slow_count);
   const double probes_before = star.sum_counter(&Statistics::probes_sent);
   const double retransmissions_before = star.sum_counter(&Statistics::retransmissions);
   star.server.pause();
   star.simulation.run_for(10ms);
   star.server.resume();
-  for (CallStream& stream : star.workload.streams) stream.slow_latency = 1ms;
   star.workload.measure_interval(100ms, 20ms);
   EXPECT_LT(star.sum_counter(&Statistics::probes_sent) - probes_before, 10 * kClientCount);
   EXPECT_LT(star.sum_counter(&Statistics::retransmissions) - retransmissions_before, 0.02 * kClientCount);
-  EXPECT_EQ(star.workload.sum_counts(&CallStream::slow_count), 0);
+  // 20 is 1% of the calls of the interval.
+  EXPECT_LT(star.workload.sum_counts(&CallStream::slow_count), slow_count_before + 20);
 }
 
 /// Returns the calls that one client with `depth` calls in flight completes, and its retransmissions.

@@ -124,12 +124,15 @@ TEST_F(BatchTimingTest, QueueOfBusyServerDrawsFewProbes) {
             (get_server_statistics().server_delay.get_count() - initial_reply_count) / 1000);
 }
 
-TEST(ProbeTest, FirstProbeCopiesCallsThatWaitedForALongBatchDelay) {
+TEST(ProbeTest, FirstProbeOnALossyPathCopiesCallsThatWaitedForALongBatchDelay) {
   for (const unsigned batch_delay_us : {0U, 700U}) {
     Statistics statistics;
     LoadMeter load;
     LossRecovery recovery(20us, 1, statistics, load);
-    recovery.handle_ack({.batch_delay_us = batch_delay_us}, TimePoint(1s));
+    recovery.record_missing_reply();
+    EXPECT_TRUE(recovery.record_probe(TimePoint(1s)));
+    recovery.record_packet(detail::TrafficClass::kSmall, 0, TimePoint(1s));
+    recovery.handle_ack({.largest_acked = 1, .ack_mask = 1, .batch_delay_us = batch_delay_us}, TimePoint(1s));
     EXPECT_EQ(recovery.record_probe(TimePoint(2s)), batch_delay_us > 0);
   }
 }

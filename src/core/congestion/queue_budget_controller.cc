@@ -155,8 +155,8 @@ class QueueBudgetController final : public CongestionController {
     smoothed_duration_ += weight * ((was_idle ? max_duration : duration) - smoothed_duration_);
     smoothed_delay_ += weight * (delay_ - smoothed_delay_);
     smoothed_rate_ = smoothed_bytes_ / smoothed_duration_;
-    if (bytes_in_flight >= kBackloggedFraction * std::min(window_, server_window_) ||
-        (was_busy && rate * delay_ > budget_)) {
+    const bool is_window_full = bytes_in_flight >= kBackloggedFraction * std::min(window_, server_window_);
+    if ((is_window_full && !was_idle) || (was_busy && rate * delay_ > budget_)) {
       backlogged_rounds_ = kBackloggedRounds;
     } else if (backlogged_rounds_ > 0 && !floor_.is_draining()) {
       --backlogged_rounds_;

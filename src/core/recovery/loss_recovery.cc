@@ -56,10 +56,11 @@ bool LossRecovery::record_probe(TimePoint now, Duration min_backoff) {
       get_probe_timeout(), limiter_.add_jitter(std::max(min_backoff, std::min(backoff, kMaxProbeBackoff))));
   probe_time_ = now + interval;
   silence_duration_ += interval;
-  // A copy saves a round trip after a loss, and only adds load during a stall. A call that has
-  // waited for a long batch delay cannot spare that round trip.
-  return (std::exchange(has_loss_since_probe_, false) || batch_delay_ > get_probe_timeout()) &&
-         probe_count_ == 1;
+  // A copy saves a round trip after a loss, and only adds load during a stall. On a lossy path, a call that
+  // has waited for a long batch delay cannot spare that round trip.
+  const bool has_new_loss = std::exchange(has_loss_since_probe_, false);
+  has_had_loss_ |= has_new_loss;
+  return probe_count_ == 1 && (has_new_loss || (has_had_loss_ && batch_delay_ > get_probe_timeout()));
 }
 
 void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time) {
@@ -71,7 +72,7 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time) {
     // A reordered ack can still cover packets that have left the mask of the later one.
     for (std::uint64_t number = first_packet_number_; number <= acked; ++number) {
       if (acked - number < 64 && ((ack.ack_mask >> (acked - number)) & 1) != 0)
-        get_packet(number).is_received = true;
+        mark_received(get_packet(number));
     }
     return;
   }
@@ -82,7 +83,7 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time) {
   if (advance < 64 && (new_bits >> advance) != 0) record_reordering();
   for (; new_bits != 0; new_bits &= new_bits - 1) {
     const auto distance = static_cast<std::uint64_t>(std::countr_zero(new_bits));
-    if (first_packet_number_ + distance <= acked) get_packet(acked - distance).is_received = true;
+    if (first_packet_number_ + distance <= acked) mark_received(get_packet(acked - distance));
   }
   if (advance == 0) return;
 
@@ -143,20 +144,17 @@ void LossRecovery::record_reordering() {
 void LossRecovery::retire_packet(const PacketVerdict& verdict) {
   const SentPacket& packet = packets_.front();
   if (!verdict.is_mtu_probe) record_delivery(packet, verdict.lost_fraction);
-  limiter_.release_packet(packet.traffic_class, packet.cost_bytes);
+  if (!packet.is_received) limiter_.release_packet(packet.traffic_class, packet.cost_bytes);
   packets_.pop_front();
   ++first_packet_number_;
 }
 
 void LossRecovery::retire_bulk_run(std::size_t packet_count) {
-  std::size_t cost_bytes = 0;
   for (std::size_t index = 0; index < packet_count; ++index, packets_.pop_front()) {
     CRPC_ASSERT(packets_.front().traffic_class == TrafficClass::kBulk && packets_.front().is_received);
-    cost_bytes += packets_.front().cost_bytes;
   }
   for (const PathDirection direction : {PathDirection::kToServer, PathDirection::kToClient})
     controller_->record_delivery(direction, static_cast<double>(packet_count), 0);
-  limiter_.release_packet(TrafficClass::kBulk, cost_bytes);
   first_packet_number_ += packet_count;
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <utility>
 
 #include "core/congestion/send_limiter.h"
 #include "core/recovery/rtt_estimator.h"
@@ -128,6 +129,11 @@ class LossRecovery {
   SentPacket& get_packet(std::uint64_t packet_number) const {
     return packets_[packet_number - first_packet_number_];
   }
+  /// Frees the window at once, because the packet may wait behind a missing one for the reordering window.
+  void mark_received(SentPacket& packet) {
+    if (!std::exchange(packet.is_received, true))
+      limiter_.release_packet(packet.traffic_class, packet.cost_bytes);
+  }
   void record_rtt_sample(const SentPacket& packet, const AckHeader& ack, TimePoint arrival_time);
   LinkLoad select_load(const LinkLoad& server_load, TimePoint now);
   void retire_packet(const PacketVerdict& verdict);
@@ -140,6 +146,7 @@ class LossRecovery {
   SendLimiter limiter_;
   bool has_fixed_timer_;
   bool has_loss_since_probe_ = false;
+  bool has_had_loss_ = false;
   bool uses_client_load_ = false;
   Duration batch_delay_{};
   int client_count_ = 1;
