@@ -50,6 +50,11 @@ With 12 us per datagram, which reproduces the real rates, and 2,000 clients:
 
 The choice trades short-term fairness among overloading clients for 4% of goodput.
 
+One of 20 fresh seeds then showed a client of the worker pool with no successes at all. The pool's refusals drained its queue just
+fast enough that nothing timed out, so it never shed, and its calls arrived with almost no budget. Every `server_overloaded` now counts
+as a late call. Three such clients still had a Jain index of 0.33-0.94, because an eighth of each call's own budget favors fresh calls.
+An eighth of the mean budget gives 0.48-0.97, and 0.70-0.73 instead of 0.58 above. Shares among overloading clients remain uneven.
+
 ## Light clients beside greedy ones
 
 64 connections with 512 calls in flight each keep a queue of 7 ms at the smallest server window. No deadline is missed, so nothing
@@ -92,7 +97,7 @@ Refusals carry the steady state, and waiting carries the burst. Reserving room f
 At a round trip of 20 ms the result is 10.7-11.5 pulls/s and 12.0-12.8 pushes/s. With four server threads, each of which sees only
 its own transfers, it is 10.5-13.7 and 12.2-13.8.
 
-A fast client beside 20 that are hopelessly slow failed calls in 1 to 2% of runs. Three changes to the rule that exempts fast connections
+A fast client beside 20 that are hopelessly slow failed calls in 1 to 5% of runs. Three changes to the rule that exempts fast connections
 did not help. A trace showed that its first transfer was judged after 60 ms, during slow start. With 160 ms, none of 200 runs failed.
 
 Two states could last for ever, because refusals prolonged an overload while nothing was left to measure: an idle scheduler, and

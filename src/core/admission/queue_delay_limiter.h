@@ -31,7 +31,8 @@ class QueueDelayLimiter {
     const bool is_late = is_call_late(wait, budget, handler_time);
     if (wait < kShortWait) [[likely]] {
       detector_.record_short_queue();
-    } else if (detector_.is_overloaded(now) && wait > budget / kOverloadBudgetDivisor) {
+    } else if (detector_.is_overloaded(now) &&
+               wait > update_typical_budget(budget) / kOverloadBudgetDivisor) {
       detector_.record_miss(now);
       return Verdict::kOverloaded;
     } else if (is_late) {
@@ -44,7 +45,14 @@ class QueueDelayLimiter {
   /// A call whose datagram is lost passes the queue about three times: a PTO and a second round trip.
   static constexpr int kOverloadBudgetDivisor = 8;
 
+  /// A threshold per call would starve the clients whose calls have waited in their own queues.
+  Duration update_typical_budget(Duration budget) {
+    typical_budget_ += (std::min(budget, 2 * typical_budget_ + kShortWait) - typical_budget_) / 16;
+    return typical_budget_;
+  }
+
   OverloadDetector detector_;
+  Duration typical_budget_ = std::chrono::seconds(1);
 };
 
 }  // namespace crpc::detail
