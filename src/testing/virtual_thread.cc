@@ -145,7 +145,9 @@ std::span<const ReceivedBatch> VirtualThread::receive_batches() {
     VirtualBatch& batch = *batch_storage_.emplace_back(receive_queue_.front());
     receive_queue_.pop_front();
     queued_bytes_ -= batch.bytes.size();
-    LocalAddress destination;
+    // The source port of a server may have been closed or rebound since the batch arrived.
+    const bool is_main_socket = network_ports_.contains(0) || batch.destination.port == address_.port;
+    LocalAddress destination{.port = is_main_socket ? std::uint16_t{0} : batch.destination.port};
     for (const auto& [local_port, network_port] : network_ports_) {
       if (network_port == batch.destination.port) destination.port = local_port;
     }
