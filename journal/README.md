@@ -17,4 +17,4 @@ a *life* is an incarnation, and the *hint* is the batch delay.
 | API | [Making misuse fail](api-safety.md), [the call layer](call-layer.md), [C and Python bindings](bindings.md) |
 | Ledger | [Replication](replication.md), [the load generator](load-generator.md) |
 | Measurement | [Baseline](baseline.md), [benchmark method](benchmark-method.md) |
-| Verification | [Simulation](simulation.md), [fault checks on real processes](fault-checks.md), [promise audits](promise-audit.md) |
+| Verification | [Simulation](simulation.md), [fault checks on real processes](fault-checks.md), [promise audits](promise-audit.md), [review of protocol 2](protocol-2-review.md) |

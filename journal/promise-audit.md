@@ -149,7 +149,7 @@ A review of two changes found no defect. The open point about CANCEL was not exa
 ## Audit at 71653b0
 
 A further model that wrote none of the library listed the promises again, reviewed every change since 1dc138b, and
-recorded the runs in [Guarantees](../docs/guarantees.md#results). It proposed the fix for the fourth defect below.
+recorded the runs [below](#results-of-protocol-1). It proposed the fix for the fourth defect below.
 The verdicts are model-labelled. "Peak" stands for the three reduced records of 60 machines, and "Whole" for the whole one.
 
 | Promise | Evidence | Verdict |
@@ -242,3 +242,41 @@ machine cannot show it for every pair.
 
 Not covered: credits and later lives on separate machines at peak load or after a server's power loss, and replication
 between separate machines.
+
+## Results of protocol 1
+
+These runs are of commit 71653b0. A model that did not write the library made them, and the verdicts are
+model-labelled. None found a violation.
+
+### One machine
+
+| Command, on 12 vCPUs of an AMD EPYC virtual machine | Coverage |
+|---|---|
+| `crpc-simulate --seed-count 1000000 --jobs 12` | 168 million calls |
+| `tests/chaos/run --seed 227042 --faults 1000 --sessions 16 --gap-seconds 0.3 --min-calls 100000000` | 276 million calls, 186 server lives, 122,101 unknown outcomes. The credit limit was reached 256,513 times. Lateness was at most 3.6 ms. |
+
+Lateness is the time from a deadline to the completion, less the time for which the process could not run.
+
+### 60 machines
+
+24 servers and 36 clients each had a one-core virtual machine, at MTU 1,500 with 1% loss each way. Their
+[network](../docs/fleet.md) is much slower than a datacenter's. Peak load is `--depth 16 --sessions 8`, about
+2.2 million calls/s in total. The [checker's manual](../tests/chaos/README.md#separate-machines) has the commands, and
+what a reduced record cannot show.
+
+| Load | Record | Faults | Calls | Unknown outcomes | Lateness |
+|---|---|---|---|---|---|
+| Peak; 5 s timeouts | Reduced | Loss on and off; drained restarts of 8 servers, then of all | 227M | 0 | No timeout |
+| Peak with 4 MiB transfers; 1 and 4 s timeouts | Reduced | SIGKILL, power loss and pauses of both sides; one-way and two-way partitions; three restarts of all servers | 236M | 213,930 | 1.1 ms |
+| The same; 1 and 30 s timeouts | Reduced | A pause, one-way partitions, a restart of all servers | 138M | 46,286 | 2.9 ms |
+| 17,000 calls/s of 32 B to 30 KB, and transfers | Whole | SIGKILL and drains of servers, power loss of clients, pauses, partitions; 11 restarts of all servers | 1.46M | 57,324 | 2.3 ms |
+
+Parts of the last three runs added 2% duplication and 2% reordering.
+
+- **Credits and later lives.** In the whole record the credit limit was reached 117,268 times. Of 30,058 calls that
+  stayed `unknown`, 764 ran, each in the life to which it was sent.
+- **Recovery.** After all servers were killed at peak load, every client's calls to a server succeeded again within
+  1.4 s of that server's start.
+- **Transfers are slow beside saturating small calls.** 4 MiB took a median of 5 to 6.4 s. With a 4 s timeout, 71 of
+  1,035 transfers succeeded and 899 timed out. With 30 s, none of 310 timed out.
+- **The checks can fail.** Nine altered copies of these records, each with one wrong call, were all rejected.
