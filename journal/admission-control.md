@@ -120,3 +120,38 @@ deferred calls that hang. Refusals now prolong it only while measurements contin
 | `malloc_trim`; emptying the large pool; emptying the small pool | Nothing of 128 MiB returns; nothing; 71 MiB |
 
 Four rules failed no test and were deleted: the two named above, and two special cases of the scheduler.
+
+## Real sockets
+
+`bench/run overload/CASE --rows ROW --runs 1 --cpus 20-23`: one run of 30 s each, on 4 vCPUs of a machine whose others were busy with
+builds. Most peaks come from another run than their row: 21,900 calls/s for both 40 us handlers (up to 23,000 in shorter runs), and in 4 s
+1,580 calls/s for the workers, 912 Mbit/s of requests and 896 Mbit/s of responses. A star marks a build before the last changes, among
+them the mean budget.
+
+| Case | Row | Goodput | Of the peak | Unknown |
+|---|---|---|---|---|
+| `inline` | 2x, 200 clients* | 21,500 | 0.98 | 0.06% |
+| | 10x, 2,000 clients | 21,000 (19,600*) | 0.96 (0.897*) | 0.17% |
+| | 1.1x, 2,000 clients* | 19,100 | **0.87** | 0.06% |
+| `deferred` | 10x, 10 clients | 22,800 | 1.04 | 0.003% |
+| | 10x, 2,000 clients | 20,500 (18,400*) | 0.94 (0.84*) | 0.20% |
+| | 1.1x, 2,000 clients* | 16,700 | **0.76** | 0.28% |
+| `workers` | 1.1x, 200 clients* | 1,570 | 0.99 | 0% |
+| | 10x, 10 clients | 1,580 (1,320*, cause not found) | 1.00 (0.84*) | 0.05% |
+| | 10x, 2,000 clients | 1,580 | 1.00 | 0% |
+| `large-requests` | 200 clients* | 885 Mbit/s | 0.97 | |
+| `large-responses` | 50 clients* | 887 Mbit/s | 0.99 | |
+| | 200 clients | 855 Mbit/s | 0.95 | |
+| `greedy`* | Light clients | p50 0.85 ms, p99 2.4 ms | | |
+
+The server's RSS grew by 139 MB at most, and 33 MB at most stayed.
+
+Two rows miss the target of 0.9. At 1.1x, each of 2,000 clients makes 13 calls/s, so a datagram carries 1.1 calls, against 3.6 at the
+peak. At about 12 us per datagram, even a server that never refused would reach only about 19,500 calls/s. A deferred call costs further
+datagrams.
+
+The cost without overload is below the noise. In five alternating runs of 0.6 s, commit 112c0df reached 0.95 and 1.08 of its parent in the
+two rows of `dense/7x1024`, and 1.05 in `fleet/server-core`.
+
+250,000 queued calls with timeouts of 1 to 1.1 s completed at most 7 to 12 ms late in three runs on a real clock, and up to 38 ms late on
+busy processors.
