@@ -53,6 +53,7 @@ function(crpc_generate_stubs library)
     COMMENT "Generating the stubs of ${library}"
     VERBATIM)
   add_library(${library} STATIC ${outputs})
+  set_target_properties(${library} PROPERTIES UNITY_BUILD OFF)  # Each .pb.cc file defines the same static names.
   target_include_directories(${library} SYSTEM PUBLIC $<BUILD_INTERFACE:${output_directory}>)
   target_link_libraries(${library} PUBLIC crpc::crpc protobuf::libprotobuf)
 endfunction()

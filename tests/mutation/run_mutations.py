@@ -88,7 +88,7 @@ def main() -> int:
         for mutation in mutations:
             apply_mutation(directory, mutation)
         run_build_step(directory, "cmake", "-B", "build", "-G", "Ninja", "-DCRPC_BUILD_PROGRAMS=OFF",
-                       "-DCMAKE_BUILD_TYPE=None", "-DCMAKE_CXX_FLAGS=-O1 -DNDEBUG")
+                       "-DCMAKE_UNITY_BUILD=ON", "-DCMAKE_BUILD_TYPE=None", "-DCMAKE_CXX_FLAGS=-O1 -DNDEBUG")
         run_build_step(directory, "cmake", "--build", "build", "--target", "crpc-simulate")
         results = [check_mutation(directory, mutation) for mutation in mutations]
     return 0 if all(results) else 1
