@@ -200,9 +200,10 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
       delay = policy_.draw_delay(call->attempt_count, loop.get_context().entropy);
       if (delay >= call->options.deadline - now) return complete_call(*call, call->result->get_completion());
     }
-    call->timer = loop.start_timer(add_saturating(now, delay), [this, call] {
-      if (std::exchange(call->timer, std::nullopt)) end_wait(call);
-    });
+    call->timer =
+        loop.start_timer(add_saturating(std::min(now, call->options.deadline), delay), [this, call] {
+          if (std::exchange(call->timer, std::nullopt)) end_wait(call);
+        });
     if (!call->timer) complete_call(*call, call->result->get_completion());
   }
 

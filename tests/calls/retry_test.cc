@@ -132,6 +132,17 @@ TEST_F(RetryTest, ReportsUnknownAtTheResolutionTimeoutAndTheResolutionLater) {
   EXPECT_THAT(wait_for_resolution(call), HasResponse("late"));
 }
 
+TEST_F(RetryTest, PauseDoesNotExtendTheResolutionTimeout) {
+  start_retrying({.resolution_timeout = 50ms});
+  const TimePoint start_time = simulation.get_time();
+  const TrackedCall& call = start_deferred_call("", {.timeout = 10ms});
+  client->pause();
+  simulation.run_for(40ms);
+  client->resume();
+  EXPECT_THAT(wait_for_completion(call), HasError(Status::kTimeout, Execution::kUnknown, ""));
+  EXPECT_EQ((simulation.get_time() - start_time) / 10ms, 6);
+}
+
 TEST_F(RetryTest, NeverRepeatsACallThatMayHaveRun) {
   start_retrying();
   const TrackedCall& call = start_deferred_call("", {.timeout = 60s});
