@@ -16,6 +16,8 @@
 
 namespace crpc::detail {
 
+struct DetachedCall;
+
 /// Holds the plaintext of any datagram.
 struct alignas(64) PlaintextBuffer {
   std::array<std::byte, kMaxMtu> bytes;
@@ -76,6 +78,8 @@ class CoreContext {
   Address listen_address;
   /// Maintained by SilentPeerEntry.
   int silent_peer_count = 0;
+  /// See CallExchange::allocate_response.
+  const DetachedCall* oldest_call_awaiting_memory = nullptr;
 
  private:
   bool verify_control(ByteView datagram, std::size_t body_bytes);

@@ -43,5 +43,24 @@ TEST_F(StarvationTest, SmallCallGetsOnlySlotBesideLargeRequests) {
   expect_call_precedes_large_requests("small", Priority::kNormal);
 }
 
+TEST_F(StarvationTest, LargeResponseGetsClientMemoryBesideSmallerOnes) {
+  start_nodes({}, {.limits = {.max_response_memory_bytes = 500'000}});
+  server->get_endpoint().register_method(
+      kCustom, [](ServerCall call) { call.respond(as_bytes(make_payload(100'000))); });
+  std::function<void()> request_response = [&] {
+    if (++large_request_count > kMaxLargeRequestCount) return;
+    session.call(kCustom, ByteView(), {}, [&](const CallResult& result) {
+      if (result.is_ok()) request_response();
+    });
+  };
+  const TrackedCall& call = start_deferred_call();
+  simulation.set_default_link({.latency = 1ms});
+  for (int index = 0; index < 4; ++index) request_response();
+  wait_until([&] { return large_request_count > 8; });
+  deferred_calls.back().respond(as_bytes(make_payload(450'000)));
+  EXPECT_TRUE(wait_for_completion(call).is_ok());
+  EXPECT_LT(large_request_count, kMaxLargeRequestCount);
+}
+
 }  // namespace
 }  // namespace crpc::test

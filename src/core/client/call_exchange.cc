@@ -73,10 +73,12 @@ void CallExchange::set_state(DetachedCall& call, CallState state) {
     context_.statistics.response_memory_bytes -= call.transfer->response_bytes;
     call.transfer->response.reset();
   }
+  if (context_.oldest_call_awaiting_memory == &call) context_.oldest_call_awaiting_memory = nullptr;
   call.state = state;
 }
 
 void CallExchange::release_resources(DetachedCall& call) {
+  CRPC_ASSERT(context_.oldest_call_awaiting_memory != &call);
   call.SetHook<DeadlineTag>::unlink();
   if (call.transfer) set_shared_credits(call, 0);
   call.transfer.reset();
@@ -117,12 +119,21 @@ void CallExchange::start_transfer(DetachedCall& call, CallState state, const Ran
   insert_by_rank(transfers_, call, [](const DetachedCall& element) { return element.transfer->rank; });
 }
 
-// One response of any legal size is always allowed, so that waiting for memory ends.
-bool CallExchange::allocate_response(Transfer& transfer) {
+// One response of any legal size is always allowed, so that waiting for memory ends. Younger calls
+// leave room for the oldest waiting one, or a stream of smaller responses would starve it.
+bool CallExchange::allocate_response(DetachedCall& call) {
+  Transfer& transfer = *call.transfer;
   Counter& used_bytes = context_.statistics.response_memory_bytes;
-  if (used_bytes > 0 &&
-      used_bytes + transfer.response_bytes > context_.options.limits.max_response_memory_bytes)
+  const DetachedCall*& oldest_call = context_.oldest_call_awaiting_memory;
+  const bool is_oldest =
+      oldest_call == nullptr || oldest_call == &call || call.submit_time < oldest_call->submit_time;
+  const std::size_t unavailable_bytes = used_bytes + (is_oldest ? 0 : oldest_call->transfer->response_bytes);
+  if (unavailable_bytes > 0 &&
+      unavailable_bytes + transfer.response_bytes > context_.options.limits.max_response_memory_bytes) {
+    if (is_oldest) oldest_call = &call;
     return false;
+  }
+  if (oldest_call == &call) oldest_call = nullptr;
   used_bytes += transfer.response_bytes;
   transfer.response.emplace(transfer.response_bytes, 0);
   return true;

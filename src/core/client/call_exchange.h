@@ -205,7 +205,7 @@ class CallExchange {
   void start_push(DetachedCall& call);
   void start_transfer(DetachedCall& call, CallState state, const RangeScheduler& scheduler);
   /// Allocates the response of a pull, if the endpoint's limit allows it.
-  bool allocate_response(Transfer& transfer);
+  bool allocate_response(DetachedCall& call);
   /// Sets the credits of `call` to those that its outstanding bytes and its allowance need.
   void update_credits(DetachedCall& call);
   void set_shared_credits(DetachedCall& call, std::size_t credit_count);

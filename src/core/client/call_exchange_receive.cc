@@ -210,7 +210,7 @@ void CallExchange::start_pull(DetachedCall& call, const DataFrame& frame) {
   Transfer& transfer = *call.transfer;
   transfer.response_bytes = frame.response_bytes;
   const std::size_t stored_bytes =
-      allocate_response(transfer) && frame.offset == 0 ? std::size_t{frame.payload_bytes} : 0;
+      allocate_response(call) && frame.offset == 0 ? std::size_t{frame.payload_bytes} : 0;
   const std::size_t first_offset =
       std::min(size, std::max<std::size_t>(stored_bytes, transfer.allowance_bytes));
   transfer.scheduler = {{first_offset, size}, transfer.allowance_bytes};

@@ -40,11 +40,12 @@ TimePoint CallExchange::get_timer_time(Duration probe_timeout) const {
 
 void CallExchange::run_timers(TimePoint receive_horizon, Duration probe_timeout) {
   if (receive_horizon >= allocation_retry_time_) {
-    const bool is_waiting = std::any_of(transfers_.begin(), transfers_.end(), [this](DetachedCall& call) {
-      return call.state == CallState::kPulling && !call.transfer->response &&
-             !allocate_response(*call.transfer);
-    });
-    allocation_retry_time_ = is_waiting ? receive_horizon + kAllocationRetryInterval : TimePoint::max();
+    const auto waiting_count =
+        std::count_if(transfers_.begin(), transfers_.end(), [this](DetachedCall& call) {
+          return call.state == CallState::kPulling && !call.transfer->response && !allocate_response(call);
+        });
+    allocation_retry_time_ =
+        waiting_count > 0 ? receive_horizon + kAllocationRetryInterval : TimePoint::max();
   }
   if (receive_horizon >= turn_query_time_) {
     turn_query_time_ = TimePoint::max();
