@@ -179,7 +179,9 @@ SCENARIOS = {
                                 (*FAULT_ERRORS, "authentication_failed")),
     "network": Scenario(NETWORK_FAULTS),
     "rotation": Scenario([Cluster.rotate_key]),
-    "drain": Scenario([Cluster.drain_server], ("server_draining", "unavailable")),
+    # The checker accepts the last error only on a pinned session.
+    "drain": Scenario([Cluster.drain_server],
+                      ("server_draining", "unavailable", "server_restarted/not_executed")),
 }
 
 
