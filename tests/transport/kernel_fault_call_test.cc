@@ -103,7 +103,11 @@ TEST_F(KernelFaultCall, TransientErrorsAndPartialSendsLoseNoCall) {
   start_endpoints();
   for (const int error : {EAGAIN, ENOBUFS, EPERM}) {
     statistics_.send_errors.set_value(0);
-    client_api_.select_send_error = [this, error](const msghdr&) { return random_() % 8 == 0 ? error : 0; };
+    // The transport retries EPERM once, so only consecutive failures are certain to drop a datagram.
+    client_api_.select_send_error = [this, error, attempt_count = 0](const msghdr&) mutable {
+      const bool is_in_first_burst = ++attempt_count <= 2;
+      return random_() % 8 == 0 || is_in_first_burst ? error : 0;
+    };
     server_api_.select_send_error = client_api_.select_send_error;
     expect_calls_to_succeed();
     EXPECT_GT(statistics_.send_errors, 0U);
