@@ -1,6 +1,21 @@
-#include <sys/resource.h>
+#include <cerrno>
 
 #include "runtime/loopback_fixture.h"
+
+namespace {
+std::atomic<bool> is_at_descriptor_limit = false;
+std::atomic<int> failed_eventfd_count = 0;
+}  // namespace
+
+// The linker's --wrap option routes eventfd through these symbols.
+int open_real_eventfd(unsigned value, int flags) asm("__real_eventfd");
+int open_limited_eventfd(unsigned value, int flags) asm("__wrap_eventfd");
+[[gnu::used]] int open_limited_eventfd(unsigned value, int flags) {
+  if (!is_at_descriptor_limit) return open_real_eventfd(value, flags);
+  ++failed_eventfd_count;
+  errno = EMFILE;
+  return -1;
+}
 
 namespace crpc::test {
 namespace {
@@ -115,18 +130,14 @@ TEST_F(MisuseTest, RequestViewFromBeforeAMoveIsReportedByAddressSanitizer) {
   EXPECT_DEATH(Buffer::copy_from(stale_request), "heap-use-after-free");
 }
 
-/// Keeps the process from opening descriptors.
-class DescriptorLimit {
- public:
+/// Makes eventfd fail as at the descriptor limit. RLIMIT_NOFILE would also break the vptr check of
+/// UndefinedBehaviorSanitizer, which opens a pipe.
+struct DescriptorLimit {
   DescriptorLimit() {
-    getrlimit(RLIMIT_NOFILE, &previous_limit_);
-    const rlimit limit{STDERR_FILENO + 1, previous_limit_.rlim_max};
-    EXPECT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+    failed_eventfd_count = 0;
+    is_at_descriptor_limit = true;
   }
-  ~DescriptorLimit() { setrlimit(RLIMIT_NOFILE, &previous_limit_); }
-
- private:
-  rlimit previous_limit_{};
+  ~DescriptorLimit() { is_at_descriptor_limit = false; }
 };
 
 using ResourceLimitTest = LoopbackTest;
@@ -139,6 +150,7 @@ TEST_F(ResourceLimitTest, ServerThatCannotOpenItsWakeDescriptorStillAnswers) {
   server->start();
   submit_text(kDefer, "");
   ServerCall call = deferred_calls.take_value();
+  ASSERT_TRUE(wait_until([] { return failed_eventfd_count > 0; }));
   std::this_thread::sleep_for(5ms);
   EXPECT_EQ(server->list_connections().size(), 1);
   call.respond(as_bytes("answer"));
