@@ -6,8 +6,9 @@
 
 namespace ledger {
 
-/// Readable endpoints, and due endpoints, per iteration. It bounds how long new arrivals wait.
-constexpr int kBatchSize = 16;
+constexpr int kMaxEventCount = 16;
+/// Bounds how long a response waits in its socket while other endpoints send.
+constexpr int kDuePollsPerScan = 2;
 /// Over loopback the server's send runs the callback of the receiver's epoll set, which a busy-polling client
 /// on another machine would not cost it. Up to this many sockets, a scan is also as fast.
 constexpr std::size_t kMaxScannedSockets = 128;
@@ -30,7 +31,7 @@ EndpointPoller::EndpointPoller(crpc::EndpointOptions options, std::size_t endpoi
   }
 }
 
-bool EndpointPoller::poll_endpoints(crpc::TimePoint now, crpc::TimePoint wake_time) {
+bool EndpointPoller::poll_next_endpoint(crpc::TimePoint now, crpc::TimePoint wake_time) {
   if (busy_poll_) wake_time = now;
   if (tree_.empty()) {
     completion_count_ = 0;
@@ -39,33 +40,41 @@ bool EndpointPoller::poll_endpoints(crpc::TimePoint now, crpc::TimePoint wake_ti
     return true;
   }
 
-  int due_count = 0;
-  for (; due_count < kBatchSize && tree_[1].deadline <= now; ++due_count)
-    poll_endpoint(tree_[1].endpoint_index, now);
-
-  const crpc::Duration max_wait = std::min(wake_time, tree_[1].deadline) - now;
-  const bool has_received = scanned_sockets_.empty()
-                                ? wait_for_sockets(now, due_count > 0 ? crpc::Duration() : max_wait)
-                                : scan_sockets(now);
-  return due_count > 0 || has_received;
-}
-
-bool EndpointPoller::scan_sockets(crpc::TimePoint now) {
-  if (poll(scanned_sockets_.data(), scanned_sockets_.size(), 0) <= 0) return false;
-  for (std::uint32_t index = 0; index < scanned_sockets_.size(); ++index) {
-    if (scanned_sockets_[index].revents != 0) poll_endpoint(index, now);
+  const bool is_due = tree_[1].deadline <= now;
+  if (readable_indices_.empty() && (!is_due || due_poll_count_ >= kDuePollsPerScan)) {
+    due_poll_count_ = 0;
+    if (scanned_sockets_.empty()) {
+      wait_for_sockets(std::min(wake_time, tree_[1].deadline) - now);
+    } else {
+      scan_sockets();
+    }
   }
+  // Readable sockets go first, but one due endpoint runs between two scans, so neither kind starves.
+  if (is_due && (readable_indices_.empty() || due_poll_count_ == 0)) {
+    ++due_poll_count_;
+    poll_endpoint(tree_[1].endpoint_index, now);
+    return true;
+  }
+  if (readable_indices_.empty()) return false;
+  const std::uint32_t index = readable_indices_.front();
+  readable_indices_.pop_front();
+  poll_endpoint(index, now);
   return true;
 }
 
-bool EndpointPoller::wait_for_sockets(crpc::TimePoint now, crpc::Duration max_wait) {
+void EndpointPoller::scan_sockets() {
+  if (poll(scanned_sockets_.data(), scanned_sockets_.size(), 0) <= 0) return;
+  for (std::uint32_t index = 0; index < scanned_sockets_.size(); ++index) {
+    if (scanned_sockets_[index].revents != 0) readable_indices_.push_back(index);
+  }
+}
+
+void EndpointPoller::wait_for_sockets(crpc::Duration max_wait) {
   const timespec timeout = to_timespec(std::max(max_wait, crpc::Duration()));
-  std::array<epoll_event, kBatchSize> events;
-  const int readable_count = epoll_pwait2(epoll_.get_number(), events.data(), kBatchSize, &timeout, nullptr);
-  if (readable_count < 0 && errno != EINTR)
-    throw fmt::system_error(errno, "epoll_pwait2 (Linux 5.11 or later)");
-  for (int index = 0; index < readable_count; ++index) poll_endpoint(events[index].data.u32, now);
-  return readable_count > 0;
+  std::array<epoll_event, kMaxEventCount> events;
+  const int event_count = epoll_pwait2(epoll_.get_number(), events.data(), kMaxEventCount, &timeout, nullptr);
+  if (event_count < 0 && errno != EINTR) throw fmt::system_error(errno, "epoll_pwait2 (Linux 5.11 or later)");
+  for (int index = 0; index < event_count; ++index) readable_indices_.push_back(events[index].data.u32);
 }
 
 void EndpointPoller::poll_endpoint(std::uint32_t index, crpc::TimePoint now) {

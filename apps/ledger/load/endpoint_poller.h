@@ -26,9 +26,9 @@ class EndpointPoller {
     if (!tree_.empty() && tree_[endpoints_.size() + index].deadline > now) update_deadline(index, now);
   }
 
-  /// Polls a bounded number of endpoints. If none has work, it blocks until `wake_time` at the latest,
-  /// unless it busy-polls. Returns false if it certainly did no work.
-  bool poll_endpoints(crpc::TimePoint now, crpc::TimePoint wake_time);
+  /// Polls one endpoint, so that new arrivals wait for no more. If none has work, it blocks until
+  /// `wake_time` at the latest, unless it busy-polls. Returns false if it certainly did no work.
+  bool poll_next_endpoint(crpc::TimePoint now, crpc::TimePoint wake_time);
 
   /// Returns the time, for a completion callback. The first completion of a poll reads the clock, and then
   /// every 16th, because a reading costs more than generating and verifying a call.
@@ -47,15 +47,18 @@ class EndpointPoller {
   };
 
   void poll_endpoint(std::uint32_t index, crpc::TimePoint now);
-  /// Each returns whether a socket was readable.
-  bool scan_sockets(crpc::TimePoint now);
-  bool wait_for_sockets(crpc::TimePoint now, crpc::Duration max_wait);
+  /// Each appends to `readable_indices_`.
+  void scan_sockets();
+  void wait_for_sockets(crpc::Duration max_wait);
   void update_deadline(std::uint32_t index, crpc::TimePoint earliest);
 
   bool busy_poll_;
   Descriptor epoll_;
   /// If not empty, these are scanned and `epoll_` is unused.
   std::vector<pollfd> scanned_sockets_;
+  std::deque<std::uint32_t> readable_indices_;
+  /// Since the sockets were last examined.
+  int due_poll_count_ = 0;
   /// A tournament tree: leaf i is at endpoint count + i, and node 1 has the earliest deadline. Empty for a
   /// single endpoint, which is polled directly.
   std::vector<Node> tree_;

@@ -11,6 +11,8 @@ using IssueDelay = std::chrono::duration<std::uint32_t, std::ratio<16, std::nano
 
 /// Per source of arrivals, so that an overloaded generator still polls its endpoints.
 constexpr int kMaxArrivalsPerIteration = 1024;
+/// A generator that is behind schedule polls in proportion, or it would issue calls faster than it sends them.
+constexpr int kArrivalsPerPoll = 16;
 constexpr std::size_t kMaxOutstandingPings = 256;
 /// Keeps a closed loop from spinning on calls that are refused at once.
 constexpr crpc::Duration kErrorBackoff = 1ms;
@@ -115,7 +117,7 @@ void LoadThread::connect_sessions() {
 
 void LoadThread::poll_idle() {
   const crpc::TimePoint now = read_clock();
-  poller_.poll_endpoints(now, now + 1ms);
+  poller_.poll_next_endpoint(now, now + 1ms);
 }
 
 void LoadThread::generate_load(crpc::TimePoint start_time) {
@@ -169,17 +171,22 @@ void LoadThread::run_until(crpc::TimePoint time) {
 
 crpc::TimePoint LoadThread::run_iteration(crpc::TimePoint now, crpc::TimePoint wake_time) {
   const bool has_arrivals = next_arrival_time_ <= now;
-  if (has_arrivals) issue_due_calls(now);
-  const bool has_polled = poller_.poll_endpoints(now, std::min(wake_time, next_arrival_time_));
+  int arrival_count = has_arrivals ? issue_due_calls(now) : 0;
+  const bool has_polled = poller_.poll_next_endpoint(now, std::min(wake_time, next_arrival_time_));
+  while ((arrival_count -= kArrivalsPerPoll) > 0 && poller_.poll_next_endpoint(now, now)) {
+  }
   const crpc::TimePoint finish_time = read_clock();
   if (has_arrivals || has_polled) busy_time_ += finish_time - now;
   return finish_time;
 }
 
-void LoadThread::issue_due_calls(crpc::TimePoint now) {
+int LoadThread::issue_due_calls(crpc::TimePoint now) {
   const crpc::TimePoint limit = std::min(now, end_time_ - 1ns);
+  int total_count = 0;
   const auto is_due = [&](crpc::TimePoint time, int count) {
-    return time <= limit && count < kMaxArrivalsPerIteration;
+    if (time > limit || count >= kMaxArrivalsPerIteration) return false;
+    ++total_count;
+    return true;
   };
 
   for (int count = 0; is_due(call_schedule_.get_next_time(), count); ++count) {
@@ -217,6 +224,7 @@ void LoadThread::issue_due_calls(crpc::TimePoint now) {
       std::min({call_schedule_.get_next_time(), wave_time_, bulk_schedule_.get_next_time(),
                 churn_schedule_.get_next_time(),
                 delayed_calls_.empty() ? crpc::TimePoint::max() : delayed_calls_.front().due_time});
+  return total_count;
 }
 
 void LoadThread::issue_wave_call(crpc::TimePoint now) {

@@ -82,7 +82,8 @@ class LoadThread {
   /// Issues what is due and polls. Returns the time after that.
   crpc::TimePoint run_iteration(crpc::TimePoint now, crpc::TimePoint wake_time);
   /// Issues a bounded number of the calls that are due, and updates next_arrival_time_.
-  void issue_due_calls(crpc::TimePoint now);
+  /// Returns the number of arrivals.
+  int issue_due_calls(crpc::TimePoint now);
   void issue_wave_call(crpc::TimePoint now);
   void delay_call(SessionEntry& entry, crpc::TimePoint due_time, bool is_bulk);
   void finish_calls();
