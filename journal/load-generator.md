@@ -70,3 +70,7 @@ by the 32 header bytes, which the verification caught on every response.
 On loopback the server's send runs the client socket's wakeup, and an epoll registration makes that dearer. A busy-polling
 generator now calls `poll` on its sockets. The saturated server gained 2%, and 8% with batches of 8 calls. This is a gain of
 the harness, not of the library, and comparisons with 1249c1d include it.
+
+An iteration used to poll 16 due endpoints before it issued arrivals or looked for responses. Polling one, and scanning the
+sockets after every second, took the median of `server` at 5M calls/s from 0.79-0.85 to 0.58-0.64 ms; p99 stayed near 2 ms. The first
+attempt collapsed to 0.6M calls/s, because a generator that was behind issued 1,024 calls per poll. It now polls in proportion.

@@ -134,3 +134,26 @@ one batch in flight, other queue targets, a later watermark flush, or spacing ou
 A replicated server answered each batch twice, with PENDING and then with the outcomes, because a commit takes longer than
 the 100 us for which PENDING was held. Holding it for up to the batch delay (bba7f40) took p99 from 5.6 to 3.2 ms at 600k
 calls/s, and from 1.67 to 1.44 ms at 300k.
+
+## When the client's thread is the busy one
+
+In `server`, twelve server threads have spare time at 5M calls/s and ask for a short delay. Each client thread then sends as
+often as it can, and all of its 37 connections are always overdue. That costs the median nothing: a round of sends is a batch
+delay by another name. But a probe or a retransmission also waits for a whole round, and at 1% loss each way those calls are
+the 99th percentile. The sign was a p99 of three times the median.
+
+The client now runs the server's controller, per thread, on the lateness of its own batches. A quarter of `server` (3 + 4
+threads, 1.25M calls/s), alternating runs of 1 to 1.5 s on a busy machine:
+
+| Client's delay | p99 in ms, first series | Second series |
+|---|---|---|
+| None | 1.41, 1.41, 1.70 | 2.88, 1.92, 2.02, 1.57, 1.28 |
+| Fixed at 600 us | 1.11, 1.64, 1.28 | |
+| Controlled, on every connection | 1.88, 1.02, 0.91 | 1.34, 1.18, 1.54, 1.44, 1.25 |
+| **Controlled, only while calls keep joining the batch** | | 1.49, 1.26, 1.51, 1.08, 1.33 |
+
+Without the condition, a closed loop of one call to each of 100 servers took 2.3 ms per round instead of 1.0, in the
+simulator. The condition has a price, because a connection whose batch happens to fail it sends single calls for a while. In
+the simulator's open loop, p99 was 2.16 ms without a delay and 1.19 with no condition. It was 1.73 if the calls had to span half
+of the wait (the form in the table), and 1.54 with an eighth (chosen). Exempting batches that a retransmission cut short gave
+1.48, and was not kept. Saturated closed loops did not change (0.95 to 1.03).

@@ -37,6 +37,11 @@ std::optional<ByteView> CoreContext::open_datagram(Channel& channel, const DataH
   return ByteView(output.bytes.data(), sealed.size() - tag_bytes);
 }
 
+BatchDelayController& CoreContext::get_client_delay_controller() {
+  thread_local BatchDelayController thread_controller(Duration::max());
+  return shares_thread ? thread_controller : client_delay_controller_;
+}
+
 bool CoreContext::accept_packet(const Channel& channel, std::uint64_t packet_number) {
   if (channel.received_packets.is_received(packet_number)) {
     ++statistics.datagrams_stale;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "core/batch_writer.h"
+#include "core/congestion/batch_delay_controller.h"
 #include "core/congestion/link_load.h"
 #include "core/path/path_error_log.h"
 #include "core/path/source_port_pool.h"
@@ -62,6 +63,9 @@ class CoreContext {
     }
   }
 
+  /// Returns the controller of the batch delay that keeps the client's own thread from falling behind.
+  BatchDelayController& get_client_delay_controller();
+
   const EndpointOptions& options;
   Statistics& statistics;
   std::shared_ptr<const Clock> clock;
@@ -80,9 +84,13 @@ class CoreContext {
   int silent_peer_count = 0;
   /// See CallExchange::allocate_response.
   const DetachedCall* oldest_call_awaiting_memory = nullptr;
+  /// The endpoint competes for time with the thread's other endpoints. False for simulated machines.
+  bool shares_thread = false;
 
  private:
   bool verify_control(ByteView datagram, std::size_t body_bytes);
+
+  BatchDelayController client_delay_controller_{Duration::max()};
 };
 
 static_assert(sizeof(Reset) + kControlTagBytes <= kMinClientDatagramBytes, "no amplification");

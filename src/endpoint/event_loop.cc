@@ -94,9 +94,10 @@ EventLoop::EventLoop(Endpoint& owner, const EndpointOptions& options, Environmen
       wait_until_(std::move(environment.wait_until)),
       waker_(std::make_shared<Waker>()),
       context_(options_, *statistics_, *transport_,
-               environment.clock ? std::move(environment.clock) : std::make_shared<SteadyClock>(),
+               environment.clock ? environment.clock : std::make_shared<SteadyClock>(),
                environment.entropy ? std::move(environment.entropy) : fill_from_system_entropy),
       client_(context_, std::max(kMinPulledBytes, transport_->get_receive_capacity() * 3 / 4)) {
+  context_.shares_thread = environment.clock == nullptr;
   if (!options_.listen.empty()) {
     context_.listen_address = transport_->get_local_address();
     if (environment.group) context_.source_ports.avoid_main_port();

@@ -5,8 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "core/congestion/batch_delay_controller.h"
 #include "core/recovery/loss_recovery.h"
-#include "core/server/batch_delay_controller.h"
 #include "simulation_fixture.h"
 
 namespace crpc::detail {
@@ -122,6 +122,64 @@ TEST_F(BatchTimingTest, QueueOfBusyServerDrawsFewProbes) {
   submit_calls(10000);
   EXPECT_LT(count_probes() - initial_probe_count,
             (get_server_statistics().server_delay.get_count() - initial_reply_count) / 1000);
+}
+
+/// One client whose sends are expensive, and many idle servers.
+class BusyClientTest : public test::SimulationTest {
+ public:
+  BusyClientTest() {
+    client = &add_client();
+    drop_filter = [this](const test::RecordedDatagram& datagram) {
+      if (datagram.source != client->get_address()) return false;
+      client->consume_cpu_time(kSendDuration, 0);
+      return random() % 100 < loss_percent;
+    };
+    for (int index = 0; index < kServerCount; ++index) sessions.push_back(client->open_session(add_server()));
+  }
+
+  void TearDown() override {
+    drop_filter = nullptr;
+    SimulationTest::TearDown();
+  }
+
+  static constexpr Duration kSendDuration = 10us;
+  static constexpr int kServerCount = 100;
+  static constexpr Duration kRoundDuration = kServerCount * kSendDuration;
+  std::vector<Session> sessions;
+  std::minstd_rand random{1};
+  unsigned loss_percent = 0;
+};
+
+TEST_F(BusyClientTest, RetransmissionsDoNotQueueBehindARoundOfSends) {
+  loss_percent = 2;
+  std::vector<Duration> latencies;
+  for (int index = 0; index < 40000; ++index) {
+    if (index == 15000) latencies.clear();
+    sessions[random() % sessions.size()].call(
+        test::kEcho, as_bytes("request"), {},
+        [&, start_time = simulation.get_time()](const CallResult& result) {
+          EXPECT_TRUE(result.is_ok());
+          latencies.push_back(simulation.get_time() - start_time);
+        });
+    simulation.run_for(2us);
+  }
+  simulation.run_for(100ms);
+  std::sort(latencies.begin(), latencies.end());
+  EXPECT_LT(latencies[latencies.size() * 99 / 100], kRoundDuration * 1.8);
+}
+
+TEST_F(BusyClientTest, ScatterGatherRoundsAreNotDelayed) {
+  Duration round_duration{};
+  for (int round = 0; round < 200; ++round) {
+    const TimePoint start_time = simulation.get_time();
+    std::size_t completed_count = 0;
+    for (const Session& target : sessions)
+      target.call(test::kEcho, as_bytes("request"), {},
+                  [&](const CallResult& /*result*/) { ++completed_count; });
+    wait_until([&] { return completed_count == sessions.size(); });
+    round_duration = simulation.get_time() - start_time;
+  }
+  EXPECT_LT(round_duration, kRoundDuration + 100us);
 }
 
 TEST(ProbeTest, FirstProbeOnALossyPathCopiesCallsThatWaitedForALongBatchDelay) {

@@ -129,6 +129,8 @@ class CallExchange {
   std::size_t get_unsent_bytes() const { return unsent_bytes_; }
   /// Returns when the unsent requests last stopped being none.
   TimePoint get_first_unsent_time() const { return first_unsent_time_; }
+  /// Requires an unsent request.
+  TimePoint get_last_submit_time() const { return window_[window_.get_end() - 1].submit_time; }
   bool has_urgent_call() const { return next_unsent_ < urgent_end_; }
   std::uint64_t get_next_sequence() const { return window_.get_end(); }
   /// True once the transmissions for some call have failed for the whole give_up_timeout.

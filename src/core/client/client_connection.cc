@@ -9,6 +9,8 @@
 namespace crpc::detail {
 namespace {
 
+/// About the cost of one exchange. Calls that arrive closer together are one burst.
+constexpr Duration kMinCollectionDuration = std::chrono::microseconds(20);
 /// From this many unanswered probes on, new calls stay queued, where they remain safe to issue again.
 constexpr std::uint32_t kSilentProbeCount = 3;
 constexpr std::uint32_t kMaxCloseProbeCount = 12;
@@ -154,6 +156,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   reset_error_ = nullptr;
   batch_delay_ = std::min<Duration>(std::chrono::microseconds(std::uint16_t{ack->batch_delay_us}),
                                     context_.options.tuning.max_batch_delay);
+  ack_arrival_time_ = arrival_time;
   link_->recovery.handle_ack(*ack, arrival_time);
   silent_peer_entry_.set_silent(is_silent());
   max_unsent_bytes_ = std::clamp(link_->recovery.get_window_bytes(), kFullBatchBytes, kMaxUnsentBytes);
@@ -203,10 +206,27 @@ bool ClientConnection::is_validated(TimePoint now) const {
 // The batch delay counts from the oldest queued call, because the time before that call delays nobody. A
 // call that follows a whole idle interval leaves at once.
 TimePoint ClientConnection::get_batch_end_time() const {
-  const TimePoint interval_end_time = batch_start_time_ + batch_delay_;
+  const Duration delay = std::max(batch_delay_, client_batch_delay_);
+  const TimePoint interval_end_time = batch_start_time_ + delay;
   const TimePoint first_unsent_time = link_->exchange.get_first_unsent_time();
   if (first_unsent_time >= interval_end_time) return interval_end_time;
-  return std::max(interval_end_time, first_unsent_time + batch_delay_);
+  return std::max(interval_end_time, first_unsent_time + delay);
+}
+
+// On a thread that cannot send its batches on time, probes and retransmissions are just as late. The delay
+// applies only while separate calls keep joining a batch: otherwise it would save no send.
+void ClientConnection::update_client_batch_delay(TimePoint due_time, TimePoint now) {
+  const TimePoint first_time = link_->exchange.get_first_unsent_time();
+  const TimePoint last_time = link_->exchange.get_last_submit_time();
+  // Until the latest ack, the batch may have waited for the congestion window and not for the thread.
+  const TimePoint ready_time = std::max({due_time, get_batch_end_time(), first_time, ack_arrival_time_});
+  BatchDelayController& controller = context_.get_client_delay_controller();
+  controller.record_batch(batch_start_time_, now - std::min(ready_time, now), now);
+  const bool is_collecting =
+      last_time - first_time >= std::max(kMinCollectionDuration, (now - first_time) / 8);
+  client_batch_delay_ = is_collecting
+                            ? std::min(controller.get_delay(), context_.options.tuning.max_batch_delay)
+                            : Duration::zero();
 }
 
 bool ClientConnection::is_batch_complete() const {
@@ -331,7 +351,8 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
     send_close(now);
   } else if (needs_validation(now)) {
     send_probe(false, now);
-  } else if (now >= compute_small_batch_time(now)) {
+  } else if (const TimePoint due_time = compute_small_batch_time(now); now >= due_time) {
+    if (exchange.get_unsent_count() > 0) update_client_batch_delay(due_time, now);
     send_small_batch(now);
   }
 }

@@ -141,6 +141,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   bool is_validated(TimePoint now) const;
   bool is_silent() const;
   TimePoint get_batch_end_time() const;
+  void update_client_batch_delay(TimePoint due_time, TimePoint now);
   /// True if waiting longer could add little to the unsent calls.
   bool is_batch_full() const {
     return link_->exchange.get_unsent_bytes() >= kFullBatchBytes ||
@@ -195,7 +196,10 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   /// Set from a valid RESET until the server sends data again.
   const CallError* reset_error_ = nullptr;
   TimePoint batch_start_time_;
+  TimePoint ack_arrival_time_;
+  /// What the server asks for, and what the client's own load calls for. The longer one applies.
   Duration batch_delay_{};
+  Duration client_batch_delay_{};
   /// Consecutive small batches of the current batch that left ready calls queued.
   std::uint32_t truncated_batch_count_ = 0;
   TimePoint last_bulk_time_;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/server/batch_delay_controller.h"
+#include "core/congestion/batch_delay_controller.h"
 #include "core/server/registered_method.h"
 #include "core/server/server_connection.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "core/congestion/batch_delay_controller.h"
 #include "core/core_context.h"
-#include "core/server/batch_delay_controller.h"
 #include "core/server/connection_table.h"
 
 namespace crpc::detail {

@@ -33,12 +33,13 @@ class ActivityCounter {
 };
 
 /// Selects the interval that clients should leave between their datagrams. It integrates the time that
-/// datagrams wait behind others, so that the wait moves to the clients, where it fills datagrams.
+/// batches wait behind others, in a server's socket or for their turn on a client's thread. The wait thus
+/// moves to where it fills datagrams, and delays neither answers nor retransmissions.
 class BatchDelayController {
  public:
   explicit BatchDelayController(Duration max_delay) : max_delay_(max_delay) {}
 
-  /// Records one received batch. `previous_time` is when its connection was last served.
+  /// Records one batch. `previous_time` is when its connection was last served.
   void record_batch(TimePoint previous_time, Duration queue_delay, TimePoint now) {
     busy_connections_.record_activity(previous_time, now);
     active_connections_.record_activity(previous_time, now);
