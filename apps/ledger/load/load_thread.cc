@@ -11,7 +11,8 @@ using IssueDelay = std::chrono::duration<std::uint32_t, std::ratio<16, std::nano
 
 /// Per source of arrivals, so that an overloaded generator still polls its endpoints.
 constexpr int kMaxArrivalsPerIteration = 1024;
-/// A generator that is behind schedule polls in proportion, or it would issue calls faster than it sends them.
+/// A generator that is behind schedule polls in proportion, or it would issue calls faster than it sends
+/// them.
 constexpr int kArrivalsPerPoll = 16;
 constexpr std::size_t kMaxOutstandingPings = 256;
 /// Keeps a closed loop from spinning on calls that are refused at once.
