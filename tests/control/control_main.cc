@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "control/scenario.h"
-#include "crpc/detail/congestion_control.h"
 
 namespace crpc::testing {
 namespace {
@@ -86,14 +85,7 @@ int run_command(int argument_count, char** arguments) {
   app.add_option("--jobs", job_count, "Number of threads")->check(CLI::Range(1, 1024));
   app.add_option("--duration-scale", duration_scale, "Factor on the simulated time")
       ->check(CLI::Range(0.1, 100.0));
-  using detail::CongestionControl;
-  const std::map<std::string, CongestionControl> laws{{"queue-budget", CongestionControl::kQueueBudget},
-                                                      {"delivery-rate", CongestionControl::kDeliveryRate},
-                                                      {"minimum-delay", CongestionControl::kMinimumDelay}};
-  std::string law = "queue-budget";
-  app.add_option("--law", law, "Congestion control")->check(CLI::IsMember(laws));
   CLI11_PARSE(app, argument_count, arguments);
-  detail::set_congestion_control(laws.at(law));
 
   if (seeds.empty()) {
     seeds.resize(seed_count);

@@ -24,10 +24,6 @@ std::unique_ptr<CongestionController> make_congestion_controller() {
       return make_timely_controller();
     case CongestionControl::kNone:
       return std::make_unique<UnlimitedController>();
-    case CongestionControl::kDeliveryRate:
-      return make_delivery_rate_controller();
-    case CongestionControl::kMinimumDelay:
-      return make_minimum_delay_controller();
     default:
       return make_queue_budget_controller();
   }

@@ -84,8 +84,6 @@ class CongestionController {
 
 std::unique_ptr<CongestionController> make_queue_budget_controller();
 std::unique_ptr<CongestionController> make_timely_controller();
-std::unique_ptr<CongestionController> make_delivery_rate_controller();
-std::unique_ptr<CongestionController> make_minimum_delay_controller();
 /// Returns the controller that set_congestion_control has selected.
 std::unique_ptr<CongestionController> make_congestion_controller();
 
