@@ -109,6 +109,17 @@ TEST(Jitter, WithLossDoesNotThrottleALongPath) {
                      .link = {.faults = {.loss = 0.01, .jitter = 300us}}});
 }
 
+TEST(Jitter, DoesNotThrottleManySendersOnASlowLink) {
+  expect_controlled({.sender_count = 300,
+                     .link_bits_per_second = 50e6,
+                     .queue_bytes = 560000,
+                     .rtt = 1500us,
+                     .start_spread = 0.2,
+                     .link = {.faults = {.jitter = 2ms}},
+                     .duration_scale = 0.4},
+                    0.9);
+}
+
 TEST(Stalls, CostLittleMoreThanTheirDuration) {
   expect_controlled({.traffic = Traffic::kPushes,
                      .queue_bytes = 2000000,

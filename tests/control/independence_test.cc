@@ -73,6 +73,19 @@ TEST(Independence, ClientsBehindUnequalLinksFillThemWithFewDrops) {
       0.02 * 25 * star.workload.sum_counts(&CallStream::ok_count));
 }
 
+TEST(Independence, RateRecoversSoonAfterCrossTrafficEnds) {
+  constexpr std::uint32_t kRequestBytes = 32768;
+  Star star({.latency = 4ms}, {.ingress_bits_per_second = 1e9, .ingress_queue_bytes = 2000000});
+  CallStream& stream = star.add_client({kRequestBytes, 32, {.timeout = 5s}});
+  stream.start_closed_loop(48);
+  for (int index = 0; index < 10000; ++index) {
+    star.simulation.inject_cross_traffic(star.server, 5600);
+    star.simulation.run_for(50us);
+  }
+  star.workload.measure_interval(300ms, 200ms);
+  EXPECT_GT(8.0 * kRequestBytes * static_cast<double>(stream.ok_count) / 0.2, 0.8e9);
+}
+
 /// Returns the share of calls that take over 250 us at 1% loss.
 double measure_slow_fraction(int client_count) {
   Star star({.faults = {.loss = 0.01}}, kKernelCosts);
@@ -131,16 +144,18 @@ TEST(Reordering, CausesFewRetransmissions) {
 TEST(BusyServer, BatchesOfSmallCallsAreNotSplit) {
   constexpr int kCallsPerBatch = 64;
   constexpr int kBatchCount = 200;
-  Star star({.latency = 25us}, kKernelCosts);
+  Star star({.latency = 100us}, kKernelCosts);
   CallStream& stream = star.add_client({300, 300});
-  stream.slow_latency = 100us;
+  const LatencyHistogram& replies = star.server.get_endpoint().get_statistics().server_delay;
+  std::uint64_t reply_count_before = 0;
   for (int batch = 0; batch < 2 * kBatchCount; ++batch) {
-    if (batch == kBatchCount) stream.reset_results();
+    if (batch == kBatchCount) reply_count_before = replies.get_count();
     for (int index = 0; index < kCallsPerBatch; ++index) stream.issue_call();
     star.simulation.run_for(700us);
   }
-  EXPECT_EQ(stream.ok_count, kCallsPerBatch * kBatchCount);
-  EXPECT_EQ(stream.slow_count, 0U);
+  EXPECT_EQ(stream.ok_count, 2 * kCallsPerBatch * kBatchCount);
+  // With an idle server, a client sends its calls in two halves.
+  EXPECT_LE(replies.get_count() - reply_count_before, 2U * kBatchCount);
 }
 
 TEST(BusyServer, BulkKeepsItsRateBesideSaturatingCalls) {

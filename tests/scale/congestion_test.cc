@@ -105,6 +105,8 @@ double count_calls(const LinkOptions& link, const CallShape& shape, std::uint32_
   Node& server = workload.simulation.add_server(register_sized_method, {.hardware = kKernelCosts});
   Node& client = workload.simulation.add_client({.hardware = kKernelCosts});
   workload.add_stream(client.open_session(server, {.slot_count = 2 * depth}), shape).start_closed_loop(depth);
+  // A lost HELLO would outlast the warm-up.
+  EXPECT_TRUE(workload.simulation.run_until([&] { return workload.streams.front().ok_count > 0; }));
   const Duration rtt = 2 * link.latency + link.faults.jitter;
   workload.measure_interval(20 * rtt, 20ms + 20 * rtt);
   EXPECT_EQ(workload.sum_counts(&CallStream::failure_count), 0);

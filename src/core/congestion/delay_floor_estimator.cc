@@ -22,10 +22,11 @@ constexpr double kMaxIncrease = 3;
 }  // namespace
 
 bool DelayFloorEstimator::start_due_drain(const AckSample& sample, double round_time) {
+  max_round_time_ = std::max(max_round_time_, round_time);
   const std::uint16_t clock = sample.load.clock;
   const unsigned changed_bits = clock ^ std::exchange(clock_, clock).value_or(clock);
   if (changed_bits < kMinPeriodTicks || is_draining()) return false;
-  const double min_ticks = kMinRoundsPerPeriod * round_time / to_microseconds(kLoadClockTick);
+  const double min_ticks = kMinRoundsPerPeriod * max_round_time_ / to_microseconds(kLoadClockTick);
   const unsigned period_ticks =
       std::bit_ceil(static_cast<unsigned>(std::clamp(min_ticks, kMinPeriodTicks, kMaxPeriodTicks)));
   if (changed_bits < period_ticks) return false;
@@ -35,6 +36,7 @@ bool DelayFloorEstimator::start_due_drain(const AckSample& sample, double round_
                           to_microseconds(kLoadClockTick);
   sample_start_time_ = start_time + from_microseconds(kSettlingFraction * duration);
   end_time_ = start_time + from_microseconds(duration);
+  max_round_time_ = 0;
   has_joined_ = false;
   delay_sum_ = 0;
   sample_count_ = 0;

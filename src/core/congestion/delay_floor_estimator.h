@@ -40,6 +40,9 @@ class DelayFloorEstimator {
   Duration min_rtt_ = Duration::max();
   std::optional<double> previous_mean_delay_;
   std::optional<std::uint16_t> clock_;
+  /// Since the previous drain. The current value would start drains whenever a foreign queue happens to be
+  /// short.
+  double max_round_time_ = 0;
 
   // Of the current drain.
   bool has_joined_ = false;

@@ -12,24 +12,27 @@ namespace {
 // explains the law, and journal/congestion-control.md derives the values.
 
 /// What the backlogged connections of a link together keep in its queue.
-constexpr double kQueueBudget = 15000;
+constexpr double kQueueBudget = 17000;
 /// The part of the difference between a budget and the queued bytes that one round corrects.
 constexpr double kGain = 0.5;
 /// Below this share, a round is much longer than the queue, so the steps need not shrink any further.
 constexpr double kMinGainShare = 0.005;
 /// The budget grows by the mean rate times these multiples of the two parts of the delay floor.
 constexpr double kJitterFactor = 1.7;
-constexpr double kStandingFloorFactor = 1.3;
+constexpr double kStandingFloorFactor = 1.2;
 /// Up to this multiple, it grows to the window that a TCP flow would have.
 constexpr double kCompetingFloorFactor = 3;
+/// Below this share, senders have few samples each and can take their own queue for the floor. They then rely
+/// on it less.
+constexpr double kIncastShare = 0.08;
 /// A connection far below the mean rate may have a bottleneck of its own.
 constexpr double kMaxMeanRateRatio = 3;
 /// A round's delay counts as at most this multiple of the previous one, because a stall is no queue.
-constexpr double kMaxDelayIncrease = 3;
+constexpr double kMaxDelayIncrease = 2.5;
 
 /// A connection moves toward the mean rate by up to this part of its window per round.
-constexpr double kFairnessGain = 0.3;
-constexpr double kMaxFairnessStep = 3000;
+constexpr double kFairnessGain = 0.4;
+constexpr double kMaxFairnessStep = 2000;
 /// Within this ratio, the rounding of the mean rate would move all connections in one direction.
 constexpr double kFairnessTolerance = 1.12;
 /// While the queue is below this part of the budget, each round adds kAcceleration to the relative growth.
@@ -47,8 +50,6 @@ constexpr double kLossSampleCount = 64;
 // The Reno-friendly region of CUBIC (RFC 9438, section 4.3).
 constexpr double kTcpIncrease = 700;
 constexpr double kTcpDecreaseFactor = 0.7;
-/// TCP has no smaller windows, so up to here it is no model for a fair share.
-constexpr double kMinTcpWindow = 5600;
 
 /// A drain lowers the rate by this multiple of the queued part of the window.
 constexpr double kDrainDepth = 1.5;
@@ -147,6 +148,8 @@ class QueueBudgetController final : public CongestionController {
     if (was_idle) {
       window_ = std::max(window_, kRestartWindow);
       loss_rates_ = {};
+      backlogged_rounds_ = 0;
+      limits_.drain_end_time = {};
     }
 
     const double weight = std::clamp(acked_bytes, kDatagramBytes, kMaxSmoothingWeight * kSmoothingBytes) *
@@ -155,8 +158,10 @@ class QueueBudgetController final : public CongestionController {
     smoothed_duration_ += weight * ((was_idle ? max_duration : duration) - smoothed_duration_);
     smoothed_delay_ += weight * (delay_ - smoothed_delay_);
     smoothed_rate_ = smoothed_bytes_ / smoothed_duration_;
+    const double share = compute_share(sample.load);
     const bool is_window_full = bytes_in_flight >= kBackloggedFraction * std::min(window_, server_window_);
-    if ((is_window_full && !was_idle) || (was_busy && rate * delay_ > budget_)) {
+    if ((is_window_full && !was_idle) ||
+        (was_busy && rate * delay_ > (share < kIncastShare ? share * kQueueBudget : budget_))) {
       backlogged_rounds_ = kBackloggedRounds;
     } else if (backlogged_rounds_ > 0 && !floor_.is_draining()) {
       --backlogged_rounds_;
@@ -164,7 +169,6 @@ class QueueBudgetController final : public CongestionController {
 
     // The load lags behind a connection that has just started, and lacks one that is not backlogged.
     const double total_rate = std::max({decode_rate(sample.load.total_rate), rate, smoothed_rate_});
-    const double share = compute_share(sample.load);
     const double mean_rate = std::min(share * total_rate, kMaxMeanRateRatio * smoothed_rate_);
     if (!floor_.is_draining()) {
       const double packet_interval = sample.load.mean_rate == 0 ? 0 : kDatagramBytes / (share * total_rate);
@@ -208,11 +212,11 @@ class QueueBudgetController final : public CongestionController {
     const double floor_bytes = mean_rate * floor_.get_floor();
     const double standing_bytes = mean_rate * floor_.get_standing_floor();
     double standing_budget = kStandingFloorFactor * standing_bytes;
-    if (loss_rate > kToleratedLossWithQueue)
+    if (share < kIncastShare && loss_rate > kToleratedLossWithQueue)
       standing_budget = std::min(standing_budget, share * kQueueBudget);
     budget_ =
         std::max(share * kQueueBudget + kJitterFactor * (floor_bytes - standing_bytes) + standing_budget,
-                 std::min(tcp_window_ - kMinTcpWindow, kCompetingFloorFactor * floor_bytes));
+                 share < kIncastShare ? 0 : std::min(tcp_window_, kCompetingFloorFactor * floor_bytes));
     target_delay_ = budget_ / mean_rate;
   }
 

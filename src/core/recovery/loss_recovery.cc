@@ -9,7 +9,7 @@ namespace {
 
 /// Short enough that calls succeed within 100 ms of a server's return.
 constexpr Duration kMaxProbeBackoff = std::chrono::milliseconds(32);
-/// Between later probes, per client of the server and per probe so far. All clients together then send a
+/// From the second probe on, per client of the server and per further probe. All clients together then send a
 /// stalled server fewer probes than it can discard in the same time.
 constexpr Duration kProbeSpacing = std::chrono::microseconds(2);
 /// A server asks for a batch delay because batches queue, and its queue varies more than one client's few
@@ -51,7 +51,7 @@ bool LossRecovery::record_probe(TimePoint now, Duration min_backoff) {
   ++probe_count_;
   // The intervals grow by a quarter each. With doubling, a burst of ten lost probes would cost a thousand
   // probe timeouts.
-  const Duration backoff = silence_duration_ / 4 + (client_count_ - 1) * kProbeSpacing * probe_count_;
+  const Duration backoff = silence_duration_ / 4 + (client_count_ - 1) * kProbeSpacing * (probe_count_ - 1);
   const Duration interval = std::max(
       get_probe_timeout(), limiter_.add_jitter(std::max(min_backoff, std::min(backoff, kMaxProbeBackoff))));
   probe_time_ = now + interval;

@@ -1,0 +1,100 @@
+#include <gtest/gtest.h>
+
+#include "core/congestion/delay_floor_estimator.h"
+
+namespace crpc::detail {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(RateCode, RoundsToWithinSevenPercent) {
+  for (int exponent = -300; exponent < 400; ++exponent) {
+    const double rate = std::pow(1.03, exponent);
+    EXPECT_NEAR(decode_rate(encode_rate(rate)) / rate, 1, 0.07);
+  }
+  EXPECT_EQ(encode_rate(0), 1);
+  EXPECT_EQ(encode_rate(1e30), 255);
+}
+
+TEST(LoadMeter, WeightsTheRatesOfBackloggedConnectionsByBytes) {
+  LoadMeter meter;
+  TimePoint now{1h};
+  for (int step = 0; step < 1000; ++step) {
+    meter.update_load(now += 100us);
+    meter.record_packet(LoadMeter::kReceived, 1000, encode_rate(10));
+    meter.record_packet(LoadMeter::kReceived, 3000, encode_rate(30));
+    meter.record_packet(LoadMeter::kReceived, 9000, 0);
+  }
+  EXPECT_NEAR(decode_rate(meter.get_load().total_rate), 40, 3);
+  EXPECT_NEAR(decode_rate(meter.get_load().mean_rate), 25, 2);
+}
+
+/// One of `sender_count` connections on a link of 1 Gbit/s, which sends one datagram per round.
+class IncastSender {
+ public:
+  explicit IncastSender(int sender_count)
+      : sample_{.now = TimePoint{1h},
+                .base_rtt = 20us,
+                .acked_bytes = 1400,
+                .load = {encode_rate(125), encode_rate(125.0 / sender_count), 0},
+                .client_count = sender_count} {}
+
+  const SendLimits& run_round(Duration delay) {
+    const SendLimits& limits = controller_->get_limits();
+    sample_.send_time = sample_.now + from_microseconds(1.4 * limits.ack_gap_ns_per_byte);
+    sample_.network_rtt = sample_.base_rtt + delay;
+    sample_.now = sample_.send_time + sample_.network_rtt;
+    controller_->record_ack(sample_);
+    sample_.max_bytes_in_flight = 1400;
+    return limits;
+  }
+
+ private:
+  std::unique_ptr<CongestionController> controller_ = make_queue_budget_controller();
+  AckSample sample_;
+};
+
+TEST(QueueBudget, InitialWindowShrinksWithTheNumberOfSenders) {
+  EXPECT_GE(IncastSender(1).run_round(0us).window_bytes, 8 * 1400U);
+  EXPECT_LE(IncastSender(300).run_round(0us).window_bytes, 1400U);
+}
+
+TEST(QueueBudget, WindowBelowOneDatagramAdmitsOnlyOneEvenIfItIsNotFull) {
+  IncastSender sender(300);
+  for (int round = 0; round < 30; ++round) sender.run_round(500us);
+  const SendLimits& limits = sender.run_round(500us);
+  EXPECT_GT(limits.ack_gap_ns_per_byte, 0);
+  EXPECT_LT(limits.window_bytes, 1000U);
+}
+
+TEST(QueueBudget, FullQueueOutweighsTheMoveTowardTheMeanAmongThousandsOfSenders) {
+  constexpr int kSenderCount = 4000;
+  IncastSender sender(kSenderCount);
+  for (int round = 0; round < 200; ++round) sender.run_round(500us);
+  EXPECT_GT(sender.run_round(500us).ack_gap_ns_per_byte, 1.25 * 8 * kSenderCount);
+}
+
+TEST(DelayFloor, StallDuringADrainWithFewSamplesRaisesItLittle) {
+  DelayFloorEstimator estimator;
+  AckSample sample{.now = TimePoint{}, .base_rtt = 20us};
+  const auto run_drain = [&](Duration delay) {
+    for (bool has_started = false; !has_started || estimator.is_draining();) {
+      sample.send_time = sample.now + 10ms;
+      sample.network_rtt = sample.base_rtt + delay;
+      sample.now = sample.send_time + sample.network_rtt;
+      sample.load.clock = static_cast<std::uint16_t>(sample.now.time_since_epoch() / kLoadClockTick);
+      if (estimator.start_due_drain(sample, 10000)) {
+        has_started = true;
+        estimator.join_drain();
+      }
+      estimator.record_ack(sample, 1e6);
+    }
+    return estimator.get_floor();
+  };
+  for (int index = 0; index < 5; ++index) run_drain(50us);
+  EXPECT_NEAR(estimator.get_floor(), 50, 5);
+  EXPECT_LT(run_drain(3ms), 160);
+}
+
+}  // namespace
+}  // namespace crpc::detail
