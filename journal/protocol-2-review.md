@@ -23,6 +23,7 @@ None ran a handler twice or reported a false execution.
 | Simulation | Requests above the server's whole memory limit slowed all transfers of their connection to two per second | no backoff for them | `RequestsThatCanNeverFitServerMemoryDelayNoOtherTransfer` |
 | Simulation | With default limits, an idle server refused a method for ever, because each refusal prolonged the transfer overload | only while transfers run | `RefusalsDoNotSustainOverloadWithoutTransfers` |
 | Simulation | A response that waited past its deadline prolonged the overload too, and was never resolved | only until the deadline | `ResponseThatWaitsPastItsDeadlineResumes` |
+| Simulation | Behind a queue of two datagrams, rounds without loss doubled the window that the others halved. Two seeds lost 74% and 80% of their pushes, and a starved transfer ended the connection. | above 35% mean loss, grow by 10% at most: 34% and 43% lost | `RoundsWithoutLossDoNotUndoTheDecrease` |
 
 Most needed a fault or a workload that protocol 1's simulation lacked: an MTU that stays small in one direction, a small
 `max_response_memory_bytes`, or half a second of overload.

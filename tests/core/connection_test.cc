@@ -98,6 +98,7 @@ TEST_F(ConnectionTest, PacedProbesKeepConnectionAliveAtShortestIdleTimeout) {
   EXPECT_THAT(run_call(kEcho, make_payload(1 << 20), {.timeout = 20s}),
               HasError(Status::kTimeout, Execution::kUnknown, "timeout"));
   EXPECT_EQ(get_server_statistics().connections_expired, 0U);
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }
 
 TEST_F(ConnectionTest, ResumedServerReadsSocketBeforeExpiry) {

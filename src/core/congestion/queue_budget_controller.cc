@@ -46,6 +46,9 @@ constexpr double kToleratedLossWithQueue = 0.04;
 constexpr double kToleratedLossWithoutQueue = 0.2;
 constexpr double kVisibleQueueFraction = 0.7;
 constexpr double kLossSampleCount = 64;
+/// Above this mean loss rate, a round without loss grows the window by at most this part.
+constexpr double kHeavyLossRate = 0.35;
+constexpr double kHeavyLossGrowth = 0.1;
 
 // The Reno-friendly region of CUBIC (RFC 9438, section 4.3).
 constexpr double kTcpIncrease = 700;
@@ -247,6 +250,9 @@ class QueueBudgetController final : public CongestionController {
       short_queue_rounds_ = 0;
       return std::min(growth, -loss_rate);
     }
+    // Behind a very short queue, the first datagram of each batch ends a round without loss.
+    if (std::max(loss_rates_[0], loss_rates_[1]) > kHeavyLossRate)
+      growth = std::min(growth, kHeavyLossGrowth);
     return is_window_used ? growth : std::min(growth, 0.0);
   }
 
