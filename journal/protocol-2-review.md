@@ -41,6 +41,9 @@ Left as it is: a response that waits for memory can be overtaken by smaller ones
 
 The other changes in `tests/core` and `tests/security` rename things, or follow a removed option or a documented status.
 
+The tests that path discovery replaced require success where they required a timeout, or lost their subject with the
+redirection. One check had gone with them, and is restored: a small call succeeds after a large one has timed out on a black hole.
+
 ## Checks that changed
 
 | Check | Change | Reason |
@@ -71,3 +74,22 @@ once; giving it a new sequence replaced that bug.
 Byte edits rarely make a valid frame, so the endpoint fuzzer also inserts well-formed ones with plausible fields. 160,000 random
 inputs with assertions found nothing. libFuzzer's corpus had no
 input above 61 bytes after 40 s, so length control is off.
+
+## Long runs
+
+They shared 20 vCPUs with other work, at a load average of 85 to 145.
+
+| Commit | Command | Result |
+|---|---|---|
+| 713026a | `crpc-simulate --seed-count 1000000 --jobs 12`, with assertions | 248 million calls. No safety violation; five seeds failed on liveness. |
+| 4b6f00d | `tests/chaos/run --seed 1014 --faults 1000 --sessions 16 --gap-seconds 0.3 --min-calls 100000000`, with assertions | No violation in 51 million calls, 185 incarnations and 149,070 unknown outcomes |
+| 713026a | The same with `--seed 1027`, release build | No violation in 60 million calls, 185 incarnations and 145,874 unknown outcomes |
+
+Both runs of real processes exited with 1, because they missed `--min-calls`. The million seeds were not repeated after the last fix.
+
+| Seed | Cause | State |
+|---|---|---|
+| 323897, 569795 | The loss of 80% above | Fixed |
+| 581871 | The queue seems to hold one jumbo datagram. Each POLL's reply displaces the pulled fragment, whose loss draws the next POLL, until a `give_up_timeout` of 130 ms. | Open |
+| 669485 | The MTU search for 576 B outlasts a `give_up_timeout` of 145 ms. | Open; the seed passes now, but nothing addressed this |
+| 761568 | A server with 26 KB of memory refuses a method by its estimated response size, and the backoff drains the queued calls at two per second. A crashed client's connection probably holds the memory until it expires. | Open |
