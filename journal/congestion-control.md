@@ -1,5 +1,7 @@
 # Congestion control
 
+This controller has been replaced by the [queue budget](queue-budget.md).
+
 One default must handle 300 senders into a 64 KB queue, ignore 1% random loss, and keep full speed on an idle
 path of 10 us to 5 ms. The simulator was the workbench: 1 Gbit/s, 64 KB, 1% loss, 1 s of warm-up and 2 s of
 measurement. Cells are queue drops / Jain index.

@@ -1,5 +1,7 @@
 # Probe storms and the batch delay
 
+The margin of the first probe and the estimator for long paths have been [replaced](queue-budget.md#probes).
+
 `fleet` first held its latency objective at almost no rate: at 400,000 calls/s, p99 was 5 to 11 ms on an otherwise
 idle 32-vCPU machine, and 2 to 4% of calls were resent without any loss.
 

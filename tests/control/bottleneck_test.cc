@@ -127,6 +127,16 @@ TEST(Stalls, CostLittleMoreThanTheirDuration) {
                      .link = {.mean_stall_interval = 100ms, .mean_stall_duration = 2ms}});
 }
 
+TEST(BusyServer, ManyClientsDoNotHoldAQueueThatItRefuses) {
+  const ScenarioResult result = run_with_test_seed({.sender_count = 250,
+                                                    .link_bits_per_second = 10e9,
+                                                    .queue_bytes = 3000000,
+                                                    .rtt = 600us,
+                                                    .processor_limit = 0.25,
+                                                    .offered_load = 2.3});
+  EXPECT_GT(result.goodput_fraction, 0.85);
+}
+
 TEST(RandomLoss, TenPercentLeavesALongPathFull) {
   expect_controlled({.traffic = Traffic::kPushes,
                      .sender_count = 30,

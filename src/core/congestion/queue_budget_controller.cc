@@ -9,7 +9,7 @@ namespace crpc::detail {
 namespace {
 
 // Times are in microseconds, windows in bytes, and rates in bytes per microsecond. docs/architecture.md
-// explains the law, and journal/congestion-control.md derives the values.
+// explains the law, and journal/queue-budget.md has the measurements.
 
 /// What the backlogged connections of a link together keep in its queue.
 constexpr double kQueueBudget = 17000;
@@ -86,6 +86,8 @@ constexpr double kGsoBatchBytes = 65536;
 constexpr double kServerDelayBudget = 3000;
 /// Shorter batches would cost a busy server more per call.
 constexpr double kMinServerWindow = 11200;
+/// The sum of many such windows would hold a queue at which the server refuses every call.
+constexpr double kSharedMinServerWindow = 840000;
 constexpr double kPerDatagramCostWindow = 44800;
 constexpr double kBulkReserve = 90000;
 
@@ -185,8 +187,8 @@ class QueueBudgetController final : public CongestionController {
         compute_growth(rate, share, mean_rate, loss_rate, bytes_in_flight >= kGrowthFraction * window_);
     scale_window(1 + std::clamp(growth, -0.5, 1.0),
                  std::min(kMaxAckGap, kMaxAckGapPerSender * count_senders(sample)));
-    update_server_window(mean_rate * std::max(kServerDelayBudget, base_rtt_) -
-                         rate * to_microseconds(round.ack_delay_sum) / round.sample_count);
+    update_server_window(share, mean_rate * std::max(kServerDelayBudget, base_rtt_) -
+                                    rate * to_microseconds(round.ack_delay_sum) / round.sample_count);
     publish_limits();
   }
 
@@ -268,10 +270,12 @@ class QueueBudgetController final : public CongestionController {
                   : base_bytes / std::min(cycle_bytes / mean_bytes - delay_, base_rtt_ + max_ack_gap);
   }
 
-  void update_server_window(double free_budget) {
+  void update_server_window(double share, double free_budget) {
+    const double min_window =
+        std::clamp(share * kSharedMinServerWindow, 2 * kDatagramBytes, kMinServerWindow);
     if (free_budget < 0) server_window_ = std::min(server_window_, window_);
-    server_window_ = std::clamp(server_window_ + kGain * std::max(free_budget, -server_window_),
-                                kMinServerWindow, kMaxWindow);
+    server_window_ =
+        std::clamp(server_window_ + kGain * std::max(free_budget, -server_window_), min_window, kMaxWindow);
   }
 
   // A connection that started behind a queue takes it for a part of the base round-trip time, and may hold
