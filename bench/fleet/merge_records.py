@@ -72,7 +72,7 @@ def summarize_servers(servers: list[list[ServerSample]], start: float, end: floa
         "server CPU": f"{total.cpu_seconds / total.unix_seconds:.0%}",
         "server machine CPU": f"{compute_ratio(total.machine_busy_ticks, total.machine_total_ticks):.0%}",
         "server MB": f"{max(sample.rss_bytes for sample in peaks) / 1e6:.0f}",
-        "fewest sessions": f"{min(sample.session_count for sample in peaks):,.0f}",
+        "fewest connections": f"{min(sample.connection_count for sample in peaks):,.0f}",
     }
 
 

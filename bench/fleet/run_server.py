@@ -16,7 +16,7 @@ class ServerSample(NamedTuple):
     handler_runs: float
     cpu_seconds: float
     rss_bytes: float
-    session_count: float
+    connection_count: float
     machine_busy_ticks: float
     machine_total_ticks: float
 
@@ -27,7 +27,7 @@ def make_sample(statistics_line: str) -> ServerSample:
     idle_ticks, iowait_ticks = ticks[3:5]
     return ServerSample(round(time.time(), 3), statistics["handler_runs"],
                         round(statistics["cpu_seconds"], 3), statistics["rss_bytes"],
-                        statistics["counters"]["server_sessions"],
+                        statistics["counters"]["server_connections"],
                         sum(ticks) - idle_ticks - iowait_ticks, sum(ticks))
 
 
