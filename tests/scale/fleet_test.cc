@@ -68,5 +68,29 @@ TEST_F(FleetOutage, SingleServerRecoversWithin100MillisecondsAfterAFleetWideOuta
   }
 }
 
+// An equal share of the link would take 6.3 s, even without the connection's own small calls.
+TEST(SaturatedLink, TransferFinishesWithinFiveSecondsAndSmallCallsKeepMostOfTheirRate) {
+  Workload workload({.seed = get_test_seed(), .isolated_endpoints = true});
+  workload.simulation.set_default_link({.latency = 600us});
+  const Node& server = workload.simulation.add_server(
+      register_sized_method,
+      {.hardware = {.ingress_bits_per_second = 200e6, .ingress_queue_bytes = 2 << 20}});
+  Node* client = nullptr;
+  for (int index = 0; index < 36; ++index) {
+    client = &workload.simulation.add_client();
+    workload.add_stream(client->open_session(server, {.slot_count = 128}), {272, 32, {.timeout = 3s}})
+        .start_closed_loop(128);
+  }
+  workload.measure_interval(300ms, 500ms);
+  const double baseline_count = workload.sum_counts(&CallStream::ok_count);
+
+  CallStream& transfers = workload.add_stream(client->open_session(server), {4 << 20, 32, {.timeout = 5s}});
+  transfers.issue_call();
+  workload.measure_interval(500ms, 500ms);
+  EXPECT_GT(workload.sum_counts(&CallStream::ok_count), 0.75 * baseline_count);
+  EXPECT_TRUE(workload.simulation.run_until([&] { return transfers.ok_count == 1; }, 4s));
+  EXPECT_EQ(workload.sum_counts(&CallStream::failure_count), 0);
+}
+
 }  // namespace
 }  // namespace crpc::testing

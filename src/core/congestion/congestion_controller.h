@@ -26,6 +26,8 @@ struct AckSample {
   LinkLoad load;
   /// An upper estimate of the server's active connections.
   int client_count;
+  /// The acknowledged packet belongs to a transfer.
+  bool is_bulk = false;
 };
 
 /// The defaults set no limit.

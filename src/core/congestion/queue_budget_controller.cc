@@ -91,6 +91,11 @@ constexpr double kSharedMinServerWindow = 840000;
 constexpr double kPerDatagramCostWindow = 44800;
 constexpr double kBulkReserve = 90000;
 
+/// A connection with a transfer counts as up to kMaxBulkWeight connections, while that gives it at most
+/// kMaxWeightedShare of the link (journal/fleet.md).
+constexpr double kMaxBulkWeight = 8;
+constexpr double kMaxWeightedShare = 0.25;
+
 /// Returns one over the effective number of backlogged connections.
 double compute_share(const LinkLoad& load) {
   return std::min(1.0, decode_rate(load.mean_rate) / decode_rate(load.total_rate));
@@ -115,6 +120,7 @@ class QueueBudgetController final : public CongestionController {
     round_.network_rtt_sum += sample.network_rtt;
     round_.ack_delay_sum += sample.ack_delay;
     ++round_.sample_count;
+    if (sample.is_bulk) bulk_rounds_ = kBackloggedRounds;
     round_.acked_bytes += sample.acked_bytes;
     round_.max_bytes_in_flight = std::max(round_.max_bytes_in_flight, sample.max_bytes_in_flight);
 
@@ -163,7 +169,8 @@ class QueueBudgetController final : public CongestionController {
     smoothed_duration_ += weight * ((was_idle ? max_duration : duration) - smoothed_duration_);
     smoothed_delay_ += weight * (delay_ - smoothed_delay_);
     smoothed_rate_ = smoothed_bytes_ / smoothed_duration_;
-    const double share = compute_share(sample.load);
+    update_share_weight(compute_share(sample.load));
+    const double share = share_weight_ * compute_share(sample.load);
     const bool is_window_full = bytes_in_flight >= kBackloggedFraction * std::min(window_, server_window_);
     if ((is_window_full && !was_idle) ||
         (was_busy && rate * delay_ > (share < kIncastShare ? share * kQueueBudget : budget_))) {
@@ -190,6 +197,12 @@ class QueueBudgetController final : public CongestionController {
     update_server_window(share, mean_rate * std::max(kServerDelayBudget, base_rtt_) -
                                     rate * to_microseconds(round.ack_delay_sum) / round.sample_count);
     publish_limits();
+  }
+
+  // A transfer is useless until it is complete, and one share among dozens would make it miss its deadline.
+  void update_share_weight(double unit_share) {
+    share_weight_ = bulk_rounds_ > 0 ? std::clamp(kMaxWeightedShare / unit_share, 1.0, kMaxBulkWeight) : 1;
+    bulk_rounds_ = std::max(0.0, bulk_rounds_ - 1);
   }
 
   double get_delivery_rate() const {
@@ -306,7 +319,7 @@ class QueueBudgetController final : public CongestionController {
     limits_.send_gap_ns_per_byte = 1000 / pacing_rate;
     limits_.ack_gap_ns_per_byte = get_ack_gap() * (1000 / kDatagramBytes);
     limits_.path_rtt = from_microseconds(base_rtt_ + floor_.get_floor() / 4);
-    limits_.backlogged_rate = backlogged_rounds_ > 0 ? encode_rate(get_delivery_rate()) : 0;
+    limits_.backlogged_rate = backlogged_rounds_ > 0 ? encode_rate(get_delivery_rate() / share_weight_) : 0;
     // A busy server pays per datagram, however short, and little for a full GSO batch of bulk.
     limits_.min_cost_bytes =
         static_cast<std::size_t>(server_window_ < kPerDatagramCostWindow ? kDatagramBytes : 0);
@@ -335,6 +348,9 @@ class QueueBudgetController final : public CongestionController {
   /// Starts high, so that a new connection doubles its window each round.
   double short_queue_rounds_ = kAccelerationDelayRounds + 1 / kAcceleration;
   double backlogged_rounds_ = 0;
+  double bulk_rounds_ = 0;
+  /// The connection reports its rate divided by this, so the link's mean rate is that of one share.
+  double share_weight_ = 1;
   double drained_base_rtt_ = std::numeric_limits<double>::max();
   DelayFloorEstimator floor_;
 };

@@ -122,7 +122,8 @@ void LossRecovery::record_rtt_sample(const SentPacket& packet, const AckHeader& 
                            .acked_bytes = acked_bytes,
                            .max_bytes_in_flight = limiter_.take_max_bytes_in_flight(),
                            .load = select_load(ack.load, arrival_time),
-                           .client_count = client_count_});
+                           .client_count = client_count_,
+                           .is_bulk = packet.traffic_class == TrafficClass::kBulk});
   limiter_.apply_ack_gap(acked_bytes, arrival_time);
 }
 
