@@ -54,8 +54,8 @@ struct Tuning {
   bool offload = true;
   /// Requested size of each socket buffer. The kernel caps it at net.core.rmem_max and wmem_max.
   std::size_t socket_buffer_bytes = std::size_t{4} << 20;
-  /// Upper limit of the batch delay, for which calls to a busy server wait to share a datagram. The lower
-  /// value of the two peers applies. Zero disables the delay.
+  /// Upper limit of the batch delay, for which calls wait under load to share a datagram. A server asks for
+  /// no more, and a client waits for no more. Zero disables the delay.
   Duration max_batch_delay = std::chrono::milliseconds(2);
   /// Server: forgets a connection that was silent for this long.
   Duration idle_timeout = std::chrono::seconds(60);
