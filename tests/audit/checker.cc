@@ -11,17 +11,10 @@
 #include "record.h"
 
 namespace audit {
-namespace {
 
-using crpc::Execution;
-using crpc::Status;
 using Interval = std::pair<std::int64_t, std::int64_t>;
 
-/// Scheduling delays are not measured, so this bound is coarser than that of tests/chaos.
-constexpr std::int64_t kMaxLatenessMs = 250;
-constexpr std::int64_t kNsPerMs = 1'000'000;
-constexpr std::uint32_t kInitialBalance = 10'000;
-
+// In the anonymous namespace, Clang would report the unused to_json that the macro defines.
 struct Process {
   std::int64_t start_time = 0;
   std::int64_t stop_time = 0;
@@ -29,6 +22,16 @@ struct Process {
   std::vector<Interval> pauses;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Process, start_time, stop_time, is_killed, pauses)
+
+namespace {
+
+using crpc::Execution;
+using crpc::Status;
+
+/// Scheduling delays are not measured, so this bound is coarser than that of tests/chaos.
+constexpr std::int64_t kMaxLatenessMs = 250;
+constexpr std::int64_t kNsPerMs = 1'000'000;
+constexpr std::uint32_t kInitialBalance = 10'000;
 
 Execution get_final_execution(const CallRecord& call) {
   if (call.finish_count == 0) return Execution::kUnknown;
