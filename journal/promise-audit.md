@@ -2,8 +2,8 @@
 
 The authors of the library also wrote its tests. A model that wrote neither listed the promises of the README
 and the manual, recorded new runs, and reviewed the changed fault tests. All verdicts are model-labelled.
-The runs used loopback on a shared 32-vCPU AMD EPYC virtual machine. The [last section](#audit-at-71653b0) has the latest
-verdicts, which include separate machines.
+The runs used loopback on a shared 32-vCPU AMD EPYC virtual machine. The [last section](#audit-of-protocol-2) has the latest
+verdicts.
 
 ## Records
 
@@ -280,3 +280,113 @@ Parts of the last three runs added 2% duplication and 2% reordering.
 - **Transfers are slow beside saturating small calls.** 4 MiB took a median of 5 to 6.4 s. With a 4 s timeout, 71 of
   1,035 transfers succeeded and 899 timed out. With 30 s, none of 310 timed out.
 - **The checks can fail.** Nine altered copies of these records, each with one wrong call, were all rejected.
+
+## Audit of protocol 2
+
+Earlier records had at most two faults at a time, no NAT or MTU change, and only the ledger's clients. A model that wrote
+none of protocol 2 therefore wrote [tests/audit](../tests/audit/README.md) on the public C++ and Python APIs. It also made the
+three fixes below, which nobody else reviewed. All verdicts are model-labelled.
+
+### Records
+
+`tests/audit/run SCENARIO --rounds N` at adb4234, three scenarios at a time on 8 heavily contended vCPUs.
+
+| Scenario | Rounds | Calls | Unknown outcomes | Confirmed credits | Longest recovery | Violations |
+|---|---|---|---|---|---|---|
+| `faults` | 6 | 8.2M | 74,084 | 697k | 4.2 s | None |
+| `long-timeouts` | 4 | 5.6M | 6,035 | 476k | 1.2 s | None |
+| `overload` | 2 | 15.1M | 6,191 | 438k | 2.8 s | None |
+| `overload-faults` | 6 | 18.3M | 16,094 | 619k | 3.6 s | **45 `missed_deadline`** |
+| `termination` | 5 | 7.3M | 40 | 378k | 1.7 s | None |
+| `rotation-faults` | 4 | 5.0M | 46,360 | 320k | 1.8 s | None |
+| `network` | 4 | 6.0M | 0 | 561k | 0.9 s | None |
+| `rotation` | 5 | 8.6M | 0 | 797k | 1.2 s | None |
+| `drain` | 5 | 7.7M | 0 | 885k | 1.1 s | None |
+
+23M calls of the two overload scenarios were local `queue_full` refusals. At the same commit,
+`tests/chaos/run --seed 4234 --faults 120 --sessions 8 --gap-seconds 0.3` found no violation in 10.0M calls.
+
+The 45 calls finished up to 278 ms late, against the checker's bound of 250 ms. All belong to one `Endpoint`, whose thread ran
+for about 4 ms in every 130 ms. The submission times show that it was descheduled twice between two polls, and that the
+second poll completed the calls. That is the documented exception. The checker does not measure scheduling delays, so it cannot
+excuse them; its bound is unchanged.
+
+After a further change to congestion control, all nine scenarios ran again at 25e4661, for one or two rounds each. Their
+32.3M calls had no violation.
+
+### Verdicts
+
+| Promise | Evidence | Verdict |
+|---|---|---|
+| At most once, only on the dialled server, never in a later incarnation; a pinned session stays | All records. The audit knows the transmission time of sampled calls only, and the chaos relay that of all | Held |
+| One completion with its own intact response, in every calling style, also on close and destruction | All records | Held |
+| By the deadline, or at the thread's next poll | All records; chaos measured 38,717 deadlines | **Broken for a retrying session after a pause**, then fixed |
+| Executions, resolutions and the table of statuses are true, also through retries and a gateway | All records | Held |
+| Slots and credits | Deferred handlers; chaos reached the credit limit 76,440 times | Held |
+| Overload queues or refuses, loses nothing, and ends | `overload`: every unknown outcome but a gateway's was resolved | Held |
+| No transfer starves | Latencies of `network` | **Broken in two places**, then fixed; see also the open point |
+| 1% loss costs under 20% | Below | Held in 23 of 24 runs |
+| No confirmed replicated update is lost or repeated; SIGTERM is safe in any order | 5.2M credits were linearizable | Held |
+| MTU changes, NAT rebinding and key rotation fail no call | `network`, `rotation` | Held |
+| A drained restart leaves no unknown outcome | `drain`. Beside pauses and partitions, `termination` had 40; a drain stops waiting for a silent client | Held |
+| Sessions reconnect by themselves | Every workload, after every round | Held |
+| Metadata, error codes and the caller's identity arrive intact | All audit records | Held |
+| Server memory stays within its limit; idle processes hold nothing | Gauges, sampled every 5 ms and at the end | Held |
+| Memory safety | 5.4M calls under ASan with assertions, before the last two fixes. Those runs missed deadline and recovery bounds | No report |
+| Forgery, replay, permissions, DNS changes, fork, thread rules, buffer lifetimes, option ranges, the C API, stubs, a ledger that lost both copies | Left to the existing tests | Not audited |
+| Speed figures, the recovery times of the manual, fairness under overload, installation | | Not audited |
+
+For loss, a separate echo client switched 1% loss in both directions every 200 ms, for 2.4 s per run at MTU 1,500. In the run that
+missed the bound, the loss-free rate was itself a quarter of the usual one, which suggests contention for the CPUs.
+
+| Endpoints x depth, size | Loss-free calls/s | Ratios |
+|---|---|---|
+| 1 x 1, 32 B | 70k to 81k | 1.01, 0.97, 0.97, 0.97, 0.98, 0.94 |
+| 4 x 32, 32 B | 0.8M to 3.6M | 1.01, 0.96, **0.78**, 1.00, 0.97, 0.96 |
+| 4 x 1,024, 32 B | 13M to 20M | 0.95, 0.95, 0.94, 0.90, 0.94, 1.00 |
+| 4 x 64, 32 to 512 B | 1.9M to 2.9M | 1.01, 0.97, 0.93, 0.97, 0.96, 0.95 |
+
+### Defects
+
+None gave a wrong answer. Each has a test that failed before its fix.
+
+| Defect | How it showed | Fix and test |
+|---|---|---|
+| A session's queue served large requests strictly by priority, and before small calls. Lower priorities starved, and with one slot so did small calls. | `network` passed, but a call of under 40 KB took 9 s, while 4 MiB took at most 1.4 s. The first guess, the MTU search, was wrong: `record_timing` put the wait before the first transmission. | 17d527e gives every eighth such slot to the oldest call. No call of the next run took over 1.3 s. `StarvationTest` |
+| At `max_response_memory_bytes`, smaller responses took every freed byte. | Under ASan one transfer stayed unfinished, as `executed`, for its client's whole lifetime. Reading suggested this cause, and a directed test reproduced it. | 6b06e53 reserves room for the oldest waiting response. `StarvationTest` |
+| A retrying session counted `resolution_timeout` from the poll that noticed the deadline. | The greatest lateness kept matching the audit's 200 ms resolution timeout. | f0ce207 counts from the deadline. `RetryTest.PauseDoesNotExtendTheResolutionTimeout` |
+
+Open: while small calls overloaded the servers' processors, transfers of up to 4 MiB with timeouts of at most 2 s hardly ever
+succeeded (1 to 4 of about 600 per workload in 15 s). They failed explicitly, which is all that is promised. The cause was not determined.
+
+The first recovery check was wrong. It required a success while the overload continued, and while the client cancelled its own
+transfers. Both now stop with the other faults.
+
+### The checker can fail
+
+| Seeded bug, in `faults` | Result |
+|---|---|
+| A refusal is forgotten | `not_executed_but_ran`, `repeated_update` |
+| A response goes to the wrong sequence | `wrong_bytes` |
+| A deadline is not tracked; the slot limit or a pin is ignored | `missed_deadline`; `slots_exceeded`; `pinned_session_moved` |
+| The primary confirms before its backup | `lost_update` |
+| A credit leaks; an outcome is sent only once | The idle client holds resources |
+| No duplicate check | The server crashed before the record could be checked |
+
+Eight records with one altered byte each were rejected too, among them by `ran_twice`, `ran_in_later_incarnation`,
+`ran_on_other_server`, `finished_twice` and `never_finished`.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| The Python fault test delays responses by 500 us | As strict. The delay makes the required unknown outcomes certain, and no assertion or other fault is relaxed. The first version is not in the history, so this rests on the present code. |
+| The test of closing at exit counts only confirmed connections | As strict. It first requires a count of 1, and a client cannot close a connection that it never adopted. |
+| tests/chaos ends the backup with SIGQUIT | Necessary, but **weaker**: the expected exit code, 1, is also that of an exception. It now requires the final statistics too. |
+
+### Compatibility with 1249c1d
+
+Its eight examples, its README program and the code blocks of its manual compile unchanged against adb4234, and run. Its key files
+load. Either version's client gets `incompatible_peer` from the other's server within 32 ms, with one or four threads, with a key or
+insecure. The ledger lost only `--backup`, `--congestion-control swift` and the JSON member `counters.server_sessions`, which the
+changelog lists.
