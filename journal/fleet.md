@@ -157,7 +157,7 @@ with the starting servers. A cap that grows with the number of silent connection
 recovery on real hosts, for which 12,000 probes/s are little. It was not built.
 
 20 and 100 machines had no timeout. 1,000 had 5%, although most servers were back well within the timeout; two sampled
-servers were then 90% busy. The cause was not isolated.
+servers were then 90% busy. The cause was [found later](#why-calls-timed-out-after-a-restart).
 
 ## Invalid measurements
 
@@ -173,3 +173,105 @@ or late have less competition. `merge_records.py` prints both rates and the spre
 The second run on 1,000 machines used one script with fixed start times, and left 30 s for each switch of conditions, which
 took 16 and 20 s. Its first rehearsal was invalid because the start time was unset. Session counts were too low while
 `merge_records.py` took a trial's last sample, which can follow the first client's exit; it now takes the peak.
+
+## Protocol 2
+
+The sections above describe protocol 1, whose figures are in `docs/fleet.md` of commit 1249c1d. On 1,000 machines it reached
+14.0M calls/s, 14.9M at 1% loss, 2.8 GB/s of transfers, and 16,900 to 17,300 calls/s in the capped incast.
+
+### Why calls timed out after a restart
+
+The guess above, that 12,000 probes/s are little for a real host, was wrong for these hosts. 600 clients at 31 probes or
+HELLOs a second send each server 19,000 datagrams/s, and its tunnel carries 6,000 to 9,000. Answers queue behind the retries.
+20 and 100 machines had too few connections per machine to show it.
+
+20 machines reproduce it with 50 server processes on each of 8, which gives each machine the fleet's number of connections.
+All are killed under 500 calls/s per client, with a timeout of 2 s. The fix (ff55b94, cae7bfe) doubles the interval up to 1 ms
+per silent connection of the endpoint. Each row is one trial; ranges cover four clients. The builds are 15 minutes of
+other changes apart.
+
+| Backoff limit | Timeouts of 3,000 calls | Probes | Failed calls, all clients | p50 | Simulator: datagrams/s to 400 dead servers |
+|---|---|---|---|---|---|
+| 32 ms | 326-367 | 15,400-18,900 | 7,031 | 134 ms | 17,194 |
+| Up to 250 ms | 91-98 | 5,600-6,000 | 4,700 | 17 ms | 3,770 |
+
+In a repetition 11 clients had 87 to 121 timeouts, and one had 852, which was not explained. The last of 50 processes on a core
+listened 2 to 4 s after the kill, which is past the timeout. A limit of 500 ms was tried first, but the route search needs
+up to seven intervals and must end within 2 s.
+
+**This fixes only the client's side.** On 1,000 machines, 61 servers were restarted, twice. 61 silent connections give an interval
+of 60 ms, or a computed 10,000 retries/s per server plus route probes. The servers listened after a median of 1.1 s. Their machines
+then stayed 85 to 100% busy, their processes under 10%, and each ran 490 of about 3,000 calls. They held up to 8,700
+connections for 600 clients, probably one for each HELLO that arrived. 70,021 and 69,076 calls timed out, and 31,310 and
+25,998 ended as `server_overloaded`.
+
+The missing bound is per server: an interval of about 250 us for each of its clients, remembered across connections so that it
+applies to HELLO too. That leaves 128 clients per thread at 32 ms, and makes 1,000 wait up to 250 ms for a server's return.
+It was not built. A restart of all 400 servers was not measured with the fix.
+
+### Why transfers took 5 to 6 s
+
+They got their fair share. A server carried about 25 MB/s for 36 saturating clients, and a 36th of that moves 4 MiB in 6 s. The
+new controller made it worse, because a connection's small calls take about half of its share.
+
+A connection with a transfer now counts as several (3bbe094). It multiplies its share by a weight and reports its rate divided by
+it, so the others need no change. The weight is limited so that it gives at most a quarter of the link, and is 1 among four or
+fewer senders. The simulated server has 36 saturating clients and a round trip of 1.2 ms:
+
+| Maximum weight; share | 200 Mbit/s link | Server's CPU is the limit |
+|---|---|---|
+| 1 | 14.8 s | 3.0 s |
+| 8; a quarter (chosen) | 3.8 s | 1.6 s |
+| 16; a quarter | 3.0 s | 1.6 s |
+| 16; a half | 2.5 s | 1.5 s |
+
+Weight 8 cost the small calls 4 to 5% during the transfer. On 20 machines with 36 connections per server, one trial each, the
+median transfer fell from 3.7 to 1.7 s, timeouts at 12 s from 2 to 0, and small calls from 749k to 704k/s. It is still a share:
+among 600 saturating clients of these servers, a transfer would need over 40 s. That case was not run.
+
+### 20 machines
+
+8 servers and 12 clients, at e8329ff:
+
+| Trial | Result | Protocol 1, on other machines |
+|---|---|---|
+| Peak | 962k calls/s, p99 214 ms, no failure | 841k |
+| Light load with transfers | 151 MB/s, p99 41 ms | 217 MB/s, p99 35 ms |
+| 300 processes into 50 Mbit/s, two servers | 12,900 and 13,400 calls/s, Jain 0.96 and 0.97 | 16,300-16,600 |
+| Peak with 1% loss, duplication and reordering, and two servers killed | 8.1M calls, no violation | |
+| Replicated ledger under faults | [No violation](../docs/fleet.md#faults); 21,334 updates verified after a restart | Not run |
+
+In the replicated run every primary was killed at least twice and every backup at least once, two of them during a partition,
+and then all eight got SIGTERM together. The longest gap in a pair's service was 4.2 s, with faults of 3 s. The replicas' own
+traffic bypassed the relays, no server lost power, and the calls were too small to reach the credit limit.
+
+### 1,000 machines
+
+One run of 15 minutes, at 27b0920 with 0701f3b and 3bbe094 applied. It lacks two later rules of the controller: the smaller
+minimum server window of adb4234, and the growth limit under heavy loss. [The manual](../docs/fleet.md) has the figures.
+
+| Peak trial | Calls/s | Per server | Calls per datagram | Probes | Resent | `server_overloaded` | Timeouts |
+|---|---|---|---|---|---|---|---|
+| No loss | 9.95M | 24,924 | 4.28 | 5.3% | 0.0% | 27,395 | 1,245 |
+| No loss | 9.62M | 23,975 | 4.28 | 5.7% | 0.0% | 9,285 | 1,381 |
+| 1% loss, while a command started on every machine | 7.98M | 19,986 | 4.30 | 10.4% | 3.3% | 1,140 | 6,067 |
+| 1% loss | 9.34M | 23,485 | 4.25 | 7.9% | 3.1% | 169,775 | 7,490 |
+| 1249c1d on the same machines, 1% loss | 11.1M | 27,803 | 3.92 | 0.9% | 2.3% | 0 | 2,219 at 30 clients |
+
+The last row is one trial, with the records of all servers and 30 clients. So these machines were slower than the earlier ones, and
+protocol 2 was another 16% slower on them, in its better trial. Probes may explain half of that: the tunnel pays per datagram, and
+the first probe no longer waits for the tail of the delay.
+
+The capped incast became fair and free of drops, but fell to 10,500 and 11,400 calls/s, although a simulated copy exceeds 90% of the
+link. The cause was not isolated. Its two trials ran at once on two servers. Setting the cap reported an error, but the rates
+resemble the capped ones of 20 machines, and an uncapped server there ran 69,000 calls/s.
+
+The faults hit groups of 10 servers and 10 clients. The pause lasted about 20 s and the partition 25 to 60 s, because commands
+reach 1,000 machines slowly. The mean rate was 6.8M calls/s, with recording.
+
+Two defects of the measurement showed too late to repeat the run:
+
+- The script started each server twice, and on 339 machines kept the id of the process that failed to bind. The three trials
+  that should have restarted all servers restarted about 61.
+- The delay monitor stopped when any thread of a client exited, and a client that is given host names now has short-lived
+  resolver threads. 5,776,078 completions after a deadline were not checked, and 6,562 were. The monitor now continues.
