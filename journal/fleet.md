@@ -202,7 +202,7 @@ up to seven intervals and must end within 2 s.
 **This fixes only the client's side.** On 1,000 machines, 61 servers were restarted, twice. 61 silent connections give an interval
 of 60 ms, or a computed 10,000 retries/s per server plus route probes. The servers listened after a median of 1.1 s. Their machines
 then stayed 85 to 100% busy, their processes under 10%, and each ran 490 of about 3,000 calls. They held up to 8,700
-connections for 600 clients, probably one for each HELLO that arrived. 70,021 and 69,076 calls timed out, and 31,310 and
+connections for 600 clients, because each HELLO creates one. 70,021 and 69,076 calls timed out, and 31,310 and
 25,998 ended as `server_overloaded`.
 
 The missing bound is per server: an interval of about 250 us for each of its clients, remembered across connections so that it
@@ -273,5 +273,6 @@ Two defects of the measurement showed too late to repeat the run:
 
 - The script started each server twice, and on 339 machines kept the id of the process that failed to bind. The three trials
   that should have restarted all servers restarted about 61.
-- The delay monitor stopped when any thread of a client exited, and a client that is given host names now has short-lived
-  resolver threads. 5,776,078 completions after a deadline were not checked, and 6,562 were. The monitor now continues.
+- The delay monitor stopped when any thread of a client exited, and a client now starts a short-lived resolver thread when a
+  named server is silent. 5,776,078 completions after a deadline were not checked, and 6,562 were. On loopback the old monitor
+  left 5,157 of 5,310 unchecked, and the corrected one none.

@@ -24,6 +24,7 @@ add_test(NAME chaos_auditor COMMAND chaos_auditor_test)
 set(binary_directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 add_test(NAME chaos_cluster COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run --binary-directory ${binary_directory})
 add_test(NAME chaos_checker COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/checker_test.py)
+add_test(NAME chaos_delay_monitor COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/delay_monitor_test.py)
 add_test(NAME wireshark_dissector COMMAND python3 ${PROJECT_SOURCE_DIR}/tools/wireshark/dissector_test.py)
 set_tests_properties(chaos_cluster PROPERTIES PROCESSORS 2)
 set_tests_properties(chaos_checker wireshark_dissector PROPERTIES

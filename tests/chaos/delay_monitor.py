@@ -3,6 +3,7 @@
 import os
 import threading
 import time
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -19,11 +20,12 @@ class Sample:
 
 
 def read_sample(process_id: int) -> Sample:
-    """Raises OSError if the process or one of its threads exits meanwhile."""
+    """Raises OSError if the process has been reaped."""
     sample = Sample(time.monotonic_ns(), {}, [], set())
     for task in Path(f"/proc/{process_id}/task").iterdir():
-        sample.run_queue_wait_ns[task.name] = int((task / "schedstat").read_text().split()[1])
-        sample.thread_states.add((task / "stat").read_text().rpartition(")")[2].split()[0])
+        with suppress(FileNotFoundError, ProcessLookupError):
+            sample.run_queue_wait_ns[task.name] = int((task / "schedstat").read_text().split()[1])
+            sample.thread_states.add((task / "stat").read_text().rpartition(")")[2].split()[0])
     cpu_names = {f"cpu{index}" for index in os.sched_getaffinity(process_id)}
     rows = (line.split(maxsplit=9) for line in Path("/proc/stat").read_text().splitlines())
     sample.steal_ns = [int(row[8]) * TICK_NS for row in rows if row[0] in cpu_names]
@@ -31,7 +33,7 @@ def read_sample(process_id: int) -> Sample:
 
 
 class DelayMonitor:
-    """Writes rows `start_ns,end_ns,delay_ns` until a thread of the process exits.
+    """Writes rows `start_ns,end_ns,delay_ns` until the process is reaped.
 
     A sample interval counts whole if it ends with a thread in one of `blocked_states`, as in proc(5).
     """
@@ -55,11 +57,18 @@ class DelayMonitor:
     def _sample_until_exit(self) -> None:
         try:
             previous = read_sample(self._process_id)
+            # By thread: a time before which all of its waits have been recorded.
+            recorded_until_ns = dict.fromkeys(previous.run_queue_wait_ns, previous.time_ns)
             while True:
                 time.sleep(max(0, previous.time_ns + SAMPLE_INTERVAL_NS - time.monotonic_ns()) / 1e9)
                 current = read_sample(self._process_id)
-                if previous.run_queue_wait_ns.keys() - current.run_queue_wait_ns.keys():
-                    return
+                for thread_id in previous.run_queue_wait_ns.keys() - current.run_queue_wait_ns.keys():
+                    # The last wait of an exited thread is unknown, so its upper bound counts.
+                    del previous.run_queue_wait_ns[thread_id]
+                    start_ns, end_ns = recorded_until_ns.pop(thread_id), time.monotonic_ns()
+                    self.record_delay(start_ns, end_ns, end_ns - start_ns)
+                for thread_id, _ in current.run_queue_wait_ns.items() - previous.run_queue_wait_ns.items():
+                    recorded_until_ns[thread_id] = previous.time_ns
                 self._record_interval(previous, current)
                 previous = current
         except (FileNotFoundError, ProcessLookupError):
