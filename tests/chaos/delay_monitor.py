@@ -17,15 +17,20 @@ class Sample:
     run_queue_wait_ns: dict[str, int]
     steal_ns: list[int]
     thread_states: set[str]
+    sleeping_thread_ids: set[str]
 
 
 def read_sample(process_id: int) -> Sample:
     """Raises OSError if the process has been reaped."""
-    sample = Sample(time.monotonic_ns(), {}, [], set())
+    sample = Sample(time.monotonic_ns(), {}, [], set(), set())
     for task in Path(f"/proc/{process_id}/task").iterdir():
         with suppress(FileNotFoundError, ProcessLookupError):
+            # In this order, the counter of a sleeping thread includes all of its earlier waits.
+            state = (task / "stat").read_text().rpartition(")")[2].split()[0]
             sample.run_queue_wait_ns[task.name] = int((task / "schedstat").read_text().split()[1])
-            sample.thread_states.add((task / "stat").read_text().rpartition(")")[2].split()[0])
+            sample.thread_states.add(state)
+            if state == "S":
+                sample.sleeping_thread_ids.add(task.name)
     cpu_names = {f"cpu{index}" for index in os.sched_getaffinity(process_id)}
     rows = (line.split(maxsplit=9) for line in Path("/proc/stat").read_text().splitlines())
     sample.steal_ns = [int(row[8]) * TICK_NS for row in rows if row[0] in cpu_names]
@@ -69,6 +74,7 @@ class DelayMonitor:
                     self.record_delay(start_ns, end_ns, end_ns - start_ns)
                 for thread_id, _ in current.run_queue_wait_ns.items() - previous.run_queue_wait_ns.items():
                     recorded_until_ns[thread_id] = previous.time_ns
+                recorded_until_ns |= dict.fromkeys(current.sleeping_thread_ids, current.time_ns)
                 self._record_interval(previous, current)
                 previous = current
         except (FileNotFoundError, ProcessLookupError):
