@@ -48,7 +48,7 @@ redirection. One check had gone with them, and is restored: a small call succeed
 
 | Check | Change | Reason |
 |---|---|---|
-| Credits | Bytes in flight, divided by the largest fragment size since they were first sent | Lost bytes keep their credits when the MTU shrinks |
+| Credits | Bytes in flight, divided by the largest fragment size: for pulls since they were first sent, for pushes on the connection | Lost bytes keep their credits when the MTU shrinks |
 | `max_deferred_calls` | Checked at each deferral, except a method's first | The limit spares methods that have always answered inline |
 | `max_connections` | One more for each connection that a HELLO has named as its predecessor | Key rotation at the limit |
 | Full queue | A call may pass it if it does not enter it | A free slot needs no queue |

@@ -129,6 +129,7 @@ TEST_F(LongPath, RepeatedStallsCauseFewResends) {
   add_server({.latency = 750us});
   add_client(small_call_).start_open_loop(100, workload_.random);
   EXPECT_LT(measure_resends_under_stalls(200), 0.005);
+  EXPECT_GT(sum_counter(&Statistics::probes_sent), 20) << "the stalls must outlast the probe timeout";
 }
 
 TEST_F(LongPath, LossRestoresTheShortProbeTimeoutAfterStalls) {

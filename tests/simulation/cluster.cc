@@ -129,6 +129,7 @@ void Cluster::terminate_process(Machine& machine, bool is_crash) {
   if (is_crash || !machine.is_drained() || (has_rebound_ports && machine.has_incoming_connections()))
     may_lose_connections = true;
   ++machine.generation;
+  machine.replaced_connection_ids.clear();
   machine.is_draining = false;
   if (is_crash) {
     machine.node->crash();

@@ -31,7 +31,7 @@ struct Machine {
   /// The local time at the end of the last pause, clock jump or slow handler.
   TimePoint stall_end;
 
-  /// Connections that a HELLO named as its predecessor. They do not count against max_connections.
+  /// Connections of this generation that a HELLO named as its predecessor. max_connections excludes them.
   std::set<std::uint64_t> replaced_connection_ids{};
 
   bool is_drained() const;

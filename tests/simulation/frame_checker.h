@@ -19,6 +19,8 @@ class FrameChecker {
         connection_index_(connection_index),
         server_generation_(server_generation) {}
 
+  std::uint32_t get_server_generation() const { return server_generation_; }
+
   // Each `plaintext` is well-formed.
   void check_client_packet(std::uint64_t packet_number, ByteView plaintext);
   void check_server_packet(ByteView plaintext);

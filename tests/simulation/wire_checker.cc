@@ -50,7 +50,10 @@ void WireChecker::check_sent_datagram(const testing::Datagram& datagram) {
   } else if (!has_type(datagram.bytes, DatagramType::kHello)) {
     check_control_reply(datagram);
   } else if (const std::uint64_t id = read_layout<detail::Hello>(datagram.bytes)->predecessor_id; id != 0) {
-    cluster_.get_machine(datagram.destination).replaced_connection_ids.insert(id);
+    Machine& server = cluster_.get_machine(datagram.destination);
+    const auto predecessor = std::ranges::find(connections_, id, &Connection::id);
+    if (predecessor != connections_.end() && predecessor->frames.get_server_generation() == server.generation)
+      server.replaced_connection_ids.insert(id);
   }
 }
 
