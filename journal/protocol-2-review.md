@@ -90,6 +90,6 @@ Both runs of real processes exited with 1, because they missed `--min-calls`. Th
 | Seed | Cause | State |
 |---|---|---|
 | 323897, 569795 | The loss of 80% above | Fixed |
-| 581871 | The queue seems to hold one jumbo datagram. Each POLL's reply displaces the pulled fragment, whose loss draws the next POLL, until a `give_up_timeout` of 130 ms. | Open |
+| 581871 | The queue seems to hold one jumbo datagram. Each POLL's reply displaces the pulled fragment, whose loss draws the next POLL, until a `give_up_timeout` of 130 ms. | Fixed: after eight fruitless POLLs, every second gap beside a transfer draws none. Two directed tests failed to reproduce it, so the seed itself is the test. |
 | 669485 | The MTU search for 576 B outlasts a `give_up_timeout` of 145 ms. | Open; the seed passes now, but nothing addressed this |
-| 761568 | A server with 26 KB of memory refuses a method by its estimated response size, and the backoff drains the queued calls at two per second. A crashed client's connection probably holds the memory until it expires. | Open |
+| 761568 | A server with 26 KB of memory refuses a method by its estimated response size, and the backoff drains the queued calls at two per second. A crashed client's connection probably holds the memory until it expires. | Open; the seed passes now, but no change is known to have addressed this |

@@ -16,6 +16,11 @@ TEST_P(RandomizedSimulationTest, InvariantsHold) {
 
 INSTANTIATE_TEST_SUITE_P(Shards, RandomizedSimulationTest, ::testing::Range<std::uint64_t>(0, 4));
 
+// The client's queue holds one jumbo datagram, and calls are pending during a pull.
+TEST(SimulationRegressionTest, RepliesToPollsDoNotDisplaceAPulledFragmentForEver) {
+  EXPECT_EQ(run_seed(581871).violation, "");
+}
+
 TEST(SimulationReplayTest, SeedDeterminesEveryDatagram) {
   std::uint64_t previous_digest = 0;
   for (std::uint64_t seed = 1; seed <= 50; ++seed) {

@@ -79,7 +79,7 @@ class CallExchange {
   /// Handles the well-formed `frames` of a packet with the header `ack`. Runs callbacks.
   void handle_frames(const AckHeader& ack, ByteView frames, TimePoint now);
   /// The server's packet numbers have a gap, which may have carried the outcome of a pending call.
-  void record_missing_reply() { has_missing_reply_ = true; }
+  void record_missing_reply();
   /// True if a small request has got a small response since the previous call.
   bool take_small_call_flag() { return std::exchange(has_small_call_, false); }
   /// Schedules again what a packet has failed to achieve. See LossRecovery::settle_packets.
@@ -250,7 +250,8 @@ class CallExchange {
   // call_exchange_transmit.cc
 
   bool is_poll_due() const {
-    return pending_count_ > 0 && (has_missing_reply_ || has_more_outcomes_ || is_poll_timer_due_);
+    return pending_count_ > 0 &&
+           ((has_missing_reply_ && !skips_poll_) || has_more_outcomes_ || is_poll_timer_due_);
   }
   void record_item(const PacketBuilder& builder, SentItem::Kind kind, std::uint64_t sequence, Range range);
   /// Each of these three returns false once the batch is full.
@@ -332,6 +333,9 @@ class CallExchange {
   std::uint64_t poll_packet_number_ = 0;
   bool has_more_outcomes_ = false;
   bool has_missing_reply_ = false;
+  bool skips_poll_ = false;
+  /// Since the latest outcome of a pending call.
+  std::uint32_t gap_count_ = 0;
   bool is_poll_timer_due_ = false;
 
   bool has_small_call_ = false;

@@ -161,6 +161,7 @@ void CallExchange::record_outcome(const DetachedCall& call, std::size_t response
   deferred_time_ += (std::min(now - call.pending_time, limit) - deferred_time_) / 8;
   pending_change_time_ = now;
   poll_stall_detector_.record_progress();
+  gap_count_ = 0;
 }
 
 void CallExchange::handle_frame(const TimingFrame& frame, TimePoint /*now*/) {

@@ -10,6 +10,7 @@ constexpr std::uint32_t kOldestTransferPeriod = 8;
 /// A loss holds the watermark back for a few round trips, during which new calls still need sequences.
 constexpr std::size_t kWindowHeadroom = 4;
 constexpr Duration kMaxPollInterval = std::chrono::milliseconds(500);
+constexpr std::uint32_t kMaxFruitlessPollCount = 8;
 constexpr Duration kAllocationRetryInterval = std::chrono::milliseconds(1);
 
 /// Makes room for a PUSH with the start of `byte_count` bytes.
@@ -93,6 +94,13 @@ bool CallExchange::write_releases(PacketBuilder& builder) {
   return true;
 }
 
+// Behind a very short queue, the reply to a POLL can displace a pulled fragment, whose loss draws the next
+// POLL. Once POLLs have been fruitless, every second gap beside a transfer therefore draws none.
+void CallExchange::record_missing_reply() {
+  has_missing_reply_ = true;
+  skips_poll_ = has_transfers() && ++gap_count_ > kMaxFruitlessPollCount && gap_count_ % 2 == 0;
+}
+
 bool CallExchange::write_queries(PacketBuilder& builder) {
   if (is_poll_due()) {
     // Outcomes in packets after the highest received one are probably still on their way.
@@ -101,7 +109,7 @@ bool CallExchange::write_queries(PacketBuilder& builder) {
     if (!builder.write_frame<PollFrame>(is_poll_timer_due_ ? kMaxPacketNumber : poll_packet_number_))
       return false;
     record_item(builder, SentItem::Kind::kPoll, 0, {});
-    has_missing_reply_ = has_more_outcomes_ = false;
+    has_missing_reply_ = skips_poll_ = has_more_outcomes_ = false;
     last_poll_time_ = builder.get_time();
   }
   is_poll_timer_due_ = false;
