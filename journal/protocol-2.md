@@ -93,3 +93,30 @@ cipher, at the price of tying the fates of two datagrams together.
 
 The aim was a core no larger than before. `src/core` had 6,502 lines at 1249c1d and 7,472 with protocol 2. Congestion
 control, admission control, path handling and the call layer took it past 10,000.
+
+## Totals
+
+Commit ddd6246 against the release (1249c1d) and the baseline (29c0f63), with `bench/run CASE --against`. Three alternating
+runs of 10 s; median (worst). Other vCPUs were busy. Each build uses its own load generator.
+
+| Case | Protocol 2 | Release | Baseline | Over the release |
+|---|---|---|---|---|
+| `fleet/server-core` | 2.56M (2.51M) | 1.46M (1.44M) | 1.38M (1.33M) | 1.75 |
+| `fleet/client-core` | 1.29M (0.96M) | 682k (616k) | 627k (535k) | 1.9 |
+| `dense/7x1024` | 23.0M (21.5M) | 13.2M (12.0M) | 13.0M (8.3M) | 1.73 |
+| `gateway/per-core` | 593k (575k) | 373k (315k) | | 1.59 |
+| `fleet/area`, eight rounds | 600k (220k) | 530k (300k) | 55k (0) | 1.13 |
+| `server/full`, p99 at 5M calls/s | 1.52 (1.65) ms | 112 (445) ms | | |
+
+The aim was 2 for the first five rows and 1 ms for the last. All six are missed.
+
+Four results are worse than the release's (325387e, three alternating runs of 10 s), and their causes are not known:
+
+| Case | Protocol 2 | Release |
+|---|---|---|
+| `incast/pull`: goodput; queue drops | 90% (82%); 9.8% (11%) | 91% (90%); 0.2% |
+| `incast/waves-small-1g`, 300 clients: queue drops; longest wave | 55%; 20 (24) ms | 9%; 27 (45) ms |
+| `incast/64k-10g`, 300 clients: queue drops; timeouts | 6.5%; 882 | 3.4%; 176 |
+| `failover`: p99.9 of the other server's calls | 13 to 15 (33) ms | 2 to 4 (6) ms |
+
+[fleet.md](fleet.md) has two more from separate machines.
