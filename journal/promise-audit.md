@@ -2,8 +2,8 @@
 
 The authors of the library also wrote its tests. A model that wrote neither listed the promises of the README
 and the manual, recorded new runs, and reviewed the changed fault tests. All verdicts are model-labelled.
-The runs used loopback on a shared 32-vCPU AMD EPYC virtual machine. The [last section](#audit-of-protocol-2) has the latest
-verdicts.
+The runs used loopback on a shared 32-vCPU AMD EPYC virtual machine. The [audit of protocol 2](#audit-of-protocol-2) has the latest
+verdicts, and the [last section](#repeat-after-the-last-fixes) the latest runs.
 
 ## Records
 
@@ -285,7 +285,7 @@ Parts of the last three runs added 2% duplication and 2% reordering.
 
 Earlier records had at most two faults at a time, no NAT or MTU change, and only the ledger's clients. A model that wrote
 none of protocol 2 therefore wrote [tests/audit](../tests/audit/README.md) on the public C++ and Python APIs. It also made the
-three fixes below, which nobody else reviewed. All verdicts are model-labelled.
+three fixes below, which [another model reviewed](#repeat-after-the-last-fixes). All verdicts are model-labelled.
 
 ### Records
 
@@ -390,3 +390,46 @@ Its eight examples, its README program and the code blocks of its manual compile
 load. Either version's client gets `incompatible_peer` from the other's server within 32 ms, with one or four threads, with a key or
 insecure. The ledger lost only `--backup`, `--congestion-control swift` and the JSON member `counters.server_sessions`, which the
 changelog lists.
+
+## Repeat after the last fixes
+
+A model that wrote neither the library nor these tests repeated the runs and reviewed the remaining changes. All verdicts are
+model-labelled. The runs used up to 16 vCPUs beside other work, at a load average of about 100. 1c84bca adds the POLL fix 2ccdaca
+to the library of ff8136a. Each command ran once.
+
+| Commit | Command | Calls | Result |
+|---|---|---|---|
+| ff8136a | `tests/audit/run SCENARIO`, all nine, two rounds each | 124M, of which 47M `queue_full` | No violation; recovery within 3.4 s |
+| 1c84bca | The same | 101M, of which 36M `queue_full` | No violation; recovery within 3.7 s |
+| ff8136a | `tests/chaos/run --seed 110827 --faults 150 --sessions 8 --gap-seconds 0.3` | 10.4M | No violation; all 42,733 deadlines measured |
+| 1c84bca | The same with `--seed 111342` | 8.4M | No violation; all 51,977 deadlines measured |
+| ff8136a | `crpc-simulate`, seeds 7,000,001 to 7,600,000, with assertions | 149M | No safety violation; **seed 7440914 failed** |
+| 1c84bca | `crpc-simulate --seed 7600001 --seed-count 200000`, with assertions | 49M | No failure; seed 7440914 still fails |
+
+At this load the chaos checker excused up to 487 ms of lateness as measured delay, so these runs say little about its 20 ms bound.
+
+### Open defects
+
+Neither gives a wrong answer.
+
+| Defect | Evidence | With default options |
+|---|---|---|
+| A connection expires under a call if its PTO exceeds the server's `idle_timeout`. No keepalive is scheduled while a probe timer runs. | Seed 7440914: overload raised the probe interval to about 225 ms, against an `idle_timeout` of 169 ms. After a tail loss the call ended as `session_reset`, `unknown`. | The `idle_timeout` is 60 s. |
+| The reservation of 6b06e53 causes head-of-line blocking between servers. While partial responses of silent servers leave no room for the oldest waiting response, no later large response starts. | Simulated with a limit of 500 KB: a paused server held 200 KB, and 450 KB waited. A response of 20 KB from a healthy server then took 30 s, until those calls timed out. | It needs over 240 MiB of stalled responses. |
+
+Reading found no defect in 17d527e, f0ce207 or 2ccdaca. In 325387e, a batch whose last sequence belongs to a pushed request
+has no last submit time, which turns the client's batch delay off for one batch.
+
+### Review of changed checks
+
+| Change | Verdict |
+|---|---|
+| The delay monitor continues after a thread exits | **Weaker** in one case. It excused the thread's whole last sleep, including deadlines that the old monitor checked. It now excuses only the time since the thread was last seen asleep; `chaos_delay_monitor` failed before that fix. |
+| Simulation: `max_connections` | **Weaker** than needed. Any predecessor id raised the bound, also across restarts. Only connections of the running incarnation do so now, though still after they have closed. |
+| Simulation: credits | Follows the byte ranges of protocol 2. After the MTU shrinks, it still counts pushes in the connection's largest fragment size, and so undercounts them. |
+| Simulation: amplification | It lost the timing condition, but keeps the bound: one reply of at most the same size per datagram. |
+| Simulation: deferred calls, full queue, drain, HELLO source; the relay's limits | Accepted. Each exception covers only documented behaviour or a new fault. |
+| Audit: overload and cancellations stop before recovery is required | Accepted, because only explicit failures are promised during overload. The first version is not in the history. The audit now requires no goodput during overload. |
+| Audit: `drain` accepts `server_restarted` | As strict. It must be `not_executed`, which is an `undocumented_result` on any session that is not pinned. |
+| `count_calls` waits for the first success | Accepted. Both sides of each ratio wait, and its tests pass without the wait on seeds 1 to 12. |
+| `RepeatedStallsCauseFewResends` lost its lower bound and its warm-up | Stricter on resends, but **it no longer showed that a stall outlasts the PTO**. It now requires probes. |
