@@ -163,7 +163,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     const bool is_posted = post_continuation([this, call, execution = result.execution] {
       if (call->callback && call->result->execution == execution) start_wait(call);
     });
-    if (!is_posted) complete_call(*call, result.get_completion());
+    if (!is_posted) complete_on_close(*call, result);
   }
 
   void handle_resolution(const CallPointer& call, const CallResult& resolution) {
@@ -204,7 +204,15 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
         loop.start_timer(add_saturating(std::min(now, call->options.deadline), delay), [this, call] {
           if (std::exchange(call->timer, std::nullopt)) end_wait(call);
         });
-    if (!call->timer) complete_call(*call, call->result->get_completion());
+    if (!call->timer) complete_on_close(*call, *call->result);
+  }
+
+  /// The endpoint has closed before a wait could start. The result is the same as for a close during the
+  /// wait.
+  void complete_on_close(RetriedCall& call, const CallResult& last_result) {
+    if (last_result.execution == Execution::kUnknown)
+      return complete_call(call, last_result.get_completion());
+    complete_call(call, {.status = Status::kClosed, .execution = Execution::kNotExecuted});
   }
 
   void end_wait(const CallPointer& call) {
