@@ -21,6 +21,11 @@ TEST(SimulationRegressionTest, RepliesToPollsDoNotDisplaceAPulledFragmentForEver
   EXPECT_EQ(run_seed(581871).violation, "");
 }
 
+TEST(SimulationRegressionTest, ProbeTimeoutStaysBelowTheIdleTimeout) {
+  EXPECT_EQ(run_seed(824688).violation, "");
+  EXPECT_EQ(run_seed(7440914).violation, "");
+}
+
 TEST(SimulationReplayTest, SeedDeterminesEveryDatagram) {
   std::uint64_t previous_digest = 0;
   for (std::uint64_t seed = 1; seed <= 50; ++seed) {

@@ -49,7 +49,10 @@ ClientConnection::Link::Link(CoreContext& context, CallQueues& queues, const Cha
       mtu(context, channel, context.clock->get_time()),
       incarnation(welcome.incarnation),
       is_translated(welcome.owns_address == 0),
-      validity_period(Duration(std::chrono::milliseconds(std::uint32_t{welcome.idle_timeout_ms})) / 2) {}
+      validity_period(Duration(std::chrono::milliseconds(std::uint32_t{welcome.idle_timeout_ms})) / 2) {
+  // Probes keep a connection alive, so one must arrive before the server's idle timeout.
+  recovery.set_max_probe_timeout(std::max<Duration>(validity_period, std::chrono::milliseconds(1)));
+}
 
 ClientConnection::ClientConnection(std::uint64_t id, CoreContext& context, CallQueues& queues, Peer& peer)
     : id_(id),

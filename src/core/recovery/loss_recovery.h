@@ -111,7 +111,8 @@ class LossRecovery {
   std::size_t get_window_bytes() const { return get_limits().window_bytes; }
   /// True if both traffic classes may be waiting for the same departure time.
   bool is_pacing() const { return get_limits().backlogged_rate != 0; }
-  Duration get_probe_timeout() const { return rtt_.get_probe_timeout(); }
+  Duration get_probe_timeout() const { return std::min(rtt_.get_probe_timeout(), max_probe_timeout_); }
+  void set_max_probe_timeout(Duration timeout) { max_probe_timeout_ = timeout; }
   const RttEstimator& get_rtt() const { return rtt_; }
 
  private:
@@ -149,6 +150,7 @@ class LossRecovery {
   bool has_had_loss_ = false;
   bool uses_client_load_ = false;
   Duration batch_delay_{};
+  Duration max_probe_timeout_ = Duration::max();
   int client_count_ = 1;
   RttEstimator rtt_;
 
