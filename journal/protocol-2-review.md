@@ -93,3 +93,13 @@ Both runs of real processes exited with 1, because they missed `--min-calls`. Th
 | 581871 | The queue seems to hold one jumbo datagram. Each POLL's reply displaces the pulled fragment, whose loss draws the next POLL, until a `give_up_timeout` of 130 ms. | Fixed: after eight fruitless POLLs, every second gap beside a transfer draws none. Two directed tests failed to reproduce it, so the seed itself is the test. |
 | 669485 | The MTU search for 576 B outlasts a `give_up_timeout` of 145 ms. | Open; the seed passes now, but nothing addressed this |
 | 761568 | A server with 26 KB of memory refuses a method by its estimated response size, and the backoff drains the queued calls at two per second. A crashed client's connection probably holds the memory until it expires. | Open; the seed passes now, but no change is known to have addressed this |
+
+## Later runs
+
+| Commit | Run, with assertions | Result |
+|---|---|---|
+| 2ccdaca | `crpc-simulate --seed-count 1000000` | No safety violation. Seed 824688 failed, as did 7440914 in [the audit](promise-audit.md): under overload the PTO exceeded a short `idle_timeout`. 074d7f7 caps the PTO at half of it, and both seeds are tests. |
+| 074d7f7, without its parent's change to retries | `crpc-simulate --seed 9000001 --seed-count 400000` | No safety violation. Seeds 9057161 and 9076422 fail on liveness, also without the cap. |
+
+The last two are open, and look like 761568. The server keeps refusing a method (reason 11), and the client's backoff drains
+its queue at two calls per second. No deadline is missed, but calls with a timeout of a day or more wait for over 20 s.
