@@ -414,7 +414,7 @@ Neither gives a wrong answer.
 
 | Defect | Evidence | With default options |
 |---|---|---|
-| A connection expires under a call if its PTO exceeds the server's `idle_timeout`. No keepalive is scheduled while a probe timer runs. | Seed 7440914: overload raised the probe interval to about 225 ms, against an `idle_timeout` of 169 ms. After a tail loss the call ended as `session_reset`, `unknown`. | The `idle_timeout` is 60 s. |
+| A connection expires under a call if its PTO exceeds the server's `idle_timeout`. No keepalive is scheduled while a probe timer runs. | Seed 7440914: overload raised the probe interval to about 225 ms, against an `idle_timeout` of 169 ms. After a tail loss the call ended as `session_reset`, `unknown`. | The `idle_timeout` is 60 s. Fixed in 074d7f7. |
 | The reservation of 6b06e53 causes head-of-line blocking between servers. While partial responses of silent servers leave no room for the oldest waiting response, no later large response starts. | Simulated with a limit of 500 KB: a paused server held 200 KB, and 450 KB waited. A response of 20 KB from a healthy server then took 30 s, until those calls timed out. | It needs over 240 MiB of stalled responses. |
 
 Reading found no defect in 17d527e, f0ce207 or 2ccdaca. In 325387e, a batch whose last sequence belongs to a pushed request
