@@ -29,7 +29,6 @@ class BatchWriter {
   void discard_batch() { channel_ = nullptr; }
 
   bool has_datagram_capacity() const { return datagram_count_ < max_datagram_count_; }
-  std::size_t get_max_datagram_count() const { return max_datagram_count_; }
   std::size_t get_datagram_count() const { return datagram_count_; }
   /// Returns the number that the current datagram gets.
   std::uint64_t get_packet_number() const { return channel_->next_packet_number + datagram_count_ - 1; }

@@ -92,7 +92,6 @@ class LossRecovery {
   std::uint32_t get_probe_count() const { return probe_count_; }
   /// Returns the sum of the timeouts of those probes. A pause of the client does not add to it.
   Duration get_silence_duration() const { return silence_duration_; }
-  std::uint64_t get_largest_acked() const { return largest_acked_; }
   /// Returns when the latest acked packet was sent, or TimePoint{}.
   TimePoint get_acked_send_time() const { return acked_send_time_; }
 

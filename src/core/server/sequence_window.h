@@ -32,7 +32,6 @@ class SequenceWindow {
   ~SequenceWindow() { replace_states(nullptr); }
 
   unsigned get_order() const { return static_cast<unsigned>(std::countr_one(mask_)); }
-  bool has_answers() const { return !blocks_.empty(); }
   /// True if the watermark has passed every call that arrived. It reads the whole window.
   bool is_empty() const {
     return std::all_of(states_, states_ + mask_ + 1,
