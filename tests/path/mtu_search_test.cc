@@ -25,7 +25,7 @@ int run_search(MtuSearch& search, int path_bytes, bool delivers_gso = true) {
 TEST(MtuSearch, FindsEverySizeExactlyAndReturnsToTheMaximum) {
   for (int path_bytes = kMinBytes; path_bytes <= kMaxBytes; ++path_bytes) {
     MtuSearch search(kMaxBytes, kMinBytes);
-    ASSERT_LE(run_search(search, path_bytes), 54);
+    ASSERT_LE(run_search(search, path_bytes), 67);
     ASSERT_EQ(search.get_datagram_bytes(), path_bytes);
     ASSERT_LE(run_search(search, path_bytes), 5) << "an unchanged path needs no bisection";
     ASSERT_EQ(search.get_datagram_bytes(), path_bytes);

@@ -13,8 +13,7 @@ void MtuSearch::start_search(std::uint16_t max_bytes) {
 }
 
 void MtuSearch::begin_phase(Phase phase, int probe_bytes) {
-  const bool is_size_settled =
-      (phase == Phase::kIncrement || phase == Phase::kRaise) && datagram_bytes_ >= max_bytes_;
+  const bool is_size_settled = phase != Phase::kConfirm && datagram_bytes_ >= max_bytes_;
   phase_ = is_size_settled ? Phase::kGso : phase;
   probe_bytes_ = is_size_settled ? datagram_bytes_ : static_cast<std::uint16_t>(probe_bytes);
   loss_count_ = 0;
@@ -32,7 +31,7 @@ void MtuSearch::record_delivery() {
     begin_phase(Phase::kIncrement, datagram_bytes_ + 1);
   } else if (phase_ == Phase::kIncrement) {
     begin_phase(Phase::kRaise, max_bytes_);
-  } else if (phase_ == Phase::kRaise) {
+  } else if (phase_ == Phase::kRaise || phase_ == Phase::kReconfirm) {
     begin_phase(Phase::kRaise, (datagram_bytes_ + max_bytes_ + 1) / 2);
   } else {
     allows_gso_ = true;
@@ -46,13 +45,15 @@ void MtuSearch::record_loss() {
   if (phase_ == Phase::kGso) {
     allows_gso_ = false;
     phase_ = Phase::kIdle;
-  } else if (phase_ == Phase::kConfirm) {
+  } else if (probe_bytes_ <= min_bytes_) {
+    phase_ = Phase::kIdle;
+  } else if (phase_ == Phase::kConfirm || phase_ == Phase::kReconfirm) {
     // `max_bytes_` stays, so that a size that failed by random loss is soon restored.
     datagram_bytes_ = datagram_bytes_ > kBaseBytes ? kBaseBytes : min_bytes_;
     begin_phase(Phase::kConfirm, datagram_bytes_);
   } else {
     max_bytes_ = probe_bytes_ - 1;
-    begin_phase(Phase::kRaise, (datagram_bytes_ + max_bytes_ + 1) / 2);
+    begin_phase(Phase::kReconfirm, datagram_bytes_);
   }
 }
 

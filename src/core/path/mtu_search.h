@@ -47,6 +47,7 @@ class MtuSearch {
     kConfirm,    ///< The current size.
     kIncrement,  ///< One byte more, which ends the search on a path that has not changed.
     kRaise,      ///< `max_bytes_`, then bisection.
+    kReconfirm,  ///< The current size after a failed step, because the MTU can fall during a search.
     kGso,
   };
 
