@@ -294,7 +294,7 @@ TEST_F(SequenceTest, AdmittedCallExemptsNoLaterCallOfItsDatagram) {
 }
 
 TEST_F(SequenceTest, DeferredCallLimitAppliesWithinOneDatagram) {
-  open_connection({.max_deferred_calls = 40});
+  open_connection({.max_deferred_calls = 45});
   std::string entries;
   for (unsigned index = 0; index < 64; ++index) entries += make_entry(kDefer);
   exchange_frames(make_run(0, entries));

@@ -115,5 +115,35 @@ TEST_F(DeferredOverload, SlowCallsThatDoNotQueueAreNotLimited) {
   EXPECT_GT(measure_goodput(2s, 5s), 950);
 }
 
+/// The parameter is true if the handler withholds its response, and false if it moves the call.
+class DeferredCallShare : public OverloadTest, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(DeferredCallShare, OneConnectionLeavesRoomForOthers) {
+  constexpr ResponseGroupId kGroupId = 1;
+  const auto register_method = [](Endpoint& endpoint) {
+    endpoint.register_method(kSizedMethod, [&endpoint](ServerCall call) {
+      if (GetParam() && call.try_withhold_response(kGroupId, call.request())) {
+        endpoint.schedule_task(100ms, [&endpoint] { endpoint.send_withheld_responses(kGroupId); });
+      } else {
+        respond_after(endpoint, 100ms, std::move(call));
+      }
+    });
+  };
+  server = &simulation.add_server(register_method, {.limits = {.max_deferred_calls = 90}});
+  CallStream& greedy_stream = add_client({}, {.slot_count = 200});
+  CallStream& light_stream = add_client({});
+  for (int round = 0; round < 2; ++round) {
+    for (int count = 0; count < 200; ++count) greedy_stream.issue_call();
+    workload.measure_interval(0s, 50ms);
+    for (int count = 0; count < 8; ++count) light_stream.issue_call();
+    simulation.run_for(2s);
+    EXPECT_EQ(greedy_stream.ok_count, 80U);
+    EXPECT_EQ(light_stream.ok_count, 8U);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, DeferredCallShare, ::testing::Bool(),
+                         [](const auto& instance) { return instance.param ? "Withheld" : "Moved"; });
+
 }  // namespace
 }  // namespace crpc::testing

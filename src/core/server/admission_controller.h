@@ -69,10 +69,12 @@ class AdmissionController {
     if (!method.deferral_limiter.admit_call(budget, now_)) return RefusalReason::kHandlerBacklog;
     if (method.large_response_bytes == 0) [[likely]]
       return RefusalReason::kNone;
-    // An empty server runs the call, because only a handler can correct the estimate.
-    const bool has_memory =
-        memory_.is_nearly_empty() || has_memory_share(connection, method.large_response_bytes);
-    return has_memory && admit_message(connection, turns_.pulls, method.large_response_bytes, budget)
+    // No later call would find more memory than one on an empty server.
+    if (!memory_.is_nearly_empty() && !has_memory_share(connection, method.large_response_bytes)) {
+      method.record_memory_refusal(now_);
+      return RefusalReason::kTransferBacklog;
+    }
+    return admit_message(connection, turns_.pulls, method.large_response_bytes, budget)
                ? RefusalReason::kNone
                : RefusalReason::kTransferBacklog;
   }

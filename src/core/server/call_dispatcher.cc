@@ -50,10 +50,9 @@ void CallDispatcher::count_refusal(MethodId method, RefusalReason reason) {
 inline void CallDispatcher::count_deferred_reply(const DeferredCall& call, Status status, TimePoint now) {
   RegisteredMethod& target = *methods_.find_entry(call.method);
   target.deferral_limiter.remove_call();
-  if (status == Status::kOk) {
-    target.deferral_limiter.record_response(call.deadline, now);
-    target.record_response(call.get_reply()->payload.size());
-  }
+  if (status == Status::kOk) target.deferral_limiter.record_response(call.deadline, now);
+  if (const Reply* reply = call.get_reply(); reply != nullptr && reply->status == Status::kOk)
+    target.record_response(reply->payload.size());
   ServerMethodStatistics& statistics = *target.statistics;
   statistics.count_calls(status);
   if (call.sample_time != TimePoint{})
@@ -77,7 +76,8 @@ std::size_t CallDispatcher::count_affordable_calls() const {
 }
 
 inline bool CallDispatcher::is_at_deferral_limit(MethodId method) const {
-  return statistics_.deferred_calls >= context_.options.limits.max_deferred_calls &&
+  return statistics_.deferred_calls + get_connection().side_table.get_deferral_reserve() >=
+             context_.options.limits.max_deferred_calls &&
          call_.has_deferred(method);
 }
 

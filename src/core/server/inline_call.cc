@@ -13,7 +13,7 @@ void InlineCall::send_reply(const Reply& reply) {
     progress_ = Progress::kAnswered;
     const Status status = outcomes_.record_reply(sequence_, entry_, reply, start_time_, deadline);
     target_->statistics->count_calls(status);
-    if (status == Status::kOk) target_->record_response(reply.payload.size());
+    if (reply.status == Status::kOk) target_->record_response(reply.payload.size());
   }
 }
 

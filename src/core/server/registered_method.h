@@ -22,8 +22,15 @@ struct RegisteredMethod {
     max_run_calls = static_cast<std::size_t>(kClockInterval / std::max(inline_time, Duration(1))) + 1;
   }
   void record_response(std::size_t payload_bytes) {
-    if (payload_bytes > kMaxSmallMessageBytes)
-      large_response_bytes = std::max(large_response_bytes, payload_bytes);
+    if (payload_bytes <= kMaxSmallMessageBytes) return;
+    large_response_bytes = std::max(large_response_bytes, payload_bytes);
+    estimate_expiry_time = TimePoint::max();
+  }
+  /// A call was refused because `large_response_bytes` did not fit. Only a handler corrects that estimate, so
+  /// it expires if refusals last.
+  void record_memory_refusal(TimePoint now) {
+    estimate_expiry_time = std::min(estimate_expiry_time, now + OverloadDetector::kHoldDuration);
+    if (now >= estimate_expiry_time) large_response_bytes = 0;
   }
 
   Handler handler;
@@ -35,6 +42,7 @@ struct RegisteredMethod {
   std::size_t max_run_calls = 1;
   /// A maximum of the large responses that decays with each sample.
   std::size_t large_response_bytes = 0;
+  TimePoint estimate_expiry_time = TimePoint::max();
   DeferralLimiter deferral_limiter;
 };
 

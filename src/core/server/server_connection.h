@@ -32,8 +32,7 @@ struct ServerConnection : ListHook<ExpiryTag> {
   /// Its name is the identity of the caller.
   StatisticsTable<KeyStatistics>::Row* key = nullptr;
   SequenceWindow window;
-  [[no_unique_address]] SideTable side_table;
-  /// Occupies the tail padding of `side_table`.
+  SideTable side_table;
   TimeShare time_share;
   TimePoint expiry_time;
   TimePoint last_reply_time;

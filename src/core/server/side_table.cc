@@ -10,15 +10,6 @@ void SideTable::charge_entry(SideEntry& entry, std::size_t byte_count, ServerMem
   memory.charge_bytes(byte_count);
 }
 
-std::size_t SideTable::count_running_calls() const {
-  std::size_t count = 0;
-  for (const SideEntry& entry : entries_) {
-    if (entry.running_call != nullptr) ++count;
-    if (entry.run != nullptr && entry.run->is_withheld()) count += entry.run->get_call_count();
-  }
-  return count;
-}
-
 SideTable::EntrySet::iterator SideTable::find_first_from(std::uint64_t sequence) {
   const auto next = entries_.upper_bound(sequence);
   return next != entries_.begin() && std::prev(next)->get_end_sequence() > sequence ? std::prev(next) : next;
@@ -61,7 +52,7 @@ void SideTable::clear_entry(SideEntry& entry, ServerMemory& memory) {
   if (ResponseRun* run = std::exchange(entry.run, nullptr)) memory.free_block(run, sizeof(ResponseRun));
   entry.request.reset();
   entry.turn.reset();
-  entry.running_call = nullptr;
+  if (std::exchange(entry.running_call, nullptr) != nullptr) --running_call_count_;
   entry.response = {};
 }
 
@@ -82,6 +73,7 @@ void SideTable::store_running_call(SideEntry& entry, DeferredCall& call, ServerM
   constexpr std::size_t kMaxAnswerBytes = sizeof(AnswerEntry) + kMaxSmallMessageBytes;
   clear_entry(entry, memory);
   entry.running_call = &call;
+  ++running_call_count_;
   charge_entry(entry, kMaxAnswerBytes - std::min(kMaxAnswerBytes, call.get_memory_bytes()), memory);
 }
 

@@ -57,7 +57,13 @@ class SideTable {
       sizeof(SideEntry) + sizeof(DeferredCall) + kMaxSmallMessageBytes + sizeof(AnswerEntry);
 
   bool empty() const { return entries_.empty(); }
-  std::size_t count_running_calls() const;
+  /// Includes the calls whose responses are withheld.
+  std::size_t count_running_calls() const { return running_call_count_; }
+  /// Returns the part of max_deferred_calls that this connection must leave free for the others once it has
+  /// `added_count` more running calls.
+  std::size_t get_deferral_reserve(std::size_t added_count = 0) const {
+    return (running_call_count_ + added_count) / 8;
+  }
   /// Returns the sum of SideEntry::charged_bytes, each rounded down to KiB.
   std::size_t get_charged_bytes() const { return std::size_t{charged_kib_} << 10; }
   SideEntry* find_entry(std::uint64_t sequence) {
@@ -84,6 +90,16 @@ class SideTable {
   void store_answer(SideEntry& entry, AnswerKind kind, ByteView payload, ServerMemory& memory);
   void store_response(SideEntry& entry, Buffer response, ServerMemory& memory);
 
+  /// These two require the withheld run of one of this table's entries.
+  void withhold_response(ResponseRun& run, ByteView response) {
+    run.append_response(response);
+    ++running_call_count_;
+  }
+  void finish_run(ResponseRun& run) {
+    run.mark_sent();
+    running_call_count_ -= static_cast<std::uint32_t>(run.get_call_count());
+  }
+
   /// Unfinished calls whose state the next ack must follow.
   EntryList unreported_entries;
   /// Finished calls whose outcome the client may have missed, in order of `packet_number`.
@@ -105,6 +121,7 @@ class SideTable {
 
   EntrySet entries_;
   std::uint32_t charged_kib_ = 0;
+  std::uint32_t running_call_count_ = 0;
 };
 
 }  // namespace crpc::detail

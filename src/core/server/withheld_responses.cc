@@ -10,10 +10,11 @@ WithheldResponses::Group& WithheldResponses::find_or_create_group(ResponseGroupI
 
 WithheldResponses::Result WithheldResponses::store_response(ResponseGroupId group_id, std::uint64_t sequence,
                                                             ByteView response) {
-  // The call that reaches the limit is moved instead, which makes the dispatcher check the next one.
-  if (context_.statistics.deferred_calls + 1 >= context_.options.limits.max_deferred_calls)
-    return Result::kRejected;
   ServerConnection& connection = *replies_.get_connection();
+  // The call that reaches the limit is moved instead, which makes the dispatcher check the next one.
+  if (context_.statistics.deferred_calls + 1 + connection.side_table.get_deferral_reserve(1) >=
+      context_.options.limits.max_deferred_calls)
+    return Result::kRejected;
   Group& group = find_or_create_group(group_id);
   SideEntry* entry = connection.side_table.find_run_before(sequence);
   const bool is_new_run = entry == nullptr || !entry->run->can_append(group.serial_number, response.size());
@@ -25,7 +26,7 @@ WithheldResponses::Result WithheldResponses::store_response(ResponseGroupId grou
     connection.side_table.start_run(*entry, group.serial_number, memory_);
     group.runs.push_back({connection.id, entry});
   }
-  entry->run->append_response(response);
+  connection.side_table.withhold_response(*entry->run, response);
   ++group.call_count;
   ++context_.statistics.deferred_calls;
   replies_.write_deferral(*entry, false);
@@ -46,7 +47,7 @@ void WithheldResponses::send_queued_runs() {
     ServerConnection* connection = connections_.find_connection(connection_id);
     if (connection == nullptr) continue;
     if (replies_.get_connection() != connection) replies_.begin_reply(*connection);
-    entry->run->mark_sent();
+    connection->side_table.finish_run(*entry->run);
     replies_.write_side_entry(*entry);
   }
   queued_runs_.clear();
