@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "core/admission/response_memory.h"
 #include "core/batch_writer.h"
 #include "core/congestion/batch_delay_controller.h"
 #include "core/congestion/link_load.h"
@@ -16,8 +17,6 @@
 #include "util/exception_text.h"
 
 namespace crpc::detail {
-
-struct DetachedCall;
 
 /// Holds the plaintext of any datagram.
 struct alignas(64) PlaintextBuffer {
@@ -82,8 +81,7 @@ class CoreContext {
   Address listen_address;
   /// Maintained by SilentPeerEntry.
   int silent_peer_count = 0;
-  /// See CallExchange::allocate_response.
-  const DetachedCall* oldest_call_awaiting_memory = nullptr;
+  ResponseMemory response_memory{statistics.response_memory_bytes, options.limits.max_response_memory_bytes};
   /// The endpoint competes for time with the thread's other endpoints. False for simulated machines.
   bool shares_thread = false;
 

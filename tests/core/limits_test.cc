@@ -178,12 +178,12 @@ TEST_F(LimitsTest, DeferredRequestCountsAgainstMemoryLimitAfterItsConnectionClos
 // The server repeats a large response's start until the client pulls it, which here waits for memory.
 TEST_F(LimitsTest, PollRepeatsEachWaitingResponseOnceAndBriefly) {
   constexpr std::size_t kWaitingCount = 100;
-  start_nodes({}, {.limits = {.max_response_memory_bytes = 1024}});
+  start_nodes({}, {.limits = {.max_response_memory_bytes = 1024}}, {.slot_count = 1, .credit_count = 1});
+  simulation.set_link(*server, *client, {.latency = 50ms});  // Its response holds the memory for 350 ms.
   const auto respond_large = [](ServerCall call) { call.respond(as_bytes(make_payload(10'000))); };
   server->get_endpoint().register_method(kCustom, respond_large);
   submit_call(kCustom, "", {.timeout = 60s});
   wait_until([&] { return get_client_statistics().response_memory_bytes > 0; });
-  server->pause();
 
   server = &add_server();
   server->get_endpoint().register_method(kCustom, respond_large);

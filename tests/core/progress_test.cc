@@ -42,6 +42,16 @@ TEST_F(ProgressTest, UndeliverableResponseEndsConnectionAlthoughProbesAreAcknowl
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }
 
+TEST_F(ProgressTest, LostProbesOnLongPathDoNotLetTheConnectionExpire) {
+  simulation.set_default_link({.latency = 25ms});
+  start_nodes({.tuning = {.idle_timeout = 200ms}});
+  connect_session();
+  drop_filter = [drop_count = 0](const RecordedDatagram& datagram) mutable {
+    return datagram.get_type() == DatagramType::kClientData && ++drop_count <= 3;
+  };
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+}
+
 TEST_F(ProgressTest, UploadOutlastsKeyRotation) {
   start_nodes({.hardware = {.ingress_bits_per_second = 100e6}});
   const std::string request = make_payload(std::size_t{16} << 20);
@@ -79,7 +89,7 @@ TEST_F(ProgressTest, FramesOfManySessionsStayWithinServerMemoryLimit) {
 }
 
 TEST_F(ProgressTest, ResponsesBeyondClientMemoryLimitWaitInServer) {
-  start_nodes({}, {.limits = {.max_response_memory_bytes = 250'000}});
+  start_nodes({}, {.limits = {.max_response_memory_bytes = 300'000}});
   const std::string response = make_payload(100'000);
   register_fixed_response(response);
   for (int count = 0; count < 16; ++count) submit_call(kCustom, "");

@@ -54,6 +54,51 @@ TEST_F(MemoryOverload, ResponseThatNoLongerFitsDoesNotDisableItsMethod) {
   EXPECT_EQ(measure_goodput(0s, 1s), 1);
 }
 
+/// A paused client holds a response, beside which no second one fits.
+class ExhaustedMemory : public OverloadTest {
+ public:
+  static constexpr std::uint32_t kLargeBytes = 600'000;
+
+  void SetUp() override {
+    start_inline_server(0s, {.limits = {.max_server_memory_bytes = kMiB}});
+    add_client({4, kLargeBytes, {.timeout = 1h}}).issue_call();
+    ASSERT_TRUE(simulation.run_until([&] { return get_server_statistics().handlers_run == 1; }));
+    last_client->pause();
+  }
+};
+
+TEST_F(ExhaustedMemory, RefusalsDoNotSustainTheEstimatedResponseSize) {
+  add_open_loop_clients(1, 100, {});
+  EXPECT_GT(measure_goodput(3s, 2s), 70);
+  EXPECT_EQ(count_failures(), 0);
+}
+
+TEST_F(ExhaustedMemory, AtMostOneResponsePerSecondIsDiscarded) {
+  add_open_loop_clients(10, 1000, {4, kLargeBytes, {}});
+  simulation.run_for(5s);
+  EXPECT_LE(get_server_statistics().handlers_failed, 5U);
+}
+
+TEST_F(ExhaustedMemory, LastingRefusalsFailQueuedTransfersEarly) {
+  CallStream& stream = add_client({kLargeBytes * 2 / 3, 4, {.timeout = 1h}}, {.slot_count = 64});
+  for (int count = 0; count < 100; ++count) stream.issue_call();
+  simulation.run_for(3s);
+  EXPECT_EQ(stream.failure_count, 100U);
+  EXPECT_EQ(stream.last_failure->status, Status::kServerOverloaded);
+  EXPECT_EQ(stream.last_failure->execution, Execution::kNotExecuted);
+  EXPECT_LT(get_server_statistics().calls_refused, 10U);
+}
+
+TEST_F(ExhaustedMemory, BriefRefusalsSpareQueuedTransfers) {
+  Node& paused_client = *last_client;
+  CallStream& stream = add_client({kLargeBytes * 2 / 3, 4, {.timeout = 1h}}, {.slot_count = 2});
+  for (int count = 0; count < 100; ++count) stream.issue_call();
+  simulation.run_for(200ms);
+  paused_client.resume();
+  simulation.run_for(10s);
+  EXPECT_GT(stream.ok_count, 90U);
+}
+
 class MemoryReturn : public OverloadTest, public ::testing::WithParamInterface<std::uint32_t> {
  public:
   static double read_resident_mib() {

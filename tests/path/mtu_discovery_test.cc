@@ -124,5 +124,32 @@ TEST_F(MtuDiscoveryTest, RandomlyLostRepliesStartFewSearchesAndKeepTheMtu) {
   EXPECT_EQ(get_mtus(), std::pair(1500, 1500));
 }
 
+class FallingMtuTest : public MtuDiscoveryTest {
+ public:
+  /// Starts an upload, and lowers the MTU a second time while the first search bisects.
+  const TrackedCall& lower_mtu_during_search(const Tuning& tuning) {
+    simulation.set_default_link({.latency = 1ms});
+    start_nodes({}, {.tuning = tuning, .hardware = {.mtu = 9000}});
+    const TrackedCall& call = submit_call(kEcho, make_payload(4'000'000), {.timeout = 60s});
+    wait_until([&] { return get_server_statistics().bytes_received > 300'000; });
+    simulation.set_default_link({.latency = 1ms, .mtu = 1500});
+    wait_until([&] { return describe_connection().send_mtu < 9000; });
+    simulation.run_for(24ms);
+    simulation.set_default_link({.latency = 1ms, .mtu = 576});
+    return call;
+  }
+};
+
+TEST_F(FallingMtuTest, SearchNoticesTheNewBlackHole) {
+  lower_mtu_during_search({});
+  simulation.run_for(100ms);
+  EXPECT_LE(describe_connection().send_mtu, 576U);
+}
+
+TEST_F(FallingMtuTest, SearchMayOutlastTheGiveUpTimeout) {
+  const CallResult result = wait_for_completion(lower_mtu_during_search({.give_up_timeout = 10ms}));
+  EXPECT_TRUE(result.is_ok()) << result;
+}
+
 }  // namespace
 }  // namespace crpc::test

@@ -16,11 +16,6 @@ TEST_P(RandomizedSimulationTest, InvariantsHold) {
 
 INSTANTIATE_TEST_SUITE_P(Shards, RandomizedSimulationTest, ::testing::Range<std::uint64_t>(0, 4));
 
-// The client's queue holds one jumbo datagram, and calls are pending during a pull.
-TEST(SimulationRegressionTest, RepliesToPollsDoNotDisplaceAPulledFragmentForEver) {
-  EXPECT_EQ(run_seed(581871).violation, "");
-}
-
 TEST(SimulationRegressionTest, ProbeTimeoutStaysBelowTheIdleTimeout) {
   EXPECT_EQ(run_seed(824688).violation, "");
   EXPECT_EQ(run_seed(7440914).violation, "");

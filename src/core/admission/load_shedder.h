@@ -12,6 +12,8 @@ namespace crpc::detail {
 class RefusalBackoff {
  public:
   TimePoint get_end_time() const { return send_time_ + interval_; }
+  TimePoint get_send_time() const { return send_time_; }
+  bool is_at_maximum() const { return interval_ == kMaxInterval; }
 
   void record_refusal() {
     if (std::exchange(has_new_transmission_, false))

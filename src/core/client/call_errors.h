@@ -4,6 +4,9 @@
 
 namespace crpc::detail {
 
+inline constexpr CallError kTransfersRefused{
+    Status::kServerOverloaded,
+    {"the server is overloaded: it kept refusing the large messages ahead of this call"}};
 inline constexpr const char* kServerMessageLimitFormat =
     "the request has {value} bytes, but the server's max_message_bytes is {limit}";
 

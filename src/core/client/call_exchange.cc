@@ -7,6 +7,7 @@ namespace {
 
 /// A transfer of at most this size overtakes longer ones of its priority.
 constexpr std::size_t kShortTransferBytes = std::size_t{24} << 10;
+constexpr Duration kAllocationRetryInterval = std::chrono::milliseconds(1);
 
 ByteView get_block_metadata(const Call& call) {
   return {call.request + call.request_bytes, call.metadata_bytes};
@@ -46,6 +47,13 @@ DetachedCall& CallExchange::remove_unsent_call(Call& call) {
   return removed_call;
 }
 
+DetachedCall& CallExchange::remove_unsent_transfer(DetachedCall& call) {
+  set_state(call, CallState::kQueued);
+  release_resources(call);
+  release_slot(call);
+  return call;
+}
+
 DetachedCall& CallExchange::detach_call(std::uint64_t sequence, bool keeps_request) {
   Call& record = window_[sequence];
   CRPC_ASSERT(record.state == CallState::kRequested);
@@ -69,16 +77,11 @@ void CallExchange::set_state(DetachedCall& call, CallState state) {
   if (state == CallState::kPending) ++pending_count_;
   unlink_element<QueueTag>(call);
   if (state > CallState::kPushing) call.message = {};
-  if (call.transfer && call.transfer->response) {
-    context_.statistics.response_memory_bytes -= call.transfer->response_bytes;
-    call.transfer->response.reset();
-  }
-  if (context_.oldest_call_awaiting_memory == &call) context_.oldest_call_awaiting_memory = nullptr;
+  if (call.transfer && call.transfer->response) free_response(*call.transfer);
   call.state = state;
 }
 
 void CallExchange::release_resources(DetachedCall& call) {
-  CRPC_ASSERT(context_.oldest_call_awaiting_memory != &call);
   call.SetHook<DeadlineTag>::unlink();
   if (call.transfer) set_shared_credits(call, 0);
   call.transfer.reset();
@@ -116,27 +119,46 @@ void CallExchange::start_transfer(DetachedCall& call, CallState state, const Ran
   call.transfer->scheduler = scheduler;
   call.transfer->rank =
       2 * static_cast<int>(call.priority) + (scheduler.get_unsent_bytes() <= kShortTransferBytes ? 1 : 0);
+  schedule_transfer(call);
+}
+
+void CallExchange::schedule_transfer(DetachedCall& call) {
+  unlink_element<QueueTag>(call);
+  if (call.state == CallState::kPulling && !call.transfer->response)
+    return pulls_awaiting_memory_.push_back(call);
   insert_by_rank(transfers_, call, [](const DetachedCall& element) { return element.transfer->rank; });
 }
 
-// One response of any legal size is always allowed, so that waiting for memory ends. Younger calls
-// leave room for the oldest waiting one, or a stream of smaller responses would starve it.
-bool CallExchange::allocate_response(DetachedCall& call) {
-  Transfer& transfer = *call.transfer;
-  Counter& used_bytes = context_.statistics.response_memory_bytes;
-  const DetachedCall*& oldest_call = context_.oldest_call_awaiting_memory;
-  const bool is_oldest =
-      oldest_call == nullptr || oldest_call == &call || call.submit_time < oldest_call->submit_time;
-  const std::size_t unavailable_bytes = used_bytes + (is_oldest ? 0 : oldest_call->transfer->response_bytes);
-  if (unavailable_bytes > 0 &&
-      unavailable_bytes + transfer.response_bytes > context_.options.limits.max_response_memory_bytes) {
-    if (is_oldest) oldest_call = &call;
-    return false;
+void CallExchange::allocate_responses(TimePoint now) {
+  while (!pulls_awaiting_memory_.empty()) {
+    DetachedCall& call = pulls_awaiting_memory_.front();
+    if (!response_memory_.try_charge_bytes(call.transfer->response_bytes)) {
+      allocation_retry_time_ = now + kAllocationRetryInterval;
+      return;
+    }
+    call.transfer->response.emplace(call.transfer->response_bytes, 0);
+    schedule_transfer(call);
   }
-  if (oldest_call == &call) oldest_call = nullptr;
-  used_bytes += transfer.response_bytes;
-  transfer.response.emplace(transfer.response_bytes, 0);
-  return true;
+  response_memory_.cancel_wait();
+  allocation_retry_time_ = TimePoint::max();
+}
+
+void CallExchange::free_response(Transfer& transfer) {
+  response_memory_.refund_bytes(transfer.response_bytes);
+  transfer.response.reset();
+}
+
+void CallExchange::yield_response_memory() {
+  response_memory_.cancel_wait();
+  allocation_retry_time_ = TimePoint::max();
+  if (!response_memory_.has_waiters()) return;
+  for (auto next = transfers_.begin(); next != transfers_.end();) {
+    DetachedCall& call = *next++;
+    if (!call.transfer->response) continue;
+    free_response(*call.transfer);
+    call.transfer->scheduler.restart_message();
+    schedule_transfer(call);
+  }
 }
 
 std::size_t CallExchange::get_reply_fragment_bytes() const {
@@ -216,11 +238,7 @@ void CallExchange::expire_calls(const CallSelector& explain_timeout, TimePoint n
 void CallExchange::return_unsent_calls() {
   for (auto next = transfers_.begin(); next != transfers_.end();) {
     DetachedCall& call = *next++;
-    if (call.is_transmitted) continue;
-    set_state(call, CallState::kQueued);
-    release_resources(call);
-    release_slot(call);
-    queues_.enqueue_call(call, true);
+    if (!call.is_transmitted) queues_.enqueue_call(remove_unsent_transfer(call), true);
   }
   for (std::uint64_t sequence = window_.get_end(); unsent_count_ > 0;) {
     Call& call = window_[--sequence];

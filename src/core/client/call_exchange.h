@@ -56,6 +56,13 @@ class CallExchange {
     shedder_.record_late_call();
     return describe_late_call(call, shedder_.is_shedding());
   }
+  /// Returns an error if the untransmitted `call` is a transfer that has waited through lasting refusals.
+  std::optional<CallError> check_transfer_backlog(const Call& call) const {
+    if (call.submit_time >= refused_transfer_time_ ||
+        is_small_call(call.method, call.request_bytes, call.metadata_bytes)) [[likely]]
+      return std::nullopt;
+    return kTransfersRefused;
+  }
   /// Takes the ready call of a session. Requires has_room.
   void admit_queued_call(DetachedCall& call);
 
@@ -79,7 +86,10 @@ class CallExchange {
   /// Handles the well-formed `frames` of a packet with the header `ack`. Runs callbacks.
   void handle_frames(const AckHeader& ack, ByteView frames, TimePoint now);
   /// The server's packet numbers have a gap, which may have carried the outcome of a pending call.
-  void record_missing_reply();
+  void record_missing_reply() { has_missing_reply_ = true; }
+  /// The server is silent. If other connections wait for response memory, this discards the incomplete
+  /// responses, which are pulled again once the server answers.
+  void yield_response_memory();
   /// True if a small request has got a small response since the previous call.
   bool take_small_call_flag() { return std::exchange(has_small_call_, false); }
   /// Schedules again what a packet has failed to achieve. See LossRecovery::settle_packets.
@@ -116,7 +126,8 @@ class CallExchange {
 
   /// Returns when a frame other than a new request must leave.
   TimePoint get_flush_time() const {
-    return !lost_requests_.empty() || !lost_queries_.empty() || is_poll_due() ? TimePoint{} : release_time_;
+    if (!lost_requests_.empty() || !lost_queries_.empty()) return TimePoint{};
+    return std::min(get_poll_time(), release_time_);
   }
   /// Returns when run_timers next has work.
   TimePoint get_timer_time(Duration probe_timeout) const;
@@ -134,7 +145,9 @@ class CallExchange {
   bool has_urgent_call() const { return next_unsent_ < urgent_end_; }
   std::uint64_t get_next_sequence() const { return window_.get_end(); }
   /// True once the transmissions for some call have failed for the whole give_up_timeout.
-  bool is_stalled() const { return is_stalled_; }
+  bool is_stalled() const { return stalled_packet_number_ != 0; }
+  /// Returns the latest of those transmissions. is_stalled is then false until a further one fails.
+  std::uint64_t take_stalled_packet_number() { return std::exchange(stalled_packet_number_, 0); }
   /// Returns what limits the transfers or the pending calls, or kApplication.
   Bottleneck find_bottleneck() const;
 
@@ -154,6 +167,10 @@ class CallExchange {
 
   static constexpr std::size_t kAnswerBytesScale = 4;
   static constexpr Duration kTurnQueryInterval = std::chrono::milliseconds(50);
+  static constexpr Duration kMaxPollBackoff = std::chrono::milliseconds(500);
+  /// A gap shortens the backoff but does not skip it: behind a very short queue, the reply to a POLL can
+  /// displace a pulled fragment, and so cause the next gap.
+  static constexpr int kGapBackoffDivisor = 16;
 
   // call_exchange.cc
 
@@ -195,6 +212,7 @@ class CallExchange {
   void release_resources(DetachedCall& call);
   /// Takes an unsent request out of the window and returns its slot.
   DetachedCall& remove_unsent_call(Call& call);
+  DetachedCall& remove_unsent_transfer(DetachedCall& call);
   /// Continues the call `sequence` of the window as a DetachedCall.
   DetachedCall& detach_call(std::uint64_t sequence, bool keeps_request);
   /// Lets the watermark pass a detached call, because the side table has it or it has ended.
@@ -206,8 +224,10 @@ class CallExchange {
   void query_call(DetachedCall& call);
   void start_push(DetachedCall& call);
   void start_transfer(DetachedCall& call, CallState state, const RangeScheduler& scheduler);
-  /// Allocates the response of a pull, if the endpoint's limit allows it.
-  bool allocate_response(DetachedCall& call);
+  void schedule_transfer(DetachedCall& call);
+  /// Starts the pulls that await memory, in order, as far as the connection's share allows.
+  void allocate_responses(TimePoint now);
+  void free_response(Transfer& transfer);
   /// Sets the credits of `call` to those that its outstanding bytes and its allowance need.
   void update_credits(DetachedCall& call);
   void set_shared_credits(DetachedCall& call, std::size_t credit_count);
@@ -236,9 +256,10 @@ class CallExchange {
   void set_waiting(DetachedCall& call, bool is_waiting, TimePoint now);
   /// Backs off if the final `answer` to `call` is a refusal that asks for it.
   void record_refusal(const Call& call, const AnswerEntry& answer, TimePoint now);
+  void back_off_transfers();
   /// Returns the transmitted call `sequence` as a DetachedCall, or null if its outcome is known.
   DetachedCall* find_open_call(std::uint64_t sequence);
-  void start_pull(DetachedCall& call, const DataFrame& frame);
+  void start_pull(DetachedCall& call, const DataFrame& frame, TimePoint now);
   void record_outcome(const DetachedCall& call, std::size_t response_bytes, TimePoint now);
   void schedule_release(std::size_t freed_bytes, TimePoint now);
   /// Returns the number of the item's sequences or bytes that have not had their effect.
@@ -249,9 +270,16 @@ class CallExchange {
 
   // call_exchange_transmit.cc
 
-  bool is_poll_due() const {
-    return pending_count_ > 0 &&
-           ((has_missing_reply_ && !skips_poll_) || has_more_outcomes_ || is_poll_timer_due_);
+  /// Returns the interval between POLLs, which grows for as long as they draw no outcome.
+  Duration get_poll_backoff() const {
+    return std::min((last_poll_time_ - pending_change_time_) / 2, kMaxPollBackoff);
+  }
+  TimePoint get_poll_time() const {
+    if (pending_count_ == 0) return TimePoint::max();
+    if (is_poll_timer_due_) return TimePoint{};
+    return has_missing_reply_ || has_more_outcomes_
+               ? last_poll_time_ + get_poll_backoff() / kGapBackoffDivisor
+               : TimePoint::max();
   }
   void record_item(const PacketBuilder& builder, SentItem::Kind kind, std::uint64_t sequence, Range range);
   /// Each of these three returns false once the batch is full.
@@ -310,8 +338,10 @@ class CallExchange {
 
   CallsBySequence detached_calls_;
   CallsByDeadline deadlines_;
-  /// The calls in kPushing and kPulling. One that has pushed nothing has no sequence yet.
+  /// Together, the calls in kPushing and kPulling. One that has pushed nothing has no sequence yet.
   CallList transfers_;
+  CallList pulls_awaiting_memory_;
+  ResponseMemoryShare response_memory_{context_.response_memory};
   std::size_t pulled_bytes_ = 0;
   std::uint32_t bulk_batch_count_ = 0;
   TimePoint allocation_retry_time_ = TimePoint::max();
@@ -320,6 +350,8 @@ class CallExchange {
   RefusalBackoff transfer_backoff_;
   /// No transfer starts until the end of `transfer_backoff_`.
   bool is_transfer_backoff_active_ = false;
+  /// The transfers that were submitted before this time are not sent.
+  TimePoint refused_transfer_time_;
   LoadShedder shedder_;
 
   std::size_t pending_count_ = 0;
@@ -333,13 +365,10 @@ class CallExchange {
   std::uint64_t poll_packet_number_ = 0;
   bool has_more_outcomes_ = false;
   bool has_missing_reply_ = false;
-  bool skips_poll_ = false;
-  /// Since the latest outcome of a pending call.
-  std::uint32_t gap_count_ = 0;
   bool is_poll_timer_due_ = false;
 
   bool has_small_call_ = false;
-  bool is_stalled_ = false;
+  std::uint64_t stalled_packet_number_ = 0;
   StallDetector watermark_stall_detector_;
   StallDetector poll_stall_detector_;
 };

@@ -21,6 +21,8 @@ void CallExchange::handle_frames(const AckHeader& ack, ByteView frames, TimePoin
   const std::size_t previous_pending_count = pending_count_;
   decode_server_frames(frames, [&](const auto& frame) { handle_frame(frame, now); });
   shedder_.record_answers(has_small_call_ || pending_count_ > previous_pending_count);
+  if (!pulls_awaiting_memory_.empty()) [[unlikely]]
+    allocate_responses(now);
   const std::uint64_t previous_watermark = window_.get_watermark();
   window_.advance_watermark();
   if (window_.get_watermark() == previous_watermark) return;
@@ -122,15 +124,26 @@ void CallExchange::record_refusal(const Call& call, const AnswerEntry& answer, T
   if (reason == RefusalReason::kMemoryLimit && call.request_bytes > limit / 2) return;
   const bool is_large_request = call.request_bytes > kMaxSmallMessageBytes;
   if (reason == RefusalReason::kOverloaded) shedder_.record_overload_refusal(now);
-  if (reason == RefusalReason::kTransferBacklog || is_large_request) {
-    transfer_backoff_.record_refusal();
-    is_transfer_backoff_active_ = true;
-  }
+  if (reason == RefusalReason::kTransferBacklog || is_large_request) back_off_transfers();
   // The server expects a large response. The method's next calls thus become transfers, which back off
   // without delaying other small calls.
   if (reason == RefusalReason::kTransferBacklog && !is_large_request) {
     predicted_method_ = call.method;
     predicted_response_bytes_ = static_cast<std::uint32_t>(get_reply_fragment_bytes());
+  }
+}
+
+// At the longest interval, a queue of transfers with long timeouts would block its session for minutes. A
+// refusal then also applies to the transfers that were waiting when the latest one left.
+void CallExchange::back_off_transfers() {
+  transfer_backoff_.record_refusal();
+  is_transfer_backoff_active_ = true;
+  if (!transfer_backoff_.is_at_maximum()) return;
+  refused_transfer_time_ = transfer_backoff_.get_send_time();
+  for (auto next = transfers_.begin(); next != transfers_.end();) {
+    DetachedCall& call = *next++;
+    if (!call.is_transmitted && call.submit_time < refused_transfer_time_)
+      queues_.fail_call(remove_unsent_transfer(call), kTransfersRefused);
   }
 }
 
@@ -161,7 +174,6 @@ void CallExchange::record_outcome(const DetachedCall& call, std::size_t response
   deferred_time_ += (std::min(now - call.pending_time, limit) - deferred_time_) / 8;
   pending_change_time_ = now;
   poll_stall_detector_.record_progress();
-  gap_count_ = 0;
 }
 
 void CallExchange::handle_frame(const TimingFrame& frame, TimePoint /*now*/) {
@@ -186,8 +198,7 @@ void CallExchange::handle_frame(const DataFrame& frame, TimePoint now) {
   if (!call->is_completed || (call->extras != nullptr && call->extras->on_resolution)) {
     if (call->state != CallState::kPulling) {
       record_outcome(*call, frame.response_bytes, now);
-      start_pull(*call, frame);
-      if (!call->transfer->response) allocation_retry_time_ = now;
+      start_pull(*call, frame, now);
     }
     if (frame.offset == 0) call->transfer->is_waiting = false;
     std::optional<Reassembly>& reassembly = call->transfer->response;
@@ -205,13 +216,14 @@ void CallExchange::handle_frame(const DataFrame& frame, TimePoint now) {
   finish_call(*call, {.payload = response.get_view(), .storage = &response}, now);
 }
 
-void CallExchange::start_pull(DetachedCall& call, const DataFrame& frame) {
+void CallExchange::start_pull(DetachedCall& call, const DataFrame& frame, TimePoint now) {
   const std::size_t size = frame.response_bytes;
   start_transfer(call, CallState::kPulling, {{0, size}, 0});
   Transfer& transfer = *call.transfer;
   transfer.response_bytes = frame.response_bytes;
+  allocate_responses(now);
   const std::size_t stored_bytes =
-      allocate_response(call) && frame.offset == 0 ? std::size_t{frame.payload_bytes} : 0;
+      transfer.response && frame.offset == 0 ? std::size_t{frame.payload_bytes} : 0;
   const std::size_t first_offset =
       std::min(size, std::max<std::size_t>(stored_bytes, transfer.allowance_bytes));
   transfer.scheduler = {{first_offset, size}, transfer.allowance_bytes};
@@ -285,10 +297,10 @@ std::size_t CallExchange::count_missing(const SentItem& item, bool is_acked) {
 }
 
 void CallExchange::record_attempt(StallDetector& detector, bool is_lost, TimePoint now) {
-  if (is_lost) {
-    is_stalled_ |= detector.record_loss(now, context_.options.tuning.give_up_timeout);
-  } else {
+  if (!is_lost) {
     detector.record_progress();
+  } else if (detector.record_loss(now, context_.options.tuning.give_up_timeout)) {
+    stalled_packet_number_ = items_.front().packet_number;
   }
 }
 

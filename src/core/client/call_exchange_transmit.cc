@@ -9,9 +9,6 @@ namespace {
 constexpr std::uint32_t kOldestTransferPeriod = 8;
 /// A loss holds the watermark back for a few round trips, during which new calls still need sequences.
 constexpr std::size_t kWindowHeadroom = 4;
-constexpr Duration kMaxPollInterval = std::chrono::milliseconds(500);
-constexpr std::uint32_t kMaxFruitlessPollCount = 8;
-constexpr Duration kAllocationRetryInterval = std::chrono::milliseconds(1);
 
 /// Makes room for a PUSH with the start of `byte_count` bytes.
 [[gnu::always_inline]] inline bool reserve_push(PacketBuilder& builder, std::size_t byte_count) {
@@ -34,20 +31,12 @@ TimePoint CallExchange::get_timer_time(Duration probe_timeout) const {
                 is_transfer_backoff_active_ ? transfer_backoff_.get_end_time() : TimePoint::max()});
   if (pending_count_ == 0 || is_poll_timer_due_) return transfer_time;
   const TimePoint poll_time =
-      std::max(pending_change_time_ + deferred_time_ * 3 / 2,
-               last_poll_time_ + std::min((last_poll_time_ - pending_change_time_) / 2, kMaxPollInterval));
+      std::max(pending_change_time_ + deferred_time_ * 3 / 2, last_poll_time_ + get_poll_backoff());
   return std::min(transfer_time, poll_time + probe_timeout);
 }
 
 void CallExchange::run_timers(TimePoint receive_horizon, Duration probe_timeout) {
-  if (receive_horizon >= allocation_retry_time_) {
-    const auto waiting_count =
-        std::count_if(transfers_.begin(), transfers_.end(), [this](DetachedCall& call) {
-          return call.state == CallState::kPulling && !call.transfer->response && !allocate_response(call);
-        });
-    allocation_retry_time_ =
-        waiting_count > 0 ? receive_horizon + kAllocationRetryInterval : TimePoint::max();
-  }
+  if (receive_horizon >= allocation_retry_time_) allocate_responses(receive_horizon);
   if (receive_horizon >= turn_query_time_) {
     turn_query_time_ = TimePoint::max();
     for (const DetachedCall& call : transfers_) {
@@ -94,22 +83,15 @@ bool CallExchange::write_releases(PacketBuilder& builder) {
   return true;
 }
 
-// Behind a very short queue, the reply to a POLL can displace a pulled fragment, whose loss draws the next
-// POLL. Once POLLs have been fruitless, every second gap beside a transfer therefore draws none.
-void CallExchange::record_missing_reply() {
-  has_missing_reply_ = true;
-  skips_poll_ = has_transfers() && ++gap_count_ > kMaxFruitlessPollCount && gap_count_ % 2 == 0;
-}
-
 bool CallExchange::write_queries(PacketBuilder& builder) {
-  if (is_poll_due()) {
+  if (builder.get_time() >= get_poll_time()) {
     // Outcomes in packets after the highest received one are probably still on their way.
     if (has_missing_reply_ || is_poll_timer_due_)
       poll_packet_number_ = channel_.received_packets.get_highest();
     if (!builder.write_frame<PollFrame>(is_poll_timer_due_ ? kMaxPacketNumber : poll_packet_number_))
       return false;
     record_item(builder, SentItem::Kind::kPoll, 0, {});
-    has_missing_reply_ = skips_poll_ = has_more_outcomes_ = false;
+    has_missing_reply_ = has_more_outcomes_ = false;
     last_poll_time_ = builder.get_time();
   }
   is_poll_timer_due_ = false;
@@ -242,7 +224,6 @@ std::uint64_t CallExchange::write_run(PacketBuilder& builder, Range sequences, T
 std::size_t CallExchange::count_sendable_bytes(const DetachedCall& call) const {
   const Transfer& transfer = *call.transfer;
   const bool is_pull = call.state == CallState::kPulling;
-  if (is_pull && !transfer.response) return 0;
   if (!call.has_sequence() && (window_.size() >= sequence_window_ || is_transfer_backoff_active_)) return 0;
   const RangeScheduler& scheduler = transfer.scheduler;
   if (scheduler.get_lost_bytes() > 0 || scheduler.get_unsent_bytes() == 0 || transfer.is_waiting)

@@ -18,6 +18,8 @@ constexpr std::uint32_t kMaxCloseProbeCount = 12;
 constexpr int kFinalCloseCount = 2;
 /// After this much silence probes also ask the server for its incarnation.
 constexpr Duration kInquirySilence = std::chrono::milliseconds(10);
+/// After this much silence a connection yields its response memory. A shorter one is usually a stall.
+constexpr Duration kYieldSilence = std::chrono::milliseconds(100);
 constexpr CallError kConnectionForgotten{Status::kSessionReset, {"the server no longer has the connection"}};
 /// A connection that has never been acked holds no call, so it is cheap to replace.
 constexpr Duration kUnconfirmedGiveUpTimeout = std::chrono::seconds(2);
@@ -50,8 +52,8 @@ ClientConnection::Link::Link(CoreContext& context, CallQueues& queues, const Cha
       incarnation(welcome.incarnation),
       is_translated(welcome.owns_address == 0),
       validity_period(Duration(std::chrono::milliseconds(std::uint32_t{welcome.idle_timeout_ms})) / 2) {
-  // Probes keep a connection alive, so one must arrive before the server's idle timeout.
-  recovery.set_max_probe_timeout(std::max<Duration>(validity_period, std::chrono::milliseconds(1)));
+  // Probes keep a connection alive, so several must leave before the server's idle timeout.
+  recovery.set_max_probe_timeout(std::max<Duration>(validity_period / 4, std::chrono::milliseconds(1)));
 }
 
 ClientConnection::ClientConnection(std::uint64_t id, CoreContext& context, CallQueues& queues, Peer& peer)
@@ -284,6 +286,8 @@ void ClientConnection::admit_queued_calls(TimePoint now) {
     } else if (call.is_too_late(now, link_->exchange.get_shedder().get_send_margin(
                                          link_->recovery.get_rtt().get_smoothed_rtt()))) {
       queues_.fail_queued_call(call, link_->exchange.shed_call(call));
+    } else if (const auto error = link_->exchange.check_transfer_backlog(call)) {
+      queues_.fail_queued_call(call, *error);
     } else {
       link_->exchange.admit_queued_call(call);
     }
@@ -332,7 +336,7 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
   if (link_->challenge_token) send_path_response(now);
   if (receive_horizon >= link_->recovery.get_loss_time()) detect_losses(receive_horizon);
   exchange.run_timers(receive_horizon, link_->recovery.get_probe_timeout());
-  if (exchange.is_stalled()) {
+  if (exchange.is_stalled() && !link_->mtu.may_explain_loss(exchange.take_stalled_packet_number())) {
     abort_connection({Status::kSessionReset,
                       {"the server acknowledged packets, but a call made no progress for the give_up_timeout "
                        "of {limit} ms",
@@ -444,6 +448,8 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
   if (state_ != State::kClosing && is_silent() && report_route_failure(false, now)) leave_route(now);
   if (state_ == State::kClosed) return;
   silent_peer_entry_.set_silent(is_silent());
+  if (is_silent() && recovery.get_silence_duration() >= kYieldSilence)
+    link_->exchange.yield_response_memory();
   const bool copies_frames =
       recovery.record_probe(now, silent_peer_entry_.compute_min_backoff(recovery.get_silence_duration()));
   ++context_.statistics.probes_sent;

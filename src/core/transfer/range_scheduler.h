@@ -36,6 +36,8 @@ class RangeScheduler {
     in_flight_bytes_ -= byte_count;
   }
   void mark_lost(Range range) { lost_.insert_range(range); }
+  /// Schedules the delivered bytes again, because the receiver has discarded them.
+  void restart_message() { unsent_.begin = 0; }
 
  private:
   Range unsent_;
