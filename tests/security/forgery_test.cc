@@ -95,6 +95,8 @@ TEST_F(ForgeryTest, TamperedTruncatedExtendedAndReflectedDatagramsChangeNothing)
     submit_call(kEcho, "c");
     expect_only_original_accepted(DatagramType::kServerData);
     EXPECT_THAT(wait_for_completion(calls.back()), HasResponse("c"));
+    connect_session();  // The intercepted answer was late, which would delay the probes before a RESET
+                        // counts.
     server->restart();
     submit_call(kEcho, "d");
     expect_only_original_accepted(DatagramType::kReset);

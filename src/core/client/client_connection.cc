@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kMinCollectionDuration = std::chrono::microseconds(20);
 /// From this many unanswered probes on, new calls stay queued, where they remain safe to issue again.
 constexpr std::uint32_t kSilentProbeCount = 3;
+constexpr int kProbesPerValidityPeriod = 4;
+constexpr Duration kMaxQueueBackoff = std::chrono::seconds(1);
 constexpr std::uint32_t kMaxCloseProbeCount = 12;
 /// A destructor cannot wait for the ack of CLOSE, and a lost one delays the server's drain.
 constexpr int kFinalCloseCount = 2;
@@ -53,7 +55,8 @@ ClientConnection::Link::Link(CoreContext& context, CallQueues& queues, const Cha
       is_translated(welcome.owns_address == 0),
       validity_period(Duration(std::chrono::milliseconds(std::uint32_t{welcome.idle_timeout_ms})) / 2) {
   // Probes keep a connection alive, so several must leave before the server's idle timeout.
-  recovery.set_max_probe_timeout(std::max<Duration>(validity_period / 4, std::chrono::milliseconds(1)));
+  recovery.set_max_probe_timeout(
+      std::max<Duration>(validity_period / kProbesPerValidityPeriod, std::chrono::milliseconds(1)));
 }
 
 ClientConnection::ClientConnection(std::uint64_t id, CoreContext& context, CallQueues& queues, Peer& peer)
@@ -90,6 +93,7 @@ void ClientConnection::handle_welcome(const Welcome& welcome, const Address& sou
   }
   link_.emplace(context_, queues_, *channel, welcome, handshake_.estimate_rtt(arrival_time));
   welcome_source_ = source;
+  peer_.answer_delay = arrival_time - handshake_.get_first_hello_time();
   silent_peer_entry_.set_silent(false);
   CallQueues::set_server_limits(peer_, welcome.max_slots, welcome.max_credits);
   set_state(State::kEstablished);
@@ -123,6 +127,7 @@ void ClientConnection::handle_reset(const Reset& reset, const Address& source, T
     ++context_.statistics.datagrams_stale;
     return;
   }
+  peer_.answer_delay = now - link_->recovery.get_send_time(reset.packet_number);
   if (is_same_incarnation && peer_.connection == this &&
       link_->recovery.get_acked_send_time() == TimePoint{}) {
     peer_.eviction_count = handshake_.get_min_backoff_exponent() + 1;
@@ -162,7 +167,10 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   batch_delay_ = std::min<Duration>(std::chrono::microseconds(std::uint16_t{ack->batch_delay_us}),
                                     context_.options.tuning.max_batch_delay);
   ack_arrival_time_ = arrival_time;
+  const TimePoint previous_send_time = link_->recovery.get_acked_send_time();
   link_->recovery.handle_ack(*ack, arrival_time);
+  if (const TimePoint send_time = link_->recovery.get_acked_send_time(); send_time != previous_send_time)
+    peer_.answer_delay = arrival_time - send_time;
   silent_peer_entry_.set_silent(is_silent());
   max_unsent_bytes_ = std::clamp(link_->recovery.get_window_bytes(), kFullBatchBytes, kMaxUnsentBytes);
   const ByteView frames = plaintext->subspan(sizeof(AckHeader));
@@ -253,6 +261,14 @@ std::size_t ClientConnection::compute_batch_call_limit() const {
 }
 
 bool ClientConnection::is_silent() const { return link_->recovery.get_probe_count() >= kSilentProbeCount; }
+
+// Probes and HELLOs are outside the congestion window. If the clients sent several per queueing delay of the
+// server, its queue would feed itself. The PTO follows that delay too slowly, and a new connection has none.
+Duration ClientConnection::compute_min_backoff(Duration silence_duration) const {
+  Duration queue_backoff = std::min(peer_.answer_delay, kMaxQueueBackoff);
+  if (link_) queue_backoff = std::min(queue_backoff, link_->validity_period / kProbesPerValidityPeriod);
+  return std::max(queue_backoff, silent_peer_entry_.compute_min_backoff(silence_duration));
+}
 
 // A server that asks for batching has little spare time, and back-to-back bulk batches would queue ahead
 // of the small calls of every other client.
@@ -450,8 +466,7 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
   silent_peer_entry_.set_silent(is_silent());
   if (is_silent() && recovery.get_silence_duration() >= kYieldSilence)
     link_->exchange.yield_response_memory();
-  const bool copies_frames =
-      recovery.record_probe(now, silent_peer_entry_.compute_min_backoff(recovery.get_silence_duration()));
+  const bool copies_frames = recovery.record_probe(now, compute_min_backoff(recovery.get_silence_duration()));
   ++context_.statistics.probes_sent;
   if (state_ == State::kClosing) {
     send_close(now);

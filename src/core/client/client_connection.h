@@ -140,6 +140,8 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   /// True while the server cannot have expired the connection.
   bool is_validated(TimePoint now) const;
   bool is_silent() const;
+  /// Returns the minimum time from a probe or HELLO to the next.
+  Duration compute_min_backoff(Duration silence_duration) const;
   TimePoint get_batch_end_time() const;
   void update_client_batch_delay(TimePoint due_time, TimePoint now);
   /// True if waiting longer could add little to the unsent calls.

@@ -39,7 +39,7 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
   const Duration silence_duration = handshake_.get_silence_duration();
   silent_peer_entry_.set_silent(true);
   handshake_.send_hello(awaits_inspection_ ? HelloPurpose::kInspect : HelloPurpose::kConnect, predecessor,
-                        silent_peer_entry_.compute_min_backoff(silence_duration), now);
+                        compute_min_backoff(silence_duration), now);
 }
 
 bool ClientConnection::report_route_failure(bool is_definite, TimePoint now) {

@@ -50,6 +50,8 @@ class Handshake {
 
   /// Returns an estimate of the round-trip time, given the arrival of WELCOME.
   Duration estimate_rtt(TimePoint arrival_time) const;
+  /// A WELCOME does not tell which HELLO it answers.
+  TimePoint get_first_hello_time() const { return hello_time_ - silence_duration_; }
   /// Explains the timeout of a call that waited for this handshake.
   CallError explain_timeout(std::uint64_t timeout_us) const;
 

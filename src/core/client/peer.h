@@ -105,6 +105,8 @@ struct Peer {
   std::vector<ClientConnection*> connections;
   /// Consecutive connections that the server dropped before their first ack. The next handshake takes it.
   std::uint32_t eviction_count = 0;
+  /// How long the latest answered packet or HELLO waited for its ack, RESET or WELCOME.
+  Duration answer_delay{};
 };
 
 inline void ClientSession::attach_session(Peer& owner, std::uint32_t session_index,

@@ -46,6 +46,8 @@ class LossRecovery {
   PacketShape get_shape(std::uint64_t packet_number) const { return get_packet(packet_number).shape; }
   /// Requires that the packet is not settled yet.
   bool is_acked(std::uint64_t packet_number) const { return get_packet(packet_number).is_received; }
+  /// Requires that the packet is not settled yet.
+  TimePoint get_send_time(std::uint64_t packet_number) const { return get_packet(packet_number).send_time; }
   /// Returns true if the probe should copy unanswered frames. `min_backoff` bounds the mean time until the
   /// next probe from below.
   bool record_probe(TimePoint now, Duration min_backoff = {});
