@@ -39,6 +39,8 @@ class Configuration:
     neighbor: "Configuration | None" = None
     neighbor_has_server: bool = False
     busy_poll: bool = True
+    # The clients busy-poll even if the server does not.
+    clients_busy_poll: bool = False
     # None follows the command line for crpc, and is plaintext for the peers.
     is_encrypted: bool | None = None
     congestion_control: str | None = None

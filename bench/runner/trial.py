@@ -203,7 +203,7 @@ class Trial:
             **flags,
             "seconds": self.seconds,
             "warmup_seconds": self.configuration.warmup_seconds,
-            "busy_poll": self.environment.uses_busy_poll(configuration),
+            "busy_poll": configuration.clients_busy_poll or self.environment.uses_busy_poll(configuration),
             "json": True,
             "quiet": True,
         }

@@ -5,6 +5,7 @@
 #include "crpc/builtin_methods.h"
 #include "crpc/client.h"
 #include "crpc/endpoint.h"
+#include "crpc/idle_waiter.h"
 #include "crpc/method_id.h"
 #include "crpc/retry.h"
 #include "crpc/server.h"

@@ -197,13 +197,10 @@ bool EventLoop::poll_once() {
   memory_trimmer_.record_usage(*statistics_, context_.pool, now);
   poll_time_ = now;
   if (has_work) {
-    if (wait_state_ == WaitState::kSpinning) spin_budget_.record_spinning_wait(start_time - last_work_time_);
-    if (wait_state_ == WaitState::kBlocked)
-      spin_budget_.record_blocking_wait(receive_horizon_ - last_work_time_);
-    wait_state_ = WaitState::kNone;
-    last_work_time_ = context_.clock->get_time();
-    if (server_) server_->record_busy_period(start_time, last_work_time_);
-    statistics_->loop_busy_nanoseconds += static_cast<std::uint64_t>((last_work_time_ - start_time).count());
+    const TimePoint end_time = context_.clock->get_time();
+    idle_waiter_.record_work(std::min(start_time, receive_horizon_), end_time);
+    if (server_) server_->record_busy_period(start_time, end_time);
+    statistics_->loop_busy_nanoseconds += static_cast<std::uint64_t>((end_time - start_time).count());
   }
   return has_work;
 }
@@ -266,22 +263,14 @@ void EventLoop::run_once(Duration max_wait) {
   const TimePoint wake_time = std::min(get_next_deadline(), add_saturating(poll_time_, max_wait));
   if (wait_until_) {
     wait_until_(wake_time);
-  } else if (wake_time <= poll_time_) {
-    return;
-  } else if (wait_state_ != WaitState::kBlocked &&
-             poll_time_ - last_work_time_ < spin_budget_.get_spin_limit()) {
-    wait_state_ = WaitState::kSpinning;
-    sched_yield();  // The peer may need this core.
   } else {
-    wait_state_ = WaitState::kBlocked;
-    block_until(wake_time);
+    idle_waiter_.wait_for_work(poll_time_, wake_time, [this](Duration timeout) { block_for(timeout); });
   }
 }
 
-void EventLoop::block_until(TimePoint wake_time) {
+void EventLoop::block_for(Duration timeout) {
   if (call_source_ == nullptr || call_source_->enable_wake()) {
-    waker_->wait_for_event(transport_->get_file_descriptor(),
-                           wake_time == TimePoint::max() ? Duration::max() : wake_time - poll_time_);
+    waker_->wait_for_event(transport_->get_file_descriptor(), timeout);
   } else {
     sched_yield();  // The producer may need this core to finish its call.
   }

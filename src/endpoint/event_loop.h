@@ -6,6 +6,7 @@
 #include "core/client/client_engine.h"
 #include "core/server/server_engine.h"
 #include "crpc/endpoint.h"
+#include "crpc/idle_waiter.h"
 #include "endpoint/call_source.h"
 #include "endpoint/endpoint_session.h"
 #include "endpoint/environment.h"
@@ -14,7 +15,6 @@
 #include "endpoint/thread_ownership.h"
 #include "endpoint/waker.h"
 #include "util/fork_detector.h"
-#include "util/spin_budget.h"
 
 namespace crpc::detail {
 
@@ -64,10 +64,8 @@ class EventLoop {
  private:
   friend class crpc::Endpoint;
   class PollScope;
-  /// How run_once has waited since the last poll that did work.
-  enum class WaitState : std::uint8_t { kNone, kSpinning, kBlocked };
 
-  void block_until(TimePoint wake_time);
+  void block_for(Duration timeout);
   /// Throws Error if the transport can never send to any address of `server`.
   void validate_server(const ServerName& server) const;
   /// Returns whether there were any.
@@ -99,10 +97,8 @@ class EventLoop {
   /// The start of the current run of non-empty receives, or TimePoint::max().
   TimePoint busy_start_time_ = TimePoint::max();
   TimePoint poll_time_;
-  TimePoint last_work_time_;
-  SpinBudget spin_budget_;
+  IdleWaiter idle_waiter_;
   MemoryTrimmer memory_trimmer_;
-  WaitState wait_state_ = WaitState::kNone;
   bool is_polling_ = false;
   /// The application may watch only the main socket.
   std::atomic<bool> is_socket_exposed_{false};

@@ -1,7 +1,9 @@
+#include <sys/prctl.h>
+
 #include <random>
 
+#include "crpc/idle_waiter.h"
 #include "runtime/loopback_fixture.h"
-#include "util/spin_budget.h"
 
 namespace crpc::test {
 namespace {
@@ -13,9 +15,9 @@ struct Waiter {
     const Duration limit = budget.get_spin_limit();
     spin_time += std::min(duration, limit);
     if (duration < limit) {
-      budget.record_spinning_wait(duration);
+      budget.record_spinning_wait(duration, needs_timer);
     } else {
-      budget.record_blocking_wait(duration);
+      budget.record_blocking_wait(duration, needs_timer);
       ++block_count;
     }
     return duration >= limit;
@@ -28,6 +30,7 @@ struct Waiter {
   }
 
   detail::SpinBudget budget;
+  bool needs_timer = false;
   Duration spin_time{};
   int block_count = 0;
   std::mt19937 random;
@@ -54,6 +57,25 @@ TEST(SpinBudgetTest, BarelyBlocksBetweenDenseArrivals) {
   EXPECT_LT(waiter.block_count, 150);
 }
 
+TEST(SpinBudgetTest, DoesNotProbeBetweenIndependentArrivals) {
+  for (const Duration mean_interval : {200us, 1000us, 100'000us}) {
+    Waiter waiter;
+    waiter.wait_for_arrivals(mean_interval, 100);
+    waiter.spin_time = {};
+    waiter.wait_for_arrivals(mean_interval, 10'000);
+    EXPECT_LT(waiter.spin_time, 10'000 * 500ns) << mean_interval.count();
+  }
+}
+
+TEST(SpinBudgetTest, SpinsThroughLongerWaitsIfBlockingNeedsTimer) {
+  Waiter untimed_waiter;
+  Waiter timed_waiter{.needs_timer = true};
+  untimed_waiter.wait_for_arrivals(25us, 10'000);
+  timed_waiter.wait_for_arrivals(25us, 10'000);
+  EXPECT_GT(untimed_waiter.block_count, 5000);
+  EXPECT_LT(timed_waiter.block_count, 100);
+}
+
 TEST(SpinBudgetTest, PeersThatWaitForEachOtherResumeSpinning) {
   constexpr Duration kWakeLatency = 45us;
   for (int sparse_count = 20; sparse_count < 70; ++sparse_count) {
@@ -68,6 +90,49 @@ TEST(SpinBudgetTest, PeersThatWaitForEachOtherResumeSpinning) {
     }
     EXPECT_LT(block_count, 600) << sparse_count;
   }
+}
+
+/// Returns the timeout with which `waiter` blocks, if it does. The wait appears to end after `duration`.
+std::optional<Duration> get_block_timeout(IdleWaiter& waiter, Duration max_wait, Duration duration) {
+  const TimePoint start_time = std::chrono::steady_clock::now() - duration;
+  std::optional<Duration> result;
+  waiter.wait_for_work(start_time, start_time + max_wait, [&](Duration timeout) { result = timeout; });
+  return result;
+}
+
+TEST(IdleWaiterTest, ShortensTimeoutsByMeasuredWakeLatency) {
+  IdleWaiter waiter;
+  EXPECT_EQ(get_block_timeout(waiter, 30us, -1h), 30us);
+  for (int index = 0; index < 200; ++index) get_block_timeout(waiter, 500us, 1s);
+  EXPECT_EQ(get_block_timeout(waiter, 500us, -1h), 460us);
+  EXPECT_EQ(get_block_timeout(waiter, 500us, -1h), 460us) << "a wait that an event ended is no sample";
+  EXPECT_EQ(get_block_timeout(waiter, 30us, -1h), std::nullopt);
+  EXPECT_EQ(get_block_timeout(waiter, 1s, -1h), 1s);
+}
+
+TEST(IdleWaiterTest, RemovesTimerSlackOnlyDuringShortWait) {
+  std::jthread([] {
+    constexpr int kSlackNanoseconds = 70'000;
+    ASSERT_EQ(prctl(PR_SET_TIMERSLACK, std::uintptr_t{kSlackNanoseconds}), 0);
+    for (const auto& [max_wait, expected_slack] : {std::pair(1ms, 1), {1000ms, kSlackNanoseconds}}) {
+      const TimePoint now = std::chrono::steady_clock::now();
+      int slack = 0;
+      IdleWaiter().wait_for_work(now, now + max_wait, [&](Duration) { slack = prctl(PR_GET_TIMERSLACK); });
+      EXPECT_EQ(slack, expected_slack);
+      EXPECT_EQ(prctl(PR_GET_TIMERSLACK), kSlackNanoseconds);
+    }
+  }).join();
+}
+
+TEST(IdleWaiterTest, SpinsAfterWorkAndThenBlocksWithoutTimeout) {
+  IdleWaiter waiter;
+  const TimePoint now = std::chrono::steady_clock::now();
+  std::vector<Duration> timeouts;
+  waiter.record_work(now, now);
+  for (const Duration idle_time : {1us, 100us, 1000us})
+    waiter.wait_for_work(now + idle_time, TimePoint::max(),
+                         [&](Duration timeout) { timeouts.push_back(timeout); });
+  EXPECT_EQ(timeouts, std::vector{Duration::max()});
 }
 
 using SpinningTest = LoopbackTest;

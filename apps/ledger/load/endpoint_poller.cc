@@ -9,7 +9,7 @@ namespace ledger {
 constexpr int kMaxEventCount = 16;
 /// Bounds how long a response waits in its socket while other endpoints send.
 constexpr int kDuePollsPerScan = 2;
-/// Over loopback the server's send runs the callback of the receiver's epoll set, which a busy-polling client
+/// Over loopback the server's send runs the callback of the receiver's epoll set, which a client
 /// on another machine would not cost it. Up to this many sockets, a scan is also as fast.
 constexpr std::size_t kMaxScannedSockets = 128;
 
@@ -22,7 +22,7 @@ EndpointPoller::EndpointPoller(crpc::EndpointOptions options, std::size_t endpoi
     options.faults.seed = seeds.draw_bits();
     crpc::Endpoint& endpoint = endpoints_.emplace_back(options);
     epoll_event event{.events = EPOLLIN, .data = {.u32 = index}};
-    if (busy_poll_ && endpoint_count <= kMaxScannedSockets) {
+    if (endpoint_count <= kMaxScannedSockets) {
       scanned_sockets_.push_back({endpoint.get_socket_descriptor(), POLLIN, 0});
     } else if (!tree_.empty() &&
                epoll_ctl(epoll_.get_number(), EPOLL_CTL_ADD, endpoint.get_socket_descriptor(), &event) != 0) {
@@ -43,11 +43,7 @@ bool EndpointPoller::poll_next_endpoint(crpc::TimePoint now, crpc::TimePoint wak
   const bool is_due = tree_[1].deadline <= now;
   if (readable_indices_.empty() && (!is_due || due_poll_count_ >= kDuePollsPerScan)) {
     due_poll_count_ = 0;
-    if (scanned_sockets_.empty()) {
-      wait_for_sockets(std::min(wake_time, tree_[1].deadline) - now);
-    } else {
-      scan_sockets();
-    }
+    wait_for_work(now, std::min(wake_time, tree_[1].deadline));
   }
   // Readable sockets go first, but one due endpoint runs between two scans, so neither kind starves.
   if (is_due && (readable_indices_.empty() || due_poll_count_ == 0)) {
@@ -62,15 +58,25 @@ bool EndpointPoller::poll_next_endpoint(crpc::TimePoint now, crpc::TimePoint wak
   return true;
 }
 
-void EndpointPoller::scan_sockets() {
-  if (poll(scanned_sockets_.data(), scanned_sockets_.size(), 0) <= 0) return;
+void EndpointPoller::scan_sockets(const timespec& timeout) {
+  if (ppoll(scanned_sockets_.data(), scanned_sockets_.size(), &timeout, nullptr) <= 0) return;
   for (std::uint32_t index = 0; index < scanned_sockets_.size(); ++index) {
     if (scanned_sockets_[index].revents != 0) readable_indices_.push_back(index);
   }
 }
 
+void EndpointPoller::wait_for_work(crpc::TimePoint now, crpc::TimePoint wake_time) {
+  wait_for_sockets({});
+  if (!readable_indices_.empty() || wake_time <= now) return;
+  now = read_clock();
+  if (std::exchange(has_worked_, false)) idle_waiter_.record_work(wait_end_time_, now);
+  idle_waiter_.wait_for_work(now, wake_time, [this](crpc::Duration timeout) { wait_for_sockets(timeout); });
+  wait_end_time_ = std::min(wake_time, read_clock());
+}
+
 void EndpointPoller::wait_for_sockets(crpc::Duration max_wait) {
-  const timespec timeout = to_timespec(std::max(max_wait, crpc::Duration()));
+  const timespec timeout = to_timespec(max_wait);
+  if (!scanned_sockets_.empty()) return scan_sockets(timeout);
   std::array<epoll_event, kMaxEventCount> events;
   const int event_count = epoll_pwait2(epoll_.get_number(), events.data(), kMaxEventCount, &timeout, nullptr);
   if (event_count < 0 && errno != EINTR) throw fmt::system_error(errno, "epoll_pwait2 (Linux 5.11 or later)");
@@ -79,6 +85,7 @@ void EndpointPoller::wait_for_sockets(crpc::Duration max_wait) {
 
 void EndpointPoller::poll_endpoint(std::uint32_t index, crpc::TimePoint now) {
   completion_count_ = 0;
+  has_worked_ = true;
   endpoints_[index].poll();
   // An endpoint that still has work queues behind the others that are due.
   update_deadline(index, now + crpc::Duration(1));

@@ -8,6 +8,7 @@
 #include "common/clock.h"
 #include "common/descriptor.h"
 #include "crpc/endpoint.h"
+#include "crpc/idle_waiter.h"
 
 namespace ledger {
 
@@ -23,6 +24,7 @@ class EndpointPoller {
 
   /// Must follow a call that is submitted outside the endpoint's own poll.
   void notify_submission(std::uint32_t index, crpc::TimePoint now) {
+    has_worked_ = true;
     if (!tree_.empty() && tree_[endpoints_.size() + index].deadline > now) update_deadline(index, now);
   }
 
@@ -48,12 +50,17 @@ class EndpointPoller {
 
   void poll_endpoint(std::uint32_t index, crpc::TimePoint now);
   /// Each appends to `readable_indices_`.
-  void scan_sockets();
+  void scan_sockets(const timespec& timeout);
+  void wait_for_work(crpc::TimePoint now, crpc::TimePoint wake_time);
   void wait_for_sockets(crpc::Duration max_wait);
   void update_deadline(std::uint32_t index, crpc::TimePoint earliest);
 
   bool busy_poll_;
   Descriptor epoll_;
+  crpc::IdleWaiter idle_waiter_;
+  /// Since the last wait, which ended at `wait_end_time_`.
+  bool has_worked_ = false;
+  crpc::TimePoint wait_end_time_;
   /// If not empty, these are scanned and `epoll_` is unused.
   std::vector<pollfd> scanned_sockets_;
   std::deque<std::uint32_t> readable_indices_;

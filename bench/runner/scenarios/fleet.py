@@ -32,7 +32,11 @@ def measure_slo(benchmark: Benchmark) -> Table:
 def measure_blocking(benchmark: Benchmark) -> Table:
     table = benchmark.measure_areas(
         "capacity within the SLO, with and without busy polling",
-        {"busy polling": FLEET, "blocking": replace(FLEET, busy_poll=False)},
+        {
+            "busy polling": FLEET,
+            "blocking": replace(FLEET, busy_poll=False),
+            "only the server blocking": replace(FLEET, busy_poll=False, clients_busy_poll=True),
+        },
     )
     table.check_ratio("blocking", "busy polling", 0.8)
     return table

@@ -16,7 +16,10 @@ RATES = {"1k": 1000, "10k": 10_000, "50k": 50_000}
 QUOTA_PERIOD_SECONDS = 0.1
 QUOTA_CORES = 0.5
 MAX_RATE_WITHIN_QUOTA = 10_000
-LIGHT = replace(SPARSE, busy_poll=False, max_client_threads=2, minimum_seconds=QUOTA_PERIOD_SECONDS)
+# On loopback the server would pay for waking a blocked client. The echo's clients never block either.
+LIGHT = replace(
+    SPARSE, busy_poll=False, clients_busy_poll=True, max_client_threads=2, minimum_seconds=QUOTA_PERIOD_SECONDS
+)
 
 
 def run_with_cpu_samples(benchmark: Benchmark, configuration: Configuration) -> Metrics:
@@ -41,7 +44,7 @@ def run_with_cpu_samples(benchmark: Benchmark, configuration: Configuration) -> 
 def measure_cpu_time(rate: int, benchmark: Benchmark) -> Table:
     load = LIGHT.with_rate(rate).with_flags(endpoints=10)
     table = Table(
-        f"{rate:,} calls/s from 10 clients; the echo's clients always busy-poll",
+        f"{rate:,} calls/s from 10 busy-polling clients",
         ["server_cores", "peak_server_cores", *LATENCY_COLUMNS],
         benchmark.measure_rows(
             {"crpc": load, "blocking echo": replace(load, program=Program.ECHO)},
