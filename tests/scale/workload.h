@@ -37,6 +37,7 @@ struct CallShape {
   std::uint32_t request_bytes = 32;
   std::uint32_t response_bytes = 32;
   CallOptions options;
+  MethodId method = kSizedMethod;
 };
 
 /// Calls of one shape on one session, and their results. It must outlive the simulation.
@@ -63,7 +64,7 @@ class CallStream {
   }
 
   void issue_call() {
-    session_.call(kSizedMethod, request_, shape_.options,
+    session_.call(shape_.method, request_, shape_.options,
                   [this, start_time = simulation_.get_time()](const CallResult& result) {
                     if (result.status == Status::kClosed) return;
                     if (result.is_ok() && result.response().size() == shape_.response_bytes) {

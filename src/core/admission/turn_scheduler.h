@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "core/admission/overload_detector.h"
+#include "core/admission/time_share.h"
 #include "util/intrusive_list.h"
 
 namespace crpc::detail {
@@ -88,6 +89,8 @@ class TurnScheduler {
 struct TransferTurns {
   TurnScheduler pushes;
   TurnScheduler pulls;
+  /// Of all connections with a transfer together.
+  TimeShare time_share;
 };
 
 }  // namespace crpc::detail

@@ -30,8 +30,12 @@ class AdmissionController {
     packet_time_ = kPacketOverhead;
   }
   void end_packet(ServerConnection& connection) const {
-    if (has_queue()) [[unlikely]]
-      connection.time_share.charge_time(packet_time_, batch_delay_.count_other_connections() + 1, now_);
+    const bool has_transfer = connection.transfer_packet_count > 0;
+    connection.transfer_packet_count -= has_transfer ? 1 : 0;
+    if (!has_queue()) [[likely]]
+      return;
+    connection.time_share.charge_time(packet_time_, batch_delay_.count_other_connections() + 1, now_);
+    if (has_transfer) turns_.time_share.charge_time(packet_time_, kTrafficClassCount, now_);
   }
 
   /// `call_count` handlers of `method` have run.
@@ -57,12 +61,18 @@ class AdmissionController {
     return QueueDelayLimiter::is_call_late(now_ - arrival_time_, budget, method.inline_time);
   }
   /// Each of these returns why a new call is refused, or kNone.
-  RefusalReason check_call(ServerConnection& connection, RegisteredMethod& method, Duration budget) {
+  RefusalReason check_call(ServerConnection& connection, RegisteredMethod& method, std::size_t request_bytes,
+                           Duration budget) {
     const Duration wait = now_ - arrival_time_;
+    const bool uses_transfer_share =
+        std::max(request_bytes, method.large_response_bytes) >= kMinSharedTransferBytes &&
+        turns_.time_share.is_light(now_);
+    if (uses_transfer_share) connection.transfer_packet_count = kTransferPacketCount;
     // The short wait of a packet that overtakes does not show a short queue.
     if ((!is_overtaking_ || wait >= QueueDelayLimiter::kShortWait) &&
         socket_limiter_.check_call(wait, budget, method.inline_time, now_) ==
-            QueueDelayLimiter::Verdict::kOverloaded) [[unlikely]] {
+            QueueDelayLimiter::Verdict::kOverloaded &&
+        !uses_transfer_share) [[unlikely]] {
       return RefusalReason::kOverloaded;
     }
     if (is_call_late(method, budget)) return RefusalReason::kDeadlineExpired;
@@ -85,8 +95,10 @@ class AdmissionController {
                                                                            : RefusalReason::kTransferBacklog;
   }
 
-  /// The client has pushed or pulled a byte range of `entry`, which has a turn.
+  /// The client has pushed or pulled a byte range of `entry`.
   void record_range(ServerConnection& connection, const SideEntry& entry, std::size_t end_offset) {
+    connection.transfer_packet_count = kTransferPacketCount;
+    if (!entry.turn) return;
     (entry.request ? turns_.pushes : turns_.pulls).record_range(*entry.turn, end_offset, now_);
     entry.turn->update_slow_flag(connection.has_slow_transfer, now_);
   }
@@ -95,6 +107,11 @@ class AdmissionController {
   /// What a packet costs beside its handlers.
   static constexpr Duration kPacketOverhead = std::chrono::microseconds(2);
   static constexpr Duration kMaxReplyDelay = std::chrono::milliseconds(1);
+  /// Transfers and small calls. Transfers are thus light up to a quarter of the time.
+  static constexpr std::int64_t kTrafficClassCount = 2;
+  static constexpr std::size_t kMinSharedTransferBytes = 32768;
+  /// Covers the small batches and probes between two bulk batches.
+  static constexpr std::uint8_t kTransferPacketCount = 32;
 
   bool has_queue() const { return is_overtaking_ || now_ - arrival_time_ >= kDrainedWait; }
   /// A connection whose transfers are fast does not share the bottleneck of the slow ones.

@@ -90,7 +90,7 @@ inline RefusalReason CallDispatcher::check_admission(const CallParameters& param
   if (target == nullptr) return RefusalReason::kUnknownMethod;
   if (is_at_deferral_limit(parameters.method)) return RefusalReason::kDeferredCallLimit;
   if (count_affordable_calls() == 0) return RefusalReason::kMemoryLimit;
-  return admission_.check_call(get_connection(), *target, parameters.get_remaining_time());
+  return admission_.check_call(get_connection(), *target, request_bytes, parameters.get_remaining_time());
 }
 
 void CallDispatcher::refuse_call(std::uint64_t sequence, SequenceState& state, RefusalReason reason) {
@@ -190,8 +190,7 @@ void CallDispatcher::handle_frame(const PushFrame& frame) {
     entry->allowance_bytes = take_pull_budget(frame.allowance_bytes);
     execute_transfer(*entry, frame.parameters);
   } else {
-    if (entry->turn)
-      admission_.record_range(get_connection(), *entry, std::size_t{frame.offset} + frame.payload_bytes);
+    admission_.record_range(get_connection(), *entry, std::size_t{frame.offset} + frame.payload_bytes);
     // Within the window, the client's watermark still waits for an answer.
     if (state != nullptr || entry->is_waiting()) replies_.write_side_entry(*entry);
   }
@@ -237,7 +236,7 @@ void CallDispatcher::handle_frame(const PullFrame& frame) {
   const std::uint64_t offset = frame.offset;
   const Range range{offset, offset + take_pull_budget(frame.byte_count)};
   replies_.write_range(frame.sequence, response, range, entry == nullptr);
-  if (entry == nullptr || !entry->turn) return;
+  if (entry == nullptr) return;
   admission_.record_range(get_connection(), *entry, range.end);
   if (entry->is_waiting()) replies_.write_side_entry(*entry);
 }

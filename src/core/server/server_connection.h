@@ -34,6 +34,10 @@ struct ServerConnection : ListHook<ExpiryTag> {
   SequenceWindow window;
   SideTable side_table;
   TimeShare time_share;
+  /// Its batches in the PostponedQueue.
+  std::uint16_t postponed_batch_count = 0;
+  /// For this many more packets, the connection counts as having a transfer.
+  std::uint8_t transfer_packet_count = 0;
   TimePoint expiry_time;
   TimePoint last_reply_time;
   /// When the highest packet arrived, until an ack has reported its delay. Otherwise TimePoint{}.

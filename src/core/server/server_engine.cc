@@ -54,34 +54,41 @@ void ServerEngine::prefetch_connections(std::span<const ReceivedBatch> batches) 
   }
 }
 
-bool ServerEngine::postpone_if_heavy(const ReceivedBatch& batch, TimePoint now) {
+bool ServerEngine::postpone_by_level(const ReceivedBatch& batch, TimePoint now) {
   const auto* header = read_layout<DataHeader>(batch.bytes);
   if (header == nullptr || header->type != DatagramType::kClientData) return false;
-  const ServerConnection* connection = connections_.find_connection(header->connection_id);
+  ServerConnection* connection = connections_.find_connection(header->connection_id);
   if (connection == nullptr) return false;
-  if (connection->time_share.is_light(now)) {
-    isolation_end_time_ = now + kIsolationDuration;
-    return false;
-  }
-  // Without light connections the copy gains nothing.
+  auto level = connection->time_share.is_light(now) ? PostponedQueue::kLight : PostponedQueue::kHeavy;
+  if (connection->transfer_packet_count > 0 && turns_.time_share.is_light(now))
+    level = PostponedQueue::kTransfer;
+  if (level != PostponedQueue::kHeavy) isolation_end_time_ = now + kIsolationDuration;
+  // If all connections are heavy, the copy gains nothing.
   if (postponed_.empty() && now >= isolation_end_time_) return false;
-  postponed_.push_back(batch);
+  if (level == PostponedQueue::kTransfer && connection->postponed_batch_count == 0) return false;
+  if (connection->postponed_batch_count++ > 0) postponed_.promote_batches(level, connection->id);
+  postponed_.add_batch(level, connection->id, batch);
   return true;
 }
 
 void ServerEngine::serve_postponed_batches(
     TimePoint read_time, const std::function<void(const ReceivedBatch&, TimePoint now)>& handle_batch) {
   TimePoint now = context_.clock->get_time();
-  // However many connections count as light, the others get half of the time.
+  const auto serve_batch = [&](const PostponedQueue::Entry& entry) {
+    if (ServerConnection* connection = connections_.find_connection(entry.connection_id))
+      --connection->postponed_batch_count;
+    handle_batch(entry.batch, now);
+    handle_staged_packet();
+    now = context_.clock->get_time();
+  };
+  for (const TimePoint end_time = now + kPostponedSlice; now < end_time && postponed_.has_priority_batch();)
+    serve_batch(postponed_.take_priority_batch());
+  // However many connections count as light, the oldest batches get half of the time.
   const TimePoint end_time =
       now < isolation_end_time_ ? now + std::max(kPostponedSlice, now - read_time) : TimePoint::max();
   while (!postponed_.empty() &&
-         (now < end_time || postponed_.get_byte_count() > context_.options.tuning.socket_buffer_bytes)) {
-    handle_batch(postponed_.front(), now);
-    handle_staged_packet();
-    postponed_.pop_front();
-    now = context_.clock->get_time();
-  }
+         (now < end_time || postponed_.get_byte_count() > context_.options.tuning.socket_buffer_bytes))
+    serve_batch(postponed_.take_oldest_batch());
 }
 
 void ServerEngine::handle_data(ByteView datagram, const ReceivedBatch& batch, Duration queue_delay,
@@ -155,7 +162,7 @@ void ServerEngine::handle_staged_packet() {
   context_.server_load.record_packet(LoadMeter::kReceived, plaintext.size() + kPacketHeaderBytes,
                                      header.backlogged_rate);
   prepare_reply(*connection, header);
-  const bool is_overtaking = !postponed_.empty() && postponed_.front().arrival_time < staged_.arrival_time;
+  const bool is_overtaking = postponed_.get_oldest_arrival_time() < staged_.arrival_time;
   const bool is_open = dispatcher_.handle_frames(frames, staged_.arrival_time, is_overtaking, staged_.now);
   packets.mark_received(staged_.packet_number);
   if (packets.get_highest() == staged_.packet_number) connection->arrival_time = staged_.arrival_time;
@@ -179,7 +186,13 @@ void ServerEngine::prepare_reply(ServerConnection& connection, const ClientHeade
     channel.uses_gso = (header.datagram_limit & ClientHeader::kNoGsoFlag) == 0;
     channel.set_datagram_limit(header.datagram_limit, context_.protector.get_tag_bytes());
   }
-  if (replies_.get_connection() != &connection) {
+  if (const ServerConnection* previous = replies_.get_connection(); previous != &connection) {
+    // The ack delay omits a wait behind later handlers, which would thus shrink a transfer's congestion
+    // window.
+    if (!postponed_.empty() && previous != nullptr && previous->transfer_packet_count > 0) [[unlikely]] {
+      replies_.end_reply();
+      context_.writer.flush_batches();
+    }
     replies_.begin_reply(connection);
     connections_.record_activity(connection, staged_.now);
     batch_delay_.record_batch(connection.last_reply_time, staged_.queue_delay, staged_.now);
@@ -203,7 +216,7 @@ bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
   }
   replies_.end_reply();
   if (receive_horizon >= replies_.get_release_time()) replies_.release_held_replies(receive_horizon);
-  if (!postponed_.empty()) receive_horizon = std::min(receive_horizon, postponed_.front().arrival_time);
+  receive_horizon = std::min(receive_horizon, postponed_.get_oldest_arrival_time());
   connections_.expire_connections(receive_horizon);
   if (connections_.has_forwarded_hellos()) connections_.accept_forwarded_hellos(context_.clock->get_time());
   if (receive_horizon >= drain_monitor_.get_check_time())

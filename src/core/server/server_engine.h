@@ -33,10 +33,11 @@ class ServerEngine {
   }
   /// Starts to load the connections that `batches` name.
   void prefetch_connections(std::span<const ReceivedBatch> batches) const;
-  /// Queues a copy of `batch`, and returns true, if it is from a heavy connection that delays light ones.
+  /// Queues a copy of `batch`, and returns true, if a queue has formed in which others may need to overtake
+  /// it.
   bool postpone_batch(const ReceivedBatch& batch, TimePoint now) {
     return (!postponed_.empty() || now - batch.arrival_time >= AdmissionController::kDrainedWait) &&
-           postpone_if_heavy(batch, now);
+           postpone_by_level(batch, now);
   }
   /// Passes the oldest postponed batches to `handle_batch` until the socket, last read at `read_time`, is due
   /// again.
@@ -78,7 +79,7 @@ class ServerEngine {
     Duration queue_delay{};
   };
 
-  bool postpone_if_heavy(const ReceivedBatch& batch, TimePoint now);
+  bool postpone_by_level(const ReceivedBatch& batch, TimePoint now);
   void handle_staged_packet();
   /// Opens the reply to `connection`, whose staged packet has `header`.
   void prepare_reply(ServerConnection& connection, const ClientHeader& header);
