@@ -12,6 +12,8 @@ constexpr int kDuePollsPerScan = 2;
 /// Over loopback the server's send runs the callback of the receiver's epoll set, which a client
 /// on another machine would not cost it. Up to this many sockets, a scan is also as fast.
 constexpr std::size_t kMaxScannedSockets = 128;
+/// Bounds the wait of a datagram that its endpoint does not expect, such as a drain notice.
+constexpr crpc::Duration kFullScanInterval = std::chrono::milliseconds(1);
 
 EndpointPoller::EndpointPoller(crpc::EndpointOptions options, std::size_t endpoint_count)
     : busy_poll_(options.tuning.busy_poll),
@@ -24,6 +26,7 @@ EndpointPoller::EndpointPoller(crpc::EndpointOptions options, std::size_t endpoi
     epoll_event event{.events = EPOLLIN, .data = {.u32 = index}};
     if (endpoint_count <= kMaxScannedSockets) {
       scanned_sockets_.push_back({endpoint.get_socket_descriptor(), POLLIN, 0});
+      awaited_sockets_.push_back({-1, POLLIN, 0});
     } else if (!tree_.empty() &&
                epoll_ctl(epoll_.get_number(), EPOLL_CTL_ADD, endpoint.get_socket_descriptor(), &event) != 0) {
       throw fmt::system_error(errno, "epoll_ctl for endpoint {}", index);
@@ -58,15 +61,20 @@ bool EndpointPoller::poll_next_endpoint(crpc::TimePoint now, crpc::TimePoint wak
   return true;
 }
 
-void EndpointPoller::scan_sockets(const timespec& timeout) {
-  if (ppoll(scanned_sockets_.data(), scanned_sockets_.size(), &timeout, nullptr) <= 0) return;
-  for (std::uint32_t index = 0; index < scanned_sockets_.size(); ++index) {
-    if (scanned_sockets_[index].revents != 0) readable_indices_.push_back(index);
+void EndpointPoller::scan_sockets(std::span<pollfd> sockets, const timespec& timeout) {
+  if (ppoll(sockets.data(), sockets.size(), &timeout, nullptr) <= 0) return;
+  for (std::uint32_t index = 0; index < sockets.size(); ++index) {
+    if (sockets[index].revents != 0) readable_indices_.push_back(index);
   }
 }
 
 void EndpointPoller::wait_for_work(crpc::TimePoint now, crpc::TimePoint wake_time) {
-  wait_for_sockets({});
+  if (awaited_sockets_.empty() || now >= full_scan_time_) {
+    full_scan_time_ = now + kFullScanInterval;
+    wait_for_sockets({});
+  } else {
+    scan_sockets(awaited_sockets_, {});
+  }
   if (!readable_indices_.empty() || wake_time <= now) return;
   now = read_clock();
   if (std::exchange(has_worked_, false)) idle_waiter_.record_work(wait_end_time_, now);
@@ -76,7 +84,7 @@ void EndpointPoller::wait_for_work(crpc::TimePoint now, crpc::TimePoint wake_tim
 
 void EndpointPoller::wait_for_sockets(crpc::Duration max_wait) {
   const timespec timeout = to_timespec(max_wait);
-  if (!scanned_sockets_.empty()) return scan_sockets(timeout);
+  if (!scanned_sockets_.empty()) return scan_sockets(scanned_sockets_, timeout);
   std::array<epoll_event, kMaxEventCount> events;
   const int event_count = epoll_pwait2(epoll_.get_number(), events.data(), kMaxEventCount, &timeout, nullptr);
   if (event_count < 0 && errno != EINTR) throw fmt::system_error(errno, "epoll_pwait2 (Linux 5.11 or later)");
@@ -86,7 +94,14 @@ void EndpointPoller::wait_for_sockets(crpc::Duration max_wait) {
 void EndpointPoller::poll_endpoint(std::uint32_t index, crpc::TimePoint now) {
   completion_count_ = 0;
   has_worked_ = true;
+  const crpc::Statistics& statistics = endpoints_[index].get_statistics();
+  const std::uint64_t sent_count = statistics.datagrams_sent;
   endpoints_[index].poll();
+  if (!awaited_sockets_.empty()) {
+    const bool awaits_reply =
+        statistics.datagrams_sent != sent_count || statistics.calls_transmitted != statistics.calls_succeeded;
+    awaited_sockets_[index].fd = awaits_reply ? scanned_sockets_[index].fd : -1;
+  }
   // An endpoint that still has work queues behind the others that are due.
   update_deadline(index, now + crpc::Duration(1));
 }

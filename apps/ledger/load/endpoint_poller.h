@@ -50,7 +50,7 @@ class EndpointPoller {
 
   void poll_endpoint(std::uint32_t index, crpc::TimePoint now);
   /// Each appends to `readable_indices_`.
-  void scan_sockets(const timespec& timeout);
+  void scan_sockets(std::span<pollfd> sockets, const timespec& timeout);
   void wait_for_work(crpc::TimePoint now, crpc::TimePoint wake_time);
   void wait_for_sockets(crpc::Duration max_wait);
   void update_deadline(std::uint32_t index, crpc::TimePoint earliest);
@@ -63,6 +63,9 @@ class EndpointPoller {
   crpc::TimePoint wait_end_time_;
   /// If not empty, these are scanned and `epoll_` is unused.
   std::vector<pollfd> scanned_sockets_;
+  /// The same with a negative descriptor, which the kernel skips, for each endpoint that expects no reply.
+  std::vector<pollfd> awaited_sockets_;
+  crpc::TimePoint full_scan_time_;
   std::deque<std::uint32_t> readable_indices_;
   /// Since the sockets were last examined.
   int due_poll_count_ = 0;
