@@ -168,6 +168,42 @@ TEST_F(BusyClientTest, RetransmissionsDoNotQueueBehindARoundOfSends) {
   EXPECT_LT(latencies[latencies.size() * 99 / 100], kRoundDuration * 1.8);
 }
 
+TEST_F(BusyClientTest, TransferYieldsToSmallCallsOnlyWhileTheThreadIsBusy) {
+  const std::string request = test::make_payload(600000);
+  Duration transfer_duration{};
+  const auto start_transfer = [&] {
+    transfer_duration = {};
+    sessions.front().call(test::kEcho, as_bytes(request), {},
+                          [&, start_time = simulation.get_time()](const CallResult& result) {
+                            EXPECT_TRUE(result.is_ok());
+                            transfer_duration = simulation.get_time() - start_time;
+                          });
+  };
+  const auto measure_transfer = [&] {
+    start_transfer();
+    wait_until([&] { return transfer_duration > 0s; });
+    return transfer_duration;
+  };
+  const Duration idle_duration = measure_transfer();
+  std::vector<Duration> latencies;
+  for (int index = 0; index <= 15000 || transfer_duration == 0s; ++index) {
+    if (index == 15000) {
+      latencies.clear();
+      start_transfer();
+    }
+    sessions[1 + random() % (sessions.size() - 1)].call(
+        test::kEcho, as_bytes("request"), {},
+        [&, start_time = simulation.get_time()](const CallResult& /*result*/) {
+          latencies.push_back(simulation.get_time() - start_time);
+        });
+    simulation.run_for(2us);
+  }
+  simulation.run_for(10ms);
+  std::sort(latencies.begin(), latencies.end());
+  EXPECT_LT(latencies[latencies.size() * 99 / 100], kRoundDuration * 3);
+  EXPECT_LT(measure_transfer(), idle_duration * 1.5);
+}
+
 TEST_F(BusyClientTest, ScatterGatherRoundsAreNotDelayed) {
   Duration round_duration{};
   for (int round = 0; round < 200; ++round) {

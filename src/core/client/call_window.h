@@ -44,9 +44,6 @@ class CallWindow {
   std::byte* append_bytes(std::size_t byte_count) {
     if (byte_count > static_cast<std::size_t>(block_end_ - block_cursor_)) [[unlikely]]
       add_block();
-    prefetch_for_write(
-        block_cursor_ + std::min<std::ptrdiff_t>(kWritePrefetchBytes, block_end_ - block_cursor_),
-        byte_count);
     return std::exchange(block_cursor_, block_cursor_ + byte_count);
   }
 
@@ -73,7 +70,6 @@ class CallWindow {
  private:
   static constexpr std::size_t kPageCalls = 16;
   static constexpr std::size_t kBlockBytes = 4096;
-  static constexpr std::size_t kWritePrefetchBytes = 512;
   /// In calls. A record must have arrived before it can tell its session and the target of its callback.
   static constexpr std::uint64_t kTargetDistance = 24;
   static constexpr std::uint64_t kRecordDistance = 2 * kTargetDistance;

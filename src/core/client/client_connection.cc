@@ -271,9 +271,10 @@ Duration ClientConnection::compute_min_backoff(Duration silence_duration) const 
 }
 
 // A server that asks for batching has little spare time, and back-to-back bulk batches would queue ahead
-// of the small calls of every other client.
+// of the small calls of every other client. The same holds for the client's own thread.
 TimePoint ClientConnection::get_bulk_time() const {
-  return std::max(link_->recovery.get_departure_time(), last_bulk_time_ + batch_delay_);
+  return std::max(link_->recovery.get_departure_time(),
+                  last_bulk_time_ + std::max(batch_delay_, client_bulk_delay_));
 }
 
 bool ClientConnection::needs_validation(TimePoint now) const {
@@ -496,6 +497,8 @@ CallExchange::BulkDemand ClientConnection::get_bulk_demand(TimePoint now) const 
 void ClientConnection::send_bulk_batch(std::size_t max_pull_bytes, TimePoint now) {
   paced_small_batch_count_ = 0;
   last_bulk_time_ = now;
+  client_bulk_delay_ = std::min(context_.get_client_delay_controller().get_current_delay(now),
+                                context_.options.tuning.max_batch_delay);
   const LossRecovery& recovery = link_->recovery;
   // At least two batches fit the window, so that sender and receiver work at the same time.
   PacketBuilder builder = begin_batch(

@@ -71,6 +71,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
     if (!link_) return;
     context_.protector.prefetch_keys(link_->channel.keys);
     link_->exchange.prefetch_oldest_calls();
+    link_->recovery.prefetch_state();
   }
   void prefetch_open_block(std::size_t request_bytes) const {
     if (state_ == State::kEstablished) link_->exchange.prefetch_open_block(request_bytes);
@@ -205,6 +206,8 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   /// Consecutive small batches of the current batch that left ready calls queued.
   std::uint32_t truncated_batch_count_ = 0;
   TimePoint last_bulk_time_;
+  /// The batch delay of the client's thread at `last_bulk_time_`.
+  Duration client_bulk_delay_{};
   std::optional<Link> link_;
   Handshake handshake_;
   Address welcome_source_;

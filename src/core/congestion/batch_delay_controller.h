@@ -42,6 +42,7 @@ class BatchDelayController {
   /// Records one batch. `previous_time` is when its connection was last served.
   void record_batch(TimePoint previous_time, Duration queue_delay, TimePoint now) {
     busy_connections_.record_activity(previous_time, now);
+    last_batch_time_ = now;
     active_connections_.record_activity(previous_time, now);
     const Duration limit =
         std::clamp(busy_connections_.count_others() * kMaxDelayPerConnection, Duration::zero(), max_delay_);
@@ -55,6 +56,10 @@ class BatchDelayController {
   /// one arrives after the batches that it waited for. A backlog thus ends within one interval.
   Duration get_next_interval() const { return next_interval_; }
   Duration get_delay() const { return delay_; }
+  /// As get_delay, but zero once no batch has come for that long. Only batches lower the delay.
+  Duration get_current_delay(TimePoint now) const {
+    return now < last_batch_time_ + delay_ ? delay_ : Duration::zero();
+  }
 
   /// Returns the number of connections, less one, that sent something in the last tenth of a second.
   std::int64_t count_other_connections() const { return active_connections_.count_others(); }
@@ -72,6 +77,7 @@ class BatchDelayController {
   Duration max_delay_;
   Duration delay_{};
   Duration next_interval_{};
+  TimePoint last_batch_time_;
   ActivityCounter busy_connections_{std::chrono::milliseconds(4)};
   ActivityCounter active_connections_{std::chrono::milliseconds(100)};
 };

@@ -54,6 +54,11 @@ class LossRecovery {
   void record_idle_state() { controller_->record_idle_state(); }
   void record_small_call() { limiter_.record_small_call(); }
 
+  /// Starts to load what handle_ack needs from outside this object.
+  void prefetch_state() const {
+    packets_.prefetch_front();
+    prefetch_for_write(controller_.get(), 8 * kCacheLineBytes);
+  }
   /// False if `ack` names a packet that was never sent.
   bool is_ack_valid(const AckHeader& ack) const {
     return ack.largest_acked < first_packet_number_ + packets_.size();
