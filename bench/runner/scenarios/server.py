@@ -18,6 +18,8 @@ FULL_SCALE = 8
 SECONDS = 30
 # In the unequal case, this share of the endpoints issues half of the calls.
 HEAVY_ENDPOINT_FRACTION = 0.04
+# A generator thread's cost follows its endpoints more than its calls.
+HEAVY_CLIENT_THREAD_COUNT = 4
 
 
 def scale_fleet(thread_count: int, scale: float) -> Configuration:
@@ -30,10 +32,11 @@ def scale_fleet(thread_count: int, scale: float) -> Configuration:
 
 def make_unequal_load(thread_count: int, scale: float, rate: float) -> Configuration:
     light, heavy = (
-        replace(
-            scale_fleet(thread_count, scale * fraction), max_client_threads=FULL_CLIENT_THREAD_COUNT // 2
-        ).with_rate(rate / 2)
-        for fraction in (1 - HEAVY_ENDPOINT_FRACTION, HEAVY_ENDPOINT_FRACTION)
+        replace(scale_fleet(thread_count, scale * fraction), max_client_threads=client_threads).with_rate(rate / 2)
+        for fraction, client_threads in (
+            (1 - HEAVY_ENDPOINT_FRACTION, FULL_CLIENT_THREAD_COUNT - HEAVY_CLIENT_THREAD_COUNT),
+            (HEAVY_ENDPOINT_FRACTION, HEAVY_CLIENT_THREAD_COUNT),
+        )
     )
     return replace(light, neighbor=heavy)
 
