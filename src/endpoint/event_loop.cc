@@ -65,7 +65,10 @@ EndpointOptions complete_options(EndpointOptions options) {
 class EventLoop::PollScope {
  public:
   explicit PollScope(EventLoop& loop)
-      : loop_(loop), ownership_scope_(loop.ownership_), previous_endpoint_(current_endpoint) {
+      : loop_(loop),
+        ownership_scope_(loop.ownership_),
+        mailbox_scope_(loop.server_ ? &loop.server_->get_mailbox() : nullptr),
+        previous_endpoint_(current_endpoint) {
     loop.fork_detector_.check_not_inherited("Endpoint");
     if (loop.is_polling_)
       throw Error("an Endpoint cannot be polled or destroyed by its own handler, callback or task");
@@ -82,6 +85,7 @@ class EventLoop::PollScope {
  private:
   EventLoop& loop_;
   ThreadOwnership::Scope ownership_scope_;
+  ReplyMailbox::PollScope mailbox_scope_;
   Endpoint* previous_endpoint_;
 };
 

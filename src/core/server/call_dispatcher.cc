@@ -34,9 +34,9 @@ void CallDispatcher::flush_reply() {
   context_.writer.flush_batches();
 }
 
-inline void CallDispatcher::end_run(RegisteredMethod& target, std::size_t call_count, bool has_last_responded,
-                                    TimePoint sample_time) {
-  target.statistics->count_calls(Status::kOk, call_count - (has_last_responded ? 0 : 1));
+inline void CallDispatcher::end_run(RegisteredMethod& target, std::size_t call_count,
+                                    std::size_t response_count, TimePoint sample_time) {
+  target.statistics->count_calls(Status::kOk, response_count);
   if (sample_time != TimePoint{}) [[unlikely]]
     call_.record_sample(target, sample_time);
   admission_.record_run(target, call_count);
@@ -93,6 +93,11 @@ inline RefusalReason CallDispatcher::check_admission(const CallParameters& param
   return admission_.check_call(get_connection(), *target, request_bytes, parameters.get_remaining_time());
 }
 
+bool CallDispatcher::admit_after_deferral(RegisteredMethod& target, const CallParameters& parameters) {
+  return call_.continue_after_deferral() && !is_at_deferral_limit(parameters.method) &&
+         target.deferral_limiter.admit_call(parameters.get_remaining_time(), admission_.get_time());
+}
+
 void CallDispatcher::refuse_call(std::uint64_t sequence, SequenceState& state, RefusalReason reason) {
   CRPC_ASSERT(state == SequenceState::kUnseen);
   state = static_cast<SequenceState>(reason);
@@ -141,15 +146,19 @@ void CallDispatcher::handle_frame(const RequestsFrame& frame) {
                               get_connection().channel.max_message_bytes >= kMaxSmallMessageBytes;
   SequenceState* state = states.data();
   admitted_end_ = state + (admits_several ? std::min(states.size(), target.max_run_calls) : 1);
+  std::size_t unanswered_count = 0;
   for (ByteView request = first.get_request();; request = requests.get_entry().get_payload()) {
     *state++ = SequenceState::kAdmitted;
     const std::uint64_t sequence = requests.get_sequence();
     requests.skip_entry();
     const bool has_responded = call_.run_handler(target.handler, sequence, request);
-    if (!has_responded || requests.is_finished() || !std::less()(state, admitted_end_) ||
-        *state != SequenceState::kUnseen ||
-        std::bit_cast<std::uint32_t>(requests.get_entry().parameters) != parameters) {
-      return end_run(target, static_cast<std::size_t>(state - states.data()), has_responded, sample_time);
+    if (!has_responded) [[unlikely]]
+      ++unanswered_count;
+    if (requests.is_finished() || !std::less()(state, admitted_end_) || *state != SequenceState::kUnseen ||
+        std::bit_cast<std::uint32_t>(requests.get_entry().parameters) != parameters ||
+        (!has_responded && !admit_after_deferral(target, first.parameters))) {
+      const auto call_count = static_cast<std::size_t>(state - states.data());
+      return end_run(target, call_count, call_count - unanswered_count, sample_time);
     }
   }
 }
@@ -212,7 +221,7 @@ void CallDispatcher::execute_transfer(SideEntry& entry, const CallParameters& pa
   get_connection().side_table.clear_entry(entry, memory_);
   call_.set_parameters(parameters, admission_.get_arrival_time(), message.metadata.get_view());
   call_.set_entry(entry, &message.body);
-  end_run(*target, 1, call_.run_handler(target->handler, entry.sequence, message.body.get_view()),
+  end_run(*target, 1, call_.run_handler(target->handler, entry.sequence, message.body.get_view()) ? 1 : 0,
           sample_time);
 }
 
@@ -281,11 +290,6 @@ void CallDispatcher::handle_frame(const PathResponseFrame& frame) {
 
 void CallDispatcher::send_deferred_replies(TimePoint now) {
   mailbox_->take_calls(answered_calls_);
-  std::sort(answered_calls_.begin(), answered_calls_.end(),
-            [](const DeferredCall* left, const DeferredCall* right) {
-              return std::pair(left->connection_id, left->sequence) <
-                     std::pair(right->connection_id, right->sequence);
-            });
   for (DeferredCall* call : answered_calls_) {
     memory_.refund_bytes(call->get_memory_bytes());
     const Reply* reply = call->get_reply();

@@ -61,6 +61,8 @@ class CallDispatcher {
   /// Runs the next request, which is admitted, and the unseen ones with equal parameters that follow it, at
   /// most one for each of `states`.
   void execute_requests(RunReader<RequestEntry>& requests, std::span<SequenceState> states);
+  /// Returns whether the latest call was deferred, and the admission also holds for another one.
+  bool admit_after_deferral(RegisteredMethod& target, const CallParameters& parameters);
   /// Refuses the call of `frame`, or returns the entry that reassembles it.
   SideEntry* admit_transfer(SequenceState& state, const PushFrame& frame);
   void execute_transfer(SideEntry& entry, const CallParameters& parameters);
@@ -69,7 +71,7 @@ class CallDispatcher {
   /// These two enclose consecutive handlers of one method. begin_run returns the current time if the run must
   /// be one call, as a sample of handler time, or else TimePoint{}.
   TimePoint begin_run(RegisteredMethod& target);
-  void end_run(RegisteredMethod& target, std::size_t call_count, bool has_last_responded,
+  void end_run(RegisteredMethod& target, std::size_t call_count, std::size_t response_count,
                TimePoint sample_time);
   /// Sends the answers so far, and reopens the reply.
   void flush_reply();

@@ -6,47 +6,78 @@
 #include "util/prefetch.h"
 
 namespace crpc::detail {
+namespace {
+
+constexpr std::size_t kMaxSpareReferences = 4096;
+
+/// This may destroy the mailbox.
+void free_orphaned_call(DeferredCall& call) {
+  BlockPool uncached_pool(0);
+  call.destroy_call(uncached_pool);
+}
+
+}  // namespace
 
 void ReplyMailbox::push_call(DeferredCall& call) {
-  DeferredCall* head = head_.load(std::memory_order_relaxed);
-  do {
-    call.next_ = head;
-  } while (!head_.compare_exchange_weak(head, &call));
-  if (is_closed_.load()) {
-    free_calls();
-  } else if (head == nullptr) {
-    wake_endpoint_();
+  if (polled_mailbox == this) {
+    call.next_ = std::exchange(local_head_, &call);
+    return;
   }
+  // Once the call is in the list, the endpoint may free it and release this mailbox.
+  std::shared_ptr<ReplyMailbox> reference;
+  void* head = shared_head_.load();
+  do {
+    if (head == this) return free_orphaned_call(call);
+    if (head == nullptr) reference = call.mailbox_;
+    call.next_ = static_cast<DeferredCall*>(head);
+  } while (!shared_head_.compare_exchange_weak(head, &call));
+  if (head == nullptr) wake_endpoint_();
 }
 
 void ReplyMailbox::take_calls(std::vector<DeferredCall*>& calls) {
-  for (DeferredCall* call = head_.exchange(nullptr); call != nullptr; call = call->next_) {
+  for (DeferredCall* call = std::exchange(local_head_, nullptr); call != nullptr; call = call->next_)
+    calls.push_back(call);
+  for (auto* call = static_cast<DeferredCall*>(shared_head_.exchange(nullptr)); call != nullptr;
+       call = call->next_) {
     // Another thread has read or written these lines, and the endpoint will reuse them.
     prefetch_for_write(call, sizeof(DeferredCall) + 2 * kCacheLineBytes);
     prefetch_for_write(call->earlier_link_, 1);
     calls.push_back(call);
   }
+  std::reverse(calls.begin(), calls.end());
+  const auto get_key = [](const DeferredCall* call) {
+    return std::pair(call->connection_id, call->sequence);
+  };
+  const auto precedes = [&](const DeferredCall* left, const DeferredCall* right) {
+    return get_key(left) < get_key(right);
+  };
+  if (!std::is_sorted(calls.begin(), calls.end(), precedes)) std::sort(calls.begin(), calls.end(), precedes);
+  for (DeferredCall* call : calls) {
+    if (spare_references_.size() == kMaxSpareReferences) break;
+    spare_references_.push_back(std::move(call->mailbox_));
+  }
 }
 
 void ReplyMailbox::close_mailbox() {
-  is_closed_.store(true);
-  free_calls();
+  spare_references_.clear();
+  for (DeferredCall* call :
+       {std::exchange(local_head_, nullptr), static_cast<DeferredCall*>(shared_head_.exchange(this))}) {
+    while (call != nullptr) free_orphaned_call(*std::exchange(call, call->next_));
+  }
 }
 
-void ReplyMailbox::free_calls() {
-  BlockPool uncached_pool(0);
-  DeferredCall* call = head_.exchange(nullptr);
-  while (call != nullptr) std::exchange(call, call->next_)->destroy_call(uncached_pool);
-}
-
-DeferredCall& DeferredCall::create_call(BlockPool& pool, const CallContext& source,
-                                        std::shared_ptr<ReplyMailbox> mailbox) {
-  const std::size_t trailing_bytes =
-      std::max(kMinTrailingBytes, source.request_storage != nullptr ? 0 : source.request.size());
+DeferredCall& ReplyMailbox::create_call(BlockPool& pool, const CallContext& source) {
+  const std::size_t trailing_bytes = std::max(DeferredCall::kMinTrailingBytes,
+                                              source.request_storage != nullptr ? 0 : source.request.size());
   auto* call = new (pool.allocate_block(sizeof(DeferredCall) + trailing_bytes)) DeferredCall;
   call->trailing_bytes_ = trailing_bytes;
-  call->earlier_link_ = mailbox->record_link(&call->next_);
-  call->mailbox_ = std::move(mailbox);
+  call->earlier_link_ = std::exchange(recent_links_[link_count_++ % recent_links_.size()], &call->next_);
+  if (spare_references_.empty()) {
+    call->mailbox_ = shared_from_this();
+  } else {
+    call->mailbox_.swap(spare_references_.back());
+    spare_references_.pop_back();
+  }
   call->request = call->retain_bytes(source.request, source.request_storage, call->request_storage_);
   call->request_storage = call->request_storage_.empty() ? nullptr : &call->request_storage_;
   call->peer_address_ = *source.peer;
@@ -75,18 +106,12 @@ void DeferredCall::send_reply(const Reply& reply) {
   reply_ = {reply.status, reply.execution, retain_bytes(reply.payload, reply.storage, reply_storage_)};
   reply_.error_code = reply.error_code;
   if (!reply_storage_.empty()) reply_.storage = &reply_storage_;
-  return_to_endpoint();
+  mailbox_->push_call(*this);
 }
 
 void DeferredCall::drop_call() noexcept {
   is_dropped_ = true;
-  return_to_endpoint();
-}
-
-void DeferredCall::return_to_endpoint() {
-  // The endpoint may free this object, and be destroyed, before push_call returns.
-  const std::shared_ptr<ReplyMailbox> mailbox = std::move(mailbox_);
-  mailbox->push_call(*this);
+  mailbox_->push_call(*this);
 }
 
 }  // namespace crpc::detail

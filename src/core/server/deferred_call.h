@@ -17,34 +17,53 @@ namespace crpc::detail {
 class DeferredCall;
 struct SideEntry;
 
-/// Carries answered calls from any thread to their endpoint, and outlives it while calls refer to it.
-class ReplyMailbox {
+/// Carries answered calls from any thread to their endpoint, and outlives it while calls refer to it. Only
+/// push_call and get_time are thread-safe.
+class ReplyMailbox : public std::enable_shared_from_this<ReplyMailbox> {
  public:
+  /// Marks the calling thread as the endpoint's, so that its own answers need no atomic operation.
+  class PollScope {
+   public:
+    /// `mailbox` may be null.
+    explicit PollScope(ReplyMailbox* mailbox) : outer_mailbox_(std::exchange(polled_mailbox, mailbox)) {}
+    PollScope(const PollScope&) = delete;
+    PollScope& operator=(const PollScope&) = delete;
+    ~PollScope() {
+      const ReplyMailbox* mailbox = std::exchange(polled_mailbox, outer_mailbox_);
+      if (mailbox != nullptr && mailbox->local_head_ != nullptr) mailbox->wake_endpoint_();
+    }
+
+   private:
+    ReplyMailbox* outer_mailbox_;
+  };
+
   ReplyMailbox(std::shared_ptr<const Clock> clock, std::function<void()> wake_endpoint)
       : clock_(std::move(clock)), wake_endpoint_(std::move(wake_endpoint)) {}
 
-  /// Thread-safe. Frees `call` if the mailbox is closed.
+  /// Returns a copy of `source` that outlives its handler.
+  DeferredCall& create_call(BlockPool& pool, const CallContext& source);
+  /// Frees `call` if the mailbox is closed.
   void push_call(DeferredCall& call);
-  bool has_calls() const { return head_.load() != nullptr; }
-  /// Appends the answered calls to `calls`.
+  bool has_calls() const { return local_head_ != nullptr || shared_head_.load() != nullptr; }
+  /// Fills the empty `calls` with the answered calls, in order of connection and sequence.
   void take_calls(std::vector<DeferredCall*>& calls);
-  /// Frees the calls in the mailbox and every call pushed later.
+  /// Frees the calls in the mailbox and every call pushed later. The endpoint must call it last.
   void close_mailbox();
   TimePoint get_time() const { return clock_->get_time(); }
-  /// Records the address of a new call's list link, and returns that of a slightly older call. Calls tend
-  /// to be answered in order, so take_calls can prefetch ahead in its list. For the endpoint's thread.
-  const void* record_link(const void* link) {
-    return std::exchange(recent_links_[link_count_++ % recent_links_.size()], link);
-  }
 
  private:
-  void free_calls();
+  static inline constinit thread_local ReplyMailbox* polled_mailbox = nullptr;
 
-  std::shared_ptr<const Clock> clock_;
+  alignas(64) std::shared_ptr<const Clock> clock_;
   std::function<void()> wake_endpoint_;
-  std::atomic<bool> is_closed_{false};
-  alignas(64) std::atomic<DeferredCall*> head_{nullptr};
-  alignas(64) std::array<const void*, 4> recent_links_{};
+  /// The DeferredCall that another thread pushed last, or this mailbox once it is closed.
+  alignas(64) std::atomic<void*> shared_head_{nullptr};
+  alignas(64) DeferredCall* local_head_ = nullptr;
+  /// The references of answered calls. New calls reuse them, which leaves the shared count untouched.
+  std::vector<std::shared_ptr<ReplyMailbox>> spare_references_;
+  /// The list links of the latest calls. Calls tend to be answered in order, so take_calls can prefetch
+  /// ahead.
+  std::array<const void*, 4> recent_links_{};
   std::size_t link_count_ = 0;
 };
 
@@ -52,8 +71,6 @@ class ReplyMailbox {
 /// does. Its trailing bytes hold a small request, and later a small reply.
 class DeferredCall final : public CallContext {
  public:
-  static DeferredCall& create_call(BlockPool& pool, const CallContext& source,
-                                   std::shared_ptr<ReplyMailbox> mailbox);
   void destroy_call(BlockPool& pool) { pool.destroy_object(this, trailing_bytes_); }
 
   void send_reply(const Reply& reply) override;
@@ -89,16 +106,16 @@ class DeferredCall final : public CallContext {
   DeferredCall() = default;
   /// Copies `bytes` to the trailing bytes, or else makes `destination` hold them. Returns the new view.
   ByteView retain_bytes(ByteView bytes, const Buffer* storage, Buffer& destination);
-  void return_to_endpoint();
 
+  Buffer request_storage_;
+  Buffer metadata_storage_;
+  // The answering thread uses these, so they adjoin the trailing bytes.
+  Address peer_address_;
   std::shared_ptr<ReplyMailbox> mailbox_;
+  Buffer reply_storage_;
   DeferredCall* next_ = nullptr;
   /// Only for prefetching: that call may be freed.
   const void* earlier_link_ = nullptr;
-  Address peer_address_;
-  Buffer request_storage_;
-  Buffer metadata_storage_;
-  Buffer reply_storage_;
   Reply reply_;
   std::size_t trailing_bytes_ = 0;
   bool is_dropped_ = false;

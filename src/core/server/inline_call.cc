@@ -22,7 +22,7 @@ CallContext* InlineCall::defer_call() {
   ServerConnection& connection = *replies_.get_connection();
   const bool is_new_call = entry_ == nullptr;
   if (is_new_call) entry_ = &connection.side_table.create_entry(sequence_, memory_);
-  DeferredCall& call = DeferredCall::create_call(context_.pool, *this, mailbox_);
+  DeferredCall& call = mailbox_->create_call(context_.pool, *this);
   call.connection_id = connection.id;
   call.sequence = sequence_;
   call.entry = entry_;

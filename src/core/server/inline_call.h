@@ -75,6 +75,13 @@ class InlineCall final : public CallContext {
     return true;
   }
 
+  /// Returns true if the latest call was deferred, and the next can then run without set_parameters.
+  bool continue_after_deferral() {
+    if (progress_ != Progress::kDeferred || window_response_limit_ == 0) return false;
+    entry_ = nullptr;
+    return true;
+  }
+
   /// Records the time of the latest call's handler: now or, if it was deferred, with its answer.
   void record_sample(RegisteredMethod& target, TimePoint sample_time);
 

@@ -58,6 +58,7 @@ class ServerEngine {
   bool run_pending_work(TimePoint receive_horizon);
   TimePoint get_next_deadline() const;
 
+  ReplyMailbox& get_mailbox() { return *mailbox_; }
   void send_withheld_responses(ResponseGroupId group_id) { withheld_responses_.queue_group(group_id); }
   Duration get_batch_delay() const { return batch_delay_.get_delay(); }
 

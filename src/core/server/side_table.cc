@@ -11,14 +11,23 @@ void SideTable::charge_entry(SideEntry& entry, std::size_t byte_count, ServerMem
 }
 
 SideTable::EntrySet::iterator SideTable::find_first_from(std::uint64_t sequence) {
+  // Calls tend to be released in order, which then needs no rotation.
+  if (entries_.empty() || entries_.begin()->get_end_sequence() > sequence) return entries_.begin();
   const auto next = entries_.upper_bound(sequence);
   return next != entries_.begin() && std::prev(next)->get_end_sequence() > sequence ? std::prev(next) : next;
 }
 
 SideEntry& SideTable::create_entry(std::uint64_t sequence, ServerMemory& memory) {
   CRPC_ASSERT(find_entry(sequence) == nullptr);
-  return *entries_.insert(entries_.end(),
-                          *new (memory.allocate_block(sizeof(SideEntry))) SideEntry(sequence));
+  SideEntry& entry = *new (memory.allocate_block(sizeof(SideEntry))) SideEntry(sequence);
+  if (const SideEntry* last = find_last_entry(); last == nullptr || last->sequence < sequence) [[likely]] {
+    // An append without a splay keeps the amortized bounds, and leaves the oldest entry at the root.
+    boost::intrusive::bstree_algorithms<EntrySet::node_traits>::push_back(entries_.end().pointed_node(),
+                                                                          &entry);
+  } else {
+    entries_.insert(entry);
+  }
+  return entry;
 }
 
 void SideTable::destroy_entry(SideEntry* entry, ServerMemory& memory) {

@@ -72,7 +72,7 @@ class SideTable {
   }
   /// Returns the last entry if it holds a run that ends directly before `sequence`, or else null.
   SideEntry* find_run_before(std::uint64_t sequence) {
-    SideEntry* entry = entries_.empty() ? nullptr : &*entries_.rbegin();
+    SideEntry* entry = find_last_entry();
     return entry != nullptr && entry->run != nullptr && entry->get_end_sequence() == sequence ? entry
                                                                                               : nullptr;
   }
@@ -114,6 +114,12 @@ class SideTable {
   using EntrySet = boost::intrusive::splay_set<SideEntry, boost::intrusive::key_of_value<SequenceKey>,
                                                boost::intrusive::constant_time_size<false>>;
 
+  /// Takes constant time, unlike rbegin: the right link of the tree's header is its last node.
+  SideEntry* find_last_entry() {
+    return entries_.empty()
+               ? nullptr
+               : static_cast<SideEntry*>(EntrySet::node_traits::get_right(entries_.end().pointed_node()));
+  }
   void charge_entry(SideEntry& entry, std::size_t byte_count, ServerMemory& memory);
   void destroy_entry(SideEntry* entry, ServerMemory& memory);
   /// Returns the first entry that holds `sequence` or a later one.
