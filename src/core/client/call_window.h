@@ -55,7 +55,7 @@ class CallWindow {
   /// Starts to load what the next append_call and append_bytes write.
   void prefetch_tail(std::size_t byte_count) const {
     if (pages_.empty()) return;
-    prefetch_for_write(block_cursor_, byte_count + kCacheLineBytes);
+    if (block_cursor_ != nullptr) prefetch_for_write(block_cursor_, byte_count + kCacheLineBytes);
     prefetch_for_write(&pages_[pages_.size() - 1].calls[end_ % kPageCalls], sizeof(Call));
   }
 
