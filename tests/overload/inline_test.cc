@@ -30,6 +30,20 @@ TEST_F(InlineOverload, RefusalsAloneWouldSaturateServer) {
   EXPECT_LT(compute_unknown_ratio(), 0.1);
 }
 
+TEST_F(InlineOverload, BackoffOfFewClientsDoesNotLeaveServerIdle) {
+  simulation.set_default_link({.faults = kStandardLoss});
+  start_inline_server(40us, {.hardware = {.cpu_per_batch = 12us}});
+  add_open_loop_clients(10, 26'400, {272, 272, {.timeout = 100ms}});
+  EXPECT_GT(measure_goodput(2s, 3s), 23'000);
+}
+
+TEST_F(InlineOverload, RefusedClientsShareDatagramsAmongCalls) {
+  simulation.set_default_link({.faults = kStandardLoss});
+  start_inline_server(100us, {.hardware = {.cpu_per_batch = 100us}});
+  add_open_loop_clients(200, 8000, {272, 272, {.timeout = 100ms}});
+  EXPECT_GT(measure_goodput(2s, 3s), 1.2 * (1s / 200us));
+}
+
 TEST_F(InlineOverload, LongBatchesOfOneClientKeepServerBusy) {
   start_inline_server(4ms);
   add_open_loop_clients(1, 2500, {.options = {.timeout = 100ms}});

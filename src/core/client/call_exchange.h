@@ -56,6 +56,12 @@ class CallExchange {
     shedder_.record_late_call();
     return describe_late_call(call, shedder_.is_shedding());
   }
+  /// Returns when the backoff lets the unsent calls leave. Requires one.
+  TimePoint get_backoff_end_time() const {
+    return shedder_.is_backing_off() ? compute_backoff_end_time() : TimePoint{};
+  }
+  /// Fails the oldest unsent calls as far as they are too late to be sent.
+  void shed_oldest_calls(Duration smoothed_rtt, TimePoint now);
   /// Returns an error if the untransmitted `call` is a transfer that has waited through lasting refusals.
   std::optional<CallError> check_transfer_backlog(const Call& call) const {
     if (call.submit_time >= refused_transfer_time_ ||
@@ -270,6 +276,7 @@ class CallExchange {
 
   // call_exchange_transmit.cc
 
+  TimePoint compute_backoff_end_time() const;
   /// Returns the interval between POLLs, which grows for as long as they draw no outcome.
   Duration get_poll_backoff() const {
     return std::min((last_poll_time_ - pending_change_time_) / 2, kMaxPollBackoff);

@@ -20,7 +20,8 @@ void CallExchange::handle_frames(const AckHeader& ack, ByteView frames, TimePoin
   sequence_window_ = std::max(sequence_window_, 1U << std::min<unsigned>(ack.window_order, kMaxWindowOrder));
   const std::size_t previous_pending_count = pending_count_;
   decode_server_frames(frames, [&](const auto& frame) { handle_frame(frame, now); });
-  shedder_.record_answers(has_small_call_ || pending_count_ > previous_pending_count);
+  shedder_.record_answers(has_small_call_ || pending_count_ > previous_pending_count,
+                          std::int64_t{1} << (ack.flags >> AckHeader::kPeerOrderShift));
   if (!pulls_awaiting_memory_.empty()) [[unlikely]]
     allocate_responses(now);
   const std::uint64_t previous_watermark = window_.get_watermark();

@@ -49,6 +49,23 @@ void CallExchange::run_timers(TimePoint receive_horizon, Duration probe_timeout)
   is_poll_timer_due_ |= receive_horizon >= get_timer_time(probe_timeout);
 }
 
+TimePoint CallExchange::compute_backoff_end_time() const {
+  std::uint64_t sequence = std::max(next_unsent_, window_.get_watermark());
+  while (window_[sequence].state != CallState::kUnsent) ++sequence;
+  return shedder_.compute_batch_time(window_[sequence].submit_time, window_[sequence].deadline);
+}
+
+void CallExchange::shed_oldest_calls(Duration smoothed_rtt, TimePoint now) {
+  for (next_unsent_ = std::max(next_unsent_, window_.get_watermark()); unsent_count_ > 0; ++next_unsent_) {
+    Call& call = window_[next_unsent_];
+    if (call.state != CallState::kUnsent) continue;
+    if (!call.is_too_late(now, shedder_.get_send_margin(smoothed_rtt))) break;
+    const CallError error = shed_call(call);
+    queues_.fail_call(remove_unsent_call(call), error);
+  }
+  window_.advance_watermark();
+}
+
 void CallExchange::record_item(const PacketBuilder& builder, SentItem::Kind kind, std::uint64_t sequence,
                                Range range) {
   items_.push_back({builder.get_writer().get_packet_number(), sequence, range, kind});

@@ -317,7 +317,7 @@ TimePoint ClientConnection::compute_small_batch_time(TimePoint now) const {
   TimePoint time = std::max(link_->exchange.get_flush_time(), batch_start_time_);
   if (link_->exchange.get_unsent_count() > 0 && is_validated(now)) {
     time = std::min(time, std::max(is_batch_complete() ? batch_start_time_ : get_batch_end_time(),
-                                   link_->exchange.get_shedder().get_batch_time()));
+                                   link_->exchange.get_backoff_end_time()));
   }
   if (time == TimePoint::max() || is_silent() || link_->recovery.get_free_window(TrafficClass::kSmall) == 0)
     return TimePoint::max();
@@ -428,11 +428,15 @@ void ClientConnection::send_small_batch(TimePoint now) {
     send_bulk_batch(link_->channel.get_reply_datagram_bytes(), now);
     return;
   }
+  LoadShedder& shedder = link_->exchange.get_shedder();
+  if (shedder.is_backing_off()) [[unlikely]] {
+    link_->exchange.shed_oldest_calls(link_->recovery.get_rtt().get_smoothed_rtt(), now);
+    if (now < compute_small_batch_time(now)) return;
+  }
   PacketBuilder builder =
       begin_batch(TrafficClass::kSmall, link_->recovery.get_free_window(TrafficClass::kSmall), now);
-  LoadShedder& shedder = link_->exchange.get_shedder();
-  const bool has_new_calls =
-      link_->exchange.get_unsent_count() > 0 && is_validated(now) && now >= shedder.get_batch_time();
+  const bool has_new_calls = link_->exchange.get_unsent_count() > 0 && is_validated(now) &&
+                             now >= link_->exchange.get_backoff_end_time();
   link_->exchange.write_small_frames(builder, has_new_calls ? compute_batch_call_limit() : 0,
                                      std::max(get_batch_end_time(), link_->recovery.get_departure_time()));
   builder.send_frames();

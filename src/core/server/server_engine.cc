@@ -9,7 +9,8 @@ namespace {
 
 /// Below the 64 packets that an ack header covers, so that every packet appears in one.
 constexpr std::size_t kMaxDatagramsPerReply = 48;
-constexpr Duration kIsolationDuration = std::chrono::milliseconds(100);
+/// Spans the pauses of a light client, whose batch would otherwise wait in the socket.
+constexpr Duration kIsolationDuration = std::chrono::seconds(10);
 constexpr Duration kPostponedSlice = std::chrono::microseconds(200);
 constexpr Duration kFirstNoticeInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxNoticeInterval = std::chrono::milliseconds(250);
