@@ -68,11 +68,15 @@ void WireChecker::check_control_reply(const testing::Datagram& datagram) {
                                   ? std::uint64_t{read_layout<detail::Reset>(datagram.bytes)->datagram_suffix}
                                   : get_client_connection_id(datagram.bytes);
   const auto [begin, end] = stimuli_.equal_range(token);
-  const auto cause = std::find_if(begin, end, [&](const auto& entry) {
-    const Stimulus& stimulus = entry.second;
-    return stimulus.byte_count >= datagram.bytes.size() && stimulus.source == datagram.destination &&
-           stimulus.destination == datagram.source;
-  });
+  // The smallest cause that suffices leaves the larger ones to larger replies.
+  auto cause = end;
+  for (auto entry = begin; entry != end; ++entry) {
+    const Stimulus& stimulus = entry->second;
+    if (stimulus.byte_count >= datagram.bytes.size() && stimulus.source == datagram.destination &&
+        stimulus.destination == datagram.source &&
+        (cause == end || stimulus.byte_count < cause->second.byte_count))
+      cause = entry;
+  }
   cluster_.require(cause != end, "amplification",
                    "a control datagram of {} bytes answers no datagram of at least that size",
                    datagram.bytes.size());
