@@ -118,6 +118,23 @@ TEST_F(ProgressTest, EachOfManyQueuedCallsTimesOutAtItsDeadline) {
   EXPECT_LT(max_error, 1us);
 }
 
+TEST_F(ProgressTest, BacklogOfAnOutageLeavesItsQueueInShortPolls) {
+  start_nodes({}, {}, {.slot_count = 4000});
+  const std::string request = make_payload(256);
+  server->pause();
+  for (int count = 0; count < 4000; ++count) submit_call(kEcho, request);
+  simulation.run_for(100ms);
+  server->resume();
+  std::uint64_t queued_count = calls.size();
+  std::uint64_t max_dequeued_count = 0;
+  wait_until([&] {
+    const std::uint64_t previous_count = std::exchange(queued_count, get_client_statistics().queued_calls);
+    max_dequeued_count = std::max(max_dequeued_count, previous_count - queued_count);
+    return queued_count == 0;
+  });
+  EXPECT_LE(max_dequeued_count, 64U);
+}
+
 TEST_F(ProgressTest, PendingCallsShareOneInfrequentPoll) {
   start_nodes();
   for (int count = 0; count < 32; ++count) start_deferred_call("", {.timeout = 100s});

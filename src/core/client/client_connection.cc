@@ -27,6 +27,9 @@ constexpr CallError kConnectionForgotten{Status::kSessionReset, {"the server no 
 constexpr Duration kUnconfirmedGiveUpTimeout = std::chrono::seconds(2);
 constexpr std::uint32_t kMaxPacedSmallBatches = 3;
 constexpr std::size_t kMaxUnsentBytes = std::size_t{256} << 10;
+/// Queued calls are cold, so moving the backlog of an outage at once would delay the thread's other
+/// connections.
+constexpr std::size_t kMaxAdmittedBytesPerPoll = std::size_t{16} << 10;
 /// Calls that one session moves out of its queue before the next ready session has its turn.
 constexpr std::uint32_t kCallsPerSessionTurn = 32;
 /// While the window allows it, bulk waits for room for this much, so that GSO batches stay efficient.
@@ -289,7 +292,11 @@ bool ClientConnection::can_admit_queued_call(TimePoint now) const {
 }
 
 void ClientConnection::admit_queued_calls(TimePoint now) {
-  for (std::uint32_t count = 1; can_admit_queued_call(now); ++count) {
+  const std::size_t max_bytes = link_->exchange.get_unsent_bytes() + kMaxAdmittedBytesPerPoll;
+  const auto has_room = [&] {
+    return can_admit_queued_call(now) && link_->exchange.get_unsent_bytes() < max_bytes;
+  };
+  for (std::uint32_t count = 1; has_room(); ++count) {
     ClientSession& session = peer_.ready_sessions.front();
     DetachedCall& call = session.select_next_call();
     if (session.is_pinned && session.pinned_incarnation == 0) session.pinned_incarnation = link_->incarnation;
@@ -308,7 +315,7 @@ void ClientConnection::admit_queued_calls(TimePoint now) {
     } else {
       link_->exchange.admit_queued_call(call);
     }
-    if (count % kCallsPerSessionTurn == 0 || !can_admit_queued_call(now)) session.ready_hook.unlink();
+    if (count % kCallsPerSessionTurn == 0 || !has_room()) session.ready_hook.unlink();
     CallQueues::update_readiness(session);
   }
 }
