@@ -85,8 +85,10 @@ void ServerEngine::serve_postponed_batches(
   for (const TimePoint end_time = now + kPostponedSlice; now < end_time && postponed_.has_priority_batch();)
     serve_batch(postponed_.take_priority_batch());
   // However many connections count as light, the oldest batches get half of the time.
+  const bool is_isolating =
+      now < isolation_end_time_ && postponed_.get_oldest_arrival_time() <= now - kMinOvertakenWait;
   const TimePoint end_time =
-      now < isolation_end_time_ ? now + std::max(kPostponedSlice, now - read_time) : TimePoint::max();
+      is_isolating ? now + std::max(kPostponedSlice, now - read_time) : TimePoint::max();
   while (!postponed_.empty() &&
          (now < end_time || postponed_.get_byte_count() > context_.options.tuning.socket_buffer_bytes))
     serve_batch(postponed_.take_oldest_batch());

@@ -36,7 +36,7 @@ class ServerEngine {
   /// Queues a copy of `batch`, and returns true, if a queue has formed in which others may need to overtake
   /// it.
   bool postpone_batch(const ReceivedBatch& batch, TimePoint now) {
-    return (!postponed_.empty() || now - batch.arrival_time >= AdmissionController::kDrainedWait) &&
+    return (!postponed_.empty() || now - batch.arrival_time >= kMinOvertakenWait) &&
            postpone_by_level(batch, now);
   }
   /// Passes the oldest postponed batches to `handle_batch` until the socket, last read at `read_time`, is due
@@ -68,6 +68,10 @@ class ServerEngine {
   void list_connections(std::vector<ConnectionInfo>& output);
 
  private:
+  /// A saturated server has a queue of up to this length without being overloaded. It is served in order,
+  /// because copying each batch would cost a tenth of the capacity.
+  static constexpr Duration kMinOvertakenWait = std::chrono::milliseconds(3);
+
   /// A packet that is decrypted and well-formed. It waits for the decryption of the next one, which overlaps
   /// the cache misses that the prefetch callback has started.
   struct StagedPacket {
