@@ -60,6 +60,21 @@ TEST_P(TransferShare, LeavesMostOfTheTimeToSmallCalls) {
   EXPECT_GT(measure_goodput(1s, 2s), 0.6 * kCapacity);
 }
 
+using LargeRequestShare = OverloadTest;
+
+TEST_F(LargeRequestShare, DoesNotAwaitTheTurnsOfBackloggedSessions) {
+  start_inline_server(200us);
+  CallStream& stream = add_client({1'000'000, 32, {}});
+  for (int index = 0; index < 200; ++index) {
+    workload.add_stream(last_client->open_session(*server), {272, 272, {.timeout = 10s}})
+        .start_closed_loop(64);
+  }
+  simulation.run_for(500ms);
+  stream.issue_call();
+  simulation.run_for(1s);
+  EXPECT_EQ(stream.ok_count, 1U);
+}
+
 INSTANTIATE_TEST_SUITE_P(, TransferShare, ::testing::Bool(),
                          [](const auto& instance) { return instance.param ? "Push" : "Pull"; });
 

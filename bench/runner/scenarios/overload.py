@@ -9,7 +9,7 @@ from ..network import Bottleneck
 from ..processes import BenchmarkError
 from ..report import LATENCY_COLUMNS, Table
 from ..shapes import DIRECTIONS, FLEET, STANDARD_LOSS, make_bulk_stream, saturate_load
-from ..slo import Slo
+from ..slo import REPLICATION_BYTES_PER_SECOND, Slo
 from ..trial import Trial
 
 BASE = Configuration(
@@ -115,6 +115,22 @@ def measure_hot_shard(benchmark: Benchmark) -> Table:
     return table
 
 
+def measure_replication(benchmark: Benchmark) -> Table:
+    capacity = measure_capacity(benchmark, saturate_load(OVERLOAD))
+    loads = {
+        f"{factor}x": replace(OVERLOAD, seconds=30).with_rate(capacity * factor).with_flags(timeout_ms=1000)
+        for factor in OVERLOAD_FACTORS
+    }
+    table = Table(
+        "replication chunks beside small calls that overload a 10 us handler, 1 s timeout",
+        ["bulk_bits_per_second", "bulk_p50_us", "calls_per_second", "unknown_fraction"],
+        benchmark.measure_rows(loads),
+    )
+    for label in loads:
+        table.check_metric(label, "bulk_bits_per_second", 0.9 * 8 * REPLICATION_BYTES_PER_SECOND)
+    return table
+
+
 def measure_slow_handlers(benchmark: Benchmark) -> Table:
     normal = FLEET.with_rate(max(benchmark.fixed_rates, default=100_000))
     rows = benchmark.measure_rows(
@@ -135,5 +151,6 @@ CASES = {
     **{f"large-{direction}s": partial(measure_transfers, direction) for direction in DIRECTIONS},
     "greedy": partial(measure_greedy_client),
     "hot-shard": partial(measure_hot_shard),
+    "replication": partial(measure_replication),
     "slow-handlers": partial(measure_slow_handlers),
 }

@@ -27,6 +27,8 @@ class QueueDelayLimiter {
     return wait + wait / 4 + std::min(handler_time, 4 * wait) >= budget;
   }
 
+  bool is_overloaded(TimePoint now) const { return detector_.is_overloaded(now); }
+
   Verdict check_call(Duration wait, Duration budget, Duration handler_time, TimePoint now) {
     const bool is_late = is_call_late(wait, budget, handler_time);
     if (wait < kShortWait) [[likely]] {

@@ -89,7 +89,7 @@ class TurnScheduler {
 struct TransferTurns {
   TurnScheduler pushes;
   TurnScheduler pulls;
-  /// Of all connections with a transfer together.
+  /// Of the packets of all transfers together.
   TimeShare time_share;
 };
 

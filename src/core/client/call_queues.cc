@@ -28,10 +28,16 @@ DetachedCall& CallQueues::detach_request(Call&& call, const Buffer* storage, Byt
 }
 
 void CallQueues::update_readiness(ClientSession& session) {
-  if (session.get_ready_call() == nullptr) {
+  const DetachedCall* call = session.get_ready_call();
+  if (call == nullptr) {
     session.ready_hook.unlink();
   } else if (!session.ready_hook.is_linked()) {
     session.peer->ready_sessions.push_back(session);
+  }
+  if (call == nullptr || call->request_bytes <= kMaxSmallMessageBytes) {
+    session.large_ready_hook.unlink();
+  } else if (!session.large_ready_hook.is_linked()) {
+    session.peer->large_ready_sessions.push_back(session);
   }
 }
 

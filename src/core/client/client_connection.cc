@@ -297,7 +297,8 @@ void ClientConnection::admit_queued_calls(TimePoint now) {
     return can_admit_queued_call(now) && link_->exchange.get_unsent_bytes() < max_bytes;
   };
   for (std::uint32_t count = 1; has_room(); ++count) {
-    ClientSession& session = peer_.ready_sessions.front();
+    const bool is_in_turn = peer_.large_ready_sessions.empty();
+    ClientSession& session = is_in_turn ? peer_.ready_sessions.front() : peer_.large_ready_sessions.front();
     DetachedCall& call = session.select_next_call();
     if (session.is_pinned && session.pinned_incarnation == 0) session.pinned_incarnation = link_->incarnation;
     if (session.is_pinned && session.pinned_incarnation != link_->incarnation) {
@@ -315,7 +316,7 @@ void ClientConnection::admit_queued_calls(TimePoint now) {
     } else {
       link_->exchange.admit_queued_call(call);
     }
-    if (count % kCallsPerSessionTurn == 0 || !has_room()) session.ready_hook.unlink();
+    if (is_in_turn && (count % kCallsPerSessionTurn == 0 || !has_room())) session.ready_hook.unlink();
     CallQueues::update_readiness(session);
   }
 }

@@ -66,6 +66,7 @@ struct alignas(64) ClientSession : SessionBackend {
 
   SessionOptions options;
   ReadyHook ready_hook;
+  ReadyHook large_ready_hook;
   CallList queue;
   /// Requests of more than kMaxSmallMessageBytes, by descending priority.
   CallList large_queue;
@@ -74,6 +75,11 @@ struct alignas(64) ClientSession : SessionBackend {
   /// Zero until a pinned session transmits a call.
   std::uint64_t pinned_incarnation = 0;
 };
+
+template <ReadyHook ClientSession::*kHook>
+using SessionList =
+    boost::intrusive::list<ClientSession, boost::intrusive::member_hook<ClientSession, ReadyHook, kHook>,
+                           boost::intrusive::constant_time_size<false>>;
 
 /// A server name and its sessions, which outlive any one connection.
 struct Peer {
@@ -84,10 +90,7 @@ struct Peer {
   /// The connection for new calls, or null. Retiring connections finish their calls beside it.
   ClientConnection* connection = nullptr;
   /// Sessions for which get_ready_call() is not null, served round-robin.
-  boost::intrusive::list<ClientSession,
-                         boost::intrusive::member_hook<ClientSession, ReadyHook, &ClientSession::ready_hook>,
-                         boost::intrusive::constant_time_size<false>>
-      ready_sessions;
+  SessionList<&ClientSession::ready_hook> ready_sessions;
   std::size_t queued_count = 0;
   std::size_t total_slot_count = 0;
   std::uint32_t max_slots = kMaxSlotCount;
@@ -95,6 +98,9 @@ struct Peer {
   /// Without sessions, the connection closes at this time.
   TimePoint close_time = TimePoint::max();
 
+  /// Sessions whose ready call is a large request. It takes no room from small calls, so it need not await a
+  /// turn.
+  SessionList<&ClientSession::large_ready_hook> large_ready_sessions;
   RouteSelector routes;
   /// Takes the position of a connection id in route probes.
   std::uint64_t id;

@@ -19,6 +19,7 @@ class AdmissionController {
   /// Returns a time that lags by about RegisteredMethod::kClockInterval at most.
   TimePoint get_time() const { return now_; }
   TimePoint get_arrival_time() const { return arrival_time_; }
+  bool is_overloaded() const { return socket_limiter_.is_overloaded(now_); }
 
   /// These two enclose the frames of one packet.  `is_overtaking` is true if older packets are postponed.
   void begin_packet(const ServerConnection& connection, TimePoint arrival_time, bool is_overtaking,
@@ -30,8 +31,8 @@ class AdmissionController {
     packet_time_ = kPacketOverhead;
   }
   void end_packet(ServerConnection& connection) const {
-    const bool has_transfer = connection.transfer_packet_count > 0;
-    connection.transfer_packet_count -= has_transfer ? 1 : 0;
+    const bool has_transfer = connection.transfer_packet_count == kTransferPacketCount;
+    connection.transfer_packet_count -= connection.transfer_packet_count > 0 ? 1 : 0;
     if (!has_queue()) [[likely]]
       return;
     connection.time_share.charge_time(packet_time_, batch_delay_.count_other_connections() + 1, now_);
@@ -97,7 +98,9 @@ class AdmissionController {
 
   /// The client has pushed or pulled a byte range of `entry`.
   void record_range(ServerConnection& connection, const SideEntry& entry, std::size_t end_offset) {
-    connection.transfer_packet_count = kTransferPacketCount;
+    if ((entry.request ? entry.request->get_message().size() : entry.response.size()) >=
+        kMinSharedTransferBytes)
+      connection.transfer_packet_count = kTransferPacketCount;
     if (!entry.turn) return;
     (entry.request ? turns_.pushes : turns_.pulls).record_range(*entry.turn, end_offset, now_);
     entry.turn->update_slow_flag(connection.has_slow_transfer, now_);

@@ -36,6 +36,7 @@ class CallDispatcher {
   void send_deferred_replies(TimePoint now);
   /// Tells clients that their transfers may continue, and refuses the requests that have waited too long.
   void update_turns(TurnScheduler& scheduler, TimePoint now);
+  bool is_overloaded() const { return admission_.is_overloaded(); }
   /// Makes the next call pass the full admission check, even within the current datagram.
   void revoke_admission() { admitted_end_ = nullptr; }
 

@@ -9,8 +9,7 @@ namespace {
 
 /// Below the 64 packets that an ack header covers, so that every packet appears in one.
 constexpr std::size_t kMaxDatagramsPerReply = 48;
-/// Spans the pauses of a light client, whose batch would otherwise wait in the socket.
-constexpr Duration kIsolationDuration = std::chrono::seconds(10);
+constexpr Duration kIsolationDuration = std::chrono::milliseconds(100);
 constexpr Duration kPostponedSlice = std::chrono::microseconds(200);
 constexpr Duration kFirstNoticeInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxNoticeInterval = std::chrono::milliseconds(250);
@@ -63,8 +62,13 @@ bool ServerEngine::postpone_by_level(const ReceivedBatch& batch, TimePoint now) 
   auto level = connection->time_share.is_light(now) ? PostponedQueue::kLight : PostponedQueue::kHeavy;
   if (connection->transfer_packet_count > 0 && turns_.time_share.is_light(now))
     level = PostponedQueue::kTransfer;
-  if (level != PostponedQueue::kHeavy) isolation_end_time_ = now + kIsolationDuration;
-  // If all connections are heavy, the copy gains nothing.
+  // The copies cost a saturated server about 3%, so they are made only while some batch gains from them.
+  // During overload that may be the next one of a light connection, which would be refused after a wait in
+  // the socket.
+  const Duration wait = now - std::min(batch.arrival_time, postponed_.get_oldest_arrival_time());
+  if (level == PostponedQueue::kLight || dispatcher_.is_overloaded() ||
+      (level == PostponedQueue::kTransfer && wait >= QueueDelayLimiter::kShortWait))
+    isolation_end_time_ = now + kIsolationDuration;
   if (postponed_.empty() && now >= isolation_end_time_) return false;
   if (level == PostponedQueue::kTransfer && connection->postponed_batch_count == 0) return false;
   if (connection->postponed_batch_count++ > 0) postponed_.promote_batches(level, connection->id);
