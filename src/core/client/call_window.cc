@@ -33,6 +33,7 @@ void CallWindow::add_block() {
   block_cursor_ = static_cast<std::byte*>(SharedBlockPool()->allocate_block(kBlockBytes));
   block_end_ = block_cursor_ + kBlockBytes;
   blocks_.push_back({block_cursor_, end_ - 1});
+  if (blocks_.size() > 1) prefetch_for_write(block_cursor_, kBlockBytes);
 }
 
 void CallWindow::prefetch_records(Range sequences) {
