@@ -38,6 +38,14 @@ struct ErrorText {
 
 /// The outcome of a call. Its pointers are borrowed for the duration of the callback.
 struct Completion {
+  /// Returns a copy. A plain one loads `payload` as part of a vector, which stalls if it was just stored.
+  Completion copy_fields() const {
+    const std::byte* data = payload.data();
+    std::size_t size = payload.size();
+    asm("" : "+r"(data), "+r"(size));
+    return {status, execution, {data, size}, storage, timing, error, error_code};
+  }
+
   Status status = Status::kOk;
   Execution execution = Execution::kExecuted;
   ByteView payload{};               ///< The response, or the server's error message.
@@ -54,7 +62,7 @@ struct Completion {
 class CallResult {
  public:
   explicit CallResult(const detail::Completion& completion)
-      : status(completion.status), execution(completion.execution), completion_(completion) {}
+      : status(completion.status), execution(completion.execution), completion_(completion.copy_fields()) {}
   CallResult(const CallResult& other);
   CallResult& operator=(const CallResult& other);
   CallResult(CallResult&& other) noexcept

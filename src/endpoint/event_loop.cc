@@ -236,6 +236,7 @@ void EventLoop::dispatch_batch(const ReceivedBatch& batch, Duration queue_delay,
     ++statistics_->datagrams_received;
     dispatch_datagram(datagram, batch, queue_delay, now);
   }
+  if (server_) server_->finish_batch(batch, queue_delay, now);
 }
 
 void EventLoop::dispatch_datagram(ByteView datagram, const ReceivedBatch& batch, Duration queue_delay,

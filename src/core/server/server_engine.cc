@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "wire/frame_decoder.h"
-
 namespace crpc::detail {
 namespace {
 
@@ -83,7 +81,6 @@ void ServerEngine::serve_postponed_batches(
     if (ServerConnection* connection = connections_.find_connection(entry.connection_id))
       --connection->postponed_batch_count;
     handle_batch(entry.batch, now);
-    handle_staged_packet();
     now = context_.clock->get_time();
   };
   for (const TimePoint end_time = now + kPostponedSlice; now < end_time && postponed_.has_priority_batch();)
@@ -113,45 +110,43 @@ void ServerEngine::handle_data(ByteView datagram, const ReceivedBatch& batch, Du
     return;
   }
   const std::optional<ByteView> plaintext =
-      context_.open_datagram(connection->channel, header, datagram, plaintexts_[free_plaintext_index_]);
+      context_.open_datagram(connection->channel, header, datagram, stage_.get_free_buffer());
   if (!plaintext) return;
-  const ByteView frames = plaintext->subspan(sizeof(ClientHeader));
-  const auto prefetch_request = [this](const RequestEntry& entry) {
-    prefetch_callback_(entry.parameters.method, entry.get_request());
-  };
   if (read_layout<ClientHeader>(*plaintext)->watermark > kMaxWatermark ||
-      !(prefetch_callback_ ? validate_client_frames(frames, prefetch_request)
-                           : validate_client_frames(frames, [](const RequestEntry& /*entry*/) {}))) {
+      !stage_.add_packet({header.connection_id, header.packet_number, *plaintext})) {
     ++context_.statistics.datagrams_malformed;
     return;
   }
-  if (PathValidator::is_new_path(connection->channel, batch)) [[unlikely]]
-    challenge_path(datagram, batch);
-  handle_staged_packet();
-  staged_ = {header.connection_id, header.packet_number, *plaintext, batch.arrival_time, now, queue_delay};
-  free_plaintext_index_ ^= 1;
+  const bool is_new_path = PathValidator::is_new_path(connection->channel, batch);
+  if (is_new_path) [[unlikely]]
+    challenge_path(*connection, datagram, batch);
+  // The packet may validate its path for the next one.
+  if (is_new_path || stage_.is_ready()) finish_batch(batch, queue_delay, now);
 }
 
-void ServerEngine::challenge_path(ByteView datagram, const ReceivedBatch& batch) {
-  // The staged packet may close the connection or validate this path.
+void ServerEngine::finish_batch(const ReceivedBatch& batch, Duration queue_delay, TimePoint now) {
+  for (const PacketStage::Packet& packet : stage_.take_packets())
+    handle_packet(packet, batch.arrival_time, queue_delay, now);
+}
+
+void ServerEngine::challenge_path(ServerConnection& connection, ByteView datagram,
+                                  const ReceivedBatch& batch) {
   end_reply();
-  const auto& header = *read_layout<DataHeader>(datagram);
-  ServerConnection* connection = connections_.find_connection(header.connection_id);
-  if (connection == nullptr || !PathValidator::is_new_path(connection->channel, batch) ||
-      header.packet_number <= connection->channel.received_packets.get_highest())
+  if (read_layout<DataHeader>(datagram)->packet_number <= connection.channel.received_packets.get_highest())
     return;
   const std::size_t challenge_bytes = sizeof(DataHeader) + sizeof(AckHeader) +
                                       kFrameBytes<PathChallengeFrame> + context_.protector.get_tag_bytes();
-  if (const auto token = connection->path_validator.record_datagram(batch, datagram.size(), challenge_bytes,
-                                                                    context_.entropy))
-    replies_.send_path_challenge(*connection, batch, *token);
+  if (const auto token = connection.path_validator.record_datagram(batch, datagram.size(), challenge_bytes,
+                                                                   context_.entropy))
+    replies_.send_path_challenge(connection, batch, *token);
 }
 
-void ServerEngine::handle_staged_packet() {
-  const ByteView plaintext = std::exchange(staged_.plaintext, {});
-  ServerConnection* connection =
-      plaintext.empty() ? nullptr : connections_.find_connection(staged_.connection_id);
-  if (connection == nullptr || !context_.accept_packet(connection->channel, staged_.packet_number)) return;
+inline void ServerEngine::handle_packet(const PacketStage::Packet& packet, TimePoint arrival_time,
+                                        Duration queue_delay, TimePoint now) {
+  const ByteView plaintext = packet.plaintext;
+  // An earlier packet of the batch may have closed the connection.
+  ServerConnection* connection = connections_.find_connection(packet.connection_id);
+  if (connection == nullptr || !context_.accept_packet(connection->channel, packet.packet_number)) return;
   const auto& header = *read_layout<ClientHeader>(plaintext);
   const ByteView frames = plaintext.subspan(sizeof(ClientHeader));
   PacketWindow& packets = connection->channel.received_packets;
@@ -160,19 +155,19 @@ void ServerEngine::handle_staged_packet() {
   // A probe that waited in the socket behind its cause needs no ack of its own. Answering those would
   // multiply the backlog of a stall.
   if (static_cast<FrameType>(frames.front()) == FrameType::kPadding &&
-      staged_.arrival_time < connection->last_reply_time && replies_.get_connection() != connection) {
-    packets.mark_received(staged_.packet_number);
+      arrival_time < connection->last_reply_time && replies_.get_connection() != connection) {
+    packets.mark_received(packet.packet_number);
     return;
   }
 
   connection->backlogged_rate = header.backlogged_rate;
   context_.server_load.record_packet(LoadMeter::kReceived, plaintext.size() + kPacketHeaderBytes,
                                      header.backlogged_rate);
-  prepare_reply(*connection, header);
-  const bool is_overtaking = postponed_.get_oldest_arrival_time() < staged_.arrival_time;
-  const bool is_open = dispatcher_.handle_frames(frames, staged_.arrival_time, is_overtaking, staged_.now);
-  packets.mark_received(staged_.packet_number);
-  if (packets.get_highest() == staged_.packet_number) connection->arrival_time = staged_.arrival_time;
+  prepare_reply(*connection, header, packet.packet_number, queue_delay, now);
+  const bool is_overtaking = postponed_.get_oldest_arrival_time() < arrival_time;
+  const bool is_open = dispatcher_.handle_frames(frames, arrival_time, is_overtaking, now);
+  packets.mark_received(packet.packet_number);
+  if (packets.get_highest() == packet.packet_number) connection->arrival_time = arrival_time;
   ++connection->unacked_packet_count;
   if (!is_open) {
     replies_.send_reply();
@@ -180,10 +175,11 @@ void ServerEngine::handle_staged_packet() {
   }
 }
 
-void ServerEngine::prepare_reply(ServerConnection& connection, const ClientHeader& header) {
+inline void ServerEngine::prepare_reply(ServerConnection& connection, const ClientHeader& header,
+                                        std::uint64_t packet_number, Duration queue_delay, TimePoint now) {
   Channel& channel = connection.channel;
   const bool has_new_limit = header.datagram_limit != channel.reply_datagram_limit &&
-                             staged_.packet_number > channel.received_packets.get_highest();
+                             packet_number > channel.received_packets.get_highest();
   if (replies_.get_connection() == &connection &&
       (has_new_limit || connection.unacked_packet_count >= kMaxDatagramsPerReply)) {
     replies_.send_reply();
@@ -201,8 +197,8 @@ void ServerEngine::prepare_reply(ServerConnection& connection, const ClientHeade
       context_.writer.flush_batches();
     }
     replies_.begin_reply(connection);
-    connections_.record_activity(connection, staged_.now);
-    batch_delay_.record_batch(connection.last_reply_time, staged_.queue_delay, staged_.now);
+    connections_.record_activity(connection, now);
+    batch_delay_.record_batch(connection.last_reply_time, queue_delay, now);
   }
   if (header.window_order > connection.window.get_order()) [[unlikely]] {
     replies_.end_run();
@@ -211,7 +207,6 @@ void ServerEngine::prepare_reply(ServerConnection& connection, const ClientHeade
 }
 
 bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
-  handle_staged_packet();
   const bool has_replies = mailbox_->has_calls() || withheld_responses_.has_queued_runs();
   if (has_replies) {
     withheld_responses_.send_queued_runs();

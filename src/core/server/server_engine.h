@@ -6,6 +6,7 @@
 #include "core/admission/postponed_queue.h"
 #include "core/server/call_dispatcher.h"
 #include "core/server/drain_monitor.h"
+#include "core/server/packet_stage.h"
 #include "crpc/connection_info.h"
 
 namespace crpc::detail {
@@ -22,7 +23,7 @@ class ServerEngine {
     dispatcher_.register_method(method, std::move(handler), name);
   }
 
-  void set_prefetch_callback(PrefetchCallback callback) { prefetch_callback_ = std::move(callback); }
+  void set_prefetch_callback(PrefetchCallback callback) { stage_.set_prefetch_callback(std::move(callback)); }
 
   void handle_hello(ByteView datagram, const ReceivedBatch& batch, TimePoint now) {
     connections_.handle_hello(datagram, batch, now);
@@ -44,14 +45,12 @@ class ServerEngine {
   void serve_postponed_batches(TimePoint read_time,
                                const std::function<void(const ReceivedBatch&, TimePoint now)>& handle_batch);
   bool has_postponed_batches() const { return !postponed_.empty(); }
-  /// Authenticates one datagram of `batch`, and handles the previous one. `queue_delay` is the time that it
-  /// waited behind other work. Consecutive datagrams of a connection share a reply.
+  /// Authenticates one datagram of `batch`, and handles it now or in finish_batch. `queue_delay` is the time
+  /// that it waited behind other work. Consecutive datagrams of a connection share a reply.
   void handle_data(ByteView datagram, const ReceivedBatch& batch, Duration queue_delay, TimePoint now);
-  /// Handles the last datagram and ends the open reply.
-  void end_reply() {
-    handle_staged_packet();
-    replies_.end_reply();
-  }
+  /// Follows the last handle_data of `batch`, with the same arguments.
+  void finish_batch(const ReceivedBatch& batch, Duration queue_delay, TimePoint now);
+  void end_reply() { replies_.end_reply(); }
 
   /// Sends deferred replies, ends the open reply and runs timers. Every datagram that arrived before
   /// `receive_horizon` has been handled. Returns whether there was work.
@@ -72,24 +71,14 @@ class ServerEngine {
   /// because copying each batch would cost a tenth of the capacity.
   static constexpr Duration kMinOvertakenWait = std::chrono::milliseconds(3);
 
-  /// A packet that is decrypted and well-formed. It waits for the decryption of the next one, which overlaps
-  /// the cache misses that the prefetch callback has started.
-  struct StagedPacket {
-    std::uint64_t connection_id = 0;
-    std::uint64_t packet_number = 0;
-    /// Empty if no packet is staged.
-    ByteView plaintext;
-    TimePoint arrival_time;
-    TimePoint now;
-    Duration queue_delay{};
-  };
-
   bool postpone_by_level(const ReceivedBatch& batch, TimePoint now);
-  void handle_staged_packet();
-  /// Opens the reply to `connection`, whose staged packet has `header`.
-  void prepare_reply(ServerConnection& connection, const ClientHeader& header);
+  void handle_packet(const PacketStage::Packet& packet, TimePoint arrival_time, Duration queue_delay,
+                     TimePoint now);
+  /// Opens the reply to `connection`, whose packet `packet_number` has `header`.
+  void prepare_reply(ServerConnection& connection, const ClientHeader& header, std::uint64_t packet_number,
+                     Duration queue_delay, TimePoint now);
   /// Challenges the source of `batch`, from which the authentic `datagram` came, if that is the newest.
-  void challenge_path(ByteView datagram, const ReceivedBatch& batch);
+  void challenge_path(ServerConnection& connection, ByteView datagram, const ReceivedBatch& batch);
   void schedule_retirement_notices();
   void send_retirement_notices(TimePoint now);
 
@@ -100,19 +89,15 @@ class ServerEngine {
   ConnectionTable connections_;
   BatchDelayController batch_delay_;
   ReplyWriter replies_;
-  StagedPacket staged_;
-  /// The staged packet is in one of these, and the next is decrypted into the other.
-  std::array<PlaintextBuffer, 2> plaintexts_;
-  std::size_t free_plaintext_index_ = 0;
   TimePoint notice_time_ = TimePoint::max();
   Duration notice_interval_{};
   WithheldResponses withheld_responses_;
   DrainMonitor drain_monitor_;
   CallDispatcher dispatcher_;
-  PrefetchCallback prefetch_callback_;
   PostponedQueue postponed_;
   /// Until this time, a light connection counts as present.
   TimePoint isolation_end_time_;
+  PacketStage stage_;
 };
 
 }  // namespace crpc::detail
