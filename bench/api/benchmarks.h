@@ -12,6 +12,8 @@ namespace api_bench {
 
 /// That of Ethernet. Loopback would allow larger datagrams.
 inline constexpr std::uint32_t kMtu = 1500;
+/// Of the fan-out benchmark.
+inline constexpr std::size_t kMinRequestBytes = 32;
 
 struct Settings {
   /// Threads take these CPUs in order, and share them if there are too few.
@@ -23,6 +25,7 @@ struct Settings {
 
   std::size_t server_count = 400;
   std::size_t sessions_per_server = 16;
+  std::size_t max_request_bytes = 512;
   double calls_per_second = 100'000;
   std::size_t producer_thread_count = 1;
   std::size_t client_thread_count = 2;

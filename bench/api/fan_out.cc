@@ -75,6 +75,7 @@ void produce_calls(const Settings& settings, const std::vector<crpc::Session>& s
   std::exponential_distribution<double> interval_ns(settings.calls_per_second /
                                                     settings.producer_thread_count / 1e9);
   const crpc::CallOptions options;
+  const std::size_t size_count = settings.max_request_bytes - kMinRequestBytes + 1;
   std::uint64_t call_count = 0;
   crpc::TimePoint arrival_time = get_time();
   const crpc::TimePoint end_time = arrival_time + settings.duration;
@@ -82,7 +83,8 @@ void produce_calls(const Settings& settings, const std::vector<crpc::Session>& s
     std::this_thread::sleep_for(kProducerSleep);
     for (const crpc::TimePoint now = std::min(get_time(), end_time); arrival_time < now; ++call_count) {
       const std::uint64_t random = generator();
-      const std::string_view request = random_bytes.substr(random % 4096, 32 + (random >> 12) % 481);
+      const std::string_view request =
+          random_bytes.substr(random % 4096, kMinRequestBytes + (random >> 12) % size_count);
       sessions[(random >> 32) % sessions.size()].call(
           kEchoMethod, crpc::as_bytes(request), options,
           [request, arrival_time](const crpc::CallResult& result) {
@@ -117,7 +119,7 @@ void wait_for_completions(const crpc::Client& client, std::uint64_t call_count) 
 bool run_fan_out_benchmark(const Settings& settings) {
   ledger::raise_file_limit();
   const crpc::ClusterKey key = crpc::ClusterKey::generate();
-  std::string random_bytes(4096 + 512, 0);
+  std::string random_bytes(4096 + settings.max_request_bytes, 0);
   std::generate(random_bytes.begin(), random_bytes.end(), std::minstd_rand(std::random_device{}()));
 
   std::deque<ServerThread> server_threads;

@@ -14,11 +14,12 @@ int main(int argc, char** argv) try {
                                            "Duration of each case");
   app.add_option("--filter", settings.filter, "Run the cases whose name matches this regular expression");
 
-  CLI::App& fan_out =
-      *app.add_subcommand("fan-out", "Open-loop calls of 32 to 512 bytes through one Client to many servers");
+  CLI::App& fan_out = *app.add_subcommand("fan-out", "Open-loop calls through one Client to many servers");
   ledger::add_number_flag(fan_out, "--servers", settings.server_count, 1, 4096, "Server endpoints");
   ledger::add_number_flag(fan_out, "--sessions", settings.sessions_per_server, 1, 4096,
                           "Sessions per server");
+  ledger::add_number_flag(fan_out, "--max-request-bytes", settings.max_request_bytes,
+                          api_bench::kMinRequestBytes, 65536, "Sizes are uniform from 32 bytes to this");
   ledger::add_number_flag(fan_out, "--rate", settings.calls_per_second, 1, 1e8, "Calls per second in total");
   ledger::add_number_flag(fan_out, "--producer-threads", settings.producer_thread_count, 1, 256,
                           "Threads that submit calls");

@@ -8,6 +8,7 @@
 
 #include "transport/open_transport.h"
 #include "util/assert.h"
+#include "util/steady_clock.h"
 
 namespace crpc::detail {
 namespace {
@@ -16,29 +17,6 @@ namespace {
 constexpr std::size_t kMinPulledBytes = std::size_t{2} * kMaxMtu;
 
 thread_local Endpoint* current_endpoint = nullptr;
-
-class SteadyClock final : public Clock {
- public:
-  TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
-
-#ifdef __x86_64__
-  // Unlike the kernel's clock, an unordered read of the cycle counter does not drain the pipeline.
-  TimePoint get_recent_time() const override {
-    const std::uint64_t cycle_count = __builtin_ia32_rdtsc();
-    if (cycle_count - reading_cycle_count_ > kMaxReadingAgeCycles) {
-      reading_cycle_count_ = cycle_count;
-      reading_ = get_time();
-    }
-    return reading_;
-  }
-
- private:
-  static constexpr std::uint64_t kMaxReadingAgeCycles = 4096;
-
-  mutable std::uint64_t reading_cycle_count_ = 0;
-  mutable TimePoint reading_;
-#endif
-};
 
 void log_to_standard_error(LogLevel level, std::string_view message) {
   if (level == LogLevel::kInfo) return;

@@ -7,14 +7,13 @@
 #include "runtime/refusal_delivery.h"
 #include "util/assert.h"
 #include "util/exception_text.h"
+#include "util/steady_clock.h"
 
 namespace crpc::detail {
 namespace {
 
 /// A request up to this size, which covers one datagram at the default MTU, is copied into the ring.
 constexpr std::size_t kMaxInlineRequestBytes = 1536;
-/// Bounds the time between two polls of the socket.
-constexpr std::size_t kMaxCallsPerIteration = 512;
 
 constexpr ErrorText kClientDestroyed{"the session's Client was destroyed"};
 
@@ -112,7 +111,8 @@ CallId ClientThread::refuse_call(MethodId method, Status status, const ErrorText
 
 CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submission,
                                   const CallOptions& options, CallCallback& callback) {
-  const TimePoint submit_time = std::chrono::steady_clock::now();
+  static constinit thread_local RecentTimeCache clock;
+  const TimePoint submit_time = clock.get_time();
   ByteView inline_request = submission.request;
   // Everything that can throw precedes the reservation, because an uncommitted record blocks the ring.
   const ByteView metadata = options.metadata.get_bytes();
@@ -223,15 +223,22 @@ void ClientThread::finish_work() {
 
 bool ClientThread::forward_calls() {
   std::size_t call_count = 0;
-  while (call_count < kMaxCallsPerIteration) {
-    const std::size_t batch_size = ring_.consume_batch([this](std::span<std::byte*> records) {
+  std::size_t request_bytes = 0;
+  const std::uint64_t previous_overflow_count = engine_.get_overflow_count();
+  while (!intake_limit_.is_reached(call_count, request_bytes)) {
+    const std::size_t batch_size = ring_.consume_batch([&](std::span<std::byte*> records) {
       prefetch_calls(records);
-      for (std::byte* record : records) forward_call(*std::launder(reinterpret_cast<CallRecord*>(record)));
+      for (std::byte* record : records) {
+        CallRecord& call = *std::launder(reinterpret_cast<CallRecord*>(record));
+        request_bytes += call.inline_request_bytes;
+        forward_call(call);
+      }
     });
     call_count += batch_size;
-    if (batch_size < RecordRing::kMaxBatchRecords) break;
+    if (batch_size < RecordRing::kMaxBatchRecords) return call_count != 0;
   }
-  return call_count != 0;
+  intake_limit_.record_poll(call_count, engine_.get_overflow_count() - previous_overflow_count);
+  return true;
 }
 
 // With hundreds of servers, each link from a record to its connection's open block is a cache miss. Following

@@ -7,6 +7,7 @@
 
 #include "endpoint/call_source.h"
 #include "runtime/endpoint_thread.h"
+#include "runtime/intake_limit.h"
 #include "runtime/record_ring.h"
 
 namespace crpc::detail {
@@ -85,6 +86,7 @@ class ClientThread final : public EndpointThread, private CallSource {
 
   // Only the endpoint thread uses these.
   alignas(128) std::uint64_t direct_call_count_ = 0;
+  IntakeLimit intake_limit_;
   bool is_finishing_ = false;
 };
 

@@ -183,6 +183,27 @@ using CallSet = boost::intrusive::multiset<DetachedCall, boost::intrusive::base_
 using CallsByDeadline = CallSet<DeadlineTag, TimePoint, &Call::deadline>;
 using CallsBySequence = CallSet<SequenceTag, std::uint64_t, &DetachedCall::sequence>;
 
+/// Takes constant amortized time if `call` belongs at the end. A hint would descend the tree to the last
+/// node, which is also the right link of the header.
+template <class Set>
+void insert_call(Set& calls, DetachedCall& call) {
+  const auto get_last_call = [&] {
+    return Set::value_traits::to_value_ptr(Set::node_traits::get_right(calls.end().pointed_node()));
+  };
+  if (calls.empty() || !calls.value_comp()(call, *get_last_call())) {
+    calls.push_back(call);
+  } else {
+    calls.insert(call);
+  }
+}
+
+/// `call` is in `calls` or in no set of that type. Its hook's unlink would climb the tree to find the header.
+template <class Set>
+void erase_call(Set& calls, DetachedCall& call) {
+  if (!Set::node_algorithms::unique(Set::value_traits::to_node_ptr(call)))
+    calls.erase(calls.iterator_to(call));
+}
+
 inline TimePoint get_earliest_deadline(const CallsByDeadline& calls) {
   return calls.empty() ? TimePoint::max() : calls.begin()->deadline;
 }

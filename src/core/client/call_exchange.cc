@@ -26,7 +26,7 @@ void CallExchange::admit_queued_call(DetachedCall& call) {
   queues_.acquire_slot(call);
   ++call_count_;
   if (call.request_bytes > kMaxSmallMessageBytes) ++call.session->large_request_count;
-  deadlines_.insert(deadlines_.end(), call);
+  insert_call(deadlines_, call);
   start_push(call);
 }
 
@@ -63,8 +63,8 @@ DetachedCall& CallExchange::detach_call(std::uint64_t sequence, bool keeps_reque
                                      : queues_.detach_call(std::move(record));
   call.state = CallState::kRequested;
   call.sequence = sequence;
-  detached_calls_.insert(detached_calls_.end(), call);
-  deadlines_.insert(deadlines_.end(), call);
+  insert_call(detached_calls_, call);
+  insert_call(deadlines_, call);
   return call;
 }
 
@@ -82,7 +82,7 @@ void CallExchange::set_state(DetachedCall& call, CallState state) {
 }
 
 void CallExchange::release_resources(DetachedCall& call) {
-  call.SetHook<DeadlineTag>::unlink();
+  erase_call(deadlines_, call);
   if (call.transfer) set_shared_credits(call, 0);
   call.transfer.reset();
   if (call.request_bytes > kMaxSmallMessageBytes) --call.session->large_request_count;
@@ -93,7 +93,7 @@ void CallExchange::finish_call(DetachedCall& call, const Completion& completion,
   release_sequence(call);
   // An answer proves nothing about the byte ranges in flight, because it may predate them.
   if (call.transfer && call.transfer->unsettled_range_count > 0) {
-    call.SetHook<DeadlineTag>::unlink();
+    erase_call(deadlines_, call);
     queues_.report_outcome(call, completion, true, now);
     return;
   }
@@ -201,7 +201,7 @@ void CallExchange::abandon_call(std::uint64_t sequence, const CallError& error, 
 void CallExchange::abandon_call(DetachedCall& call, const CallError& error, TimePoint now) {
   const Completion completion = describe_error(call, error);
   if (completion.execution == Execution::kUnknown) {
-    call.SetHook<DeadlineTag>::unlink();
+    erase_call(deadlines_, call);
     query_call(call);
     queues_.report_outcome(call, completion, false, now);
     return;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "util/prefetch.h"
+
 namespace crpc::detail {
 
 CallExtras* CallQueues::create_extras(const CallOptions& options) {
@@ -49,7 +51,7 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   } else {
     session.queue.insert(is_returned ? session.queue.begin() : session.queue.end(), call);
   }
-  deadlines_.insert(deadlines_.end(), call);
+  insert_call(deadlines_, call);
   ++session.queued_count;
   ++session.peer->queued_count;
   ++statistics_.queued_calls;
@@ -61,7 +63,9 @@ void CallQueues::dequeue_call(DetachedCall& call) {
   ClientSession& session = *call.session;
   CRPC_ASSERT(call.state == CallState::kQueued && session.queued_count > 0);
   unlink_element<QueueTag>(call);
-  call.SetHook<DeadlineTag>::unlink();
+  if (!session.queue.empty())
+    prefetch_for_write(&session.queue.front(), sizeof(DetachedCall) + call.trailing_bytes);
+  erase_call(deadlines_, call);
   --session.queued_count;
   --session.peer->queued_count;
   --statistics_.queued_calls;

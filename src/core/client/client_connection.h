@@ -76,6 +76,10 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   void prefetch_open_block(std::size_t request_bytes) const {
     if (state_ == State::kEstablished) link_->exchange.prefetch_open_block(request_bytes);
   }
+  /// False if the server is silent, or if no call has a slot or could take one.
+  bool has_sendable_calls() const {
+    return link_ && !is_silent() && (has_queued_calls() || link_->exchange.get_unsent_count() > 0);
+  }
   /// True if submitting `call` may have made get_next_timeout earlier than `wake_time`.
   bool needs_scheduling(const Call& call) const {
     return wake_time > call.submit_time &&

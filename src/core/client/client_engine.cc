@@ -82,8 +82,11 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
       false);
   // A connection that is already due needs no new wake time.
   const ClientConnection* connection = call.session.peer->connection;
-  if (connection == nullptr || connection->wake_time > call.submit_time)
+  if (connection == nullptr || connection->wake_time > call.submit_time) {
     connections_.schedule_peer(*call.session.peer, call.submit_time);
+  } else if (connection->has_sendable_calls()) {
+    ++overflow_count_;
+  }
 }
 
 // A callback that answers a refusal with another call would recurse without bound, so a nested refusal

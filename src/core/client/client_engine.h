@@ -32,6 +32,8 @@ class ClientEngine {
   /// has been handled. Returns whether there was work.
   bool run_pending_work(TimePoint receive_horizon, TimePoint now);
   TimePoint get_next_deadline() const;
+  /// Returns how many calls were queued behind others that only waited to be sent.
+  std::uint64_t get_overflow_count() const { return overflow_count_; }
 
   /// Completes every call. Call it before destruction.
   void shut_down();
@@ -68,6 +70,7 @@ class ClientEngine {
   CoreContext& context_;
   CallQueues queues_;
   ConnectionPool connections_;
+  std::uint64_t overflow_count_ = 0;
   bool is_shut_down_ = false;
   bool is_delivering_refusal_ = false;
   bool has_key_change_ = false;
