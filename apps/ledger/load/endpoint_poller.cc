@@ -9,6 +9,8 @@ namespace ledger {
 constexpr int kMaxEventCount = 16;
 /// Bounds how long a response waits in its socket while other endpoints send.
 constexpr int kDuePollsPerScan = 2;
+/// Readable sockets go first, but if each scan finds a hundred, a timer must not wait for many scans.
+constexpr int kReadablePollsPerDuePoll = 2;
 /// Over loopback the server's send runs the callback of the receiver's epoll set, which a client
 /// on another machine would not cost it. Up to this many sockets, a scan is also as fast.
 constexpr std::size_t kMaxScannedSockets = 128;
@@ -46,10 +48,11 @@ bool EndpointPoller::poll_next_endpoint(crpc::TimePoint now, crpc::TimePoint wak
   const bool is_due = tree_[1].deadline <= now;
   if (readable_indices_.empty() && (!is_due || due_poll_count_ >= kDuePollsPerScan)) {
     due_poll_count_ = 0;
+    readable_poll_count_ = 0;
     wait_for_work(now, std::min(wake_time, tree_[1].deadline));
   }
-  // Readable sockets go first, but one due endpoint runs between two scans, so neither kind starves.
-  if (is_due && (readable_indices_.empty() || due_poll_count_ == 0)) {
+  if (is_due &&
+      (readable_indices_.empty() || kReadablePollsPerDuePoll * due_poll_count_ <= readable_poll_count_)) {
     ++due_poll_count_;
     poll_endpoint(tree_[1].endpoint_index, now);
     return true;
@@ -57,6 +60,7 @@ bool EndpointPoller::poll_next_endpoint(crpc::TimePoint now, crpc::TimePoint wak
   if (readable_indices_.empty()) return false;
   const std::uint32_t index = readable_indices_.front();
   readable_indices_.pop_front();
+  ++readable_poll_count_;
   poll_endpoint(index, now);
   return true;
 }

@@ -69,6 +69,7 @@ class EndpointPoller {
   std::deque<std::uint32_t> readable_indices_;
   /// Since the sockets were last examined.
   int due_poll_count_ = 0;
+  int readable_poll_count_ = 0;
   /// A tournament tree: leaf i is at endpoint count + i, and node 1 has the earliest deadline. Empty for a
   /// single endpoint, which is polled directly.
   std::vector<Node> tree_;
