@@ -74,3 +74,15 @@ the harness, not of the library, and comparisons with 1249c1d include it.
 An iteration used to poll 16 due endpoints before it issued arrivals or looked for responses. Polling one, and scanning the
 sockets after every second, took the median of `server` at 5M calls/s from 0.79-0.85 to 0.58-0.64 ms; p99 stayed near 2 ms. The first
 attempt collapsed to 0.6M calls/s, because a generator that was behind issued 1,024 calls per poll. It now polls in proportion.
+
+A scan of all 37 sockets of a thread took 14% of its time in `server`, mostly in cache misses on the kernel's socket objects.
+The generator now scans only the endpoints that expect a reply, and all of them once per millisecond. The share of calls over 1 ms
+fell from 8.4% to 2.3%. This too is a gain of the harness: a real client has one socket. Issuing arrivals in groups of 20 us,
+and scanning after every first or fourth send, changed nothing.
+
+`server/unequal` gave 8 threads to its 576 light endpoints and 8 to its 24 heavy ones, so the first were overloaded (p99 2.9 ms).
+They now have 12 and 4.
+
+Unpacking a request from three words, to keep it in registers, made the saturated server 25% *slower*. GCC stored the fields
+one by one and reloaded them as a vector. Such a load waits until all earlier stores have left the store buffer, and those wait
+behind the account's prefetch.

@@ -157,3 +157,32 @@ simulator. The condition has a price, because a connection whose batch happens t
 the simulator's open loop, p99 was 2.16 ms without a delay and 1.19 with no condition. It was 1.73 if the calls had to span half
 of the wait (the form in the table), and 1.54 with an eighth (chosen). Exempting batches that a retransmission cut short gave
 1.48, and was not kept. Saturated closed loops did not change (0.95 to 1.03).
+
+## Bulk batches on a busy client thread
+
+Histograms of each part of a call's time in `server` at 5M calls/s showed where the tail came from. The server asked for a
+delay of 120 us and answered in 17 us. The client's own delay was 620 us, with a p99 of 1,010, and its sends were 74 us late.
+Gaps in a spinning thread on the same machine added up to 0.04% of the time above 300 us, so stalls were not the cause.
+
+A 4 MB transfer sent one GSO batch per *server* delay. That took about a quarter of its client thread for 5 ms, and each
+thread had a transfer for about 6% of the time: enough to set the 99th percentile. Bulk batches now also leave the delay of the
+client's thread between them. Variants took turns of 67 ms within one run. Cells are the median percentage of calls over 1 ms
+in a turn. Compare only within a row.
+
+| Change, by itself | Without | With |
+|---|---|---|
+| The generator scans only sockets that expect a reply ([load-generator.md](load-generator.md)) | 8.4 | 2.3 |
+| One bulk batch per client delay (kept) | 1.54 | 1.08 |
+| One per two client delays; it would double a chunk's time | 1.54 | 0.82 |
+
+In the simulator, p99 beside a transfer fell from 4.5 to 2.0 ms. The price is the time of a chunk, whose p99 rose from 33 to
+73 ms in `server`.
+
+The controller itself is at a flat optimum. None of these gained more than the noise between turns, in `server` or in `fleet`:
+targets of a third to a sixth of the delay, gains of 1/16 to 1/512, a cap of 750 us, copies in every first probe, no condition
+on the client's delay, and a flush after each reply. A shorter delay only turns into lateness: with a target of a third, the
+delay fell by 144 us and the lateness rose by 95.
+
+With a 2 us handler at 2.5M calls/s, the server is the limit. Handlers take 57% of a thread, and 50 connections cost it about
+8 us per exchange, mostly in the kernel. One round of them then needs over 900 us, which leaves nothing of 1 ms for the queue and
+a retransmission. Six variants of the controller all left 11 to 12% of the calls late.

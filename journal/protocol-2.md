@@ -89,6 +89,36 @@ need the rest to shrink by more than half. Untried: a GSO batch needs equal segm
 about 14% of `fleet`'s bytes. Letting a call span two datagrams would remove that from both the kernel's copy and the
 cipher, at the price of tying the fates of two datagrams together.
 
+## A second pass
+
+Builds took turns of 50 ms, or variants took turns of 67 ms within one run. Both resolve about 2%.
+
+| Change, by itself | Result | Kept |
+|---|---|---|
+| Serve a queue of under 3 ms in order, without copying it for light connections | saturated 7 to 17% | Yes |
+| Decrypt up to eight datagrams, then run the prefetch callback for all | saturated 1 to 2% | Yes: it also removes state between batches |
+| Remove the prefetch of request bytes, whose trip count varied | client 4% | Yes |
+| Prefetch a whole request block instead | client 4% | Yes; `memset` gave the same |
+| Prefetch loss recovery's packets | client 2% | Yes |
+| Copy a completion field by field | client 0 to 3%; the stall was 1 to 6% of profiles | Yes |
+| Link-time optimization | saturated 2 to 10%, client 0 to 4%, `dense` 1% | No: an installed archive would be tied to one compiler version |
+| The same with profile-guided optimization, as a bound on code layout | 4 to 6% in all three | |
+| `-fno-plt` | none | No |
+| Retained answers with `rep movsb`; with plain stores; with 64 B non-temporal stores | -10%; -10%; none | No |
+| Keep the reply's cursor in registers across a run of handlers | none | No |
+| Prefetch the keys, the next datagram, the latency histogram, or the state before a send | none | No |
+| No clock reading at submission; no latency histogram, as bounds | client 1% each | |
+| The prefetch callback for a table of 10,000 accounts | `dense` -13% | No |
+
+In three series the prototype itself reached 1.66, 1.85 and 1.95 times the release per server core, and the library 80 to 90% of
+the prototype. The ratio to the release also depends on the processor. Without AVX-512, intel-ipsec-mb 1.3 does not use VAES, and
+the ratio on such a machine (family 25) was 1.2.
+
+At the SLO the library has even less to give. At 700k calls/s on one server core, the kernel is 75% of the profile (62% in the
+send), the cipher 8%, the ledger's handler about 7% and all of crpc about 9%. Each of 75 connections needs one reply per
+millisecond, whatever the protocol. While the vCPU runs at half speed, those sends alone fill the millisecond, and both protocols
+miss the SLO from 300k calls/s on. Protocol 2 gains only in the other phases.
+
 ## Size
 
 The aim was a core no larger than before. `src/core` had 6,502 lines at 1249c1d and 7,472 with protocol 2. Congestion
