@@ -37,13 +37,18 @@ class [[nodiscard]] CallAwaitable : public detail::ResultAwaiter {
   }
 
   bool await_suspend(std::coroutine_handle<> coroutine);
-  CallResult await_resume();
+  CallResult await_resume() {
+    CallResult result = take_result();
+    if (resolution_) attach_resolution(result);
+    return result;
+  }
 
  private:
   template <class Response>
   friend class TypedAwaitable;
   struct StopRegistration;
 
+  void attach_resolution(CallResult& result);
   CallId submit_call(CallCallback&& callback);
   void submit_stoppable_call(CallCallback&& callback);
 

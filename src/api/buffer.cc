@@ -43,7 +43,10 @@ Buffer Buffer::copy_from(ByteView bytes) {
 }
 
 void Buffer::release_reference() noexcept {
-  if (header_->reference_count.fetch_sub(1, std::memory_order_acq_rel) != 1) return;
+  // No other thread can change the count of the only reference.
+  std::atomic<std::size_t>& count = header_->reference_count;
+  if (count.load(std::memory_order_acquire) != 1 && count.fetch_sub(1, std::memory_order_acq_rel) != 1)
+    return;
   get_buffer_pool().free_block(header_, sizeof(Header) + header_->size);
 }
 

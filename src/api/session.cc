@@ -9,7 +9,7 @@ struct CallAwaitable::StopRegistration {
   std::optional<std::stop_callback<std::function<void()>>> callback;
 };
 
-CallId CallAwaitable::submit_call(CallCallback&& callback) {
+[[gnu::always_inline]] inline CallId CallAwaitable::submit_call(CallCallback&& callback) {
   const detail::Submission submission{
       .method = method_, .request = request_, .storage = storage_.empty() ? nullptr : &storage_};
   if (!options_.track_resolution) return backend_->submit_call(submission, options_, std::move(callback));
@@ -46,11 +46,7 @@ bool CallAwaitable::await_suspend(std::coroutine_handle<> coroutine) {
   return is_pending || resume_later(*std::shared_ptr(backend_));
 }
 
-CallResult CallAwaitable::await_resume() {
-  CallResult result = take_result();
-  if (resolution_) resolution_->attach_to_result(result);
-  return result;
-}
+void CallAwaitable::attach_resolution(CallResult& result) { resolution_->attach_to_result(result); }
 
 void Session::throw_empty_error() {
   throw Error(
