@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "crpc/types.h"
 
@@ -36,7 +37,21 @@ class TimestampConverter {
     return std::min(std::max(arrival, earliest_arrival_), latest_arrival_);
   }
 
+  /// Converts a timestamp without a new reading of the clocks, if the queue was empty just before the steady
+  /// time `now`. The datagram then arrived at about that time, so a result that agrees confirms the offset.
+  std::optional<TimePoint> convert_recent_timestamp(Duration timestamp, TimePoint now) const {
+    const TimePoint arrival(timestamp - offset_);
+    if (now - earliest_arrival_ > kMaxRecentError || arrival > now + kMaxRecentError ||
+        arrival < earliest_arrival_ - kMaxDeliveryTime)
+      return std::nullopt;
+    return std::min(std::max(arrival, earliest_arrival_), now);
+  }
+
  private:
+  static constexpr Duration kMaxRecentError = std::chrono::microseconds(1);
+  /// From the timestamp until the datagram is in the socket's queue.
+  static constexpr Duration kMaxDeliveryTime = std::chrono::microseconds(10);
+
   /// Lower bounds of realtime minus steady time.
   Duration offset_{};
   Duration offset_at_drain_{};

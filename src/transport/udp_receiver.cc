@@ -91,21 +91,29 @@ std::size_t UdpReceiver::read_socket(const UdpSocket& socket, std::size_t first_
     if (result < 0 && result != -EAGAIN) errors_.read_socket_errors(socket);
   }
   if (result <= 0) return 0;
-  const TimePoint receive_time = read_clocks(now);
+  receive_time_.reset();
   const auto message_count = static_cast<std::size_t>(result);
   for (std::size_t index = first_index; index < first_index + message_count; ++index) {
-    decode_message(socket, index, receive_time);
+    decode_message(socket, index, now);
     buffers.reset_header(index);
   }
   return message_count;
 }
 
-/// Returns the steady time. `earlier_time` is a previous reading of it.
 TimePoint UdpReceiver::read_clocks(TimePoint earlier_time) {
-  const Duration realtime = std::chrono::system_clock::now().time_since_epoch();
-  const TimePoint steady_time = std::chrono::steady_clock::now();
-  timestamps_.record_clocks(earlier_time, realtime, steady_time);
-  return steady_time;
+  if (!receive_time_) {
+    const Duration realtime = std::chrono::system_clock::now().time_since_epoch();
+    receive_time_ = std::chrono::steady_clock::now();
+    timestamps_.record_clocks(earlier_time, realtime, *receive_time_);
+  }
+  return *receive_time_;
+}
+
+TimePoint UdpReceiver::compute_arrival_time(std::optional<Duration> timestamp, TimePoint now) {
+  if (!timestamp) return read_clocks(now);
+  if (const auto arrival_time = timestamps_.convert_recent_timestamp(*timestamp, now)) return *arrival_time;
+  read_clocks(now);
+  return timestamps_.convert_timestamp(*timestamp);
 }
 
 void UdpReceiver::Buffers::reset_header(std::size_t index) {
@@ -118,26 +126,25 @@ void UdpReceiver::Buffers::reset_header(std::size_t index) {
                             .msg_controllen = kControlBytes};
 }
 
-void UdpReceiver::decode_message(const UdpSocket& socket, std::size_t index, TimePoint receive_time) {
+void UdpReceiver::decode_message(const UdpSocket& socket, std::size_t index, TimePoint now) {
   Buffers& buffers = scratch_.acquire_storage();
   const std::size_t size = buffers.headers[index].msg_len;
   ReceivedBatch& batch = buffers.batches[index];
   batch = {.source = decode_socket_address(buffers.messages[index].source),
            .bytes = {buffers.payloads + index * kBufferStride, size},
            .segment_size = std::max<std::size_t>(size, 1),
-           .arrival_time = receive_time,
            .destination = {.port = &socket == &socket_ ? std::uint16_t{0} : socket.get_local_address().port}};
   // A batch cannot represent a datagram of zero bytes, so the endpoint would not count it.
   if (size == 0) ++statistics_.datagrams_malformed;
 
+  std::optional<Duration> timestamp;
   msghdr* header = &buffers.headers[index].msg_hdr;
   for (cmsghdr* control = CMSG_FIRSTHDR(header); control != nullptr; control = CMSG_NXTHDR(header, control)) {
     if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
       batch.segment_size = static_cast<std::size_t>(std::max(read_control_value<int>(control), 1));
     } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
-      const auto timestamp = read_control_value<timespec>(control);
-      batch.arrival_time =
-          timestamps_.convert_timestamp(std::chrono::seconds(timestamp.tv_sec) + Duration(timestamp.tv_nsec));
+      const auto value = read_control_value<timespec>(control);
+      timestamp = std::chrono::seconds(value.tv_sec) + Duration(value.tv_nsec);
     } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SO_RXQ_OVFL) {
       statistics_.kernel_receive_drops += socket.count_new_drops(read_control_value<std::uint32_t>(control));
     } else if (control->cmsg_level == SOL_IP && control->cmsg_type == IP_PKTINFO) {
@@ -146,6 +153,7 @@ void UdpReceiver::decode_message(const UdpSocket& socket, std::size_t index, Tim
       batch.destination.ip = std::to_array(read_control_value<in6_pktinfo>(control).ipi6_addr.s6_addr);
     }
   }
+  batch.arrival_time = compute_arrival_time(timestamp, now);
 }
 
 }  // namespace crpc::detail

@@ -67,8 +67,11 @@ class UdpReceiver {
   /// Fills at most `max_count` batches from `first_index` on, and returns their number.
   std::size_t read_socket(const UdpSocket& socket, std::size_t first_index, std::size_t max_count,
                           TimePoint now);
+  /// Returns the steady time, which it reads once per read_socket. `earlier_time` is a previous reading.
   TimePoint read_clocks(TimePoint earlier_time);
-  void decode_message(const UdpSocket& socket, std::size_t index, TimePoint receive_time);
+  /// `timestamp` is empty if the kernel gave none. `now` precedes the read.
+  TimePoint compute_arrival_time(std::optional<Duration> timestamp, TimePoint now);
+  void decode_message(const UdpSocket& socket, std::size_t index, TimePoint now);
 
   const UdpSocket& socket_;
   PathErrorQueue& errors_;
@@ -77,6 +80,7 @@ class UdpReceiver {
   std::size_t message_limit_ = kMinReadMessages;
   std::size_t messages_since_drain_ = 0;
   TimestampConverter timestamps_;
+  std::optional<TimePoint> receive_time_;
 };
 
 }  // namespace crpc::detail

@@ -57,5 +57,22 @@ TEST_F(TimestampConversion, StaysBetweenTheLastDrainAndTheReceiveCall) {
   EXPECT_EQ(convert_timestamp(offset_ - 1h), 1s);
 }
 
+TEST(RecentTimestampTest, NeedsNoClockReadingOnlyIfItAgreesWithRecentDrain) {
+  constexpr TimePoint kDrainTime(5s);
+  constexpr Duration kDrainRealtime = 1000s;
+  TimestampConverter converter;
+  converter.record_clocks(kDrainTime - 1s, kDrainRealtime - 1s, kDrainTime - 1s);
+  converter.record_drain(kDrainTime);
+  const auto convert_timestamp = [&](Duration timestamp, Duration now) {
+    return converter.convert_recent_timestamp(kDrainRealtime + timestamp, kDrainTime + now);
+  };
+  EXPECT_EQ(convert_timestamp(200ns, 500ns), kDrainTime + 200ns);
+  EXPECT_EQ(convert_timestamp(-2us, 500ns), kDrainTime);
+  EXPECT_EQ(convert_timestamp(900ns, 500ns), kDrainTime + 500ns);
+  EXPECT_EQ(convert_timestamp(200ns, 5us), std::nullopt) << "the drain is not recent";
+  EXPECT_EQ(convert_timestamp(1ms, 500ns), std::nullopt) << "a preemption or a forward step";
+  EXPECT_EQ(convert_timestamp(-1ms, 500ns), std::nullopt) << "a backward step";
+}
+
 }  // namespace
 }  // namespace crpc::detail
