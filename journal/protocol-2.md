@@ -85,9 +85,11 @@ Nanoseconds per call from `perf`, in a slow phase of the machine.
 | Client, before its last two steps | 940 | 627 | kernel 281 / 234; user code without the cipher 503 / 251 |
 
 Kernel and cipher are 63% of the saturated server, and the account's TLB miss another 7%. Twice the rate of 1249c1d would
-need the rest to shrink by more than half. Untried: a GSO batch needs equal segments, so datagrams are padded, which is
-about 14% of `fleet`'s bytes. Letting a call span two datagrams would remove that from both the kernel's copy and the
-cipher, at the price of tying the fates of two datagrams together.
+need the rest to shrink by more than half.
+
+A GSO batch needs equal segments, so datagrams are padded, which is about 14% of `fleet`'s bytes. Letting a call span two
+datagrams would remove that, at the price of tying their fates together. It was not built: with calls of one size, switching
+that much padding on and off within a run changed the rate by 2% on either side. That leaves out the saving of 14% fewer datagrams.
 
 ## A second pass
 
