@@ -146,6 +146,76 @@ That is 1.9 times per endpoint thread against a target of 2, and the profile is 
 100,000 calls/s the thread is busy with system calls, and a call waits for one pass over the thread's connections, at 5 to
 8 us each. A p99 of 1 ms therefore needs a thread per 50 servers on this machine, whatever a call costs.
 
+## How many calls a poll takes from the ring
+
+A saturated endpoint thread spends about 1 us per call of 32 to 512 B: 365 ns in the kernel, 100 in the cipher, and most of
+the rest on cache misses. The kernel's part is 12 us per batch, and batches had 30 calls. That number was an accident: a poll
+took 512 calls from the ring and served 16 connections. Switched within one run, 704 gave 1.13 and 320 gave 0.79. But 1,024 and
+2,048 collapsed the rate to a third. The excess overflowed into the sessions' queues, where a call costs about three times as
+much. 512 did the same with longer requests, and with one session per server, where it was slower than 1249c1d.
+
+`IntakeLimit` now adapts the number to that overflow, and also bounds the bytes. Calls per core second against a fixed 512,
+median of nine pairs of 0.8 s, with 2M or 4M calls/s offered:
+
+| Shape | Gain | p99 under that overload, ms |
+|---|---|---|
+| 400 servers x 16 sessions, 32 to 512 B | 1.08 | 43 to 35 |
+| One session per server | 1.40 | 86 to 37 |
+| 32 to 1,300 B | 1.62 | 772 to 86 |
+| 32 B | 1.47 | 38 to 36 |
+| 1,000 servers x 2 sessions | 0.99 | 118 to 80 |
+
+Calls to a silent server do not count as overflow. Those to a slow one can, which lowers the limit to 320 calls at worst.
+
+| Other change, by itself | Gain | Kept |
+|---|---|---|
+| Queued calls enter and leave the deadline tree without a walk to its last node or its header | one session: 1.11 | Yes |
+| Prefetch the session's next queued call | one session: 1.07 | Yes |
+| Producers share a clock reading for 4,096 cycles | producer's time 0.93 | Yes |
+| The adaptive limit without the bound on bytes | 0.77 to 0.92: it oscillated against the congestion windows | No |
+| Count the overflow when calls leave the queue | 0.87 to 1.50 on the five shapes: the signal is a pass late | No |
+| The rest of a truncated batch keeps its position in the schedule | 1.01; one session 0.77, or 1.13 with the adaptive limit | No |
+| Prefetch a batch's requests before writing it | 1.03 | No |
+| Prefetch passes over 64 records; reading ahead in the ring | 1.02; 1.00 | No |
+| The heap on huge pages | within the noise | No |
+
+The benchmark's producer takes about half a core, half of it to sleep between arrivals. That is part of every figure per core.
+
+## The gateway's tail
+
+With 50 servers per thread and 1.2 to 2 calls per batch, p99 was *shorter* without the client's batch delay. One batch with a
+single call ended a connection's delay, so most connections had none. The thread stayed late, and the controller raised the delay
+to its limit for the few that had it. A connection now keeps the delay while about one batch in five collects calls.
+Two endpoint threads and 100 servers, median (worst) of 17 alternating runs of 0.15 s:
+
+| | p50, p99 at 250k calls/s, us | At 400k |
+|---|---|---|
+| Before | 242; 1,098 (1,409) | 344; 1,294 (6,029) |
+| With hysteresis (chosen) | 233; 852 (1,507) | 418; 868 (1,262) |
+| Also 4 instead of 16 connections per poll, unless they are very late | 221; 852 (1,704) | 426; 868 (3,932) |
+
+No client delay at all was about as good here, but retransmissions need it ([pacing-policy.md](pacing-policy.md)).
+
+## Deferred calls
+
+With protocol 2, deferred calls had fallen to 0.88 of the rate of 1249c1d, and worker-pool calls to 0.80. The server's thread
+was the limit, with a flat profile. Median ratio of 31 adjacent runs of 40 ms, 512 calls of 32 B:
+
+| Change, by itself | Deferred | Worker pool |
+|---|---|---|
+| Answers on the endpoint's thread use a plain list; references to the mailbox are reused; sorted answers are not sorted again | 1.09 | 1.05 |
+| The side table appends and releases in order without splaying | 1.10 | 1.02 |
+| A deferral does not end the admitted run of calls | 1.10 | 1.05 |
+| Together | 1.32 | 1.12 |
+| Dropped: fewer stores in `clear_entry` | 1.01 | 1.01 |
+| Dropped: workers do not write to their batch | | 0.98 |
+| Dropped: a worker prefetches the call that it claimed; the next one too | | 0.94; 0.89 |
+| As a bound: a worker wakes no second one | | 1.00 |
+| Dropped: the server holds PENDING for 200 us; the idle worker spins for 250 us | | 0.96; 0.98 |
+
+Sleeping and waking is 40% of the workers' profile, so it was the first suspect, but removing it gained nothing. The endpoint
+thread is the limit: it fetches each call's cache lines back from a worker.
+
 ## Typed and awaited calls
 
 Median ratio of 21 adjacent runs of 40 ms, 512 calls of 32 B. The unchanged callback path gave 1.05 and 1.00 in the same
@@ -160,6 +230,11 @@ pairs, so only the first row is clear of the noise.
 
 Typed calls reach 0.88 to 0.96 of the callback rate. Awaited calls reach 0.6: each still makes two allocations and three
 atomic operations, which keep the session and the response alive and let the coroutine be destroyed.
+
+Those were thought to be the gap, but are a small part of its 100 ns. An inline `await_resume` and no atomic decrement for a
+Buffer's only reference gave 1.03 together, and stay. Reusing the awaiter's link gave a further 1.02, and holding no reference
+to the session, which is unsafe, another 1.02. The rest is spread over copying the options and the result through the
+coroutine's frame, with four failed store forwards.
 
 ## Failures found by the tests
 

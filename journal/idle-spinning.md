@@ -58,10 +58,63 @@ Cores, median (worst) of three runs of 0.4 s.
 | 50,000 | 0.41 to 0.65 | 0.99 | 0.58 (0.62) | 17, 31 | 1.00 | 1.00 (1.00) |
 
 The target of 1.5 times the echo is missed narrowly at 1,000 calls/s (1.54), and in the worst run at 25,000. A `Client`
-thread waits twice per call, so it spins from about 35,000 calls/s by estimate. A CPU quota was not tried. Blocking callers
+thread waits twice per call, so it spins from about 35,000 calls/s by estimate. Blocking callers
 and workers keep their own spin of up to 100 and 50 us (client-runtime.md). The fixed spin gave bursts a mean of 13 to
 21 us, so a burst through three threads is slower than it was.
 
 Polling a `Client`'s ring inside the loop, so that producers wake only a thread that blocks, changed its CPU time by less
 than the noise (0.34 to 0.41 cores before and 0.32 to 0.40 after, at 10,000 calls/s). It stays because the budget and
 `loop_busy_nanoseconds` then see all of the thread's work.
+
+## The tail without busy polling
+
+`fleet` without busy polling had a quarter of the capacity within the SLO. The guess was the server's sleep. It was wrong:
+from 100,000 calls/s on the server already spun, and with busy-polling clients it held the SLO (p99 571 to 803 us at 100k to
+500k calls/s, against 958 to 979). The clients were the cause, in two ways.
+
+**The load generator never spun.** With several endpoints per thread it used `epoll_pwait2` and not the library's policy. On
+loopback the server then also pays for each client's wake-up. The policy is now the public `IdleWaiter`, which both use.
+
+**A timed sleep is late and expensive.** A bare `ppoll` of 10 to 640 us took 28 to 38 us of CPU time, twice the 17 us in the
+budget, and ended 88 to 102 us late. The batch delay and the PTO are such sleeps. For a task 300 us ahead, in three runs:
+
+| Each row adds to the one before | Median lateness, us | CPU per sleep, us |
+|---|---|---|
+| Default timer slack of 50 us | 101, 110, 110 | 43, 49, 49 |
+| No slack during waits of up to 2 ms | 47, 54, 60 | 41, 45, 48 |
+| Wake early by the lower quartile of the measured lateness | 9, 20, 21 | 44, 50, 53 |
+
+p99 of `fleet` in us on seven vCPUs, median (worst) of four alternating runs of 0.7 s:
+
+| Variant | 100k calls/s | Client cores | 500k calls/s |
+|---|---|---|---|
+| Busy polling | 471 (639) | 6.0 | 758 (819) |
+| Before | 877 (1,065) | 3.6 | 1,040 (1,114) |
+| The generator uses the old budget | 782 (819) | 3.8 | 807 (827) |
+| Also exact timers | 569 (623) | 4.8 | 807 (844) |
+| Also 32 us of credit for a wait that needs a timer (chosen) | 475 (901) | 6.0 | 819 (877) |
+| Exact timers, but neither side spins | 774 (3,736) | 4.1 | 868 (868) |
+
+Two series of `fleet/blocking`, of two rounds each, then gave 0.85 and 0.97 of the capacity with busy polling. One before
+them gave 0.54, while the blocking generator still used an epoll set and the busy-polling one did not.
+
+Each generator thread carries 12 endpoints, which is why it spins. A client process with 4,000 calls/s sleeps, and has only the
+gain of the exact timers. With spinning disabled, a second series could not tell that gain from the noise in `fleet`.
+
+**Yields.** A spinning thread called `sched_yield`, 620 ns, between all polls. It now does so every 25 us, unless a yield has
+just run another thread. With one call in flight that gains 1.05 to 1.06 (21 pairs of 40 ms). With all threads on one core it
+gives 0.99 to 1.00.
+
+## Light load
+
+`light` compared unequal things. The echo's clients busy-polled and crpc's blocked, so only crpc's server paid for waking its
+clients. With busy-polling clients for both, the same library went from 2.03, 1.78 and 1.16 times the echo's CPU time to 1.60,
+1.37 and 1.28, at 1,000, 10,000 and 50,000 calls/s.
+
+Probes cost 5 us after every long wait, although a wait above 250 us cannot be a blocked peer's wake-up. Such a wait now lowers
+the saving instead. By itself that took the server from 0.052 to 0.042 cores at 1,000 calls/s and from 0.232 to 0.225 at 10,000
+(medians of four runs). The price is that a closed loop after sparse calls always saves for the whole 12.5 ms before its first
+probe, which was the worst case before. The remaining profile is flat, and 70% of it is the kernel.
+
+Under a cgroup quota of half a core, 10,000 calls/s from blocking clients were throttled in 0 of 120 periods, with a p99 of 274
+to 377 us. 1249c1d was throttled in 118 of 120, with a p99 of 41 ms.

@@ -91,6 +91,20 @@ The resulting `UdpTransport`, measured the same way:
 | The same behind loss-only fault injection | -141 | +170 | +178 |
 | With `recvmsg` and `sendto`, against a `recvfrom` and `sendto` echo | +941 | not measured | not measured |
 
+## One call against the echo
+
+One call takes 2.8 us more than the echo. Cycle counters from the receive's return to the send's entry gave 0.8 us in the
+server and 1.3 us in the client, with the load generator and the probes themselves. No step took over 0.25 us. The rest is
+the kernel's: control messages, and a client socket that is not connected. Variants that took turns of 1.6 ms, in four runs:
+
+| Change | Round trip, ns | Kept |
+|---|---|---|
+| No clock readings to convert a timestamp | -120 to -210 | Yes, if the socket was empty within the last microsecond and the timestamp agrees |
+| `syscall()` instead of the libc wrappers | -90 to +70 | No |
+| As a bound: the control messages are not copied | -10 to -60 | |
+
+Together they would not reach the target of 2 us.
+
 ## Wrong guesses and failures
 
 - An earlier two-run trial credited `IP_PMTUDISC_DO` with 9 to 16% and suggested a second socket. Paired runs

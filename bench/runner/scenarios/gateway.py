@@ -45,12 +45,15 @@ def make_load(benchmark: Benchmark, rate: float, producer_threads: int, client_t
 
 def measure_per_core(benchmark: Benchmark) -> Table:
     loads = {f"{format_number(rate)}/s": make_load(benchmark, rate, 1, 1) for rate in PER_CORE_RATES}
+    target_label = list(loads)[-1]
+    loads["saturated"] = make_load(benchmark, 2 * TARGET_RATE, 1, 1)
+    loads["saturated, one session per server"] = loads["saturated"].with_flags(sessions=1)
     table = Table(
         "one producer thread and one endpoint thread; percentiles are of successful calls",
         ["calls_per_core_second", *METRICS],
         benchmark.measure_rows(loads, partial(run_fan_out, benchmark)),
     )
-    table.check_speedup(list(loads)[-1], 2)
+    table.check_speedup(target_label, 2)
     return table
 
 
