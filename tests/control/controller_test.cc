@@ -13,7 +13,7 @@ TEST(RateCode, RoundsToWithinSevenPercent) {
     EXPECT_NEAR(decode_rate(encode_rate(rate)) / rate, 1, 0.07);
   }
   EXPECT_EQ(encode_rate(0), 1);
-  EXPECT_EQ(encode_rate(1e30), 255);
+  EXPECT_EQ(encode_rate(1e30), kResumedRateCode - 1);
 }
 
 TEST(LoadMeter, WeightsTheRatesOfBackloggedConnectionsByBytes) {

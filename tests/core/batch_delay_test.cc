@@ -226,7 +226,8 @@ TEST(ProbeTest, FirstProbeOnALossyPathCopiesCallsThatWaitedForALongBatchDelay) {
     recovery.record_missing_reply();
     EXPECT_TRUE(recovery.record_probe(TimePoint(1s)));
     recovery.record_packet(detail::TrafficClass::kSmall, 0, TimePoint(1s));
-    recovery.handle_ack({.largest_acked = 1, .ack_mask = 1, .batch_delay_us = batch_delay_us}, TimePoint(1s));
+    recovery.handle_ack({.largest_acked = 1, .ack_mask = 1, .batch_delay_us = batch_delay_us}, TimePoint(1s),
+                        TimePoint(1s));
     EXPECT_EQ(recovery.record_probe(TimePoint(2s)), batch_delay_us > 0);
   }
 }

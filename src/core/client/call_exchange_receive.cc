@@ -239,8 +239,10 @@ PacketVerdict CallExchange::settle_packet(std::uint64_t packet_number, bool is_a
     const SentItem& item = items_.front();
     if (item.kind == SentItem::Kind::kRequests && item.range.end <= window_.get_watermark()) continue;
     const std::size_t missing_count = count_missing(item, is_acked);
-    if (missing_count > 0) {
-      if (!is_overdue) return {};
+    if (missing_count > 0 && !is_overdue) return {};
+    // Without memory for a response, the client itself discards the bytes of the allowance.
+    if (missing_count > 0 &&
+        (item.kind != SentItem::Kind::kAllowance || find_detached_call(item.sequence)->transfer->response)) {
       lost_item_count += static_cast<double>(missing_count) /
                          static_cast<double>(std::max<std::size_t>(item.range.size(), 1));
     }

@@ -171,7 +171,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
                                     context_.options.tuning.max_batch_delay);
   ack_arrival_time_ = arrival_time;
   const TimePoint previous_send_time = link_->recovery.get_acked_send_time();
-  link_->recovery.handle_ack(*ack, arrival_time);
+  link_->recovery.handle_ack(*ack, arrival_time, now);
   if (const TimePoint send_time = link_->recovery.get_acked_send_time(); send_time != previous_send_time)
     peer_.answer_delay = arrival_time - send_time;
   silent_peer_entry_.set_silent(is_silent());
@@ -251,7 +251,7 @@ bool ClientConnection::is_batch_complete() const {
   if (truncated_batch_count_ == 1) return true;
   // Sending into every sliver of window that an ack frees would give an overloaded server the
   // shortest, and so the most expensive, batches.
-  return is_batch_full() && link_->recovery.get_free_window(TrafficClass::kSmall) >=
+  return is_batch_full() && link_->recovery.get_unused_window(TrafficClass::kSmall) >=
                                 std::min(link_->exchange.get_unsent_bytes(), kFullBatchBytes);
 }
 
@@ -378,6 +378,7 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
   if (state_ > State::kRetiring) return;
 
   admit_queued_calls(now);
+  if (get_call_count() > 0) link_->recovery.record_busy_state(now);
   if (state_ == State::kRetiring && get_call_count() == 0) {
     set_state(State::kClosing);
     send_close(now);

@@ -19,7 +19,7 @@ class PacketBuilder {
         initial_window_bytes_(window_bytes),
         window_bytes_(window_bytes),
         now_(now) {
-    header_.backlogged_rate = recovery.get_limits().backlogged_rate;
+    header_.backlogged_rate = recovery.take_rate_code();
     writer_.begin_batch(channel, DatagramType::kClientData);
     write_header();
   }

@@ -9,6 +9,10 @@ namespace crpc::detail {
 
 /// About one full packet.
 inline constexpr double kDatagramBytes = 1400;
+/// A time without calls counts as an idle period from this many round trips on.
+inline constexpr int kIdleRounds = 4;
+/// A congested connection keeps its rate over an idle period of up to this length.
+inline constexpr Duration kMaxWaveInterval = std::chrono::seconds(1);
 
 /// What one ack shows.
 struct AckSample {
@@ -19,6 +23,8 @@ struct AckSample {
   Duration base_rtt;
   /// The time that the packet spent in the server.
   Duration ack_delay;
+  /// The time that the ack waited in the client's socket, after `now`.
+  Duration client_delay;
   /// These two cover the time since the previous sample. Lost packets count too.
   std::size_t acked_bytes;
   std::size_t max_bytes_in_flight;
@@ -54,6 +60,11 @@ struct SendLimits {
 
 enum class PathDirection : std::uint8_t { kToServer, kToClient };
 
+struct DeliveryCounts {
+  double datagram_count = 0;
+  double lost_count = 0;
+};
+
 /// Sets the SendLimits of one connection. This base class sets none.
 class CongestionController {
  public:
@@ -73,11 +84,6 @@ class CongestionController {
   virtual bool has_fixed_timer() const { return false; }
 
  protected:
-  struct DeliveryCounts {
-    double datagram_count = 0;
-    double lost_count = 0;
-  };
-
   SendLimits limits_;
   // A controller that reads these resets them.
   std::array<DeliveryCounts, 2> deliveries_;  ///< By PathDirection.

@@ -2,8 +2,8 @@
 #include <limits>
 #include <utility>
 
-#include "core/congestion/congestion_controller.h"
-#include "core/congestion/delay_floor_estimator.h"
+#include "core/congestion/loss_rate_estimator.h"
+#include "core/congestion/queue_budget.h"
 
 namespace crpc::detail {
 namespace {
@@ -11,20 +11,10 @@ namespace {
 // Times are in microseconds, windows in bytes, and rates in bytes per microsecond. docs/architecture.md
 // explains the law, and journal/queue-budget.md has the measurements.
 
-/// What the backlogged connections of a link together keep in its queue.
-constexpr double kQueueBudget = 17000;
 /// The part of the difference between a budget and the queued bytes that one round corrects.
 constexpr double kGain = 0.5;
 /// Below this share, a round is much longer than the queue, so the steps need not shrink any further.
 constexpr double kMinGainShare = 0.005;
-/// The budget grows by the mean rate times these multiples of the two parts of the delay floor.
-constexpr double kJitterFactor = 1.7;
-constexpr double kStandingFloorFactor = 1.2;
-/// Up to this multiple, it grows to the window that a TCP flow would have.
-constexpr double kCompetingFloorFactor = 3;
-/// Below this share, senders have few samples each and can take their own queue for the floor. They then rely
-/// on it less.
-constexpr double kIncastShare = 0.08;
 /// A connection far below the mean rate may have a bottleneck of its own.
 constexpr double kMaxMeanRateRatio = 3;
 /// A round's delay counts as at most this multiple of the previous one, because a stall is no queue.
@@ -40,19 +30,12 @@ constexpr double kShortQueueFraction = 0.4;
 constexpr double kAcceleration = 0.03;
 constexpr double kAccelerationDelayRounds = 3;
 
-/// Loss counts as congestion above the first rate if the connection's own queue shows, and otherwise above
-/// the second.
-constexpr double kToleratedLossWithQueue = 0.04;
-constexpr double kToleratedLossWithoutQueue = 0.2;
+/// The connection's own queue shows above this part of its share of kBaseBudget.
 constexpr double kVisibleQueueFraction = 0.7;
-constexpr double kLossSampleCount = 64;
-/// Above this mean loss rate, a round without loss grows the window by at most this part.
-constexpr double kHeavyLossRate = 0.35;
-constexpr double kHeavyLossGrowth = 0.1;
-
-// The Reno-friendly region of CUBIC (RFC 9438, section 4.3).
-constexpr double kTcpIncrease = 700;
-constexpr double kTcpDecreaseFactor = 0.7;
+/// Above this rate, loss counts as congestion even if no queue shows.
+constexpr double kMaxRandomLossRate = 0.2;
+/// Below this many bytes in the network, a connection has too few rounds to end an overflow in small steps.
+constexpr double kSparseBytes = 3 * kDatagramBytes;
 
 /// A drain lowers the rate by this multiple of the queued part of the window.
 constexpr double kDrainDepth = 1.5;
@@ -63,9 +46,8 @@ constexpr double kMaxDrainRateFactor = 0.7;
 constexpr double kBackloggedFraction = 0.8;
 constexpr double kGrowthFraction = 0.5;
 constexpr double kBackloggedRounds = 8;
-/// A round this many times longer than its round trip and ack gap included a stall or an idle period.
-constexpr double kIdleRounds = 4;
-constexpr double kRestartWindow = 1400;
+/// The loss of one wave says less about the next.
+constexpr double kIdleLossFactor = 0.5;
 constexpr double kMaxSmoothingWeight = 0.5;
 constexpr double kSmoothingBytes = 11200;
 
@@ -76,9 +58,11 @@ constexpr double kMaxWindow = 64e6;
 /// All senders together keep about 11 Mbit/s under any loss.
 constexpr double kMaxAckGapPerSender = 1000;
 constexpr double kMaxAckGap = 250000;
-constexpr double kPacingGain = 1.25;
-constexpr double kBurstTime = 8;
-constexpr double kBurstBudgetFraction = 0.5;
+constexpr double kPacingGain = 1.15;
+/// A burst is this much pacing time plus a part of the connection's budget, or else a part of the link's.
+constexpr double kBurstTime = 4;
+constexpr double kBurstBudgetFraction = 0.25;
+constexpr double kBurstLinkFraction = 0.125;
 /// A limit that one datagram exhausts, even if it is not full.
 constexpr double kSingleDatagramBytes = 700;
 constexpr double kGsoBatchBytes = 65536;
@@ -97,16 +81,16 @@ constexpr double kMaxBulkWeight = 8;
 constexpr double kMaxWeightedShare = 0.25;
 
 /// Returns one over the effective number of backlogged connections.
-double compute_share(const LinkLoad& load) {
+double compute_unit_share(const LinkLoad& load) {
   return std::min(1.0, decode_rate(load.mean_rate) / decode_rate(load.total_rate));
 }
 
 double count_senders(const AckSample& sample) {
-  return std::max<double>(sample.client_count, 1 / compute_share(sample.load));
+  return std::max<double>(sample.client_count, 1 / compute_unit_share(sample.load));
 }
 
-/// Keeps the connection's bytes in the bottleneck's queue, its rate times the queueing delay, at its share
-/// of a budget. A second window does the same for the server's queue, and the smaller one applies.
+/// Keeps the connection's bytes in the bottleneck's queue, its rate times the queueing delay, at its
+/// QueueBudget. A second window does the same for the server's queue, and the smaller one applies.
 class QueueBudgetController final : public CongestionController {
  public:
   QueueBudgetController() { limits_.window_bytes = static_cast<std::size_t>(window_); }
@@ -141,218 +125,238 @@ class QueueBudgetController final : public CongestionController {
   };
 
   void complete_round(const AckSample& sample) {
-    const Round round = std::exchange(round_, {.start_time = sample.now});
-    const auto acked_bytes = static_cast<double>(round.acked_bytes);
-    const auto bytes_in_flight = static_cast<double>(round.max_bytes_in_flight);
-    const double duration = std::max(1.0, to_microseconds(sample.now - round.start_time));
-    const double rate = acked_bytes / duration;
-    base_rtt_ = std::max(1.0, to_microseconds(sample.base_rtt));
-    // The lower bound avoids slow subnormal arithmetic in the average.
-    delay_ = std::clamp(to_microseconds(round.network_rtt_sum) / round.sample_count - base_rtt_, 1e-3,
-                        get_max_delay());
+    const bool was_idle = measure_round(sample);
+    const double used_bytes =
+        ack_gap_ > 0 && !has_been_idle_ ? window_ : static_cast<double>(round_.max_bytes_in_flight);
+    update_share(sample);
+    update_backlog(was_idle, used_bytes);
+    budget_.record_round({share_, window_, delay_, smoothed_delay_, losses_.get_current_rate()}, floor_);
+    target_delay_ = budget_.get_bytes() / share_.rate;
+    scale_rate(
+        compute_rate_factor(used_bytes >= kGrowthFraction * window_),
+        backlogged_rounds_ > 0 ? std::min(kMaxAckGap, kMaxAckGapPerSender * count_senders(sample)) : 0);
+    update_server_window(to_microseconds(round_.ack_delay_sum) / round_.sample_count);
+    publish_limits(sample.client_count);
+    round_ = {.start_time = sample.now};
+    has_been_idle_ = false;
+  }
 
-    // The losses of one synchronized burst say nothing about the next.
-    const double max_duration =
-        kIdleRounds * (to_microseconds(sample.now - sample.send_time) + get_ack_gap()) + 1;
-    const bool was_busy = !std::exchange(has_been_idle_, false);
-    const bool was_idle = !was_busy && duration > max_duration;
+  /// Returns true if the connection was idle for most of the round, except between waves that overflow a
+  /// queue.
+  bool measure_round(const AckSample& sample) {
+    base_rtt_ = std::max(1.0, to_microseconds(sample.base_rtt));
+    // The lower bounds avoid slow subnormal arithmetic in the averages.
+    delay_ = std::clamp(to_microseconds(round_.network_rtt_sum) / round_.sample_count - base_rtt_, 1e-3,
+                        get_max_delay());
+    host_delay_ = std::max(1e-3, to_microseconds(sample.ack_delay + sample.client_delay));
+
+    const Duration elapsed = sample.now - round_.start_time;
+    const double cycle_time = std::max(1.0, to_microseconds(sample.now - sample.send_time) + ack_gap_);
+    double duration = std::max(1.0, to_microseconds(elapsed));
+    bool was_idle = has_been_idle_ && duration > kIdleRounds * cycle_time;
+    if (was_idle) losses_.scale_rates(elapsed < kMaxWaveInterval ? kIdleLossFactor : 0);
+    losses_.record_round(deliveries_);
     if (was_idle) {
-      window_ = std::max(window_, kRestartWindow);
-      loss_rates_ = {};
-      backlogged_rounds_ = 0;
-      limits_.drain_end_time = {};
+      has_paused_since_drain_ = true;
+      if (elapsed < kMaxWaveInterval && (backlogged_rounds_ > 0 || is_lossy())) {
+        // The next wave meets the same senders, so it continues the previous one.
+        was_idle = has_been_idle_ = !is_lossy();
+        duration = cycle_time;
+      } else {
+        ack_gap_ = 0;
+        backlogged_rounds_ = 0;
+      }
     }
 
+    const auto acked_bytes = static_cast<double>(round_.acked_bytes);
+    rate_ = acked_bytes / duration;
     const double weight = std::clamp(acked_bytes, kDatagramBytes, kMaxSmoothingWeight * kSmoothingBytes) *
                           (1 / kSmoothingBytes);
-    smoothed_bytes_ += weight * (std::max(acked_bytes, 1.0) - smoothed_bytes_);
-    smoothed_duration_ += weight * ((was_idle ? max_duration : duration) - smoothed_duration_);
+    const double delivered_bytes = acked_bytes * std::max(0.1, 1 - losses_.get_round_fraction());
+    smoothed_bytes_ += weight * (std::max(delivered_bytes, 1.0) - smoothed_bytes_);
+    smoothed_duration_ +=
+        weight * ((was_idle ? std::min(duration, kIdleRounds * cycle_time) : duration) - smoothed_duration_);
     smoothed_delay_ += weight * (delay_ - smoothed_delay_);
-    smoothed_rate_ = smoothed_bytes_ / smoothed_duration_;
-    update_share_weight(compute_share(sample.load));
-    const double share = share_weight_ * compute_share(sample.load);
-    const bool is_window_full = bytes_in_flight >= kBackloggedFraction * std::min(window_, server_window_);
-    if ((is_window_full && !was_idle) ||
-        (was_busy && rate * delay_ > (share < kIncastShare ? share * kQueueBudget : budget_))) {
+    smoothed_host_delay_ += weight * (host_delay_ - smoothed_host_delay_);
+    delivery_rate_ = smoothed_bytes_ / smoothed_duration_;
+    return was_idle;
+  }
+
+  void update_share(const AckSample& sample) {
+    // A transfer is useless until it is complete, and one share among dozens would make it miss its deadline.
+    const double unit_share = compute_unit_share(sample.load);
+    share_.weight = bulk_rounds_ > 0 ? std::clamp(kMaxWeightedShare / unit_share, 1.0, kMaxBulkWeight) : 1;
+    bulk_rounds_ = std::max(0.0, bulk_rounds_ - 1);
+    share_.fraction = share_.weight * unit_share;
+
+    // The load lags behind a connection that has just started, and lacks one that is not backlogged.
+    const double rate =
+        share_.fraction * std::max({decode_rate(sample.load.total_rate), rate_, delivery_rate_});
+    share_.rate = std::min(rate, kMaxMeanRateRatio * delivery_rate_);
+    if (floor_.is_draining()) return;
+    const double packet_interval = sample.load.mean_rate == 0 ? 0 : kDatagramBytes / rate;
+    round_time_ +=
+        (std::min(std::max(base_rtt_ + delay_, packet_interval), 8 * round_time_ + 1) - round_time_) / 4;
+  }
+
+  void update_backlog(bool was_idle, double used_bytes) {
+    const bool is_window_full = used_bytes >= kBackloggedFraction * std::min(window_, server_window_);
+    const double limit = share_.fraction < kIncastShare ? share_.fraction * kBaseBudget : budget_.get_bytes();
+    const bool exceeds_share =
+        !has_been_idle_ && (used_bytes >= kSingleDatagramBytes || is_lossy()) && rate_ * delay_ > limit;
+    if (!was_idle && (is_window_full || exceeds_share)) {
       backlogged_rounds_ = kBackloggedRounds;
     } else if (backlogged_rounds_ > 0 && !floor_.is_draining()) {
       --backlogged_rounds_;
     }
-
-    // The load lags behind a connection that has just started, and lacks one that is not backlogged.
-    const double total_rate = std::max({decode_rate(sample.load.total_rate), rate, smoothed_rate_});
-    const double mean_rate = std::min(share * total_rate, kMaxMeanRateRatio * smoothed_rate_);
-    if (!floor_.is_draining()) {
-      const double packet_interval = sample.load.mean_rate == 0 ? 0 : kDatagramBytes / (share * total_rate);
-      round_time_ +=
-          (std::min(std::max(base_rtt_ + delay_, packet_interval), 8 * round_time_ + 1) - round_time_) / 4;
-    }
-
-    const double loss_rate = update_loss_rates();
-    update_budget(share, mean_rate, loss_rate);
-    const double growth =
-        compute_growth(rate, share, mean_rate, loss_rate, bytes_in_flight >= kGrowthFraction * window_);
-    scale_window(1 + std::clamp(growth, -0.5, 1.0),
-                 std::min(kMaxAckGap, kMaxAckGapPerSender * count_senders(sample)));
-    update_server_window(share, mean_rate * std::max(kServerDelayBudget, base_rtt_) -
-                                    rate * to_microseconds(round.ack_delay_sum) / round.sample_count);
-    publish_limits();
   }
 
-  // A transfer is useless until it is complete, and one share among dozens would make it miss its deadline.
-  void update_share_weight(double unit_share) {
-    share_weight_ = bulk_rounds_ > 0 ? std::clamp(kMaxWeightedShare / unit_share, 1.0, kMaxBulkWeight) : 1;
-    bulk_rounds_ = std::max(0.0, bulk_rounds_ - 1);
-  }
-
-  double get_delivery_rate() const {
-    return smoothed_rate_ * std::max(0.1, 1 - std::max(loss_rates_[0], loss_rates_[1]));
-  }
-
+  bool is_lossy() const { return losses_.get_mean_rate() > kOverflowLossRate; }
   double get_max_delay() const { return kMaxDelayIncrease * std::max({target_delay_, delay_, 1.0}); }
+  double get_own_queue_bytes() const { return rate_ * (delay_ - floor_.get_floor()); }
+  /// Returns the rate that the window permits if a round trip includes `delay`.
+  double compute_allowed_rate(double delay) const { return window_ / (base_rtt_ + delay + ack_gap_); }
 
-  /// Returns the highest loss rate of the directions that lost a datagram in this round, or zero.
-  double update_loss_rates() {
-    double loss_rate = 0;
-    for (std::size_t direction = 0; direction < deliveries_.size(); ++direction) {
-      const auto [count, lost_count] = std::exchange(deliveries_[direction], {});
-      double& average = loss_rates_[direction];
-      if (lost_count == 0 && average < 1e-4) continue;
-      average += (lost_count - count * average) / std::max(count, kLossSampleCount);
-      if (lost_count > 0) loss_rate = std::max(loss_rate, average);
-    }
-    return loss_rate;
+  double compute_rate_factor(bool is_window_used) {
+    const double growth = floor_.is_draining() ? 0 : compute_growth(is_window_used);
+    const bool has_queue = get_own_queue_bytes() > kVisibleQueueFraction * share_.fraction * kBaseBudget;
+    const double loss_rate = losses_.get_current_rate();
+    if (loss_rate <= (has_queue ? kOverflowLossRate : kMaxRandomLossRate))
+      return 1 + std::clamp(growth, -0.5, is_window_used ? 1.0 : 0.0);
+
+    short_queue_rounds_ = 0;
+    const double factor = std::max(0.5, 1 + std::min(growth, -loss_rate));
+    if (rate_ * (base_rtt_ + delay_) >= kSparseBytes) return factor;
+    // The loss rate applies to the mean rate. Fast senders thus yield at once, and the cuts of a sender that
+    // happens to lose often do not compound.
+    const double allowed_rate = compute_allowed_rate(delay_ + std::max(host_delay_, smoothed_host_delay_));
+    return std::clamp((1 - loss_rate) * share_.rate / allowed_rate, 0.125, ack_gap_ > 0 ? 1 : factor);
   }
 
-  void update_budget(double share, double mean_rate, double loss_rate) {
-    tcp_window_ =
-        loss_rate > 0 ? kTcpDecreaseFactor * tcp_window_ : std::min(tcp_window_ + kTcpIncrease, 2 * window_);
-    const double floor_bytes = mean_rate * floor_.get_floor();
-    const double standing_bytes = mean_rate * floor_.get_standing_floor();
-    double standing_budget = kStandingFloorFactor * standing_bytes;
-    if (share < kIncastShare && loss_rate > kToleratedLossWithQueue)
-      standing_budget = std::min(standing_budget, share * kQueueBudget);
-    budget_ =
-        std::max(share * kQueueBudget + kJitterFactor * (floor_bytes - standing_bytes) + standing_budget,
-                 share < kIncastShare ? 0 : std::min(tcp_window_, kCompetingFloorFactor * floor_bytes));
-    target_delay_ = budget_ / mean_rate;
+  /// Returns the relative change of the rate that the delay and fairness call for.
+  double compute_growth(bool is_window_used) {
+    const bool is_queue_short =
+        get_own_queue_bytes() <
+        kShortQueueFraction * (budget_.get_needed_bytes() - share_.rate * floor_.get_floor());
+    short_queue_rounds_ = is_queue_short ? short_queue_rounds_ + (is_window_used ? 1 : 0) : 0;
+
+    // The delivery rate lags by several rounds and includes PTOs, so moving up by it would overshoot.
+    const double delivery_ratio = delivery_rate_ / share_.rate;
+    const double allowed_ratio =
+        compute_allowed_rate(smoothed_delay_ + std::min(host_delay_, smoothed_host_delay_)) / share_.rate;
+    const double deficit = std::max(0.0, 1 - allowed_ratio * kFairnessTolerance);
+    // Without a queue, the slower connections have other limits, and would not use what this one gave up.
+    const double surplus =
+        is_queue_short ? 0 : std::max(0.0, 1 - kFairnessTolerance / std::min(allowed_ratio, delivery_ratio));
+    // Each connection measures its own budget, so a larger one does not entitle it to more than the mean
+    // rate.
+    double free_bytes = budget_.get_bytes() - rate_ * delay_;
+    if (surplus > 0) free_bytes = std::min(free_bytes, 0.0);
+    const double gain = kGain * (ack_gap_ > 0 ? std::max(1.0, kMinGainShare / share_.fraction) : 1);
+    const double fairness_step = std::min(kFairnessGain * window_, kMaxFairnessStep) * (deficit - surplus);
+    return (gain * free_bytes + fairness_step) / window_ +
+           kAcceleration * std::max(0.0, short_queue_rounds_ - kAccelerationDelayRounds) /
+               std::max(0.5, delivery_ratio);
   }
 
-  /// Returns the relative change of the bytes in flight.
-  double compute_growth(double rate, double share, double mean_rate, double loss_rate, bool is_window_used) {
-    const double own_queue = rate * (delay_ - floor_.get_floor());
-    const bool has_queue = own_queue > kVisibleQueueFraction * share * kQueueBudget;
-    const bool has_congestion_loss =
-        loss_rate > (has_queue ? kToleratedLossWithQueue : kToleratedLossWithoutQueue);
-    const double window = std::max(window_, kDatagramBytes);
-    double growth = 0;
-    if (!floor_.is_draining()) {
-      const bool is_queue_short =
-          own_queue < kShortQueueFraction * (budget_ - mean_rate * floor_.get_floor());
-      short_queue_rounds_ = is_queue_short ? short_queue_rounds_ + (is_window_used ? 1 : 0) : 0;
-      const double rate_ratio = get_delivery_rate() / mean_rate;
-      const double deficit = std::max(0.0, 1 - rate_ratio * kFairnessTolerance) -
-                             std::max(0.0, 1 - kFairnessTolerance / rate_ratio);
-      const double fairness_step = std::min(kFairnessGain * window, kMaxFairnessStep) * deficit;
-      growth = (kGain * (window_ < kDatagramBytes ? std::max(1.0, kMinGainShare / share) : 1) *
-                    (budget_ - rate * delay_) +
-                fairness_step) /
-                   window +
-               kAcceleration * std::max(0.0, short_queue_rounds_ - kAccelerationDelayRounds) /
-                   std::max(0.5, rate_ratio);
-    }
-    if (has_congestion_loss) {
-      short_queue_rounds_ = 0;
-      return std::min(growth, -loss_rate);
-    }
-    // Behind a very short queue, the first datagram of each batch ends a round without loss.
-    if (std::max(loss_rates_[0], loss_rates_[1]) > kHeavyLossRate)
-      growth = std::min(growth, kHeavyLossGrowth);
-    return is_window_used ? growth : std::min(growth, 0.0);
+  // Below one datagram per round trip, the window stays and a gap follows each ack.
+  void scale_rate(double factor, double max_ack_gap) {
+    const double rtt = base_rtt_ + delay_;
+    const double mean_bytes = factor * window_ * rtt / (rtt + ack_gap_);
+    window_ = std::clamp(mean_bytes, kDatagramBytes, kMaxWindow);
+    // The margin absorbs the rounding error of a factor of 1.
+    ack_gap_ =
+        mean_bytes > kDatagramBytes - 1 ? 0 : std::min(rtt * (kDatagramBytes / mean_bytes - 1), max_ack_gap);
   }
 
-  // Below one datagram, a window of w sends a datagram, awaits its ack, and then waits for a gap of
-  // base_rtt * (datagram / w - 1). `factor` applies to the mean bytes in flight of that cycle.
-  void scale_window(double factor, double max_ack_gap) {
-    const double cycle_bytes = kDatagramBytes * (base_rtt_ + delay_);
-    const double base_bytes = kDatagramBytes * base_rtt_;
-    const double mean_bytes =
-        factor * (window_ >= kDatagramBytes ? window_ : cycle_bytes / (base_bytes / window_ + delay_));
-    window_ = mean_bytes >= kDatagramBytes
-                  ? std::min(mean_bytes, kMaxWindow)
-                  : base_bytes / std::min(cycle_bytes / mean_bytes - delay_, base_rtt_ + max_ack_gap);
-  }
-
-  void update_server_window(double share, double free_budget) {
+  void update_server_window(double server_delay) {
+    const double free_budget = share_.rate * std::max(kServerDelayBudget, base_rtt_) - rate_ * server_delay;
     const double min_window =
-        std::clamp(share * kSharedMinServerWindow, 2 * kDatagramBytes, kMinServerWindow);
+        std::clamp(share_.fraction * kSharedMinServerWindow, 2 * kDatagramBytes, kMinServerWindow);
     if (free_budget < 0) server_window_ = std::min(server_window_, window_);
     server_window_ =
         std::clamp(server_window_ + kGain * std::max(free_budget, -server_window_), min_window, kMaxWindow);
   }
 
-  // A connection that started behind a queue takes it for a part of the base round-trip time, and may hold
-  // it without ever filling its window.
+  // A connection that pauses keeps up with its load, so it gains nothing from a drain. One that started
+  // behind a queue takes that for a part of the base round-trip time, and may hold it without ever filling
+  // its window.
   void join_drain() {
+    if (std::exchange(has_paused_since_drain_, false)) return;
     if (backlogged_rounds_ > 0 || base_rtt_ < 0.95 * drained_base_rtt_) {
-      const double queued_fraction = smoothed_rate_ * smoothed_delay_ / std::max(window_, kDatagramBytes);
+      const double queued_fraction = delivery_rate_ * smoothed_delay_ / window_;
       const double factor =
           std::clamp(1 - kDrainDepth * queued_fraction, kMinDrainRateFactor, kMaxDrainRateFactor);
-      limits_.drain_gap_ns_per_byte = 1000 / (factor * get_delivery_rate());
+      limits_.drain_gap_ns_per_byte = 1000 / (factor * delivery_rate_);
       limits_.drain_end_time = floor_.join_drain();
     }
     drained_base_rtt_ = base_rtt_;
   }
 
-  /// Returns the gap that follows the ack of a full datagram.
-  double get_ack_gap() const {
-    return window_ < kDatagramBytes ? base_rtt_ * (kDatagramBytes / window_ - 1) : 0;
-  }
+  void publish_limits(int client_count) {
+    // Whole datagrams round a window up. Without dither, equal senders would all add one at the same moment.
+    dither_ = backlogged_rounds_ > 0 ? static_cast<std::uint8_t>(dither_ + 159) : 0;
+    const double dithered_window = ack_gap_ > 0 ? 0 : window_ - dither_ * (kDatagramBytes / 256);
+    limits_.window_bytes =
+        static_cast<std::size_t>(std::clamp(dithered_window, kSingleDatagramBytes, server_window_));
 
-  void publish_limits() {
-    const double window = std::clamp(window_, kDatagramBytes, server_window_);
-    const double pacing_rate = kPacingGain * window / base_rtt_;
-    const double min_burst = backlogged_rounds_ > 0 ? kSingleDatagramBytes : kGsoBatchBytes;
-    limits_.window_bytes = static_cast<std::size_t>(window_ < kDatagramBytes ? kSingleDatagramBytes : window);
-    limits_.burst_bytes = static_cast<std::size_t>(
-        std::max(min_burst, kBurstBudgetFraction * budget_ + kBurstTime * pacing_rate));
+    const double budget = budget_.get_bytes();
+    const double pacing_rate = kPacingGain * window_ / base_rtt_;
+    limits_.burst_bytes =
+        static_cast<std::size_t>(std::max({backlogged_rounds_ > 0 ? kSingleDatagramBytes : kGsoBatchBytes,
+                                           kBurstBudgetFraction * budget + kBurstTime * pacing_rate,
+                                           kBurstLinkFraction * (budget / share_.fraction - kBaseBudget)}));
     limits_.send_gap_ns_per_byte = 1000 / pacing_rate;
-    limits_.ack_gap_ns_per_byte = get_ack_gap() * (1000 / kDatagramBytes);
+    limits_.ack_gap_ns_per_byte = ack_gap_ * (1000 / kDatagramBytes);
     limits_.path_rtt = from_microseconds(base_rtt_ + floor_.get_floor() / 4);
-    limits_.backlogged_rate = backlogged_rounds_ > 0 ? encode_rate(get_delivery_rate() / share_weight_) : 0;
-    // A busy server pays per datagram, however short, and little for a full GSO batch of bulk.
+    // The link's mean rate is that of one share.
+    limits_.backlogged_rate = backlogged_rounds_ > 0 ? encode_rate(delivery_rate_ / share_.weight) : 0;
+
+    // A busy server pays per datagram, however short, and little for a full GSO batch of bulk. If the link
+    // has more senders than the server has clients, the replies of many servers share it, and so the reserve.
     limits_.min_cost_bytes =
         static_cast<std::size_t>(server_window_ < kPerDatagramCostWindow ? kDatagramBytes : 0);
+    const double reserve = kBulkReserve * std::min(1.0, share_.fraction * client_count);
     limits_.bulk_reserve_bytes =
-        static_cast<std::size_t>(server_window_ < window_ ? std::min(window_, kBulkReserve) : 0);
+        static_cast<std::size_t>(server_window_ < window_ ? std::min(window_, reserve) : 0);
   }
 
   Round round_;
+  /// At least one datagram.
   double window_ = kInitialWindow;
+  /// Follows the ack of a full datagram. Zero unless `window_` is one datagram.
+  double ack_gap_ = 0;
   double server_window_ = kMaxWindow;
-  /// The window that a TCP flow would have after the same losses.
-  double tcp_window_ = kInitialWindow;
-  double budget_ = kQueueBudget;
-  /// The delay at which a connection at the mean rate uses its budget.
-  double target_delay_ = 1000;
+
+  // Of the latest round.
   double base_rtt_ = 1;
-  /// The mean network round-trip time of the latest round, less `base_rtt_`.
+  /// The mean network round-trip time, less `base_rtt_`.
   double delay_ = 0;
+  /// The time in the server and in the client's socket.
+  double host_delay_ = 0;
+  /// Includes lost bytes.
+  double rate_ = 0;
+  LinkShare share_;
+  /// The delay at which a connection at the rate of `share_` uses its budget.
+  double target_delay_ = 1000;
+
   /// The longer of the network round-trip time and the packet interval at the mean rate.
   double round_time_ = 0;
   double smoothed_bytes_ = 0;
   double smoothed_duration_ = 0;
-  double smoothed_rate_ = 0;
+  double delivery_rate_ = 0;
   double smoothed_delay_ = 0;
-  std::array<double, 2> loss_rates_{};
+  double smoothed_host_delay_ = 0;
   /// Starts high, so that a new connection doubles its window each round.
   double short_queue_rounds_ = kAccelerationDelayRounds + 1 / kAcceleration;
   double backlogged_rounds_ = 0;
   double bulk_rounds_ = 0;
-  /// The connection reports its rate divided by this, so the link's mean rate is that of one share.
-  double share_weight_ = 1;
   double drained_base_rtt_ = std::numeric_limits<double>::max();
+  bool has_paused_since_drain_ = false;
+  std::uint8_t dither_ = 0;
+  LossRateEstimator losses_;
   DelayFloorEstimator floor_;
+  QueueBudget budget_;
 };
 
 }  // namespace

@@ -42,7 +42,13 @@ class SendLimiter {
     if (limits_.ack_gap_ns_per_byte == 0) return;
     const Duration gap =
         compute_gap(limits_.ack_gap_ns_per_byte, std::min(acked_bytes, 2 * limits_.window_bytes));
-    departure_time_ = std::max(departure_time_, now + add_jitter(gap));
+    departure_time_ = std::max(departure_time_, now + gap / 2 + add_jitter(gap / 2));
+  }
+  /// After an idle period the connection waits for a random part of its ack gap, because the senders of an
+  /// incast often resume together.
+  void apply_restart_gap(TimePoint now) {
+    const Duration gap = compute_gap(limits_.ack_gap_ns_per_byte, static_cast<std::size_t>(kDatagramBytes));
+    departure_time_ = std::max(departure_time_, now + add_jitter(gap) - gap / 2);
   }
   /// Keeps the bulk window short for the next 16 MB.
   void record_small_call() { shared_bulk_bytes_ = std::size_t{16} << 20; }

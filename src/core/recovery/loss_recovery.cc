@@ -49,9 +49,9 @@ void LossRecovery::record_packet(TrafficClass traffic_class, std::size_t cost_by
 
 bool LossRecovery::record_probe(TimePoint now, Duration min_backoff) {
   ++probe_count_;
-  // The intervals grow by a quarter each. With doubling, a burst of ten lost probes would cost a thousand
+  // The intervals grow by an eighth each. With doubling, a burst of ten lost probes would cost a thousand
   // probe timeouts.
-  const Duration backoff = silence_duration_ / 4 + (client_count_ - 1) * kProbeSpacing * (probe_count_ - 1);
+  const Duration backoff = silence_duration_ / 8 + (client_count_ - 1) * kProbeSpacing * (probe_count_ - 1);
   const Duration interval = std::max(
       get_probe_timeout(), limiter_.add_jitter(std::max(min_backoff, std::min(backoff, kMaxProbeBackoff))));
   probe_time_ = now + interval;
@@ -63,7 +63,7 @@ bool LossRecovery::record_probe(TimePoint now, Duration min_backoff) {
   return probe_count_ == 1 && (has_new_loss || (has_had_loss_ && batch_delay_ > get_probe_timeout()));
 }
 
-void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time) {
+void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, TimePoint now) {
   client_count_ = 1 << std::min(ack.flags >> AckHeader::kPeerOrderShift, kMaxPeerOrder);
   batch_delay_ = std::chrono::microseconds(std::uint16_t{ack.batch_delay_us});
   limiter_.set_only_client(client_count_ == 1);
@@ -98,13 +98,14 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time) {
   if (acked >= first_packet_number_) {
     const SentPacket& packet = get_packet(acked);
     acked_send_time_ = packet.send_time;
-    if ((ack.flags & AckHeader::kDelayFlag) != 0) record_rtt_sample(packet, ack, arrival_time);
+    if ((ack.flags & AckHeader::kDelayFlag) != 0) record_rtt_sample(packet, ack, arrival_time, now);
   }
   const bool has_unacked_packets = acked < last_awaited_packet_number_;
   probe_time_ = has_unacked_packets ? arrival_time + get_probe_timeout() : TimePoint::max();
 }
 
-void LossRecovery::record_rtt_sample(const SentPacket& packet, const AckHeader& ack, TimePoint arrival_time) {
+void LossRecovery::record_rtt_sample(const SentPacket& packet, const AckHeader& ack, TimePoint arrival_time,
+                                     TimePoint now) {
   const Duration rtt = arrival_time - packet.send_time;
   Duration ack_delay = kTick * std::int64_t{ack.ack_delay_ticks};
   if (rtt < ack_delay) return;  // One of the clocks jumped.
@@ -113,23 +114,40 @@ void LossRecovery::record_rtt_sample(const SentPacket& packet, const AckHeader& 
   ack_delay = std::min(ack_delay, kMaxDelaySample);
   rtt_.record_sample(network_rtt + ack_delay, network_rtt, arrival_time);
   const std::size_t acked_bytes = std::exchange(unsampled_bytes_, 0);
+  client_load_.record_arrival(arrival_time, get_limits().backlogged_rate);
   client_load_.record_packet(LoadMeter::kSent, acked_bytes, get_limits().backlogged_rate);
-  controller_->record_ack({.send_time = packet.send_time,
-                           .now = arrival_time,
-                           .network_rtt = network_rtt,
-                           .base_rtt = rtt_.get_base_rtt(),
-                           .ack_delay = ack_delay,
-                           .acked_bytes = acked_bytes,
-                           .max_bytes_in_flight = limiter_.take_max_bytes_in_flight(),
-                           .load = select_load(ack.load, arrival_time),
-                           .client_count = client_count_,
-                           .is_bulk = packet.traffic_class == TrafficClass::kBulk});
-  limiter_.apply_ack_gap(acked_bytes, arrival_time);
+  pending_sample_ = AckSample({.send_time = packet.send_time,
+                               .now = arrival_time,
+                               .network_rtt = network_rtt,
+                               .base_rtt = rtt_.get_base_rtt(),
+                               .ack_delay = ack_delay,
+                               .client_delay = std::max(Duration::zero(), now - arrival_time),
+                               .acked_bytes = acked_bytes,
+                               .max_bytes_in_flight = limiter_.take_max_bytes_in_flight(),
+                               .load = select_load(ack.load, arrival_time),
+                               .client_count = client_count_,
+                               .is_bulk = packet.traffic_class == TrafficClass::kBulk});
+}
+
+void LossRecovery::apply_sample() {
+  controller_->record_ack(*pending_sample_);
+  limiter_.apply_ack_gap(pending_sample_->acked_bytes, pending_sample_->now);
+  pending_sample_.reset();
+}
+
+void LossRecovery::resume_sending(TimePoint now) {
+  const Duration idle_duration = now - acked_send_time_;
+  if (idle_duration < kIdleRounds * rtt_.get_smoothed_rtt() || idle_duration > kMaxWaveInterval) return;
+  has_resumed_ = true;
+  client_load_.record_arrival(now, kResumedRateCode);
+  limiter_.apply_restart_gap(now);
 }
 
 // The bottleneck is taken to be at the endpoint with more backlogged connections.
 LinkLoad LossRecovery::select_load(const LinkLoad& server_load, TimePoint now) {
   client_load_.update_load(now);
+  // The load of a single connection looks like that of several while its rate grows.
+  if (statistics_.client_connections == 1) return server_load;
   const LinkLoad& load = client_load_.get_load();
   const int difference = std::max(0, load.total_rate - load.mean_rate) -
                          std::max(0, server_load.total_rate - server_load.mean_rate);

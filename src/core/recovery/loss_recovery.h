@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 #include <utility>
 
 #include "core/congestion/send_limiter.h"
@@ -51,7 +52,18 @@ class LossRecovery {
   /// Returns true if the probe should copy unanswered frames. `min_backoff` bounds the mean time until the
   /// next probe from below.
   bool record_probe(TimePoint now, Duration min_backoff = {});
-  void record_idle_state() { controller_->record_idle_state(); }
+  void record_idle_state() {
+    controller_->record_idle_state();
+    is_idle_while_backlogged_ = get_limits().backlogged_rate != 0;
+  }
+  /// The connection has calls.
+  void record_busy_state(TimePoint now) {
+    if (std::exchange(is_idle_while_backlogged_, false)) resume_sending(now);
+  }
+  /// Returns ClientHeader::backlogged_rate for the next batch.
+  std::uint8_t take_rate_code() {
+    return std::exchange(has_resumed_, false) ? kResumedRateCode : get_limits().backlogged_rate;
+  }
   void record_small_call() { limiter_.record_small_call(); }
 
   /// Starts to load what handle_ack needs from outside this object.
@@ -63,7 +75,7 @@ class LossRecovery {
   bool is_ack_valid(const AckHeader& ack) const {
     return ack.largest_acked < first_packet_number_ + packets_.size();
   }
-  void handle_ack(const AckHeader& ack, TimePoint arrival_time);
+  void handle_ack(const AckHeader& ack, TimePoint arrival_time, TimePoint now);
   /// Widens the time that a packet may lag behind a later one before it counts as lost.
   void record_reordering();
   /// The server's packet numbers have a gap.
@@ -80,7 +92,7 @@ class LossRecovery {
     while (get_loss_time() != TimePoint::max()) {
       const SentPacket& packet = packets_.front();
       const bool is_overdue = receive_horizon >= packet.loss_time;
-      if (!packet.is_received && !is_overdue) return;
+      if (!packet.is_received && !is_overdue) break;
       if (packet.traffic_class == TrafficClass::kBulk && packet.is_received) {
         if (const std::size_t packet_count = settle_run(first_packet_number_); packet_count > 0) {
           retire_bulk_run(packet_count);
@@ -88,9 +100,10 @@ class LossRecovery {
         }
       }
       const PacketVerdict verdict = settle_packet(first_packet_number_, packet.is_received, is_overdue);
-      if (!verdict.is_settled) return;
+      if (!verdict.is_settled) break;
       retire_packet(verdict);
     }
+    if (pending_sample_) apply_sample();
   }
 
   TimePoint get_loss_time() const { return packets_.empty() ? TimePoint::max() : packets_.front().loss_time; }
@@ -141,7 +154,10 @@ class LossRecovery {
     if (!std::exchange(packet.is_received, true))
       limiter_.release_packet(packet.traffic_class, packet.cost_bytes);
   }
-  void record_rtt_sample(const SentPacket& packet, const AckHeader& ack, TimePoint arrival_time);
+  void record_rtt_sample(const SentPacket& packet, const AckHeader& ack, TimePoint arrival_time,
+                         TimePoint now);
+  void apply_sample();
+  void resume_sending(TimePoint now);
   LinkLoad select_load(const LinkLoad& server_load, TimePoint now);
   void retire_packet(const PacketVerdict& verdict);
   void retire_bulk_run(std::size_t packet_count);
@@ -155,6 +171,8 @@ class LossRecovery {
   bool has_loss_since_probe_ = false;
   bool has_had_loss_ = false;
   bool uses_client_load_ = false;
+  bool is_idle_while_backlogged_ = false;
+  bool has_resumed_ = false;
   Duration batch_delay_{};
   Duration max_probe_timeout_ = Duration::max();
   int client_count_ = 1;
@@ -166,6 +184,8 @@ class LossRecovery {
   std::uint64_t largest_acked_ = 0;
   std::uint64_t ack_mask_ = 1;
   std::size_t unsampled_bytes_ = 0;
+  /// Waits for settle_packets, so that the controller also sees the losses that its ack reveals.
+  std::optional<AckSample> pending_sample_;
 
   Duration reorder_window_{};
   TimePoint acked_send_time_;

@@ -160,9 +160,10 @@ inline void ServerEngine::handle_packet(const PacketStage::Packet& packet, TimeP
     return;
   }
 
-  connection->backlogged_rate = header.backlogged_rate;
+  if (header.backlogged_rate != kResumedRateCode) connection->backlogged_rate = header.backlogged_rate;
+  context_.server_load.record_arrival(arrival_time, header.backlogged_rate);
   context_.server_load.record_packet(LoadMeter::kReceived, plaintext.size() + kPacketHeaderBytes,
-                                     header.backlogged_rate);
+                                     connection->backlogged_rate);
   prepare_reply(*connection, header, packet.packet_number, queue_delay, now);
   const bool is_overtaking = postponed_.get_oldest_arrival_time() < arrival_time;
   const bool is_open = dispatcher_.handle_frames(frames, arrival_time, is_overtaking, now);
