@@ -47,7 +47,7 @@ TEST_F(ProgressTest, LostProbesOnLongPathDoNotLetTheConnectionExpire) {
   start_nodes({.tuning = {.idle_timeout = 200ms}});
   connect_session();
   drop_filter = [drop_count = 0](const RecordedDatagram& datagram) mutable {
-    return datagram.get_type() == DatagramType::kClientData && ++drop_count <= 3;
+    return datagram.get_type() == DatagramType::kClientData && ++drop_count <= 5;
   };
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }

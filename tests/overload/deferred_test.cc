@@ -115,6 +115,20 @@ TEST_F(DeferredOverload, SlowCallsThatDoNotQueueAreNotLimited) {
   EXPECT_GT(measure_goodput(2s, 5s), 950);
 }
 
+TEST_F(DeferredOverload, RefusalsOfTheHandlerMakeTheClientShed) {
+  Endpoint& endpoint = server->get_endpoint();
+  endpoint.register_method(kSizedMethod + 1, [&endpoint](ServerCall call) {
+    endpoint.schedule_task(1ms, [deferred = std::make_shared<ServerCall>(std::move(call))] {
+      deferred->refuse("the queue is full", Status::kServerOverloaded);
+    });
+  });
+  // The refusals would drain this queue within the timeout.
+  CallStream& stream = add_client({.options = {}, .method = kSizedMethod + 1}, {.slot_count = 1});
+  for (int count = 0; count < 800; ++count) stream.issue_call();
+  simulation.run_for(1s);
+  EXPECT_THAT(stream.last_failure->get_error_message(), ::testing::HasSubstr("spent half of its timeout"));
+}
+
 /// The parameter is true if the handler withholds its response, and false if it moves the call.
 class DeferredCallShare : public OverloadTest, public ::testing::WithParamInterface<bool> {};
 

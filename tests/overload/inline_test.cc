@@ -33,15 +33,34 @@ TEST_F(InlineOverload, RefusalsAloneWouldSaturateServer) {
 TEST_F(InlineOverload, BackoffOfFewClientsDoesNotLeaveServerIdle) {
   simulation.set_default_link({.faults = kStandardLoss});
   start_inline_server(40us, {.hardware = {.cpu_per_batch = 12us}});
-  add_open_loop_clients(10, 26'400, {272, 272, {.timeout = 100ms}});
-  EXPECT_GT(measure_goodput(2s, 3s), 23'000);
+  add_open_loop_clients(10, 48'000, {272, 272, {.timeout = 100ms}});
+  EXPECT_GT(measure_goodput(2s, 3s), 23'600);
 }
 
 TEST_F(InlineOverload, RefusedClientsShareDatagramsAmongCalls) {
   simulation.set_default_link({.faults = kStandardLoss});
   start_inline_server(100us, {.hardware = {.cpu_per_batch = 100us}});
   add_open_loop_clients(200, 8000, {272, 272, {.timeout = 100ms}});
-  EXPECT_GT(measure_goodput(2s, 3s), 1.2 * (1s / 200us));
+  EXPECT_GT(measure_goodput(2s, 3s), 1.26 * (1s / 200us));
+}
+
+TEST_F(InlineOverload, BatchWhoseCallsAreAllShedIsNotSent) {
+  start_inline_server(160us, {.hardware = {.cpu_per_batch = 48us}});
+  std::vector<const Statistics*> client_statistics;
+  for (int index = 0; index < 500; ++index) {
+    add_open_loop_clients(1, 24, {.options = {.timeout = 100ms}});
+    client_statistics.push_back(&last_client->get_endpoint().get_statistics());
+  }
+  const auto count_datagrams_without_calls = [&] {
+    std::uint64_t count = 0;
+    for (const Statistics* statistics : client_statistics)
+      count += statistics->datagrams_sent - statistics->call_datagrams_sent - statistics->probes_sent;
+    return static_cast<double>(count);
+  };
+  simulation.run_for(2s);
+  const double previous_count = count_datagrams_without_calls();
+  simulation.run_for(2s);
+  EXPECT_LT(record_value("datagram_count", count_datagrams_without_calls() - previous_count), 750);
 }
 
 TEST_F(InlineOverload, LongBatchesOfOneClientKeepServerBusy) {
@@ -178,6 +197,27 @@ TEST_F(InlineOverload, LightClientIsNotRefusedAndRecoveryIsComplete) {
   workload.measure_interval(5s, 1s);
   EXPECT_EQ(count_failures(), 0);
   EXPECT_LT(workload.streams[1].latency.get_quantile(0.5), 500us);
+}
+
+TEST_F(InlineOverload, ConnectionThatBecomesLightDoesNotOvertakeItself) {
+  start_inline_server(200us);
+  add_open_loop_clients(1, 500, {});
+  for (int index = 0; index < 10; ++index) add_client({}).start_closed_loop(8);
+  add_open_loop_clients(1, 200, {});  // Half of an equal share.
+  simulation.run_for(5s);
+  EXPECT_EQ(last_client->get_endpoint().get_statistics().retransmissions, 0U);
+}
+
+TEST_F(InlineOverload, PostponedBatchesTakeAtMostSocketBufferBytes) {
+  start_inline_server(40us,
+                      {.tuning = {.socket_buffer_bytes = 65536}, .hardware = {.receive_queue_bytes = 65536}});
+  add_open_loop_clients(20, 200, {});
+  for (int index = 0; index < 200; ++index) {
+    add_client({1000, 32, {}}).start_closed_loop(1);
+    simulation.run_for(1ms);
+  }
+  workload.measure_interval(500ms, 500ms);
+  EXPECT_GT(simulation.get_statistics().receive_queue_drops, workload.network_before.receive_queue_drops);
 }
 
 TEST_F(InlineOverload, GreedyClientsKeepLatencyOfLightClientsLow) {

@@ -81,9 +81,9 @@ TEST_F(ExhaustedMemory, AtMostOneResponsePerSecondIsDiscarded) {
 
 TEST_F(ExhaustedMemory, LastingRefusalsFailQueuedTransfersEarly) {
   CallStream& stream = add_client({kLargeBytes * 2 / 3, 4, {.timeout = 1h}}, {.slot_count = 64});
-  for (int count = 0; count < 100; ++count) stream.issue_call();
+  for (int count = 0; count < 500; ++count) stream.issue_call();
   simulation.run_for(3s);
-  EXPECT_EQ(stream.failure_count, 100U);
+  EXPECT_EQ(stream.failure_count, 500U);
   EXPECT_EQ(stream.last_failure->status, Status::kServerOverloaded);
   EXPECT_EQ(stream.last_failure->execution, Execution::kNotExecuted);
   EXPECT_LT(get_server_statistics().calls_refused, 10U);

@@ -62,12 +62,22 @@ TEST_P(TransferShare, LeavesMostOfTheTimeToSmallCalls) {
 
 using LargeRequestShare = OverloadTest;
 
+TEST_F(LargeRequestShare, AcksDoNotWaitForTheHandlersOfOtherClients) {
+  start_inline_server(40us);
+  add_open_loop_clients(200, 66'000, {272, 272, {}});
+  simulation.run_for(2s);
+  CallStream& stream = add_client({4'000'000, 32, {}});
+  stream.start_closed_loop(1);
+  simulation.run_for(1s);
+  EXPECT_GE(record_value("transfer_count", static_cast<double>(stream.ok_count)), 10);
+}
+
 TEST_F(LargeRequestShare, DoesNotAwaitTheTurnsOfBackloggedSessions) {
   start_inline_server(200us);
-  CallStream& stream = add_client({1'000'000, 32, {}});
-  for (int index = 0; index < 200; ++index) {
+  CallStream& stream = add_client({100'000, 32, {.timeout = 200ms}});
+  for (int index = 0; index < 800; ++index) {
     workload.add_stream(last_client->open_session(*server), {272, 272, {.timeout = 10s}})
-        .start_closed_loop(64);
+        .start_closed_loop(16);
   }
   simulation.run_for(500ms);
   stream.issue_call();

@@ -68,5 +68,24 @@ TEST_F(TurnSchedulerTest, RefusalsThatLowerTheTotalRateEnd) {
   EXPECT_EQ(turns.size(), 30U);
 }
 
+TEST_F(TurnSchedulerTest, NewTransferIsNotJudgedDuringSlowStart) {
+  start_overload();
+  add_transfers(10);
+  for (int count = 0; count < 4; ++count) {
+    run_period(10'000);
+    ASSERT_FALSE(turns.back()->is_waiting);
+  }
+  for (int count = 0; count < 2; ++count) run_period(10'000);
+  EXPECT_TRUE(turns.back()->is_waiting);
+}
+
+TEST_F(TurnSchedulerTest, FastTransferClearsTheSlowFlagOfItsConnection) {
+  add_transfers(1);
+  bool has_slow_transfer = true;
+  scheduler.record_range(*turns[0], kMessageBytes, now += 100ms);
+  turns[0]->update_slow_flag(has_slow_transfer, now);
+  EXPECT_FALSE(has_slow_transfer);
+}
+
 }  // namespace
 }  // namespace crpc::detail

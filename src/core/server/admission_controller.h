@@ -118,9 +118,8 @@ class AdmissionController {
 
   bool has_queue() const { return is_overtaking_ || now_ - arrival_time_ >= kDrainedWait; }
   /// A connection whose transfers are fast does not share the bottleneck of the slow ones.
-  bool admit_message(ServerConnection& connection, TurnScheduler& scheduler, std::size_t message_bytes,
+  bool admit_message(const ServerConnection& connection, TurnScheduler& scheduler, std::size_t message_bytes,
                      Duration budget) const {
-    connection.has_slow_transfer &= turns_.pushes.is_overloaded(now_) || turns_.pulls.is_overloaded(now_);
     return scheduler.admit_message(message_bytes, budget, now_) || !connection.has_slow_transfer;
   }
   /// A connection leaves as much memory free as it holds: a dynamic threshold.
