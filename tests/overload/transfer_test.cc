@@ -46,7 +46,7 @@ TEST_P(TransferOverload, ClientsBeyondMemoryLimitKeepLinkUseful) {
 TEST_P(TransferOverload, FourServerThreadsKeepLinkUseful) {
   share_link(50, {}, 4);
   start_closed_loops();
-  EXPECT_GT(measure_goodput(2s, 6s), 0.6 * kCapacity);
+  EXPECT_GT(measure_goodput(2s, 6s), 0.7 * kCapacity);
 }
 
 TEST_P(TransferOverload, LongPathKeepsLinkUseful) {

@@ -17,7 +17,9 @@ constexpr int kStallPeriodCount = 4;
 constexpr double kRateMargin = 2;
 /// During overload, messages are admitted up to this part of the total rate.
 constexpr double kMaxAdmittedLoad = 0.5;
-constexpr double kMinKeptRateRatio = 0.5;
+/// An overload ends if the total rate falls below this part of its initial value. It can halve merely because
+/// other threads of the server share the link.
+constexpr double kMinKeptRateRatio = 0.25;
 /// A rate above this multiple of the estimate is still growing, and says nothing of the capacity.
 constexpr double kGrowthRatio = 1.1;
 /// The estimate of the total rate falls slowly, because too low a value makes transfers wait needlessly.
