@@ -121,7 +121,7 @@ deferred calls that hang. Refusals now prolong it only while measurements contin
 
 Four rules failed no test and were deleted: the two named above, and two special cases of the scheduler.
 
-## Real sockets
+## Real sockets, at commit b2d8b1d and before
 
 `bench/run overload/CASE --rows ROW --runs 1 --cpus 20-23`: one run of 30 s each, on 4 vCPUs of a machine whose others were busy with
 builds. Most peaks come from another run than their row: 21,900 calls/s for both 40 us handlers (up to 23,000 in shorter runs), and in 4 s
@@ -155,3 +155,122 @@ two rows of `dense/7x1024`, and 1.05 in `fleet/server-core`.
 
 250,000 queued calls with timeouts of 1 to 1.1 s completed at most 7 to 12 ms late in three runs on a real clock, and up to 38 ms late on
 busy processors.
+
+## Stalls that the simulation found
+
+**A method stayed refused** (seeds 9057161 and 9076422 at b2d8b1d). The server's estimate of a method's response size decayed only when
+its handler ran. While a lost connection held memory, it therefore refused all calls of that method until the idle timeout. The
+estimate now expires after 1 s of refusals. Alone that would run every call and discard its response (3,709 in 5 s), so a discarded
+response renews the estimate: at most 5 in 5 s.
+
+**The client drained its queue at 2 calls/s** behind such refusals. Failing calls at once during the backoff was not built, because a
+closed loop would spin. A refusal now also fails the transfers that were already waiting. Applied to every refusal, a shortage of 200 ms
+left none of 100 queued transfers. Applied only at the longest interval, over 90 succeed.
+
+**An MTU search outlasted `give_up_timeout`** (seed 669485, which no longer failed at the commit tried). 96 directed cases with one fall of
+the MTU did not reproduce it. A second fall during the bisection did, because the search never tested its current size again: each
+remaining step took three losses at a collapsing window, 100 to 350 round trips in all. It now confirms the size after each failed step.
+Ignoring stalls during a search was also built (638a4c6). With the first fix it changed none of 120 cases, and was removed.
+
+**One lost probe let a connection expire** (seed 21006093), because the PTO could be half of `idle_timeout`. It is now at most an eighth.
+
+**POLLs.** Skipping every second gap beside a transfer was a special case for one seed. Now a gap shortens the common backoff to a
+sixteenth. The whole backoff would delay the lost outcome of a slow handler by up to 500 ms instead of 31 ms. The direct test drops the
+fragment after each POLL with a filter, instead of relying on a queue's timing.
+
+## Response memory of a client
+
+Reserving room for the oldest waiting response made all servers wait for a silent or slow one. Allowing each connection one response
+beyond the limit was rejected: 400 servers would make that 6.4 GB. A share alone does not help if one response takes most of the limit,
+so a server that is silent for 100 ms also yields its memory. Its responses stay in the server, so only the pulled bytes are lost.
+
+## Retries after an outage
+
+The test has 600 clients at 4 calls/s with a timeout of 2 s, and a server that pays 110 or 170 us per datagram. Probes and HELLOs every
+32 ms exceed that capacity, so the answers stay late and draw more retries. A pause was worse than a restart: the server answers one
+probe per queueing delay, and the round-trip estimator treats that sample as an outlier.
+
+The earlier plan was 250 us of interval per client of the server. It was not built. The ack counts only the clients that were active in the
+last 100 ms, a new client knows no count, and every outage would end up to 250 ms later. Instead, no interval is shorter than the delay of
+the server's latest answer, which costs nothing while answers are prompt.
+
+| Time until 90% of the calls take under 100 ms | 110 us, before | after | 170 us, before | after |
+|---|---|---|---|---|
+| Restart after 0.3 s | 2.5 s | 1 s | over 6 s | 2.5 s |
+| Restart after 1.1 s | 3 s | 1 s | over 6 s | 2 s |
+| First start, with the clients waiting | 0.5 s | 0.5 s | 1.5 s | 1 s |
+| Pause of 0.3 s | over 6 s | 2.5 s | over 6 s | 5.5 s |
+| Pause of 1.1 s | over 6 s | 3 s | over 6 s | 5 s |
+
+One seed, in steps of 0.5 s. After the longer restart at 110 us, 419 calls fail instead of 7,734. What remains is the backlog of the probes
+that were sent before any answer. This was not repeated on separate machines.
+
+## Transfers beside overloading small calls
+
+A transfer has at most 90 KB in flight on a busy server, and each round trip waited 12 to 125 ms. The table counts the successes of six
+4 MB requests with a timeout of 1 s, beside small calls with the same timeout at 2 to 3 times the capacity of a 40 us handler. Each cell
+is for a connection of their own, and for a shared one.
+
+| Cumulative change | 200 clients | 1,000 or 2,000 clients |
+|---|---|---|
+| None | 0; 0 | 0; 0 |
+| Transfers count as light, up to a quarter of the time | 6; 3 | 0; 0 |
+| Their acks leave before the next client's handlers | 6; 6 | 4; 4 |
+| Light batches also leave the socket, and transfers overtake them | 6; 6 | 6; 6 |
+
+The wait of a sealed ack is not in its `ack_delay`, so the client took it for a network queue and cut its window to one datagram. And
+most clients that back off count as light, so serving those straight from the socket left the queue there.
+
+On real sockets (`overload/replication`, one run of 12 s each, 400 Mbit/s offered):
+
+| Cumulative change, Mbit/s | 1.1x | 2x | 10x |
+|---|---|---|---|
+| None | 77 | 48 | 60 |
+| The three above | 354 | 246 | 139 |
+| The small calls of a connection do not count against the transfers' share | 360 | 240 | 363 |
+| Large requests skip the round-robin of the client's sessions | 397 | 400 | 409 |
+
+The price is small-call goodput: 71,000, 78,000 and 81,000 calls/s instead of 85,000 to 88,000.
+
+**One deficit round-robin** over retransmissions, small calls and bulk was not built, so this is an argument and not a measurement. A
+round-robin in the client orders what is ready to leave on one connection. The failures above came from the server's queue, behind other
+clients, and from the wait for admission. The other share rules bound bytes in flight, socket occupancy and slots, which a send order does not
+bound. It could replace only the counter that gives bulk every fourth paced departure, which is shorter than its deficits would be.
+
+## Goodput just above the capacity
+
+Running all rows showed a worse miss than the known ones: 10 clients got 16,300 and 15,400 of 24,000 calls/s at 1.1x and 2x, because
+they all backed off at once and left the server idle. The table has the simulated share of the peak, at 12 us per datagram.
+
+| Variant | 10 clients, 1.1x | 200, 1.1x | 2,000, 1.1x | 2,000, 2x |
+|---|---|---|---|---|
+| Before | 0.83 | 0.91 | 0.76 | 0.79 |
+| Backoff of at most 1 ms per client | 0.96 | 0.92 | 0.76 | 0.79 |
+| And calls are collected for the backoff interval | 0.95 | 0.92 | 0.79 | 0.80 |
+| Instead for 7/16 of the timeout, during 1 s after any refusal | 1.00 | 0.98 | 0.79 | 0.79 |
+| And a batch whose calls were all shed sends no watermark | | | 0.80 | 0.84 |
+| And during 4 s, with watermarks after 1 s instead of 250 ms | | | 0.83 | 0.86 |
+| **0.5 ms per client; 3/8 of the timeout during 1 s** | 1.02 | 0.97 | 0.80 | 0.84 |
+
+Collecting for more than 50 ms kept calls slow for another second after an outage.
+
+With 2,000 clients the target of 0.9 stays missed. A profile at 1.1x has 77% in the handler, 17% in the kernel and about 4% in crpc. The target
+needs over two calls per datagram. At 13 calls/s per client, that means holding a call for about 80 of its 100 ms, which leaves no time to
+recover from a loss.
+
+With four server threads on one link, 7 of 20 seeds missed the test's limit (6.5 to 12.5 pulls/s). A thread that limits its transfers loses rate
+to the others, took a halved rate as proof that its transfers share no bottleneck, and admitted all again. With a quarter as the threshold the
+range is 11.8 to 13.5.
+
+## Failover
+
+The p99.9 of 13 to 15 ms for the healthy server's calls did not reproduce on seven vCPUs without other work: b2d8b1d had 1.5 to 4.5 ms, and protocol 1
+0.9 to 3.1 ms. A log of slow polls did find work in proportion to the backlog. When the server returned, one poll moved up to 256 KiB of cold calls
+into fresh pages, which took 0.5 to 1.1 ms and about 90 page faults per connection. With 16 KiB per poll, the median p99.9 of `failover/kill` fell
+from 4.0 to 2.8 ms and from 3.2 to 1.8 ms, in two sets of five alternating runs. `pause` did not change (1.8 and 1.9 ms).
+
+## Each mechanism disabled again
+
+Of 90 rules of admission, backoff and shares, 29 failed no test of `tests/{core,path,overload,scale}`. Three were deleted: the stall exemption
+above, a reset of the slow-transfer flag, and a path that spared transfers the copy. The other 26 now each fail a test. About half of those are unit
+tests, which show that a rule works and not that a workload needs it.

@@ -101,5 +101,6 @@ Both runs of real processes exited with 1, because they missed `--min-calls`. Th
 | 2ccdaca | `crpc-simulate --seed-count 1000000` | No safety violation. Seed 824688 failed, as did 7440914 in [the audit](promise-audit.md): under overload the PTO exceeded a short `idle_timeout`. 074d7f7 caps the PTO at half of it, and both seeds are tests. |
 | 074d7f7, without its parent's change to retries | `crpc-simulate --seed 9000001 --seed-count 400000` | No safety violation. Seeds 9057161 and 9076422 fail on liveness, also without the cap. |
 
-The last two are open, and look like 761568. The server keeps refusing a method (reason 11), and the client's backoff drains
+[Admission control](admission-control.md#stalls-that-the-simulation-found) has the later fixes of all open seeds, and what replaced the POLL rule.
+The last two looked like 761568. The server keeps refusing a method (reason 11), and the client's backoff drains
 its queue at two calls per second. No deadline is missed, but calls with a timeout of a day or more wait for over 20 s.
