@@ -18,7 +18,11 @@ QUOTA_CORES = 0.5
 MAX_RATE_WITHIN_QUOTA = 10_000
 # On loopback the server would pay for waking a blocked client. The echo's clients never block either.
 LIGHT = replace(
-    SPARSE, busy_poll=False, clients_busy_poll=True, max_client_threads=2, minimum_seconds=QUOTA_PERIOD_SECONDS
+    SPARSE,
+    busy_poll=False,
+    clients_busy_poll=True,
+    max_client_threads=2,
+    minimum_seconds=QUOTA_PERIOD_SECONDS,
 )
 
 
