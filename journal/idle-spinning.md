@@ -111,10 +111,14 @@ gives 0.99 to 1.00.
 clients. With busy-polling clients for both, the same library went from 2.03, 1.78 and 1.16 times the echo's CPU time to 1.60,
 1.37 and 1.28, at 1,000, 10,000 and 50,000 calls/s.
 
-Probes cost 5 us after every long wait, although a wait above 250 us cannot be a blocked peer's wake-up. Such a wait now lowers
-the saving instead. By itself that took the server from 0.052 to 0.042 cores at 1,000 calls/s and from 0.232 to 0.225 at 10,000
-(medians of four runs). The price is that a closed loop after sparse calls always saves for the whole 12.5 ms before its first
-probe, which was the worst case before. The remaining profile is flat, and 70% of it is the kernel.
+Probes cost 5 us after every long wait, although a wait above 250 us cannot be a blocked peer's wake-up. The rest of the
+profile is flat, and 70% of it is the kernel.
+
+| After a long wait | Result |
+|---|---|
+| The savings fall by 31 us | 0.052 to 0.042 cores at 1,000 calls/s. But a burst of 500 calls then had to save for its whole probe, and its mean rose from 12 to 25 us |
+| The same with faster saving, which slows down after each failed probe | Bursts were not clearly better, and a first version spun 14% of the time at 20,000 calls/s in the model |
+| The savings stay at most five sixths of a probe, and the next wait joins no peer's probe (chosen) | Under 1 us of spinning per call at 1,000 calls/s in the model. On a loaded machine, bursts took 16 to 36 us, against 19 to 109 before and 47 to 144 with the first row |
 
 Under a cgroup quota of half a core, 10,000 calls/s from blocking clients were throttled in 0 of 120 periods, with a p99 of 274
 to 377 us. 1249c1d was throttled in 118 of 120, with a p99 of 41 ms.

@@ -24,15 +24,14 @@ class SpinBudget {
   /// occurred, so it excludes this thread's wake-up.
   void record_blocking_wait(Duration duration, bool needs_timer) {
     const Duration remainder = balance_ - get_spin_limit();
-    if (duration < kMaxSpin) {
-      add_to_balance(duration / kProbeDivisor - get_spin_limit());
-    } else {
-      balance_ = std::max(remainder - kLongWaitPenalty, Duration::zero());
-    }
+    add_to_balance(std::min(duration, kMaxSpin) / kProbeDivisor - get_spin_limit());
+    if (duration >= kMaxSpin)
+      balance_ = std::min(balance_, std::max(kMaxSparseBalance, is_spinning_ ? remainder : Duration::zero()));
     // Two threads that wait for each other see short waits only while both spin. A probe by one of them
     // therefore has to start the other.
     is_spinning_ = (is_spinning_ && remainder > Duration::zero()) || balance_ >= kMaxSpin ||
-                   duration < get_blocking_cost(needs_timer);
+                   (duration < get_blocking_cost(needs_timer) && !was_wait_long_);
+    was_wait_long_ = duration >= kMaxSpin;
   }
 
  private:
@@ -43,11 +42,12 @@ class SpinBudget {
   /// Covers the wake-up of a peer that has blocked.
   static constexpr Duration kMaxSpin = std::chrono::microseconds(250);
   static constexpr Duration kMaxBalance = 8 * kMaxSpin;
-  /// One part in this many of each blocking wait under kMaxSpin is saved for probing whether spinning pays
+  /// One part in this many of each blocking wait, up to kMaxSpin, is saved for probing whether spinning pays
   /// again.
   static constexpr int kProbeDivisor = 50;
-  /// A longer wait is not explained by a blocked peer, so it is evidence that a probe would fail.
-  static constexpr Duration kLongWaitPenalty = kMaxSpin / 8;
+  /// A longer wait is not explained by a blocked peer, so a probe would fail. Such a wait leaves the savings
+  /// just short of a probe, which thus takes a run of short waits.
+  static constexpr Duration kMaxSparseBalance = kMaxSpin * 5 / 6;
 
   static Duration get_blocking_cost(bool needs_timer) {
     return needs_timer ? kWakeCost + kTimerCost : kWakeCost;
@@ -56,6 +56,7 @@ class SpinBudget {
 
   Duration balance_ = kMaxBalance;
   bool is_spinning_ = true;
+  bool was_wait_long_ = false;
 };
 
 }  // namespace crpc::detail
