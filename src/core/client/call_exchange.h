@@ -151,9 +151,7 @@ class CallExchange {
   bool has_urgent_call() const { return next_unsent_ < urgent_end_; }
   std::uint64_t get_next_sequence() const { return window_.get_end(); }
   /// True once the transmissions for some call have failed for the whole give_up_timeout.
-  bool is_stalled() const { return stalled_packet_number_ != 0; }
-  /// Returns the latest of those transmissions. is_stalled is then false until a further one fails.
-  std::uint64_t take_stalled_packet_number() { return std::exchange(stalled_packet_number_, 0); }
+  bool is_stalled() const { return is_stalled_; }
   /// Returns what limits the transfers or the pending calls, or kApplication.
   Bottleneck find_bottleneck() const;
 
@@ -375,7 +373,7 @@ class CallExchange {
   bool is_poll_timer_due_ = false;
 
   bool has_small_call_ = false;
-  std::uint64_t stalled_packet_number_ = 0;
+  bool is_stalled_ = false;
   StallDetector watermark_stall_detector_;
   StallDetector poll_stall_detector_;
 };

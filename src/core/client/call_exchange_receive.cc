@@ -300,10 +300,10 @@ std::size_t CallExchange::count_missing(const SentItem& item, bool is_acked) {
 }
 
 void CallExchange::record_attempt(StallDetector& detector, bool is_lost, TimePoint now) {
-  if (!is_lost) {
+  if (is_lost) {
+    is_stalled_ |= detector.record_loss(now, context_.options.tuning.give_up_timeout);
+  } else {
     detector.record_progress();
-  } else if (detector.record_loss(now, context_.options.tuning.give_up_timeout)) {
-    stalled_packet_number_ = items_.front().packet_number;
   }
 }
 

@@ -361,7 +361,7 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
   if (link_->challenge_token) send_path_response(now);
   if (receive_horizon >= link_->recovery.get_loss_time()) detect_losses(receive_horizon);
   exchange.run_timers(receive_horizon, link_->recovery.get_probe_timeout());
-  if (exchange.is_stalled() && !link_->mtu.may_explain_loss(exchange.take_stalled_packet_number())) {
+  if (exchange.is_stalled()) {
     abort_connection({Status::kSessionReset,
                       {"the server acknowledged packets, but a call made no progress for the give_up_timeout "
                        "of {limit} ms",

@@ -167,7 +167,6 @@ void MtuDiscovery::finish_probe(Direction& direction, TimePoint now) {
   if (has_shrunk) other.search.start_search(search.get_datagram_bytes());
   if (has_shrunk || (allowed_gso && !search.allows_gso() && other.search.allows_gso())) start_search(other);
   direction.first_probe_number = direction.last_probe_number = 0;
-  search_end_number_ = channel_.next_packet_number;
   if (!search.is_running()) {
     direction.loss_score = 0;
     direction.has_loss_in_round = false;

@@ -37,10 +37,6 @@ class MtuDiscovery {
       return verdict;
     return examine_packet(packet, verdict, now);
   }
-  /// True unless the packet left after the end of the latest search.
-  bool may_explain_loss(std::uint64_t packet_number) const {
-    return send_.search.is_running() || receive_.search.is_running() || packet_number < search_end_number_;
-  }
   /// The server's packet numbers have a gap.
   void record_missing_reply(TimePoint now) { record_loss(receive_, now); }
   void handle_reply(const MtuReplyFrame& frame);
@@ -92,8 +88,6 @@ class MtuDiscovery {
   Direction receive_;
   /// The current round trip ends when this packet is settled.
   std::uint64_t round_end_number_ = 0;
-  /// The first packet after the verdict on the latest probe.
-  std::uint64_t search_end_number_ = 0;
   /// What the lost packets had that no later, delivered one has matched.
   PacketShape suspect_shape_;
   TimePoint raise_time_;

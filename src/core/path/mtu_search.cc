@@ -45,8 +45,6 @@ void MtuSearch::record_loss() {
   if (phase_ == Phase::kGso) {
     allows_gso_ = false;
     phase_ = Phase::kIdle;
-  } else if (probe_bytes_ <= min_bytes_) {
-    phase_ = Phase::kIdle;
   } else if (phase_ == Phase::kConfirm || phase_ == Phase::kReconfirm) {
     // `max_bytes_` stays, so that a size that failed by random loss is soon restored.
     datagram_bytes_ = datagram_bytes_ > kBaseBytes ? kBaseBytes : min_bytes_;

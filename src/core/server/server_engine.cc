@@ -68,7 +68,6 @@ bool ServerEngine::postpone_by_level(const ReceivedBatch& batch, TimePoint now) 
       (level == PostponedQueue::kTransfer && wait >= QueueDelayLimiter::kShortWait))
     isolation_end_time_ = now + kIsolationDuration;
   if (postponed_.empty() && now >= isolation_end_time_) return false;
-  if (level == PostponedQueue::kTransfer && connection->postponed_batch_count == 0) return false;
   if (connection->postponed_batch_count++ > 0) postponed_.promote_batches(level, connection->id);
   postponed_.add_batch(level, connection->id, batch);
   return true;
