@@ -137,6 +137,8 @@ void CallExchange::allocate_responses(TimePoint now) {
       return;
     }
     call.transfer->response.emplace(call.transfer->response_bytes, 0);
+    // It has not asked for its turn meanwhile. If that is still to come, the server suspends it again.
+    call.transfer->is_waiting = false;
     schedule_transfer(call);
   }
   response_memory_.cancel_wait();
