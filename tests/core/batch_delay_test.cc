@@ -142,6 +142,25 @@ class BusyClientTest : public test::SimulationTest {
     SimulationTest::TearDown();
   }
 
+  /// Calls a random server once per `interval`, and returns the 99th percentile of the latency after a
+  /// warm-up.
+  Duration measure_p99(Duration interval) {
+    std::vector<Duration> latencies;
+    for (int index = 0; index < 40000; ++index) {
+      if (index == 15000) latencies.clear();
+      sessions[random() % sessions.size()].call(
+          test::kEcho, as_bytes("request"), {},
+          [&, start_time = simulation.get_time()](const CallResult& result) {
+            EXPECT_TRUE(result.is_ok());
+            latencies.push_back(simulation.get_time() - start_time);
+          });
+      simulation.run_for(interval);
+    }
+    simulation.run_for(100ms);
+    std::sort(latencies.begin(), latencies.end());
+    return latencies[latencies.size() * 99 / 100];
+  }
+
   static constexpr Duration kSendDuration = 10us;
   static constexpr int kServerCount = 100;
   static constexpr Duration kRoundDuration = kServerCount * kSendDuration;
@@ -152,20 +171,11 @@ class BusyClientTest : public test::SimulationTest {
 
 TEST_F(BusyClientTest, RetransmissionsDoNotQueueBehindARoundOfSends) {
   loss_percent = 2;
-  std::vector<Duration> latencies;
-  for (int index = 0; index < 40000; ++index) {
-    if (index == 15000) latencies.clear();
-    sessions[random() % sessions.size()].call(
-        test::kEcho, as_bytes("request"), {},
-        [&, start_time = simulation.get_time()](const CallResult& result) {
-          EXPECT_TRUE(result.is_ok());
-          latencies.push_back(simulation.get_time() - start_time);
-        });
-    simulation.run_for(2us);
-  }
-  simulation.run_for(100ms);
-  std::sort(latencies.begin(), latencies.end());
-  EXPECT_LT(latencies[latencies.size() * 99 / 100], kRoundDuration * 1.8);
+  EXPECT_LT(measure_p99(2us), kRoundDuration * 1.8);
+}
+
+TEST_F(BusyClientTest, ConnectionsShareTheDelayWhenFewBatchesHaveSeveralCalls) {
+  EXPECT_LT(measure_p99(6us), kRoundDuration * 1.3);
 }
 
 TEST_F(BusyClientTest, TransferYieldsToSmallCallsOnlyWhileTheThreadIsBusy) {

@@ -11,6 +11,9 @@ namespace {
 
 /// About the cost of one exchange. Calls that arrive closer together are one burst.
 constexpr Duration kMinCollectionDuration = std::chrono::microseconds(20);
+/// The client's batch delay lasts while about one batch in five collects separate calls.
+constexpr int kCollectionReward = 4;
+constexpr int kMaxCollectionScore = 16;
 /// From this many unanswered probes on, new calls stay queued, where they remain safe to issue again.
 constexpr std::uint32_t kSilentProbeCount = 3;
 constexpr int kProbesPerValidityPeriod = 4;
@@ -240,7 +243,10 @@ void ClientConnection::update_client_batch_delay(TimePoint due_time, TimePoint n
   controller.record_batch(batch_start_time_, now - std::min(ready_time, now), now);
   const bool is_collecting =
       last_time - first_time >= std::max(kMinCollectionDuration, (now - first_time) / 8);
-  client_batch_delay_ = is_collecting
+  // If one batch with a single call ended the delay, a few connections would have to wait for all the others.
+  collection_score_ =
+      std::clamp(collection_score_ + (is_collecting ? kCollectionReward : -1), 0, kMaxCollectionScore);
+  client_batch_delay_ = collection_score_ > 0
                             ? std::min(controller.get_delay(), context_.options.tuning.max_batch_delay)
                             : Duration::zero();
 }

@@ -209,6 +209,8 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   Duration client_batch_delay_{};
   /// Consecutive small batches of the current batch that left ready calls queued.
   std::uint32_t truncated_batch_count_ = 0;
+  /// Positive while recent batches collected separate calls.
+  int collection_score_ = 0;
   TimePoint last_bulk_time_;
   /// The batch delay of the client's thread at `last_bulk_time_`.
   Duration client_bulk_delay_{};
