@@ -13,6 +13,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr std::uint32_t kMaxMessageBytes = 4 << 20;
+
 enum class Style : std::uint8_t { kCallback, kPinned, kRetrying, kAwaited, kBlocking };
 
 struct Profile {
@@ -211,11 +213,28 @@ std::vector<Profile> list_profiles(std::uint8_t server_index) {
   return {{Style::kCallback, 128, 256, 100, 300, {kInline, kInline, kInline, kWithheld}},
           {Style::kCallback, 4, 12, 3000, 20000, {kDeferred}},
           {Style::kCallback, 8, 8, 40000, 3000, all_methods},
-          {Style::kCallback, 4, 1, 4 << 20, 3000, {kInline, kDeferred, kWorkerPool}},
+          {Style::kCallback, 4, 1, kMaxMessageBytes, 3000, {kInline, kDeferred, kWorkerPool}},
           {Style::kPinned, 1, 2, 1600, 100, all_methods},
           {Style::kRetrying, 8, 16, 3000, 1000, {kInline, kDeferred, kWorkerPool, kForward}},
           {Style::kAwaited, 16, 16, 1600, 1000, all_methods},
           {Style::kBlocking, 2, 1, 1600, 100, all_methods}};
+}
+
+/// After SIGTERM, throws unless `owner` resolves its calls and releases its resources.
+void wait_until_idle(auto& owner, auto wait_for_events) {
+  for (const auto deadline = std::chrono::steady_clock::now() + 11s; stop_signal == SIGTERM;
+       wait_for_events(owner)) {
+    const crpc::Statistics& statistics = owner.get_statistics();
+    const std::uint64_t gauge_sum = statistics.queued_calls | statistics.queued_bytes |
+                                    statistics.slots_in_use | statistics.shared_credits_in_use |
+                                    statistics.response_memory_bytes;
+    if (Workload::unresolved_count == 0 && gauge_sum == 0) return;
+    if (std::chrono::steady_clock::now() > deadline)
+      throw std::runtime_error(fmt::format("an idle client holds resources, with {} unresolved calls:\n{}{}",
+                                           Workload::unresolved_count.load(),
+                                           crpc::format_connections(owner.list_connections()),
+                                           crpc::format_prometheus(statistics)));
+  }
 }
 
 /// `Owner` is crpc::Client or crpc::Endpoint. `wait_for_events` runs it or sleeps.
@@ -253,21 +272,12 @@ void run_client(ClientOptions& options, OwnerOptions owner_options, auto wait_fo
     for (Workload& workload : workloads) {
       if (!workload.is_blocking()) workload.issue_calls();
     }
+    // One response of any legal size may exceed the limit.
+    if (options.has_small_limits && owner.get_statistics().response_memory_bytes > kMaxMessageBytes)
+      throw std::runtime_error("response_memory_bytes exceeds both the limit and the largest response");
   }
   threads.clear();
-  for (const auto deadline = std::chrono::steady_clock::now() + 11s; stop_signal == SIGTERM;
-       wait_for_events(owner)) {
-    const crpc::Statistics& statistics = owner.get_statistics();
-    const std::uint64_t gauge_sum = statistics.queued_calls | statistics.queued_bytes |
-                                    statistics.slots_in_use | statistics.shared_credits_in_use |
-                                    statistics.response_memory_bytes;
-    if (Workload::unresolved_count == 0 && gauge_sum == 0) return;
-    if (std::chrono::steady_clock::now() > deadline)
-      throw std::runtime_error(fmt::format("an idle client holds resources, with {} unresolved calls:\n{}{}",
-                                           Workload::unresolved_count.load(),
-                                           crpc::format_connections(owner.list_connections()),
-                                           crpc::format_prometheus(statistics)));
-  }
+  wait_until_idle(owner, wait_for_events);
 }
 
 }  // namespace

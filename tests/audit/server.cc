@@ -114,6 +114,17 @@ class Service {
   std::map<std::pair<std::uint64_t, std::uint16_t>, std::uint32_t> deferred_counts_;
 };
 
+void check_limits(const crpc::Statistics& statistics, const crpc::ServerOptions& options) {
+  // The first deferral of each method may exceed max_deferred_calls.
+  constexpr std::uint64_t kDeferringMethodCount = 4;
+  const std::uint64_t memory_bytes = statistics.server_memory_bytes;
+  const std::uint64_t deferred_count = statistics.deferred_calls;
+  if (memory_bytes > options.limits.max_server_memory_bytes * options.thread_count)
+    throw std::runtime_error(fmt::format("server_memory_bytes {} exceeds the limit", memory_bytes));
+  if (deferred_count > (options.limits.max_deferred_calls + kDeferringMethodCount) * options.thread_count)
+    throw std::runtime_error(fmt::format("deferred_calls {} exceeds the limit", deferred_count));
+}
+
 int run_server(const ProcessOptions& options, int server_index) {
   install_signal_handlers();
   crpc::ServerOptions server_options{.listen = "0.0.0.0:7400",
@@ -137,9 +148,7 @@ int run_server(const ProcessOptions& options, int server_index) {
       server.set_credentials(options.load_credentials());
       client.set_credentials(options.load_credentials());
     }
-    const std::uint64_t memory_bytes = server.get_statistics().server_memory_bytes;
-    if (memory_bytes > server_options.limits.max_server_memory_bytes * options.thread_count)
-      throw std::runtime_error(fmt::format("server_memory_bytes {} exceeds the limit", memory_bytes));
+    check_limits(server.get_statistics(), server_options);
   }
   const crpc::Statistics statistics = server.get_statistics();
   if (stop_signal == SIGINT &&
