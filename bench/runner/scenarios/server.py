@@ -32,8 +32,8 @@ def scale_fleet(thread_count: int, scale: float) -> Configuration:
 
 def make_unequal_load(thread_count: int, scale: float, rate: float) -> Configuration:
     light, heavy = (
-        replace(scale_fleet(thread_count, scale * fraction), max_client_threads=client_threads).with_rate(rate / 2)
-        for fraction, client_threads in (
+        replace(scale_fleet(thread_count, scale * fraction), max_client_threads=count).with_rate(rate / 2)
+        for fraction, count in (
             (1 - HEAVY_ENDPOINT_FRACTION, FULL_CLIENT_THREAD_COUNT - HEAVY_CLIENT_THREAD_COUNT),
             (HEAVY_ENDPOINT_FRACTION, HEAVY_CLIENT_THREAD_COUNT),
         )
