@@ -161,7 +161,8 @@ busy processors.
 **A method stayed refused** (seeds 9057161 and 9076422 at b2d8b1d). The server's estimate of a method's response size decayed only when
 its handler ran. While a lost connection held memory, it therefore refused all calls of that method until the idle timeout. The
 estimate now expires after 1 s of refusals. Alone that would run every call and discard its response (3,709 in 5 s), so a discarded
-response renews the estimate: at most 5 in 5 s.
+response renews the estimate: at most 5 in 5 s with an inline handler. A deferred one of 100 ms admits further calls before its first
+response, and had 27 discarded.
 
 **The client drained its queue at 2 calls/s** behind such refusals. Failing calls at once during the backoff was not built, because a
 closed loop would spin. A refusal now also fails the transfers that were already waiting. Applied to every refusal, a shortage of 200 ms
@@ -229,6 +230,9 @@ On real sockets (`overload/replication`, one run of 12 s each, 400 Mbit/s offere
 | The three above | 354 | 246 | 139 |
 | The small calls of a connection do not count against the transfers' share | 360 | 240 | 363 |
 | Large requests skip the round-robin of the client's sessions | 397 | 400 | 409 |
+
+On one of 20 seeds, the small request for a large response was refused 13 times in a row, so the server never learned its size. A method that
+has not run for a second now counts as a transfer.
 
 The price is small-call goodput: 71,000, 78,000 and 81,000 calls/s instead of 85,000 to 88,000.
 

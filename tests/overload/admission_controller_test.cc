@@ -20,7 +20,10 @@ class AdmissionControllerTest : public ::testing::Test, public Clock {
     now += 1ms;
     admission.begin_packet(connection, now - wait, is_overtaking, now);
     const RefusalReason reason = admission.check_call(connection, method, request_bytes, 100ms);
-    if (reason == RefusalReason::kNone) admission.record_run(method, 1);
+    if (reason == RefusalReason::kNone) {
+      method.next_sample_time = now;
+      admission.record_run(method, 1);
+    }
     admission.end_packet(connection);
     return reason;
   }
@@ -51,12 +54,20 @@ TEST_F(AdmissionControllerTest, OvertakingPacketsAreChargedToTheirConnection) {
 }
 
 TEST_F(AdmissionControllerTest, OverloadRefusesTransfersOnlyBeyondTheirShare) {
+  receive_call(0ms);
   for (int count = 0; count < 200; ++count) receive_call(90ms);
   ASSERT_EQ(receive_call(50ms), RefusalReason::kOverloaded);
   method.record_inline_time(30ms);
   EXPECT_EQ(receive_call(50ms, kTransferBytes), RefusalReason::kNone);
   EXPECT_GT(connection.transfer_packet_count, 0);
   EXPECT_EQ(receive_call(50ms, kTransferBytes), RefusalReason::kOverloaded);
+}
+
+TEST_F(AdmissionControllerTest, OverloadLetsEachMethodRunOncePerSecond) {
+  for (int count = 0; count < 200; ++count) receive_call(90ms);
+  int run_count = 0;
+  for (int count = 0; count < 2500; ++count) run_count += receive_call(50ms) == RefusalReason::kNone ? 1 : 0;
+  EXPECT_EQ(run_count, 3);
 }
 
 TEST_F(AdmissionControllerTest, FewLateResponsesDoNotLimitDeferredCalls) {

@@ -39,14 +39,14 @@ TEST_P(TransferOverload, ClientsBeyondMemoryLimitKeepLinkUseful) {
   simulation.set_default_link({.faults = kStandardLoss});
   share_link(100, {.max_server_memory_bytes = 8 * std::size_t{kMessageBytes}});
   start_closed_loops();
-  EXPECT_GT(measure_goodput(2s, 6s), 0.9 * kCapacity);
+  EXPECT_GT(measure_goodput(2s, 18s), 0.9 * kCapacity);  // Up to seven transfers finish together.
   EXPECT_EQ(get_server_statistics().handlers_failed, 0U);
 }
 
 TEST_P(TransferOverload, FourServerThreadsKeepLinkUseful) {
   share_link(50, {}, 4);
   start_closed_loops();
-  EXPECT_GT(measure_goodput(2s, 6s), 0.7 * kCapacity);
+  EXPECT_GT(measure_goodput(2s, 18s), 0.7 * kCapacity);
 }
 
 TEST_P(TransferOverload, LongPathKeepsLinkUseful) {

@@ -65,9 +65,11 @@ class AdmissionController {
   RefusalReason check_call(ServerConnection& connection, RegisteredMethod& method, std::size_t request_bytes,
                            Duration budget) {
     const Duration wait = now_ - arrival_time_;
-    const bool uses_transfer_share =
-        std::max(request_bytes, method.large_response_bytes) >= kMinSharedTransferBytes &&
-        turns_.time_share.is_light(now_);
+    // Only a run shows whether a method's responses are large, so one call per second counts as a transfer.
+    const bool may_be_transfer =
+        std::max(request_bytes, method.large_response_bytes) >= kMinSharedTransferBytes ||
+        now_ >= method.next_sample_time + OverloadDetector::kHoldDuration;
+    const bool uses_transfer_share = may_be_transfer && turns_.time_share.is_light(now_);
     if (uses_transfer_share) connection.transfer_packet_count = kTransferPacketCount;
     // The short wait of a packet that overtakes does not show a short queue.
     if ((!is_overtaking_ || wait >= QueueDelayLimiter::kShortWait) &&
