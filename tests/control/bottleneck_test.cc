@@ -85,6 +85,24 @@ TEST(ShortQueue, LossLimitsSendersThatSeeNoDelay) {
   EXPECT_GT(result.goodput_fraction, 0.7);
 }
 
+TEST(ShortQueue, EqualWindowsOfAFewDatagramsDoNotRoundUpTogether) {
+  expect_controlled({.traffic = Traffic::kPulls,
+                     .sender_count = 72,
+                     .queue_bytes = 40000,
+                     .rtt = 1ms,
+                     .start_spread = 0.2});
+}
+
+TEST(ShortQueue, OverflowShrinksABudgetThatOwnBurstsInflated) {
+  expect_controlled({.traffic = Traffic::kPulls,
+                     .sender_count = 4,
+                     .link_bits_per_second = 8e9,
+                     .queue_bytes = 100000,
+                     .rtt = 33us,
+                     .rtt_ratio = 4,
+                     .start_spread = 0.2});
+}
+
 TEST(DeepQueue, StaysShortAfterStaggeredStarts) {
   const ScenarioResult result = expect_controlled({.traffic = Traffic::kPushes,
                                                    .sender_count = 30,
@@ -135,6 +153,21 @@ TEST(BusyServer, ManyClientsDoNotHoldAQueueThatItRefuses) {
                                                     .processor_limit = 0.25,
                                                     .offered_load = 2.3});
   EXPECT_GT(result.goodput_fraction, 0.85);
+}
+
+TEST(BusyServer, FullBatchesLeaveInSeveralBursts) {
+  expect_controlled({.sender_count = 5,
+                     .link_bits_per_second = 8e9,
+                     .queue_bytes = 600000,
+                     .rtt = 230us,
+                     .processor_limit = 0.56});
+}
+
+TEST(RandomLoss, LongBurstsStarveNoSender) {
+  expect_controlled({.traffic = Traffic::kPulls,
+                     .sender_count = 27,
+                     .rtt = 100us,
+                     .link = {.faults = {.loss = 0.01, .burst_length = 7}}});
 }
 
 TEST(RandomLoss, TenPercentLeavesALongPathFull) {

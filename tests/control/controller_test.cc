@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "core/congestion/delay_floor_estimator.h"
+#include "core/congestion/queue_budget.h"
 
 namespace crpc::detail {
 namespace {
@@ -29,6 +29,28 @@ TEST(LoadMeter, WeightsTheRatesOfBackloggedConnectionsByBytes) {
   EXPECT_NEAR(decode_rate(meter.get_load().mean_rate), 25, 2);
 }
 
+/// Returns the total rate after bursts of 100 bytes/us that take a quarter of the time.
+double measure_bursts(int burst_count, int packets_per_burst, std::uint8_t first_rate_code) {
+  LoadMeter meter;
+  TimePoint now{1h};
+  meter.update_load(now);
+  for (int index = 0; index < burst_count * packets_per_burst; ++index) {
+    const bool is_after_pause = index > 0 && index % packets_per_burst == 0;
+    now += is_after_pause ? 30us * packets_per_burst : 10us;
+    meter.update_load(now);
+    meter.record_arrival(now, is_after_pause ? first_rate_code : encode_rate(1));
+    meter.record_packet(LoadMeter::kReceived, 1000, encode_rate(1));
+  }
+  return decode_rate(meter.get_load().total_rate);
+}
+
+TEST(LoadMeter, ReportsItsFirstPackets) { EXPECT_NEAR(measure_bursts(1, 30, encode_rate(1)), 100, 10); }
+
+TEST(LoadMeter, LeavesOutOnlyThePausesOfIdleConnections) {
+  EXPECT_GT(measure_bursts(40, 100, kResumedRateCode), 70);
+  EXPECT_LT(measure_bursts(40, 100, encode_rate(1)), 35);
+}
+
 /// One of `sender_count` connections on a link of 1 Gbit/s, which sends one datagram per round.
 class IncastSender {
  public:
@@ -38,6 +60,8 @@ class IncastSender {
                 .acked_bytes = 1400,
                 .load = {encode_rate(125), encode_rate(125.0 / sender_count), 0},
                 .client_count = sender_count} {}
+
+  void set_base_rtt(Duration base_rtt) { sample_.base_rtt = base_rtt; }
 
   const SendLimits& run_round(Duration delay) {
     const SendLimits& limits = controller_->get_limits();
@@ -72,6 +96,15 @@ TEST(QueueBudget, FullQueueOutweighsTheMoveTowardTheMeanAmongThousandsOfSenders)
   IncastSender sender(kSenderCount);
   for (int round = 0; round < 200; ++round) sender.run_round(500us);
   EXPECT_GT(sender.run_round(500us).ack_gap_ns_per_byte, 1.25 * 8 * kSenderCount);
+}
+
+TEST(QueueBudget, AckGapOutlastsTheDiscoveryOfAShorterBaseRtt) {
+  IncastSender sender(300);
+  sender.set_base_rtt(1ms);
+  for (int round = 0; round < 100; ++round) sender.run_round(140us);
+  const double gap = sender.run_round(140us).ack_gap_ns_per_byte;
+  sender.set_base_rtt(20us);
+  EXPECT_GT(sender.run_round(140us).ack_gap_ns_per_byte, 0.9 * gap);
 }
 
 TEST(DelayFloor, StallDuringADrainWithFewSamplesRaisesItLittle) {

@@ -45,6 +45,13 @@ TEST_F(IncastTransient, SimultaneousStartOnASlowLinkSettlesQuickly) {
   EXPECT_LT(workload_.sum_counts(&CallStream::failure_count), 150);
 }
 
+TEST_F(IncastTransient, SendersWithOneShortCallEachSlowDownToo) {
+  add_clients(100e6);
+  for (CallStream& stream : workload_.streams) stream.start_closed_loop(1);
+  workload_.measure_interval(1s, 1s);
+  EXPECT_LT(compute_drop_ratio(1), 0.02);
+}
+
 TEST_F(IncastTransient, LaterWavesDropLittle) {
   constexpr int kCallsPerWave = 16;
   add_clients(1e9);

@@ -136,6 +136,40 @@ TEST(Probes, BurstsOfLossDoNotEscalateTheBackoff) {
   EXPECT_GT(run_closed_loop({.loss = 0.02, .burst_length = 4}, 1).first, 0.8 * run_closed_loop({}, 1).first);
 }
 
+// With one datagram in flight, every loss needs a probe: 2% of the datagrams.
+TEST(Probes, AreRareAmongManySendersBehindADeepQueue) {
+  Star star(
+      {.latency = 500us, .faults = {.loss = 0.01}, .mean_stall_interval = 200ms, .mean_stall_duration = 5ms},
+      {.ingress_bits_per_second = 200e6, .ingress_queue_bytes = 4000000});
+  for (int index = 0; index < 100; ++index) star.add_client({1300, 32}).start_closed_loop(8);
+  star.simulation.run_for(2s);
+  const double probes_before = star.sum_counter(&Statistics::probes_sent);
+  star.simulation.set_default_link({.latency = 500us, .faults = {.loss = 0.01}});
+  star.workload.measure_interval(0s, 1s);
+  EXPECT_LT(star.sum_counter(&Statistics::probes_sent) - probes_before,
+            0.015 * star.workload.sum_counts(&CallStream::ok_count));
+}
+
+TEST(Probes, FirstPushOfAConnectionDoesNotStallAtTenPercentLoss) {
+  Star star({.latency = 500us, .faults = {.loss = 0.1}});
+  for (int index = 0; index < 20; ++index) {
+    star.add_client({1 << 20, 32, {.timeout = 300ms}}).issue_call();
+    star.simulation.run_for(300ms);
+  }
+  EXPECT_EQ(star.workload.sum_counts(&CallStream::ok_count), 20);
+}
+
+TEST(Independence, ResponseBytesThatAClientHasNoMemoryForAreNoLoss) {
+  constexpr std::uint32_t kCallCount = 4096;
+  Star star({});
+  Node& client = star.simulation.add_client({.limits = {.max_response_memory_bytes = 1 << 20}});
+  CallStream& stream =
+      star.workload.add_stream(client.open_session(star.server, {.slot_count = kCallCount}), {4, 8192});
+  stream.start_closed_loop(kCallCount);
+  star.simulation.run_for(5ms);
+  EXPECT_GT(client.get_endpoint().list_connections().front().window_bytes, 50000U);
+}
+
 TEST(Reordering, CausesFewRetransmissions) {
   const auto [call_count, retransmission_count] = run_closed_loop({.jitter = 50us}, 32);
   EXPECT_LT(retransmission_count, 0.01 * call_count);

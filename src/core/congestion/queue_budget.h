@@ -52,14 +52,14 @@ class QueueBudget {
   static constexpr double kStandingFloorFactor = 1.2;
 
   /// Up to this multiple of the floor, the budget follows TCP.
-  static constexpr double kCompetingFloorFactor = 12;
+  static constexpr double kCompetingFloorFactor = 6;
   // The Reno-friendly region of CUBIC (RFC 9438, section 4.3).
   static constexpr double kTcpIncrease = 700;
   static constexpr double kTcpDecreaseFactor = 0.7;
 
   /// The part of the buffer beyond kShortBuffer that the connections may fill, with up to kMaxBufferBudget
   /// each.
-  static constexpr double kBufferFraction = 0.6;
+  static constexpr double kBufferFraction = 0.7;
   static constexpr double kShortBuffer = 130000;
   static constexpr double kMaxBufferBudget = 4 * kDatagramBytes;
   static constexpr double kFollowedQueueFraction = 0.9;

@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <limits>
 #include <utility>
 
 #include "core/congestion/loss_rate_estimator.h"
@@ -30,17 +29,12 @@ constexpr double kShortQueueFraction = 0.4;
 constexpr double kAcceleration = 0.03;
 constexpr double kAccelerationDelayRounds = 3;
 
-/// The connection's own queue shows above this part of its share of kBaseBudget.
-constexpr double kVisibleQueueFraction = 0.7;
 /// Above this rate, loss counts as congestion even if no queue shows.
 constexpr double kMaxRandomLossRate = 0.2;
 /// Below this many bytes in the network, a connection has too few rounds to end an overflow in small steps.
 constexpr double kSparseBytes = 3 * kDatagramBytes;
 
-/// A drain lowers the rate by this multiple of the queued part of the window.
-constexpr double kDrainDepth = 1.5;
-constexpr double kMinDrainRateFactor = 0.45;
-constexpr double kMaxDrainRateFactor = 0.7;
+constexpr double kDrainRateFactor = 0.66;
 
 /// The parts of the window that a connection must use to count as backlogged, and for the window to grow.
 constexpr double kBackloggedFraction = 0.8;
@@ -60,7 +54,7 @@ constexpr double kMaxAckGapPerSender = 1000;
 constexpr double kMaxAckGap = 250000;
 constexpr double kPacingGain = 1.15;
 /// A burst is this much pacing time plus a part of the connection's budget, or else a part of the link's.
-constexpr double kBurstTime = 4;
+constexpr double kBurstTime = 3;
 constexpr double kBurstBudgetFraction = 0.25;
 constexpr double kBurstLinkFraction = 0.125;
 /// A limit that one datagram exhausts, even if it is not full.
@@ -200,10 +194,13 @@ class QueueBudgetController final : public CongestionController {
   }
 
   void update_backlog(bool was_idle, double used_bytes) {
-    const bool is_window_full = used_bytes >= kBackloggedFraction * std::min(window_, server_window_);
+    // One short call fills no datagram, but a thousand such senders overflow a queue.
+    const bool is_window_full = used_bytes >= kBackloggedFraction * std::min(window_, server_window_) ||
+                                (window_ <= kDatagramBytes && is_lossy());
+    // A sender whose processor is the limit can overflow a queue without ever filling its window.
     const double limit = share_.fraction < kIncastShare ? share_.fraction * kBaseBudget : budget_.get_bytes();
     const bool exceeds_share =
-        !has_been_idle_ && (used_bytes >= kSingleDatagramBytes || is_lossy()) && rate_ * delay_ > limit;
+        !has_been_idle_ && used_bytes >= kSingleDatagramBytes && rate_ * delay_ > limit;
     if (!was_idle && (is_window_full || exceeds_share)) {
       backlogged_rounds_ = kBackloggedRounds;
     } else if (backlogged_rounds_ > 0 && !floor_.is_draining()) {
@@ -219,7 +216,7 @@ class QueueBudgetController final : public CongestionController {
 
   double compute_rate_factor(bool is_window_used) {
     const double growth = floor_.is_draining() ? 0 : compute_growth(is_window_used);
-    const bool has_queue = get_own_queue_bytes() > kVisibleQueueFraction * share_.fraction * kBaseBudget;
+    const bool has_queue = get_own_queue_bytes() > share_.fraction * kBaseBudget;
     const double loss_rate = losses_.get_current_rate();
     if (loss_rate <= (has_queue ? kOverflowLossRate : kMaxRandomLossRate))
       return 1 + std::clamp(growth, -0.5, is_window_used ? 1.0 : 0.0);
@@ -278,19 +275,11 @@ class QueueBudgetController final : public CongestionController {
         std::clamp(server_window_ + kGain * std::max(free_budget, -server_window_), min_window, kMaxWindow);
   }
 
-  // A connection that pauses keeps up with its load, so it gains nothing from a drain. One that started
-  // behind a queue takes that for a part of the base round-trip time, and may hold it without ever filling
-  // its window.
+  // A connection that pauses keeps up with its load, so it gains nothing from a drain.
   void join_drain() {
-    if (std::exchange(has_paused_since_drain_, false)) return;
-    if (backlogged_rounds_ > 0 || base_rtt_ < 0.95 * drained_base_rtt_) {
-      const double queued_fraction = delivery_rate_ * smoothed_delay_ / window_;
-      const double factor =
-          std::clamp(1 - kDrainDepth * queued_fraction, kMinDrainRateFactor, kMaxDrainRateFactor);
-      limits_.drain_gap_ns_per_byte = 1000 / (factor * delivery_rate_);
-      limits_.drain_end_time = floor_.join_drain();
-    }
-    drained_base_rtt_ = base_rtt_;
+    if (std::exchange(has_paused_since_drain_, false) || backlogged_rounds_ == 0) return;
+    limits_.drain_gap_ns_per_byte = 1000 / (kDrainRateFactor * delivery_rate_);
+    limits_.drain_end_time = floor_.join_drain();
   }
 
   void publish_limits(int client_count) {
@@ -351,7 +340,6 @@ class QueueBudgetController final : public CongestionController {
   double short_queue_rounds_ = kAccelerationDelayRounds + 1 / kAcceleration;
   double backlogged_rounds_ = 0;
   double bulk_rounds_ = 0;
-  double drained_base_rtt_ = std::numeric_limits<double>::max();
   bool has_paused_since_drain_ = false;
   std::uint8_t dither_ = 0;
   LossRateEstimator losses_;
