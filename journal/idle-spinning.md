@@ -95,7 +95,7 @@ p99 of `fleet` in us on seven vCPUs, median (worst) of four alternating runs of 
 | Also 32 us of credit for a wait that needs a timer (chosen) | 475 (901) | 6.0 | 819 (877) |
 | Exact timers, but neither side spins | 774 (3,736) | 4.1 | 868 (868) |
 
-Two series of `fleet/blocking`, of two rounds each, then gave 0.85 and 0.97 of the capacity with busy polling. One before
+Six series of `fleet/blocking`, of two rounds each, then gave 0.85 to 1.06 of the capacity with busy polling. One before
 them gave 0.54, while the blocking generator still used an epoll set and the busy-polling one did not.
 
 Each generator thread carries 12 endpoints, which is why it spins. A client process with 4,000 calls/s sleeps, and has only the
@@ -118,7 +118,21 @@ profile is flat, and 70% of it is the kernel.
 |---|---|
 | The savings fall by 31 us | 0.052 to 0.042 cores at 1,000 calls/s. But a burst of 500 calls then had to save for its whole probe, and its mean rose from 12 to 25 us |
 | The same with faster saving, which slows down after each failed probe | Bursts were not clearly better, and a first version spun 14% of the time at 20,000 calls/s in the model |
-| The savings stay at most five sixths of a probe, and the next wait joins no peer's probe (chosen) | Under 1 us of spinning per call at 1,000 calls/s in the model. On a loaded machine, bursts took 16 to 36 us, against 19 to 109 before and 47 to 144 with the first row |
+| The savings stay at most five sixths of a probe, and the next wait joins no peer's probe (chosen) | Under 1 us of spinning per call at 1,000 calls/s in the model. Bursts took 13 to 16 us, as before, against 25 to 42 with the first row |
+
+`light` then gave 1.40, 1.36 and 1.27 (three runs of 2 s).
 
 Under a cgroup quota of half a core, 10,000 calls/s from blocking clients were throttled in 0 of 120 periods, with a p99 of 274
 to 377 us. 1249c1d was throttled in 118 of 120, with a p99 of 41 ms.
+
+## What the budget costs a pipeline
+
+A server that waits longer than 17 us for the next batch of its only client blocks, and the client then pays for waking it.
+Rates of 512 calls in flight without busy polling, relative to 1249c1d (median of 31 pairs of 40 ms):
+
+| | With the budget | Always spinning for 250 us |
+|---|---|---|
+| Awaited calls | 0.96 | 1.22 |
+| Worker pool | 0.82 | 0.93 |
+
+Untried: credit for a share of long polls. By estimate, a share of all busy time would make the server spin at 50,000 single calls/s.
