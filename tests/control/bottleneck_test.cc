@@ -93,16 +93,6 @@ TEST(ShortQueue, EqualWindowsOfAFewDatagramsDoNotRoundUpTogether) {
                      .start_spread = 0.2});
 }
 
-TEST(ShortQueue, OverflowShrinksABudgetThatOwnBurstsInflated) {
-  expect_controlled({.traffic = Traffic::kPulls,
-                     .sender_count = 4,
-                     .link_bits_per_second = 8e9,
-                     .queue_bytes = 100000,
-                     .rtt = 33us,
-                     .rtt_ratio = 4,
-                     .start_spread = 0.2});
-}
-
 TEST(DeepQueue, StaysShortAfterStaggeredStarts) {
   const ScenarioResult result = expect_controlled({.traffic = Traffic::kPushes,
                                                    .sender_count = 30,

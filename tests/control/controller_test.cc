@@ -107,13 +107,76 @@ TEST(QueueBudget, AckGapOutlastsTheDiscoveryOfAShorterBaseRtt) {
   EXPECT_GT(sender.run_round(140us).ack_gap_ns_per_byte, 0.9 * gap);
 }
 
-TEST(DelayFloor, StallDuringADrainWithFewSamplesRaisesItLittle) {
-  DelayFloorEstimator estimator;
-  AckSample sample{.now = TimePoint{}, .base_rtt = 20us};
-  const auto run_drain = [&](Duration delay) {
+/// One of `sender_count` connections on a link of 1 Gbit/s. A test sets what its rounds show.
+struct ScriptedSender {
+  explicit ScriptedSender(int sender_count) {
+    run_rounds(1, 100, 0us);  // Without a load, this sets the full initial window.
+    sample.load = {encode_rate(128), encode_rate(128.0 / sender_count), 0};
+  }
+
+  /// Returns the limits after `round_count` rounds of `byte_count` bytes, which each follow a `pause`.
+  const SendLimits& run_rounds(int round_count, std::size_t byte_count, Duration delay, Duration pause = {}) {
+    for (int round = 0; round < round_count; ++round) {
+      sample.send_time = sample.now + sample.client_delay + pause;
+      sample.network_rtt = sample.base_rtt + delay;
+      sample.now = sample.send_time + sample.network_rtt + sample.ack_delay;
+      sample.acked_bytes = sample.max_bytes_in_flight = byte_count;
+      controller->record_delivery(PathDirection::kToServer, 8, 0);
+      controller->record_ack(sample);
+    }
+    return controller->get_limits();
+  }
+
+  std::unique_ptr<CongestionController> controller = make_queue_budget_controller();
+  AckSample sample{.now = TimePoint{1h}, .base_rtt = 20us, .client_count = 1};
+};
+
+TEST(QueueBudget, OneStallCostsLessThanHalfOfTheWindow) {
+  ScriptedSender sender(1);
+  sender.sample.base_rtt = 1ms;
+  std::size_t window = 11200;
+  while (window < 100000) window = sender.run_rounds(1, window, 0us).window_bytes;
+  EXPECT_GT(sender.run_rounds(1, window, 50ms).window_bytes, window * 3 / 4);
+}
+
+TEST(QueueBudget, SenderAboveTheMeanRateDoesNotGrowBesideAQueue) {
+  ScriptedSender sender(2);
+  EXPECT_LT(sender.run_rounds(8, 6000, 50us).window_bytes, 9000U);
+}
+
+TEST(QueueBudget, TimeoutsDoNotRaiseTheWindowOfAnIncastSender) {
+  ScriptedSender sender(32);
+  const std::size_t window = sender.run_rounds(1, 11200, 300us, 10ms).window_bytes;
+  EXPECT_LT(sender.run_rounds(8, 11200, 300us, 10ms).window_bytes, window + 2800);
+}
+
+TEST(QueueBudget, LossDoesNotCollapseAWindowThatWaitsInAHost) {
+  for (Duration AckSample::*host_delay : {&AckSample::ack_delay, &AckSample::client_delay}) {
+    ScriptedSender sender(32);
+    sender.sample.*host_delay = 3ms;
+    const std::size_t window = sender.run_rounds(4, 11200, 140us).window_bytes;
+    sender.controller->record_delivery(PathDirection::kToServer, 4, 4);
+    EXPECT_GT(sender.run_rounds(1, 11200, 200us).window_bytes, window / 2);
+  }
+}
+
+TEST(QueueBudget, SenderAboveItsShareIsBackloggedWithoutAFullWindow) {
+  ScriptedSender sender(300);
+  sender.sample.client_delay = 1ms;
+  EXPECT_NE(sender.run_rounds(1, 1400, 200us).backlogged_rate, 0);
+}
+
+TEST(QueueBudget, ShortCallsBesideAnIncastAreNotDelayed) {
+  EXPECT_EQ(ScriptedSender(300).run_rounds(500, 120, 500us).ack_gap_ns_per_byte, 0);
+}
+
+/// A floor estimator that gets one sample per 10 ms.
+struct DrainedPath {
+  /// Returns the floor after a drain whose samples have `delay`, or `other_delay` before it.
+  double run_drain(Duration delay, Duration other_delay) {
     for (bool has_started = false; !has_started || estimator.is_draining();) {
       sample.send_time = sample.now + 10ms;
-      sample.network_rtt = sample.base_rtt + delay;
+      sample.network_rtt = sample.base_rtt + (has_started ? delay : other_delay);
       sample.now = sample.send_time + sample.network_rtt;
       sample.load.clock = static_cast<std::uint16_t>(sample.now.time_since_epoch() / kLoadClockTick);
       if (estimator.start_due_drain(sample, 10000)) {
@@ -123,10 +186,34 @@ TEST(DelayFloor, StallDuringADrainWithFewSamplesRaisesItLittle) {
       estimator.record_ack(sample, 1e6);
     }
     return estimator.get_floor();
-  };
-  for (int index = 0; index < 5; ++index) run_drain(50us);
-  EXPECT_NEAR(estimator.get_floor(), 50, 5);
-  EXPECT_LT(run_drain(3ms), 160);
+  }
+
+  /// Returns the budget of an only sender at 100 bytes/us after 200 rounds behind 500 us of jitter.
+  double settle_budget(double delay, double loss_rate) {
+    for (int index = 0; index < 5; ++index) run_drain(500us, 0us);
+    QueueBudget budget;
+    for (int round = 0; round < 200; ++round)
+      budget.record_round({{.rate = 100}, 1e6, delay, delay, loss_rate}, estimator);
+    return budget.get_bytes();
+  }
+
+  DelayFloorEstimator estimator;
+  AckSample sample{.now = TimePoint{}, .base_rtt = 20us};
+};
+
+TEST(DelayFloor, StallDuringADrainWithFewSamplesRaisesItLittle) {
+  DrainedPath path;
+  for (int index = 0; index < 5; ++index) path.run_drain(50us, 50us);
+  EXPECT_NEAR(path.estimator.get_floor(), 50, 5);
+  EXPECT_LT(path.run_drain(3ms, 3ms), 160);
+}
+
+TEST(DelayFloor, BudgetCoversJitterWithAMargin) { EXPECT_GT(DrainedPath().settle_budget(500, 0.01), 90000); }
+TEST(DelayFloor, BudgetGrowsLikeATcpWindowWithoutLoss) {
+  EXPECT_GT(DrainedPath().settle_budget(500, 0), 1.3 * DrainedPath().settle_budget(500, 0.01));
+}
+TEST(DelayFloor, BudgetFallsBelowAQueueThatOverflows) {
+  EXPECT_LT(DrainedPath().settle_budget(700, 0.1), 70000);
 }
 
 }  // namespace
