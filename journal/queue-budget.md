@@ -4,6 +4,8 @@ The Swift-style controller ([congestion-control.md](congestion-control.md)) pass
 beside them. TCP starved it, 20 us of jitter cut bulk to a fifth, one client's loss throttled the others, and 300 senders into
 250 Mbit/s lost 28% at the queue. It could not tell its own queue from other delay.
 
+This file describes the first version. [incast-and-buffers.md](incast-and-buffers.md) has the second.
+
 ## Comparison
 
 `crpc-simulate-control` draws whole scenarios from seeds. One meets the targets with 85% of the feasible goodput (or half of a TCP
