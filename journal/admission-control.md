@@ -175,6 +175,8 @@ Ignoring stalls during a search was also built (638a4c6). With the first fix it 
 
 **One lost probe let a connection expire** (seed 21006093), because the PTO could be half of `idle_timeout`. It is now at most an eighth.
 
+**A key change delayed a timeout by one poll** (seed 6000092066). It returned an overdue call to its queue just after that had been checked.
+
 **POLLs.** Skipping every second gap beside a transfer was a special case for one seed. Now a gap shortens the common backoff to a
 sixteenth. The whole backoff would delay the lost outcome of a slow handler by up to 500 ms instead of 31 ms. The direct test drops the
 fragment after each POLL with a filter, instead of relying on a queue's timing.

@@ -68,6 +68,16 @@ TEST_F(ProgressTest, UploadOutlastsKeyRotation) {
   EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
 }
 
+TEST_F(ProgressTest, OverdueCallCompletesInThePollOfAKeyChange) {
+  start_nodes();
+  connect_session();
+  const TrackedCall& call = submit_call(kEcho, "a", {.timeout = 1ms});
+  client->advance_clock(2ms);
+  client->set_credentials(ClusterKey{{std::byte{1}}});
+  client->get_endpoint().poll();
+  EXPECT_THAT(call.completions, ElementsAre(match_refusal(Status::kTimeout, "")));
+}
+
 TEST_F(ProgressTest, FramesOfManySessionsStayWithinServerMemoryLimit) {
   constexpr std::size_t kMaxBytes = 1'000'000;
   start_nodes({.limits = {.max_server_memory_bytes = kMaxBytes}});

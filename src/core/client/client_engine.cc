@@ -198,7 +198,10 @@ bool ClientEngine::has_commands() const {
 }
 
 void ClientEngine::run_commands(TimePoint now) {
-  if (std::exchange(has_key_change_, false)) connections_.handle_key_change(now);
+  if (std::exchange(has_key_change_, false)) {
+    connections_.handle_key_change(now);
+    expire_calls(now);  // The retiring connections may have returned overdue calls to the queues.
+  }
   if (!abandonments_.empty()) abandon_calls(now);
   queues_.deliver_failures(now);
   for (RefusedCall& refused_call : std::exchange(refused_calls_, {})) deliver_refusal(refused_call);
