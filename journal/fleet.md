@@ -239,16 +239,34 @@ among 600 saturating clients of these servers, a transfer would need over 40 s. 
 | Light load with transfers | 151 MB/s, p99 41 ms | 217 MB/s, p99 35 ms |
 | 300 processes into 50 Mbit/s, two servers | 12,900 and 13,400 calls/s, Jain 0.96 and 0.97 | 16,300-16,600 |
 | Peak with 1% loss, duplication and reordering, and two servers killed | 8.1M calls, no violation | |
-| Replicated ledger under faults | [No violation](../docs/fleet.md#faults); 21,334 updates verified after a restart | Not run |
+| Replicated ledger under faults | No violation in 327,474 calls; 21,334 updates verified after a restart | Not run |
 
-In the replicated run every primary was killed at least twice and every backup at least once, two of them during a partition,
+The replicated run had 4 primaries, 4 backups and 12 clients for 55 s, with 1% loss, duplication, reordering, pauses, power loss of
+clients, and partitions, also between replicas. 41,167 calls failed, 1,076 of them with an unknown outcome. The check covered every
+execution and response, the balances of 160,759 updates, and the completion time of 83% of the calls that reached their deadline.
+
+Every primary was killed at least twice and every backup at least once, two of them during a partition,
 and then all eight got SIGTERM together. The longest gap in a pair's service was 4.2 s, with faults of 3 s. The replicas' own
 traffic bypassed the relays, no server lost power, and the calls were too small to reach the credit limit.
 
 ### 1,000 machines
 
 One run of 15 minutes, at 27b0920 with 0701f3b and 3bbe094 applied. It lacks two later rules of the controller: the smaller
-minimum server window of adb4234, and the growth limit under heavy loss. [The manual](../docs/fleet.md) has the figures.
+minimum server window of adb4234, and the growth limit under heavy loss.
+
+There were 400 servers and 600 clients, with trials of 4 to 6 s. Peak load kept 16 calls outstanding on each connection, and light load
+was 1,000 calls/s per client. At peak load a server's core was 97% busy, and its process took 8%. No process exceeded 71 MB.
+
+| Load | Loss | Calls/s | p50 | p99 | Failed calls |
+|---|---|---|---|---|---|
+| Peak | none | 9.6-9.9M | 340-390 ms | 1.1 s | 0.02-0.05% |
+| Peak | 1% | 8.0-9.3M | 390-470 ms | 1.2 s | 0.01-0.4% |
+| Light | none | 600k | 2.3 ms | 66 ms | 0 |
+| Light, beside one 4 MiB transfer per client | none | 600k | 4.2 ms | 66 ms | 0 |
+| Light, with 105,000 sessions per server | 1% | 600k | 2.3 ms | 80 ms | 0 |
+| 300 x 32 calls into 50 Mbit/s; Jain's index 0.98 | none | 10,500-11,400 | 0.9-1.0 s | 1.2-1.3 s | 0 |
+
+The transfers totalled 2.3 GB/s and took a median of 0.74 s. Under 1% failed.
 
 | Peak trial | Calls/s | Per server | Calls per datagram | Probes | Resent | `server_overloaded` | Timeouts |
 |---|---|---|---|---|---|---|---|
@@ -267,7 +285,9 @@ link. The cause was not isolated. Its two trials ran at once on two servers. Set
 resemble the capped ones of 20 machines, and an uncapped server there ran 69,000 calls/s.
 
 The faults hit groups of 10 servers and 10 clients. The pause lasted about 20 s and the partition 25 to 60 s, because commands
-reach 1,000 machines slowly. The mean rate was 6.8M calls/s, with recording.
+reach 1,000 machines slowly. The mean rate was 6.8M calls/s, with recording. The other faults were 1% loss, SIGKILL of servers, and power
+loss of servers and clients. Of 553,773,574 calls in 80 s, 10,386,903 failed, 200,950 of them with an unknown outcome. The executions of all
+244,000 client-server pairs were verified, without a violation.
 
 Two defects of the measurement showed too late to repeat the run:
 
@@ -276,3 +296,61 @@ Two defects of the measurement showed too late to repeat the run:
 - The delay monitor stopped when any thread of a client exited, and a client now starts a short-lived resolver thread when a
   named server is silent. 5,776,078 completions after a deadline were not checked, and 6,562 were. On loopback the old monitor
   left 5,157 of 5,310 unchecked, and the corrected one none.
+
+### 300 machines
+
+One run of 12 minutes at e874062, with 120 servers, 180 clients and two capped servers. [The manual](../docs/fleet.md) has the figures.
+Three or four endpoints per client gave each server the 600 connections of the larger fleet. These machines were faster: 1249c1d ran
+42,000 calls/s per server against 27,800, so only ratios compare between the two runs.
+
+| Open after 1,000 machines | Then | Now |
+|---|---|---|
+| Peak at 1% loss, relative to 1249c1d | 0.84 | 1.30, 1.23, 1.23 |
+| Its probes | 8-10% | 1.2%, 0.5%, 1.0% |
+| Capped incast on one core, calls/s | 10,500-11,400; 1249c1d about 17,000 on other machines | 17,682, 17,622; 1249c1d 18,294, 17,461 |
+| Timeouts after an immediate restart | 70,021 and 69,076, for 61 servers | 606 and 1,098, for 120; 1249c1d 159 |
+| Completions after a deadline that were timed | 0.1% | All |
+
+The changes in between ([incast](incast-and-buffers.md), [probes](probe-storms.md), [admission](admission-control.md)) were not measured
+separately here. 1249c1d also survives an immediate restart on these machines, so that row does not show that the backoff works. The
+downtime of 3 s does, in one trial each: beyond the 90,000 unavoidable timeouts there were 38,000 against 129,000.
+
+Each machine ran a script with fixed start times, which was the parent of every process that it killed. All 120 kills of a trial fell
+within 30 ms. The loss-free trials all preceded those with loss, and 1249c1d always ran first in a pair of peak trials. The two
+incasts ran at once, from the same machines. Sessions at scale, power loss and the replicated ledger were not repeated.
+
+These results are worse than those of 1249c1d, and their causes were not isolated:
+
+- Transfers beside small calls reached 1.06 against 1.84 GB/s, in one trial each, with the same small-call p99. Only p99.9 gained,
+  58 against 92 ms. Nothing was resent, and the servers' cores were 69% busy.
+- An immediate restart had more timeouts. The servers listened after a median of 0.07 and 0.12 s and at worst 0.63 s, against 0.02 and
+  0.06 s. Probes were 20 to 21% of the clients' datagrams, against 8%.
+- Peak load had more failures. With the warm-up, the loss-free trials had 32,047, 42 and 2, against 3, 105 and 107. One server made 29,630
+  of the first trial's refusals. At 1% loss they had 4,844, 612 and 380, against 523, 316 and 106.
+
+A repeated HELLO still creates a connection. At the start of a peak trial every server held over 1,100 for a few seconds, in both versions.
+
+### Late timeouts
+
+The first complete check of deadlines failed. Of 1,226,760 calls that reached their deadline, 12,198 finished more than the tolerated
+20 ms late, after subtracting the measured delays of their process.
+
+| Clients | Late calls | Worst lateness |
+|---|---|---|
+| 8 of the 10 that were paused for 4 s | 12,179 | 40 ms |
+| 3 of the other 180 processes | 19 | 27 ms |
+
+A connection expired its calls only when the scheduler ran it. A poll runs at most 16 due connections, each of which also transmits, and
+the next poll first reads more responses. After a pause all 360 connections of a client are due, so the last timeouts wait behind the
+new calls of the first. The fault checks on one machine have three servers, and cannot show this.
+
+Loopback reproduces it with 120 servers on one vCPU, and a client with three endpoints, 16 calls per connection and a timeout of
+0.5 s on another. Half of the servers are paused, and then the client for 1 s:
+
+| Build | Time from SIGCONT to the last of 5,760 overdue completions, six runs |
+|---|---|
+| 1249c1d | 6-10 ms |
+| e874062 | 27-59 ms |
+| An experiment: a poll that ran 16 connections also expires the calls of all other due ones, at most once per millisecond | 8-13 ms |
+
+Whether the 19 late calls without a pause have the same cause was not tested.
