@@ -81,6 +81,25 @@ The simulator's clients have no processor limit.
 
 The law did not become smaller: it has 62 named constants, against 58.
 
+## Results on loopback
+
+`bench/run` with d99b022 on five CPUs, while the machine's other CPUs were overloaded. Cells are goodput / queue drops / timeouts.
+
+| Case, 300 senders | Runs | This version | 1249c1d |
+|---|---|---|---|
+| `pull` | Median of 3 x 15 s | 92% / 0.01% / 0 | 97% / 0.05% / 4 |
+| | 1 x 30 s | 83% / 0.03% / 5 | 96% / 0.08% / 10 |
+| `64k-10g` | Median of 3 x 15 s | 98% / 0.2% / 3 | 99% / 7.7% / 103 |
+| | 1 x 30 s, partly beside a simulation on the same CPUs | 95% / 4.0% / 5,180 | 97% / 8.2% / 120 |
+| `waves-small-1g`: median wave / drops | 1 x 30 s | 17.6 ms / 1.1% | 20.3 ms / 2.0% |
+
+Three weaknesses remain:
+
+- `pull` has less goodput than protocol 1. The cause is not known.
+- Waves more than 1 s apart start from nothing. 64 KB calls into 250 Mbit/s drop 34%, against 25% for protocol 1. Restarting the loss
+  average after such a pause gave 23% in one run, but is not applied.
+- 1,000 senders into 250 Mbit/s need 1 s or more to settle, and drop 4 to 6% over 30 s.
+
 ## Separate machines
 
 4 servers and 12 clients of one core each, MTU 1,500, a round trip of about 2 ms. Trials of 5 to 6 s alternated. The build preceded the
