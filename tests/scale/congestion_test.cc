@@ -135,7 +135,7 @@ TEST(Uncongested, JitterAndRandomLossDoNotCollapseTheWindow) {
     workload.measure_interval(2s, 2s);
     // The mean round trip is about `jitter`, and a call takes one datagram.
     const double calls_per_round_trip = workload.sum_counts(&CallStream::ok_count) * jitter / 2s;
-    EXPECT_GT(calls_per_round_trip, 1) << "jitter " << jitter.count() << " ns";
+    EXPECT_GT(calls_per_round_trip, 8) << "jitter " << jitter.count() << " ns";
   }
 }
 
