@@ -83,5 +83,26 @@ TEST_F(TransferTest, ConcurrentCallsEachGetTheirWholeAllowance) {
   EXPECT_EQ(std::ranges::count(datagrams, DatagramType::kClientData, &RecordedDatagram::get_type), 2);
 }
 
+TEST_F(TransferTest, NewCallsWithAllowancesDoNotStarveThePullsOfEarlierOnes) {
+  start_slow_client();
+  const std::string response = make_payload(65536);
+  server->get_endpoint().register_method(kCustom, [&](ServerCall call) { call.respond(as_bytes(response)); });
+  std::vector<Duration> latencies;
+  int remaining_count = 1000;
+  const std::function<void()> issue_call = [&] {
+    if (remaining_count-- <= 0) return;
+    session.call(kCustom, as_bytes("request"), {},
+                 [&, start_time = simulation.get_time()](const CallResult& result) {
+                   EXPECT_TRUE(result.is_ok());
+                   latencies.push_back(simulation.get_time() - start_time);
+                   issue_call();
+                 });
+  };
+  for (int count = 0; count < 32; ++count) issue_call();
+  wait_until([&] { return latencies.size() == 1000; });
+  std::sort(latencies.begin(), latencies.end());
+  EXPECT_LT(latencies.back(), 3 * latencies[500]);
+}
+
 }  // namespace
 }  // namespace crpc::test

@@ -117,8 +117,10 @@ void CallExchange::start_transfer(DetachedCall& call, CallState state, const Ran
   set_state(call, state);
   if (!call.transfer) call.transfer = std::make_unique<Transfer>();
   call.transfer->scheduler = scheduler;
-  call.transfer->rank =
-      2 * static_cast<int>(call.priority) + (scheduler.get_unsent_bytes() <= kShortTransferBytes ? 1 : 0);
+  // A request counts with its allowance, or new calls would starve the pulls of earlier ones.
+  const std::size_t byte_count =
+      scheduler.get_unsent_bytes() + (state == CallState::kPushing ? predict_response_bytes(call.method) : 0);
+  call.transfer->rank = 2 * static_cast<int>(call.priority) + (byte_count <= kShortTransferBytes ? 1 : 0);
   schedule_transfer(call);
 }
 
