@@ -214,6 +214,33 @@ TEST_F(BusyClientTest, TransferYieldsToSmallCallsOnlyWhileTheThreadIsBusy) {
   EXPECT_LT(measure_transfer(), idle_duration * 1.5);
 }
 
+TEST_F(BusyClientTest, TimeoutsDoNotWaitBehindARoundOfSends) {
+  std::size_t completed_count = 0;
+  TimePoint completion_time;
+  const auto call_all_servers = [&](const CallOptions& options, Status expected_status) {
+    completed_count = 0;
+    for (const Session& target : sessions) {
+      target.call(test::kEcho, as_bytes("request"), options, [&, expected_status](const CallResult& result) {
+        EXPECT_EQ(result.status, expected_status);
+        completion_time = client->get_endpoint().get_time();
+        ++completed_count;
+      });
+    }
+  };
+  const auto is_complete = [&] { return completed_count == sessions.size(); };
+  call_all_servers({}, Status::kOk);
+  wait_until(is_complete);
+  loss_percent = 100;
+  call_all_servers({.timeout = 50ms}, Status::kTimeout);
+  simulation.run_for(10ms);
+  client->pause();
+  simulation.run_for(100ms);
+  client->resume();
+  const TimePoint resume_time = client->get_endpoint().get_time();
+  wait_until(is_complete);
+  EXPECT_LT(completion_time - resume_time, kRoundDuration / 2);
+}
+
 TEST_F(BusyClientTest, ScatterGatherRoundsAreNotDelayed) {
   Duration round_duration{};
   for (int round = 0; round < 200; ++round) {

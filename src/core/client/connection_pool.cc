@@ -12,6 +12,8 @@ constexpr std::uint32_t kDefaultSharedCreditCount = 1024;
 constexpr Duration kLingerDuration = std::chrono::seconds(1);
 /// Below the size of a receive batch, so that answers cannot accumulate faster than they are read.
 constexpr std::size_t kMaxConnectionsPerPoll = 16;
+/// Bounds both the cost of scanning the connections that await a poll, and the lateness of their timeouts.
+constexpr Duration kExpiryScanInterval = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -194,6 +196,17 @@ bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now,
     ClientConnection* connection = scheduler_.take_due_connection(now);
     if (connection == nullptr) break;
     due_connections.push_back(connection);
+  }
+  // A deadline must not wait behind the transmissions of other connections.
+  if (due_connections.size() == kMaxConnectionsPerPoll && now >= expiry_scan_time_) {
+    expiry_scan_time_ = now + kExpiryScanInterval;
+    for (const std::uint64_t id : scheduler_.list_due_connections(now)) {
+      ClientConnection* connection = connections_.find_object(id);
+      if (connection == nullptr || !connection->expire_calls(now)) continue;
+      update_connection(*connection, now);
+      finish_callbacks();
+      now = context_.clock->get_time();
+    }
   }
   for (ClientConnection* connection : due_connections) {
     if (connection != due_connections.front()) now = context_.clock->get_time();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/intrusive/set.hpp>
+#include <vector>
 
 #include "core/client/client_connection.h"
 
@@ -41,6 +42,14 @@ class ConnectionScheduler {
     timers_.erase(timers_.begin());
     connection.wake_time = TimePoint::max();
     return &connection;
+  }
+
+  /// Returns the ids of the connections whose wake time is not after `now`.
+  std::vector<std::uint64_t> list_due_connections(TimePoint now) const {
+    std::vector<std::uint64_t> ids;
+    for (auto next = timers_.begin(); next != timers_.end() && next->wake_time <= now; ++next)
+      ids.push_back(next->get_id());
+    return ids;
   }
 
   ClientConnection* take_pushing_connection() { return take_front(pushing_); }
