@@ -280,3 +280,19 @@ from 4.0 to 2.8 ms and from 3.2 to 1.8 ms, in two sets of five alternating runs.
 Of 90 rules of admission, backoff and shares, 29 failed no test of `tests/{core,path,overload,scale}`. Three were deleted: the stall exemption
 above, a reset of the slow-transfer flag, and a path that spared transfers the copy. The other 26 now each fail a test. About half of those are unit
 tests, which show that a rule works and not that a workload needs it.
+
+## Real sockets after these changes
+
+One run of 30 s per row at d99b022, on four vCPUs, as a share of the peak (23,300 calls/s inline and 23,100 deferred).
+
+| Clients | Inline: 1.1x, 2x, 10x | Deferred: 1.1x, 2x, 10x |
+|---|---|---|
+| 10 | 1.02, 0.97, 1.01 | 0.98, 1.00, 1.01 |
+| 200 | 0.95, 0.97, 1.00 | 0.94, 0.91, 0.99 |
+| 2,000 | **0.82, 0.82**, 0.92 | **0.80, 0.82, 0.89** |
+
+b2d8b1d had 0.77 and 0.75 at 1.1x with 2,000 clients on the same day.
+
+Of a million fresh simulation seeds, one failed: the key change above. `ClientsBeyondMemoryLimitKeepLinkUseful/Push` still fails on seed 10 of 20, with
+12.6 instead of 12.9 messages/s. The link is full, but about a tenth of the seven concurrent pushes time out. Their summed demand is
+half of the link, so turns do not start. Unequal shares of the congestion controller are the likely cause.
