@@ -347,10 +347,13 @@ new calls of the first. The fault checks on one machine have three servers, and 
 Loopback reproduces it with 120 servers on one vCPU, and a client with three endpoints, 16 calls per connection and a timeout of
 0.5 s on another. Half of the servers are paused, and then the client for 1 s:
 
-| Build | Time from SIGCONT to the last of 5,760 overdue completions, six runs |
-|---|---|
-| 1249c1d | 6-10 ms |
-| e874062 | 27-59 ms |
-| An experiment: a poll that ran 16 connections also expires the calls of all other due ones, at most once per millisecond | 8-13 ms |
+| Build | Runs | Time from SIGCONT to the last of 5,760 overdue completions |
+|---|---|---|
+| 1249c1d | 9 | 6-10 ms |
+| e874062 | 15 | 17-59 ms |
+| After running 16 connections, a poll expires the calls of all other due ones, at most once per millisecond | 6 | 8-13 ms |
+| The same before running them (5b9bdea, chosen) | 12 | 7-11 ms |
 
-Whether the 19 late calls without a pause have the same cause was not tested.
+The checker ran on six of these runs for each of two builds. It found up to 18 to 23 ms of lateness at e874062, with one failed run, and
+9 to 18 ms with the fix. The fix was not repeated on separate machines, and whether the 19 late calls without a pause had the same cause
+was not tested.
