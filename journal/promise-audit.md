@@ -415,7 +415,7 @@ Neither gives a wrong answer.
 | Defect | Evidence | With default options |
 |---|---|---|
 | A connection expires under a call if its PTO exceeds the server's `idle_timeout`. No keepalive is scheduled while a probe timer runs. | Seed 7440914: overload raised the probe interval to about 225 ms, against an `idle_timeout` of 169 ms. After a tail loss the call ended as `session_reset`, `unknown`. | The `idle_timeout` is 60 s. Fixed in 074d7f7. |
-| The reservation of 6b06e53 causes head-of-line blocking between servers. While partial responses of silent servers leave no room for the oldest waiting response, no later large response starts. | Simulated with a limit of 500 KB: a paused server held 200 KB, and 450 KB waited. A response of 20 KB from a healthy server then took 30 s, until those calls timed out. | It needs over 240 MiB of stalled responses. |
+| The reservation of 6b06e53 causes head-of-line blocking between servers. While partial responses of silent servers leave no room for the oldest waiting response, no later large response starts. | Simulated with a limit of 500 KB: a paused server held 200 KB, and 450 KB waited. A response of 20 KB from a healthy server then took 30 s, until those calls timed out. | It needs over 240 MiB of stalled responses. Fixed in 638a4c6. |
 
 Reading found no defect in 17d527e, f0ce207 or 2ccdaca. In 325387e, a batch whose last sequence belongs to a pushed request
 has no last submit time, which turns the client's batch delay off for one batch.
@@ -433,3 +433,51 @@ has no last submit time, which turns the client's batch delay off for one batch.
 | Audit: `drain` accepts `server_restarted` | As strict. It must be `not_executed`, which is an `undocumented_result` on any session that is not pinned. |
 | `count_calls` waits for the first success | Accepted. Both sides of each ratio wait, and its tests pass without the wait on seeds 1 to 12. |
 | `RepeatedStallsCauseFewResends` lost its lower bound and its warm-up | Stricter on resends, but **it no longer showed that a stall outlasts the PTO**. It now requires probes. |
+
+## Check of b2d8b1d to 5b9bdea
+
+A model that wrote none of these library changes reviewed them and repeated the runs. All verdicts are model-labelled. The
+congestion controller's arithmetic was read only in part, and promise 4 was not measured. Each run had six or seven vCPUs of a
+shared machine. The audit ran two rounds per scenario. The chaos command was:
+
+    tests/chaos/run --seed SEED --faults 1000 --sessions 16 --gap-seconds 0.3 --min-calls 100000000
+
+| Commit | Run | Calls | Result |
+|---|---|---|---|
+| 808f788 | Audit, all nine scenarios | 195M, of which 76M `queue_full` | No violation |
+| 69c50cf | Audit, `faults` and `overload-faults`, C++ processes under ASan and UBSan | 5.8M | No violation or report |
+| e874062 | Audit, all nine | 160M, of which 55M `queue_full` | No violation |
+| e874062 | `crpc-simulate --seed 62000001 --seed-count 100000`, with assertions | | No failure |
+| e874062 | Chaos, seed 431472 | 69M | No violation, but **failed `--min-calls`** |
+| f1c03b8 | Chaos, the same seed on idle vCPUs | 179M | Passed |
+| 5b9bdea | Chaos, seed 898563 | 174M | Passed; 465,987 deadlines reached, at most 2.0 ms late beyond measured delays |
+| 5b9bdea | Audit, all nine | 235M, of which 84M `queue_full` | No violation; recovery within 3.3 s |
+| 5b9bdea | `tests/mutation/run` | | All 22 seeded bugs caught |
+| 5b9bdea | The [compatibility checks](#compatibility-with-1249c1d) | | All pass; `incompatible_peer` within 25 ms |
+
+The run that fell short shared its vCPUs with clang-tidy. In runs of 45 faults, 808f788 and f1c03b8 made 3.0M and 2.8M calls on those
+vCPUs, and 7.9M and 8.2M on idle ones, so the library had not become slower.
+
+One run of `faults` under TSan, shortly after 69c50cf, had no report in 1.5M calls. TSan cannot map the 4 TiB record, so that
+build mapped a sixteenth of it.
+
+The audit now also checks `max_deferred_calls` and `max_response_memory_bytes`. A seeded bug in either limit fails `overload-faults`.
+
+### Defects
+
+| Defect | Evidence | State |
+|---|---|---|
+| A pull that waited for its turn and then yielded its memory stopped asking for that turn. If the server's one resume message was lost, it timed out on an idle link. | Found by reading. A directed simulation failed 6 of 8 seeds, and none before 638a4c6. Over 3,000 seeds with random partitions did not show it. | Fixed in cf14f9d |
+| With over 16 due connections, overdue calls did not finish at the next poll. | **This review, the audit and the chaos runs missed it**; their clients call three servers. The [fleet run](fleet.md) found it. A simulation with 10 to 79 servers then failed 52 of 60 seeds, and none after the fix, also under ASan with callbacks that cancel, close and change keys. | Fixed in 5b9bdea. The scan runs at most once per millisecond. |
+| When a method's response size estimate expires, every call runs until the first response renews it. | With exhausted memory, 5 responses were discarded in 5 s for an inline handler, but 27 for one that defers for 100 ms. | Open. Each ends as `response_too_large` and `executed`, so no promise is broken. |
+
+### Changed checks
+
+| Change | Verdict |
+|---|---|
+| The amplification check takes the smallest sufficient cause | As strict: still one reply of at most the same size per datagram. |
+| The set-up of the forgery and POLL tests; the limits of two tests of shares | As strict: the assertions are unchanged. |
+| Seed 581871 is no longer a test; `FallingMtuTest` has a `give_up_timeout` of 100 ms instead of 10; four overload tests have other loads or durations | They hide no failure: each earlier version passed on the library after its change. |
+| An MTU search may take 67 probes instead of 54 | Follows the added confirmations. |
+| The spin test between long waits allows 1 us instead of 0.5, and omits the 200 us case | **Weaker**, as part of a trade-off in [idle spinning](idle-spinning.md). It checks no promise. |
+| `OverflowShrinksABudgetThatOwnBurstsInflated` was removed in 4f1bd4e | Not rerun. |
