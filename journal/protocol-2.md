@@ -142,7 +142,8 @@ runs of 10 s; median (worst). Other vCPUs were busy. Each build uses its own loa
 
 The aim was 2 for the first five rows and 1 ms for the last. All six are missed.
 
-Four results are worse than the release's (325387e, three alternating runs of 10 s), and their causes are not known:
+Four results were worse than the release's (325387e, three alternating runs of 10 s).
+[incast-and-buffers.md](incast-and-buffers.md) has the causes of the first three.
 
 | Case | Protocol 2 | Release |
 |---|---|---|
@@ -152,3 +153,35 @@ Four results are worse than the release's (325387e, three alternating runs of 10
 | `failover`: p99.9 of the other server's calls | 13 to 15 (33) ms | 2 to 4 (6) ms |
 
 [fleet.md](fleet.md) has two more from separate machines.
+
+## Totals after the second pass
+
+Commit 5b9bdea, three alternating runs of 10 s on family 26. The host was contended: a spinning thread lost up to 4% of its time in gaps,
+against 0.1 to 0.3% two hours earlier.
+
+| Case | Protocol 2 | Release | Ratio | Ratio on family 25 (2793170, 3 s) |
+|---|---|---|---|---|
+| `fleet/server-core` | 1.93M (1.89M) | 1.12M (0.89M) | 1.72 | 1.23 |
+| `fleet/client-core` | 1.17M (1.10M) | 586k (580k) | 1.99 | 1.79 |
+| `dense/7x1024` | 20.9M (17.0M) | 14.5M (13.7M) | 1.44 | 1.37 |
+| `fleet/area` | 280k (60k) | 250k (100k) | 1.12 | 1.05 |
+| `failover`, p99.9 of the other server's calls | 1.7 to 2.5 ms | 1.7 to 1.8 ms | | |
+
+The second pass by itself, b2d8b1d against e874062, in four alternating runs on an otherwise idle machine of family 25:
+
+| Case | Before | After |
+|---|---|---|
+| `fleet/blocking`, share of the busy-polling area | 0.55 (0.36) | 0.99 (0.90) |
+| `server/full`, p99 | 1.83 (2.13) ms | 1.68 (2.52) ms |
+| `gateway/slo`, p99 | 3.8 (5.8) ms | 2.3 (3.8) ms |
+| `fleet/server-core` | 1.78M (1.60M) | 1.78M (1.72M) |
+| `fleet/client-core` | 1.29M (1.20M) | 1.27M (1.16M) |
+
+Only the first gain exceeds the range of the runs. The small gains of the client did not show on that processor.
+
+On family 26, the p99 of `server/full` followed the host. b2d8b1d gave 1.34 ms while it was quiet, and 602bbe1 0.93 ms. Three runs of
+30 s with 5b9bdea gave 1.69 ms. Ten minutes later, in alternating runs of 4 s, the three builds gave 8.1, 3.1 and 12.7 ms. Builds
+with the new congestion controller were behind those without it in three of five such series, so a small loss is not excluded.
+
+A comparison of `bulk` with the release found that 32 concurrent 64 KB responses had a p99 of 26 ms against 2.1. A request with an
+allowance counted as a short transfer, and always overtook the pulls of earlier calls. Counting the allowance took p99 from 16.7 to 1.5 ms.
