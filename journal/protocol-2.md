@@ -180,8 +180,9 @@ The second pass by itself, b2d8b1d against e874062, in four alternating runs on 
 Only the first gain exceeds the range of the runs. The small gains of the client did not show on that processor.
 
 On family 26, the p99 of `server/full` followed the host. b2d8b1d gave 1.34 ms while it was quiet, and 602bbe1 0.93 ms. Three runs of
-30 s with 5b9bdea gave 1.69 ms. Ten minutes later, in alternating runs of 4 s, the three builds gave 8.1, 3.1 and 12.7 ms. Builds
-with the new congestion controller were behind those without it in three of five such series, so a small loss is not excluded.
+30 s with 5b9bdea gave 1.69 ms. Ten minutes later, in alternating runs of 4 s, the three builds gave 8.1, 3.1 and 12.7 ms. A second
+series of 30 s gave 2.06 (2.42) ms, and five alternating runs of 3 s then gave 1.39 ms for 5b9bdea and 1.38 ms for 602bbe1. Builds
+with the new congestion controller were behind those without it in three of six such series, so a small loss is not excluded.
 
 A comparison of `bulk` with the release found that 32 concurrent 64 KB responses had a p99 of 26 ms against 2.1. A request with an
 allowance counted as a short transfer, and always overtook the pulls of earlier calls. Counting the allowance took p99 from 16.7 to 1.5 ms.
