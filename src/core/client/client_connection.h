@@ -15,6 +15,7 @@ struct BulkTag;
 using TimerHook = boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
 /// The lifetime of one outgoing connection, and the decision when it transmits.
+/// client_connection_transmit.cc runs the timers, and decides when each batch and probe leaves.
 /// client_connection_route.cc has the handshake's timer and the changes of route.
 class ClientConnection : public TimerHook, public ListHook<BulkTag> {
  public:

@@ -60,7 +60,7 @@ bool ServerEngine::postpone_by_level(const ReceivedBatch& batch, TimePoint now) 
   auto level = connection->time_share.is_light(now) ? PostponedQueue::kLight : PostponedQueue::kHeavy;
   if (connection->transfer_packet_count > 0 && turns_.time_share.is_light(now))
     level = PostponedQueue::kTransfer;
-  // The copies cost a saturated server about 3%, so they are made only while some batch gains from them.
+  // The copies lower a saturated server's rate, so they are made only while some batch gains from them.
   // During overload that may be the next one of a light connection, which would be refused after a wait in
   // the socket.
   const Duration wait = now - std::min(batch.arrival_time, postponed_.get_oldest_arrival_time());
