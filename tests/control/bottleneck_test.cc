@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "control/scenario.h"
-#include "scale/workload.h"
+#include "control/workload.h"
 
 namespace crpc::testing {
 namespace {

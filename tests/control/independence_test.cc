@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "scale/workload.h"
+#include "control/workload.h"
 
 namespace crpc::testing {
 namespace {

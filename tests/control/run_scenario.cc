@@ -4,7 +4,7 @@
 
 #include "control/loss_based_flow.h"
 #include "control/scenario.h"
-#include "scale/workload.h"
+#include "control/workload.h"
 
 namespace crpc::testing {
 namespace {

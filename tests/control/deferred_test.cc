@@ -1,9 +1,9 @@
 #include <memory>
 
+#include "control/overload_fixture.h"
 #include "crpc/sleep.h"
 #include "crpc/task.h"
 #include "crpc/when_all.h"
-#include "overload/overload_fixture.h"
 
 namespace crpc::testing {
 namespace {

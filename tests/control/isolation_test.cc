@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "scale/workload.h"
+#include "control/workload.h"
 
 namespace crpc::testing {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "overload/overload_fixture.h"
+#include "control/overload_fixture.h"
 #include "util/block_pool.h"
 
 namespace crpc::testing {

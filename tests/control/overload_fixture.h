@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "scale/workload.h"
+#include "control/workload.h"
 
 namespace crpc::testing {
 

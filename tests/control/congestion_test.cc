@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "control/workload.h"
 #include "crpc/detail/congestion_control.h"
-#include "scale/workload.h"
 
 namespace crpc::testing {
 namespace {

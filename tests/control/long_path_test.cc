@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "scale/workload.h"
+#include "control/workload.h"
 
 namespace crpc::testing {
 namespace {

@@ -1,4 +1,4 @@
-#include "overload/overload_fixture.h"
+#include "control/overload_fixture.h"
 
 namespace crpc::testing {
 namespace {

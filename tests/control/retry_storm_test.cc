@@ -1,6 +1,6 @@
 // The probes and HELLOs of many clients must not keep a slow server saturated after an outage.
 
-#include "overload/overload_fixture.h"
+#include "control/overload_fixture.h"
 
 namespace crpc::testing {
 namespace {

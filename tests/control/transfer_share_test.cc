@@ -1,6 +1,6 @@
 // Transfers keep a share of a server whose processor is overloaded by small calls.
 
-#include "overload/overload_fixture.h"
+#include "control/overload_fixture.h"
 
 namespace crpc::testing {
 namespace {

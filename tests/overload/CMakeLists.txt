@@ -1,1 +1,0 @@
-crpc_add_test(overload_test crpc::testing)

@@ -1,1 +1,0 @@
-crpc_add_test(scale_test crpc::testing)
