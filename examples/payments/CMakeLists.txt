@@ -1,8 +1,8 @@
 crpc_generate_stubs(payments_stubs PROTOS payments.proto)
 
-add_library(payments_services STATIC gateway.cc shard.cc)
+add_library(payments_services STATIC gateway.cc journal.cc shard.cc)
 target_include_directories(payments_services INTERFACE ..)
-target_link_libraries(payments_services PUBLIC payments_stubs)
+target_link_libraries(payments_services PUBLIC payments_stubs PRIVATE Boost::headers)
 
 add_executable(crpc-example-payments main.cc)
 target_link_libraries(crpc-example-payments PRIVATE payments_services CLI11::CLI11)

@@ -9,11 +9,10 @@ crpc::CallOptions make_nested_options(const crpc::ServerCall& call) {
 }
 
 /// One failure cancels the calls to the other shards.
-crpc::Task<std::optional<std::int64_t>> fetch_total(const ShardClient& shard, const TotalRequest& request,
-                                                    const crpc::CallOptions& options,
-                                                    std::stop_source& stop_source) {
+crpc::Task<std::optional<std::int64_t>> fetch_total(ShardClient shard, crpc::CallOptions options,
+                                                    std::stop_source stop_source) {
   const std::stop_token stop_token = stop_source.get_token();
-  const auto result = co_await shard.get_total(request, options, stop_token);
+  const auto result = co_await shard.get_total(Query(), options, stop_token);
   if (result.is_ok()) co_return result.response.amount();
   stop_source.request_stop();
   co_return std::nullopt;
@@ -24,35 +23,47 @@ crpc::Task<std::optional<std::int64_t>> fetch_total(const ShardClient& shard, co
 Gateway::Gateway(crpc::Server& server, crpc::Client& client,
                  const std::vector<std::string>& shard_addresses) {
   for (const std::string& address : shard_addresses)
-    shards_.emplace_back(crpc::make_retrying_session(client.open_session(address)));
+    sessions_.push_back(crpc::make_retrying_session(client.open_session(address)));
   GatewayService::register_methods(server, *this, {.transfer_funds = {.allowed_identities = {"frontend"}}});
+  for (const crpc::Session& session : sessions_) crpc::spawn_task(recover_transfers(session));
 }
 
 crpc::Task<> Gateway::transfer_funds(const TransferRequest& transfer, crpc::TypedCall<Receipt> call) const {
-  if (transfer.amount() <= 0) co_return call.fail("amount must be positive", INVALID_AMOUNT);
   const crpc::CallOptions options = make_nested_options(call.get_call());
-  LegRequest leg;
-  leg.set_transfer_id(transfer.transfer_id());
-  leg.set_amount(transfer.amount());
-
-  leg.set_account(transfer.source_account());
-  const auto debit = co_await get_shard(leg.account()).debit_account(leg, options);
+  const auto debit = co_await get_shard(transfer.source_account()).debit_account(transfer, options);
   if (!debit.is_ok()) co_return call.forward_error(debit);
-
-  leg.set_account(transfer.destination_account());
-  const auto credit = co_await get_shard(leg.account()).credit_account(leg, options);
-  // The debit has taken effect, so this call must not be reported as not executed.
-  if (!credit.is_ok())
-    co_return call.report_unknown_outcome("the credit is pending: " + credit.error_message);
+  // The debit has taken effect, so from here on this call must not be refused or declined.
+  const bool is_credited = co_await credit_and_settle(transfer, options);
+  if (!is_credited) co_return call.report_unknown_outcome("the credit is pending");
   call.respond({});
 }
 
-crpc::Task<> Gateway::get_total(const TotalRequest& request, crpc::TypedCall<Total> call) const {
+crpc::Task<bool> Gateway::credit_and_settle(TransferRequest transfer, crpc::CallOptions options) const {
+  const auto credit = co_await get_shard(transfer.destination_account()).credit_account(transfer, options);
+  if (!credit.is_ok()) co_return false;
+  // After a failure the transfer stays pending, and recover_transfers repeats both steps.
+  std::ignore = co_await get_shard(transfer.source_account()).settle_transfer(transfer, options);
+  co_return true;
+}
+
+crpc::Task<> Gateway::recover_transfers(crpc::Session session) const {
+  while (co_await crpc::sleep_for(session, std::chrono::seconds(1))) {
+    const auto pending = co_await ShardClient(session).list_pending_transfers(Query());
+    if (!pending.is_ok()) continue;
+    std::vector<crpc::Task<bool>> tasks;
+    for (const TransferRequest& transfer : pending.response.transfers())
+      tasks.push_back(credit_and_settle(transfer, {}));
+    co_await crpc::when_all(std::move(tasks));
+  }
+}
+
+crpc::Task<> Gateway::get_total(const Query& /*query*/, crpc::TypedCall<Total> call) const {
   const crpc::CallOptions options = make_nested_options(call.get_call());
-  std::stop_source stop_source;
+  const std::stop_source stop_source;
   std::vector<crpc::Task<std::optional<std::int64_t>>> tasks;
-  tasks.reserve(shards_.size());
-  for (const ShardClient& shard : shards_) tasks.push_back(fetch_total(shard, request, options, stop_source));
+  tasks.reserve(sessions_.size());
+  for (const crpc::Session& session : sessions_)
+    tasks.push_back(fetch_total(ShardClient(session), options, stop_source));
   const auto amounts = co_await crpc::when_all(std::move(tasks));
 
   Total total;

@@ -6,19 +6,26 @@
 
 namespace payments {
 
-/// Turns a transfer into a debit and a credit. Account `n` is on shard `n % shard_addresses.size()`. The
-/// gateway has no state: the frontend completes an interrupted transfer by repeating it.
+/// Turns a transfer into a debit, a credit and a settlement. Account `n` is on shard
+/// `n % shard_addresses.size()`. The gateway has no state: the source's shard records each pending transfer,
+/// and any gateway completes it. Must outlive its server and its client, whose threads run its coroutines.
 class Gateway {
  public:
   Gateway(crpc::Server& server, crpc::Client& client, const std::vector<std::string>& shard_addresses);
 
   crpc::Task<> transfer_funds(const TransferRequest& transfer, crpc::TypedCall<Receipt> call) const;
-  crpc::Task<> get_total(const TotalRequest& request, crpc::TypedCall<Total> call) const;
+  crpc::Task<> get_total(const Query& query, crpc::TypedCall<Total> call) const;
 
  private:
-  const ShardClient& get_shard(std::uint32_t account) const { return shards_[account % shards_.size()]; }
+  ShardClient get_shard(std::uint32_t account) const {
+    return ShardClient(sessions_[account % sessions_.size()]);
+  }
+  /// Completes a transfer whose debit is durable. Returns whether the credit is known to be durable too.
+  crpc::Task<bool> credit_and_settle(TransferRequest transfer, crpc::CallOptions options) const;
+  /// Completes the pending transfers of one shard, every second, until the client is destroyed.
+  crpc::Task<> recover_transfers(crpc::Session session) const;
 
-  std::vector<ShardClient> shards_;
+  std::vector<crpc::Session> sessions_;
 };
 
 }  // namespace payments

@@ -1,7 +1,7 @@
 // Runs one process of the payments example: a shard, the gateway, the frontend or the analytics client.
-#include <unistd.h>
-
 #include <CLI/CLI.hpp>
+#include <charconv>
+#include <csignal>
 #include <iostream>
 #include <syncstream>
 
@@ -43,40 +43,68 @@ crpc::ClientOptions make_client_options(const Arguments& arguments, const std::s
           .faults = crpc::FaultOptions::parse(arguments.faults)};
 }
 
-void run_shard(const Arguments& arguments) {
-  crpc::Server server(make_server_options(arguments));
-  Shard shard(server, arguments.journal_path);
+/// Call this before any thread starts, so that all threads inherit the mask.
+sigset_t block_exit_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
+}
+
+void serve_until_signal(crpc::Server& server, const sigset_t& signals) {
   server.start();
-  pause();
+  int signal_number = 0;
+  sigwait(&signals, &signal_number);
+  if (!server.drain(std::chrono::seconds(5))) std::cerr << "exiting with unanswered calls\n";
+}
+
+// A service is declared first, so that it is destroyed after the threads that run it have ended.
+void run_shard(const Arguments& arguments) {
+  const sigset_t signals = block_exit_signals();
+  std::optional<Shard> shard;
+  crpc::Server server(make_server_options(arguments));
+  shard.emplace(server, arguments.journal_path);
+  serve_until_signal(server, signals);
 }
 
 void run_gateway(const Arguments& arguments) {
+  const sigset_t signals = block_exit_signals();
+  std::optional<Gateway> gateway;
   crpc::Client client(make_client_options(arguments, arguments.shard_key_path));
   crpc::Server server(make_server_options(arguments));
-  const Gateway gateway(server, client, arguments.shard_addresses);
-  server.start();
-  pause();
+  gateway.emplace(server, client, arguments.shard_addresses);
+  serve_until_signal(server, signals);
+}
+
+/// Unlike operator>>, this rejects "2.50", and "-1" for an unsigned type.
+template <class Integer>
+Integer read_integer(std::istream& fields, const std::string& name) {
+  std::string text;
+  fields >> text;
+  Integer value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc() || *end != '\0')
+    throw crpc::Error(name + " is '" + text + "'; expected an integer in the range of its type");
+  return value;
 }
 
 void run_frontend(const Arguments& arguments) {
   crpc::Client client(make_client_options(arguments, arguments.key_path));
   const crpc::Session session = crpc::make_retrying_session(client.open_session(arguments.address));
   for (std::string line; std::getline(std::cin >> std::ws, line);) {
-    std::uint64_t transfer_id = 0;
-    std::uint32_t source_account = 0;
-    std::uint32_t destination_account = 0;
-    std::int32_t amount = 0;
-    std::string traceparent;
-    if (!(std::istringstream(line) >> transfer_id >> source_account >> destination_account >> amount >>
-          traceparent))
-      throw crpc::Error("expected TRANSFER_ID SOURCE DESTINATION AMOUNT TRACEPARENT, but read: " + line);
+    std::istringstream fields(line);
     TransferRequest transfer;
-    transfer.set_transfer_id(transfer_id);
-    transfer.set_source_account(source_account);
-    transfer.set_destination_account(destination_account);
-    transfer.set_amount(amount);
+    transfer.set_transfer_id(read_integer<std::uint64_t>(fields, "transfer_id"));
+    transfer.set_source_account(read_integer<std::uint32_t>(fields, "source_account"));
+    transfer.set_destination_account(read_integer<std::uint32_t>(fields, "destination_account"));
+    transfer.set_amount(read_integer<std::int32_t>(fields, "amount"));
+    std::string traceparent;
+    if (!(fields >> traceparent) || !(fields >> std::ws).eof())
+      throw crpc::Error("expected TRANSFER_ID SOURCE DESTINATION AMOUNT TRACEPARENT, but read: " + line);
     const auto result = crpc::sync_wait(complete_transfer(session, transfer, traceparent));
-    std::cout << transfer_id << ' ' << to_string(result.execution) << ' '
+    std::cout << transfer.transfer_id() << ' ' << to_string(result.execution) << ' '
               << (result.error_code != 0 ? ErrorCode_Name(result.error_code) : to_string(result.status))
               << std::endl;
   }

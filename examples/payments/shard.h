@@ -2,15 +2,16 @@
 
 #include <crpc/crpc.h>
 
-#include <fstream>
 #include <map>
 #include <mutex>
+#include <set>
 
+#include "journal.h"
 #include "payments.crpc.h"
 
 namespace payments {
 
-/// Holds balances, which start at zero. Only the identity "gateway" may change them.
+/// Holds balances, which start at zero. Only the identity "gateway" may change them. Must outlive its server.
 class Shard {
  public:
   static constexpr std::int64_t kOverdraftLimit = 1000;
@@ -18,27 +19,31 @@ class Shard {
   /// Replays the journal and registers the methods.
   Shard(crpc::Server& server, const std::string& journal_path);
 
-  void debit_account(const LegRequest& leg, crpc::TypedCall<Receipt> call);
-  void credit_account(const LegRequest& leg, crpc::TypedCall<Receipt> call);
-  Total get_total(const TotalRequest& request);
+  void debit_account(const TransferRequest& transfer, crpc::TypedCall<Receipt> call);
+  Receipt credit_account(const TransferRequest& transfer);
+  Receipt settle_transfer(const TransferRequest& transfer);
+  TransferList list_pending_transfers(const Query& query);
+  Total get_total(const Query& query);
 
  private:
-  struct Entry {
-    std::uint64_t transfer_id = 0;
-    std::uint32_t account = 0;
-    std::int64_t delta = 0;
-  };
+  /// The source account and the transfer id.
+  using TransferKey = std::pair<std::uint32_t, std::uint64_t>;
 
-  void commit_entry(const Entry& entry, crpc::TypedCall<Receipt>& call);
-  /// Returns false if the funds are insufficient. A repeated entry only returns its first outcome.
-  bool apply_entry(const Entry& entry);
+  static TransferKey get_key(const TransferRequest& transfer) {
+    return {transfer.source_account(), transfer.transfer_id()};
+  }
+  /// Writes an entry to the journal, and only then applies it. Needs `mutex_`.
+  void commit_step(JournalEntry::Step step, const TransferRequest& transfer);
+  void apply_entry(const JournalEntry& entry);
 
   std::mutex mutex_;
-  /// Stands in for a database. It survives a crash of the process, though not of the machine.
-  std::ofstream journal_;
+  Journal journal_;
   std::map<std::uint32_t, std::int64_t> balances_;
-  /// By transfer id and whether the leg is the debit.
-  std::map<std::pair<std::uint64_t, bool>, bool> outcomes_;
+  /// The DEBIT or DECLINE of each transfer from an account of this shard.
+  std::map<TransferKey, JournalEntry> decisions_;
+  /// Debited, but not settled.
+  std::set<TransferKey> pending_transfers_;
+  std::set<TransferKey> credited_transfers_;
 };
 
 }  // namespace payments

@@ -75,9 +75,9 @@ class PaymentsTest(unittest.TestCase):
             self.servers[name] = self.start_process(arguments, audit_log.fileno())
         self.run_tool("ping", name)
 
-    def restart_server(self, name: str) -> None:
-        self.servers[name].kill()
-        self.assertEqual(self.servers[name].wait(), -signal.SIGKILL)
+    def restart_server(self, name: str, signal_number: int = signal.SIGKILL) -> None:
+        self.servers[name].send_signal(signal_number)
+        self.assertEqual(self.servers[name].wait(), -signal.SIGKILL if signal_number == signal.SIGKILL else 0)
         self.start_server(name)
 
     def submit_transfer(self, source: int, destination: int, amount: int) -> None:
@@ -91,9 +91,8 @@ class PaymentsTest(unittest.TestCase):
         assert self.frontend.stdout is not None
         transfer_id, execution, result = self.frontend.stdout.readline().split()
         source, destination, amount = self.transfers[int(transfer_id)]
-        if execution != "not_executed":
-            has_funds = self.expected_balances[source] - amount >= -OVERDRAFT_LIMIT
-            self.assertEqual((execution, result), ("executed", "ok" if has_funds else "INSUFFICIENT_FUNDS"))
+        has_funds = self.expected_balances[source] - amount >= -OVERDRAFT_LIMIT
+        self.assertEqual((execution, result), ("executed", "ok" if has_funds else "INSUFFICIENT_FUNDS"))
         if result == "ok":
             self.expected_balances[source] -= amount
             self.expected_balances[destination] += amount
@@ -122,6 +121,8 @@ class PaymentsTest(unittest.TestCase):
             for index in range(100):
                 if index == 10:
                     self.restart_server(server)
+                if index == 50:
+                    self.restart_server(server, signal.SIGTERM)
                 self.check_next_result()
         self.assertLessEqual({"ok", "INSUFFICIENT_FUNDS"}, set(list(self.results.values())[-50:]))
         self.check_shards()
@@ -142,6 +143,14 @@ class PaymentsTest(unittest.TestCase):
             self.restart_server(server)
             self.servers["shard1"].send_signal(signal.SIGCONT)
             self.assertEqual(self.check_next_result(), "ok")
+        self.check_shards()
+
+    def test_frontend_rejects_malformed_numbers(self) -> None:
+        for line in ["1 0 1 2.50", "1 -1 1 250 00", "1 0 1 4294967546 00", "1 0 1 1 000 00"]:
+            command = [sys.argv[1], "frontend", ADDRESSES["gateway"], "--key-file", "frontend.key"]
+            process = subprocess.run(command, cwd=self.directory, input=line, text=True, capture_output=True)
+            self.assertEqual((process.returncode, process.stdout), (1, ""), line)
+            self.assertIn("expected", process.stderr)
         self.check_shards()
 
 

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdio>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "payments.pb.h"
+
+namespace payments {
+
+/// A write-ahead log, which stands in for a database. Each line holds a CRC-32 and one entry. Not
+/// thread-safe.
+class Journal {
+ public:
+  /// Opens or creates the file, and removes a torn last line. Throws crpc::Error if another line is corrupt
+  /// or another process uses the file.
+  explicit Journal(std::string path);
+
+  const std::vector<JournalEntry>& get_entries() const { return entries_; }
+  /// Returns once `entry` is on disk. After a failed write the file may end with any part of that entry, so
+  /// this and every later call throw crpc::Error.
+  void append_entry(const JournalEntry& entry);
+
+ private:
+  /// Returns the size of the valid lines in bytes.
+  std::size_t read_entries();
+  /// Throws crpc::Error with errno unless `is_ok`.
+  void check_success(bool is_ok, const std::string& operation) const;
+
+  std::string path_;
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
+  std::vector<JournalEntry> entries_;
+  bool has_failed_ = false;
+};
+
+}  // namespace payments

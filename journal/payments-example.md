@@ -1,0 +1,36 @@
+# The payments example keeps its sum
+
+Users copy this example, and it created and lost money. A simulation that crashes one process before each datagram of a
+transfer of 250, and cuts the bytes that a shard has written since its last datagram, failed on all five seeds:
+
+| Fault | Balances (source, destination) | Cause |
+|---|---|---|
+| A torn journal line | -2, 250 | `1 10 -2` is a valid prefix of `1 10 -250` |
+| The frontend crashes between the legs | -250, 0 | Only the frontend knew of the transfer |
+| An id is reused with another destination | -100, 100, and 100 on a third shard | Each leg checked only the id |
+| Two source accounts use one id | -100 and -30, but only 100 credited | The second credit looked like a duplicate |
+
+The frontend also reported `not_executed` for a transfer that an earlier process had half done, and read the amount `2.50` as 2
+with the traceparent `.50`.
+
+## Who completes a half-done transfer
+
+| Option | Verdict |
+|---|---|
+| The frontend stores the transfer and repeats it (the earlier design) | The sum depends on a client's disk and on its not giving up. |
+| The gateway keeps a journal | Makes the gateway stateful, and a second gateway cannot take over. |
+| The source's shard calls the destination's | Every shard needs a client, the shard map and a key that may credit. |
+| The source's shard lists its pending transfers, and any gateway completes them | Chosen. The record is the debit itself, so the two cannot disagree. It costs a third call and a third write per transfer. |
+
+These were compared by reasoning; only the first and the last were built.
+
+## The idempotency key
+
+A global id cannot be checked before the debit, because two uses of it may have different source shards. Scoping the id to the
+source account lets one shard decide, and compare the whole request. The credit uses the same key.
+
+## The journal
+
+A newline alone detects a truncated line, but not one whose sectors reached the disk out of order, so each line has a CRC-32.
+Only the last line may be invalid: an earlier one was confirmed, and dropping it would lose money silently. For the same reason
+nothing is appended after a failed write. SQLite would have hidden all this, at the price of a dependency for one example.

@@ -1,0 +1,88 @@
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "calls/payments_deployment.h"
+
+namespace payments {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+class PaymentsJournalTest : public ::testing::Test {
+ protected:
+  static JournalEntry make_debit(std::int32_t amount) {
+    JournalEntry entry;
+    entry.set_step(JournalEntry::DEBIT);
+    *entry.mutable_transfer() = make_transfer(1, 10, 11, amount);
+    return entry;
+  }
+
+  /// Returns the content of the file afterwards.
+  std::string append_debit(std::int32_t amount) const {
+    Journal(path).append_entry(make_debit(amount));
+    return (std::ostringstream() << std::ifstream(path).rdbuf()).str();
+  }
+
+  std::vector<std::int32_t> read_amounts() const {
+    const Journal journal(path);
+    std::vector<std::int32_t> amounts;
+    for (const JournalEntry& entry : journal.get_entries()) amounts.push_back(entry.transfer().amount());
+    return amounts;
+  }
+
+  TemporaryDirectory directory;
+  const std::string path = directory.get_file_path("journal");
+};
+
+TEST_F(PaymentsJournalTest, EntryThatIsTornAtAnyByteIsDiscarded) {
+  const std::size_t first_entry_bytes = append_debit(100).size();
+  const std::string content = append_debit(250);
+  for (std::size_t offset = first_entry_bytes; offset < content.size(); ++offset) {
+    std::string with_hole = content;
+    with_hole[offset] = '\0';
+    for (const std::string& torn_content : {content.substr(0, offset), with_hole}) {
+      std::ofstream(path) << torn_content;
+      append_debit(7);
+      ASSERT_THAT(read_amounts(), ElementsAre(100, 7)) << "offset " << offset;
+    }
+  }
+}
+
+TEST_F(PaymentsJournalTest, CorruptEarlierEntryIsAnErrorAndKeepsTheFile) {
+  append_debit(100);
+  std::string content = append_debit(250);
+  content.replace(content.find("amount: 100"), 11, "amount: 900");
+  std::ofstream(path) << content;
+  EXPECT_THAT([&] { read_amounts(); }, ThrowsMessage<crpc::Error>(HasSubstr("corrupt at byte 0")));
+  EXPECT_EQ(std::filesystem::file_size(path), content.size());
+}
+
+TEST_F(PaymentsJournalTest, SecondUserOfTheFileIsRejected) {
+  const Journal journal(path);
+  EXPECT_THAT([&] { read_amounts(); }, ThrowsMessage<crpc::Error>(HasSubstr("cannot lock")));
+}
+
+TEST_F(PaymentsJournalTest, NoEntryFollowsAPartialWrite) {
+  const std::size_t first_entry_bytes = append_debit(100).size();
+  {
+    Journal journal(path);
+    rlimit original_limit{};
+    ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &original_limit), 0);
+    const rlimit limit{first_entry_bytes + 20, original_limit.rlim_max};
+    const auto original_handler = std::signal(SIGXFSZ, SIG_IGN);
+    ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
+    EXPECT_THROW(journal.append_entry(make_debit(250)), crpc::Error);
+    ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &original_limit), 0);
+    EXPECT_EQ(std::signal(SIGXFSZ, original_handler), SIG_IGN);
+    EXPECT_THROW(journal.append_entry(make_debit(7)), crpc::Error);
+  }
+  EXPECT_THAT(read_amounts(), ElementsAre(100));
+}
+
+}  // namespace
+}  // namespace payments
