@@ -42,6 +42,38 @@ TEST_F(ProgressTest, UndeliverableResponseEndsConnectionAlthoughProbesAreAcknowl
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }
 
+TEST_F(ProgressTest, AbandonedCallsOfAHungHandlerFreeTheirSlotsAfterGiveUpTimeout) {
+  start_nodes({}, {.tuning = {.give_up_timeout = 2s}}, {.slot_count = 4});
+  for (int count = 0; count < 4; ++count) start_deferred_call("", {.timeout = 10ms});
+  simulation.run_for(1900ms);
+  EXPECT_THAT(calls[0].resolutions, IsEmpty());
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  for (std::size_t index = 0; index < 4; ++index) {
+    EXPECT_THAT(calls[index].resolutions,
+                ElementsAre(HasError(Status::kSessionReset, Execution::kUnknown, "give_up_timeout of 2000")));
+  }
+  EXPECT_EQ(execution_count, 5U);
+}
+
+TEST_F(ProgressTest, HungHandlerFailsNoCallOfAnotherSession) {
+  start_nodes({}, {.tuning = {.give_up_timeout = 2s}});
+  const TrackedCall& slow_call = start_deferred_call("", {.timeout = 60s});
+  session = client->open_session(*server);
+  const TrackedCall& hung_call = start_deferred_call("", {.timeout = 10ms});
+  simulation.run_for(20s);
+  deferred_calls[0].respond(as_bytes("a"));
+  EXPECT_THAT(wait_for_completion(slow_call), HasResponse("a"));
+  EXPECT_THAT(wait_for_resolution(hung_call), HasError(Status::kSessionReset, Execution::kUnknown, ""));
+}
+
+TEST_F(ProgressTest, SlowCallOfAnotherSessionDoesNotProlongTheBlockOfAHungHandler) {
+  start_nodes({}, {.tuning = {.give_up_timeout = 2s}});
+  start_deferred_call("", {.timeout = 1h});
+  session = client->open_session(*server, {.slot_count = 1});
+  start_deferred_call("", {.timeout = 10ms});
+  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 5s}), HasResponse("a"));
+}
+
 TEST_F(ProgressTest, LostProbesOnLongPathDoNotLetTheConnectionExpire) {
   simulation.set_default_link({.latency = 25ms});
   start_nodes({.tuning = {.idle_timeout = 200ms}});

@@ -11,7 +11,7 @@ class MigrationTest : public PathTest {
   void connect_through_load_balancer(const SessionOptions& options = {}) {
     start_nodes();
     backend = server;
-    const Address service{.ip = client->get_address().ip, .port = 9000};
+    const Address service = service_address = {.ip = client->get_address().ip, .port = 9000};
     drop_filter = [this, service, flows = std::map<Address, Address>()](RecordedDatagram datagram) mutable {
       if (datagram.destination == service) {
         datagram.destination = flows.try_emplace(datagram.source, backend->get_address()).first->second;
@@ -31,6 +31,7 @@ class MigrationTest : public PathTest {
 
   testing::Node& other_server = add_server();
   testing::Node* backend = nullptr;
+  Address service_address;
 };
 
 TEST_F(MigrationTest, CallsSurviveNatRebindingAtAnyMoment) {
@@ -111,6 +112,26 @@ TEST_F(MigrationTest, ReplacedBackendGetsOnlyUntransmittedCallsWithinTwoSeconds)
   EXPECT_THAT(wait_for_completion(transmitted_call),
               HasError(Status::kSessionReset, Execution::kUnknown, "another one answers"));
   EXPECT_EQ(count_calls_on_other_server(), 1U);
+}
+
+TEST_F(MigrationTest, SlotsOnReplacedBackendAreFreedWhileAnotherSessionIsBacklogged) {
+  connect_through_load_balancer({.slot_count = 1});
+  const Session busy_session = client->get_endpoint().open_session(service_address, {.slot_count = 1024});
+  server->crash();
+  backend = &other_server;
+  submit_call(kEcho, "a", {.timeout = 60s});
+  const TrackedCall& blocked_call = submit_call(kEcho, "b", {.timeout = 2s});
+  simulation.run_for(1s);
+  other_server.pause();
+  for (int count = 0; count < 1000; ++count) {
+    busy_session.call(kEcho, as_bytes(make_payload(1000)), {.timeout = 60s},
+                      [](const CallResult& /*result*/) {});
+  }
+  simulation.schedule_task(700ms, [&] { other_server.resume(); });
+  simulation.run_for(650ms);
+  EXPECT_THAT(calls[calls.size() - 2].completions,
+              ElementsAre(HasError(Status::kSessionReset, Execution::kUnknown, "another one answers")));
+  EXPECT_THAT(wait_for_completion(blocked_call), HasResponse("b"));
 }
 
 TEST_F(MigrationTest, BackendThatAppearsAfterALongOutageIsReachedWithinTwoSeconds) {

@@ -89,6 +89,7 @@ struct Call {
   bool is_too_late(TimePoint now, Duration send_margin) const {
     return deadline - now < send_margin && deadline - now < now - submit_time;
   }
+  bool is_cancelled_in_handler() const { return is_completed && state == CallState::kPending; }
   bool is_timed() const { return (parameter_flags & CallParameters::kTimingFlag) != 0; }
 
   ClientSession* session = nullptr;
@@ -155,14 +156,14 @@ struct DetachedCall : Call, ListHook<QueueTag>, SetHook<DeadlineTag>, SetHook<Se
   bool needs_query() const {
     if (state == CallState::kPushing || state == CallState::kPulling)
       return transfer->is_waiting && transfer->scheduler.get_outstanding_bytes() == 0;
-    return state == CallState::kQuerying || (state == CallState::kPending && is_completed);
+    return state == CallState::kQuerying || is_cancelled_in_handler();
   }
 
   std::uint64_t sequence = 0;
   /// Holds the metadata, and the request unless that is in the trailing bytes.
   Message message;
   std::unique_ptr<Transfer> transfer;
-  /// When the server first reported the handler as running, or TimePoint{}.
+  /// When the server first reported the handler as running, or did so after a CANCEL, or TimePoint{}.
   TimePoint pending_time;
   StallDetector stall_detector;
   std::uint32_t trailing_bytes = 0;

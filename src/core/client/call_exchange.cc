@@ -265,6 +265,34 @@ void CallExchange::fail_calls(const CallError& error, TimePoint now) {
   CRPC_ASSERT(call_count_ == 0 && pending_count_ == 0 && unsent_bytes_ == 0);
 }
 
+template <class Predicate>
+bool CallExchange::has_transmitted_call(Predicate predicate) const {
+  for (std::uint64_t sequence = window_.get_watermark(); sequence < window_.get_end(); ++sequence) {
+    if (window_[sequence].state == CallState::kRequested && predicate(window_[sequence])) return true;
+  }
+  return std::any_of(detached_calls_.begin(), detached_calls_.end(), predicate);
+}
+
+bool CallExchange::has_live_call() const {
+  return has_transmitted_call([](const Call& call) { return !call.is_cancelled_in_handler(); });
+}
+
+bool CallExchange::is_blocking_session() const {
+  return has_transmitted_call([](const Call& call) {
+    return call.session->queued_count > 0 && call.session->get_ready_call() == nullptr;
+  });
+}
+
+Duration CallExchange::measure_hang_duration() {
+  const TimePoint max_time = confirmed_poll_time_ - context_.options.tuning.give_up_timeout;
+  if (min_cancel_time_ > max_time) return {};
+  min_cancel_time_ = TimePoint::max();
+  for (const DetachedCall& call : detached_calls_) {
+    if (call.is_cancelled_in_handler()) min_cancel_time_ = std::min(min_cancel_time_, call.pending_time);
+  }
+  return min_cancel_time_ > max_time ? Duration::zero() : confirmed_poll_time_ - min_cancel_time_;
+}
+
 Bottleneck CallExchange::find_bottleneck() const {
   for (const DetachedCall& call : transfers_) {
     if (call.transfer->scheduler.get_unsent_bytes() == 0) continue;

@@ -152,6 +152,13 @@ class CallExchange {
   std::uint64_t get_next_sequence() const { return window_.get_end(); }
   /// True once the transmissions for some call have failed for the whole give_up_timeout.
   bool is_stalled() const { return is_stalled_; }
+  /// Returns the longest time for which a handler has run on after the cancellation of its call, or zero if
+  /// that is below the give_up_timeout.
+  Duration measure_hang_duration();
+  /// True if a transmitted call is not completed, or the server has yet to acknowledge its cancellation.
+  bool has_live_call() const;
+  /// True if a session waits for a slot while one of its transmitted calls holds one here.
+  bool is_blocking_session() const;
   /// Returns what limits the transfers or the pending calls, or kApplication.
   Bottleneck find_bottleneck() const;
 
@@ -221,6 +228,8 @@ class CallExchange {
   DetachedCall& detach_call(std::uint64_t sequence, bool keeps_request);
   /// Lets the watermark pass a detached call, because the side table has it or it has ended.
   void release_sequence(const DetachedCall& call);
+  template <class Predicate>
+  bool has_transmitted_call(Predicate predicate) const;
   void abandon_call(std::uint64_t sequence, const CallError& error, TimePoint now);
   void abandon_call(DetachedCall& call, const CallError& error, TimePoint now);
   /// Keeps the lists and counters of the states up to date, and frees what the new state does not need.
@@ -363,6 +372,10 @@ class CallExchange {
   /// When a call last entered or left kPending.
   TimePoint pending_change_time_;
   TimePoint last_poll_time_;
+  /// At this time every outcome that the server had sent was received.
+  TimePoint confirmed_poll_time_;
+  /// No pending call was cancelled earlier.
+  TimePoint min_cancel_time_ = TimePoint::max();
   /// The typical time from PENDING to the outcome.
   Duration deferred_time_{};
   /// The highest packet received before the current round of POLLs. Repeated outcomes lie above it, so the

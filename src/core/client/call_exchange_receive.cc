@@ -152,7 +152,8 @@ void CallExchange::handle_pending(DetachedCall& call, TimePoint now) {
   if (call.state == CallState::kPulling || call.state == CallState::kPending) return;
   release_sequence(call);
   set_state(call, CallState::kPending);
-  if (call.pending_time == TimePoint{}) call.pending_time = now;
+  if (call.pending_time == TimePoint{} || call.is_completed) call.pending_time = now;
+  if (call.is_completed) min_cancel_time_ = std::min(min_cancel_time_, now);
   pending_change_time_ = now;
   // The whole request has arrived, and the server has dropped the allowance.
   if (call.transfer) {
@@ -321,6 +322,7 @@ void CallExchange::settle_item(const SentItem& item, std::size_t missing_count, 
       return schedule_release(kLargeReleaseBytes, now);
     case SentItem::Kind::kPoll:
       has_missing_reply_ |= is_lost;
+      if (!has_missing_reply_ && !has_more_outcomes_) confirmed_poll_time_ = last_poll_time_;
       return record_attempt(poll_stall_detector_, has_missing_reply_, now);
     case SentItem::Kind::kQuery:
       if (!is_lost) return;

@@ -161,6 +161,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   } else if (peer_.routes.is_searching()) {
     report_route_progress();
   }
+  give_up_hung_calls(now);
   if (state_ == State::kClosing && link_->recovery.get_probe_time() == TimePoint::max())
     set_state(State::kClosed);
 }
@@ -224,6 +225,8 @@ void ClientConnection::abort_connection(const CallError& error, TimePoint now) {
   }
   set_state(State::kClosed);
   if (!link_) return;
+  // A request in a sealed batch must not leave after its call has completed.
+  context_.writer.flush_batches();
   link_->exchange.return_unsent_calls();
   link_->exchange.fail_calls(error, now);
 }

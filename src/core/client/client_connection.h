@@ -184,6 +184,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   void leave_route(TimePoint now);
   void handle_path_frames(ByteView frames);
   void send_path_response(TimePoint now);
+  void give_up_hung_calls(TimePoint now);
   void handle_probe_timeout(TimePoint now);
   void send_small_batch(TimePoint now);
   void set_state(State state);

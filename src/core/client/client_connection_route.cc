@@ -73,8 +73,7 @@ void ClientConnection::report_route_progress() {
 void ClientConnection::leave_route(TimePoint now) {
   if (peer_.routes.get_incarnation() != link_->incarnation) {
     start_retirement();
-    const bool has_blocked_calls = peer_.queued_count > 0 && peer_.ready_sessions.empty();
-    if (has_blocked_calls && link_->recovery.get_silence_duration() >= kSupersededSilence)
+    if (link_->recovery.get_silence_duration() >= kSupersededSilence && link_->exchange.is_blocking_session())
       abort_connection(kSuperseded, now);
     return;
   }

@@ -275,6 +275,23 @@ void ClientConnection::send_small_batch(TimePoint now) {
   batch_start_time_ = now;
 }
 
+// Only the end of the connection frees the slot of a call that its handler never answers. The other calls
+// finish first, unless they keep a session blocked for a second give_up_timeout. This needs no timer, because
+// pending calls are polled.
+void ClientConnection::give_up_hung_calls(TimePoint now) {
+  const Duration duration = link_->exchange.measure_hang_duration();
+  if (duration == Duration::zero()) [[likely]]
+    return;
+  start_retirement();
+  const Duration timeout = context_.options.tuning.give_up_timeout;
+  if (link_->exchange.has_live_call() && (duration < 2 * timeout || !link_->exchange.is_blocking_session()))
+    return;
+  close_immediately({Status::kSessionReset,
+                     {"a handler did not answer a cancelled call within the give_up_timeout of {limit} ms", 0,
+                      to_milliseconds(timeout)}},
+                    now);
+}
+
 void ClientConnection::handle_probe_timeout(TimePoint now) {
   LossRecovery& recovery = link_->recovery;
   Duration give_up_timeout = context_.options.tuning.give_up_timeout;
