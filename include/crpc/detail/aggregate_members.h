@@ -1,0 +1,68 @@
+#pragma once
+
+// Inspects the bases and members of an aggregate through the initializers that it accepts. Each element of an
+// array takes an initializer.
+
+#include <algorithm>
+#include <cstddef>
+#include <type_traits>
+#include <utility>
+
+namespace crpc::detail {
+
+template <class Member>
+using AnyMember = std::true_type;
+
+/// Converts to any `Member`, and reports `Predicate<Member>` through `noexcept`. A deleted conversion would
+/// not do: Clang 14 then tries the first member of `Member` instead.
+template <template <class> class Predicate, std::size_t kIndex = 0>
+struct MemberInitializer {
+  template <class Member>
+  operator Member() noexcept(Predicate<Member>::value);  // NOLINT(google-explicit-constructor)
+};
+
+template <class Aggregate, std::size_t... kIndexes>
+constexpr bool accepts_initializers(std::index_sequence<kIndexes...> /*indexes*/) {
+  return requires { Aggregate{MemberInitializer<AnyMember, kIndexes>{}...}; };
+}
+
+template <class Aggregate, template <class> class Predicate, std::size_t... kIndexes>
+constexpr bool is_initialization_noexcept(std::index_sequence<kIndexes...> /*indexes*/) {
+  return requires { requires noexcept(Aggregate{MemberInitializer<Predicate, kIndexes>{}...}); };
+}
+
+/// Finds by bisection how many initializers, from `kMin` to `kMax`, an aggregate accepts.
+template <class Aggregate, std::size_t kMin = 0,
+          std::size_t kMax = std::min<std::size_t>(8 * sizeof(Aggregate), 1024)>
+constexpr std::size_t count_initializers() {
+  constexpr std::size_t kMiddle = (kMin + kMax + 1) / 2;
+  if constexpr (kMin == kMax) {
+    return kMin;
+  } else if constexpr (accepts_initializers<Aggregate>(std::make_index_sequence<kMiddle>{})) {
+    return count_initializers<Aggregate, kMiddle, kMax>();
+  } else {
+    return count_initializers<Aggregate, kMin, kMiddle - 1>();
+  }
+}
+
+template <class Aggregate>
+using MemberIndexes = std::make_index_sequence<count_initializers<Aggregate>()>;
+
+/// Whether `Predicate` holds for each member that count_initializers counts.
+template <class Aggregate, template <class> class Predicate>
+constexpr bool check_members() {
+  return is_initialization_noexcept<Aggregate, Predicate>(MemberIndexes<Aggregate>{}) ==
+         is_initialization_noexcept<Aggregate, AnyMember>(MemberIndexes<Aggregate>{});
+}
+
+/// Whether members follow those of `kIndexes`. count_initializers stops at its limit, and at a member whose
+/// own constructor template makes the conversion ambiguous.
+template <class Aggregate, std::size_t... kIndexes>
+constexpr bool has_further_members(std::index_sequence<kIndexes...> /*indexes*/) {
+  constexpr bool kAcceptsEmptyList = requires { Aggregate{MemberInitializer<AnyMember, kIndexes>{}..., {}}; };
+  return kAcceptsEmptyList || requires {
+    Aggregate{MemberInitializer<AnyMember, kIndexes>{}..., {MemberInitializer<AnyMember>{}}};
+  };
+}
+
+}  // namespace crpc::detail
