@@ -63,9 +63,10 @@ int main(int argc, char** argv) try {
   const crpc::ClusterKey key = crpc::ClusterKey::generate();
   crpc::Server server({.listen = "127.0.0.1:0", .credentials = key});
   server.start();
-  crpc::Client({.credentials = key})
-      .open_session(server.get_local_address())
-      .call_blocking(crpc::kPingMethod, crpc::ByteView{});
+  const crpc::CallResult ping = crpc::Client({.credentials = key})
+                                    .open_session(server.get_local_address())
+                                    .call_blocking(crpc::kPingMethod, crpc::ByteView{});
+  if (!ping.is_ok()) return 1;
 
   const std::uint16_t port = argc > 1 ? crpc::Address::resolve(std::string("127.0.0.1:") + argv[1]).port : 0;
   boost::asio::io_context context;

@@ -28,6 +28,6 @@ int main() {
   example::BalanceRequest request;
   request.set_account("savings");
   const auto result = stub.get_balance_blocking(request);
-  std::cout << "balance: " << result.response.balance_cents() << '\n';
-  return result.response.balance_cents() == 1250 ? 0 : 1;
+  std::cout << "balance: " << result.get_response().balance_cents() << '\n';
+  return result.get_response().balance_cents() == 1250 ? 0 : 1;
 }

@@ -54,8 +54,8 @@ void transfer_funds(const Shard& source, const Shard& destination, std::int64_t 
   if (!debit.is_ok()) throw crpc::Error("the debit needs reconciliation: " + debit.error_message);
   const auto credit = kAddAmount.call_blocking(destination.session, amount, {.timeout = 30s});
   if (!credit.is_ok()) throw crpc::Error("the credit needs reconciliation: " + credit.error_message);
-  std::cout << "  transferred " << amount << "; the balances are " << debit.response << " and "
-            << credit.response << '\n';
+  std::cout << "  transferred " << amount << "; the balances are " << debit.get_response() << " and "
+            << credit.get_response() << '\n';
 }
 
 }  // namespace

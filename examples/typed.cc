@@ -29,8 +29,8 @@ int main() {
   crpc::Client client({.credentials = key});
   const crpc::Session session = client.open_session(server.get_local_address());
   const crpc::TypedResult<DebitResponse> first = kDebit.call_blocking(session, {.amount_cents = 700});
-  std::cout << "first debit: balance " << first.response.balance_cents << '\n';
+  std::cout << "first debit: balance " << first.get_response().balance_cents << '\n';
   const crpc::TypedResult<DebitResponse> second = kDebit.call_blocking(session, {.amount_cents = 700});
   std::cout << "second debit: " << second.error_message << '\n';
-  return first.response.balance_cents == 300 && second.status == crpc::Status::kHandlerError ? 0 : 1;
+  return first.get_response().balance_cents == 300 && second.status == crpc::Status::kHandlerError ? 0 : 1;
 }

@@ -184,7 +184,8 @@ class ClosedLoop {
     begin_call(caller);
     kTypedEcho.call(session_, {caller.sequence, 1, 2, 3}, options_,
                     [this, &caller](const crpc::TypedResult<TypedMessage>& result) {
-                      if (finish_call(caller, result.response == TypedMessage{caller.sequence, 1, 2, 3}))
+                      if (finish_call(caller, result.is_ok() && result.get_response() ==
+                                                                    TypedMessage{caller.sequence, 1, 2, 3}))
                         return call_typed(caller);
                       --active_caller_count_;
                     });

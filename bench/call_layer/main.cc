@@ -142,7 +142,7 @@ class Trial {
     payload.set_sequence(make_request()[0]);
     stub_.echo_payload(payload, options_,
                        [this, sequence = payload.sequence()](const crpc::TypedResult<Payload>& result) {
-                         record_result(result.is_ok() && result.response.sequence() == sequence);
+                         record_result(result.is_ok() && result.get_response().sequence() == sequence);
                          call_stub();
                        });
   }

@@ -13,7 +13,7 @@ crpc::Task<std::optional<std::int64_t>> fetch_total(ShardClient shard, crpc::Cal
                                                     std::stop_source stop_source) {
   const std::stop_token stop_token = stop_source.get_token();
   const auto result = co_await shard.get_total(Query(), options, stop_token);
-  if (result.is_ok()) co_return result.response.amount();
+  if (result.is_ok()) co_return result.get_response().amount();
   stop_source.request_stop();
   co_return std::nullopt;
 }
@@ -51,7 +51,7 @@ crpc::Task<> Gateway::recover_transfers(crpc::Session session) const {
     const auto pending = co_await ShardClient(session).list_pending_transfers(Query());
     if (!pending.is_ok()) continue;
     std::vector<crpc::Task<bool>> tasks;
-    for (const TransferRequest& transfer : pending.response.transfers())
+    for (const TransferRequest& transfer : pending.get_response().transfers())
       tasks.push_back(credit_and_settle(transfer, {}));
     co_await crpc::when_all(std::move(tasks));
   }

@@ -118,7 +118,7 @@ void run_analytics(const Arguments& arguments) {
   const auto total = shard.get_total_blocking({}, options);
   if (!total.is_ok()) throw crpc::Error(total.error_message);
   const auto debit = shard.debit_account_blocking({}, options);
-  std::cout << "total: " << total.response.amount() << "\ndebit: " << to_string(debit.status) << ", "
+  std::cout << "total: " << total.get_response().amount() << "\ndebit: " << to_string(debit.status) << ", "
             << to_string(debit.execution) << '\n';
 }
 

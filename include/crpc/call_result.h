@@ -58,7 +58,8 @@ struct Completion {
 }  // namespace detail
 
 /// The outcome of a call. As a callback's parameter it refers to the received datagram without a copy.
-/// Moving or copying it makes it own its bytes, so it can be kept and passed between threads.
+/// Moving or copying it makes it own its bytes, so it can be kept and passed between threads. A result
+/// that lost its bytes to a move has Status::kOutcomeUnknown.
 class CallResult {
  public:
   explicit CallResult(const detail::Completion& completion)
@@ -77,8 +78,12 @@ class CallResult {
     payload_storage_ = std::move(other.payload_storage_);
     timing_storage_ = std::move(other.timing_storage_);
     completion_.storage = &payload_storage_;
+    other.status = other.completion_.status = Status::kOutcomeUnknown;
+    other.execution = other.completion_.execution = Execution::kUnknown;
     other.completion_.payload = {};
     other.completion_.timing = nullptr;
+    other.completion_.error.format = "the CallResult was moved from";
+    other.completion_.error_code = 0;
   }
   CallResult& operator=(CallResult&& other) noexcept;
   ~CallResult() = default;

@@ -20,7 +20,7 @@ class Resolution {
    public:
     explicit Awaiter(std::shared_ptr<detail::ResolutionState> state) : state_(std::move(state)) {}
     bool await_suspend(std::coroutine_handle<> coroutine);
-    CallResult await_resume() { return take_result(); }
+    [[nodiscard]] CallResult await_resume() { return take_result(); }
 
    private:
     std::shared_ptr<detail::ResolutionState> state_;
@@ -36,7 +36,7 @@ class Resolution {
   /// Waits for the outcome; a session of an Endpoint runs the event loop meanwhile. After `timeout` it
   /// returns Status::kTimeout with Execution::kUnknown, and can be called again. Throws Error on an endpoint
   /// thread.
-  CallResult wait_for_result(SaturatingDuration timeout) const;
+  [[nodiscard]] CallResult wait_for_result(SaturatingDuration timeout) const;
   Awaiter operator co_await() const { return Awaiter(get_state()); }
 
  private:

@@ -31,6 +31,6 @@ void validate_options(const RetryOptions& options);
 /// A call completes with the result of its last attempt or, if that is unknown, with its resolution: at the
 /// latest `resolution_timeout` after the deadline. Cancelling or closing ends the backoff and that wait.
 /// The result has the thread safety of `session`, and closing it closes `session`. Throws Error.
-Session make_retrying_session(const Session& session, const RetryOptions& options = {});
+[[nodiscard]] Session make_retrying_session(const Session& session, const RetryOptions& options = {});
 
 }  // namespace crpc

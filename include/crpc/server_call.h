@@ -29,6 +29,11 @@ struct Reply {
   std::uint32_t error_code = 0;
 };
 
+/// Returns the reply for a handler that threw or dropped its call. It may have done any part of its work.
+inline Reply make_abort_reply(std::string_view message) {
+  return {Status::kHandlerAborted, Execution::kUnknown, as_bytes(message)};
+}
+
 /// Space in the outgoing datagram, into which a handler copies a small response without a virtual call. A
 /// copy has no space, so a context that wraps another sees every reply.
 struct ResponseSpace {
@@ -90,7 +95,7 @@ void fail_dropped_calls(const std::function<void()>& destroy_handler);
 /// One received call. Answer it once, with respond, fail, refuse, report_unknown_outcome or forward_result;
 /// afterwards the object is empty, its request is invalid and its other members throw Error. To answer later,
 /// from any thread, move it out of the handler: the first move must happen on the handler's thread, and
-/// copies a small request. Destroying an unanswered call answers it with Status::kHandlerError.
+/// copies a small request. Destroying an unanswered call answers it with Status::kHandlerAborted.
 class ServerCall {
  public:
   ServerCall() = default;
@@ -173,16 +178,16 @@ class ServerCall {
     context_ = nullptr;
     return true;
   }
-  /// Answers with Status::kHandlerError and Execution::kExecuted. `message` is cut at 400 bytes. The
-  /// application defines `error_code`; see CallResult::get_error_code.
+  /// Declines the call: answers with Status::kHandlerError and Execution::kExecuted. `message` is cut at 400
+  /// bytes. The application defines `error_code`; see CallResult::get_error_code.
   void fail(std::string_view message, std::uint32_t error_code = 0) {
     send_reply({Status::kHandlerError, Execution::kExecuted, as_bytes(message), nullptr, error_code});
   }
   /// Answers with Execution::kNotExecuted, which lets the client issue the call again. Use it only if
   /// the call has had no effect.
   void refuse(std::string_view message, Status status = Status::kUnavailable, std::uint32_t error_code = 0) {
-    if (status == Status::kOk || status == Status::kOutcomeUnknown)
-      throw Error("ServerCall::refuse: status must not be kOk or kOutcomeUnknown");
+    if (status == Status::kOk || status == Status::kOutcomeUnknown || status == Status::kHandlerAborted)
+      throw Error("ServerCall::refuse: status must not be kOk, kOutcomeUnknown or kHandlerAborted");
     send_reply({status, Execution::kNotExecuted, as_bytes(message), nullptr, error_code});
   }
   /// Answers with Status::kOutcomeUnknown and Execution::kUnknown: the call may or may not have taken effect,

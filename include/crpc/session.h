@@ -37,7 +37,7 @@ class [[nodiscard]] CallAwaitable : public detail::ResultAwaiter {
   }
 
   bool await_suspend(std::coroutine_handle<> coroutine);
-  CallResult await_resume() {
+  [[nodiscard]] CallResult await_resume() {
     CallResult result = take_result();
     if (resolution_) attach_resolution(result);
     return result;
@@ -109,10 +109,12 @@ class Session {
 
   /// Submits the call and waits for it; a session of an Endpoint runs the event loop meanwhile. Inside
   /// a callback or an inline handler it fails at once with Status::kWouldDeadlock.
-  CallResult call_blocking(MethodId method, ByteView request, const CallOptions& options = {}) const {
+  [[nodiscard]] CallResult call_blocking(MethodId method, ByteView request,
+                                         const CallOptions& options = {}) const {
     return submit_and_wait({.method = method, .request = request}, options);
   }
-  CallResult call_blocking(MethodId method, const Buffer& request, const CallOptions& options = {}) const {
+  [[nodiscard]] CallResult call_blocking(MethodId method, const Buffer& request,
+                                         const CallOptions& options = {}) const {
     return submit_and_wait({.method = method, .request = request.get_view(), .storage = &request}, options);
   }
 

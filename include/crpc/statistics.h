@@ -151,7 +151,7 @@ struct KeyStatistics {
   X(client_sessions, gauge, "Sessions opened by this endpoint and not yet freed")                         \
   X(handlers_run, counter, "Handler invocations")                                                         \
   X(handlers_failed, counter,                                                                             \
-    "Handlers that failed, threw, dropped their call or reported an unknown outcome")                     \
+    "Handlers that aborted, reported an unknown outcome or lost their response; not declines")            \
   X(calls_refused, counter, "Calls that the server or a handler refused as not executed")                 \
   X(duplicate_requests, counter, "Requests recognized as duplicates")                                     \
   X(resets_sent, counter, "RESET datagrams sent")                                                         \

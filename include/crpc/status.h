@@ -17,7 +17,7 @@ enum class Status : std::uint8_t {
   kUnknownMethod = 7,
   kRequestTooLarge = 8,
   kResponseTooLarge = 9,
-  kHandlerError = 10,  ///< The handler called ServerCall::fail, threw, or dropped the call.
+  kHandlerError = 10,  ///< The handler declined the call with ServerCall::fail, or the interceptor threw.
   kSessionReset = 11,  ///< The connection was lost.
   kServerRestarted = 12,
   kClosed = 13,  ///< The session was closed, or its Endpoint or Client destroyed.
@@ -25,18 +25,19 @@ enum class Status : std::uint8_t {
   kIncompatiblePeer = 15,
   kWouldDeadlock = 16,      ///< A blocking call was made on an endpoint thread.
   kInvalidMessage = 17,     ///< A typed request or response did not parse.
-  kOutcomeUnknown = 18,     ///< The handler called ServerCall::report_unknown_outcome.
+  kOutcomeUnknown = 18,     ///< See ServerCall::report_unknown_outcome. Also a default or moved-from result.
   kResourceExhausted = 19,  ///< The client could not open the session or allocate the call.
   kPermissionDenied = 20,   ///< The server does not allow this caller to use the method.
+  kHandlerAborted = 21,     ///< The handler threw or dropped the call, so its effect is Execution::kUnknown.
 };
 
 namespace detail {
-inline constexpr Status kLastStatus = Status::kPermissionDenied;
+inline constexpr Status kLastStatus = Status::kHandlerAborted;
 }  // namespace detail
 
 /// What the client knows about the handler, independently of Status.
 enum class Execution : std::uint8_t {
-  kExecuted = 0,     ///< The handler ran, once.
+  kExecuted = 0,     ///< The handler ran once and answered.
   kNotExecuted = 1,  ///< The handler did not run and never will. The call is safe to issue again.
   kUnknown = 2,      ///< The call may have taken effect or may still do so, at most once.
 };

@@ -68,20 +68,6 @@ struct Codec<std::string> {
   }
 };
 
-/// The outcome of a typed call. It owns its members.
-template <class Response>
-struct TypedResult {
-  Status status = Status::kOk;
-  Execution execution = Execution::kExecuted;
-  Response response{};  ///< Value-initialized after an error.
-  std::string error_message{};
-  CallTiming timing{};
-  Resolution resolution{};       ///< See CallResult::get_resolution and Method::decode_result.
-  std::uint32_t error_code = 0;  ///< See CallResult::get_error_code.
-
-  bool is_ok() const { return status == Status::kOk; }
-};
-
 namespace detail {
 
 /// An encoded message: in place if it is small, otherwise in a Buffer that the library shares.
@@ -121,26 +107,82 @@ inline std::string format_parse_error(const std::string& message_kind, MethodId 
          std::to_string(input.size()) + " bytes) does not parse as the method's " + message_kind + " type";
 }
 
-template <class Response>
-TypedResult<Response> decode_result(MethodId method, const CallResult& result) {
-  // With a braced list, GCC first clears the whole object with a slow string instruction.
-  TypedResult<Response> typed;
-  typed.status = result.status;
-  typed.execution = result.execution;
-  typed.timing = result.get_timing();
-  typed.resolution = result.get_resolution();
-  typed.error_code = result.get_error_code();
-  if (!result.is_ok()) {
-    typed.error_message = result.get_error_message();
-  } else if (!Codec<Response>::decode_message(result.response(), typed.response)) {
-    typed.status = Status::kInvalidMessage;
-    typed.response = Response{};
-    typed.error_message = format_parse_error("response", method, result.response());
-  }
-  return typed;
-}
+[[noreturn]] void throw_missing_response(Status status, Execution execution,
+                                         const std::string& error_message);
 
 }  // namespace detail
+
+/// The outcome of a typed call. It owns its members. A default or moved-from result has
+/// Status::kOutcomeUnknown and Execution::kUnknown.
+template <class Response>
+class [[nodiscard]] TypedResult {
+ public:
+  TypedResult() = default;
+  /// A successful result, as for a test double.
+  explicit TypedResult(Response response)
+      : status(Status::kOk), execution(Execution::kExecuted), response_(std::move(response)) {}
+  /// Decodes the result of a call to `method`.
+  TypedResult(MethodId method, const CallResult& result)
+      : status(result.status),
+        execution(result.execution),
+        timing(result.get_timing()),
+        resolution(result.get_resolution()),
+        error_code(result.get_error_code()) {
+    if (!result.is_ok()) {
+      error_message = result.get_error_message();
+    } else if (!Codec<Response>::decode_message(result.response(), response_)) {
+      status = Status::kInvalidMessage;
+      error_message = detail::format_parse_error("response", method, result.response());
+    }
+  }
+  TypedResult(const TypedResult&) = default;
+  TypedResult& operator=(const TypedResult&) = default;
+  TypedResult(TypedResult&& other) noexcept(std::is_nothrow_move_constructible_v<Response>)
+      : status(std::exchange(other.status, Status::kOutcomeUnknown)),
+        execution(std::exchange(other.execution, Execution::kUnknown)),
+        error_message(std::move(other.error_message)),
+        timing(other.timing),
+        resolution(std::move(other.resolution)),
+        error_code(std::exchange(other.error_code, 0)),
+        response_(std::move(other.response_)) {}
+  TypedResult& operator=(TypedResult&& other) noexcept(std::is_nothrow_move_assignable_v<Response>) {
+    if (this == &other) return *this;
+    status = std::exchange(other.status, Status::kOutcomeUnknown);
+    execution = std::exchange(other.execution, Execution::kUnknown);
+    error_message = std::move(other.error_message);
+    timing = other.timing;
+    resolution = std::move(other.resolution);
+    error_code = std::exchange(other.error_code, 0);
+    response_ = std::move(other.response_);
+    return *this;
+  }
+  ~TypedResult() = default;
+
+  Status status = Status::kOutcomeUnknown;
+  Execution execution = Execution::kUnknown;
+  std::string error_message;
+  CallTiming timing;
+  Resolution resolution;         ///< See CallResult::get_resolution and Method::decode_result.
+  std::uint32_t error_code = 0;  ///< See CallResult::get_error_code.
+
+  bool is_ok() const { return status == Status::kOk; }
+  /// Throws Error, with the status, the execution and the error message, unless is_ok().
+  const Response& get_response() const& {
+    check_status();
+    return response_;
+  }
+  Response get_response() && {
+    check_status();
+    return TypedResult(std::move(*this)).response_;
+  }
+
+ private:
+  void check_status() const {
+    if (!is_ok()) detail::throw_missing_response(status, execution, error_message);
+  }
+
+  Response response_{};
+};
 
 /// The result of Method::call without a callback. It owns the encoded request.
 template <class Response>
@@ -158,9 +200,7 @@ class [[nodiscard]] TypedAwaitable {
     awaitable_.request_ = request_.get_view();  // This object may have been moved.
     return awaitable_.await_suspend(coroutine);
   }
-  TypedResult<Response> await_resume() {
-    return detail::decode_result<Response>(method_, awaitable_.await_resume());
-  }
+  TypedResult<Response> await_resume() { return {method_, awaitable_.await_resume()}; }
 
  private:
   MethodId method_;
@@ -246,9 +286,7 @@ struct Method {
   }
 
   /// Decodes an untyped result, such as a resolution.
-  TypedResult<Response> decode_result(const CallResult& result) const {
-    return detail::decode_result<Response>(id, result);
-  }
+  TypedResult<Response> decode_result(const CallResult& result) const { return {id, result}; }
 
   /// Registers `handler` on a Server or an Endpoint. The handler is `Response(Request)`,
   /// `void(Request, TypedCall<Response>)`, or a coroutine of either form that returns a Task.

@@ -21,8 +21,7 @@ class ObservedContext final : public detail::CallContext {
   }
   void drop_call() noexcept override {
     const std::unique_ptr<ObservedContext> self(this);
-    notify_observer(
-        {Status::kHandlerError, Execution::kExecuted, as_bytes("handler threw or dropped the call")});
+    notify_observer(detail::make_abort_reply("handler threw or dropped the call"));
     context_->drop_call();
   }
   CallContext* defer_call() override {
@@ -54,7 +53,7 @@ void ServerCall::add_reply_observer(std::function<void(const CallResult&)> obser
 
 void detail::drop_unanswered_call(CallContext& context) noexcept {
   if (exception_message == nullptr) return context.drop_call();
-  context.send_reply({Status::kHandlerError, Execution::kExecuted, as_bytes(*exception_message)});
+  context.send_reply(make_abort_reply(*exception_message));
 }
 
 void detail::fail_dropped_calls(const std::function<void()>& destroy_handler) {

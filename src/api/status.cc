@@ -25,8 +25,9 @@ std::string_view to_string(Status status) {
                               "invalid_message",
                               "outcome_unknown",
                               "resource_exhausted",
-                              "permission_denied"};
-  static_assert(kNames.size() == static_cast<std::size_t>(Status::kPermissionDenied) + 1);
+                              "permission_denied",
+                              "handler_aborted"};
+  static_assert(kNames.size() == static_cast<std::size_t>(detail::kLastStatus) + 1);
   const auto index = static_cast<std::size_t>(status);
   return index < kNames.size() ? kNames[index] : "unrecognized";
 }

@@ -54,8 +54,8 @@ class WorkerContext final : public CallContext {
   bool is_cancelled() const override { return call_.is_cancelled(); }
   TimePoint get_time() const override { return read_time(call_); }
 
-  void fail_if_unanswered(std::string_view message) {
-    if (call_) call_.fail(message);
+  void abort_if_unanswered(std::string_view message) {
+    if (call_) call_.send_reply(make_abort_reply(message));
   }
 
  private:
@@ -75,7 +75,7 @@ void run_handler(const Handler& handler, ServerCall call) {
   try {
     handler.invoke(context);
   } catch (...) {
-    context.fail_if_unanswered("handler threw: " + describe_current_exception());
+    context.abort_if_unanswered("handler threw: " + describe_current_exception());
   }
 }
 

@@ -54,6 +54,7 @@ bool is_documented(Status status, Execution execution, bool is_pinned) {
     case Status::kServerRestarted:
       return execution != Execution::kNotExecuted || is_pinned;
     case Status::kOutcomeUnknown:
+    case Status::kHandlerAborted:
       return execution == Execution::kUnknown;
     default:
       return execution == Execution::kNotExecuted;

@@ -131,11 +131,12 @@ TEST_F(CApiTest, BlockingAndCallbackCallsReturnTheResponse) {
 TEST_F(CApiTest, FailedCallsAreResultsWithAMessage) {
   for (const auto& [method, expected] : {std::pair{kFail, "handler_error/executed/"},
                                          {kRefuse, "unavailable/not_executed/"},
+                                         {kThrow, "handler_aborted/unknown/"},
                                          {kReportUnknown, "outcome_unknown/unknown/"}}) {
     const auto result = call_blocking(method, "the cause");
     EXPECT_EQ(format_result(result.get()), expected);
     EXPECT_THAT(crpc_result_get_error_message(result.get()), HasSubstr("the cause"));
-    EXPECT_EQ(crpc_result_get_error_code(result.get()), method == kReportUnknown ? 0 : 9);
+    EXPECT_EQ(crpc_result_get_error_code(result.get()), method == kFail || method == kRefuse ? 9 : 0);
   }
   EXPECT_STREQ(crpc_result_get_error_message(call_blocking(kEcho).get()), "");
 }

@@ -36,6 +36,8 @@ void register_methods(crpc::Server& server) {
   });
   server.register_method(kReportUnknown,
                          [](ServerCall call) { call.report_unknown_outcome(as_text(call.request())); });
+  server.register_method(kThrow,
+                         [](ServerCall call) { throw crpc::Error(std::string(as_text(call.request()))); });
   server.register_method(kGetRemainingTime, [](ServerCall call) {
     call.respond(as_bytes(std::to_string(call.get_remaining_time() / std::chrono::milliseconds(1))));
   });

@@ -25,6 +25,8 @@ inline constexpr crpc::MethodId kGetRemainingTime = 9;
 inline constexpr crpc::MethodId kRefuseTwice = 10;
 /// Responds with "KEY=VALUE;" for each metadata entry.
 inline constexpr crpc::MethodId kListMetadata = 11;
+/// Throws an exception with the request as its message.
+inline constexpr crpc::MethodId kThrow = 20;
 /// kEcho under the id of a generated stub.
 inline constexpr crpc::MethodId kDerivedEcho = crpc::derive_method_id("bank.v1.Shard/Echo");
 

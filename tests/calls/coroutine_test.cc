@@ -45,7 +45,7 @@ TEST_F(CoroutineTest, WhenAllKeepsTheOrderOfAVector) {
   const auto results = await_result(when_all(std::move(awaitables)));
   ASSERT_EQ(results.size(), 50U);
   for (std::size_t index = 0; index < 50; ++index)
-    EXPECT_EQ(results[index].response, make_payload(5000 - 100 * index));
+    EXPECT_EQ(results[index].get_response(), make_payload(5000 - 100 * index));
   EXPECT_THAT(await_result(when_all(std::vector<Task<int>>())), IsEmpty());
 }
 

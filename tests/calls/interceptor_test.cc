@@ -24,6 +24,17 @@ TEST_F(InterceptorTest, AnswerOrExceptionKeepsTheHandlerFromRunning) {
   EXPECT_THAT(call_text(kEcho, "pass"), HasResponse("pass"));
 }
 
+TEST_F(InterceptorTest, ExceptionAfterMovingTheCallHasUnknownOutcome) {
+  create_server({.interceptor = [](ServerCall& call) {
+    const ServerCall moved_call = std::move(call);
+    throw Error("invalid token");
+  }});
+  start_and_connect();
+  EXPECT_THAT(call_text(kEcho, ""),
+              AllOf(HasOutcome(Status::kHandlerAborted, Execution::kUnknown), HasErrorText("invalid token")));
+  EXPECT_EQ(echo_count, 0U);
+}
+
 TEST_F(InterceptorTest, RunsAfterTheIdentityCheck) {
   create_server({.interceptor = [](ServerCall& call) { call.respond(as_bytes("cached")); }});
   server->register_method(kCustom, deferred_calls.make_callback(), {.allowed_identities = {"gateway"}});
@@ -50,7 +61,7 @@ TEST_F(InterceptorTest, ObserverSeesTheAnswerOfEveryKindOfHandler) {
   for (const MethodId method : {kCustom, MethodId{kCustom + 1}}) {
     EXPECT_THAT(call_text(method, "a"), HasResponse("gateway"));
     EXPECT_THAT(call_text(method, ""), HasErrorText("empty request"));
-    EXPECT_THAT(audit_log.take_values(2), ElementsAre("gateway ok 0", "gateway handler_error 0"));
+    EXPECT_THAT(audit_log.take_values(2), ElementsAre("gateway ok 0", "gateway handler_aborted 0"));
   }
   submit_text(kDefer, "declined");
   ServerCall call = deferred_calls.take_value();

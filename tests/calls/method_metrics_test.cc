@@ -33,7 +33,7 @@ TEST_F(MethodMetricsTest, BothSidesCountEachCallOnceUnderLoss) {
   for (const TrackedCall& call : calls) wait_for_completion(call);
   expect_call_count(kEcho, Status::kOk, 400);
   expect_call_count(kCustom, Status::kOk, 300);
-  for (const Status status : {Status::kHandlerError, Status::kUnavailable, Status::kResponseTooLarge})
+  for (const Status status : {Status::kHandlerAborted, Status::kUnavailable, Status::kResponseTooLarge})
     expect_call_count(kCustom, status, 100);
 }
 

@@ -105,7 +105,7 @@ class Deployment {
       const ShardClient shard(crpc::make_retrying_session(auditor_->open_session(*shards[index])));
       const auto total = shard.get_total_blocking({}, {.timeout = std::chrono::seconds(10)});
       EXPECT_TRUE(total.is_ok()) << total.error_message;
-      balances[index] = total.response.amount();
+      balances[index] = total.get_response().amount();
     }
     return balances;
   }

@@ -219,7 +219,7 @@ TEST_F(RetryTest, OutcomesAreTrueUnderLossRefusalsCancellationsAndRestarts) {
 }
 
 TEST_F(RetryTest, RejectsInvalidArguments) {
-  EXPECT_THAT([&] { make_retrying_session(session); }, match_error("Session is empty"));
+  EXPECT_THAT([&] { return make_retrying_session(session); }, match_error("Session is empty"));
   start_nodes();
   const std::pair<RetryOptions, std::string> cases[] = {{{.max_attempts = 0}, "max_attempts is 0"},
                                                         {{.initial_backoff = 0s}, "initial_backoff"},
@@ -227,7 +227,7 @@ TEST_F(RetryTest, RejectsInvalidArguments) {
                                                         {{.budget_ratio = NAN}, "budget_ratio"},
                                                         {{.resolution_timeout = -1s}, "resolution_timeout"}};
   for (const auto& entry : cases)
-    EXPECT_THAT([&] { make_retrying_session(session, entry.first); }, match_error(entry.second));
+    EXPECT_THAT([&] { return make_retrying_session(session, entry.first); }, match_error(entry.second));
 }
 
 }  // namespace

@@ -60,9 +60,9 @@ TEST_F(StubTest, ReachesEachFormOfHandler) {
   const StoreClient stub(session);
   EXPECT_EQ(stub.delete_blocking(make_key("a"), kCallOptions).error_message, "cannot delete a");
   EXPECT_EQ(store.deferred_call_count, 0U);
-  EXPECT_EQ(stub.get_entry_blocking(make_key("b"), kCallOptions).response.value(), "b on a worker");
-  EXPECT_EQ(stub.get_http_status_blocking({}, kCallOptions).response.value(), "200");
-  EXPECT_EQ(stub.lock_entry_blocking(make_key("c"), kCallOptions).response.value(), "locked c");
+  EXPECT_EQ(stub.get_entry_blocking(make_key("b"), kCallOptions).get_response().value(), "b on a worker");
+  EXPECT_EQ(stub.get_http_status_blocking({}, kCallOptions).get_response().value(), "200");
+  EXPECT_EQ(stub.lock_entry_blocking(make_key("c"), kCallOptions).get_response().value(), "locked c");
 }
 
 TEST_F(StubTest, CallsWithACallbackAndFromACoroutine) {
@@ -70,11 +70,11 @@ TEST_F(StubTest, CallsWithACallbackAndFromACoroutine) {
   const Entry::Key entry_key = make_key("a");
   Collector<TypedResult<Entry>> entries;
   stub.lock_entry(entry_key, kCallOptions, entries.make_callback());
-  EXPECT_EQ(entries.take_value().response.value(), "locked a");
+  EXPECT_EQ(entries.take_value().get_response().value(), "locked a");
   const auto [locked, entry] =
       sync_wait(when_all(stub.lock_entry(entry_key, kCallOptions), stub.get_entry(entry_key, kCallOptions)));
-  EXPECT_EQ(locked.response.value(), "locked a");
-  EXPECT_EQ(entry.response.value(), "a on a worker");
+  EXPECT_EQ(locked.get_response().value(), "locked a");
+  EXPECT_EQ(entry.get_response().value(), "a on a worker");
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "core/simulation_fixture.h"
+#include "wire/failure.h"
 
 namespace crpc::test {
 namespace {
@@ -12,19 +13,19 @@ class HandlerTest : public SimulationTest {
   }
 };
 
-auto match_handler_error(const std::string& text) {
-  return HasError(Status::kHandlerError, Execution::kExecuted, text);
+auto match_abort(const std::string& text) {
+  return HasError(Status::kHandlerAborted, Execution::kUnknown, text);
 }
 
-TEST_F(HandlerTest, ExceptionBecomesHandlerError) {
+TEST_F(HandlerTest, ExceptionHasUnknownOutcome) {
   EXPECT_THAT(run_handler([](ServerCall /*call*/) { throw Error("account {7}"); }),
-              match_handler_error("account {7}"));
-  EXPECT_THAT(run_handler([](ServerCall /*call*/) { throw 7; }), match_handler_error("not a std::exception"));
+              match_abort("account {7}"));
+  EXPECT_THAT(run_handler([](ServerCall /*call*/) { throw 7; }), match_abort("not a std::exception"));
   const auto throw_after_move = [](ServerCall call) {
     const ServerCall moved = std::move(call);
     throw Error("after the move");
   };
-  EXPECT_THAT(run_handler(throw_after_move), match_handler_error("after the move"));
+  EXPECT_THAT(run_handler(throw_after_move), match_abort("after the move"));
 }
 
 TEST_F(HandlerTest, SecondReplyThrowsAndFirstReplyStands) {
@@ -50,26 +51,49 @@ TEST_F(HandlerTest, ResponsesWrittenInPlaceSurviveLossAtEverySize) {
   for (std::size_t size = 0; size < 2500; ++size) submit_call(kCustom, make_payload(size), {.timeout = 60s});
   for (std::size_t size = 0; size < 2500; ++size) {
     if (size % 10 == 3) {
-      ASSERT_THAT(wait_for_completion(calls[size]),
-                  HasError(Status::kHandlerError, Execution::kExecuted, "cannot encode"));
+      ASSERT_THAT(wait_for_completion(calls[size]), match_abort("cannot encode"));
     } else {
       ASSERT_THAT(wait_for_completion(calls[size]), HasResponse(make_payload(size)));
     }
   }
 }
 
-TEST_F(HandlerTest, DroppedCallBecomesHandlerError) {
-  EXPECT_THAT(run_handler([](ServerCall /*call*/) {}), match_handler_error("dropped the call"));
+TEST_F(HandlerTest, DroppedCallHasUnknownOutcome) {
+  EXPECT_THAT(run_handler([](ServerCall /*call*/) {}), match_abort("dropped the call"));
   const TrackedCall& call = start_deferred_call();
   deferred_calls.at(0) = {};
-  EXPECT_THAT(wait_for_completion(call), match_handler_error("dropped the call"));
+  EXPECT_THAT(wait_for_completion(call), match_abort("dropped the call"));
+}
+
+TEST_F(HandlerTest, DeclineIsDefiniteWhateverItsMessage) {
+  for (const char* message :
+       {"insufficient funds", "handler threw: a", "the handler dropped the call without answering it"}) {
+    EXPECT_THAT(run_handler([](ServerCall call) { call.fail(as_text(call.request())); }, message),
+                HasError(Status::kHandlerError, Execution::kExecuted, message));
+    EXPECT_EQ(get_server_statistics().handlers_failed, 0U);
+  }
+}
+
+TEST_F(HandlerTest, AbortIsResolvedAtOnceAsUnknown) {
+  EXPECT_THAT(run_handler([](ServerCall /*call*/) { throw Error("after the debit"); }),
+              match_abort("after the debit"));
+  simulation.run_for(1us);
+  EXPECT_THAT(calls.back().resolutions, ElementsAre(match_abort("after the debit")));
+  EXPECT_EQ(get_server_statistics().handlers_failed, 1U);
+}
+
+TEST(FailureDecodingTest, AbortOfAServerWithoutThatStatusIsUnknown) {
+  const detail::FailureHeader legacy_header{Status::kHandlerError, Execution::kExecuted, 0};
+  for (const char* message : {"handler threw: a", "the handler dropped the call without answering it"})
+    EXPECT_EQ(detail::decode_failure(legacy_header, message).execution, Execution::kUnknown);
+  EXPECT_EQ(detail::decode_failure(legacy_header, "insufficient funds").execution, Execution::kExecuted);
 }
 
 TEST_F(HandlerTest, RefuseReportsNotExecuted) {
   EXPECT_THAT(run_handler([](ServerCall call) { call.refuse("not primary"); }),
               match_refusal(Status::kUnavailable, "not primary"));
   EXPECT_THAT(run_handler([](ServerCall call) { call.refuse("", Status::kOk); }),
-              match_handler_error("must not be kOk"));
+              match_abort("must not be kOk"));
 }
 
 TEST_F(HandlerTest, LongErrorMessageIsCutAtCharacterBoundary) {

@@ -50,7 +50,7 @@ TEST_F(ObservabilityTest, FailuresAndRefusalsOfHandlersAreCounted) {
   start_deferred_call();
   deferred_calls.back().refuse("", Status::kServerOverloaded);  // As the worker pool does.
   simulation.run_for(1ms);
-  EXPECT_EQ(get_server_statistics().handlers_failed, 3U);
+  EXPECT_EQ(get_server_statistics().handlers_failed, 1U);
   EXPECT_EQ(get_server_statistics().calls_refused, 2U);
 }
 

@@ -212,7 +212,7 @@ class Caller {
   void call_typed() {
     CallRecord& record = history_.add_call(style_, sizeof(std::uint64_t));
     const auto result = kTypedMethod.call_blocking(session_, record.index, make_options());
-    EXPECT_EQ(result.response, result.is_ok() ? ~record.index : 0);
+    EXPECT_TRUE(!result.is_ok() || result.get_response() == ~record.index);
     history_.record_completion(record, result.status, result.execution);
     if (result.execution == Execution::kUnknown)
       result.resolution.notify_on_result(make_resolution_callback(record));

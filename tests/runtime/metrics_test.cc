@@ -38,7 +38,7 @@ TEST_F(MetricsTest, RefusalsAndFailuresOfHandlersAreCounted) {
   deferred_calls.take_value().fail("failed");
   results.take_values(2);
   EXPECT_EQ(server->get_statistics().calls_refused, 1U);
-  EXPECT_EQ(server->get_statistics().handlers_failed, 1U);
+  EXPECT_EQ(server->get_statistics().handlers_failed, 0U);
 
   submit_text(kCustom, "");
   blocker.wait_until_blocked();
@@ -49,7 +49,7 @@ TEST_F(MetricsTest, RefusalsAndFailuresOfHandlersAreCounted) {
       std::ranges::count(results.take_values(3), Status::kServerOverloaded, &CallResult::status));
   EXPECT_GT(refused_count, 0);
   EXPECT_EQ(server->get_statistics().calls_refused, 1 + refused_count);
-  EXPECT_EQ(server->get_statistics().handlers_failed, 4 - refused_count);
+  EXPECT_EQ(server->get_statistics().handlers_failed, 3 - refused_count);
 }
 
 TEST_F(MetricsTest, TimeInABlockedServerThreadIsNotNetworkTime) {

@@ -85,7 +85,7 @@ TEST_F(MisuseTest, SessionOfARunningEndpointThrowsOnOtherThreadsAndCanBeReleased
   start_and_connect();
   const std::string message = "another thread runs that endpoint";
   EXPECT_THAT(call_text(kCustom, ""), HasErrorText(message));
-  EXPECT_THAT([&] { endpoint_session.call_blocking(kEcho, ByteView{}); }, ThrowsError(message));
+  EXPECT_THAT([&] { return endpoint_session.call_blocking(kEcho, ByteView{}); }, ThrowsError(message));
   EXPECT_THAT([&] { endpoint_session.close(); }, ThrowsError(message));
   EXPECT_THAT([&] { server_endpoint->poll(); }, ThrowsError(message));
   EXPECT_THAT([&] { server_endpoint->schedule_task(0s, [] {}); }, ThrowsError(message));

@@ -63,10 +63,10 @@ TEST_F(ResolutionTest, KnownOutcomeIsItsOwnResolution) {
 TEST_F(ResolutionTest, MisuseNamesTheOptionAndSendsNothing) {
   start_and_connect();
   const CallOptions options{.on_resolution = resolutions.make_callback()};
-  EXPECT_THAT([&] { session.call_blocking(kEcho, ByteView{}, options); },
+  EXPECT_THAT([&] { return session.call_blocking(kEcho, ByteView{}, options); },
               ThrowsError("set track_resolution"));
   const Resolution resolution = call_text(kEcho, "").get_resolution();
-  EXPECT_THAT([&] { resolution.wait_for_result(1s); }, ThrowsError("track_resolution"));
+  EXPECT_THAT([&] { return resolution.wait_for_result(1s); }, ThrowsError("track_resolution"));
   EXPECT_EQ(echo_count, 1);
 }
 

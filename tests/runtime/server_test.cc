@@ -186,10 +186,11 @@ TEST_F(WorkerPoolTest, ForwardsEveryKindOfAnswer) {
     else if (request != "drop")
       call.respond(call.share_request());
   });
-  const auto is_handler_error = HasOutcome(Status::kHandlerError, Execution::kExecuted);
-  EXPECT_THAT(call_text(kCustom, "throw"), AllOf(is_handler_error, HasErrorText("account is locked")));
-  EXPECT_THAT(call_text(kCustom, "fail"), AllOf(is_handler_error, HasErrorText("failed")));
-  EXPECT_THAT(call_text(kCustom, "drop"), AllOf(is_handler_error, HasErrorText("dropped")));
+  const auto is_aborted = HasOutcome(Status::kHandlerAborted, Execution::kUnknown);
+  EXPECT_THAT(call_text(kCustom, "throw"), AllOf(is_aborted, HasErrorText("account is locked")));
+  EXPECT_THAT(call_text(kCustom, "fail"),
+              AllOf(HasOutcome(Status::kHandlerError, Execution::kExecuted), HasErrorText("failed")));
+  EXPECT_THAT(call_text(kCustom, "drop"), AllOf(is_aborted, HasErrorText("dropped")));
   EXPECT_THAT(call_text(kCustom, "refuse"), AllOf(IsRefusal(Status::kUnavailable), HasErrorText("refused")));
   for (const std::size_t size : {0, 100, 1000, 100'000}) {
     EXPECT_THAT(call_text(kCustom, std::string(size, 'x')), HasResponse(std::string(size, 'x')));

@@ -146,7 +146,7 @@ TEST_F(TaskTest, CoroutineHandlerRunsAndReportsItsException) {
   });
   start_and_connect();
   EXPECT_THAT(call_text(kCustom, "nested"), HasResponse("nested"));
-  EXPECT_THAT(call_text(kCustom, "throw"), AllOf(HasOutcome(Status::kHandlerError, Execution::kExecuted),
+  EXPECT_THAT(call_text(kCustom, "throw"), AllOf(HasOutcome(Status::kHandlerAborted, Execution::kUnknown),
                                                  HasErrorText("account is locked")));
 }
 
@@ -155,7 +155,7 @@ TEST_F(TaskTest, CapturesOfACoroutineHandlerOutliveItsServer) {
   std::optional<Server> gateway(std::in_place, ServerOptions{.listen = "127.0.0.1:0", .credentials = key});
   Collector<std::string> captures;
   gateway->register_method(kCustom, [&, capture = std::string(100, 'x')](ServerCall) -> Task<> {
-    co_await session.call(kDefer, ByteView{}, kCallOptions);
+    std::ignore = co_await session.call(kDefer, ByteView{}, kCallOptions);
     captures.add_value(capture);
   });
   gateway->start();

@@ -91,16 +91,16 @@ std::int64_t add_operands(const Operands& operands) { return operands.left + ope
 
 Task<std::string> await_typed_calls(Session session, std::string text) {
   const auto sum = co_await kAdd.call(session, {20, 22}, {.timeout = kTestTimeout});
-  auto awaitable = kEchoString.call(session, text + std::to_string(sum.response), kCallOptions);
-  co_return (co_await awaitable).response;
+  auto awaitable = kEchoString.call(session, text + std::to_string(sum.get_response()), kCallOptions);
+  co_return (co_await awaitable).get_response();
 }
 
 TEST_P(TypedTest, CallsInEveryStyle) {
   start_with_handler(add_operands);
-  EXPECT_EQ(kAdd.call_blocking(session, {2, 3}, kCallOptions).response, 5);
+  EXPECT_EQ(kAdd.call_blocking(session, {2, 3}, kCallOptions).get_response(), 5);
   Collector<TypedResult<std::int64_t>> sums;
   kAdd.call(session, {4, 5}, kCallOptions, sums.make_callback());
-  EXPECT_EQ(sums.take_value().response, 9);
+  EXPECT_EQ(sums.take_value().get_response(), 9);
   for (const std::size_t size : {0, 638, 639, 100'000}) {
     const std::string text(size, 'x');
     EXPECT_EQ(sync_wait(await_typed_calls(session, text)), text + "42");
@@ -114,11 +114,11 @@ TEST_P(TypedTest, ParseFailuresReportWhetherTheHandlerRan) {
               AllOf(IsRefusal(Status::kInvalidMessage), HasErrorText("request of method 3 (3 bytes)")));
 
   constexpr Method<Percentage, Percentage> kEchoPercentage{kEcho};
-  EXPECT_EQ(kEchoPercentage.call_blocking(session, {100}, kCallOptions).response.value, 100);
+  EXPECT_EQ(kEchoPercentage.call_blocking(session, {100}, kCallOptions).get_response().value, 100);
   const auto result = kEchoPercentage.call_blocking(session, {101}, kCallOptions);
   EXPECT_THAT(result, HasOutcome(Status::kInvalidMessage, Execution::kExecuted));
   EXPECT_THAT(result.error_message, HasSubstr("response of method 1"));
-  EXPECT_EQ(result.response.value, 0);
+  EXPECT_THAT([&] { result.get_response(); }, ThrowsError("status invalid_message, execution executed"));
 }
 
 TEST_P(TypedTest, HandlerDefersRefusesAndThrows) {
@@ -132,16 +132,16 @@ TEST_P(TypedTest, HandlerDefersRefusesAndThrows) {
               HasSubstr("left is negative"));
   EXPECT_THAT(kAdd.call_blocking(session, {0, -1}, kCallOptions), IsRefusal(Status::kUnavailable));
   const std::jthread responder([&] { typed_calls.take_value().respond(7); });
-  EXPECT_EQ(kAdd.call_blocking(session, {0, 0}, kCallOptions).response, 7);
+  EXPECT_EQ(kAdd.call_blocking(session, {0, 0}, kCallOptions).get_response(), 7);
 }
 
 TEST_P(TypedTest, CoroutineHandlerReturnsOrThrowsAfterSuspending) {
   start_with_handler([this](const Operands& operands) -> Task<std::int64_t> {
-    co_await session.call(kEcho, ByteView{}, kCallOptions);
+    std::ignore = co_await session.call(kEcho, ByteView{}, kCallOptions);
     if (operands.left < 0) throw std::invalid_argument("left is negative");
     co_return add_operands(operands);
   });
-  EXPECT_EQ(kAdd.call_blocking(session, {2, 3}, kCallOptions).response, 5);
+  EXPECT_EQ(kAdd.call_blocking(session, {2, 3}, kCallOptions).get_response(), 5);
   EXPECT_THAT(kAdd.call_blocking(session, {-1, 0}, kCallOptions).error_message,
               HasSubstr("left is negative"));
   EXPECT_THAT(call_text(kAdd.id, "abc"), IsRefusal(Status::kInvalidMessage));
@@ -149,7 +149,7 @@ TEST_P(TypedTest, CoroutineHandlerReturnsOrThrowsAfterSuspending) {
 
 TEST_P(TypedTest, CoroutineHandlerAnswersThroughItsCall) {
   start_with_handler([this](Operands operands, TypedCall<std::int64_t> call) -> Task<> {
-    co_await session.call(kEcho, ByteView{}, kCallOptions);
+    std::ignore = co_await session.call(kEcho, ByteView{}, kCallOptions);
     if (operands.left < 0) throw std::invalid_argument("left is negative");
     call.report_unknown_outcome("no answer from the backend");
   });

@@ -159,7 +159,8 @@ void CallHistory::record_resolution(CallRecord& call, const CallResult& result) 
   cluster_.require(call.is_resolution_pending(), "resolution",
                    "call {} was resolved twice or without an unknown completion", call.index);
   cluster_.require(result.execution != Execution::kUnknown || result.status == Status::kOutcomeUnknown ||
-                       cluster_.may_lose_connections || !call.session->client.is_alive(),
+                       result.status == Status::kHandlerAborted || cluster_.may_lose_connections ||
+                       !call.session->client.is_alive(),
                    "resolution", "call {} stays unknown although no fault could end its connection",
                    call.index);
   check_execution(call, result);
@@ -195,9 +196,11 @@ void CallHistory::check_execution(CallRecord& call, const CallResult& result) {
 
   switch (result.execution) {
     case Execution::kExecuted:
-      cluster_.require(
-          call.has_run && !call.is_refused_by_handler() && !call.is_unknown_to_handler(), "executed",
-          "call {} is reported as executed but its handler did not run or stated otherwise", call.index);
+      cluster_.require(call.has_run && !call.is_refused_by_handler() && !call.is_unknown_to_handler() &&
+                           !call.is_aborted(),
+                       "executed",
+                       "call {} is reported as executed but its handler did not run or stated otherwise",
+                       call.index);
       break;
     case Execution::kNotExecuted:
       record_refusal(call);
@@ -270,8 +273,9 @@ bool CallHistory::is_status_justified(const CallRecord& call, const CallResult& 
              (plan.response_bytes > message_limit ||
               (plan.response_bytes > kMaxAlwaysSmallBytes && session.server->has_small_memory()));
     case Status::kHandlerError:
-      return is_executed && plan.answer != Answer::kRespond &&
-             (plan.answer != Answer::kFail || has_own_error());
+      return is_executed && plan.answer == Answer::kFail && has_own_error();
+    case Status::kHandlerAborted:
+      return result.execution == Execution::kUnknown && call.is_aborted();
     case Status::kSessionReset:
       return cluster_.may_lose_connections;
     case Status::kServerRestarted:

@@ -92,6 +92,9 @@ struct CallRecord {
 
   bool is_refused_by_handler() const { return is_answered && plan.answer == Answer::kRefuse; }
   bool is_unknown_to_handler() const { return is_answered && plan.answer == Answer::kReportUnknown; }
+  bool is_aborted() const {
+    return is_answered && (plan.answer == Answer::kThrow || plan.answer == Answer::kDrop);
+  }
   bool is_resolution_pending() const {
     return plan.expects_resolution && completion && completion->execution == Execution::kUnknown &&
            !resolution;

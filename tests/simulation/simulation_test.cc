@@ -36,8 +36,8 @@ TEST(SimulationCoverageTest, SeedsReachEveryOutcome) {
   const std::map<std::string_view, std::vector<std::string_view>> expected_events{
       {"status",
        {"ok", "timeout", "cancelled", "queue_full", "server_overloaded", "server_draining", "unavailable",
-        "unknown_method", "request_too_large", "response_too_large", "handler_error", "session_reset",
-        "server_restarted", "closed", "authentication_failed", "outcome_unknown"}},
+        "unknown_method", "request_too_large", "response_too_large", "handler_error", "handler_aborted",
+        "session_reset", "server_restarted", "closed", "authentication_failed", "outcome_unknown"}},
       {"wire",
        {"allowance", "full_window", "outcome_after_many_windows", "repacked_request", "repacked_response",
         "unvalidated_address", "overload_refusal", "waiting_request"}},

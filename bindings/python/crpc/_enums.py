@@ -34,6 +34,7 @@ class Status(_NamedEnum):
     OUTCOME_UNKNOWN = "outcome_unknown"
     RESOURCE_EXHAUSTED = "resource_exhausted"
     PERMISSION_DENIED = "permission_denied"
+    HANDLER_ABORTED = "handler_aborted"
 
 
 class Execution(_NamedEnum):

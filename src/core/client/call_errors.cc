@@ -1,5 +1,7 @@
 #include "core/client/call_errors.h"
 
+#include "wire/failure.h"
+
 namespace crpc::detail {
 namespace {
 
@@ -42,16 +44,12 @@ Completion describe_refusal(const Call& call, const Refusal& refusal) {
 }
 
 Completion describe_failure(ByteView payload) {
-  constexpr std::array kGenericStatusByExecution{Status::kHandlerError, Status::kUnavailable,
-                                                 Status::kOutcomeUnknown};
-  const FailureHeader& failure = *read_layout<FailureHeader>(payload);
-  const Execution execution = std::min(failure.execution, Execution::kUnknown);
-  const bool is_defined = failure.status != Status::kOk && failure.status <= kLastStatus;
-  return {
-      .status = is_defined ? failure.status : kGenericStatusByExecution[static_cast<std::size_t>(execution)],
-      .execution = execution,
-      .payload = payload.subspan(sizeof(FailureHeader)),
-      .error_code = failure.error_code};
+  const ByteView message = payload.subspan(sizeof(FailureHeader));
+  const FailureHeader failure = decode_failure(*read_layout<FailureHeader>(payload), as_text(message));
+  return {.status = failure.status,
+          .execution = failure.execution,
+          .payload = message,
+          .error_code = failure.error_code};
 }
 
 }  // namespace

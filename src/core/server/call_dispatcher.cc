@@ -293,7 +293,7 @@ void CallDispatcher::send_deferred_replies(TimePoint now) {
   for (DeferredCall* call : answered_calls_) {
     memory_.refund_bytes(call->get_memory_bytes());
     const Reply* reply = call->get_reply();
-    Status status = reply != nullptr ? reply->status : Status::kHandlerError;
+    Status status = reply != nullptr ? reply->status : Status::kHandlerAborted;
     // Only the end of its connection frees the entry of a running call.
     if (ServerConnection* connection = connections_.find_connection(call->connection_id)) {
       CRPC_ASSERT(call->entry->running_call == call);

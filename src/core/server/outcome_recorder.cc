@@ -2,12 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "wire/failure.h"
+
 namespace crpc::detail {
 
 Reply make_missing_reply(std::string_view exception_message) {
-  return {Status::kHandlerError, Execution::kExecuted,
-          as_bytes(exception_message.empty() ? "the handler dropped the call without answering it"
-                                             : exception_message)};
+  return make_abort_reply(exception_message.empty() ? kDroppedCallMessage : exception_message);
 }
 
 Status OutcomeRecorder::record_reply(std::uint64_t sequence, SideEntry* entry, const Reply& reply,
@@ -33,12 +33,17 @@ void OutcomeRecorder::record_answer(std::uint64_t sequence, SideEntry* entry, An
 
 void OutcomeRecorder::record_failure(std::uint64_t sequence, SideEntry* entry, const Reply& reply) {
   Statistics& statistics = context_.statistics;
-  ++(reply.execution == Execution::kNotExecuted ? statistics.calls_refused : statistics.handlers_failed);
+  if (reply.execution == Execution::kNotExecuted) {
+    ++statistics.calls_refused;
+  } else if (reply.status != Status::kHandlerError) {
+    ++statistics.handlers_failed;
+  }
   std::size_t size = std::min(reply.payload.size(), kMaxErrorMessageBytes);
   // A cut before a continuation byte would split a UTF-8 character.
   while (size > 0 && size < reply.payload.size() && (reply.payload[size] >> 6) == std::byte{2}) --size;
   std::array<std::byte, sizeof(FailureHeader) + kMaxErrorMessageBytes> payload;
-  new (payload.data()) FailureHeader{reply.status, reply.execution, reply.error_code};
+  new (payload.data()) FailureHeader(
+      encode_failure({reply.status, reply.execution, reply.error_code}, as_text(reply.payload.first(size))));
   copy_bytes(&payload[sizeof(FailureHeader)], reply.payload.first(size));
   record_answer(sequence, entry, AnswerKind::kFailure, {payload.data(), sizeof(FailureHeader) + size});
 }

@@ -14,7 +14,7 @@ import pytest
 import crpc
 from crpc import Execution, Status
 from server import (ECHO, FAIL, GET_REMAINING_TIME, HOLD, LIST_METADATA, LONG_TIMEOUT, REFUSE, RELEASE,
-                    REPORT_UNKNOWN, Server)
+                    REPORT_UNKNOWN, THROW, Server)
 
 INCLUDE_DIRECTORY = Path(__file__).parents[3] / "include" / "crpc"
 
@@ -42,6 +42,7 @@ def test_host_name_is_resolved(client: crpc.Client, server: Server) -> None:
 @pytest.mark.parametrize("method, status, execution, error_type", [
     (FAIL, "handler_error", "executed", crpc.ExecutedError),
     (REFUSE, "unavailable", "not_executed", crpc.NotExecutedError),
+    (THROW, "handler_aborted", "unknown", crpc.UnknownOutcomeError),
     (REPORT_UNKNOWN, "outcome_unknown", "unknown", crpc.UnknownOutcomeError),
 ])
 def test_each_execution_has_its_own_exception(session: crpc.Session, method: int, status: str, execution: str,
