@@ -29,7 +29,7 @@ struct LinkOptions {
   bool drops_gso_batches = false;
 };
 
-/// How a node receives: a switch port with a drop-tail queue, then a socket and a CPU per thread.
+/// A node's switch ports, each with a drop-tail queue, and the socket and CPU of each of its threads.
 struct HardwareOptions {
   /// The rate of the port that leads to the node. Zero is unlimited.
   double ingress_bits_per_second = 0;
@@ -42,6 +42,14 @@ struct HardwareOptions {
   Duration cpu_per_datagram{};
   /// The MTU of the node's routes, at which path MTU discovery starts.
   std::uint32_t mtu = 1500;
+  /// The rate of the port that all datagrams from the node share. Zero is unlimited.
+  double egress_bits_per_second = 0;
+  std::size_t egress_queue_bytes = std::size_t{64} << 10;
+  /// Datagrams of one batch that leave a port within this time arrive as one batch, as with receive offload.
+  Duration coalescing_time{};
+  /// Virtual time added for each sent batch and datagram.
+  Duration cpu_per_sent_batch{};
+  Duration cpu_per_sent_datagram{};
 };
 
 struct NodeOptions {
@@ -109,6 +117,9 @@ class Node {
   /// As a NAT that loses its mappings: every port of the node but a server's own gets a new number on the
   /// network, and datagrams to the old numbers are dropped.
   virtual void rebind_ports() = 0;
+  /// Replaces HardwareOptions::ingress_bits_per_second. Queued packets keep their departure times. Throws
+  /// Error if `bits_per_second` is negative.
+  virtual void set_ingress_rate(double bits_per_second) = 0;
 };
 
 /// A UDP datagram. `bytes` is valid during the call that it is passed to.
@@ -131,6 +142,7 @@ struct NetworkStatistics {
   std::uint64_t ingress_queue_drops = 0;
   std::uint64_t receive_queue_drops = 0;
   std::uint64_t poll_count = 0;
+  std::uint64_t egress_queue_drops = 0;
 };
 
 struct SimulationOptions {

@@ -39,7 +39,10 @@ void VirtualNetwork::fill_random(std::span<std::byte> output) {
 Address VirtualNetwork::add_host(const testing::HardwareOptions& hardware) {
   if (hosts_.size() == kMaxHostCount)
     throw Error(fmt::format("a simulation has at most {} nodes", kMaxHostCount));
-  hosts_.push_back({.hardware = hardware, .default_link = create_link(default_link_options_)});
+  hosts_.push_back({.ingress = {hardware.ingress_bits_per_second, hardware.ingress_queue_bytes},
+                    .egress = {hardware.egress_bits_per_second, hardware.egress_queue_bytes},
+                    .coalescing_time = hardware.coalescing_time,
+                    .default_link = create_link(default_link_options_)});
   Address address;
   std::copy(kNetworkPrefix.begin(), kNetworkPrefix.end(), address.ip.begin());
   address.ip[14] = static_cast<std::uint8_t>(hosts_.size() >> 8);
@@ -97,6 +100,10 @@ void VirtualNetwork::set_link(const Address& source, const Address& destination,
   links_.insert_or_assign({get_host_index(source), get_host_index(destination)}, create_link(options));
 }
 
+void VirtualNetwork::set_ingress_rate(const Address& host, double bits_per_second) {
+  hosts_[get_host_index(host)].ingress.bits_per_second = bits_per_second;
+}
+
 void VirtualNetwork::add_partition(const Address& source, const Address& destination) {
   partitions_.emplace(get_host_index(source), get_host_index(destination));
 }
@@ -148,7 +155,8 @@ void VirtualNetwork::inject_datagram(const testing::Datagram& datagram, Duration
     throw Error(
         fmt::format("destination {} is not a node of the simulation", datagram.destination.to_string()));
   }
-  launch_batch(datagram, add_saturating(scheduler_.get_time(), delay));
+  VirtualBatch& batch = allocate_batch(datagram, add_saturating(scheduler_.get_time(), delay));
+  scheduler_.schedule_task(batch.arrival_time, [this, &batch] { pass_ingress(batch); });
 }
 
 VirtualBatch& VirtualNetwork::allocate_batch(const testing::Datagram& datagram, TimePoint arrival_time) {
@@ -165,42 +173,66 @@ VirtualBatch& VirtualNetwork::allocate_batch(const testing::Datagram& datagram, 
 
 VirtualBatch& VirtualNetwork::launch_batch(const testing::Datagram& datagram, TimePoint arrival_time) {
   VirtualBatch& batch = allocate_batch(datagram, arrival_time);
-  scheduler_.schedule_task(arrival_time, [this, &batch] { pass_ingress(batch); });
+  scheduler_.schedule_task(arrival_time, [this, &batch] { pass_egress(batch); });
   return batch;
+}
+
+std::optional<TimePoint> VirtualNetwork::Port::enqueue_packet(std::size_t packet_bytes, TimePoint now) {
+  if (bits_per_second == 0) return now;
+  const double bytes_per_ns = bits_per_second / 8e9;
+  idle_time = std::max(idle_time, now);
+  const auto byte_count = static_cast<double>(packet_bytes);
+  const double queued_bytes = static_cast<double>((idle_time - now).count()) * bytes_per_ns;
+  if (queued_bytes > 0 && queued_bytes + byte_count > static_cast<double>(queue_bytes)) return std::nullopt;
+  idle_time += Duration(static_cast<Duration::rep>(byte_count / bytes_per_ns));
+  return idle_time;
 }
 
 std::optional<Duration> VirtualNetwork::enqueue_ingress_packet(const Address& destination,
                                                                std::size_t packet_bytes) {
-  Host& host = hosts_[get_host_index(destination)];
-  if (host.hardware.ingress_bits_per_second == 0) return Duration::zero();
-  const double bytes_per_ns = host.hardware.ingress_bits_per_second / 8e9;
   const TimePoint now = scheduler_.get_time();
-  host.ingress_idle_time = std::max(host.ingress_idle_time, now);
-  const auto byte_count = static_cast<double>(packet_bytes);
-  const double queued_bytes = static_cast<double>((host.ingress_idle_time - now).count()) * bytes_per_ns;
-  if (queued_bytes > 0 && queued_bytes + byte_count > static_cast<double>(host.hardware.ingress_queue_bytes))
-    return std::nullopt;
-  host.ingress_idle_time += Duration(static_cast<Duration::rep>(byte_count / bytes_per_ns));
-  return host.ingress_idle_time - now;
+  const std::optional<TimePoint> departure_time =
+      hosts_[get_host_index(destination)].ingress.enqueue_packet(packet_bytes, now);
+  return departure_time ? std::optional(*departure_time - now) : std::nullopt;
+}
+
+template <void (VirtualNetwork::*kNextStage)(VirtualBatch&)>
+void VirtualNetwork::pass_port(VirtualBatch& batch, Port& port, std::uint64_t& drop_count) {
+  if (port.bits_per_second == 0) return (this->*kNextStage)(batch);
+  const Duration coalescing_time = hosts_[get_host_index(batch.destination)].coalescing_time;
+  VirtualBatch* open_batch = nullptr;
+  TimePoint coalescing_end_time;
+  const auto close_batch = [&] {
+    if (open_batch == nullptr) return;
+    scheduler_.schedule_task(open_batch->arrival_time,
+                             [this, open_batch] { (this->*kNextStage)(*open_batch); });
+  };
+  visit_segments(batch.bytes, batch.segment_size, [&](ByteView bytes) {
+    const std::optional<TimePoint> departure_time =
+        port.enqueue_packet(bytes.size() + kPacketOverheadBytes, scheduler_.get_time());
+    if (!departure_time) {
+      ++drop_count;
+    } else if (*departure_time < coalescing_end_time) {
+      open_batch->bytes.insert(open_batch->bytes.end(), bytes.begin(), bytes.end());
+      open_batch->arrival_time = *departure_time;
+    } else {
+      close_batch();
+      open_batch = &allocate_batch({batch.source, batch.destination, bytes}, *departure_time);
+      coalescing_end_time = add_saturating(*departure_time, coalescing_time);
+    }
+  });
+  close_batch();
+  release_batch(batch);
+}
+
+void VirtualNetwork::pass_egress(VirtualBatch& batch) {
+  pass_port<&VirtualNetwork::pass_ingress>(batch, hosts_[get_host_index(batch.source)].egress,
+                                           statistics.egress_queue_drops);
 }
 
 void VirtualNetwork::pass_ingress(VirtualBatch& batch) {
-  if (hosts_[get_host_index(batch.destination)].hardware.ingress_bits_per_second == 0) {
-    deliver_batch(batch);
-    return;
-  }
-  visit_segments(batch.bytes, batch.segment_size, [&](ByteView bytes) {
-    const std::optional<Duration> delay =
-        enqueue_ingress_packet(batch.destination, bytes.size() + kPacketOverheadBytes);
-    if (!delay) {
-      ++statistics.ingress_queue_drops;
-      return;
-    }
-    VirtualBatch& single =
-        allocate_batch({batch.source, batch.destination, bytes}, scheduler_.get_time() + *delay);
-    scheduler_.schedule_task(single.arrival_time, [this, &single] { deliver_batch(single); });
-  });
-  release_batch(batch);
+  pass_port<&VirtualNetwork::deliver_batch>(batch, hosts_[get_host_index(batch.destination)].ingress,
+                                            statistics.ingress_queue_drops);
 }
 
 void VirtualNetwork::deliver_batch(VirtualBatch& batch) {

@@ -34,7 +34,8 @@ class VirtualSocket {
   ~VirtualSocket() = default;
 };
 
-/// Carries datagrams between hosts: filter, partition, MTU, faults, latency, ingress queue, socket.
+/// Carries datagrams between hosts: filter, partition, MTU, faults, latency, the egress queue of the
+/// source, the ingress queue of the destination, socket.
 class VirtualNetwork {
  public:
   VirtualNetwork(Scheduler& scheduler, std::uint64_t seed) : scheduler_(scheduler), random_(seed) {}
@@ -53,6 +54,7 @@ class VirtualNetwork {
 
   void set_default_link(const testing::LinkOptions& options);
   void set_link(const Address& source, const Address& destination, const testing::LinkOptions& options);
+  void set_ingress_rate(const Address& host, double bits_per_second);
   void add_partition(const Address& source, const Address& destination);
   void heal_partitions() { partitions_.clear(); }
 
@@ -87,12 +89,24 @@ class VirtualNetwork {
     TimePoint stall_end_time;
   };
 
+  /// A drop-tail queue.
+  struct Port {
+    /// Returns when the packet has left the port, or nullopt if the queue is full.
+    std::optional<TimePoint> enqueue_packet(std::size_t packet_bytes, TimePoint now);
+
+    /// Zero is unlimited.
+    double bits_per_second;
+    std::size_t queue_bytes;
+    /// When the port will have transmitted everything that is queued.
+    TimePoint idle_time{};
+  };
+
   struct Host {
-    testing::HardwareOptions hardware;
+    Port ingress;
+    Port egress;
+    Duration coalescing_time;
     /// Applies to the datagrams from every source without a link of its own.
     Link default_link;
-    /// When the ingress port will have transmitted everything that is queued.
-    TimePoint ingress_idle_time;
     std::map<std::uint16_t, VirtualSocket*> sockets;
   };
 
@@ -103,6 +117,10 @@ class VirtualNetwork {
   Link* find_link(const Address& source, const Address& destination);
   VirtualBatch& allocate_batch(const testing::Datagram& datagram, TimePoint arrival_time);
   VirtualBatch& launch_batch(const testing::Datagram& datagram, TimePoint arrival_time);
+  /// Passes the datagrams of `batch` that `port` does not drop to `kNextStage`, when they have left it.
+  template <void (VirtualNetwork::*kNextStage)(VirtualBatch&)>
+  void pass_port(VirtualBatch& batch, Port& port, std::uint64_t& drop_count);
+  void pass_egress(VirtualBatch& batch);
   void pass_ingress(VirtualBatch& batch);
   void deliver_batch(VirtualBatch& batch);
 

@@ -28,6 +28,10 @@ void validate_node_options(const testing::NodeOptions& options) {
   require_at_least<Duration::rep>("cpu_per_poll in ns", hardware.cpu_per_poll.count(), 1);
   require_at_least<Duration::rep>("cpu_per_batch in ns", hardware.cpu_per_batch.count(), 0);
   require_at_least<Duration::rep>("cpu_per_datagram in ns", hardware.cpu_per_datagram.count(), 0);
+  require_at_least("egress_bits_per_second", hardware.egress_bits_per_second, 0.0);
+  require_at_least<Duration::rep>("coalescing_time in ns", hardware.coalescing_time.count(), 0);
+  require_at_least<Duration::rep>("cpu_per_sent_batch in ns", hardware.cpu_per_sent_batch.count(), 0);
+  require_at_least<Duration::rep>("cpu_per_sent_datagram in ns", hardware.cpu_per_sent_datagram.count(), 0);
 }
 
 }  // namespace
@@ -136,6 +140,11 @@ void VirtualNode::consume_cpu_time(Duration duration, std::size_t thread_index) 
   require_at_least<Duration::rep>("the CPU time in ns", duration.count(), 0);
   get_endpoint(thread_index);  // Validates thread_index.
   threads_[thread_index]->consume_cpu_time(duration);
+}
+
+void VirtualNode::set_ingress_rate(double bits_per_second) {
+  require_at_least("bits_per_second", bits_per_second, 0.0);
+  network_.set_ingress_rate(address_, bits_per_second);
 }
 
 void VirtualNode::set_credentials(const Credentials& credentials) {

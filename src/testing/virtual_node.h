@@ -37,6 +37,7 @@ class VirtualNode final : public testing::Node, private VirtualSocket {
   void consume_cpu_time(Duration duration, std::size_t thread_index) override;
   void set_credentials(const Credentials& credentials) override;
   void drop_next_reply() override { ++state_.replies_to_drop; }
+  void set_ingress_rate(double bits_per_second) override;
 
   const NodeState& get_state() const { return state_; }
   /// Adds an endpoint that does not listen to the current incarnation. At most once per incarnation.

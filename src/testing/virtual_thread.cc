@@ -169,6 +169,10 @@ void VirtualThread::send_batches(std::span<const OutgoingBatch> batches) {
   }
   if (is_dropping_replies_) return;
   for (const OutgoingBatch& batch : batches) {
+    const auto datagram_count =
+        static_cast<Duration::rep>((batch.bytes.size() + batch.segment_size - 1) / batch.segment_size);
+    consume_cpu_time(node_.hardware.cpu_per_sent_batch +
+                     node_.hardware.cpu_per_sent_datagram * datagram_count);
     Address source = address_;
     const auto entry = network_ports_.find(batch.source.port);
     if (entry != network_ports_.end()) source.port = entry->second;

@@ -1,10 +1,2 @@
-find_package(CLI11 REQUIRED)
-
-add_library(crpc_control_scenarios STATIC loss_based_flow.cc run_scenario.cc scenario.cc)
-target_include_directories(crpc_control_scenarios PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(crpc_control_scenarios PUBLIC crpc::testing fmt::fmt)
-
-add_executable(crpc-simulate-control control_main.cc)
-target_link_libraries(crpc-simulate-control PRIVATE crpc_control_scenarios CLI11::CLI11)
-
+add_subdirectory(simulator)
 crpc_add_test(control_test crpc_control_scenarios)

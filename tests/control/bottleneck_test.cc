@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "control/scenario.h"
-#include "control/workload.h"
+#include "control/simulator/score.h"
+#include "control/simulator/shared_link.h"
 
 namespace crpc::testing {
 namespace {
@@ -10,14 +10,15 @@ using namespace std::chrono_literals;
 
 constexpr LinkOptions kLossyLink{.faults = {.loss = 0.01}};
 
-ScenarioResult run_with_test_seed(Scenario scenario) {
+Score run_with_test_seed(const SharedLink& shape) {
+  Scenario scenario = make_shared_link_scenario(shape);
   scenario.seed = get_test_seed();
-  return run_scenario(scenario);
+  return score_scenario(scenario);
 }
 
-ScenarioResult expect_controlled(const Scenario& scenario, double min_goodput_fraction = 0.85) {
-  SCOPED_TRACE(describe_scenario(scenario));
-  const ScenarioResult result = run_with_test_seed(scenario);
+Score expect_controlled(const SharedLink& shape, double min_goodput_fraction = 0.85) {
+  SCOPED_TRACE(describe_scenario(make_shared_link_scenario(shape)));
+  const Score result = run_with_test_seed(shape);
   EXPECT_GT(result.goodput_fraction, min_goodput_fraction);
   EXPECT_LT(result.drop_fraction, 0.02);
   EXPECT_GT(result.jain_index, 0.9);
@@ -28,9 +29,9 @@ ScenarioResult expect_controlled(const Scenario& scenario, double min_goodput_fr
 TEST(Coexistence, SmallCallsBelowAnEqualShareAreAllServed) {
   constexpr double kLinkFraction = 0.13;
   for (const auto& [flow_count, queue_bytes] : {std::pair{1, 100000U}, {4, 100000U}, {4, 1000000U}}) {
-    const ScenarioResult result = run_with_test_seed({.queue_bytes = queue_bytes,
-                                                      .tcp_flow_count = flow_count,
-                                                      .offered_load = kLinkFraction * (flow_count + 1)});
+    const Score result = run_with_test_seed({.queue_bytes = queue_bytes,
+                                             .tcp_flow_count = flow_count,
+                                             .offered_load = kLinkFraction * (flow_count + 1)});
     EXPECT_GT(result.goodput_fraction, 0.97) << flow_count << " flows, queue_bytes " << queue_bytes;
     EXPECT_EQ(result.failure_fraction, 0);
   }
@@ -38,7 +39,7 @@ TEST(Coexistence, SmallCallsBelowAnEqualShareAreAllServed) {
 
 TEST(Coexistence, BulkGetsAboutTheRateOfOneTcpFlow) {
   for (const int flow_count : {1, 4}) {
-    const ScenarioResult result = run_with_test_seed(
+    const Score result = run_with_test_seed(
         {.traffic = Traffic::kPushes, .queue_bytes = 400000, .tcp_flow_count = flow_count});
     EXPECT_GT(result.tcp_rate_ratio, 0.5) << flow_count << " flows";
     EXPECT_LT(result.tcp_rate_ratio, 2) << flow_count << " flows";
@@ -76,11 +77,11 @@ TEST(ShortQueue, OneSenderPacesALongPath) {
 }
 
 TEST(ShortQueue, LossLimitsSendersThatSeeNoDelay) {
-  const ScenarioResult result = run_with_test_seed({.traffic = Traffic::kPushes,
-                                                    .sender_count = 4,
-                                                    .queue_bytes = 6000,
-                                                    .rtt = 200us,
-                                                    .duration_scale = 0.5});
+  const Score result = run_with_test_seed({.traffic = Traffic::kPushes,
+                                           .sender_count = 4,
+                                           .queue_bytes = 6000,
+                                           .rtt = 200us,
+                                           .duration_scale = 0.5});
   EXPECT_LT(result.drop_fraction, 0.3);
   EXPECT_GT(result.goodput_fraction, 0.7);
 }
@@ -94,12 +95,12 @@ TEST(ShortQueue, EqualWindowsOfAFewDatagramsDoNotRoundUpTogether) {
 }
 
 TEST(DeepQueue, StaysShortAfterStaggeredStarts) {
-  const ScenarioResult result = expect_controlled({.traffic = Traffic::kPushes,
-                                                   .sender_count = 30,
-                                                   .queue_bytes = 8000000,
-                                                   .rtt = 100us,
-                                                   .start_spread = 0.3});
-  EXPECT_LT(result.small_call_p99, 2ms);
+  const Score result = expect_controlled({.traffic = Traffic::kPushes,
+                                          .sender_count = 30,
+                                          .queue_bytes = 8000000,
+                                          .rtt = 100us,
+                                          .start_spread = 0.3});
+  EXPECT_LT(result.bystander_p99, 2ms);
 }
 
 TEST(Jitter, DoesNotThrottleAShortPath) {
@@ -136,12 +137,12 @@ TEST(Stalls, CostLittleMoreThanTheirDuration) {
 }
 
 TEST(BusyServer, ManyClientsDoNotHoldAQueueThatItRefuses) {
-  const ScenarioResult result = run_with_test_seed({.sender_count = 250,
-                                                    .link_bits_per_second = 10e9,
-                                                    .queue_bytes = 3000000,
-                                                    .rtt = 600us,
-                                                    .processor_limit = 0.25,
-                                                    .offered_load = 2.3});
+  const Score result = run_with_test_seed({.sender_count = 250,
+                                           .link_bits_per_second = 10e9,
+                                           .queue_bytes = 3000000,
+                                           .rtt = 600us,
+                                           .processor_limit = 0.25,
+                                           .offered_load = 2.3});
   EXPECT_GT(result.goodput_fraction, 0.85);
 }
 

@@ -10,12 +10,6 @@ using namespace std::chrono_literals;
 
 inline constexpr FaultOptions kStandardLoss{.loss = 0.01};
 
-inline void respond_after(Endpoint& endpoint, Duration delay, ServerCall call) {
-  endpoint.schedule_task(delay, [deferred = std::make_shared<ServerCall>(std::move(call))] {
-    respond_with_requested_size(*deferred);
-  });
-}
-
 /// One server and its clients. `--gtest_output` shows the
 /// measured values.
 class OverloadTest : public ::testing::Test {

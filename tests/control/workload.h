@@ -29,6 +29,12 @@ inline void respond_with_requested_size(ServerCall& call) {
   call.respond(response);
 }
 
+inline void respond_after(Endpoint& endpoint, Duration delay, ServerCall call) {
+  endpoint.schedule_task(delay, [deferred = std::make_shared<ServerCall>(std::move(call))] {
+    respond_with_requested_size(*deferred);
+  });
+}
+
 inline void register_sized_method(Endpoint& endpoint) {
   endpoint.register_method(kSizedMethod, [](ServerCall call) { respond_with_requested_size(call); });
 }
@@ -36,7 +42,7 @@ inline void register_sized_method(Endpoint& endpoint) {
 struct CallShape {
   std::uint32_t request_bytes = 32;
   std::uint32_t response_bytes = 32;
-  CallOptions options;
+  CallOptions options{};
   MethodId method = kSizedMethod;
 };
 
@@ -60,25 +66,22 @@ class CallStream {
   }
   /// As above, on the timer of the session's node, whose cost does not grow with the number of nodes.
   void start_open_loop(Node& client, double calls_per_second, std::mt19937_64& random) {
-    schedule_arrivals(client.get_endpoint(), simulation_.get_time(), calls_per_second, random);
+    start_open_loop(client.get_endpoint(), calls_per_second, random);
+  }
+  void start_open_loop(Endpoint& client, double calls_per_second, std::mt19937_64& random) {
+    schedule_arrivals(client, simulation_.get_time(), calls_per_second, random);
   }
 
-  void issue_call() {
-    session_.call(shape_.method, request_, shape_.options,
-                  [this, start_time = simulation_.get_time()](const CallResult& result) {
-                    if (result.status == Status::kClosed) return;
-                    if (result.is_ok() && result.response().size() == shape_.response_bytes) {
-                      ++ok_count;
-                      if (simulation_.get_time() - start_time > slow_latency) ++slow_count;
-                      latency.record_duration(simulation_.get_time() - start_time);
-                    } else {
-                      ++failure_count;
-                      if (result.execution == Execution::kUnknown) ++unknown_count;
-                      last_failure = result;
-                    }
-                    if (is_closed_loop_) issue_call();
-                  });
+  /// Issues `burst_size` calls now, and again after each `period`.
+  void start_bursts(Endpoint& client, std::size_t burst_size, Duration period) {
+    if (is_stopped_) return;
+    for (std::size_t index = 0; index < burst_size; ++index) issue_call();
+    client.schedule_task(period, [=, this, &client] { start_bursts(client, burst_size, period); });
   }
+
+  void stop_calls() { is_stopped_ = true; }
+
+  void issue_call() { issue_call(simulation_.get_time()); }
 
   void reset_results() {
     ok_count = 0;
@@ -96,20 +99,46 @@ class CallStream {
   Duration slow_latency = Duration::max();
   std::optional<CallResult> last_failure;
   LatencyHistogram latency;
+  /// If set, sees each result. `arrival_time` precedes the call if the client's thread was busy or paused.
+  std::function<void(TimePoint arrival_time, const CallResult& result)> result_observer;
 
  private:
+  void issue_call(TimePoint arrival_time) {
+    if (is_stopped_) return;
+    session_.call(shape_.method, request_, shape_.options,
+                  [this, arrival_time, start_time = simulation_.get_time()](const CallResult& result) {
+                    if (result.status == Status::kClosed) return;
+                    record_result(result, simulation_.get_time() - start_time);
+                    if (result_observer) result_observer(arrival_time, result);
+                    if (is_closed_loop_) issue_call();
+                  });
+  }
+
+  void record_result(const CallResult& result, Duration call_latency) {
+    if (result.is_ok() && result.response().size() == shape_.response_bytes) {
+      ++ok_count;
+      if (call_latency > slow_latency) ++slow_count;
+      latency.record_duration(call_latency);
+    } else {
+      ++failure_count;
+      if (result.execution == Execution::kUnknown) ++unknown_count;
+      last_failure = result;
+    }
+  }
+
   template <class Timer>
   void schedule_arrivals(Timer& timer, TimePoint arrival_time, double calls_per_second,
                          std::mt19937_64& random) {
+    if (is_stopped_) return;
     while (true) {
       const std::chrono::duration<double> gap(std::exponential_distribution<>(calls_per_second)(random));
       arrival_time += std::chrono::round<Duration>(gap);
       if (arrival_time > simulation_.get_time()) break;
-      issue_call();
+      issue_call(arrival_time);
     }
     timer.schedule_task(arrival_time - simulation_.get_time(),
                         [this, &timer, arrival_time, calls_per_second, &random] {
-                          issue_call();
+                          issue_call(arrival_time);
                           schedule_arrivals(timer, arrival_time, calls_per_second, random);
                         });
   }
@@ -119,7 +148,15 @@ class CallStream {
   CallShape shape_;
   Buffer request_;
   bool is_closed_loop_ = false;
+  bool is_stopped_ = false;
 };
+
+/// Returns 1 for equal `counts`, and zero if all are zero.
+inline double compute_jain_index(const std::vector<double>& counts) {
+  const double square_sum = std::inner_product(counts.begin(), counts.end(), counts.begin(), 0.0);
+  const double sum = std::reduce(counts.begin(), counts.end());
+  return sum > 0 ? sum * sum / (square_sum * static_cast<double>(counts.size())) : 0;
+}
 
 /// A simulation and its call streams.
 struct Workload {
@@ -149,9 +186,7 @@ struct Workload {
     std::vector<double> counts(streams.size() / streams_per_sender);
     for (std::size_t index = 0; index < streams.size(); ++index)
       counts[index / streams_per_sender] += static_cast<double>(streams[index].ok_count);
-    const double square_sum = std::inner_product(counts.begin(), counts.end(), counts.begin(), 0.0);
-    const double sum = sum_counts(&CallStream::ok_count);
-    return sum * sum / (square_sum * static_cast<double>(counts.size()));
+    return testing::compute_jain_index(counts);
   }
 
   std::mt19937_64 random;

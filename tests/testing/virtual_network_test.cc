@@ -127,6 +127,46 @@ TEST(VirtualNetworkTest, IngressPortSerializesAndDropsAtItsQueueLimit) {
   EXPECT_EQ(cluster.simulation.get_statistics().ingress_queue_drops, 2U);
 }
 
+TEST(VirtualNetworkTest, IngressRateCanChange) {
+  EchoCluster cluster({.hardware = {.ingress_bits_per_second = 8e6}});
+  cluster.server.set_ingress_rate(8e9);
+  EXPECT_EQ(cluster.simulation.inject_cross_traffic(cluster.server, 1000), 1us);
+  EXPECT_THAT([&] { cluster.server.set_ingress_rate(-1); },
+              ThrowsMessage<Error>(HasSubstr("bits_per_second is -1")));
+}
+
+TEST(VirtualNetworkTest, EgressPortIsSharedByAllDestinations) {
+  EchoCluster cluster({.hardware = {.egress_bits_per_second = 8e6, .egress_queue_bytes = 1500}});
+  Session other_session = cluster.simulation.add_client().open_session(cluster.server);
+  const std::string request(900, 'x');
+  ASSERT_TRUE(other_session.call_blocking(kEcho, as_bytes("x")).is_ok());
+  ASSERT_LT(cluster.measure_call(), 1ms);
+  cluster.simulation.run_for(1s);
+  const std::uint64_t drop_count = cluster.simulation.get_statistics().egress_queue_drops;
+  other_session.call(kEcho, as_bytes(request), {}, [](const CallResult&) {});
+  cluster.session.call(kEcho, as_bytes(request), {}, [](const CallResult&) {});
+  cluster.simulation.run_for(50us);
+  EXPECT_EQ(cluster.simulation.get_statistics().egress_queue_drops, drop_count + 1);
+}
+
+TEST(VirtualNetworkTest, CoalescingKeepsTheDatagramsOfABatchTogether) {
+  const auto measure_transfer = [](Duration coalescing_time) {
+    EchoCluster cluster(
+        {.hardware = {
+             .ingress_bits_per_second = 10e9, .cpu_per_batch = 1ms, .coalescing_time = coalescing_time}});
+    const TimePoint start_time = cluster.simulation.get_time();
+    EXPECT_TRUE(cluster.call_echo(30'000).is_ok());
+    return cluster.simulation.get_time() - start_time;
+  };
+  EXPECT_LT(measure_transfer(100us) + 10ms, measure_transfer(0us));
+}
+
+TEST(VirtualNetworkTest, SendingTakesCpuTime) {
+  EchoCluster cluster({.hardware = {.cpu_per_sent_batch = 50us, .cpu_per_sent_datagram = 30us}});
+  ASSERT_TRUE(cluster.call_echo().is_ok());
+  EXPECT_NEAR(cluster.measure_call() / 1.0us, 100, 1);
+}
+
 TEST(VirtualNetworkTest, FilterCanHoldADatagramForLaterInjection) {
   EchoCluster cluster;
   ASSERT_TRUE(cluster.call_echo().is_ok());

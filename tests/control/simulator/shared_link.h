@@ -1,8 +1,7 @@
 #pragma once
 
-#include <string>
-
-#include "crpc/testing.h"
+#include "control/simulator/sampler.h"
+#include "control/simulator/scenario.h"
 
 namespace crpc::testing {
 
@@ -12,9 +11,9 @@ enum class Traffic : std::uint8_t {
   kPulls,       ///< Servers send large responses to one client.
 };
 
-/// Senders that share the ingress link of one receiver.
-struct Scenario {
-  std::uint64_t seed = 1;
+/// Senders that share the ingress link of one receiver, and a light bystander. Hosts have no CPU costs
+/// but `processor_limit`, so this isolates the congestion controller.
+struct SharedLink {
   Traffic traffic = Traffic::kSmallCalls;
   int sender_count = 1;
   double link_bits_per_second = 1e9;
@@ -25,7 +24,7 @@ struct Scenario {
   /// The senders start at equal intervals over this fraction of the measurement's duration.
   double start_spread = 0;
   /// Of each direction of each path. `latency` is ignored.
-  LinkOptions link;
+  LinkOptions link{};
   int tcp_flow_count = 0;
   /// The fraction of the link's rate that the receiver's processor can handle, or zero for no limit.
   double processor_limit = 0;
@@ -35,28 +34,10 @@ struct Scenario {
   double duration_scale = 1;
 };
 
-/// The same `seed` gives the same scenario.
-Scenario draw_scenario(std::uint64_t seed);
-std::string describe_scenario(const Scenario& scenario);
-
-struct ScenarioResult {
-  /// Of the feasible rate: the least of the offered load, the processor's limit, and the link's rate or,
-  /// beside TCP flows, an equal share of it per flow.
-  double goodput_fraction = 0;
-  /// Of the senders' datagrams that reached the queue.
-  double drop_fraction = 0;
-  double jain_index = 0;
-  /// Of one further, light client whose calls cross the same queue.
-  Duration small_call_p99{};
-  /// Of the senders' completed calls.
-  double unknown_fraction = 0;
-  double failure_fraction = 0;
-  /// The mean rate of a sender over that of a TCP flow, or zero without those.
-  double tcp_rate_ratio = 0;
-};
-
-/// Runs `scenario` to its steady state and measures that. The durations grow with the bandwidth-delay
-/// product and the number of senders.
-ScenarioResult run_scenario(const Scenario& scenario);
+SharedLink draw_shared_link(Sampler& sampler, bool has_tcp);
+/// The durations grow with the bandwidth-delay product and the number of senders. The feasible goodput is the
+/// least of the offered load, the processor's limit, and the link's rate or, beside TCP flows, an equal share
+/// of it per flow.
+Scenario make_shared_link_scenario(const SharedLink& shape);
 
 }  // namespace crpc::testing

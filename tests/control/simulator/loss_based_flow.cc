@@ -1,4 +1,4 @@
-#include "control/loss_based_flow.h"
+#include "control/simulator/loss_based_flow.h"
 
 #include <algorithm>
 #include <cmath>

@@ -1,0 +1,162 @@
+#include "control/simulator/families.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "control/simulator/sampler.h"
+#include "control/simulator/shapes.h"
+#include "control/simulator/shared_link.h"
+
+namespace crpc::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// The link rate at which one thread is about 70% busy if each datagram needs an exchange of its own.
+constexpr double kBitsPerSecondPerThread = 8.5e8;
+
+Direction draw_direction(Sampler& sampler) {
+  return sampler.draw_element({Direction::kPush, Direction::kPull, Direction::kFanOut});
+}
+
+/// Stalls take at most 2% of the time.
+void draw_stalls(Sampler& sampler, Duration max_duration, Scenario& scenario) {
+  if (!sampler.draw_event(0.25)) return;
+  const Duration duration = sampler.draw_duration(max_duration / 5, max_duration);
+  scenario.stalls = {sampler.draw_event(0.5), sampler.draw_duration(50 * duration, 500 * duration), duration};
+}
+
+Scenario draw_isolation(Sampler& sampler) {
+  IsolationShape shape{.direction = draw_direction(sampler),
+                       .bits_per_second = sampler.draw_log_uniform(1e9, 10e9),
+                       .queue_bytes = static_cast<std::size_t>(sampler.draw_log_uniform(65536, 4e6)),
+                       .thread_count = sampler.draw_element({1, 1, 4, 12}),
+                       .sender_count = sampler.draw_count(1, 32),
+                       .shares_connection = sampler.draw_event(0.4)};
+  if (sampler.draw_event(0.35)) {
+    // The background calls take at most half of the hub's time.
+    const double max_fraction = 0.2 * kBitsPerSecondPerThread * shape.thread_count / shape.bits_per_second;
+    shape.background_fraction = std::min(sampler.draw_log_uniform(0.05, 0.4), max_fraction);
+  }
+  Scenario scenario = make_isolation_scenario(shape);
+  scenario.rtt = sampler.draw_duration(20us, 200us);
+  if (sampler.draw_event(0.3)) scenario.link.faults.jitter = sampler.draw_duration(2us, 30us);
+  draw_stalls(sampler, 200us, scenario);
+  return scenario;
+}
+
+Scenario draw_incast(Sampler& sampler) {
+  IncastShape shape{
+      .direction = sampler.draw_element({Direction::kPush, Direction::kPush, Direction::kFanOut}),
+      .thread_count = sampler.draw_element({1, 4, 8, 12, 12}),
+      .sender_count = sampler.draw_element({100, 300, 300, 300}),
+      .message_bytes = sampler.draw_element({272U, 65536U})};
+  shape.bits_per_second =
+      sampler.draw_log_uniform(250e6, std::min(10e9, kBitsPerSecondPerThread * shape.thread_count));
+  Scenario scenario = make_incast_scenario(shape);
+  scenario.rtt = sampler.draw_duration(20us, 200us);
+  if (sampler.draw_event(0.3)) scenario.groups[0].start_spread = scenario.warmup / 3;
+  draw_stalls(sampler, 500us, scenario);
+  return scenario;
+}
+
+/// A call takes at most a hundredth of its timeout, and the offered calls stay within `max_call_rate`.
+CpuLoadShape draw_cpu_load(Sampler& sampler, double load_factor, double max_call_rate, int max_peer_count) {
+  CpuLoadShape shape{.is_fan_out = sampler.draw_event(0.2),
+                     .thread_count = sampler.draw_element({1, 1, 2, 4}),
+                     .timeout = sampler.draw_duration(3ms, 1s),
+                     .load_factor = load_factor};
+  shape.peer_count = sampler.draw_count(10, shape.is_fan_out ? 400 : max_peer_count);
+  shape.peer_count += (shape.thread_count - shape.peer_count % shape.thread_count) % shape.thread_count;
+  const double simulated_seconds = 0.8 + 2 * to_seconds(shape.timeout);
+  const Duration max_call_time = std::min<Duration>(shape.timeout / 100, 200us);
+  const Duration min_call_time =
+      from_seconds(load_factor * shape.thread_count * simulated_seconds / max_call_rate);
+  shape.call_time =
+      sampler.draw_duration(std::clamp<Duration>(min_call_time, 2us, max_call_time), max_call_time);
+  return shape;
+}
+
+Scenario draw_cpu_load_scenario(Sampler& sampler, double load_factor) {
+  const CpuLoadShape shape = draw_cpu_load(sampler, load_factor, 400000, 2000);
+  Scenario scenario = make_cpu_load_scenario(shape);
+  draw_stalls(sampler, std::min<Duration>(shape.timeout / 10, 20ms), scenario);
+  return scenario;
+}
+
+Scenario draw_capacity(Sampler& sampler) {
+  return draw_cpu_load_scenario(sampler, 0.9 - 0.4 * sampler.draw_fraction());
+}
+
+Scenario draw_overload(Sampler& sampler) {
+  return draw_cpu_load_scenario(sampler, sampler.draw_log_uniform(1.1, 10));
+}
+
+Scenario draw_recovery(Sampler& sampler) {
+  using enum IncidentKind;
+  CpuLoadShape shape = draw_cpu_load(sampler, sampler.draw_log_uniform(0.1, 0.7), 30000, 400);
+  Incident incident{.kind = sampler.draw_element({kHubPause, kPeerPause, kPartition, kRestart, kLoadSpike,
+                                                  kLinkSlowdown, kLongerPath}),
+                    .duration = sampler.draw_duration(10ms, 5s)};
+  const double call_rate = shape.load_factor * compute_capacity(shape);
+  const double spike_factor = sampler.draw_log_uniform(1.5, 10);
+  if (incident.kind == kLoadSpike) {
+    incident.duration =
+        std::min(incident.duration, from_seconds(300000 / (spike_factor * compute_capacity(shape))));
+  } else if (incident.kind == kLinkSlowdown) {
+    incident.bits_per_second =
+        sampler.draw_log_uniform(0.1, 0.7) * call_rate * (shape.is_fan_out ? 50 : 300) * 8;
+  } else if (incident.kind == kLongerPath) {
+    // The timeout allows several retransmissions, and the calls of one round trip fit a session's slots.
+    shape.timeout = std::max<Duration>(shape.timeout, 10ms);
+    const Duration max_added_rtt =
+        std::min({shape.timeout / 20, Duration(10ms), from_seconds(8 * shape.peer_count / call_rate)});
+    incident.added_rtt = sampler.draw_duration(max_added_rtt / 4, max_added_rtt);
+  }
+  return make_recovery_scenario(shape, incident, spike_factor);
+}
+
+Scenario draw_link_scenario(Sampler& sampler) {
+  return make_shared_link_scenario(draw_shared_link(sampler, false));
+}
+Scenario draw_coexistence(Sampler& sampler) {
+  return make_shared_link_scenario(draw_shared_link(sampler, true));
+}
+
+struct Family {
+  std::string_view name;
+  Scenario (*draw)(Sampler&);
+};
+
+constexpr std::array<Family, 7> kFamilies{{{"isolation", draw_isolation},
+                                           {"capacity", draw_capacity},
+                                           {"recovery", draw_recovery},
+                                           {"incast", draw_incast},
+                                           {"overload", draw_overload},
+                                           {"coexistence", draw_coexistence},
+                                           {"link", draw_link_scenario}}};
+
+}  // namespace
+
+std::vector<std::string> list_family_names() {
+  std::vector<std::string> names;
+  names.reserve(kFamilies.size());
+  for (const Family& family : kFamilies) names.emplace_back(family.name);
+  return names;
+}
+
+Scenario draw_scenario(std::string_view family_name, std::uint64_t seed) {
+  for (std::size_t index = 0; index < kFamilies.size(); ++index) {
+    if (kFamilies[index].name != family_name) continue;
+    Sampler sampler(seed * kFamilies.size() + index);
+    Scenario scenario = kFamilies[index].draw(sampler);
+    scenario.name = family_name;
+    scenario.seed = seed;
+    return scenario;
+  }
+  throw Error(fmt::format("there is no scenario family named \"{}\"", family_name));
+}
+
+}  // namespace crpc::testing

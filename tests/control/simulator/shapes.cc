@@ -1,0 +1,166 @@
+#include "control/simulator/shapes.h"
+
+#include <algorithm>
+
+namespace crpc::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// An exchange of two datagrams costs each side about 7 us.
+constexpr HardwareOptions kHostCosts{.cpu_per_poll = 300ns,
+                                     .cpu_per_batch = 2500ns,
+                                     .cpu_per_datagram = 400ns,
+                                     .coalescing_time = 20us,
+                                     .cpu_per_sent_batch = 3500ns,
+                                     .cpu_per_sent_datagram = 300ns};
+constexpr Duration kExchangeTime = kHostCosts.cpu_per_poll + kHostCosts.cpu_per_batch +
+                                   kHostCosts.cpu_per_datagram + kHostCosts.cpu_per_sent_batch +
+                                   kHostCosts.cpu_per_sent_datagram;
+constexpr std::uint32_t kSmallMessageBytes = 272;
+/// A small call in a datagram of its own, and in a full one.
+constexpr double kSingleCallBytes = 372;
+constexpr double kBatchedCallBytes = 303;
+
+Scenario make_link_scenario(Direction direction, double bits_per_second, std::size_t queue_bytes,
+                            int thread_count) {
+  Scenario scenario = make_empty_scenario();
+  scenario.is_fan_out = direction == Direction::kFanOut;
+  scenario.hub_thread_count = thread_count;
+  HardwareOptions& hardware = scenario.hub_hardware;
+  const bool is_egress = direction == Direction::kPull;
+  (is_egress ? hardware.egress_bits_per_second : hardware.ingress_bits_per_second) = bits_per_second;
+  (is_egress ? hardware.egress_queue_bytes : hardware.ingress_queue_bytes) = queue_bytes;
+  return scenario;
+}
+
+/// Returns a call whose message of `message_bytes` crosses the limited port.
+CallShape make_call_shape(Direction direction, std::uint32_t message_bytes, Duration timeout) {
+  CallShape shape{.options = {.timeout = timeout}};
+  (direction == Direction::kPush ? shape.request_bytes : shape.response_bytes) = message_bytes;
+  return shape;
+}
+
+}  // namespace
+
+Scenario make_empty_scenario() {
+  return {.hub_hardware = kHostCosts,
+          .peer_hardware = kHostCosts,
+          .handler_time = 300ns,
+          .callback_time = 300ns,
+          .link = {.faults = {.loss = 0.01}}};
+}
+
+Scenario make_isolation_scenario(const IsolationShape& shape) {
+  constexpr double kMeasuredBytes = 200e6;
+  constexpr int kBackgroundPeerCount = 75;
+  Scenario scenario =
+      make_link_scenario(shape.direction, shape.bits_per_second, shape.queue_bytes, shape.thread_count);
+  const double link_rate = shape.bits_per_second / 8;
+  scenario.duration = from_seconds(kMeasuredBytes / link_rate);
+  scenario.warmup = scenario.duration / 2;
+  // Each sender completes a few messages.
+  const double message_bytes =
+      std::min(4e6, kMeasuredBytes * (1 - shape.background_fraction) / 4 / shape.sender_count);
+  const double bystander_rate = shape.bits_per_second / 5e5;
+  const CallShape small_call = make_call_shape(shape.direction, kSmallMessageBytes, 100ms);
+  scenario.groups = {
+      {.role = Role::kBystander,
+       .first_peer = shape.shares_connection ? 0 : shape.sender_count,
+       .shape = small_call,
+       .call_rate = bystander_rate},
+      {.peer_count = shape.sender_count,
+       .shape = make_call_shape(shape.direction, static_cast<std::uint32_t>(message_bytes), 10s)}};
+  if (shape.background_fraction > 0) {
+    scenario.groups.push_back({.role = Role::kBackground,
+                               .first_peer = shape.sender_count + 1,
+                               .peer_count = kBackgroundPeerCount,
+                               .shape = small_call,
+                               .call_rate = shape.background_fraction * link_rate / kSingleCallBytes});
+  }
+  scenario.feasible_goodput =
+      kPayloadFraction * (link_rate * (1 - shape.background_fraction) - bystander_rate * kSingleCallBytes);
+  scenario.targets = {.max_added_p99 = 500us, .is_below_capacity = true, .min_goodput_fraction = 0.7};
+  return scenario;
+}
+
+Scenario make_incast_scenario(const IncastShape& shape) {
+  Scenario scenario = make_link_scenario(shape.direction, shape.bits_per_second, 65536, shape.thread_count);
+  const double link_rate = shape.bits_per_second / 8;
+  const bool is_small = shape.message_bytes < 1000;
+  const std::uint32_t depth = is_small ? 16 : 1;
+  // A message whose other half is lost crosses the link again.
+  const double payload_fraction =
+      is_small ? 0.99 * shape.message_bytes / kBatchedCallBytes : kPayloadFraction;
+  scenario.feasible_goodput = payload_fraction * link_rate;
+  const Duration wire_time =
+      from_seconds(shape.sender_count * (depth * shape.message_bytes / scenario.feasible_goodput));
+  scenario.duration = std::max(from_seconds(60e6 / link_rate), 5 * wire_time);
+  scenario.warmup = scenario.duration * 3 / 4;
+  scenario.groups = {{.peer_count = shape.sender_count,
+                      .shape = make_call_shape(shape.direction, shape.message_bytes,
+                                               std::max<Duration>(4 * wire_time, 50ms)),
+                      .depth = depth}};
+  scenario.targets = {.is_below_capacity = true, .max_drop_fraction = 0.02, .min_goodput_fraction = 0.9};
+  return scenario;
+}
+
+double compute_capacity(const CpuLoadShape& shape) {
+  const double collection_time = to_seconds(std::min<Duration>(shape.timeout / 4, 25ms));
+  double capacity = shape.thread_count / to_seconds(shape.call_time);
+  for (int step = 0; step < 20; ++step) {
+    const double batch_size = std::min(16.0, 1 + capacity / shape.peer_count * collection_time);
+    capacity = shape.thread_count / (to_seconds(shape.call_time) + to_seconds(kExchangeTime) / batch_size);
+  }
+  return capacity;
+}
+
+Scenario make_cpu_load_scenario(const CpuLoadShape& shape) {
+  constexpr double kMeasuredCallCount = 150000;
+  Scenario scenario = make_empty_scenario();
+  scenario.is_fan_out = shape.is_fan_out;
+  scenario.hub_thread_count = shape.thread_count;
+  (shape.is_fan_out ? scenario.callback_time : scenario.handler_time) = shape.call_time;
+  const double capacity = compute_capacity(shape);
+  const double call_rate = shape.load_factor * capacity;
+  scenario.duration = std::clamp<Duration>(from_seconds(kMeasuredCallCount / call_rate), 400ms, 3s);
+  scenario.warmup = std::max<Duration>(400ms, 2 * shape.timeout);
+  scenario.groups = {{.peer_count = shape.peer_count,
+                      .shape = {kSmallMessageBytes, 32, {.timeout = shape.timeout}},
+                      .call_rate = call_rate}};
+  scenario.feasible_goodput = std::min(capacity, call_rate) * kSmallMessageBytes;
+  scenario.targets = shape.load_factor <= 0.9
+                         ? Targets{.is_below_capacity = true}
+                         : Targets{.min_goodput_fraction = 0.8, .max_unknown_fraction = 0.01};
+  return scenario;
+}
+
+Scenario make_recovery_scenario(const CpuLoadShape& shape, Incident incident, double spike_factor) {
+  Scenario scenario = make_cpu_load_scenario(shape);
+  incident.start_time = 800ms;
+  scenario.warmup = 300ms;
+  scenario.duration = incident.get_end_time() + 2s + shape.timeout - scenario.warmup;
+  CallGroup calls = scenario.groups[0];
+  HardwareOptions& hardware = scenario.hub_hardware;
+  if (incident.kind == IncidentKind::kLoadSpike) {
+    calls.role = Role::kDisturbance;
+    calls.call_rate = spike_factor * compute_capacity(shape) - calls.call_rate;
+    calls.start_time = incident.start_time;
+    calls.stop_time = incident.get_end_time();
+    scenario.groups.push_back(calls);
+  } else if (incident.kind == IncidentKind::kLinkSlowdown) {
+    hardware.ingress_bits_per_second = 10e9;
+    incident.backlog_time =
+        from_seconds(8.0 * static_cast<double>(hardware.ingress_queue_bytes) / incident.bits_per_second);
+  } else if (incident.kind == IncidentKind::kLongerPath) {
+    scenario.groups[0].role = Role::kBystander;
+    scenario.targets.max_added_p99 = 2 * incident.added_rtt;
+  } else if (incident.kind == (shape.is_fan_out ? IncidentKind::kHubPause : IncidentKind::kPeerPause)) {
+    // A client that resumes issues the calls of its pause at once, each with a whole timeout.
+    incident.backlog_time = shape.timeout;
+  }
+  scenario.incident = incident;
+  return scenario;
+}
+
+}  // namespace crpc::testing
