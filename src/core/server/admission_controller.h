@@ -1,8 +1,11 @@
 #pragma once
 
+#include <functional>
+
+#include "core/admission/postponed_queue.h"
 #include "core/congestion/batch_delay_controller.h"
+#include "core/server/connection_table.h"
 #include "core/server/registered_method.h"
-#include "core/server/server_connection.h"
 
 namespace crpc::detail {
 
@@ -12,25 +15,57 @@ class AdmissionController {
   /// A packet that waits for less finds no queue, and its time is not charged to its connection.
   static constexpr Duration kDrainedWait = std::chrono::milliseconds(1);
 
-  AdmissionController(const Clock& clock, const ServerMemory& memory, const BatchDelayController& batch_delay,
-                      TransferTurns& turns)
-      : clock_(clock), memory_(memory), batch_delay_(batch_delay), turns_(turns) {}
+  using BatchHandler = std::function<void(const ReceivedBatch&, TimePoint now)>;
+
+  AdmissionController(CoreContext& context, const ServerMemory& memory, const ConnectionTable& connections,
+                      const BatchDelayController& batch_delay)
+      : clock_(*context.clock),
+        memory_(memory),
+        connections_(connections),
+        batch_delay_(batch_delay),
+        deferred_calls_(context.options.limits.max_deferred_calls, context.statistics.deferred_calls),
+        max_postponed_bytes_(context.options.tuning.socket_buffer_bytes) {}
+
+  /// Queues a copy of `batch`, and returns true, if a queue has formed in which others may need to overtake
+  /// it.
+  bool postpone_batch(const ReceivedBatch& batch, TimePoint now) {
+    return (!postponed_.empty() || now - batch.arrival_time >= kMinOvertakenWait) &&
+           postpone_by_level(batch, now);
+  }
+  /// Passes postponed batches to `handle_batch` until the socket, last read at `read_time`, is due again.
+  void serve_postponed_batches(TimePoint read_time, const BatchHandler& handle_batch);
+  bool has_postponed_batches() const { return !postponed_.empty(); }
+  /// Of the postponed batches, or TimePoint::max().
+  TimePoint get_oldest_arrival_time() const { return postponed_.get_oldest_arrival_time(); }
+  /// True if the reply to `connection` must leave before other connections' handlers run. The ack delay omits
+  /// that wait, which would thus shrink a transfer's congestion window.
+  bool is_reply_urgent(const ServerConnection& connection) const {
+    return !postponed_.empty() && connection.transfer_packet_count > 0;
+  }
+
+  TimePoint get_transfer_update_time() const {
+    return std::min(turns_.pushes.get_update_time(), turns_.pulls.get_update_time());
+  }
+  /// See TurnScheduler.
+  std::vector<Turn::CallKey> update_turns(TimePoint now);
+
+  /// Counts the calls whose handler has returned without answering, or whose response is withheld.
+  Quota& get_deferred_calls() { return deferred_calls_; }
+  const Quota& get_deferred_calls() const { return deferred_calls_; }
 
   /// Returns a time that lags by about RegisteredMethod::kClockInterval at most.
   TimePoint get_time() const { return now_; }
   TimePoint get_arrival_time() const { return arrival_time_; }
-  bool is_overloaded() const { return socket_limiter_.is_overloaded(now_); }
 
-  /// These two enclose the frames of one packet.  `is_overtaking` is true if older packets are postponed.
-  void begin_packet(const ServerConnection& connection, TimePoint arrival_time, bool is_overtaking,
-                    TimePoint now) {
+  /// These two enclose the frames of one packet.
+  void begin_packet(const ServerConnection& connection, TimePoint arrival_time, TimePoint now) {
     now_ = std::max(now_, now);
     arrival_time_ = arrival_time;
     if (connection.unacked_packet_count == 0) reply_start_time_ = now_;
-    is_overtaking_ = is_overtaking;
+    is_overtaking_ = postponed_.get_oldest_arrival_time() < arrival_time;
     packet_time_ = kPacketOverhead;
   }
-  void end_packet(ServerConnection& connection) const {
+  void end_packet(ServerConnection& connection) {
     const bool has_transfer = connection.transfer_packet_count == kTransferPacketCount;
     connection.transfer_packet_count -= connection.transfer_packet_count > 0 ? 1 : 0;
     if (!has_queue()) [[likely]]
@@ -118,6 +153,11 @@ class AdmissionController {
   /// Covers the small batches and probes between two bulk batches.
   static constexpr std::uint8_t kTransferPacketCount = 32;
 
+  /// A saturated server has a queue of up to this length without being overloaded. It is served in order,
+  /// because copying each batch would cost a tenth of the capacity.
+  static constexpr Duration kMinOvertakenWait = std::chrono::milliseconds(3);
+
+  bool postpone_by_level(const ReceivedBatch& batch, TimePoint now);
   bool has_queue() const { return is_overtaking_ || now_ - arrival_time_ >= kDrainedWait; }
   /// A connection whose transfers are fast does not share the bottleneck of the slow ones.
   bool admit_message(const ServerConnection& connection, TurnScheduler& scheduler, std::size_t message_bytes,
@@ -139,8 +179,14 @@ class AdmissionController {
   QueueDelayLimiter socket_limiter_;
   const Clock& clock_;
   const ServerMemory& memory_;
+  const ConnectionTable& connections_;
   const BatchDelayController& batch_delay_;
-  TransferTurns& turns_;
+  Quota deferred_calls_;
+  TransferTurns turns_;
+  PostponedQueue postponed_;
+  std::size_t max_postponed_bytes_;
+  /// Until this time, a light connection counts as present.
+  TimePoint isolation_end_time_;
 };
 
 }  // namespace crpc::detail

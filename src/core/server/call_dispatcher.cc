@@ -59,9 +59,8 @@ inline void CallDispatcher::count_deferred_reply(const DeferredCall& call, Statu
     statistics.handler_time.record_duration(context_.clock->get_time() - call.sample_time);
 }
 
-bool CallDispatcher::handle_frames(ByteView frames, TimePoint arrival_time, bool is_overtaking,
-                                   TimePoint now) {
-  admission_.begin_packet(get_connection(), arrival_time, is_overtaking, now);
+bool CallDispatcher::handle_frames(ByteView frames, TimePoint arrival_time, TimePoint now) {
+  admission_.begin_packet(get_connection(), arrival_time, now);
   pull_budget_bytes_ = kMaxPulledBytesPerPacket;
   is_closed_ = false;
   call_.set_connection(get_connection());
@@ -76,8 +75,7 @@ std::size_t CallDispatcher::count_affordable_calls() const {
 }
 
 inline bool CallDispatcher::is_at_deferral_limit(MethodId method) const {
-  return statistics_.deferred_calls + get_connection().side_table.get_deferral_reserve() >=
-             context_.options.limits.max_deferred_calls &&
+  return !admission_.get_deferred_calls().has_room(1, get_connection().side_table.count_running_calls()) &&
          call_.has_deferred(method);
 }
 
@@ -250,8 +248,8 @@ void CallDispatcher::handle_frame(const PullFrame& frame) {
   if (entry->is_waiting()) replies_.write_side_entry(*entry);
 }
 
-void CallDispatcher::update_turns(TurnScheduler& scheduler, TimePoint now) {
-  for (const auto& [connection_id, sequence] : scheduler.update_turns(now)) {
+void CallDispatcher::update_transfers(TimePoint now) {
+  for (const auto& [connection_id, sequence] : admission_.update_turns(now)) {
     ServerConnection& connection = *connections_.find_connection(connection_id);
     SideEntry& entry = *connection.side_table.find_entry(sequence);
     entry.turn->update_slow_flag(connection.has_slow_transfer, now);
@@ -303,7 +301,7 @@ void CallDispatcher::send_deferred_replies(TimePoint now) {
                                       call->start_time, call->deadline);
     }
     count_deferred_reply(*call, status, now);
-    --statistics_.deferred_calls;
+    admission_.get_deferred_calls().refund_amount(1);
     call->destroy_call(context_.pool);
   }
   answered_calls_.clear();

@@ -15,8 +15,7 @@ namespace crpc::detail {
 class CallDispatcher {
  public:
   CallDispatcher(CoreContext& context, ServerMemory& memory, ConnectionTable& connections,
-                 ReplyWriter& replies, WithheldResponses& withheld_responses,
-                 const BatchDelayController& batch_delay, TransferTurns& turns,
+                 ReplyWriter& replies, WithheldResponses& withheld_responses, AdmissionController& admission,
                  const std::shared_ptr<ReplyMailbox>& mailbox)
       : context_(context),
         statistics_(context.statistics),
@@ -24,19 +23,19 @@ class CallDispatcher {
         connections_(connections),
         replies_(replies),
         mailbox_(mailbox),
-        admission_(*context.clock, memory, batch_delay, turns),
+        admission_(admission),
         outcomes_(context, memory, replies),
-        call_(context, memory, replies, outcomes_, withheld_responses, mailbox) {}
+        call_(context, memory, admission.get_deferred_calls(), replies, outcomes_, withheld_responses,
+              mailbox) {}
 
   void register_method(MethodId method, Handler handler, std::string_view name);
 
   /// Handles well-formed `frames` of the connection whose reply is open. Returns false if they close it.
-  bool handle_frames(ByteView frames, TimePoint arrival_time, bool is_overtaking, TimePoint now);
+  bool handle_frames(ByteView frames, TimePoint arrival_time, TimePoint now);
   /// Sends the replies in the mailbox, coalesced per connection.
   void send_deferred_replies(TimePoint now);
   /// Tells clients that their transfers may continue, and refuses the requests that have waited too long.
-  void update_turns(TurnScheduler& scheduler, TimePoint now);
-  bool is_overloaded() const { return admission_.is_overloaded(); }
+  void update_transfers(TimePoint now);
   /// Makes the next call pass the full admission check, even within the current datagram.
   void revoke_admission() { admitted_end_ = nullptr; }
 
@@ -88,7 +87,7 @@ class CallDispatcher {
   ReplyWriter& replies_;
   std::shared_ptr<ReplyMailbox> mailbox_;
   std::vector<DeferredCall*> answered_calls_;
-  AdmissionController admission_;
+  AdmissionController& admission_;
   OutcomeRecorder outcomes_;
   InlineCall call_;
 

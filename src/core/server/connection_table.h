@@ -26,6 +26,7 @@ class ConnectionTable {
     if (group_) group_->get_load(group_index_).record_busy_period(start_time, end_time);
   }
 
+  bool empty() const { return connections_.size() == 0; }
   ServerConnection* find_connection(std::uint64_t id) const { return connections_.find_object(id); }
   [[gnu::always_inline]] void prefetch_connection(std::uint64_t id) const { connections_.prefetch_entry(id); }
   /// Records an authenticated datagram, which confirms the connection and postpones its expiry.

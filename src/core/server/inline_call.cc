@@ -29,7 +29,7 @@ CallContext* InlineCall::defer_call() {
   call.start_time = start_time_;
   connection.side_table.store_running_call(*entry_, call, memory_);
   memory_.charge_bytes(call.get_memory_bytes());
-  ++statistics_.deferred_calls;
+  deferred_calls_.charge_amount(1);
   target_->deferral_limiter.add_call();
   deferring_methods_[method] = true;
   progress_ = Progress::kDeferred;

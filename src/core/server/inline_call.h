@@ -11,12 +11,14 @@ namespace crpc::detail {
 /// The context of a call while its handler runs. One object serves all calls of an endpoint.
 class InlineCall final : public CallContext {
  public:
-  InlineCall(CoreContext& context, ServerMemory& memory, ReplyWriter& replies, OutcomeRecorder& outcomes,
-             WithheldResponses& withheld_responses, std::shared_ptr<ReplyMailbox> mailbox)
+  InlineCall(CoreContext& context, ServerMemory& memory, Quota& deferred_calls, ReplyWriter& replies,
+             OutcomeRecorder& outcomes, WithheldResponses& withheld_responses,
+             std::shared_ptr<ReplyMailbox> mailbox)
       : replies_(replies),
         statistics_(context.statistics),
         context_(context),
         memory_(memory),
+        deferred_calls_(deferred_calls),
         outcomes_(outcomes),
         withheld_responses_(withheld_responses),
         mailbox_(std::move(mailbox)) {}
@@ -114,6 +116,7 @@ class InlineCall final : public CallContext {
   TimePoint start_time_;
   CoreContext& context_;
   ServerMemory& memory_;
+  Quota& deferred_calls_;
   OutcomeRecorder& outcomes_;
   WithheldResponses& withheld_responses_;
   std::shared_ptr<ReplyMailbox> mailbox_;

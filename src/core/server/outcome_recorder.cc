@@ -65,7 +65,7 @@ Status OutcomeRecorder::record_large_response(std::uint64_t sequence, SideEntry*
   if (entry == nullptr) entry = &connection.side_table.create_entry(sequence, memory_);
   connection.side_table.clear_entry(*entry, memory_);
   // Deferred calls are admitted before their responses exist, so one connection could fill the memory.
-  if (!memory_.has_room_for_message(response_bytes + connection.side_table.get_charged_bytes() / 8))
+  if (!memory_.has_room_for_message(response_bytes, connection.side_table.get_charged_bytes()))
     return discard_response("max_server_memory_bytes", context_.options.limits.max_server_memory_bytes);
   connection.side_table.store_response(
       *entry, reply.storage != nullptr ? *reply.storage : Buffer::copy_from(reply.payload), memory_);

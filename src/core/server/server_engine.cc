@@ -7,8 +7,6 @@ namespace {
 
 /// Below the 64 packets that an ack header covers, so that every packet appears in one.
 constexpr std::size_t kMaxDatagramsPerReply = 48;
-constexpr Duration kIsolationDuration = std::chrono::milliseconds(100);
-constexpr Duration kPostponedSlice = std::chrono::microseconds(200);
 constexpr Duration kFirstNoticeInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxNoticeInterval = std::chrono::milliseconds(250);
 
@@ -23,9 +21,9 @@ ServerEngine::ServerEngine(CoreContext& context, const std::shared_ptr<ServerGro
       connections_(context, memory_, group, group_index),
       batch_delay_(context.options.tuning.max_batch_delay),
       replies_(context, memory_, connections_, batch_delay_),
-      withheld_responses_(context, memory_, connections_, replies_),
-      dispatcher_(context, memory_, connections_, replies_, withheld_responses_, batch_delay_, turns_,
-                  mailbox_) {
+      admission_(context, memory_, connections_, batch_delay_),
+      withheld_responses_(admission_.get_deferred_calls(), memory_, connections_, replies_),
+      dispatcher_(context, memory_, connections_, replies_, withheld_responses_, admission_, mailbox_) {
   if (group) group->set_wake_callback(group_index, std::move(wake_endpoint));
 }
 
@@ -50,48 +48,6 @@ void ServerEngine::prefetch_connections(std::span<const ReceivedBatch> batches) 
       if (connection != nullptr) (connection->window.*prefetch)();
     }
   }
-}
-
-bool ServerEngine::postpone_by_level(const ReceivedBatch& batch, TimePoint now) {
-  const auto* header = read_layout<DataHeader>(batch.bytes);
-  if (header == nullptr || header->type != DatagramType::kClientData) return false;
-  ServerConnection* connection = connections_.find_connection(header->connection_id);
-  if (connection == nullptr) return false;
-  auto level = connection->time_share.is_light(now) ? PostponedQueue::kLight : PostponedQueue::kHeavy;
-  if (connection->transfer_packet_count > 0 && turns_.time_share.is_light(now))
-    level = PostponedQueue::kTransfer;
-  // The copies lower a saturated server's rate, so they are made only while some batch gains from them.
-  // During overload that may be the next one of a light connection, which would be refused after a wait in
-  // the socket.
-  const Duration wait = now - std::min(batch.arrival_time, postponed_.get_oldest_arrival_time());
-  if (level == PostponedQueue::kLight || dispatcher_.is_overloaded() ||
-      (level == PostponedQueue::kTransfer && wait >= QueueDelayLimiter::kShortWait))
-    isolation_end_time_ = now + kIsolationDuration;
-  if (postponed_.empty() && now >= isolation_end_time_) return false;
-  if (connection->postponed_batch_count++ > 0) postponed_.promote_batches(level, connection->id);
-  postponed_.add_batch(level, connection->id, batch);
-  return true;
-}
-
-void ServerEngine::serve_postponed_batches(
-    TimePoint read_time, const std::function<void(const ReceivedBatch&, TimePoint now)>& handle_batch) {
-  TimePoint now = context_.clock->get_time();
-  const auto serve_batch = [&](const PostponedQueue::Entry& entry) {
-    if (ServerConnection* connection = connections_.find_connection(entry.connection_id))
-      --connection->postponed_batch_count;
-    handle_batch(entry.batch, now);
-    now = context_.clock->get_time();
-  };
-  for (const TimePoint end_time = now + kPostponedSlice; now < end_time && postponed_.has_priority_batch();)
-    serve_batch(postponed_.take_priority_batch());
-  // However many connections count as light, the oldest batches get half of the time.
-  const bool is_isolating =
-      now < isolation_end_time_ && postponed_.get_oldest_arrival_time() <= now - kMinOvertakenWait;
-  const TimePoint end_time =
-      is_isolating ? now + std::max(kPostponedSlice, now - read_time) : TimePoint::max();
-  while (!postponed_.empty() &&
-         (now < end_time || postponed_.get_byte_count() > context_.options.tuning.socket_buffer_bytes))
-    serve_batch(postponed_.take_oldest_batch());
 }
 
 void ServerEngine::handle_data(ByteView datagram, const ReceivedBatch& batch, Duration queue_delay,
@@ -164,8 +120,7 @@ inline void ServerEngine::handle_packet(const PacketStage::Packet& packet, TimeP
   context_.server_load.record_packet(LoadMeter::kReceived, plaintext.size() + kPacketHeaderBytes,
                                      connection->backlogged_rate);
   prepare_reply(*connection, header, packet.packet_number, queue_delay, now);
-  const bool is_overtaking = postponed_.get_oldest_arrival_time() < arrival_time;
-  const bool is_open = dispatcher_.handle_frames(frames, arrival_time, is_overtaking, now);
+  const bool is_open = dispatcher_.handle_frames(frames, arrival_time, now);
   packets.mark_received(packet.packet_number);
   if (packets.get_highest() == packet.packet_number) connection->arrival_time = arrival_time;
   ++connection->unacked_packet_count;
@@ -190,9 +145,7 @@ inline void ServerEngine::prepare_reply(ServerConnection& connection, const Clie
     channel.set_datagram_limit(header.datagram_limit, context_.protector.get_tag_bytes());
   }
   if (const ServerConnection* previous = replies_.get_connection(); previous != &connection) {
-    // The ack delay omits a wait behind later handlers, which would thus shrink a transfer's congestion
-    // window.
-    if (!postponed_.empty() && previous != nullptr && previous->transfer_packet_count > 0) [[unlikely]] {
+    if (previous != nullptr && admission_.is_reply_urgent(*previous)) [[unlikely]] {
       replies_.end_reply();
       context_.writer.flush_batches();
     }
@@ -212,13 +165,10 @@ bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
     withheld_responses_.send_queued_runs();
     dispatcher_.send_deferred_replies(receive_horizon);
   }
-  for (TurnScheduler* scheduler : {&turns_.pushes, &turns_.pulls}) {
-    if (receive_horizon >= scheduler->get_update_time())
-      dispatcher_.update_turns(*scheduler, receive_horizon);
-  }
+  if (receive_horizon >= admission_.get_transfer_update_time()) dispatcher_.update_transfers(receive_horizon);
   replies_.end_reply();
   if (receive_horizon >= replies_.get_release_time()) replies_.release_held_replies(receive_horizon);
-  receive_horizon = std::min(receive_horizon, postponed_.get_oldest_arrival_time());
+  receive_horizon = std::min(receive_horizon, admission_.get_oldest_arrival_time());
   connections_.expire_connections(receive_horizon);
   if (connections_.has_forwarded_hellos()) connections_.accept_forwarded_hellos(context_.clock->get_time());
   if (receive_horizon >= drain_monitor_.get_check_time())
@@ -229,11 +179,10 @@ bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
 
 TimePoint ServerEngine::get_next_deadline() const {
   return mailbox_->has_calls() || withheld_responses_.has_queued_runs() ||
-                 connections_.has_forwarded_hellos() || !postponed_.empty()
+                 connections_.has_forwarded_hellos() || admission_.has_postponed_batches()
              ? TimePoint{}
              : std::min({notice_time_, drain_monitor_.get_check_time(), replies_.get_release_time(),
-                         connections_.get_next_expiry_time(), turns_.pushes.get_update_time(),
-                         turns_.pulls.get_update_time()});
+                         connections_.get_next_expiry_time(), admission_.get_transfer_update_time()});
 }
 
 void ServerEngine::start_drain() {
@@ -244,9 +193,8 @@ void ServerEngine::start_drain() {
 }
 
 bool ServerEngine::is_drained() const {
-  return connections_.is_draining() &&
-         (context_.statistics.server_connections == 0 || !drain_monitor_.is_waiting()) &&
-         context_.statistics.deferred_calls == 0;
+  return connections_.is_draining() && (connections_.empty() || !drain_monitor_.is_waiting()) &&
+         admission_.get_deferred_calls().get_used_amount() == 0;
 }
 
 void ServerEngine::handle_key_change() {

@@ -3,7 +3,6 @@
 #include <functional>
 #include <vector>
 
-#include "core/admission/postponed_queue.h"
 #include "core/server/call_dispatcher.h"
 #include "core/server/drain_monitor.h"
 #include "core/server/packet_stage.h"
@@ -34,17 +33,14 @@ class ServerEngine {
   }
   /// Starts to load the connections that `batches` name.
   void prefetch_connections(std::span<const ReceivedBatch> batches) const;
-  /// Queues a copy of `batch`, and returns true, if a queue has formed in which others may need to overtake
-  /// it.
+  /// See AdmissionController.
   bool postpone_batch(const ReceivedBatch& batch, TimePoint now) {
-    return (!postponed_.empty() || now - batch.arrival_time >= kMinOvertakenWait) &&
-           postpone_by_level(batch, now);
+    return admission_.postpone_batch(batch, now);
   }
-  /// Passes the oldest postponed batches to `handle_batch` until the socket, last read at `read_time`, is due
-  /// again.
-  void serve_postponed_batches(TimePoint read_time,
-                               const std::function<void(const ReceivedBatch&, TimePoint now)>& handle_batch);
-  bool has_postponed_batches() const { return !postponed_.empty(); }
+  void serve_postponed_batches(TimePoint read_time, const AdmissionController::BatchHandler& handle_batch) {
+    admission_.serve_postponed_batches(read_time, handle_batch);
+  }
+  bool has_postponed_batches() const { return admission_.has_postponed_batches(); }
   /// Authenticates one datagram of `batch`, and handles it now or in finish_batch. `queue_delay` is the time
   /// that it waited behind other work. Consecutive datagrams of a connection share a reply.
   void handle_data(ByteView datagram, const ReceivedBatch& batch, Duration queue_delay, TimePoint now);
@@ -67,11 +63,6 @@ class ServerEngine {
   void list_connections(std::vector<ConnectionInfo>& output);
 
  private:
-  /// A saturated server has a queue of up to this length without being overloaded. It is served in order,
-  /// because copying each batch would cost a tenth of the capacity.
-  static constexpr Duration kMinOvertakenWait = std::chrono::milliseconds(3);
-
-  bool postpone_by_level(const ReceivedBatch& batch, TimePoint now);
   void handle_packet(const PacketStage::Packet& packet, TimePoint arrival_time, Duration queue_delay,
                      TimePoint now);
   /// Opens the reply to `connection`, whose packet `packet_number` has `header`.
@@ -85,18 +76,15 @@ class ServerEngine {
   CoreContext& context_;
   std::shared_ptr<ReplyMailbox> mailbox_;
   ServerMemory memory_;
-  TransferTurns turns_;
   ConnectionTable connections_;
   BatchDelayController batch_delay_;
   ReplyWriter replies_;
+  AdmissionController admission_;
   TimePoint notice_time_ = TimePoint::max();
   Duration notice_interval_{};
   WithheldResponses withheld_responses_;
   DrainMonitor drain_monitor_;
   CallDispatcher dispatcher_;
-  PostponedQueue postponed_;
-  /// Until this time, a light connection counts as present.
-  TimePoint isolation_end_time_;
   PacketStage stage_;
 };
 

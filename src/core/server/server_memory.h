@@ -1,6 +1,8 @@
 #pragma once
 
-#include "crpc/statistics.h"
+#include <algorithm>
+
+#include "core/admission/quota.h"
 #include "util/assert.h"
 #include "util/block_pool.h"
 
@@ -9,24 +11,23 @@ namespace crpc::detail {
 /// Allocates and accounts for what the server keeps on behalf of its clients.
 class ServerMemory {
  public:
-  ServerMemory(BlockPool& pool, Counter& call_bytes, std::size_t max_bytes)
-      : pool_(pool), call_bytes_(call_bytes), max_bytes_(max_bytes) {}
+  ServerMemory(BlockPool& pool, Counter& gauge, std::size_t max_bytes)
+      : pool_(pool), call_bytes_(max_bytes, gauge) {}
 
   std::size_t get_free_bytes() const {
-    return max_bytes_ - std::min(max_bytes_, call_bytes_ + window_bytes_);
+    const std::size_t max_bytes = call_bytes_.get_limit();
+    return max_bytes - std::min(max_bytes, call_bytes_.get_used_amount() + window_bytes_);
   }
-  /// Large messages leave a sixteenth of the limit to small calls.
-  bool has_room_for_message(std::size_t byte_count) const {
-    return byte_count + max_bytes_ / 16 <= get_free_bytes();
+  /// `held_bytes` is what the message's connection already holds. Large messages leave a sixteenth of the
+  /// limit to small calls.
+  bool has_room_for_message(std::size_t byte_count, std::size_t held_bytes = 0) const {
+    return call_bytes_.has_room(byte_count + window_bytes_ + get_reserve_bytes(), held_bytes);
   }
 
-  bool is_nearly_empty() const { return call_bytes_ < max_bytes_ / 16; }
+  bool is_nearly_empty() const { return call_bytes_.get_used_amount() < get_reserve_bytes(); }
 
-  void charge_bytes(std::size_t byte_count) { call_bytes_ += byte_count; }
-  void refund_bytes(std::size_t byte_count) {
-    CRPC_ASSERT(byte_count <= call_bytes_);
-    call_bytes_ -= byte_count;
-  }
+  void charge_bytes(std::size_t byte_count) { call_bytes_.charge_amount(byte_count); }
+  void refund_bytes(std::size_t byte_count) { call_bytes_.refund_amount(byte_count); }
 
   std::byte* allocate_block(std::size_t byte_count) {
     charge_bytes(byte_count);
@@ -39,7 +40,7 @@ class ServerMemory {
 
   /// Sequence windows never shrink, so together they get at most a sixteenth of the limit.
   bool reserve_window_bytes(std::size_t byte_count) {
-    if (window_bytes_ + byte_count > max_bytes_ / 16 || !has_room_for_message(byte_count)) return false;
+    if (window_bytes_ + byte_count > get_reserve_bytes() || !has_room_for_message(byte_count)) return false;
     window_bytes_ += byte_count;
     return true;
   }
@@ -49,10 +50,11 @@ class ServerMemory {
   }
 
  private:
+  std::size_t get_reserve_bytes() const { return call_bytes_.get_limit() / 16; }
+
   BlockPool& pool_;
-  Counter& call_bytes_;
+  Quota call_bytes_;
   std::size_t window_bytes_ = 0;
-  std::size_t max_bytes_;
 };
 
 }  // namespace crpc::detail

@@ -59,11 +59,6 @@ class SideTable {
   bool empty() const { return entries_.empty(); }
   /// Includes the calls whose responses are withheld.
   std::size_t count_running_calls() const { return running_call_count_; }
-  /// Returns the part of max_deferred_calls that this connection must leave free for the others once it has
-  /// `added_count` more running calls.
-  std::size_t get_deferral_reserve(std::size_t added_count = 0) const {
-    return (running_call_count_ + added_count) / 8;
-  }
   /// Returns the sum of SideEntry::charged_bytes, each rounded down to KiB.
   std::size_t get_charged_bytes() const { return std::size_t{charged_kib_} << 10; }
   SideEntry* find_entry(std::uint64_t sequence) {

@@ -12,9 +12,7 @@ WithheldResponses::Result WithheldResponses::store_response(ResponseGroupId grou
                                                             ByteView response) {
   ServerConnection& connection = *replies_.get_connection();
   // The call that reaches the limit is moved instead, which makes the dispatcher check the next one.
-  if (context_.statistics.deferred_calls + 1 + connection.side_table.get_deferral_reserve(1) >=
-      context_.options.limits.max_deferred_calls)
-    return Result::kRejected;
+  if (!deferred_calls_.has_room(2, connection.side_table.count_running_calls() + 1)) return Result::kRejected;
   Group& group = find_or_create_group(group_id);
   SideEntry* entry = connection.side_table.find_run_before(sequence);
   const bool is_new_run = entry == nullptr || !entry->run->can_append(group.serial_number, response.size());
@@ -28,7 +26,7 @@ WithheldResponses::Result WithheldResponses::store_response(ResponseGroupId grou
   }
   connection.side_table.withhold_response(*entry->run, response);
   ++group.call_count;
-  ++context_.statistics.deferred_calls;
+  deferred_calls_.charge_amount(1);
   replies_.write_deferral(*entry, false);
   return is_new_run ? Result::kStartedRun : Result::kAppendedToRun;
 }
@@ -51,7 +49,7 @@ void WithheldResponses::send_queued_runs() {
     replies_.write_side_entry(*entry);
   }
   queued_runs_.clear();
-  context_.statistics.deferred_calls -= std::exchange(queued_call_count_, 0);
+  deferred_calls_.refund_amount(std::exchange(queued_call_count_, 0));
 }
 
 }  // namespace crpc::detail

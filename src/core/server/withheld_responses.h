@@ -13,9 +13,9 @@ class WithheldResponses {
  public:
   enum class Result : std::uint8_t { kRejected, kAppendedToRun, kStartedRun };
 
-  WithheldResponses(CoreContext& context, ServerMemory& memory, ConnectionTable& connections,
+  WithheldResponses(Quota& deferred_calls, ServerMemory& memory, ConnectionTable& connections,
                     ReplyWriter& replies)
-      : context_(context), memory_(memory), connections_(connections), replies_(replies) {}
+      : deferred_calls_(deferred_calls), memory_(memory), connections_(connections), replies_(replies) {}
 
   /// Stores the small `response` to a new call of the connection whose reply is open.
   Result store_response(ResponseGroupId group_id, std::uint64_t sequence, ByteView response);
@@ -38,7 +38,7 @@ class WithheldResponses {
 
   Group& find_or_create_group(ResponseGroupId group_id);
 
-  CoreContext& context_;
+  Quota& deferred_calls_;
   ServerMemory& memory_;
   ConnectionTable& connections_;
   ReplyWriter& replies_;
