@@ -65,3 +65,14 @@ implemented in C++ were not tried.
   retries a run had only 0 to 3; a delay of 500 us on responses gives about 1,000, with the same assertions. The test
   of closing at exit polled the connection gauge, which includes the unconfirmed connections that its own
   retransmitted HELLOs created; it now counts confirmed connections.
+
+## Awaited calls that never completed
+
+| Fault | Chosen | Rejected |
+|---|---|---|
+| After `fork`, both processes read one eventfd, and each consumed the other's wake-ups | The child detaches its dispatchers and creates new ones. The old reader stays registered and does nothing. | `remove_reader` in the child: the epoll instance is shared, so it would remove the parent's registration. |
+| `KeyboardInterrupt` after the tokens were taken stranded their calls | Tokens leave the queue only after their futures are complete. A test interrupts every instruction of the callbacks. | `try` and `finally`, which leave the instructions before the `try` unprotected. |
+| `async def call` read its buffer when the task started | A plain function copies the arguments and returns the coroutine. | Submitting at once: `asyncio.run(session.call(...))` has no loop yet, and a coroutine that is never awaited would still debit. |
+
+An interrupt inside asyncio's own `call_soon` can still lose the wake-up of one task, as it can for any future. From Python 3.11,
+`asyncio.run` turns Ctrl-C into a cancellation instead.

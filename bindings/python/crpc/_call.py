@@ -1,12 +1,16 @@
 """A call in progress."""
 
-from collections.abc import Callable
-from typing import Generic
+from collections.abc import Callable, Coroutine, Mapping
+from typing import Any, Generic
 
 from . import _native
-from ._event_loop import Dispatcher, get_dispatcher
+from ._event_loop import get_dispatcher
 from ._process_local import ProcessLocal
 from ._result import CallResult, Response
+
+BytesLike = bytes | bytearray | memoryview
+Metadata = Mapping[str, str | bytes]
+CallCoroutine = Coroutine[Any, Any, CallResult[Response]]
 
 
 class Call(ProcessLocal, Generic[Response]):
@@ -40,15 +44,27 @@ def wait_or_cancel_blocking(pending: _native.PendingResult,
         raise
 
 
-async def wait_or_cancel(dispatcher: Dispatcher, pending: _native.PendingResult,
-                         decode_response: Callable[[bytes], Response]) -> CallResult[Response]:
-    """Waits for a call, and cancels it if the task is cancelled.
-
-    Get `dispatcher` before submitting the call, so that an Error always means that nothing was submitted.
-    """
+async def _submit_and_wait(session: _native.Session, method: int, request: bytes, timeout: float | None,
+                           deadline: float | None, priority: int, metadata: Metadata | None,
+                           decode_response: Callable[[bytes], Response]) -> CallResult[Response]:
+    dispatcher = get_dispatcher()  # First, so that an Error always means that nothing was submitted.
+    pending = session.start_call(method, request, timeout, deadline, priority, metadata)
     try:
         await dispatcher.create_future(pending)
     except BaseException:
         pending.cancel_call()
         raise
     return CallResult(pending, decode_response)
+
+
+def make_call_coroutine(session: _native.Session, method: int, request: BytesLike, timeout: float | None,
+                        deadline: float | None, priority: int, metadata: Metadata | None,
+                        decode_response: Callable[[bytes], Response]) -> CallCoroutine[Response]:
+    """Returns a coroutine that submits a call, waits for it, and cancels it if the task is cancelled.
+
+    It has copies of the mutable arguments, because a task starts after its creator has continued.
+    """
+    if metadata is not None and hasattr(metadata, "keys"):  # start_call reports any other type.
+        metadata = dict(metadata)
+    return _submit_and_wait(session, method, _native.copy_request(request), timeout, deadline, priority,
+                            metadata, decode_response)

@@ -1,6 +1,7 @@
 """Wakes asyncio tasks when their results are ready, through one eventfd per event loop."""
 
 import asyncio
+import os
 import time
 import weakref
 
@@ -18,6 +19,7 @@ class Dispatcher:
         self._queue = _native.CompletionQueue()
         self._last_token = 0
         self._futures: dict[int, asyncio.Future[None]] = {}
+        self._is_inherited = False
         loop.add_reader(self._queue.get_descriptor(), self._handle_readable_queue)
 
     def create_future(self, pending: _native.PendingResult) -> asyncio.Future[None]:
@@ -45,24 +47,49 @@ class Dispatcher:
             self._futures.pop(token, None)
             pending.remove_listener(self._queue, token)
 
+    def detach_from_parent(self) -> None:
+        """Leaves the eventfd to the parent process, and wakes the inherited tasks, which then raise Error.
+
+        The reader stays registered, because the loop's epoll instance is shared with the parent too.
+        """
+        self._is_inherited = True
+        if self._futures and not self._loop.is_closed():
+            self._loop.call_soon_threadsafe(self._complete_futures, list(self._futures))
+
     def _handle_readable_queue(self) -> None:
-        self._complete_futures(self._queue.take_tokens())
+        if self._is_inherited:
+            return
+        # KeyboardInterrupt can end this function anywhere. The next call then sees the same tokens.
+        tokens = self._queue.copy_tokens()
+        self._complete_futures(tokens)
+        self._queue.remove_tokens(len(tokens))
 
     def _spin_for_result(self, pending: _native.PendingResult, token: int, submit_time: float) -> None:
         """Keeps an idle loop from blocking while its only call is about to finish (journal/bindings.md)."""
         is_idle = len(self._futures) == 1 and time.monotonic() - submit_time < _MAX_IDLE_LOOP_DELAY
-        if is_idle and token in self._futures and pending.spin_until_ready():
+        if is_idle and not self._is_inherited and token in self._futures and pending.spin_until_ready():
             self._complete_futures([token])
 
     def _complete_futures(self, tokens: list[int]) -> None:
         for token in tokens:
-            future = self._futures.pop(token, None)
-            if future is not None and not future.done():
-                future.set_result(None)
+            future = self._futures.get(token)
+            if future is not None:
+                if not future.done():
+                    future.set_result(None)
+                del self._futures[token]
 
 
 # By id of the loop. Only the loop's reader callback owns a dispatcher, so closing the loop frees the eventfd.
 _dispatchers = weakref.WeakValueDictionary[int, Dispatcher]()
+
+
+def _detach_dispatchers() -> None:
+    for dispatcher in list(_dispatchers.values()):
+        dispatcher.detach_from_parent()
+    _dispatchers.clear()
+
+
+os.register_at_fork(after_in_child=_detach_dispatchers)
 
 
 def get_dispatcher() -> Dispatcher:

@@ -69,6 +69,8 @@ class CallResult(Generic[Response]):
         """The asyncio form of resolve_outcome_blocking."""
         if self.execution is not Execution.UNKNOWN:
             return self
+        if timeout is not None and math.isnan(timeout):
+            raise ValueError("timeout is NaN, but must be a number of seconds")
         await get_dispatcher().wait_until_ready(self._get_resolution(), timeout)
         return self.resolve_outcome_blocking(timeout=0)
 

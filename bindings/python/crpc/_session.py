@@ -2,19 +2,16 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from typing import Generic, TypeVar
 
 from . import _native
-from ._call import Call, wait_or_cancel, wait_or_cancel_blocking
+from ._call import BytesLike, Call, CallCoroutine, Metadata, make_call_coroutine, wait_or_cancel_blocking
 from ._enums import Priority
-from ._event_loop import get_dispatcher
 from ._process_local import ProcessLocal
 from ._result import CallResult, Response
 
 Request = TypeVar("Request")
-BytesLike = bytes | bytearray | memoryview
-Metadata = Mapping[str, str | bytes]
 
 
 class Session(ProcessLocal):
@@ -34,17 +31,16 @@ class Session(ProcessLocal):
         pending = self._native_session.start_call(method, request, timeout, deadline, priority, metadata)
         return wait_or_cancel_blocking(pending, bytes)
 
-    async def call(self, method: int, request: BytesLike, *, timeout: float | None = None,
-                   deadline: float | None = None, priority: Priority = Priority.NORMAL,
-                   metadata: Metadata | None = None) -> CallResult[bytes]:
-        """The asyncio form of call_blocking.
+    def call(self, method: int, request: BytesLike, *, timeout: float | None = None,
+             deadline: float | None = None, priority: Priority = Priority.NORMAL,
+             metadata: Metadata | None = None) -> CallCoroutine[bytes]:
+        """The asyncio form of call_blocking. It copies its arguments, and its coroutine submits the call.
 
         Cancelling the task cancels the call, which may still have taken effect. To learn whether it did, use
         start_call.
         """
-        dispatcher = get_dispatcher()
-        pending = self._native_session.start_call(method, request, timeout, deadline, priority, metadata)
-        return await wait_or_cancel(dispatcher, pending, bytes)
+        return make_call_coroutine(self._native_session, method, request, timeout, deadline, priority,
+                                   metadata, bytes)
 
     def start_call(self, method: int, request: BytesLike, *, timeout: float | None = None,
                    deadline: float | None = None, priority: Priority = Priority.NORMAL,
@@ -97,12 +93,11 @@ class BoundMethod(ProcessLocal, Generic[Request, Response]):
         pending = self._submit_request(request, timeout, deadline, priority, metadata)
         return wait_or_cancel_blocking(pending, self._decode_response)
 
-    async def call(self, request: Request, *, timeout: float | None = None,
-                   deadline: float | None = None, priority: Priority = Priority.NORMAL,
-                   metadata: Metadata | None = None) -> CallResult[Response]:
-        dispatcher = get_dispatcher()
-        pending = self._submit_request(request, timeout, deadline, priority, metadata)
-        return await wait_or_cancel(dispatcher, pending, self._decode_response)
+    def call(self, request: Request, *, timeout: float | None = None,
+             deadline: float | None = None, priority: Priority = Priority.NORMAL,
+             metadata: Metadata | None = None) -> CallCoroutine[Response]:
+        return make_call_coroutine(self._native_session, self.method_id, self._encode_request(request),
+                                   timeout, deadline, priority, metadata, self._decode_response)
 
     def start_call(self, request: Request, *, timeout: float | None = None,
                    deadline: float | None = None, priority: Priority = Priority.NORMAL,

@@ -119,7 +119,8 @@ void define_result(py::module_& module) {
   py::class_<CompletionQueue, std::shared_ptr<CompletionQueue>>(module, "CompletionQueue")
       .def(py::init())
       .def("get_descriptor", &CompletionQueue::get_descriptor)
-      .def("take_tokens", &CompletionQueue::take_tokens);
+      .def("copy_tokens", &CompletionQueue::copy_tokens)
+      .def("remove_tokens", &CompletionQueue::remove_tokens);
 
   py::class_<ResultHandle>(module, "PendingResult")
       .def("wait_for_fields", &wait_for_fields)
@@ -148,6 +149,10 @@ PYBIND11_MODULE(_native, module) {
       "derive_method_id",
       [](py::handle full_name) { return derive_method_id(convert_text(full_name, "full_name")); },
       "Returns the id that generated stubs use for a name such as 'bank.Shard/Debit'.");
+  module.def("copy_request", [](py::handle request) {
+    if (PyBytes_CheckExact(request.ptr())) return py::reinterpret_borrow<py::bytes>(request);
+    return py::bytes(as_text(BytesArgument(request, "request").get_view()));
+  });
   register_error_translator();
   define_credentials(module);
   define_result(module);

@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <system_error>
 #include <utility>
 
@@ -27,12 +28,17 @@ void CompletionQueue::push_token(std::uint64_t token) {
   if (was_empty) eventfd_write(descriptor_, 1);
 }
 
-std::vector<std::uint64_t> CompletionQueue::take_tokens() {
-  // The descriptor is reset first, so that a token pushed after the exchange makes it readable again.
-  eventfd_t counter = 0;
-  eventfd_read(descriptor_, &counter);
+std::vector<std::uint64_t> CompletionQueue::copy_tokens() {
   const std::lock_guard lock(mutex_);
-  return std::exchange(tokens_, {});
+  return tokens_;
+}
+
+void CompletionQueue::remove_tokens(std::size_t token_count) {
+  const std::lock_guard lock(mutex_);
+  tokens_.erase(tokens_.begin(),
+                tokens_.begin() + static_cast<std::ptrdiff_t>(std::min(token_count, tokens_.size())));
+  eventfd_t counter = 0;
+  if (tokens_.empty()) eventfd_read(descriptor_, &counter);
 }
 
 void PendingResult::set_result(const CallResult& result) {

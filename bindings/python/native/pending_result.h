@@ -27,7 +27,10 @@ class CompletionQueue {
   /// Returns an eventfd that is readable while the queue has tokens.
   int get_descriptor() const { return descriptor_; }
   void push_token(std::uint64_t token);
-  std::vector<std::uint64_t> take_tokens();
+  /// Leaves the tokens in the queue, so that none is lost if an exception interrupts their processing.
+  std::vector<std::uint64_t> copy_tokens();
+  /// Removes the oldest `token_count` tokens.
+  void remove_tokens(std::size_t token_count);
 
  private:
   const int descriptor_;

@@ -2,14 +2,19 @@
 
 import asyncio
 import gc
+import math
 import os
+import sys
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from types import FrameType
+from typing import Any
 
 import pytest
 
 import crpc
 from crpc import Execution, Status
-from server import ECHO, HOLD, LONG_TIMEOUT, RELEASE, Server
+from server import ECHO, HOLD, LIST_METADATA, LONG_TIMEOUT, RELEASE, REPORT_UNKNOWN, Server
 
 
 async def check_concurrent_calls(session: crpc.Session, prefix: int, call_count: int) -> None:
@@ -75,3 +80,66 @@ def test_locally_refused_call_yields_to_other_tasks(session: crpc.Session) -> No
 
     session.close()
     asyncio.run(call_closed_session())
+
+
+def test_arguments_are_copied_before_the_task_starts(session: crpc.Session) -> None:
+    async def call_with_reused_arguments() -> None:
+        method = crpc.BoundMethod[bytearray, bytes](session, ECHO, lambda request: request, bytes)
+        buffer, metadata = bytearray(1), {"index": ""}
+        tasks = []
+        for digit in "012":
+            buffer[:], metadata["index"] = digit.encode(), digit
+            tasks += [asyncio.create_task(call) for call in (
+                session.call(ECHO, buffer, timeout=LONG_TIMEOUT),
+                method.call(buffer, timeout=LONG_TIMEOUT),
+                session.call(LIST_METADATA, b"", timeout=LONG_TIMEOUT, metadata=metadata))]
+        responses = [result.response for result in await asyncio.gather(*tasks)]
+        assert b" ".join(responses) == b"0 0 index=0; 1 1 index=1; 2 2 index=2;"
+
+    asyncio.run(call_with_reused_arguments())
+
+
+def run_with_interrupt(session: crpc.Session, interrupted_opcode: int) -> bool:
+    """Raises KeyboardInterrupt at one instruction of the package's event loop callbacks, and checks that
+    every call still completes. Returns whether the callbacks had that many instructions."""
+    opcode_count = 0
+
+    def trace_callback(frame: FrameType, event: str, argument: object) -> Any:
+        nonlocal opcode_count
+        if frame.f_globals["__name__"] != "crpc._event_loop" or asyncio.current_task(loop) is not None:
+            return None
+        frame.f_trace_opcodes = True
+        opcode_count += event == "opcode"
+        if opcode_count > interrupted_opcode:
+            raise KeyboardInterrupt  # This also ends the tracing.
+        return trace_callback
+
+    calls = [session.start_call(ECHO, b"a", timeout=LONG_TIMEOUT) for _ in range(3)]
+    for call in calls:
+        call.wait_for_result_blocking()
+    with closing(asyncio.new_event_loop()) as loop:
+        tasks = [loop.create_task(call.wait_for_result()) for call in calls]
+        waiting_task = loop.create_task(asyncio.wait(tasks, timeout=LONG_TIMEOUT))
+        sys.settrace(trace_callback)
+        try:
+            loop.run_until_complete(waiting_task)
+        except KeyboardInterrupt:
+            loop.run_until_complete(waiting_task)
+        finally:
+            sys.settrace(None)
+        assert [task.result().response for task in tasks] == 3 * [b"a"]
+    return opcode_count > interrupted_opcode
+
+
+def test_calls_complete_after_ctrl_c_in_the_dispatcher(session: crpc.Session) -> None:
+    interrupted_opcode = 0
+    while run_with_interrupt(session, interrupted_opcode):
+        interrupted_opcode += 1
+    assert interrupted_opcode > 20
+
+
+def test_resolution_timeout_is_validated(session: crpc.Session) -> None:
+    result = session.call_blocking(REPORT_UNKNOWN, b"", timeout=LONG_TIMEOUT)
+    with pytest.raises(ValueError, match="timeout is NaN"):
+        asyncio.run(result.resolve_outcome(timeout=math.nan))
+    assert asyncio.run(result.resolve_outcome(timeout=math.inf)).status is Status.OUTCOME_UNKNOWN

@@ -135,3 +135,43 @@ def test_only_results_can_be_sent_to_another_process(client: crpc.Client, sessio
         with pytest.raises(TypeError, match="create a new Client in each process"):
             pickle.dumps(value)
     assert pickle.loads(pickle.dumps(call.wait_for_result_blocking())).response == b"a"
+
+
+def test_parent_and_child_use_the_inherited_event_loop(server: Server) -> None:
+    with start_script(server, f"""
+        import asyncio, os, socket
+
+        def run_one_iteration():
+            loop.call_soon(loop.stop)
+            loop.run_forever()
+
+        loop = asyncio.new_event_loop()
+        held_task = loop.create_task(session.call({HOLD}, b'held', timeout=1000))
+        run_one_iteration()
+        channels = socket.socketpair()
+        is_child = os.fork() == 0
+        channel = channels[is_child]
+        if is_child:
+            session = crpc.Client(credentials).open_session({server.address!r})
+        for is_waiting in is_child, not is_child:
+            if is_waiting:  # The other process runs its loop while this one's results are ready.
+                calls = [session.start_call({ECHO}, b'a', timeout={LONG_TIMEOUT}) for _ in range(2)]
+                assert [call.wait_for_result_blocking().response for call in calls] == [b'a', b'a']
+                tasks = [loop.create_task(call.wait_for_result()) for call in calls]
+                run_one_iteration()
+                channel.send(b'x')
+                channel.recv(1)
+                finished, _ = loop.run_until_complete(asyncio.wait(tasks, timeout={LONG_TIMEOUT}))
+                os.write(1, b'%d ' % len(finished))
+            else:
+                channel.recv(1)
+                run_one_iteration()
+                channel.send(b'x')
+        if is_child:
+            os.write(1, type(held_task.exception()).__name__.encode() + b' ')
+            os._exit(0)
+        os.wait()
+        session.call_blocking({RELEASE}, b'', timeout={LONG_TIMEOUT})
+        print(loop.run_until_complete(held_task).response.decode())
+    """) as process:
+        assert sorted(process.communicate("", 3 * LONG_TIMEOUT)[0].split()) == ["2", "2", "Error", "held"]
