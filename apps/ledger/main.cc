@@ -20,16 +20,11 @@ void add_credential_flags(CLI::App& app, std::string& key_file, bool& is_insecur
 }
 
 void add_endpoint_flags(CLI::App& app, EndpointFlags& flags) {
-  using crpc::detail::CongestionControl;
   add_credential_flags(app, flags.key_file, flags.is_insecure);
   add_parsed_flag(app, "--faults", flags.faults, crpc::FaultOptions::parse, kFaultsDescription);
   app.add_flag("--no-offload", flags.disable_offload, "Do not use GSO and GRO");
-  add_enum_flag(app, "--congestion-control", flags.congestion_control,
-                {{"queue-budget", CongestionControl::kQueueBudget},
-                 {"timely", CongestionControl::kTimely},
-                 {"none", CongestionControl::kNone}},
-                "Congestion control of outgoing connections")
-      ->default_str("queue-budget");
+  app.add_option("--congestion-control", "Congestion control of outgoing connections")
+      ->check(CLI::IsMember({"queue-budget"}));
   add_duration_flag<std::micro>(app, "--max-batch-delay-us", flags.tuning.max_batch_delay, 0, 1e6,
                                 "Longest wait for more calls to share a datagram");
   add_duration_flag<std::milli>(app, "--idle-timeout-ms", flags.tuning.idle_timeout, 1, 1e9,

@@ -43,7 +43,6 @@ class Configuration:
     clients_busy_poll: bool = False
     # None follows the command line for crpc, and is plaintext for the peers.
     is_encrypted: bool | None = None
-    congestion_control: str | None = None
     seconds: float = MIN_PUBLISHED_SECONDS
     # Also applies with --seconds.
     minimum_seconds: float = 0

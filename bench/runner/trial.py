@@ -182,7 +182,6 @@ class Trial:
                 {
                     "faults": configuration.format_faults(),
                     "no_offload": configuration.uses_wire_packets,
-                    "congestion_control": configuration.congestion_control,
                 }
             )
             is_server = command == "serve"

@@ -44,14 +44,12 @@ CLIENT_FLAGS = {
 class Cluster:
     """Four servers, each behind a relay, and three clients that call every server except the backup."""
 
-    def __init__(self, binary_directory: Path, record_directory: Path, seed: int,
-                 congestion_control: str) -> None:
+    def __init__(self, binary_directory: Path, record_directory: Path, seed: int) -> None:
         self.servers: dict[str, Server] = {}
         self.clients: list[Client] = []
         self._relays: dict[str, Relay] = {}
         self._binary_directory = binary_directory.resolve()
         self._record_directory = record_directory
-        self._congestion_control = congestion_control
         self._seeds = itertools.count(seed * 1000)
         self._key_path = record_directory / "cluster.key"
         # This socket reserves the port, and with it the loopback subnet that _format_ip derives from it.
@@ -155,7 +153,7 @@ class Cluster:
     def _build_ledger_command(self, arguments: str) -> list[str]:
         return [str(self._binary_directory / "crpc-ledger"), *arguments.split(), "--accounts", "20000",
                 "--key-file", str(self._key_path), "--faults", DATAGRAM_FAULTS, *RELAY_MTU,
-                "--congestion-control", self._congestion_control, "--seed", str(next(self._seeds))]
+                "--seed", str(next(self._seeds))]
 
     def _format_server_ip(self, server_name: str) -> str:
         return self._format_ip(server_name, len(CLIENT_FLAGS))

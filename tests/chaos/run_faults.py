@@ -37,9 +37,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--gap-seconds", type=float, default=0.1, help="wait before each fault")
     parser.add_argument("--sessions", type=int, default=4,
                         help="sessions per thread and server of the closed-loop client")
-    parser.add_argument("--congestion-control", choices=["queue-budget", "timely", "none"],
-                        default="queue-budget",
-                        help="passed to every process")
     parser.add_argument("--min-calls", type=int, default=1, help="fail if fewer calls were checked")
     parser.add_argument("--record-directory", type=Path,
                         help="a new directory that keeps the record; without it, only a failed run is kept")
@@ -49,8 +46,7 @@ def parse_arguments() -> argparse.Namespace:
 def record_cluster(arguments: argparse.Namespace, record_directory: Path) -> None:
     faults = list(itertools.islice(generate_faults(arguments.seed), arguments.faults))
     start_time = time.monotonic()
-    cluster = Cluster(arguments.binary_directory, record_directory, arguments.seed,
-                      arguments.congestion_control)
+    cluster = Cluster(arguments.binary_directory, record_directory, arguments.seed)
     with closing(cluster), (record_directory / "faults.log").open("w", buffering=1) as log:
         cluster.start_processes(arguments.sessions)
         FaultInjector(cluster, log).apply_faults(faults, arguments.gap_seconds)

@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "control/workload.h"
-#include "crpc/detail/congestion_control.h"
 
 namespace crpc::testing {
 namespace {
@@ -10,16 +9,6 @@ using namespace std::chrono_literals;
 
 constexpr double kLinkBitsPerSecond = 1e9;
 constexpr std::uint32_t kChunkBytes = 65536;
-
-using detail::CongestionControl;
-
-class ScopedControl {
- public:
-  explicit ScopedControl(CongestionControl control) { detail::set_congestion_control(control); }
-  ScopedControl(const ScopedControl&) = delete;
-  ScopedControl& operator=(const ScopedControl&) = delete;
-  ~ScopedControl() { detail::set_congestion_control(CongestionControl::kQueueBudget); }
-};
 
 struct IncastResult {
   double link_utilization;
@@ -41,13 +30,11 @@ void build_incast(Workload& workload, int peer_count, const CallShape& shape) {
   }
 }
 
-IncastResult run_incast(const CallShape& shape, std::size_t depth,
-                        CongestionControl control = CongestionControl::kQueueBudget) {
+IncastResult run_incast(const CallShape& shape, std::size_t depth) {
   Workload workload({.seed = get_test_seed(), .isolated_endpoints = true});
-  const ScopedControl scoped_control(control);
   build_incast(workload, 300, shape);
   for (CallStream& stream : workload.streams) stream.start_closed_loop(depth);
-  const Duration duration = control == CongestionControl::kNone ? 20ms : 500ms;
+  const Duration duration = 500ms;
   workload.measure_interval(duration, duration);
   const double payload_bits =
       8 * workload.sum_counts(&CallStream::ok_count) * std::max(shape.request_bytes, shape.response_bytes);
@@ -77,10 +64,6 @@ TEST(Incast, LargeResponsesShareTheClientLink) {
   expect_controlled(run_incast({32, kChunkBytes}, 1), 1396.0 / 1500);
 }
 
-TEST(Incast, OverflowsTheQueueWithoutControl) {
-  EXPECT_GT(run_incast({kChunkBytes, 32}, 1, CongestionControl::kNone).drop_fraction, 0.5);
-}
-
 TEST(Incast, RepeatedWavesDoNotSlowDown) {
   constexpr int kClientCount = 300;
   constexpr int kCallsPerWave = 8;
@@ -97,9 +80,7 @@ TEST(Incast, RepeatedWavesDoNotSlowDown) {
   }
 }
 
-double count_calls(const LinkOptions& link, const CallShape& shape, std::uint32_t depth,
-                   CongestionControl control = CongestionControl::kQueueBudget) {
-  const ScopedControl scoped_control(control);
+double count_calls(const LinkOptions& link, const CallShape& shape, std::uint32_t depth) {
   Workload workload;
   workload.simulation.set_default_link(link);
   Node& server = workload.simulation.add_server(register_sized_method, {.hardware = kKernelCosts});
@@ -113,12 +94,17 @@ double count_calls(const LinkOptions& link, const CallShape& shape, std::uint32_
   return workload.sum_counts(&CallStream::ok_count);
 }
 
-TEST(Uncongested, ControlKeepsNinetyPercentOfTheUncontrolledRate) {
+TEST(Uncongested, ControlKeepsNinetyPercentOfTheFeasibleRate) {
   for (const Duration latency : {5us, 250us, 2500us}) {
     for (const auto& [shape, depth] :
          {std::pair<CallShape, std::uint32_t>{{32, 32}, 128}, {{kChunkBytes, 32}, 4}}) {
-      EXPECT_GT(count_calls({latency}, shape, depth),
-                0.9 * count_calls({latency}, shape, depth, CongestionControl::kNone))
+      // All calls complete once per round trip, unless the server's processor needs longer for them.
+      const double datagram_count = depth * (shape.request_bytes + 8) / 1396.0;
+      const auto batch_time = kKernelCosts.cpu_per_batch + kKernelCosts.cpu_per_poll;
+      const auto server_time =
+          datagram_count * kKernelCosts.cpu_per_datagram + std::ceil(datagram_count / 44) * batch_time;
+      const auto round_time = std::max(2 * latency + 2 * batch_time + server_time / 2, server_time);
+      EXPECT_GT(count_calls({latency}, shape, depth), 0.9 * depth * ((20ms + 40 * latency) / round_time))
           << "latency " << latency.count() << " ns, request_bytes " << shape.request_bytes;
     }
   }

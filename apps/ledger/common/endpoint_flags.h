@@ -2,7 +2,6 @@
 
 #include <string>
 
-#include "crpc/detail/congestion_control.h"
 #include "crpc/options.h"
 #include "workload/load_options.h"
 
@@ -14,11 +13,10 @@ struct EndpointFlags {
   bool is_insecure = false;
   bool disable_offload = false;
   crpc::Tuning tuning;
-  crpc::detail::CongestionControl congestion_control = crpc::detail::CongestionControl::kQueueBudget;
   crpc::FaultOptions faults;
 };
 
-/// Loads the key file and selects the congestion control of the process. Throws crpc::Error.
+/// Loads the key file. Throws crpc::Error.
 inline crpc::EndpointOptions make_endpoint_options(const EndpointFlags& flags,
                                                    const ProcessOptions& process) {
   if (flags.key_file.empty() && !flags.is_insecure) {
@@ -32,7 +30,6 @@ inline crpc::EndpointOptions make_endpoint_options(const EndpointFlags& flags,
   options.tuning.busy_poll = process.busy_poll;
   options.tuning.offload = !flags.disable_offload;
   options.faults.seed = process.seed;
-  crpc::detail::set_congestion_control(flags.congestion_control);
   return options;
 }
 

@@ -139,11 +139,10 @@ def measure_fan_in(shape: Shape, benchmark: Benchmark) -> Table:
     sweep = Sweep()
     for count in FAN_IN_COUNTS:
         load = shape.make_load(count, Bottleneck())
-        controllers = {f"crpc {name}": replace(load, congestion_control=name) for name in ("timely", "none")}
-        for series, variant in {**benchmark.list_systems(load), **controllers}.items():
+        for series, variant in benchmark.list_systems(load).items():
             sweep.add_point(series, count, f"x{count}", variant)
     return Table(
-        "64 KB requests into 1Gbit/s against the number of clients, by congestion control",
+        "64 KB requests into 1Gbit/s against the number of clients",
         SUSTAINED_METRICS,
         sweep.measure_rows(benchmark, partial(shape.run_sustained, benchmark)),
     )
