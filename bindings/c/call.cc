@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
+#include <limits>
 #include <utility>
 
+#include "common/deadline_check.h"
 #include "crpc/resolution.h"
 #include "handles.h"
 
@@ -19,8 +22,37 @@ crpc::ByteView make_view(const void* data, std::size_t size, const char* name) {
 }
 
 crpc::CallOptions copy_options(const crpc_call_options* options) {
-  return options != nullptr ? options->value : crpc::CallOptions{};
+  if (options == nullptr) return {};
+  if (options->has_wall_clock_deadline) {
+    throw crpc::Error(fmt::format(
+        "deadline_ns is {}, more than {} years from now; it must be a time of CLOCK_MONOTONIC",
+        options->value.deadline.time_since_epoch().count(), crpc::bindings::kMaxDeadlineDistance.count()));
+  }
+  return options->value;
 }
+
+/// Writes the output parameter `call_id` once, before the call's callback starts, which may free its memory.
+class CallIdOutput {
+ public:
+  explicit CallIdOutput(crpc_call_id* call_id) : call_id_(call_id) {}
+
+  void write_submitted_id(crpc_call_id id) {
+    const std::lock_guard lock(mutex_);
+    if (call_id_ != nullptr) *std::exchange(call_id_, nullptr) = id;
+  }
+
+  /// If the submission has yet to return its id, writes one that the library, which counts upwards, never
+  /// reaches. Cancelling it does nothing, as for any completed call.
+  void write_completed_id() {
+    static std::atomic<crpc_call_id> next_id{std::numeric_limits<crpc_call_id>::max()};
+    const std::lock_guard lock(mutex_);
+    if (call_id_ != nullptr) *std::exchange(call_id_, nullptr) = next_id--;
+  }
+
+ private:
+  std::mutex mutex_;
+  crpc_call_id* call_id_;
+};
 
 auto wrap_callback(crpc_result_callback callback, void* user_data) {
   return [callback, user_data](const crpc::CallResult& result) {
@@ -51,7 +83,9 @@ void crpc_call_options_set_timeout_ns(crpc_call_options* options, int64_t timeou
 }
 
 void crpc_call_options_set_deadline_ns(crpc_call_options* options, int64_t deadline_ns) {
-  options->value.deadline = crpc::TimePoint(crpc::Duration(deadline_ns));
+  const crpc::TimePoint deadline{crpc::Duration(deadline_ns)};
+  options->value.deadline = deadline;
+  options->has_wall_clock_deadline = crpc::bindings::is_wall_clock_time(deadline);
 }
 
 crpc_error* crpc_call_options_set_priority(crpc_call_options* options, crpc_priority priority) {
@@ -91,16 +125,25 @@ crpc_error* crpc_session_call(crpc_session* session, uint16_t method, const void
                               size_t request_size, const crpc_call_options* options,
                               crpc_result_callback on_result, crpc_result_callback on_resolution,
                               void* user_data, crpc_call_id* call_id) {
-  crpc_call_id submitted_id = 0;
-  crpc_error* error = catch_errors([&] {
+  if (call_id != nullptr) *call_id = 0;
+  return catch_errors([&] {
+    // A copy, because a callback may destroy the handle before the submission returns.
+    const crpc::Session shared_session = require_argument(session, "session")->value;
+    const crpc::ByteView request_view = make_view(request, request_size, "request");
+    const auto result_callback = wrap_callback(require_argument(on_result, "on_result"), user_data);
     crpc::CallOptions call_options = copy_options(options);
     if (on_resolution != nullptr) call_options.on_resolution = wrap_callback(on_resolution, user_data);
-    submitted_id = require_argument(session, "session")
-                       ->value.call(method, make_view(request, request_size, "request"), call_options,
-                                    wrap_callback(require_argument(on_result, "on_result"), user_data));
+    if (call_id == nullptr) {
+      shared_session.call(method, request_view, call_options, result_callback);
+      return;
+    }
+    const auto id_output = std::make_shared<CallIdOutput>(call_id);
+    id_output->write_submitted_id(shared_session.call(
+        method, request_view, call_options, [id_output, result_callback](const crpc::CallResult& result) {
+          id_output->write_completed_id();
+          result_callback(result);
+        }));
   });
-  if (call_id != nullptr) *call_id = submitted_id;
-  return error;
 }
 
 crpc_error* crpc_session_cancel(crpc_session* session, crpc_call_id call_id) {
@@ -140,8 +183,8 @@ crpc_error* crpc_result_wait_for_resolution(const crpc_result* result, int64_t t
     const crpc::Resolution handle = require_argument(result, "result")->value.get_resolution();
     if (!handle) {
       throw crpc::Error(
-          "`result` is not from crpc_session_call_blocking; crpc_session_call reports the final outcome to "
-          "`on_resolution`");
+          "`result` is not from crpc_session_call_blocking: pass the call's own result again instead of a "
+          "resolution, or use `on_resolution` of crpc_session_call");
     }
     return handle.wait_for_result(crpc::Duration(timeout_ns));
   });
@@ -151,4 +194,4 @@ crpc_error* crpc_result_copy(const crpc_result* result, crpc_result** copy) {
   return create_handle(copy, "copy", [&] { return require_argument(result, "result")->value; });
 }
 
-void crpc_result_destroy(crpc_result* result) { delete result; }
+void crpc_result_destroy(crpc_result* result) { crpc::c::destroy_handle(result); }

@@ -97,7 +97,7 @@ crpc_error* crpc_client_set_credentials(crpc_client* client, const crpc_credenti
   });
 }
 
-void crpc_client_destroy(crpc_client* client) { delete client; }
+void crpc_client_destroy(crpc_client* client) { crpc::c::destroy_handle(client); }
 
 crpc_error* crpc_session_options_create(crpc_session_options** options) {
   return create_handle(options, "options", [] { return crpc::SessionOptions{}; });
@@ -134,7 +134,7 @@ crpc_error* crpc_session_close(crpc_session* session) {
   return catch_errors([&] { require_argument(session, "session")->value.close(); });
 }
 
-void crpc_session_destroy(crpc_session* session) { delete session; }
+void crpc_session_destroy(crpc_session* session) { crpc::c::destroy_handle(session); }
 
 crpc_error* crpc_retry_options_create(crpc_retry_options** options) {
   return create_handle(options, "options", [] { return crpc::RetryOptions{}; });

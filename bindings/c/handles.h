@@ -2,6 +2,8 @@
 
 // The objects behind the opaque types of crpc_c.h, and the conversion of exceptions to crpc_error.
 
+#include <pthread.h>
+
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -43,7 +45,8 @@ struct crpc_retry_options {
 
 struct crpc_call_options {
   crpc::CallOptions value;
-  crpc::Metadata metadata;  ///< `value.metadata` is a view of this.
+  crpc::Metadata metadata;               ///< `value.metadata` is a view of this.
+  bool has_wall_clock_deadline = false;  ///< The setter cannot fail, so the call does.
 };
 
 struct crpc_result {
@@ -60,9 +63,30 @@ namespace crpc::c {
 /// Returns a static error if there is no memory for a new one.
 crpc_error* make_error(const char* message) noexcept;
 
+/// Defers pthread_cancel for its lifetime. A cancellation unwinds the stack, which the library's threads,
+/// waits and destructors do not allow.
+class CancellationBlocker {
+ public:
+  CancellationBlocker() { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &previous_state_); }
+  CancellationBlocker(const CancellationBlocker&) = delete;
+  CancellationBlocker& operator=(const CancellationBlocker&) = delete;
+  ~CancellationBlocker() { pthread_setcancelstate(previous_state_, nullptr); }
+
+ private:
+  int previous_state_ = PTHREAD_CANCEL_ENABLE;
+};
+
+/// For a handle whose destructor may wake or join a thread.
+template <class Handle>
+void destroy_handle(Handle* handle) {
+  const CancellationBlocker blocker;
+  delete handle;
+}
+
 /// Runs `function`, and returns its exception as an error.
 template <class Function>
 crpc_error* catch_errors(Function function) noexcept {
+  const CancellationBlocker blocker;
   try {
     function();
     return nullptr;

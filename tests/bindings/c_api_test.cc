@@ -2,7 +2,9 @@
 #include <gtest/gtest.h>
 
 #include <condition_variable>
+#include <deque>
 #include <future>
+#include <set>
 #include <thread>
 
 #include "crpc/crpc_c.h"
@@ -257,6 +259,73 @@ TEST_F(CApiTest, BlockingInsideACallbackIsReported) {
   future.wait();
   client.reset();
   future.get();
+}
+
+TEST_F(CApiTest, CallIdIsNotWrittenAfterTheCallbackStarts) {
+  struct Job {
+    crpc_call_id id = 0;
+    std::promise<crpc_call_id> id_in_callback;
+  };
+  const auto clear_id = [](const crpc_result* /*result*/, void* user_data) {
+    auto& job = *static_cast<Job*>(user_data);
+    job.id_in_callback.set_value(std::exchange(job.id, 0));  // An application would free the job.
+  };
+  std::deque<Job> jobs(200);
+  std::set<crpc_call_id> ids;
+  for (Job& job : jobs) {
+    if (ids.size() == jobs.size() / 2) {
+      ASSERT_EQ(take_message(crpc_session_close(session.get())), "");
+    }
+    std::future<crpc_call_id> id = job.id_in_callback.get_future();
+    ASSERT_EQ(take_message(crpc_session_call(session.get(), kEcho, nullptr, 0, options.get(), clear_id,
+                                             nullptr, &job, &job.id)),
+              "");
+    ASSERT_TRUE(ids.insert(id.get()).second);
+    ASSERT_EQ(job.id, 0);
+  }
+  EXPECT_FALSE(ids.contains(0));
+  client.reset();
+}
+
+TEST_F(CApiTest, CallbackMayDestroyItsSessionAndClient) {
+  const auto destroy_handles = [](const crpc_result* result, void* user_data) {
+    auto& test = *static_cast<CApiTest*>(user_data);
+    test.session.reset();
+    test.options.reset();
+    test.client.reset();
+    ResultLog::record_result(result, &test.log);
+  };
+  session = create_owned(crpc_session_destroy, crpc_make_retrying_session, session.get(), nullptr);
+  ASSERT_EQ(take_message(crpc_session_close(session.get())), "");
+  EXPECT_EQ(take_message(crpc_session_call(session.get(), kEcho, nullptr, 0, options.get(), destroy_handles,
+                                           nullptr, this, nullptr)),
+            "");
+  EXPECT_THAT(log.wait_for_results(1), ElementsAre("closed/not_executed/"));
+}
+
+TEST_F(CApiTest, NoFunctionIsACancellationPoint) {
+  call_blocking(kEcho);
+  std::string outcome;
+  std::thread([&] {
+    pthread_cancel(pthread_self());
+    {
+      const auto result = create_owned(crpc_result_destroy, crpc_session_call_blocking, session.get(), kHold,
+                                       "debit", 5, nullptr);
+      outcome = format_result(
+          create_owned(crpc_result_destroy, crpc_result_wait_for_resolution, result.get(), 1'000'000).get());
+    }
+    session.reset();
+    client.reset();
+    pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, nullptr);
+  }).join();
+  EXPECT_EQ(outcome, "timeout/unknown/");
+  EXPECT_EQ(client, nullptr);
+}
+
+TEST_F(CApiTest, DeadlineOfTheRealTimeClockIsAnError) {
+  crpc_call_options_set_deadline_ns(options.get(), std::time(nullptr) * 1'000'000'000);
+  EXPECT_THAT([&] { call_blocking(kEcho); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("CLOCK_MONOTONIC")));
 }
 
 TEST_F(CApiTest, SetCredentialsReplacesTheKey) {

@@ -4,11 +4,10 @@
 
 #include <cmath>
 
+#include "common/deadline_check.h"
+
 namespace crpc::python {
 namespace {
-
-/// A value of time.time() is at least 50 years ahead of the monotonic clock, which starts at boot.
-constexpr std::chrono::years kMaxDeadlineDistance(10);
 
 [[noreturn]] void throw_type_error(py::handle value, std::string_view name, std::string_view expected_type) {
   throw py::type_error(
@@ -49,10 +48,10 @@ Duration convert_duration(py::handle value, std::string_view name) {
 
 TimePoint convert_deadline(py::handle value) {
   const TimePoint deadline(convert_duration(value, "deadline"));
-  if (deadline != TimePoint::max() && deadline > std::chrono::steady_clock::now() + kMaxDeadlineDistance) {
+  if (bindings::is_wall_clock_time(deadline)) {
     throw py::value_error(
         fmt::format("deadline is {}, more than {} years from now; it must be based on time.monotonic()",
-                    std::string(py::repr(value)), kMaxDeadlineDistance.count()));
+                    std::string(py::repr(value)), bindings::kMaxDeadlineDistance.count()));
   }
   return deadline;
 }
