@@ -154,7 +154,7 @@ took 512 calls from the ring and served 16 connections. Switched within one run,
 2,048 collapsed the rate to a third. The excess overflowed into the sessions' queues, where a call costs about three times as
 much. 512 did the same with longer requests, and with one session per server, where it was slower than 1249c1d.
 
-`IntakeLimit` now adapts the number to that overflow, and also bounds the bytes. Calls per core second against a fixed 512,
+`IntakeLimit`, which [client-overload.md](client-overload.md) later replaced, adapts the number to that overflow, and also bounds the bytes. Calls per core second against a fixed 512,
 median of nine pairs of 0.8 s, with 2M or 4M calls/s offered:
 
 | Shape | Gain | p99 under that overload, ms |

@@ -48,6 +48,8 @@ class EventLoop {
   }
   /// A timer that is due in the current poll may still run.
   void cancel_timer(TimerId id) { tasks_.cancel_task(id); }
+  /// True if the last poll left due tasks.
+  bool has_task_backlog() const { return tasks_.has_backlog(); }
   CoreContext& get_context() { return context_; }
 
   TimePoint get_time() const { return owner_.get_time(); }

@@ -19,6 +19,9 @@ class TaskQueue {
  public:
   using Task = std::function<void()>;
 
+  /// Bounds the time for which tasks keep a poll from its socket and its deadlines.
+  static constexpr std::size_t kMaxTasksPerPoll = 256;
+
   /// Thread-safe.
   void post_task(Task task) {
     const std::scoped_lock lock(mutex_);
@@ -42,20 +45,30 @@ class TaskQueue {
   }
 
   TimePoint get_next_deadline() const {
-    if (has_posted_tasks_.load()) return TimePoint{};
+    if (has_backlog_ || has_posted_tasks_.load()) return TimePoint{};
     return scheduled_tasks_.empty() ? TimePoint::max() : scheduled_tasks_.begin()->first.first;
   }
+  /// True if the last take_due_tasks left due tasks.
+  bool has_backlog() const { return has_backlog_; }
 
+  /// Returns up to kMaxTasksPerPoll posted tasks, and as many scheduled ones.
   std::vector<Task> take_due_tasks(TimePoint now) {
-    std::vector<Task> tasks;
-    if (has_posted_tasks_.load()) {
+    if (next_task_index_ == taken_tasks_.size() && has_posted_tasks_.load()) {
+      taken_tasks_ = {};
+      next_task_index_ = 0;
       const std::scoped_lock lock(mutex_);
-      tasks.swap(posted_tasks_);
+      taken_tasks_.swap(posted_tasks_);
       has_posted_tasks_.store(false);
     }
-    while (!scheduled_tasks_.empty() && scheduled_tasks_.begin()->first.first <= now) {
+    std::vector<Task> tasks;
+    while (next_task_index_ < taken_tasks_.size() && tasks.size() < kMaxTasksPerPoll)
+      tasks.push_back(std::exchange(taken_tasks_[next_task_index_++], nullptr));
+    const auto has_due_task = [&] {
+      return !scheduled_tasks_.empty() && scheduled_tasks_.begin()->first.first <= now;
+    };
+    for (std::size_t count = 0; count < kMaxTasksPerPoll && has_due_task(); ++count)
       tasks.push_back(std::move(scheduled_tasks_.extract(scheduled_tasks_.begin()).mapped().task));
-    }
+    has_backlog_ = next_task_index_ < taken_tasks_.size() || has_due_task();
     return tasks;
   }
 
@@ -67,6 +80,10 @@ class TaskQueue {
 
   std::map<TimerId, ScheduledTask> scheduled_tasks_;
   std::uint64_t scheduled_task_count_ = 0;
+  /// The posted tasks that have left `posted_tasks_`. Those from `next_task_index_` on have not run.
+  std::vector<Task> taken_tasks_;
+  std::size_t next_task_index_ = 0;
+  bool has_backlog_ = false;
   std::atomic<bool> has_posted_tasks_{false};
   std::mutex mutex_;
   std::vector<Task> posted_tasks_;

@@ -15,6 +15,13 @@ namespace {
 /// A request up to this size, which covers one datagram at the default MTU, is copied into the ring.
 constexpr std::size_t kMaxInlineRequestBytes = 1536;
 
+/// A call may wait in the ring for this fraction of its timeout.
+constexpr int kRingWaitDivisor = 4;
+/// These bound the time between two reads of the socket. The bytes are three quarters of the full batches
+/// that one poll can send.
+constexpr std::size_t kMaxCallsPerPoll = 1024;
+constexpr std::size_t kMaxRequestBytesPerPoll = std::size_t{192} << 10;
+
 constexpr ErrorText kClientDestroyed{"the session's Client was destroyed"};
 
 /// Each origin numbers its calls independently, so that no counter is shared between threads.
@@ -22,6 +29,13 @@ enum class CallOrigin : std::uint8_t { kRing = 1, kEndpointThread = 2, kRefusal 
 
 CallId make_call_id(CallOrigin origin, std::uint64_t number) {
   return number << 2 | static_cast<CallId>(origin);
+}
+
+CallOrigin get_call_origin(CallId id) { return static_cast<CallOrigin>(id & 3); }
+std::uint64_t get_call_number(CallId id) { return id >> 2; }
+
+std::uint64_t count_microseconds(Duration duration) {
+  return static_cast<std::uint64_t>(duration / std::chrono::microseconds(1));
 }
 
 /// Returns null until a call has opened the session.
@@ -33,6 +47,11 @@ ClientSession* find_session(const SessionTarget& target) {
 
 /// A call in the ring. A CallExtension, if any, the inline request and the metadata follow it.
 struct ClientThread::CallRecord {
+  static CallRecord& get_record(std::byte* bytes) {
+    return *std::launder(reinterpret_cast<CallRecord*>(bytes));
+  }
+
+  /// Empty if the call has ended in the ring.
   CallCallback callback;
   SessionTarget* target;
   CallId id;
@@ -55,11 +74,13 @@ struct ClientThread::CallExtension {
 ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_bytes)
     : EndpointThread(options, Environment{}),
       limits_(options.limits),
-      engine_(EventLoop::get_loop(get_endpoint()).get_client()),
+      loop_(EventLoop::get_loop(get_endpoint())),
+      engine_(loop_.get_client()),
+      statistics_(loop_.get_context().statistics),
       ring_(ring_bytes) {
   static_assert(sizeof(CallRecord) + sizeof(CallExtension) + kMaxInlineRequestBytes + kMaxMetadataBytes <=
                 RecordRing::kMaxRecordBytes);
-  EventLoop::get_loop(get_endpoint()).set_call_source(*this);
+  loop_.set_call_source(*this);
 }
 
 CallId ClientThread::submit_call(SessionTarget& target, const Submission& submission,
@@ -89,7 +110,7 @@ void ClientThread::fail_submission(CallCallback& callback, std::string message) 
                               message = std::move(message)] {
     callback->invoke({Status::kResourceExhausted, Execution::kNotExecuted, as_bytes(message)});
   };
-  const bool is_posted = EventLoop::get_loop(get_endpoint()).post_continuation(complete_call);
+  const bool is_posted = loop_.post_continuation(complete_call);
   CRPC_ASSERT(is_posted);
 }
 
@@ -111,6 +132,14 @@ CallId ClientThread::refuse_call(MethodId method, Status status, const ErrorText
 
 CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submission,
                                   const CallOptions& options, CallCallback& callback) {
+  if (full_queue_count_.load(std::memory_order_relaxed) > 0 && target.is_queue_full.load()) [[unlikely]] {
+    return refuse_call(
+        submission.method, Status::kQueueFull,
+        {"the client's queue is full: max_queued_calls is {value} for the session and {limit} for "
+         "the endpoint",
+         target.options.max_queued_calls, limits_.max_queued_calls},
+        callback);
+  }
   static constinit thread_local RecentTimeCache clock;
   const TimePoint submit_time = clock.get_time();
   ByteView inline_request = submission.request;
@@ -139,10 +168,20 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
   const bool has_extension = !extension.request.empty() || extension.on_resolution || !metadata.empty();
   const std::size_t request_offset = sizeof(CallRecord) + (has_extension ? sizeof(CallExtension) : 0);
 
+  const TimePoint deadline = compute_deadline(options, submit_time);
+  const std::size_t max_backlog_bytes =
+      drain_rate_.predict_bytes((deadline - submit_time) / kRingWaitDivisor, ring_.get_capacity_bytes());
   const RecordRing::Reservation reservation =
-      ring_.reserve_record(request_offset + inline_request.size() + metadata.size());
+      ring_.reserve_record(request_offset + inline_request.size() + metadata.size(), max_backlog_bytes);
   if (reservation.record == nullptr) {
     if (ring_.is_closed()) return refuse_call(submission.method, Status::kClosed, kClientDestroyed, callback);
+    if (max_backlog_bytes < ring_.get_capacity_bytes()) {
+      return refuse_call(submission.method, Status::kQueueFull,
+                         {"the client's thread is overloaded: the call would wait in the submission ring for "
+                          "more than a quarter of its timeout of {value} us",
+                          count_microseconds(deadline - submit_time)},
+                         callback);
+    }
     return refuse_call(
         submission.method, Status::kQueueFull,
         {"the client's submission ring is full: ring_bytes is {limit}", 0, ring_.get_capacity_bytes()},
@@ -153,12 +192,12 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
   const std::shared_ptr<EndpointThread> blocked_thread =
       needs_wake_.load() && needs_wake_.exchange(false) ? shared_from_this() : nullptr;
 
-  const CallId id = make_call_id(CallOrigin::kRing, reservation.position / 64);
+  const CallId id = make_call_id(CallOrigin::kRing, reservation.position / RecordRing::kCellBytes);
   new (reservation.record) CallRecord{std::move(callback),
                                       &target,
                                       id,
                                       submit_time,
-                                      compute_deadline(options, submit_time),
+                                      deadline,
                                       submission.method,
                                       static_cast<std::uint16_t>(inline_request.size()),
                                       options.priority,
@@ -175,21 +214,83 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
   return id;
 }
 
-bool ClientThread::post_after_calls(std::function<void()> task) {
-  return post_task([this, position = ring_.get_write_position(), task = std::move(task)](Endpoint&) {
-    forward_calls_until(position);
-    task();
+void ClientThread::cancel_call(SessionTarget& target, CallId id) {
+  if (get_call_origin(id) == CallOrigin::kRefusal) return;
+  post_task([this, &target, id](Endpoint&) {
+    std::byte* const bytes = get_call_origin(id) == CallOrigin::kRing
+                                 ? ring_.find_record(get_call_number(id) * RecordRing::kCellBytes)
+                                 : nullptr;
+    if (bytes == nullptr) {
+      if (target.session) target.session.cancel(id);
+    } else if (CallRecord& record = CallRecord::get_record(bytes);
+               record.target == &target && record.id == id && record.callback) {
+      fail_call(record, kCallCancelled.status, kCallCancelled.text);
+    }
   });
 }
 
-bool ClientThread::post_session_task(SessionTarget& target, std::function<void(SessionTarget&)> task) {
-  return post_after_calls([&target, task = std::move(task)] { task(target); });
+void ClientThread::notify_on_capacity(SessionTarget& target, std::size_t request_bytes,
+                                      std::function<void()> callback) {
+  // When the task runs, the calls that filled the ring have left it.
+  const bool is_posted = post_after_calls([this, &target, request_bytes, callback] {
+    if (!target.session) return callback();
+    target.session.notify_on_capacity(request_bytes, [this, target = target.shared_from_this(), callback] {
+      set_queue_full(*target, false);
+      callback();
+    });
+  });
+  if (!is_posted) callback();
+}
+
+// If the first free entry ended the refusals, most of the calls that then enter the ring would be refused
+// here.
+void ClientThread::check_queue_limit(SessionTarget& target) {
+  ClientSession& session = *find_session(target);
+  const std::optional<CallError> error = engine_.check_admission(session, 0);
+  if (!error || error->status != Status::kQueueFull) return;
+  set_queue_full(target, true);
+  if (std::exchange(target.has_capacity_waiter, true)) return;
+  const std::size_t max_count =
+      std::min<std::size_t>(target.options.max_queued_calls, limits_.max_queued_calls);
+  const auto end_refusals = [this, target = target.shared_from_this()] {
+    target->has_capacity_waiter = false;
+    set_queue_full(*target, false);
+  };
+  engine_.notify_on_capacity(session, 0, end_refusals,
+                             std::clamp<std::size_t>(max_count / 8, 1, kMaxCallsPerPoll));
+}
+
+void ClientThread::set_queue_full(SessionTarget& target, bool is_full) {
+  if (target.is_queue_full.exchange(is_full) != is_full) is_full ? ++full_queue_count_ : --full_queue_count_;
+}
+
+// A retry bypasses the ring. Without a limit over all sessions, an overloaded thread would do little else.
+bool ClientThread::admit_retry() {
+  if (is_current()) return true;
+  if (retry_debt_.load(std::memory_order_relaxed) >= kRetryBurst * kCallsPerRetry) return false;
+  retry_debt_.fetch_add(kCallsPerRetry, std::memory_order_relaxed);
+  return true;
+}
+
+bool ClientThread::post_after_calls(std::function<void()> task) {
+  return post_task([this, position = ring_.get_write_position(), task = std::move(task)](Endpoint&) mutable {
+    ordered_tasks_.push_back({position, std::move(task)});
+    run_ordered_tasks();
+  });
+}
+
+void ClientThread::run_ordered_tasks() {
+  while (!ordered_tasks_.empty() && ordered_tasks_.front().ring_position <= ring_.get_read_position()) {
+    const std::function<void()> task = std::move(ordered_tasks_.front().task);
+    ordered_tasks_.pop_front();
+    loop_.get_context().run_callback(task);
+  }
 }
 
 bool ClientThread::post_continuation(std::function<void()> continuation) {
   // Unlike post_task, this also works between request_stop and the end of the loop.
   if (is_current() && !is_finishing_ && !is_inherited())
-    return EventLoop::get_loop(get_endpoint()).post_continuation(std::move(continuation));
+    return loop_.post_continuation(std::move(continuation));
   return post_task([continuation = std::move(continuation)](Endpoint&) { continuation(); });
 }
 
@@ -217,36 +318,93 @@ void ClientThread::finish_work() {
   is_finishing_ = true;
   ring_.close();
   // The endpoint's destructor completes these calls without transmitting them.
-  forward_calls_until(ring_.get_write_position());
+  while (ring_.get_read_position() < ring_.get_write_position()) {
+    if (!forward_calls()) std::this_thread::yield();
+  }
   CRPC_ASSERT(buffered_request_bytes_ == 0);
 }
 
 bool ClientThread::forward_calls() {
+  const auto [call_count, has_backlog] = forward_batches();
+  if (has_backlog) {
+    const TimePoint now = loop_.get_time();
+    drain_rate_.record_backlog(ring_.get_read_position(), now);
+    expire_calls(now);
+  } else {
+    drain_rate_.record_empty_ring(call_count > 0);
+  }
+  if (call_count == 0) return false;
+  if (retry_debt_.load(std::memory_order_relaxed) > 0)
+    retry_debt_.fetch_sub(static_cast<std::int64_t>(call_count), std::memory_order_relaxed);
+  run_ordered_tasks();
+  return true;
+}
+
+// A call that overflows a connection which only waits for this thread shows that the thread is behind. Calls
+// to a slow or silent server are queued too, but must not hold up the calls behind them in the ring.
+inline std::pair<std::size_t, bool> ClientThread::forward_batches() {
+  const std::uint64_t max_overflow_count = engine_.get_overflow_count() + RecordRing::kMaxBatchRecords;
   std::size_t call_count = 0;
   std::size_t request_bytes = 0;
-  const std::uint64_t previous_overflow_count = engine_.get_overflow_count();
-  while (!intake_limit_.is_reached(call_count, request_bytes)) {
+  do {
     const std::size_t batch_size = ring_.consume_batch([&](std::span<std::byte*> records) {
       prefetch_calls(records);
       for (std::byte* record : records) {
-        CallRecord& call = *std::launder(reinterpret_cast<CallRecord*>(record));
+        CallRecord& call = CallRecord::get_record(record);
         request_bytes += call.inline_request_bytes;
         forward_call(call);
       }
     });
     call_count += batch_size;
-    if (batch_size < RecordRing::kMaxBatchRecords) return call_count != 0;
+    if (batch_size < RecordRing::kMaxBatchRecords) return {call_count, false};
+  } while (call_count < kMaxCallsPerPoll && request_bytes < kMaxRequestBytesPerPoll &&
+           engine_.get_overflow_count() < max_overflow_count && !loop_.has_task_backlog());
+  return {call_count, true};
+}
+
+void ClientThread::expire_calls(TimePoint now) {
+  deadline_index_.check_records(ring_, now, [&](std::byte* bytes) {
+    CallRecord& record = CallRecord::get_record(bytes);
+    if (record.deadline > now) return record.deadline;
+    if (record.callback) {
+      fail_call(
+          record, Status::kTimeout,
+          {"the client's thread is overloaded: the call waited in the submission ring for its timeout of "
+           "{value} us",
+           count_microseconds(record.deadline - record.submit_time)});
+    }
+    return TimePoint::max();
+  });
+}
+
+void ClientThread::fail_call(CallRecord& record, Status status, const ErrorText& error) {
+  if (record.has_extension) take_extension(record);
+  count_refusal(record.method, status);
+  const CallTiming timing{.queued = loop_.get_time() - record.submit_time};
+  loop_.get_context().run_callback([&] {
+    CallCallback(std::move(record.callback))
+        .invoke({.status = status,
+                 .execution = Execution::kNotExecuted,
+                 .timing = record.record_timing ? &timing : nullptr,
+                 .error = error});
+  });
+}
+
+ClientThread::CallExtension ClientThread::take_extension(CallRecord& record) {
+  CallExtension* const stored_extension = std::launder(reinterpret_cast<CallExtension*>(&record + 1));
+  CallExtension extension = std::move(*stored_extension);
+  std::destroy_at(stored_extension);
+  if (!extension.request.empty()) {
+    CRPC_ASSERT(buffered_request_bytes_ >= extension.request.size());
+    buffered_request_bytes_ -= extension.request.size();
   }
-  intake_limit_.record_poll(call_count, engine_.get_overflow_count() - previous_overflow_count);
-  return true;
+  return extension;
 }
 
 // With hundreds of servers, each link from a record to its connection's open block is a cache miss. Following
 // one link for all calls at a time overlaps the misses (journal/client-runtime.md).
 [[gnu::always_inline]] inline void ClientThread::prefetch_calls(std::span<std::byte*> records) {
-  const auto get_call = [](std::byte* record) {
-    return std::launder(reinterpret_cast<const CallRecord*>(record));
-  };
+  const auto get_call = [](std::byte* record) { return &CallRecord::get_record(record); };
   const auto find_connection = [&](std::byte* record) {
     const ClientSession* session = find_session(*get_call(record)->target);
     return session != nullptr ? session->peer->connection : nullptr;
@@ -272,33 +430,29 @@ bool ClientThread::forward_calls() {
   }
 }
 
-void ClientThread::forward_calls_until(std::uint64_t position) {
-  while (ring_.get_read_position() < position) {
-    if (!forward_calls()) std::this_thread::yield();
-  }
-}
-
 void ClientThread::forward_call(CallRecord& record) {
+  if (!record.callback) [[unlikely]]
+    return std::destroy_at(&record);
   auto* suffix = reinterpret_cast<std::byte*>(&record + 1);
   CallOptions options{Duration::max(), record.deadline, record.priority, record.record_timing};
   Buffer storage;
   if (record.has_extension) {
-    CallExtension* extension = std::launder(reinterpret_cast<CallExtension*>(suffix));
-    storage = std::move(extension->request);
-    options.on_resolution = std::move(extension->on_resolution);
+    CallExtension extension = take_extension(record);
+    storage = std::move(extension.request);
+    options.on_resolution = std::move(extension.on_resolution);
     suffix += sizeof(CallExtension);
-    options.metadata = MetadataView({suffix + record.inline_request_bytes, extension->metadata_bytes});
-    std::destroy_at(extension);
+    options.metadata = MetadataView({suffix + record.inline_request_bytes, extension.metadata_bytes});
   }
   Submission submission{
       record.method, {suffix, record.inline_request_bytes}, nullptr, record.id, record.submit_time};
   if (!storage.empty()) {
     submission.request = storage.get_view();
     submission.storage = &storage;
-    CRPC_ASSERT(buffered_request_bytes_ >= storage.size());
-    buffered_request_bytes_ -= storage.size();
   }
+  const std::uint64_t failed_count = statistics_.calls_failed;
   submit_to_endpoint(*record.target, submission, options, record.callback);
+  if (statistics_.calls_failed != failed_count) [[unlikely]]
+    check_queue_limit(*record.target);
   std::destroy_at(&record);
 }
 

@@ -1,30 +1,42 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <memory>
 #include <mutex>
 #include <vector>
 
 #include "endpoint/call_source.h"
+#include "runtime/drain_rate_estimator.h"
 #include "runtime/endpoint_thread.h"
-#include "runtime/intake_limit.h"
 #include "runtime/record_ring.h"
+#include "runtime/ring_deadline_index.h"
 
 namespace crpc::detail {
 
 class ClientEngine;
+class EventLoop;
 struct ClientSession;
 
 /// The endpoint thread's side of a Client's session.
-struct SessionTarget {
+struct SessionTarget : std::enable_shared_from_this<SessionTarget> {
+  SessionTarget(ServerName server_name, SessionOptions session_options)
+      : server(std::move(server_name)), options(std::move(session_options)) {}
+
   Session session;  ///< Opened on first use.
+  /// While this is set, the submitting threads refuse the session's calls.
+  std::atomic<bool> is_queue_full{false};
+  bool has_capacity_waiter = false;
+  bool is_closed = false;
   ServerName server;
   SessionOptions options;
-  bool is_closed = false;
 };
 
 /// An endpoint thread that takes calls from other threads through a ring. Public members are
 /// thread-safe, and remain usable after the thread has ended.
+///
+/// If the thread is overloaded, it serves the calls that it has taken, and new ones wait in the ring. The
+/// submitting thread refuses those that would wait too long (journal/client-overload.md).
 class ClientThread final : public EndpointThread, private CallSource {
  public:
   ClientThread(const EndpointOptions& options, std::size_t ring_bytes);
@@ -34,10 +46,10 @@ class ClientThread final : public EndpointThread, private CallSource {
   /// Completes a call on the calling thread as not executed.
   CallId refuse_call(MethodId method, Status status, const ErrorText& error, CallCallback& callback);
 
-  /// Runs `task` on the endpoint thread after every call submitted so far has reached the endpoint. It
-  /// needs no space in the ring. The session is empty if no call has opened it. Returns false after
-  /// request_stop.
-  bool post_session_task(SessionTarget& target, std::function<void(SessionTarget&)> task);
+  void cancel_call(SessionTarget& target, CallId id);
+  void notify_on_capacity(SessionTarget& target, std::size_t request_bytes, std::function<void()> callback);
+  /// See SessionBackend::admit_retry.
+  bool admit_retry();
   /// See SessionBackend::post_continuation.
   bool post_continuation(std::function<void()> continuation);
   /// Frees `target` once no call in the ring and no task refers to it.
@@ -48,6 +60,14 @@ class ClientThread final : public EndpointThread, private CallSource {
  private:
   struct CallRecord;
   struct CallExtension;
+  struct OrderedTask {
+    std::uint64_t ring_position;
+    std::function<void()> task;
+  };
+
+  /// The retries of calls that were refused at submission: a burst, and one per so many forwarded calls.
+  static constexpr std::int64_t kRetryBurst = 1024;
+  static constexpr std::int64_t kCallsPerRetry = 16;
 
   CallId enqueue_call(SessionTarget& target, const Submission& submission, const CallOptions& options,
                       CallCallback& callback);
@@ -57,20 +77,36 @@ class ClientThread final : public EndpointThread, private CallSource {
   /// Returns the number of earlier refusals.
   std::uint64_t count_refusal(MethodId method, Status status);
   void fail_submission(CallCallback& callback, std::string message);
+  /// Runs `task` on the endpoint thread after every call submitted so far has left the ring. It needs no
+  /// space in the ring. Returns false after request_stop.
   bool post_after_calls(std::function<void()> task);
 
   void finish_work() override;
   bool forward_calls() override;
   bool enable_wake() override;
   void disable_wake() override { needs_wake_.store(false, std::memory_order_relaxed); }
-  void forward_calls_until(std::uint64_t position);
+  /// Returns the number of records that it took from the ring, and whether a limit stopped it.
+  std::pair<std::size_t, bool> forward_batches();
+  void run_ordered_tasks();
+  /// Sets SessionTarget::is_queue_full until the queue has room again, if it has none.
+  void check_queue_limit(SessionTarget& target);
+  void set_queue_full(SessionTarget& target, bool is_full);
+  void expire_calls(TimePoint now);
+  /// Completes a call that is still in the ring, whose record forward_call will then skip.
+  void fail_call(CallRecord& record, Status status, const ErrorText& error);
+  CallExtension take_extension(CallRecord& record);
   static void prefetch_calls(std::span<std::byte*> records);
   void forward_call(CallRecord& record);
   ClientSession& get_session(SessionTarget& target);
 
   const Limits limits_;
+  EventLoop& loop_;
   ClientEngine& engine_;
+  const Statistics& statistics_;
+  /// Spares the producers a cache miss on their SessionTarget while no queue is full.
+  std::atomic<std::size_t> full_queue_count_{0};
   RecordRing ring_;
+  DrainRateEstimator drain_rate_;
 
   /// Set while the endpoint may block. Every producer reads it, so it has a cache line of its own.
   alignas(128) std::atomic<bool> needs_wake_{false};
@@ -78,6 +114,8 @@ class ClientThread final : public EndpointThread, private CallSource {
   /// Bytes of the requests in the ring that are held by a Buffer.
   alignas(128) std::atomic<std::size_t> buffered_request_bytes_{0};
   std::atomic<std::uint64_t> refused_call_count_{0};
+  /// What the retries have spent and the forwarded calls have not yet repaid, in calls.
+  std::atomic<std::int64_t> retry_debt_{0};
   std::mutex refused_methods_mutex_;
   StatisticsTable<MethodStatistics> refused_methods_;
   std::mutex retired_targets_mutex_;
@@ -86,7 +124,8 @@ class ClientThread final : public EndpointThread, private CallSource {
 
   // Only the endpoint thread uses these.
   alignas(128) std::uint64_t direct_call_count_ = 0;
-  IntakeLimit intake_limit_;
+  RingDeadlineIndex deadline_index_;
+  std::deque<OrderedTask> ordered_tasks_;
   bool is_finishing_ = false;
 };
 

@@ -41,29 +41,21 @@ class ProxySession final : public SessionBackend {
     return waiter.wait_for_result();
   }
 
-  void cancel_call(CallId id) override {
-    thread_->post_session_task(*target_, [id](SessionTarget& target) {
-      if (target.session) target.session.cancel(id);
-    });
-  }
+  void cancel_call(CallId id) override { thread_->cancel_call(*target_, id); }
 
   void notify_on_capacity(std::size_t request_bytes, std::function<void()> callback) override {
-    // When the task runs, the calls that filled the ring have left it.
-    const bool is_posted =
-        thread_->post_session_task(*target_, [request_bytes, callback](SessionTarget& target) {
-          if (!target.session) return callback();
-          target.session.notify_on_capacity(request_bytes, callback);
-        });
-    if (!is_posted) callback();
+    thread_->notify_on_capacity(*target_, request_bytes, std::move(callback));
   }
 
   void close_session() override {
     if (is_closed_.exchange(true)) return;
-    thread_->post_session_task(*target_, [](SessionTarget& target) {
+    thread_->post_task([&target = *target_](Endpoint&) {
       target.is_closed = true;
       if (target.session) target.session.close();
     });
   }
+
+  bool admit_retry() override { return thread_->admit_retry(); }
 
   bool post_continuation(std::function<void()> continuation) override {
     return thread_->post_continuation(std::move(continuation));
@@ -85,7 +77,7 @@ class ProxySession final : public SessionBackend {
 
 Session make_proxy_session(std::shared_ptr<ClientThread> thread, const ServerName& server,
                            const SessionOptions& options) {
-  auto target = std::make_shared<SessionTarget>(SessionTarget{.server = server, .options = options});
+  auto target = std::make_shared<SessionTarget>(server, options);
   return Session(std::make_shared<ProxySession>(std::move(thread), std::move(target)));
 }
 

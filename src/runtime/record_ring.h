@@ -19,12 +19,13 @@ namespace crpc::detail {
 class RecordRing {
  public:
   /// Records start at a cache line.
+  static constexpr std::size_t kCellBytes = 64;
   static constexpr std::size_t kMaxRecordBytes = 3072;
 
   static constexpr std::size_t kMaxBatchRecords = 16;
 
   struct Reservation {
-    std::byte* record = nullptr;  ///< Null if the ring is full or closed.
+    std::byte* record = nullptr;  ///< Null if the reservation failed.
     std::uint64_t position = 0;
     std::uint64_t reserved_bytes = 0;
   };
@@ -40,18 +41,19 @@ class RecordRing {
 
   std::size_t get_capacity_bytes() const { return capacity_bytes_; }
 
-  /// `record_bytes` is 1 to kMaxRecordBytes.
+  /// `record_bytes` is 1 to kMaxRecordBytes. Fails if more than `max_backlog_bytes` precede the record.
   /// A successful reservation is sequentially consistent with get_write_position.
-  Reservation reserve_record(std::size_t record_bytes) {
+  Reservation reserve_record(std::size_t record_bytes, std::size_t max_backlog_bytes = SIZE_MAX) {
     CRPC_ASSERT(record_bytes > 0 && record_bytes <= kMaxRecordBytes);
     const std::uint64_t reserved_bytes = (record_bytes + kCellBytes - 1) & ~(kCellBytes - 1);
+    max_backlog_bytes = std::min<std::size_t>(max_backlog_bytes, capacity_bytes_ - reserved_bytes);
     std::uint64_t position = write_position_.load(std::memory_order_relaxed);
     do {
       // kClosedFlag makes the position exceed every limit.
-      if (position + reserved_bytes > cached_write_limit_.load(std::memory_order_acquire)) {
-        const std::uint64_t limit = read_position_.load(std::memory_order_acquire) + capacity_bytes_;
-        if (position + reserved_bytes > limit) return {};
-        cached_write_limit_.store(limit, std::memory_order_release);
+      if (position > cached_read_position_.load(std::memory_order_acquire) + max_backlog_bytes) {
+        const std::uint64_t read_position = read_position_.load(std::memory_order_acquire);
+        if (position > read_position + max_backlog_bytes) return {};
+        cached_read_position_.store(read_position, std::memory_order_release);
       }
     } while (!write_position_.compare_exchange_weak(position, position + reserved_bytes));
     // The next reservation waits for this record's stores, so they must not miss the cache.
@@ -95,8 +97,29 @@ class RecordRing {
     return count;
   }
 
+  /// Passes the records that start from `position` to before `end` to `visit`, without consuming them. Stops
+  /// at an uncommitted record, and returns the next position. For the consumer only.
+  template <class Function>
+  std::uint64_t visit_records(std::uint64_t position, std::uint64_t end, Function visit) {
+    CRPC_ASSERT(position >= get_read_position() && end <= get_write_position());
+    while (position < end) {
+      const std::size_t cell_count = cell_counts_[get_cell_index(position)].load(std::memory_order_acquire);
+      if (cell_count == 0) break;
+      visit(get_record(position));
+      position += cell_count * kCellBytes;
+    }
+    return position;
+  }
+
+  /// Returns the committed and unconsumed record that starts at `position`, or null. For the consumer only.
+  std::byte* find_record(std::uint64_t position) {
+    std::byte* found_record = nullptr;
+    if (position >= get_read_position() && position < get_write_position())
+      visit_records(position, position + 1, [&](std::byte* record) { found_record = record; });
+    return found_record;
+  }
+
  private:
-  static constexpr std::size_t kCellBytes = 64;
   static constexpr std::size_t kPrefetchBytes = 2048;
   static constexpr std::uint64_t kClosedFlag = std::uint64_t{1} << 63;
 
@@ -119,7 +142,7 @@ class RecordRing {
   std::vector<std::atomic<std::uint8_t>> cell_counts_;
   alignas(2 * kCellBytes) std::atomic<std::uint64_t> write_position_{0};
   /// Lets producers read the consumer's cache line only about once per pass through the ring.
-  std::atomic<std::uint64_t> cached_write_limit_{0};
+  std::atomic<std::uint64_t> cached_read_position_{0};
   alignas(2 * kCellBytes) std::atomic<std::uint64_t> read_position_{0};
 };
 

@@ -42,13 +42,9 @@ Duration RetryPolicy::get_backoff(std::uint32_t attempt_count) const {
   return Duration(initial_ns > max_ns >> shift ? max_ns : initial_ns << shift);
 }
 
-bool RetryPolicy::reserve_retry(std::uint32_t attempt_count, Duration remaining_time) {
-  if (attempt_count >= options_.max_attempts || get_backoff(attempt_count) / 2 >= remaining_time)
-    return false;
-  if (token_count_ < 1 || waiting_call_count_ >= options_.budget_burst) return false;
-  token_count_ -= 1;
-  ++waiting_call_count_;
-  return true;
+bool RetryPolicy::can_retry(std::uint32_t attempt_count, Duration remaining_time) const {
+  return attempt_count < options_.max_attempts && get_backoff(attempt_count) / 2 < remaining_time &&
+         token_count_ >= 1 && waiting_call_count_ < options_.budget_burst;
 }
 
 Duration RetryPolicy::draw_delay(std::uint32_t attempt_count, const EntropySource& entropy) const {

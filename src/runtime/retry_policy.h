@@ -18,9 +18,14 @@ class RetryPolicy {
   void record_call() {
     token_count_ = std::min<double>(token_count_ + options_.budget_ratio, options_.budget_burst);
   }
-  /// Charges the budget for another attempt. Returns false if the call must end.
-  bool reserve_retry(std::uint32_t attempt_count, Duration remaining_time);
-  /// Follows each successful reserve_retry, when the call stops waiting.
+  /// False if the call must end.
+  bool can_retry(std::uint32_t attempt_count, Duration remaining_time) const;
+  /// Charges the budget for another attempt. Requires can_retry.
+  void begin_backoff() {
+    token_count_ -= 1;
+    ++waiting_call_count_;
+  }
+  /// Follows each begin_backoff, when the call stops waiting.
   void end_backoff() { --waiting_call_count_; }
   Duration draw_delay(std::uint32_t attempt_count, const EntropySource& entropy) const;
 

@@ -1,46 +1,15 @@
 #include <mutex>
-#include <unordered_map>
 
 #include "endpoint/event_loop.h"
 #include "runtime/endpoint_thread.h"
 #include "runtime/refusal_delivery.h"
 #include "runtime/result_waiter.h"
+#include "runtime/retried_call.h"
 #include "runtime/retry_policy.h"
+#include "util/adaptive_mutex.h"
 
 namespace crpc {
 namespace detail {
-namespace {
-
-class RetryingSession;
-
-/// A call with everything that another attempt needs.
-struct RetriedCall {
-  std::shared_ptr<RetryingSession> session;
-  CallId id = 0;
-  MethodId method = 0;
-  Buffer request;
-  Buffer metadata;
-  CallOptions options;
-  CallCallback callback;
-
-  /// The id of the latest attempt in the wrapped session. The session's mutex guards it.
-  CallId attempt_id = 0;
-
-  // After the first attempt is submitted, only the endpoint's thread uses these.
-  std::uint32_t attempt_count = 0;
-  /// Owns this object until the attempt's final result, so that its callbacks need no allocation or
-  /// reference.
-  std::shared_ptr<RetriedCall> attempt_reference;
-  /// The result of the latest attempt, from its completion to the next attempt.
-  std::optional<CallResult> result;
-  bool is_in_backoff = false;
-  /// Ends the backoff, or the wait for a resolution.
-  std::optional<TimerId> timer;
-  /// Status::kCancelled or Status::kClosed once the application has ended the call.
-  Status abort_status = Status::kOk;
-};
-
-using CallPointer = std::shared_ptr<RetriedCall>;
 
 class RetryingSession final : public SessionBackend, public std::enable_shared_from_this<RetryingSession> {
  public:
@@ -54,30 +23,21 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
                      CallCallback&& callback) override {
     if (!callback || fork_detector_.is_inherited())
       return backend_.submit_call(submission, options, std::move(callback));
-    const auto call = std::make_shared<RetriedCall>();
+    std::unique_lock lock(mutex_);
+    const CallPointer call = calls_.create_call();
     call->session = shared_from_this();
-    call->method = submission.method;
-    call->request =
-        submission.storage != nullptr ? *submission.storage : Buffer::copy_from(submission.request);
-    call->metadata = Buffer::copy_from(options.metadata.get_bytes());
-    call->options = options;
-    call->options.timeout = Duration::max();
-    call->options.deadline = compute_deadline(options, get_time());
-    call->options.metadata = MetadataView(call->metadata.get_view());
-    call->callback = std::move(callback);
-    {
-      const std::lock_guard lock(mutex_);
-      policy_.record_call();
-      call->id = ++call_count_;
-      calls_.emplace(call->id, call);
-    }
+    const CallId id = call->id;
+    policy_.record_call();
+    lock.unlock();
     try {
+      call->store_arguments(submission, options, get_time());
+      call->callback = std::move(callback);
       start_attempt(call);
     } catch (...) {
       remove_call(*call);
       throw;
     }
-    return call->id;
+    return id;
   }
 
   CallResult call_blocking(const Submission& submission, const CallOptions& options) override {
@@ -93,11 +53,9 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
   void cancel_call(CallId id) override {
     if (fork_detector_.is_inherited()) return;
     std::unique_lock lock(mutex_);
-    const auto entry = calls_.find(id);
-    if (entry == calls_.end()) return;
-    const CallPointer call = entry->second;
+    const CallPointer call = calls_.find_call(id);
     lock.unlock();
-    post_continuation([this, call] { abort_call(call, Status::kCancelled); });
+    if (call) post_continuation([this, call] { abort_call(call, Status::kCancelled); });
   }
 
   void close_session() override {
@@ -105,9 +63,9 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     backend_.close_session();
     post_continuation([self] {
       std::unique_lock lock(self->mutex_);
-      const auto calls = self->calls_;
+      const auto calls = self->calls_.list_calls();
       lock.unlock();
-      for (const auto& [id, call] : calls) self->abort_call(call, Status::kClosed);
+      for (const CallPointer& call : calls) self->abort_call(call, Status::kClosed);
     });
   }
 
@@ -117,22 +75,32 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
   bool post_continuation(std::function<void()> continuation) override {
     return backend_.post_continuation(std::move(continuation));
   }
+  bool admit_retry() override { return backend_.admit_retry(); }
   bool has_own_thread() const override { return backend_.has_own_thread(); }
   void run_loop_until(const std::function<bool()>& condition, Duration timeout) override {
     backend_.run_loop_until(condition, timeout);
   }
   TimePoint get_time() const override { return backend_.get_time(); }
 
+  void recycle_call(RetriedCall& call) {
+    call.reset_state();
+    const std::lock_guard lock(mutex_);
+    calls_.recycle_call(call);
+  }
+
  private:
+  using CallPointer = RetriedCallPointer;
+
   void start_attempt(const CallPointer& call) {
     const bool is_first = ++call->attempt_count == 1;
+    CRPC_ASSERT(is_first || call->result->execution == Execution::kNotExecuted);
     end_backoff(*call);
     call->result.reset();
     CallOptions options = call->options;
     options.on_resolution = [this, &state = *call](const CallResult& resolution) {
       handle_resolution(std::exchange(state.attempt_reference, nullptr), resolution);
     };
-    const auto callback = [this, &state = *call](const CallResult& result) {
+    const auto callback = [&state = *call, this](const CallResult& result) {
       const bool is_final = result.execution != Execution::kUnknown;
       handle_result(is_final ? std::exchange(state.attempt_reference, nullptr) : state.attempt_reference,
                     result);
@@ -140,9 +108,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     CallId attempt_id = 0;
     call->attempt_reference = call;
     try {
-      attempt_id = backend_.submit_call(
-          {.method = call->method, .request = call->request.get_view(), .storage = &call->request}, options,
-          callback);
+      attempt_id = backend_.submit_call(call->make_submission(), options, callback);
     } catch (...) {
       call->attempt_reference.reset();
       throw;
@@ -159,6 +125,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
       return complete_call(*call, result.get_completion());
     if (!is_unknown && !begin_backoff(*call)) return complete_call(*call, result.get_completion());
     call->result = result;
+    call->needs_reset = true;
     // A resolution can arrive, and replace an unknown result, before the continuation runs.
     const bool is_posted = post_continuation([this, call, execution = result.execution] {
       if (call->callback && call->result->execution == execution) start_wait(call);
@@ -169,7 +136,13 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
   void handle_resolution(const CallPointer& call, const CallResult& resolution) {
     if (call->callback && resolution.execution != Execution::kUnknown) {
       cancel_timer(*call);
-      return handle_result(call, resolution);
+      if (resolution.status != Status::kCancelled || resolution.execution != Execution::kNotExecuted)
+        return handle_result(call, resolution);
+      // The client itself cancelled the attempt, because of the error in its unknown result.
+      const CallResult result = std::move(*call->result);
+      Completion completion = result.get_completion();
+      completion.execution = Execution::kNotExecuted;
+      return complete_call(*call, completion);
     }
     // A later poll orders this after the callback, and after the return of a blocking call.
     const auto report_resolution = [call, resolution] { call->options.on_resolution(resolution); };
@@ -181,7 +154,8 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
   bool begin_backoff(RetriedCall& call) {
     const Duration remaining_time = call.options.deadline - get_time();
     const std::lock_guard lock(mutex_);
-    call.is_in_backoff = policy_.reserve_retry(call.attempt_count, remaining_time);
+    call.is_in_backoff = policy_.can_retry(call.attempt_count, remaining_time) && backend_.admit_retry();
+    if (call.is_in_backoff) policy_.begin_backoff();
     return call.is_in_backoff;
   }
 
@@ -216,10 +190,11 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
   }
 
   void end_wait(const CallPointer& call) {
-    if (call->result->execution == Execution::kUnknown) {
-      complete_call(*call, call->result->get_completion());
-    } else if (call->abort_status != Status::kOk) {
+    const bool is_unknown = call->result->execution == Execution::kUnknown;
+    if (!is_unknown && call->abort_status != Status::kOk) {
       complete_call(*call, {.status = call->abort_status, .execution = Execution::kNotExecuted});
+    } else if (is_unknown || get_time() >= call->options.deadline) {
+      complete_call(*call, call->result->get_completion());
     } else {
       ++EventLoop::get_current().get_context().statistics.calls_retried;
       try {
@@ -237,7 +212,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
   void abort_call(const CallPointer& call, Status status) {
     std::unique_lock lock(mutex_);
     // Without an id, the submitting thread still uses the call.
-    if (!calls_.contains(call->id) || call->attempt_id == 0) return;
+    if (call->id == 0 || call->attempt_id == 0) return;
     const CallId attempt_id = call->attempt_id;
     lock.unlock();
     call->abort_status = status;
@@ -259,9 +234,9 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     if (call.timer) EventLoop::get_current().cancel_timer(*std::exchange(call.timer, std::nullopt));
   }
 
-  void remove_call(const RetriedCall& call) {
+  void remove_call(RetriedCall& call) {
     const std::lock_guard lock(mutex_);
-    calls_.erase(call.id);
+    call.id = 0;
   }
 
   const Session session_;
@@ -269,13 +244,20 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
   const Duration resolution_timeout_;
   const ForkDetector fork_detector_;
 
-  std::mutex mutex_;
+  AdaptiveMutex mutex_;
   RetryPolicy policy_;
-  std::unordered_map<CallId, CallPointer> calls_;
-  CallId call_count_ = 0;
+  RetriedCallTable calls_;
 };
 
-}  // namespace
+void intrusive_ptr_add_ref(RetriedCall* call) {
+  call->reference_count.fetch_add(1, std::memory_order_relaxed);
+}
+
+void intrusive_ptr_release(RetriedCall* call) {
+  if (call->reference_count.fetch_sub(1, std::memory_order_acq_rel) == 1)
+    std::exchange(call->session, nullptr)->recycle_call(*call);
+}
+
 }  // namespace detail
 
 Session make_retrying_session(const Session& session, const RetryOptions& options) {

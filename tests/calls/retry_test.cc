@@ -113,11 +113,11 @@ TEST_F(RetryTest, CompletesWithTheResolutionAfterATimeout) {
   EXPECT_EQ(execution_count, 1U);
 }
 
-TEST_F(RetryTest, ResolvesALostRequestAsNotExecuted) {
+TEST_F(RetryTest, ResolvesALostRequestAsATimeoutThatWasNotExecuted) {
   start_retrying();
   simulation.partition_one_way(*client, *server);
   simulation.schedule_task(50ms, [&] { simulation.heal_partitions(); });
-  EXPECT_EQ(run_call(kEcho, "", {.timeout = 10ms}).execution, Execution::kNotExecuted);
+  EXPECT_THAT(run_call(kEcho, "", {.timeout = 10ms}), match_refusal(Status::kTimeout, "10000 us"));
   simulation.run_for(2s);
   EXPECT_EQ(execution_count, 0U);
 }
@@ -150,6 +150,48 @@ TEST_F(RetryTest, NeverRepeatsACallThatMayHaveRun) {
   EXPECT_THAT(wait_for_completion(call), HasError(Status::kServerRestarted, Execution::kUnknown, ""));
   simulation.run_for(5s);
   EXPECT_EQ(execution_count, 1U);
+}
+
+TEST_F(RetryTest, UnknownOutcomeOfALaterAttemptStaysUnknown) {
+  for (const std::string_view action : {"restart", "cancel", "close", "destroy", "wait"}) {
+    start_retrying({.resolution_timeout = 50ms});
+    // The first attempt is refused, and the second runs without an answer. Any later one would be refused.
+    int attempt_count = 0;
+    server->get_endpoint().register_method(kCustom + 1, [&](ServerCall call) {
+      ++attempt_count == 2 ? deferred_calls.push_back(std::move(call)) : call.refuse("busy");
+    });
+    const TrackedCall& call = submit_call(kCustom + 1, "", {.timeout = 30ms});
+    simulation.run_for(40ms);
+    if (action == "restart") server->restart();
+    if (action == "cancel") session.cancel(call.id);
+    if (action == "close") session.close();
+    if (action == "destroy") client->crash();
+    EXPECT_THAT(wait_for_completion(call), HasError(Status::kTimeout, Execution::kUnknown, "")) << action;
+    simulation.run_for(1s);
+    EXPECT_EQ(attempt_count, 2) << action;
+  }
+}
+
+TEST_F(RetryTest, BackoffThatEndsAfterTheDeadlineStartsNoAttempt) {
+  start_retrying({.initial_backoff = 10ms});
+  const TrackedCall& call = submit_call(kCustom, "", {.timeout = 20ms});
+  simulation.run_for(2ms);
+  client->pause();
+  simulation.run_for(40ms);
+  client->resume();
+  EXPECT_THAT(wait_for_completion(call), match_refusal(Status::kUnavailable, "busy"));
+  EXPECT_EQ(get_client_statistics().calls_retried, 0U);
+}
+
+TEST_F(RetryTest, CancellingACompletedCallDoesNotAffectALaterOne) {
+  start_retrying();
+  const TrackedCall& completed_call = submit_call(kEcho, "");
+  simulation.run_for(10ms);
+  const TrackedCall& call = start_deferred_call();
+  session.cancel(completed_call.id);
+  simulation.run_for(10ms);
+  deferred_calls[0].respond(as_bytes("a"));
+  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
 }
 
 TEST_F(RetryTest, CompletesAtOnceWhenTheHandlerReportsAnUnknownOutcome) {

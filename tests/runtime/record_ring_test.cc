@@ -7,6 +7,9 @@
 #include <random>
 #include <thread>
 
+#include "runtime/drain_rate_estimator.h"
+#include "runtime/ring_deadline_index.h"
+
 namespace crpc::detail {
 namespace {
 
@@ -41,6 +44,53 @@ TEST(RecordRingTest, UncommittedRecordDelaysLaterRecordsAndSurvivesClose) {
   ring.commit_record(first);
   EXPECT_EQ(discard_records(ring), 2);
   EXPECT_EQ(ring.get_read_position(), ring.get_write_position());
+}
+
+TEST(RingDeadlineIndexTest, ReportsEachRecordAtItsDeadline) {
+  RecordRing ring(1 << 18);
+  RingDeadlineIndex index;
+  std::mt19937 generator(1);
+  std::size_t expired_count = 0;
+  std::size_t check_count = 0;
+  std::size_t backlog_sum = 0;
+  const auto get_deadline = [](std::byte* record) -> TimePoint& {
+    return *reinterpret_cast<TimePoint*>(record);
+  };
+  for (TimePoint now; now < TimePoint(Duration(20'000)); now += Duration(1)) {
+    for (std::size_t count = generator() % 8; count > 0; --count) {
+      const RecordRing::Reservation reservation = ring.reserve_record(8 + generator() % 500);
+      if (reservation.record == nullptr) break;
+      new (reservation.record) TimePoint(now + Duration(generator() % 50 == 0 ? generator() % 200 : 100'000));
+      ring.commit_record(reservation);
+    }
+    if (generator() % 5 == 0) ring.consume_batch([](auto) {});
+    if (generator() % 2000 == 0) discard_records(ring);
+    index.check_records(ring, now, [&](std::byte* record) {
+      ++check_count;
+      if (get_deadline(record) > now) return get_deadline(record);
+      ++expired_count;
+      return get_deadline(record) = TimePoint::max();
+    });
+    ring.visit_records(ring.get_read_position(), ring.get_write_position(), [&](std::byte* record) {
+      ++backlog_sum;
+      ASSERT_GT(get_deadline(record), now);
+    });
+  }
+  EXPECT_GT(expired_count, 500U);
+  EXPECT_LT(check_count, backlog_sum / 20);
+}
+
+TEST(DrainRateEstimatorTest, IgnoresAPauseAndEndsWithTheBacklog) {
+  using std::chrono::milliseconds;
+  DrainRateEstimator estimator;
+  TimePoint now(milliseconds(1));
+  for (std::uint64_t step = 0; step < 20; ++step) {
+    now += milliseconds(step % 5 == 1 ? 50 : 1);
+    estimator.record_backlog(1000 * step, now);
+    EXPECT_NEAR(estimator.predict_bytes(milliseconds(3), 1 << 20), step < 2 ? 1 << 20 : 3000, 1) << step;
+  }
+  estimator.record_empty_ring(false);
+  EXPECT_EQ(estimator.predict_bytes(milliseconds(3), 1 << 20), 1U << 20);
 }
 
 TEST(RecordRingTest, DeliversRecordsOfConcurrentProducersIntactAndInOrder) {

@@ -30,6 +30,8 @@ class SessionBackend {
   /// Runs `continuation` on the endpoint's thread, in a later poll or when the endpoint is destroyed.
   /// Returns false, and discards it, if that destruction has begun.
   virtual bool post_continuation(std::function<void()> continuation) = 0;
+  /// Asks whether the endpoint's thread can take on the retry of a call that has just failed on this thread.
+  virtual bool admit_retry() { return true; }
   /// True if the event loop runs concurrently with a blocking caller, as that of a Client does.
   virtual bool has_own_thread() const = 0;
   /// Runs the event loop until `condition` holds or `timeout` passes. Requires !has_own_thread().

@@ -8,7 +8,6 @@ namespace crpc::detail {
 namespace {
 
 constexpr CallError kSessionClosed{Status::kClosed, {"the session was closed"}};
-constexpr CallError kCallCancelled{Status::kCancelled, {"the call was cancelled"}};
 
 }  // namespace
 
@@ -20,8 +19,9 @@ void ClientEngine::open_session(std::shared_ptr<ClientSession> session, const Se
   connections_.add_session(std::move(session), server, options);
 }
 
-inline std::optional<CallError> ClientEngine::check_admission(const ClientSession& session,
-                                                              std::size_t request_bytes) const {
+std::optional<CallError> ClientEngine::check_admission(const ClientSession& session,
+                                                       std::size_t request_bytes,
+                                                       std::size_t call_count) const {
   const Limits& limits = context_.options.limits;
   if (is_shut_down_) return kEndpointDestroyed;
   if (session.is_closed) return kSessionClosed;
@@ -30,12 +30,12 @@ inline std::optional<CallError> ClientEngine::check_admission(const ClientSessio
                      {"the request has {value} bytes, but the client's max_message_bytes is {limit}",
                       request_bytes, limits.max_message_bytes}};
   }
-  if (session.queued_count >= session.options.max_queued_calls) {
+  if (session.queued_count + call_count > session.options.max_queued_calls) {
     return CallError{Status::kQueueFull,
                      {"the client's session queue is full: max_queued_calls is {limit}", 0,
                       session.options.max_queued_calls}};
   }
-  if (context_.statistics.queued_calls >= limits.max_queued_calls) {
+  if (context_.statistics.queued_calls + call_count > limits.max_queued_calls) {
     return CallError{
         Status::kQueueFull,
         {"the client's endpoint queue is full: max_queued_calls is {limit}", 0, limits.max_queued_calls}};
@@ -73,6 +73,11 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
 [[gnu::noinline]] void ClientEngine::queue_call(const NewCall& call) {
   const Submission& submission = call.submission;
   CRPC_ASSERT(call.options.metadata.get_bytes().size() <= kMaxEncodedMetadataBytes);
+  const ClientConnection* connection = call.session.peer->connection;
+  const TimePoint now = context_.clock->get_recent_time();
+  const bool is_due =
+      connection != nullptr && (connection->wake_time <= now || connections_.is_receiving(*connection));
+  if (is_due && connection->has_sendable_calls()) ++overflow_count_;
   if (const auto error = check_admission(call.session, submission.request.size())) {
     queues_.count_call(submission.method, error->status);
     return refuse_call(std::move(call.callback), *error);
@@ -80,13 +85,7 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
   queues_.enqueue_call(
       queues_.detach_request(queues_.make_call(call), submission.storage, call.options.metadata.get_bytes()),
       false);
-  // A connection that is already due needs no new wake time.
-  const ClientConnection* connection = call.session.peer->connection;
-  if (connection == nullptr || connection->wake_time > call.submit_time) {
-    connections_.schedule_peer(*call.session.peer, call.submit_time);
-  } else if (connection->has_sendable_calls()) {
-    ++overflow_count_;
-  }
+  if (!is_due) connections_.schedule_peer(*call.session.peer, now);
 }
 
 // A callback that answers a refusal with another call would recurse without bound, so a nested refusal
@@ -168,9 +167,9 @@ bool ClientEngine::expire_calls(TimePoint now) {
 }
 
 void ClientEngine::notify_on_capacity(ClientSession& session, std::size_t request_bytes,
-                                      std::function<void()> callback) {
+                                      std::function<void()> callback, std::size_t call_count) {
   ++session.reference_count;
-  capacity_waiters_.push_back({&session, request_bytes, std::move(callback)});
+  capacity_waiters_.push_back({&session, request_bytes, call_count, std::move(callback)});
   checked_dequeue_count_.reset();
 }
 
@@ -178,7 +177,7 @@ void ClientEngine::notify_capacity_waiters() {
   checked_dequeue_count_ = queues_.get_dequeue_count();
   std::vector<CapacityWaiter> waiters = std::exchange(capacity_waiters_, {});
   std::erase_if(waiters, [this](const CapacityWaiter& waiter) {
-    const auto error = check_admission(*waiter.session, waiter.request_bytes);
+    const auto error = check_admission(*waiter.session, waiter.request_bytes, waiter.call_count);
     if (error && error->status == Status::kQueueFull) return false;
     context_.run_callback(waiter.callback);
     queues_.release_session(*waiter.session);

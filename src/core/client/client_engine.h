@@ -25,14 +25,19 @@ class ClientEngine {
   CallId submit_call(ClientSession& session, const Submission& submission, const CallOptions& options,
                      CallCallback&& callback);
   void cancel_call(ClientSession& session, CallId id);
-  void notify_on_capacity(ClientSession& session, std::size_t request_bytes, std::function<void()> callback);
+  /// Runs `callback` once the queues have room for `call_count` calls with `request_bytes` in total.
+  void notify_on_capacity(ClientSession& session, std::size_t request_bytes, std::function<void()> callback,
+                          std::size_t call_count = 1);
+  /// Returns why `session` cannot queue `call_count` calls with `request_bytes` in total now.
+  std::optional<CallError> check_admission(const ClientSession& session, std::size_t request_bytes,
+                                           std::size_t call_count = 1) const;
   void handle_key_change();
 
   /// Runs deadlines, commands and transmissions. Every datagram that arrived before `receive_horizon`
   /// has been handled. Returns whether there was work.
   bool run_pending_work(TimePoint receive_horizon, TimePoint now);
   TimePoint get_next_deadline() const;
-  /// Returns how many calls were queued behind others that only waited to be sent.
+  /// Returns how many calls were queued or refused while their connection was waiting for a poll.
   std::uint64_t get_overflow_count() const { return overflow_count_; }
 
   /// Completes every call. Call it before destruction.
@@ -50,11 +55,10 @@ class ClientEngine {
   struct CapacityWaiter {
     ClientSession* session;
     std::size_t request_bytes;
+    std::size_t call_count;
     std::function<void()> callback;
   };
 
-  /// Returns why `session` cannot queue a request of `request_bytes` now.
-  std::optional<CallError> check_admission(const ClientSession& session, std::size_t request_bytes) const;
   void refuse_call(CallCallback&& callback, const CallError& error);
   void deliver_refusal(RefusedCall& refused_call);
   /// Makes run_commands complete the call `id` of `session`, or all its calls if the session is closed.
@@ -81,6 +85,7 @@ class ClientEngine {
   std::optional<std::uint64_t> checked_dequeue_count_;
 };
 
+inline constexpr CallError kCallCancelled{Status::kCancelled, {"the call was cancelled"}};
 inline constexpr CallError kEndpointDestroyed{Status::kClosed, {"the endpoint was destroyed"}};
 
 }  // namespace crpc::detail

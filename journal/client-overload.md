@@ -1,0 +1,61 @@
+# An overloaded client thread
+
+## Problem
+
+One application thread offered calls of 256 B at a fixed rate to a `Client` with one thread and 400 sessions to one echo server.
+With plain sessions, goodput fell from 700k calls/s to 185k as the offered load rose to 5M. With retrying sessions at 700k, it
+was 8k, calls ended up to 3.2 s after their deadline, and one poll took 1.9 s.
+
+A poll took up to 1,024 calls from the ring but admitted 16 KiB, about 60 calls, from the sessions' queues. Once one call was
+queued, all later ones were too, so the thread spent its time filling queues and refusing the excess. `IntakeLimit` was meant to
+prevent that, but it never went below 320 calls, and it compared a connection's wake time with the call's submission time. After any
+wait in the ring no connection looked due, and no overflow was counted. Each cancellation also drained the whole ring.
+
+Figures are from three vCPUs of a busy 32-vCPU AMD EPYC virtual machine, in runs of 2 or 3 s.
+
+## Options
+
+| Where the excess waits | Result |
+|---|---|
+| In the sessions' queues, with a feedback loop on the intake (before) | See above |
+| In the sessions' queues, with the producers refusing by each server's queueing delay | Not built. Every call would pass through up to 100 MB of cold memory and wait 0.3 s |
+| In the ring: a poll stops once 16 calls have overflowed a connection that is due (chosen) | No controller and no state. Calls stay in the cache, and the ring is the only queue |
+
+The price is that a burst beyond `ring_bytes` is refused although the sessions' queues have room, if the thread is the bottleneck.
+
+The ring then needs what any standing queue needs:
+
+- **Admission by predicted wait.** With a timeout below the ring's 4 ms, every call would reach the head just too late. Refusing by
+  the age of the oldest record was rejected on paper: at ten times the capacity, the ring holds 2.5 timeouts of work by the time that
+  age reaches a quarter of one. The thread publishes its drain rate instead.
+- **Expiry in the ring,** because a prediction is no guarantee. The thread reads ahead only while there is a backlog, and keeps the
+  earliest deadline of each 16 KiB. A call's id is its ring position, so a cancellation finds it directly.
+
+## Each change
+
+Goodput in calls/s. Each row adds to those above it.
+
+| Change | Load | Before | After |
+|---|---|---|---|
+| Intake stops at an overflow; bounded tasks; the ring's admission and expiry | plain, 1.2M offered | 489k | 1.20M |
+| | plain, 2M | 406k | 2.00M |
+| | plain, 5M | 185k | 2.56M |
+| | plain, 2M, timeout 10 ms | 89k | 1.99M |
+| | plain, 5.8M, timeout 3 ms | | 2.08M |
+| The same, with one retry budget per thread | retrying, 700k | 8k, 3.2 s late | 252k, none late |
+| | half retrying, a tenth cancelled, timeout 100 ms | 111, 0.8 s late | 369k, none late |
+| Retried calls in a table that reuses their memory, not a hash map | retrying, 700k | 252k | 686k |
+| | retrying, as fast as one thread submits | 251k | 765k to 1.12M |
+| A mutex that spins before it blocks | one retrying session with 1,024 slots, 600k | 210k | 308k |
+| The table's spare objects follow the number in use, instead of 64 | the same | 308k | 600k |
+| The submitting thread refuses while the session's queue is full | one session with 32 slots, 6M | 242k | 307k |
+
+A retried call had cost 4 us: three allocations that one thread made and another freed, and four cache misses to erase a hash node.
+
+Wrong guess: the refusals on the endpoint's thread were taken for the cause of the last row's low rate. Most of it was that both
+threads blocked between round trips ([idle-spinning.md](idle-spinning.md)).
+
+## Tests
+
+`IntakeLimitTest` went with its class. `client_overload_test.cc` checks the order of events rather than times; to make the client's
+thread the bottleneck on any machine, one test polls the server from that thread.

@@ -1,0 +1,162 @@
+#pragma once
+
+#include <atomic>
+#include <bit>
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "crpc/detail/session_backend.h"
+#include "endpoint/task_queue.h"
+
+namespace crpc::detail {
+
+class RetryingSession;
+struct RetriedCall;
+
+// NOLINTBEGIN(readability-identifier-naming): Boost prescribes these names.
+void intrusive_ptr_add_ref(RetriedCall* call);
+/// Returns the call to its session's table with the last reference.
+void intrusive_ptr_release(RetriedCall* call);
+// NOLINTEND(readability-identifier-naming)
+
+using RetriedCallPointer = boost::intrusive_ptr<RetriedCall>;
+
+/// A call with everything that another attempt needs. What a successful first attempt reads on the endpoint's
+/// thread comes first, because each cache line that changes threads is a miss.
+struct alignas(64) RetriedCall {
+  /// Copies the arguments of Session::call.
+  void store_arguments(const Submission& submission, const CallOptions& call_options, TimePoint now) {
+    const bool is_large = submission.request.size() > kMaxReusedRequestBytes;
+    if (is_large)
+      large_request =
+          submission.storage != nullptr ? *submission.storage : Buffer::copy_from(submission.request);
+    const ByteView metadata = call_options.metadata.get_bytes();
+    bytes.assign(metadata.begin(), metadata.end());
+    if (!is_large) bytes.insert(bytes.end(), submission.request.begin(), submission.request.end());
+    method = submission.method;
+    options = call_options;
+    options.timeout = Duration::max();
+    options.deadline = compute_deadline(call_options, now);
+    options.metadata = MetadataView(ByteView(bytes).first(metadata.size()));
+    needs_reset = is_large || options.on_resolution;
+  }
+
+  Submission make_submission() const {
+    if (!large_request.empty()) return {method, large_request.get_view(), &large_request};
+    return {method, ByteView(bytes).subspan(options.metadata.get_bytes().size())};
+  }
+
+  /// Prepares the object for another call.
+  void reset_state() {
+    callback.reset();
+    attempt_id = 0;
+    attempt_count = 0;
+    abort_status = Status::kOk;
+    if (!std::exchange(needs_reset, false)) return;
+    large_request = {};
+    options.on_resolution = nullptr;
+    result.reset();
+  }
+
+  static constexpr std::size_t kMaxReusedRequestBytes = 1536;
+
+  std::shared_ptr<RetryingSession> session;
+  /// Zero once the call has completed. The session's mutex guards it.
+  CallId id = 0;
+  /// The id of the latest attempt in the wrapped session. The session's mutex guards it.
+  CallId attempt_id = 0;
+  std::atomic<std::uint32_t> reference_count{0};
+  std::uint32_t table_index = 0;
+
+  // After the first attempt is submitted, only the endpoint's thread changes the remaining members.
+  /// Owns this object until the attempt's final result, so that its callbacks need no allocation or
+  /// reference.
+  RetriedCallPointer attempt_reference;
+  std::uint32_t attempt_count = 0;
+  bool is_in_backoff = false;
+  /// `large_request`, `options.on_resolution` or `result` may be set.
+  bool needs_reset = false;
+  /// Status::kCancelled or Status::kClosed once the application has ended the call.
+  Status abort_status = Status::kOk;
+  CallCallback callback;
+  /// Ends the backoff, or the wait for a resolution.
+  std::optional<TimerId> timer;
+
+  /// The result of the latest attempt, from its completion to the next attempt.
+  std::optional<CallResult> result;
+  MethodId method = 0;
+  CallOptions options;
+  /// The metadata, followed by the request unless that is in `large_request`.
+  std::vector<std::byte> bytes;
+  Buffer large_request;
+};
+
+/// Finds the calls of a session by id, and reuses their memory: it is usually allocated and freed by
+/// different threads, which would contend for the allocator's lock. The session's mutex guards it.
+class RetriedCallTable {
+ public:
+  RetriedCallPointer create_call() {
+    if (spare_calls_.empty()) add_spare_call();
+    RetriedCall* const call = spare_calls_.back();
+    spare_calls_.pop_back();
+    call->id = ++call_count_ << kIndexBits | call->table_index;
+    return call;
+  }
+
+  /// Takes a call without references, after reset_state.
+  void recycle_call(RetriedCall& call) {
+    spare_calls_.push_back(&call);
+    const std::size_t used_count = calls_.size() - empty_indices_.size() - spare_calls_.size();
+    for (; spare_calls_.size() > kMinSpareCount + kSparesPerCall * used_count; spare_calls_.pop_back()) {
+      empty_indices_.push_back(spare_calls_.back()->table_index);
+      calls_[empty_indices_.back()].reset();
+    }
+  }
+
+  /// Returns null if the call has completed.
+  RetriedCallPointer find_call(CallId id) const {
+    const std::size_t index = id & ((CallId{1} << kIndexBits) - 1);
+    return id != 0 && index < calls_.size() && calls_[index] && calls_[index]->id == id ? calls_[index].get()
+                                                                                        : nullptr;
+  }
+
+  /// Returns the calls that have not completed.
+  std::vector<RetriedCallPointer> list_calls() const {
+    std::vector<RetriedCallPointer> calls;
+    for (const auto& call : calls_) {
+      if (call && call->id != 0) calls.emplace_back(call.get());
+    }
+    return calls;
+  }
+
+ private:
+  /// More calls than this would take over 100 GB. An id repeats after 2^36 calls.
+  static constexpr int kIndexBits = 28;
+  /// Calls complete in bursts, so the number of spare objects follows the number in use.
+  static constexpr std::size_t kMinSpareCount = 64;
+  static constexpr std::size_t kSparesPerCall = 4;
+
+  void add_spare_call() {
+    if (empty_indices_.empty()) {
+      // So that recycle_call cannot throw.
+      spare_calls_.reserve(std::bit_ceil(calls_.size() + 1));
+      empty_indices_.reserve(std::bit_ceil(calls_.size() + 1));
+      calls_.emplace_back();
+      empty_indices_.push_back(static_cast<std::uint32_t>(calls_.size() - 1));
+    }
+    std::unique_ptr<RetriedCall>& call = calls_[empty_indices_.back()];
+    call = std::make_unique<RetriedCall>();
+    call->table_index = empty_indices_.back();
+    empty_indices_.pop_back();
+    spare_calls_.push_back(call.get());
+  }
+
+  CallId call_count_ = 0;
+  std::vector<RetriedCall*> spare_calls_;
+  std::vector<std::uint32_t> empty_indices_;
+  std::vector<std::unique_ptr<RetriedCall>> calls_;
+};
+
+}  // namespace crpc::detail

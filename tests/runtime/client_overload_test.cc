@@ -1,0 +1,187 @@
+#include <numeric>
+
+#include "crpc/retry.h"
+#include "runtime/loopback_fixture.h"
+
+namespace crpc::test {
+namespace {
+
+class ClientOverloadTest : public LoopbackTest {
+ protected:
+  /// Later calls stay in the ring until blocker.release_thread.
+  void block_client_thread() {
+    session.call(kEcho, ByteView{}, kCallOptions, [this](const CallResult&) { blocker.block_thread(); });
+    blocker.wait_until_blocked();
+  }
+
+  /// Submits a call behind a backlog in the ring, and expects it to complete with `status` before half of
+  /// that backlog has reached the endpoint.
+  void expect_completion_in_ring(const CallOptions& options, Status status) {
+    constexpr std::size_t kBacklogCount = 4000;
+    start_and_connect();
+    block_client_thread();
+    for (std::size_t index = 0; index < kBacklogCount; ++index) submit_text(kEcho, "earlier");
+    Collector<std::pair<CallResult, std::uint64_t>> completions;
+    const CallId id =
+        session.call(kEcho, as_bytes(std::string(5000, 'x')), options, [&](const CallResult& result) {
+          completions.add_value({result, Endpoint::get_current()->get_statistics().calls_submitted});
+        });
+    if (status == Status::kCancelled) session.cancel(id);
+    std::this_thread::sleep_for(2ms);
+    blocker.release_thread();
+    const auto [result, forwarded_count] = completions.take_value();
+    EXPECT_THAT(result, IsRefusal(status));
+    EXPECT_GE(result.get_timing().queued, 2ms);
+    EXPECT_LT(forwarded_count, kBacklogCount / 2);
+    EXPECT_THAT(results.take_values(kBacklogCount), Each(HasResponse("earlier")));
+    EXPECT_EQ(echo_count, kBacklogCount + 1);
+  }
+};
+
+TEST_F(ClientOverloadTest, DeadlineHoldsBehindABacklogInTheRing) {
+  expect_completion_in_ring({.timeout = 1ms, .record_timing = true}, Status::kTimeout);
+}
+
+TEST_F(ClientOverloadTest, CancellationDoesNotWaitForTheBacklogInTheRing) {
+  expect_completion_in_ring({.timeout = kTestTimeout, .record_timing = true}, Status::kCancelled);
+}
+
+TEST_F(ClientOverloadTest, BacklogStaysInTheRingWhileTheThreadServesEarlierCalls) {
+  // The server answers before each poll of the client, so the client's thread is the bottleneck whatever the
+  // machine's load.
+  Endpoint inner_server({.listen = "127.0.0.1:0", .credentials = key});
+  inner_server.register_method(kEcho, [](ServerCall call) { call.respond(call.request()); });
+  std::function<void()> poll_server = [&] {
+    inner_server.poll();
+    session.get_backend().post_continuation(std::ref(poll_server));
+  };
+  client.emplace(ClientOptions{.credentials = key});
+  session =
+      client->open_session(inner_server.get_local_address(), {.slot_count = 32, .max_queued_calls = 4096});
+  client->run_on_endpoints([&](Endpoint&, std::size_t) { poll_server(); });
+  block_client_thread();
+  constexpr std::size_t kCallCount = 20'000;
+  for (std::size_t index = 0; index < kCallCount; ++index) submit_text(kEcho, "a");
+  blocker.release_thread();
+  EXPECT_THAT(results.take_values(kCallCount), Each(HasResponse("a")));
+  client.reset();
+}
+
+TEST_F(ClientOverloadTest, SilentServerDoesNotHoldUpTheRing) {
+  start_and_connect();
+  const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = key});
+  const Session silent_session = client->open_session(silent_server.get_local_address());
+  block_client_thread();
+  constexpr std::size_t kCallCount = 4000;
+  for (std::size_t index = 0; index < kCallCount; ++index)
+    silent_session.call(kEcho, ByteView{}, kCallOptions, results.make_callback());
+  blocker.release_thread();
+  EXPECT_THAT(call_text(kEcho, "a"), HasResponse("a"));
+  EXPECT_EQ(client->get_statistics().queued_calls, kCallCount);
+  silent_session.close();
+  EXPECT_THAT(results.take_values(kCallCount), Each(IsRefusal(Status::kClosed)));
+}
+
+TEST_F(ClientOverloadTest, SubmitterRefusesACallThatWouldWaitTooLongInTheRing) {
+  start_and_connect();
+  std::atomic<bool> is_slow = true;
+  std::atomic<std::size_t> pending_count = 0;
+  const auto complete_slowly = [&](const CallResult&) {
+    if (is_slow) std::this_thread::sleep_for(100us);
+    --pending_count;
+  };
+  const auto is_refused = [&](Duration timeout) {
+    const auto message = std::make_shared<std::string>();
+    session.call(kEcho, ByteView{}, {.timeout = timeout},
+                 [message, submitter = std::this_thread::get_id()](const CallResult& result) {
+                   if (std::this_thread::get_id() == submitter) *message = result.get_error_message();
+                 });
+    return message->find("the client's thread is overloaded") != std::string::npos;
+  };
+  EXPECT_TRUE(wait_until([&] {
+    for (; pending_count < 2000; ++pending_count)
+      session.call(kEcho, ByteView{}, kCallOptions, complete_slowly);
+    return is_refused(50ms);
+  }));
+  EXPECT_FALSE(is_refused(24h));
+  is_slow = false;
+  EXPECT_TRUE(wait_until([&] { return pending_count == 0 && !is_refused(1us); }));
+  client.reset();
+}
+
+TEST_F(ClientOverloadTest, SubmitterRefusesCallsWhileTheirQueueIsFull) {
+  start_and_connect();
+  const Session other_session = std::exchange(
+      session, client->open_session(server->get_local_address(), {.slot_count = 1, .max_queued_calls = 16}));
+  submit_text(kDefer, "");
+  ServerCall deferred_call = deferred_calls.take_value();
+  for (int index = 0; index < 17; ++index) submit_text(kEcho, "a");
+  EXPECT_THAT(results.take_value(), IsRefusal(Status::kQueueFull));
+  EXPECT_THAT(other_session.call_blocking(kEcho, as_bytes("b"), kCallOptions), HasResponse("b"));
+
+  submit_text(kEcho, "a");
+  EXPECT_THAT(results.take_current_values(),
+              ElementsAre(AllOf(IsRefusal(Status::kQueueFull), HasErrorText("max_queued_calls is 16"))));
+  deferred_call.respond(as_bytes("a"));
+  EXPECT_THAT(results.take_values(17), Each(HasResponse("a")));
+  EXPECT_THAT(call_text(kEcho, "c"), HasResponse("c"));
+}
+
+TEST_F(ClientOverloadTest, SessionsShareOneBudgetForRetriesOfRefusedSubmissions) {
+  constexpr std::size_t kCallCount = 10'000;
+  start_and_connect({.ring_bytes = 16384});
+  std::vector<Session> sessions(100);
+  for (Session& retrying_session : sessions)
+    retrying_session = make_retrying_session(client->open_session(server->get_local_address()));
+  block_client_thread();
+  for (std::size_t index = 0; index < kCallCount; ++index)
+    sessions[index % sessions.size()].call(kEcho, as_bytes("a"), kCallOptions, results.make_callback());
+  const std::vector<CallResult> refusals = results.take_current_values();
+  EXPECT_THAT(refusals, Each(IsRefusal(Status::kQueueFull)));
+  EXPECT_THAT(kCallCount - refusals.size(), AllOf(::testing::Gt(1000U), ::testing::Lt(1200U)));
+  blocker.release_thread();
+  EXPECT_THAT(results.take_values(kCallCount - refusals.size()), Each(HasResponse("a")));
+}
+
+TEST_F(ClientOverloadTest, OnePollTakesBoundedRequestBytes) {
+  constexpr std::size_t kCallCount = 1000;
+  const std::string request(1024, 'x');
+  start_and_connect();
+  Collector<std::uint64_t> submitted_counts;
+  std::jthread thread([&] {
+    client->run_on_endpoints([&](Endpoint& endpoint, std::size_t) {
+      blocker.block_thread();
+      endpoint.post_task([&] { submitted_counts.add_value(endpoint.get_statistics().calls_submitted); });
+    });
+  });
+  blocker.wait_until_blocked();
+  for (std::size_t index = 0; index < kCallCount; ++index) submit_text(kEcho, request);
+  blocker.release_thread();
+  EXPECT_LE(submitted_counts.take_value() * request.size(), 192U << 10);
+  EXPECT_THAT(results.take_values(kCallCount), Each(HasResponse(request)));
+}
+
+TEST_F(ClientOverloadTest, DueTasksDoNotDelayADeadlineAndKeepTheirOrder) {
+  constexpr std::size_t kTaskCount = 10'000;
+  Endpoint endpoint({.credentials = key});
+  const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = key});
+  std::vector<std::size_t> posted_indices;
+  std::vector<std::size_t> scheduled_indices;
+  for (std::size_t index = 0; index < kTaskCount; ++index) {
+    endpoint.post_task([&, index] { posted_indices.push_back(index); });
+    endpoint.schedule_task(0s, [&, index] { scheduled_indices.push_back(index); });
+  }
+  EXPECT_THAT(endpoint.open_session(silent_server.get_local_address())
+                  .call_blocking(kEcho, ByteView{}, {.timeout = 0s}),
+              IsRefusal(Status::kTimeout));
+  EXPECT_LT(posted_indices.size() + scheduled_indices.size(), kTaskCount / 10);
+
+  while (posted_indices.size() + scheduled_indices.size() < 2 * kTaskCount) endpoint.run_once();
+  std::vector<std::size_t> expected(kTaskCount);
+  std::iota(expected.begin(), expected.end(), 0);
+  EXPECT_EQ(posted_indices, expected);
+  EXPECT_EQ(scheduled_indices, expected);
+}
+
+}  // namespace
+}  // namespace crpc::test
