@@ -15,25 +15,26 @@ CpuLoadShape set_call_rate(CpuLoadShape shape, double call_rate) {
   return shape;
 }
 
-/// One session has `depth` calls outstanding. The feasible rate is that of full batches in lockstep.
+/// One session has `depth` calls outstanding. The feasible rate is what 32 of them, one per slot, reach.
 Scenario make_queued_calls(std::uint32_t depth) {
   Scenario scenario = make_empty_scenario();
   scenario.rtt = 10us;
-  scenario.groups = {{.depth = depth}};
+  scenario.groups = {{.shape = {512, 512}, .depth = depth}};
   scenario.warmup = 100ms;
   scenario.duration = 300ms;
-  scenario.feasible_goodput = 32 * 600000;
+  scenario.feasible_goodput = 512 * 740000;
   scenario.targets = {.is_below_capacity = true, .min_goodput_fraction = 0.9};
   return scenario;
 }
 
 Scenario make_backlog_after_pause() {
   Scenario scenario =
-      make_recovery_scenario(set_call_rate({.peer_count = 1, .call_time = 300ns, .timeout = 1s}, 300000),
+      make_recovery_scenario(set_call_rate({.peer_count = 1, .call_time = 300ns, .timeout = 1s}, 560000),
                              {.kind = IncidentKind::kHubPause, .duration = 20ms});
   scenario.rtt = 10us;
-  scenario.groups[0].shape.request_bytes = 32;
-  scenario.feasible_goodput = 32 * 300000;
+  scenario.groups[0].shape.request_bytes = 512;
+  scenario.groups[0].shape.response_bytes = 512;
+  scenario.feasible_goodput = 512 * 560000;
   scenario.warmup = 100ms;
   scenario.incident->start_time = 200ms;
   scenario.duration = 700ms;
