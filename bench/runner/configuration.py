@@ -38,6 +38,8 @@ class Configuration:
     # A second load process that runs at the same time. Its metrics get the prefix "neighbor_".
     neighbor: "Configuration | None" = None
     neighbor_has_server: bool = False
+    # If set, the neighbor runs only from this second of the measured interval, for this many seconds.
+    neighbor_interval: tuple[float, float] | None = None
     busy_poll: bool = True
     # The clients busy-poll even if the server does not.
     clients_busy_poll: bool = False

@@ -109,7 +109,7 @@ def parse_arguments() -> argparse.Namespace:
         default=[],
         metavar="[NAME=]DIR",
         help="alternate every crpc row with this checkout or directory of programs; may be repeated, and "
-        "speedup targets refer to the first",
+        "regressions are judged against the first",
     )
     parser.add_argument(
         "--cpus",

@@ -28,6 +28,11 @@ def decode_number(value: float) -> float:
     return math.inf if value >= INFINITE_LATENCY_US else value
 
 
+def compute_queue_drop_fraction(counters: dict[str, int]) -> float:
+    # Packets that the previous trial left in the queue depart without an arrival.
+    return max(0, counters["queue_drops"]) / max(1, counters["queue_arrivals"])
+
+
 def extract_metrics(result: LoadResult, counters: dict[str, int]) -> Metrics:
     """Combines the JSON of a load process with the increase of the kernel's counters.
 
@@ -67,6 +72,5 @@ def extract_metrics(result: LoadResult, counters: dict[str, int]) -> Metrics:
     if durations := sorted(result.get("wave_durations_us", [])):
         metrics.update(wave_p50_us=durations[len(durations) // 2], wave_max_us=durations[-1])
     if "queue_drops" in counters:
-        # Packets that the previous trial left in the queue depart without an arrival.
-        metrics["queue_drop_fraction"] = max(0, counters["queue_drops"]) / max(1, counters["queue_arrivals"])
+        metrics["queue_drop_fraction"] = compute_queue_drop_fraction(counters)
     return {name: decode_number(value) for name, value in metrics.items()}

@@ -7,7 +7,7 @@ import logging
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Literal
 
@@ -28,6 +28,16 @@ class Bottleneck:
     direction: Literal["to_servers", "to_clients"] = "to_servers"
     bits_per_second: float = 1e9
     queue_bytes: int = 65536
+
+    @staticmethod
+    def for_messages(direction: str, bits_per_second: float, queue_bytes: int) -> "Bottleneck":
+        """Returns the bottleneck that each "request" or each "response" crosses."""
+        is_request = direction == "request"
+        return Bottleneck("to_servers" if is_request else "to_clients", bits_per_second, queue_bytes)
+
+    def format_qdisc(self) -> str:
+        rate = round(self.bits_per_second)
+        return f"tbf rate {rate}bit burst {self.get_burst_bytes()} limit {self.queue_bytes}"
 
     def get_burst_bytes(self) -> int:
         late_bytes = round(self.bits_per_second / 8 * TIMER_LATENESS_SECONDS)
@@ -102,6 +112,17 @@ class Network:
         finally:
             run_command("nft delete table ip partition")
 
+    @contextmanager
+    def limit_bottleneck(self, bits_per_second: float) -> Iterator[None]:
+        """Gives the existing bottleneck another rate inside the `with` block."""
+        assert self._link.bottleneck
+        limited = replace(self._link.bottleneck, bits_per_second=bits_per_second)
+        run_command(f"tc qdisc change dev bottleneck root {limited.format_qdisc()}")
+        try:
+            yield
+        finally:
+            run_command(f"tc qdisc change dev bottleneck root {self._link.bottleneck.format_qdisc()}")
+
     def read_counters(self) -> dict[str, int]:
         """Returns cumulative counters, such as "Udp:RcvbufErrors" and "queue_drops"."""
         lines = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
@@ -119,6 +140,9 @@ class Network:
             counters.update(queue_arrivals=arrival_count, queue_drops=arrival_count - queue["packets"])
         return counters
 
+    def read_counter_increase(self, initial_counters: dict[str, int]) -> dict[str, int]:
+        return {name: value - initial_counters[name] for name, value in self.read_counters().items()}
+
     def _set_tcp_parameters(self, link: Link) -> None:
         for prefix in ("127.0.0.0/8", "127.0.0.1"):
             run_command(
@@ -134,10 +158,7 @@ class Network:
         # The queue is on the ingress path: like a switch, it gives the sender no error or back-pressure.
         field = "dst" if bottleneck.direction == "to_servers" else "src"
         run_command("ip link add name bottleneck up type ifb")
-        run_command(
-            f"tc qdisc add dev bottleneck root tbf rate {bottleneck.bits_per_second:.0f}bit "
-            f"burst {bottleneck.get_burst_bytes()} limit {bottleneck.queue_bytes}"
-        )
+        run_command(f"tc qdisc add dev bottleneck root {bottleneck.format_qdisc()}")
         run_command("tc qdisc add dev lo ingress")
         run_command(
             f"tc filter add dev lo parent ffff: protocol ip u32 match ip {field} {SERVER_SUBNET} "

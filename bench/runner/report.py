@@ -2,12 +2,15 @@
 
 import math
 import statistics
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 
 Metrics = dict[str, float]
 MAX_CLIENT_BUSY_FRACTION = 0.85
 MIN_PUBLISHED_SECONDS = 10
+# Medians of alternating runs of one build differ by about this fraction.
+REGRESSION_TOLERANCE = 0.05
 
 
 def format_number(value: float) -> str:
@@ -89,13 +92,17 @@ COLUMNS = {
     "client_rss_bytes": Column("client RSS"),
     "missed_arrivals": Column("not issued"),
     "bytes_per_session": Column("B/session"),
+    "spare_rate_fraction": Column("of the spare rate", format_percentage, higher_is_better=True),
+    "excess_failure_fraction": Column("more failures after", format_percentage),
+    "earlier_failure_fraction": Column("failed before", format_percentage),
+    "last_failure_us": Column("last failure", format_microseconds),
     "recovery_us": Column("recovery", format_microseconds),
     "slo_recovery_us": Column("SLO recovery", format_microseconds),
     "others_p99_us": Column("others' p99", format_microseconds),
     "others_p999_us": Column("others' p99.9", format_microseconds),
     "others_failure_fraction": Column("others failed", format_percentage),
 }
-RATIO_COLUMN = Column("ratio", format_ratio, higher_is_better=True)
+VERDICTS = {True: "met", False: "MISSED", None: "info"}
 LATENCY_COLUMNS = ("p50_us", "p99_us", "p999_us", "failure_fraction")
 COST_COLUMNS = (
     "calls_per_datagram",
@@ -140,7 +147,8 @@ class Row:
 class Target:
     description: str
     measured: str
-    is_met: bool
+    # None for a comparison that is only reported.
+    is_met: bool | None
 
 
 @dataclass
@@ -163,6 +171,14 @@ class Table:
             )
         )
 
+    @contextmanager
+    def report_only(self, condition: bool = True) -> Iterator[None]:
+        """If `condition` holds, the checks inside the `with` block are printed without a verdict."""
+        first_index = len(self.targets)
+        yield
+        if condition:
+            self.targets[first_index:] = [replace(item, is_met=None) for item in self.targets[first_index:]]
+
     def has_runs(self, *labels: str) -> bool:
         """A target is judged only if --rows selected all of its rows."""
         return all([self.rows[label].runs for label in labels])
@@ -184,10 +200,11 @@ class Table:
             ratio = self.rows[label].divide_by(self.rows[reference], metric)
             self.check_value(f"{label} / {reference}: {column.heading}", ratio, limit, column)
 
-    def check_speedup(self, label: str, minimum: float) -> None:
+    def check_no_regression(self, label: str) -> None:
         """Applies check_ratio to the same row of the first build of --against, if there is one."""
+        sign = -1 if COLUMNS[self.metrics[0]].higher_is_better else 1
         if references := [row for row in self.rows.values() if row.compared_label == label]:
-            self.check_ratio(label, references[0].label, minimum)
+            self.check_ratio(label, references[0].label, 1 + sign * REGRESSION_TOLERANCE)
 
     def check_increase(self, label: str, reference: str, metric: str, limit: float) -> None:
         if self.has_runs(label, reference):
@@ -262,7 +279,7 @@ class Table:
         ]
         lines.append(self._format_method())
         lines += [
-            f"{'met   ' if target.is_met else 'MISSED'} {target.description} (measured {target.measured})"
+            f"{VERDICTS[target.is_met]:6} {target.description} (measured {target.measured})"
             for target in self.targets
         ]
         lines += [f"note   {note}" for note in self.notes]

@@ -9,6 +9,12 @@ STANDARD_LOSS = 0.01
 DIRECTIONS = ("request", "response")
 BULK_BYTES_IN_FLIGHT = 2 << 20
 SMALLEST_CHUNK_BYTES = 64 << 10
+# The length of a run in the cases named "short".
+SHORT_SECONDS = 2
+# A full Ethernet frame, and what remains of it after the IP, UDP and datagram headers and a tag.
+FRAME_BYTES = 1514
+FRAME_PAYLOAD_BYTES = 1440
+FRAMING_BYTES_PER_FRAGMENT = 8
 FLEET_ENDPOINTS_PER_THREAD = 75
 FLEET_SESSIONS_PER_ENDPOINT = 167
 # TCP's counterpart of crpc's adaptive batch delay. Targets compare with the best one.
@@ -32,6 +38,15 @@ SPARSE = Configuration({"endpoints": 5000, "depth": 1, "request_bytes": "32-512"
 ONE_CALL = Configuration({"endpoints": 1, "depth": 1, "request_bytes": 32, "response_bytes": 32})
 SHALLOW = ONE_CALL.with_flags(endpoints=4, depth=32)
 DENSE = replace(ONE_CALL.with_flags(endpoints=7, depth=1024), max_client_threads=7)
+
+
+def compute_link_capacity(bits_per_second: float, message_bytes: int = LARGEST_CHUNK_BYTES) -> float:
+    """Returns the payload bytes per second that a link delivers in full frames, after STANDARD_LOSS."""
+    fragment_bytes = min(message_bytes, FRAME_PAYLOAD_BYTES - FRAMING_BYTES_PER_FRAGMENT)
+    efficiency = (
+        FRAME_PAYLOAD_BYTES / FRAME_BYTES * fragment_bytes / (fragment_bytes + FRAMING_BYTES_PER_FRAGMENT)
+    )
+    return bits_per_second / 8 * efficiency * (1 - STANDARD_LOSS)
 
 
 def saturate_load(configuration: Configuration) -> Configuration:

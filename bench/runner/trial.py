@@ -3,6 +3,7 @@
 import json
 import logging
 import random
+import re
 import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
@@ -54,6 +55,21 @@ def get_server_address(index: int) -> str:
     return f"{get_server_ip(index)}:{SERVER_PORT}"
 
 
+def run_program(environment: Environment, configuration: Configuration, arguments: Sequence[str]) -> Metrics:
+    """Runs a program that has both clients and servers, and that prints a line of NAME=VALUE items."""
+    seconds = environment.get_seconds(configuration)
+    program = environment.get_build(configuration).bin_directory / arguments[0]
+    with Process([str(program), *arguments[1:], "--seconds", str(seconds)], environment.cpus) as process:
+        # Status 1 reports failed calls, which are a result.
+        if (status := process.wait_for_exit(seconds + EXIT_TIMEOUT_SECONDS)) not in (0, 1):
+            raise process.make_error(f"exited with status {status}")
+        items = re.findall(r"(\w+)=([-\d.]+|nan|inf)(?=\s)", process.read_output())
+        metrics = {name: float(value) for name, value in items}
+        if "errors" not in metrics:
+            raise process.make_error("printed no results")
+    return {**metrics, "seconds": seconds, "busy_poll": False}
+
+
 class Trial:
     """Servers take the first CPUs, at most half of them, then the neighbor's threads, then the clients'."""
 
@@ -96,9 +112,7 @@ class Trial:
             initial_peak_bytes = self.servers[0].read_memory_bytes("VmHWM")
             initial_counters = network.read_counters()
             self.load_result, *neighbor_results = self._run_load_processes(on_start)
-            counters = {
-                name: value - initial_counters[name] for name, value in network.read_counters().items()
-            }
+            counters = network.read_counter_increase(initial_counters)
             time.sleep(configuration.idle_seconds)
             for server in self.servers.values():
                 server.check_running()
@@ -200,8 +214,6 @@ class Trial:
             "servers": ",".join(addresses),
             **configuration.load_flags,
             **flags,
-            "seconds": self.seconds,
-            "warmup_seconds": self.configuration.warmup_seconds,
             "busy_poll": configuration.clients_busy_poll or self.environment.uses_busy_poll(configuration),
             "json": True,
             "quiet": True,
@@ -211,21 +223,31 @@ class Trial:
     def _run_load_processes(self, on_start: Callable[[], None] | None) -> list[LoadResult]:
         """Returns the result of the load, followed by that of the neighbor if there is one."""
         is_scheduled = bool(on_start or self._neighbor)
-        start_time = time.monotonic() + SCHEDULED_START_SECONDS + self.configuration.warmup_seconds
-        flags = {"start_at_unix_ns": is_scheduled and time.time_ns() + round(SCHEDULED_START_SECONDS * 1e9)}
-        loads = [self._start_load(self.configuration, 0, self._client_cpus, flags)]
+        warmup_seconds = self.configuration.warmup_seconds
+        start_time = time.monotonic() + SCHEDULED_START_SECONDS + warmup_seconds
+        unix_offset = time.time() - time.monotonic()
+
+        def schedule_load(measured_time: float, warmup_seconds: float, seconds: float) -> Flags:
+            start_ns = round((unix_offset + measured_time - warmup_seconds) * 1e9) if is_scheduled else None
+            return {"start_at_unix_ns": start_ns, "warmup_seconds": warmup_seconds, "seconds": seconds}
+
+        flags = schedule_load(start_time, warmup_seconds, self.seconds)
+        loads = [(self._start_load(self.configuration, 0, self._client_cpus, flags), start_time)]
         if self._neighbor:
-            flags["client_id"] = 1
-            loads.append(
-                self._start_load(self._neighbor, self._neighbor_server_index, self._neighbor_cpus, flags)
-            )
+            neighbor_start_time = start_time
+            if interval := self.configuration.neighbor_interval:
+                neighbor_start_time += interval[0]
+                flags = schedule_load(neighbor_start_time, 0, interval[1])
+            flags = {**flags, "client_id": 1}
+            load = self._start_load(self._neighbor, self._neighbor_server_index, self._neighbor_cpus, flags)
+            loads.append((load, neighbor_start_time))
         if on_start:
             time.sleep(max(0.0, start_time - time.monotonic()))
             on_start()
         results: list[LoadResult] = []
-        for load in loads:
+        for load, expected_time in loads:
             load.wait_for_success(self.seconds + EXIT_TIMEOUT_SECONDS)
             results.append(json.loads(load.read_last_line("{")))
-            if is_scheduled and results[-1]["start_ns"] / 1e9 > start_time + MAX_START_ERROR_SECONDS:
+            if is_scheduled and results[-1]["start_ns"] / 1e9 > expected_time + MAX_START_ERROR_SECONDS:
                 raise BenchmarkError(f"a load process took over {SCHEDULED_START_SECONDS} s to connect")
         return results

@@ -14,10 +14,12 @@ from runner import area
 from runner.benchmark import Benchmark
 from runner.builds import Build
 from runner.configuration import Configuration, Program
+from runner.incidents import Outage
 from runner.main import parse_build, parse_selection
 from runner.report import Metrics, Row, Table
 from runner.scenarios.failover import find_slo_recovery
 from runner.scenarios.loss import check_promise, split_rates
+from runner.scenarios.recovery import score_history
 from runner.shapes import FLEET
 from runner.slo import Slo
 
@@ -37,7 +39,7 @@ def make_table(values: dict[str, list[float]], metric: str = "calls_per_second")
     return Table("", [metric], rows)
 
 
-def list_verdicts(table: Table) -> list[bool]:
+def list_verdicts(table: Table) -> list[bool | None]:
     return [target.is_met for target in table.targets]
 
 
@@ -94,9 +96,9 @@ class SelectionTest(unittest.TestCase):
         configurations = {"crpc": FLEET, "other": FLEET, "tcp": replace(FLEET, program=Program.TCP)}
         table = Table("", ["calls_per_second"], benchmark.measure_rows(configurations, measure))
         self.assertEqual(rates, [25, 10, 1] * 2)
-        for label, minimum in (("crpc", 2.5), ("crpc", 2.6), ("other", 1)):
-            table.check_speedup(label, minimum)
-        self.assertEqual(list_verdicts(table), [True, False])
+        for label in ("crpc", "other"):
+            table.check_no_regression(label)
+        self.assertEqual(list_verdicts(table), [True])
         self.assertIn("2 x 1 s (under 10 s: for comparisons only), busy polling", table.format_text())
 
     def test_wildcards_select_cases(self) -> None:
@@ -114,6 +116,37 @@ class VerdictTest(unittest.TestCase):
         for limit in (1.5, 1.3):
             table.check_ratio("crpc", "echo", limit)
         self.assertEqual(list_verdicts(table), [True, False])
+
+    def test_regression_is_judged_in_the_direction_of_the_metric(self) -> None:
+        for metric, value, expected in (
+            ("calls_per_second", 96, True),
+            ("calls_per_second", 94, False),
+            ("p50_us", 104, True),
+            ("p50_us", 106, False),
+        ):
+            table = make_table({"crpc": [value], "crpc @old": [100]}, metric)
+            table.rows["crpc @old"].compared_label = "crpc"
+            table.check_no_regression("crpc")
+            self.assertEqual(list_verdicts(table), [expected])
+
+    def test_reported_comparison_has_no_verdict(self) -> None:
+        table = make_table({"crpc": [1], "tcp": [2]})
+        table.check_ratio("crpc", "tcp", 1)
+        with table.report_only():
+            table.check_ratio("crpc", "tcp", 2)
+        self.assertEqual(list_verdicts(table), [False, None])
+        self.assertIn("info   crpc / tcp: calls/s >= 2x (measured 0.5x)", table.format_text())
+
+    def test_only_failures_from_100_ms_after_an_incident_count(self) -> None:
+        calls = [(1, "ok"), (9.99, "timeout"), (11.05, "timeout"), (11.25, "timeout"), (11.5, "ok")]
+        rows = [
+            {"status": status, "issued_ns": f"{time * 1e9:.0f}", "finished_ns": f"{time * 1e9 + 1e8:.0f}"}
+            for time, status in calls
+        ]
+        self.assertEqual(
+            score_history(rows, Outage(1, start_time=10, end_time=11)),
+            {"excess_failure_fraction": 0.5, "earlier_failure_fraction": 0, "last_failure_us": 250_000},
+        )
 
     def test_rates_are_split_at_the_periods_of_the_steady_clock(self) -> None:
         # The run starts 100 ms into period 1, which has loss.

@@ -18,6 +18,7 @@ from . import (
     light,
     loss,
     overload,
+    recovery,
     replicated,
     server,
     sessions,
@@ -45,6 +46,7 @@ SCENARIOS: dict[str, Mapping[str, Callable[[Benchmark], Table]]] = {
         bulk,
         overload,
         failover,
+        recovery,
         replicated,
     )
 }

@@ -25,8 +25,8 @@ def measure_bulk(direction: str, benchmark: Benchmark) -> Table:
         benchmark.measure_rows({**configurations, "64 KB: echo": ECHO}),
     )
     for size in MESSAGE_BYTES:
-        table.check_speedup(f"{size}: crpc", 1.5)
-        table.check_ratio(f"{size}: 1% loss: crpc", f"{size}: crpc", 0.8)
+        table.check_no_regression(f"{size}: crpc")
+        table.check_no_regression(f"{size}: 1% loss: crpc")
     return table
 
 

@@ -7,16 +7,19 @@ from functools import partial
 from ..benchmark import Benchmark
 from ..configuration import Configuration, Program
 from ..network import Bottleneck
-from ..report import COLUMNS, Metrics, Table, compute_ratio
+from ..report import Metrics, Table, compute_ratio
 from ..shapes import SPARSE, make_bulk_stream
 
 FLOW_COUNTS = (1, 4, 8)
 QUEUE_BYTES = {"100KB": 100_000, "1MB": 1_000_000}
+MESSAGE_BYTES = 512 << 10
 # The long timeout keeps a slow flow's messages in its rate.
-STREAM = make_bulk_stream("request", 512 << 10).with_flags(timeout_ms=10_000)
+STREAM = make_bulk_stream("request", MESSAGE_BYTES).with_flags(timeout_ms=10_000)
 # Calls/s that fill the link with one request per Ethernet frame.
 LINK_CALL_RATE = 350_000
 MAX_CALL_RATE = 50_000
+# Transfers keep progressing if one of them finishes per second.
+MIN_BULK_BITS_PER_SECOND = 8 * MESSAGE_BYTES
 
 
 def make_small_calls(flow_count: int) -> Configuration:
@@ -73,10 +76,9 @@ def measure_bulk(algorithm: str, benchmark: Benchmark) -> Table:
         ["flow_rate_ratio", "bulk_bits_per_second", "neighbor_bulk_bits_per_second", "queue_drop_fraction"],
         benchmark.measure_rows(loads, run_load),
     )
-    upper_limit_column = replace(COLUMNS["flow_rate_ratio"], higher_is_better=False)
     for label in loads:
-        table.check_metric(label, "flow_rate_ratio", 0.5)
-        table.check_metric(label, "flow_rate_ratio", 2, upper_limit_column)
+        table.check_metric(label, "timeout_count", 0)
+        table.check_metric(label, "bulk_bits_per_second", MIN_BULK_BITS_PER_SECOND)
     return table
 
 

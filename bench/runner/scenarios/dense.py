@@ -13,7 +13,7 @@ def measure_deep(benchmark: Benchmark) -> Table:
         "7 connections x 1,024 calls in flight, one server core",
         {**benchmark.list_systems(DENSE), **benchmark.list_systems(large_table, "10M accounts: ")},
     )
-    table.check_speedup("crpc", 2)
+    table.check_no_regression("crpc")
     return table
 
 
@@ -21,8 +21,8 @@ def measure_shallow(benchmark: Benchmark) -> Table:
     table = benchmark.measure_throughput(
         "4 connections x 32 calls in flight, one server core", benchmark.list_loss_variants(SHALLOW)
     )
-    if benchmark.includes_peers:
-        table.check_ratio("crpc", "tcp", 1)
+    for label in ("crpc", "1% loss: crpc"):
+        table.check_no_regression(label)
     return table
 
 

@@ -1,14 +1,13 @@
 """One of two servers fails at peak load and returns."""
 
 import math
-import signal
 import time
-from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from functools import partial
 
 from ..benchmark import Benchmark
 from ..configuration import Configuration
+from ..incidents import Incident, Outage, kill_server, partition_server, pause_server
 from ..report import Metrics, Table, format_number
 from ..shapes import FLEET
 from ..slo import Slo
@@ -23,43 +22,7 @@ SETTLED_INTERVAL_COUNT = 5
 TWO_SERVERS = replace(FLEET, server_count=2, max_client_threads=12, minimum_seconds=1.5).with_flags(
     timeline_ms=TIMELINE_MS
 )
-
-
-@dataclass
-class Outage:
-    """An interval of time.monotonic() that lies inside the real outage, so recovery is not understated."""
-
-    seconds: float
-    start_time: float = 0
-    end_time: float = 0
-
-    def wait_for_end(self) -> None:
-        self.start_time = time.monotonic()
-        time.sleep(self.seconds)
-        self.end_time = time.monotonic()
-
-
-Fault = Callable[[Trial, Outage], None]
-
-
-def kill_server(trial: Trial, outage: Outage) -> None:
-    trial.servers[0].send_signal(signal.SIGKILL)
-    outage.wait_for_end()
-    outage.end_time = trial.start_server(0).wait_for_output("listening")
-
-
-def pause_server(trial: Trial, outage: Outage) -> None:
-    trial.servers[0].pause()
-    outage.wait_for_end()
-    trial.servers[0].send_signal(signal.SIGCONT)
-
-
-def partition_server(trial: Trial, outage: Outage) -> None:
-    with trial.environment.network.partition_server(0):
-        outage.wait_for_end()
-
-
-FAULTS: dict[str, tuple[Fault, float]] = {
+FAULTS: dict[str, tuple[Incident, float]] = {
     "kill": (kill_server, OUTAGE_SECONDS),
     "pause": (pause_server, OUTAGE_SECONDS),
     "partition": (partition_server, OUTAGE_SECONDS),
@@ -68,7 +31,7 @@ FAULTS: dict[str, tuple[Fault, float]] = {
 
 
 def run_with_fault(
-    benchmark: Benchmark, apply_fault: Fault, outage_seconds: float, configuration: Configuration
+    benchmark: Benchmark, apply_fault: Incident, outage_seconds: float, configuration: Configuration
 ) -> Metrics:
     trial = Trial(benchmark.environment, configuration)
     outage = Outage(outage_seconds)

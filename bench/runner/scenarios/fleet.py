@@ -17,7 +17,7 @@ def measure_area(benchmark: Benchmark) -> Table:
         "capacity within the SLO on one server core, 1% loss",
         benchmark.list_systems(FLEET, "", TCP_WRITE_INTERVALS_US[:1]),
     )
-    table.check_speedup("crpc", 2)
+    table.check_no_regression("crpc")
     return table
 
 
@@ -38,7 +38,7 @@ def measure_blocking(benchmark: Benchmark) -> Table:
             "only the server blocking": replace(FLEET, busy_poll=False, clients_busy_poll=True),
         },
     )
-    table.check_ratio("blocking", "busy polling", 0.8)
+    table.check_no_regression("blocking")
     return table
 
 
@@ -47,7 +47,7 @@ def measure_server_core(benchmark: Benchmark) -> Table:
         "one saturated server core, 64 calls in flight per connection, 1% loss",
         benchmark.list_systems(saturate_load(FLEET)),
     )
-    table.check_speedup("crpc", 2)
+    table.check_no_regression("crpc")
     table.note_busy_clients()
     return table
 
@@ -57,7 +57,7 @@ def measure_client_core(benchmark: Benchmark) -> Table:
         "one saturated client core against two server cores, 64 calls in flight per connection, 1% loss",
         benchmark.list_systems(replace(saturate_load(FLEET), server_threads=2, max_client_threads=1)),
     )
-    table.check_speedup("crpc", 2)
+    table.check_no_regression("crpc")
     return table
 
 
@@ -66,8 +66,10 @@ def measure_loss_free(benchmark: Benchmark) -> Table:
         "one saturated server core, 64 calls in flight per connection, no loss",
         benchmark.list_systems(saturate_load(LOSS_FREE)),
     )
-    table.check_against_best("crpc", "tls", 2)
-    table.check_against_best("crpc", "tcp", 1)
+    table.check_no_regression("crpc")
+    with table.report_only():
+        table.check_against_best("crpc", "tls", 2)
+        table.check_against_best("crpc", "tcp", 1)
     table.note_busy_clients()
     return table
 

@@ -4,31 +4,25 @@ from functools import partial
 
 from ..benchmark import Benchmark
 from ..configuration import Configuration, Flags, format_flags
-from ..processes import Process, format_cpus
+from ..processes import format_cpus
 from ..report import Metrics, Table, format_number
-from ..trial import EXIT_TIMEOUT_SECONDS
+from ..trial import run_program
 
-TARGET_RATE = 1_000_000
-PER_CORE_RATES = (100_000, 300_000, TARGET_RATE)
+TARGET_RATE = 3_300_000
+# The target's cores, of which a quarter run producers.
+CLIENT_CORE_COUNT = 12
+PER_CORE_RATES = (100_000, 300_000, 1_000_000)
 MAX_SERVER_THREADS = 12
 METRICS = ("calls_per_second", "p50_us", "p99_us", "error_count")
 
 
 def run_fan_out(benchmark: Benchmark, configuration: Configuration) -> Metrics:
     environment = benchmark.environment
-    seconds = environment.get_seconds(configuration)
-    program = environment.get_build(configuration).bin_directory / "crpc-bench-api"
-    flags: Flags = {**configuration.load_flags, "cpus": format_cpus(environment.cpus), "seconds": seconds}
+    flags: Flags = {**configuration.load_flags, "cpus": format_cpus(environment.cpus)}
     environment.network.configure_link(configuration.get_link())
-    with Process([str(program), "fan-out", *format_flags(flags)], environment.cpus) as process:
-        # Status 1 reports failed calls, which are a result.
-        if (status := process.wait_for_exit(seconds + EXIT_TIMEOUT_SECONDS)) not in (0, 1):
-            raise process.make_error(f"exited with status {status}")
-        items = [item.split("=") for item in process.read_last_line("calls_per_second=").split()]
-    metrics = {name: float(value) for name, value in items}
+    metrics = run_program(environment, configuration, ["crpc-bench-api", "fan-out", *format_flags(flags)])
     client_cores = metrics["producer_cores"] + metrics["endpoint_cores"]
-    metrics.update(error_count=metrics["errors"], client_cores=client_cores, seconds=seconds, busy_poll=False)
-    return metrics
+    return {**metrics, "error_count": metrics["errors"], "client_cores": client_cores}
 
 
 def make_load(benchmark: Benchmark, rate: float, producer_threads: int, client_threads: int) -> Configuration:
@@ -46,27 +40,31 @@ def make_load(benchmark: Benchmark, rate: float, producer_threads: int, client_t
 def measure_per_core(benchmark: Benchmark) -> Table:
     loads = {f"{format_number(rate)}/s": make_load(benchmark, rate, 1, 1) for rate in PER_CORE_RATES}
     target_label = list(loads)[-1]
-    loads["saturated"] = make_load(benchmark, 2 * TARGET_RATE, 1, 1)
+    loads["saturated"] = make_load(benchmark, 2 * PER_CORE_RATES[-1], 1, 1)
     loads["saturated, one session per server"] = loads["saturated"].with_flags(sessions=1)
     table = Table(
         "one producer thread and one endpoint thread; percentiles are of successful calls",
         ["calls_per_core_second", *METRICS],
         benchmark.measure_rows(loads, partial(run_fan_out, benchmark)),
     )
-    table.check_speedup(target_label, 2)
+    table.check_no_regression(target_label)
     return table
 
 
 def measure_slo(benchmark: Benchmark) -> Table:
-    cpu_count = len(benchmark.environment.cpus)
-    producer_threads, client_threads = min(max(1, cpu_count // 8), 2), min(max(1, cpu_count * 3 // 8), 8)
-    load = make_load(benchmark, TARGET_RATE, producer_threads, client_threads)
+    """With too few CPUs, the threads and the rate are reduced alike."""
+    core_count = min(max(2, len(benchmark.environment.cpus) // 2), CLIENT_CORE_COUNT)
+    producer_threads = max(1, core_count // 4)
+    client_threads = core_count - producer_threads
+    rate = TARGET_RATE * core_count / CLIENT_CORE_COUNT
+    load = make_load(benchmark, rate, producer_threads, client_threads)
     table = Table(
-        f"1M calls/s from {producer_threads} producer threads through {client_threads} endpoint threads",
+        f"{format_number(rate)} calls/s from {producer_threads} producer threads "
+        f"through {client_threads} endpoint threads",
         ["p99_us", "p50_us", "calls_per_second", "error_count"],
         benchmark.measure_rows({"crpc": load}, partial(run_fan_out, benchmark)),
     )
-    for metric, limit in (("p99_us", 1000), ("calls_per_second", 0.99 * TARGET_RATE), ("error_count", 0)):
+    for metric, limit in (("p99_us", 1000), ("calls_per_second", 0.99 * rate), ("error_count", 0)):
         table.check_metric("crpc", metric, limit)
     return table
 

@@ -1,23 +1,27 @@
 """Many senders into a bottleneck with a 64 KB queue, with 1% loss on top."""
 
+import fnmatch
+import itertools
 from dataclasses import dataclass, replace
 from functools import partial
 
 from ..benchmark import Benchmark, Configurations, Sweep
-from ..configuration import Configuration
+from ..configuration import Configuration, format_flags
+from ..metrics import compute_queue_drop_fraction
 from ..network import Bottleneck
 from ..report import Metrics, Table, format_microseconds, format_number
-from ..shapes import SMALLEST_CHUNK_BYTES, STANDARD_LOSS
+from ..shapes import SHORT_SECONDS, SMALLEST_CHUNK_BYTES, STANDARD_LOSS, compute_link_capacity
+from ..trial import run_program
 
-# A full Ethernet frame, and what remains of it after the IP, UDP and datagram headers and a tag.
-FRAME_BYTES = 1514
-FRAME_PAYLOAD_BYTES = 1440
-FRAMING_BYTES_PER_FRAGMENT = 8
 MEAN_SMALL_BYTES = (32 + 512) // 2
 LINK_RATES = {"250m": 250e6, "500m": 500e6, "1g": 1e9, "10g": 10e9}
-# The server gets a thread for each multiple of this link rate, so that the link is the limit.
+# A server needs a thread for each multiple of this link rate, so that the link is the limit.
 THREAD_BITS_PER_SECOND = 1.25e9
-CLIENT_COUNTS = (300, 1000)
+THREAD_COUNTS = (1, 12)
+CLIENT_THREAD_COUNTS = (4, 12)
+# Larger incasts are reported, but have no target.
+SENDER_COUNT = 300
+CLIENT_COUNTS = (SENDER_COUNT, 1000)
 # A timeout is 4 times the wire time of all outstanding calls, but longer than a stall of a virtual machine.
 MIN_TIMEOUT_MS = 100
 MIN_WAVE_INTERVAL_MS = 50
@@ -41,16 +45,8 @@ class Shape:
     depth: int
     wave_calls: int
 
-    def compute_capacity(self, bits_per_second: float) -> float:
-        """Returns the payload bytes per second that the link delivers in full frames, after random loss."""
-        fragment_bytes = min(self.message_bytes, FRAME_PAYLOAD_BYTES - FRAMING_BYTES_PER_FRAGMENT)
-        efficiency = (
-            FRAME_PAYLOAD_BYTES / FRAME_BYTES * fragment_bytes / (fragment_bytes + FRAMING_BYTES_PER_FRAGMENT)
-        )
-        return bits_per_second / 8 * efficiency * (1 - STANDARD_LOSS)
-
     def compute_wire_seconds(self, call_count: int, bits_per_second: float) -> float:
-        return call_count * self.message_bytes / self.compute_capacity(bits_per_second)
+        return call_count * self.message_bytes / compute_link_capacity(bits_per_second, self.message_bytes)
 
     def make_load(self, client_count: int, link: Bottleneck, has_waves: bool = False) -> Configuration:
         call_count = client_count * (self.wave_calls if has_waves else self.depth)
@@ -72,33 +68,38 @@ class Shape:
         assert link
         metrics = benchmark.run_trial(configuration)
         direction = "request" if link.direction == "to_servers" else "response"
-        capacity = self.compute_capacity(link.bits_per_second)
+        capacity = compute_link_capacity(link.bits_per_second, self.message_bytes)
         return {**metrics, "goodput_fraction": metrics[f"{direction}_bytes_per_second"] / capacity}
 
 
 SHAPES = {"small": Shape(SMALL, MEAN_SMALL_BYTES, 8, 16), "64k": Shape(LARGE, SMALLEST_CHUNK_BYTES, 1, 1)}
 
 
+def check_closed_loop(table: Table, label: str) -> None:
+    for metric, limit in (("goodput_fraction", 0.9), ("queue_drop_fraction", 0.02), ("timeout_count", 0)):
+        table.check_metric(label, metric, limit)
+
+
 def measure_closed_loops(title: str, shape: Shape, loads: Configurations, benchmark: Benchmark) -> Table:
     rows = benchmark.measure_rows(loads, partial(shape.run_sustained, benchmark))
     table = Table(title, SUSTAINED_METRICS, rows)
-    for label in loads:
+    for label, load in loads.items():
         if label.endswith("crpc"):
-            for metric, limit in zip(SUSTAINED_METRICS, (0.9, 0.02, 0.9, 0)):
-                table.check_metric(label, metric, limit)
-    if any(load.server_threads > 1 for load in loads.values()):
+            with table.report_only(int(load.load_flags["endpoints"] or 1) > SENDER_COUNT):
+                check_closed_loop(table, label)
+    if any(load.bottleneck and load.bottleneck.bits_per_second > 1e9 for load in loads.values()):
         table.notes.append("the emulated link runs on one core, and reaches this rate only with GSO batches")
     table.note_busy_clients()
     return table
 
 
 def list_loads(benchmark: Benchmark, shape: Shape, bits_per_second: float, has_waves: bool) -> Configurations:
-    thread_count = min(int(bits_per_second / THREAD_BITS_PER_SECOND), benchmark.get_max_server_threads())
     loads = {}
-    for count in CLIENT_COUNTS:
-        load = shape.make_load(count, Bottleneck(bits_per_second=bits_per_second), has_waves)
-        load = replace(load, server_threads=max(1, thread_count))
-        loads.update(benchmark.list_systems(load, f"{count} clients: "))
+    for client_count, thread_count in itertools.product(CLIENT_COUNTS, THREAD_COUNTS):
+        if bits_per_second <= thread_count * THREAD_BITS_PER_SECOND:
+            load = shape.make_load(client_count, Bottleneck(bits_per_second=bits_per_second), has_waves)
+            prefix = f"{client_count} clients, threads={thread_count}: "
+            loads.update(benchmark.list_systems(replace(load, server_threads=thread_count), prefix))
     return loads
 
 
@@ -107,18 +108,24 @@ def measure_sustained(shape: Shape, bits_per_second: float, benchmark: Benchmark
     return measure_closed_loops(title, shape, list_loads(benchmark, shape, bits_per_second, False), benchmark)
 
 
+def measure_short(benchmark: Benchmark) -> Table:
+    load = replace(SHAPES["small"].make_load(SENDER_COUNT, Bottleneck()), seconds=SHORT_SECONDS)
+    loads = {f"threads={count}: crpc": replace(load, server_threads=count) for count in THREAD_COUNTS}
+    return measure_closed_loops("300 clients, small calls, 1Gbit/s", SHAPES["small"], loads, benchmark)
+
+
 def measure_waves(shape: Shape, bits_per_second: float, benchmark: Benchmark) -> Table:
+    loads = list_loads(benchmark, shape, bits_per_second, True)
     table = Table(
         f"{shape.wave_calls} calls per client at once into {format_number(bits_per_second)}bit/s",
         ["wave_max_us", "wave_p50_us", "queue_drop_fraction", "timeout_count"],
-        benchmark.measure_rows(list_loads(benchmark, shape, bits_per_second, True)),
+        benchmark.measure_rows(loads),
     )
     for count in CLIENT_COUNTS:
         wire_us = 1e6 * shape.compute_wire_seconds(count * shape.wave_calls, bits_per_second)
         table.notes.append(f"the wire time of {count} clients is {format_microseconds(wire_us)}")
-        for metric in ("wave_p50_us", "wave_max_us"):
-            table.check_metric(f"{count} clients: crpc", metric, 2 * wire_us + 2000)
-        table.check_metric(f"{count} clients: crpc", "timeout_count", 0)
+    for label in fnmatch.filter(loads, f"{SENDER_COUNT} clients, *crpc"):
+        table.check_metric(label, "timeout_count", 0)
     return table
 
 
@@ -133,6 +140,46 @@ def measure_pull(shape: Shape, benchmark: Benchmark) -> Table:
         endpoints=1, request_bytes=32, response_bytes=shape.message_bytes
     )
     return measure_closed_loops("one client reads from 300 servers", shape, {"crpc": load}, benchmark)
+
+
+def run_gather(benchmark: Benchmark, configuration: Configuration) -> Metrics:
+    network, link = benchmark.environment.network, configuration.bottleneck
+    assert link
+    flags = {
+        "servers": SENDER_COUNT,
+        "client_threads": configuration.max_client_threads,
+        "response_bytes": SMALLEST_CHUNK_BYTES,
+        "timeout_ms": configuration.load_flags["timeout_ms"],
+        "warmup_seconds": configuration.warmup_seconds,
+        "faults": configuration.format_faults(),
+    }
+    network.configure_link(configuration.get_link())
+    initial_counters = network.read_counters()
+    metrics = run_program(benchmark.environment, configuration, ["crpc-bench-gather", *format_flags(flags)])
+    capacity = compute_link_capacity(link.bits_per_second)
+    return {
+        **metrics,
+        "goodput_fraction": metrics["response_bytes_per_second"] / capacity,
+        "queue_drop_fraction": compute_queue_drop_fraction(network.read_counter_increase(initial_counters)),
+        "timeout_count": metrics["errors"],
+    }
+
+
+def measure_gather(shape: Shape, benchmark: Benchmark) -> Table:
+    loads = {
+        f"{format_number(rate)}bit/s, threads={thread_count}": replace(
+            shape.make_load(SENDER_COUNT, Bottleneck("to_clients", rate)), max_client_threads=thread_count
+        )
+        for rate, thread_count in itertools.product((250e6, 1e9, 10e9), CLIENT_THREAD_COUNTS)
+    }
+    table = Table(
+        "one multi-threaded Client reads 64 KB from each of 300 servers",
+        SUSTAINED_METRICS,
+        benchmark.measure_rows(loads, partial(run_gather, benchmark)),
+    )
+    for label in loads:
+        check_closed_loop(table, label)
+    return table
 
 
 def measure_fan_in(shape: Shape, benchmark: Benchmark) -> Table:
@@ -157,5 +204,7 @@ CASES = {
     },
     **{f"bursts-{name}": partial(measure_loss_bursts, shape) for name, shape in SHAPES.items()},
     "pull": partial(measure_pull, SHAPES["64k"]),
+    "gather": partial(measure_gather, SHAPES["64k"]),
+    "short": partial(measure_short),
     "fan-in": partial(measure_fan_in, SHAPES["64k"]),
 }

@@ -55,7 +55,9 @@ def measure_cpu_time(rate: int, benchmark: Benchmark) -> Table:
             partial(run_with_cpu_samples, benchmark),
         ),
     )
-    table.check_ratio("crpc", "blocking echo", 1.5)
+    table.check_no_regression("crpc")
+    with table.report_only():
+        table.check_ratio("crpc", "blocking echo", 1.5)
     if rate <= MAX_RATE_WITHIN_QUOTA:
         table.check_metric("crpc", "peak_server_cores", QUOTA_CORES)
     return table

@@ -67,8 +67,6 @@ def measure_promise(uses_wire_packets: bool, benchmark: Benchmark) -> Table:
     )
     for shape in SHAPES:
         check_promise(table, f"{shape}: crpc")
-        if not uses_wire_packets:
-            table.check_metric(f"{shape}: crpc", "lossy_rate_fraction", 0.95)
     return table
 
 

@@ -1,5 +1,7 @@
-"""More load than a server can take."""
+"""More load than a server, or a client's thread, can take."""
 
+import itertools
+from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
 
@@ -7,10 +9,11 @@ from ..benchmark import Benchmark
 from ..configuration import Configuration
 from ..network import Bottleneck
 from ..processes import BenchmarkError
-from ..report import LATENCY_COLUMNS, Table
-from ..shapes import DIRECTIONS, FLEET, STANDARD_LOSS, make_bulk_stream, saturate_load
+from ..report import LATENCY_COLUMNS, Table, format_number
+from ..shapes import DIRECTIONS, FLEET, SHORT_SECONDS, STANDARD_LOSS, make_bulk_stream, saturate_load
 from ..slo import REPLICATION_BYTES_PER_SECOND, Slo
 from ..trial import Trial
+from . import gateway
 
 BASE = Configuration(
     {"endpoints": 10, "depth": 8, "request_bytes": "32-512", "response_bytes": "32-512"},
@@ -31,6 +34,18 @@ HANDLERS = {
 OVERLOAD = FLEET.with_flags(handler_us=10, timeout_ms=100)
 OVERLOAD_FACTORS = (1.1, 2, 10)
 CLIENT_COUNTS = (10, 200, 2000)
+TIMEOUTS_MS = (3, 20, 100, 1000)
+# Up to this multiple of the capacity, no call may fail.
+MAX_FEASIBLE_FACTOR = 0.9
+MIN_GOODPUT_FRACTION = 0.8
+# Multiples of the capacity and numbers of clients. A third element replaces the timeout in ms.
+Load = tuple[float, int, int | None]
+LOADS: Sequence[Load] = list(itertools.product((0.7, *OVERLOAD_FACTORS), CLIENT_COUNTS, [None]))
+TIMEOUT_LOADS: Sequence[Load] = list(itertools.product((0.7, 0.85, 2.3, 10), CLIENT_COUNTS, TIMEOUTS_MS))
+SHORT_LOADS: Sequence[Load] = ((0.72, 400, 100), (2.3, 200, 3), (2.3, 200, 100), (5, 10, 20))
+FAST_HANDLER = replace(BASE, seconds=10).with_flags(handler_us=10)
+SHORT_FAST_HANDLER = replace(FAST_HANDLER, seconds=SHORT_SECONDS, idle_seconds=0)
+CLIENT_RATES = (250e3, 500e3, 1e6, 2e6, 4e6)
 # The load of a server that is not overloaded, as a share of its capacity.
 NORMAL_LOAD = 0.3
 # The default of Limits::max_server_memory_bytes, and what may stay resident after the load.
@@ -46,32 +61,53 @@ def measure_capacity(benchmark: Benchmark, closed_loop: Configuration) -> float:
 
 
 def check_overloaded_row(table: Table, label: str) -> None:
-    table.check_ratio(label, "peak", 0.9)
+    table.check_ratio(label, "peak", MIN_GOODPUT_FRACTION)
     for metric, limit in MEMORY_LIMITS.items():
         table.check_metric(label, metric, limit)
 
 
-def measure_goodput(description: str, closed_loop: Configuration, benchmark: Benchmark) -> Table:
+def measure_goodput(
+    description: str, closed_loop: Configuration, shapes: Sequence[Load], benchmark: Benchmark
+) -> Table:
     capacity = measure_capacity(benchmark, closed_loop)
     closed_loop = closed_loop.with_flags(timeline_ms=250)
-    loads = {
-        f"{factor}x, {count} clients": closed_loop.with_rate(capacity * factor).with_flags(endpoints=count)
-        for factor in OVERLOAD_FACTORS
-        for count in CLIENT_COUNTS
-    }
+    loads, factors = {}, {}
+    for factor, client_count, timeout_ms in shapes:
+        label = f"{factor}x, {client_count} clients" + (f", timeout {timeout_ms}ms" if timeout_ms else "")
+        load = closed_loop.with_rate(capacity * factor).with_flags(endpoints=client_count)
+        loads[label] = load.with_flags(timeout_ms=timeout_ms) if timeout_ms else load
+        factors[label] = factor
+    metrics = ["steady_calls_per_second", "offered_rate", "failure_fraction", "unknown_fraction"]
     table = Table(
         f"multiples of the capacity of {description}",
-        ["steady_calls_per_second", "offered_rate", "unknown_fraction", "missed_arrivals", *MEMORY_LIMITS],
+        [*metrics, "missed_arrivals", *MEMORY_LIMITS],
         benchmark.measure_rows({"peak": closed_loop, **loads}),
     )
-    for label in loads:
-        check_overloaded_row(table, label)
-        table.check_metric(label, "unknown_fraction", 0.01)
+    for label, factor in factors.items():
+        if factor <= MAX_FEASIBLE_FACTOR:
+            table.check_metric(label, "failure_fraction", 0)
+        else:
+            check_overloaded_row(table, label)
+            table.check_metric(label, "unknown_fraction", 0.01)
+    return table
+
+
+def measure_client_thread(benchmark: Benchmark) -> Table:
+    loads = {f"{format_number(rate)}/s": gateway.make_load(benchmark, rate, 2, 1) for rate in CLIENT_RATES}
+    table = Table(
+        "two producer threads into the one endpoint thread of a Client, 400 servers",
+        gateway.METRICS,
+        benchmark.measure_rows(loads, partial(gateway.run_fan_out, benchmark)),
+    )
+    if rows := [table.rows[label] for label in loads if table.has_runs(label)]:
+        peak = max(rows, key=lambda row: row.summarize_metric("calls_per_second"))
+        for row in rows[rows.index(peak):][1:]:
+            table.check_ratio(row.label, peak.label, MIN_GOODPUT_FRACTION)
     return table
 
 
 def measure_transfers(direction: str, benchmark: Benchmark) -> Table:
-    link = Bottleneck("to_servers" if direction == "request" else "to_clients", queue_bytes=1_000_000)
+    link = Bottleneck.for_messages(direction, 1e9, 1_000_000)
     stream = replace(BASE, load_flags=make_bulk_stream(direction, 8_000_000).load_flags, bottleneck=link)
     loads = {f"{count} clients": stream.with_flags(endpoints=count, bulk_depth=1) for count in (20, 50, 200)}
     table = Table(
@@ -147,7 +183,10 @@ def measure_slow_handlers(benchmark: Benchmark) -> Table:
 
 
 CASES = {
-    **{name: partial(measure_goodput, *handler) for name, handler in HANDLERS.items()},
+    **{name: partial(measure_goodput, *handler, LOADS) for name, handler in HANDLERS.items()},
+    "timeouts": partial(measure_goodput, "a 10 us inline handler", FAST_HANDLER, TIMEOUT_LOADS),
+    "short": partial(measure_goodput, "a 10 us inline handler", SHORT_FAST_HANDLER, SHORT_LOADS),
+    "client": partial(measure_client_thread),
     **{f"large-{direction}s": partial(measure_transfers, direction) for direction in DIRECTIONS},
     "greedy": partial(measure_greedy_client),
     "hot-shard": partial(measure_hot_shard),

@@ -53,14 +53,19 @@ def measure_scaling(benchmark: Benchmark) -> Table:
 
 
 def measure_server(
-    benchmark: Benchmark, full_rate: float = TARGET_RATE, handler_us: float = 0, is_unequal: bool = False
+    benchmark: Benchmark,
+    full_thread_count: int = FULL_THREAD_COUNT,
+    full_rate: float = TARGET_RATE,
+    handler_us: float = 0,
+    is_unequal: bool = False,
+    busy_poll: bool = True,
 ) -> Table:
     """With too few CPUs, the threads, the endpoints, the replication and the rate are reduced alike."""
-    cpu_share = len(benchmark.environment.cpus) / (FULL_THREAD_COUNT + FULL_CLIENT_THREAD_COUNT)
-    thread_count = max(1, int(FULL_THREAD_COUNT * min(1, cpu_share)))
-    scale = FULL_SCALE * thread_count / FULL_THREAD_COUNT
+    cpu_share = len(benchmark.environment.cpus) / (full_thread_count + FULL_CLIENT_THREAD_COUNT)
+    thread_count = max(1, int(full_thread_count * min(1, cpu_share)))
+    scale = FULL_SCALE * thread_count / full_thread_count
     configurations = {}
-    for thread_rate in benchmark.fixed_rates or [full_rate / FULL_THREAD_COUNT]:
+    for thread_rate in benchmark.fixed_rates or [full_rate / full_thread_count]:
         rate = thread_rate * thread_count
         prefix = f"{format_number(rate)}/s: "
         if is_unequal:
@@ -70,18 +75,23 @@ def measure_server(
             configurations.update(benchmark.list_systems(load, prefix, TCP_WRITE_INTERVALS_US[-1:]))
     table = benchmark.measure_slo(
         f"whole runs on {thread_count} server threads, {handler_us} us in the handler",
-        {label: replace(variant, seconds=SECONDS) for label, variant in configurations.items()},
+        {
+            label: replace(variant, seconds=SECONDS, busy_poll=busy_poll, clients_busy_poll=not busy_poll)
+            for label, variant in configurations.items()
+        },
     )
     if is_unequal:
         table.notes.append(f"the neighbor has {HEAVY_ENDPOINT_FRACTION:.0%} of the endpoints")
-    if thread_count < FULL_THREAD_COUNT:
-        table.notes.append(f"the load is scaled to {thread_count}/{FULL_THREAD_COUNT}, to fit --cpus")
+    if thread_count < full_thread_count:
+        table.notes.append(f"the load is scaled to {thread_count}/{full_thread_count}, to fit --cpus")
     table.note_busy_clients()
     return table
 
 
 CASES = {
     "full": partial(measure_server),
+    "8-threads": partial(measure_server, full_thread_count=8),
+    "blocking": partial(measure_server, full_thread_count=10, busy_poll=False),
     "unequal": partial(measure_server, is_unequal=True),
     "handler-2us": partial(measure_server, full_rate=TARGET_RATE / 2, handler_us=2),
     "scaling": partial(measure_scaling),

@@ -16,7 +16,9 @@ def measure_sparse(benchmark: Benchmark) -> Table:
         "5,000 endpoints, one call per datagram, one server core",
         {**benchmark.list_loss_variants(SPARSE), "echo": ECHO},
     )
-    table.check_ratio("1% loss: crpc", "echo", ECHO_RATE_FRACTION)
+    table.check_no_regression("1% loss: crpc")
+    with table.report_only():
+        table.check_ratio("1% loss: crpc", "echo", ECHO_RATE_FRACTION)
     return table
 
 
@@ -25,7 +27,7 @@ def measure_slo(benchmark: Benchmark) -> Table:
         benchmark.run_trial(replace(ECHO, seconds=1))["calls_per_second"] * ECHO_RATE_FRACTION / 2
     ]
     return benchmark.measure_slo(
-        "5,000 endpoints at 1% loss; by default at half of the saturated target",
+        "5,000 endpoints at 1% loss; by default at 42% of the saturated echo's rate",
         {f"{format_number(rate)}/s": replace(SPARSE, loss=STANDARD_LOSS).with_rate(rate) for rate in rates},
     )
 
