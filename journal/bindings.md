@@ -76,3 +76,13 @@ implemented in C++ were not tried.
 
 An interrupt inside asyncio's own `call_soon` can still lose the wake-up of one task, as it can for any future. From Python 3.11,
 `asyncio.run` turns Ctrl-C into a cancellation instead.
+
+## Review of the C API
+
+| Finding | Decision |
+|---|---|
+| `call_id` was written after the submission returned, when the callback could have freed it | Whichever comes first writes it, under a mutex. The callback writes an id that matches no call. Holding the callback back was rejected: it would block the client's thread, or move the callback to another thread. |
+| `pthread_cancel` unwound through `catch (...)` and aborted the process | Cancellation is deferred inside the library. |
+| A deadline of `CLOCK_REALTIME` never expired | The check of the Python package now serves both. |
+| A callback could destroy the session while its submission still ran | Found by reading. The submission holds a reference. |
+| The enumerators for success and for `executed` are 0 | Unchanged, because they are in the ABI. Results are opaque, so none can be zero-initialized. |

@@ -1,3 +1,12 @@
+# Prefers protobuf's own package, because CMake's module omits the Abseil libraries that version 22 and later
+# need. Debian 12 has only the module. The arguments go to find_package.
+function(crpc_find_protobuf)
+  if(NOT TARGET protobuf::libprotobuf)
+    set(CMAKE_FIND_PACKAGE_PREFER_CONFIG ON)
+    find_package(Protobuf ${ARGN})
+  endif()
+endfunction()
+
 # crpc_generate_stubs(<library> PROTOS <file>... [IMPORT_DIRECTORIES <directory>...])
 #
 # Creates the static library <library> with the messages (NAME.pb.h) and service stubs (NAME.crpc.h) of each
@@ -11,7 +20,7 @@ function(crpc_generate_stubs library)
   if(NOT TARGET crpc::protoc-gen-crpc)
     message(FATAL_ERROR "crpc was built without protoc-gen-crpc: install libprotoc-dev and build crpc again")
   endif()
-  find_package(Protobuf REQUIRED)
+  crpc_find_protobuf(REQUIRED)
 
   set(import_directories "")
   foreach(directory IN LISTS argument_IMPORT_DIRECTORIES CMAKE_CURRENT_SOURCE_DIR)

@@ -6,6 +6,7 @@
 
 #include <concepts>
 #include <cstdint>
+#include <tuple>
 
 #include "crpc/typed.h"
 
@@ -15,7 +16,7 @@ template <std::derived_from<google::protobuf::MessageLite> Message>
 struct Codec<Message> {
   static std::size_t get_encoded_size(const Message& message) { return message.ByteSizeLong(); }
   static void encode_message(const Message& message, std::span<std::byte> output) {
-    message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(output.data()));
+    std::ignore = message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(output.data()));
   }
   /// Limits::max_message_bytes is at most 1 GiB, so the size fits an int.
   static bool decode_message(ByteView input, Message& message) {

@@ -35,7 +35,7 @@ struct Codec {
 /// Sends the object representation, so both peers need the same layout and byte order. Decoding checks only
 /// the size. An empty struct has no bytes. Derive a Codec from it for a type that holds no pointer, but that
 /// the compiler cannot check: one with a union, a constructor that is not constexpr or, in Clang, a
-/// bit-field. Clang sends the padding of such a type as it is.
+/// bit-field. The padding of such a type is sent as it is.
 template <class Message>
 requires std::is_trivially_copyable_v<Message>
 struct BytewiseCodec {

@@ -9,6 +9,8 @@ set_target_properties(calls_test PROPERTIES UNITY_BUILD OFF)
 
 find_package(Python3 REQUIRED)
 add_test(NAME protoc_plugin COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/plugin_test.py
-                                    $<TARGET_FILE:protobuf::protoc> $<TARGET_FILE:protoc-gen-crpc>)
+                                    $<TARGET_FILE:protobuf::protoc> $<TARGET_FILE:protoc-gen-crpc> ${CMAKE_CXX_COMPILER}
+                                    "-I$<JOIN:$<TARGET_PROPERTY:protobuf::libprotobuf,INTERFACE_INCLUDE_DIRECTORIES>,;-I>"
+                            COMMAND_EXPAND_LISTS)
 add_test(NAME example.payments COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/payments_test.py
                                        $<TARGET_FILE:crpc-example-payments> $<TARGET_FILE:crpc_tool>)

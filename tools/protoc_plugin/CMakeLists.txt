@@ -1,5 +1,11 @@
-find_package(Protobuf QUIET)
-if(TARGET protobuf::libprotoc AND EXISTS ${Protobuf_INCLUDE_DIR}/google/protobuf/compiler/plugin.h)
+include(crpcGenerateStubs)
+crpc_find_protobuf(QUIET)
+if(TARGET protobuf::libprotoc)
+  get_target_property(protoc_include_directories protobuf::libprotobuf INTERFACE_INCLUDE_DIRECTORIES)
+  find_file(protoc_plugin_header google/protobuf/compiler/plugin.h PATHS ${protoc_include_directories}
+            NO_DEFAULT_PATH NO_CACHE)
+endif()
+if(protoc_plugin_header)
   add_executable(protoc-gen-crpc main.cc stub_generator.cc)
   add_executable(crpc::protoc-gen-crpc ALIAS protoc-gen-crpc)
   target_include_directories(protoc-gen-crpc PRIVATE ${PROJECT_SOURCE_DIR}/include)
@@ -8,4 +14,3 @@ if(TARGET protobuf::libprotoc AND EXISTS ${Protobuf_INCLUDE_DIR}/google/protobuf
     set_target_properties(protoc-gen-crpc PROPERTIES EXCLUDE_FROM_ALL ON)
   endif()
 endif()
-include(crpcGenerateStubs)

@@ -1,5 +1,6 @@
 // protoc-gen-crpc: writes NAME.crpc.h, with typed client and server classes for the services of NAME.proto.
 #include <google/protobuf/compiler/code_generator.h>
+#include <google/protobuf/compiler/cpp/generator.h>
 #include <google/protobuf/compiler/plugin.h>
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/io/zero_copy_stream.h>
@@ -15,7 +16,15 @@ namespace protobuf = google::protobuf;
 
 class Generator final : public protobuf::compiler::CodeGenerator {
  public:
-  std::uint64_t GetSupportedFeatures() const override { return FEATURE_PROTO3_OPTIONAL; }
+  // The stubs only name the classes of protoc's C++ generator, so they support whatever it does.
+  std::uint64_t GetSupportedFeatures() const override { return cpp_generator_.GetSupportedFeatures(); }
+#if GOOGLE_PROTOBUF_VERSION >= 5027000
+  protobuf::Edition GetMinimumEdition() const override { return cpp_generator_.GetMinimumEdition(); }
+  protobuf::Edition GetMaximumEdition() const override { return cpp_generator_.GetMaximumEdition(); }
+  std::vector<const protobuf::FieldDescriptor*> GetFeatureExtensions() const override {
+    return cpp_generator_.GetFeatureExtensions();
+  }
+#endif
 
   bool Generate(const protobuf::FileDescriptor* file, const std::string& parameter,
                 protobuf::compiler::GeneratorContext* context, std::string* error) const override {
@@ -35,6 +44,9 @@ class Generator final : public protobuf::compiler::CodeGenerator {
       return false;
     }
   }
+
+ private:
+  protobuf::compiler::cpp::CppGenerator cpp_generator_;
 };
 
 }  // namespace

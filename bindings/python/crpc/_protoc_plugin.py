@@ -9,6 +9,12 @@ from google.protobuf.descriptor_pb2 import DescriptorProto, FileDescriptorProto,
 
 from . import derive_method_id
 
+# The stubs only name message classes, so they support every edition. These are the encoded fields of a
+# CodeGeneratorResponse, which the installed `protobuf` package may be too old to know.
+_SUPPORTED_FEATURES = (b"\x10\x03"  # supported_features: FEATURE_PROTO3_OPTIONAL | FEATURE_SUPPORTS_EDITIONS
+                       b"\x18\xe6\x07"  # minimum_edition: EDITION_PROTO2
+                       b"\x20\xff\xff\xff\xff\x07")  # maximum_edition: EDITION_MAX
+
 
 class GeneratorError(Exception):
     """A problem in a .proto file, which protoc reports."""
@@ -62,7 +68,9 @@ class StubGenerator:
             raise GeneratorError(f"{other_name} and {full_name} have the same id, {method_id}; rename one")
         request_type = self._import_message(method.input_type, module_aliases)
         response_type = self._import_message(method.output_type, module_aliases)
-        target = f"vars(self)[{method.name!r}]" if keyword.iskeyword(method.name) else f"self.{method.name}"
+        # Inside a class, Python mangles a name that starts with two underscores.
+        is_special = keyword.iskeyword(method.name) or method.name.startswith("__")
+        target = f"vars(self)[{method.name!r}]" if is_special else f"self.{method.name}"
         return [f"        {target} = crpc.protobuf.bind_method(",
                 f"            session, {method_id}, {request_type}, {response_type})"]
 
@@ -72,7 +80,7 @@ class StubGenerator:
         for part in f"{module}.{name}".split("."):
             if not part.isidentifier() or keyword.iskeyword(part):
                 raise GeneratorError(f"cannot import {module}.{name}: {part!r} is not a Python identifier")
-        alias = module_aliases.setdefault(module, f"_{module.rpartition('.')[2]}_{len(module_aliases)}")
+        alias = module_aliases.setdefault(module, f"_{len(module_aliases)}_{module.rpartition('.')[2]}")
         return f"{alias}.{name}"
 
 
@@ -80,7 +88,7 @@ def main() -> None:
     if len(sys.argv) > 1 or sys.stdin.isatty():
         sys.exit("usage: protoc --python_out=DIRECTORY --crpc_python_out=DIRECTORY FILE.proto")
     request = CodeGeneratorRequest.FromString(sys.stdin.buffer.read())
-    response = CodeGeneratorResponse(supported_features=CodeGeneratorResponse.FEATURE_PROTO3_OPTIONAL)
+    response = CodeGeneratorResponse.FromString(_SUPPORTED_FEATURES)
     generator = StubGenerator(request.proto_file)
     try:
         for file in request.proto_file:

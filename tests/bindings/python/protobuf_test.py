@@ -29,6 +29,7 @@ PROTO_FILES = {
           rpc Unregistered(Debit) returns (Debit);
           rpc Echo(Debit) returns (.Money.Amount);
           rpc import(Debit) returns (Debit);
+          rpc __Private(Debit) returns (Debit);
         }""",
 }
 
@@ -60,6 +61,18 @@ def test_stub_uses_the_method_ids_of_cpp(generated: SimpleNamespace, session: cr
     assert asyncio.run(shard.Echo.call(request, timeout=LONG_TIMEOUT)).response == expected
     assert shard.Unregistered.call_blocking(request, timeout=LONG_TIMEOUT).status is Status.UNKNOWN_METHOD
     assert getattr(shard, "import").method_id == crpc.derive_method_id("bank.v1.Shard/import")
+    assert getattr(shard, "__Private").method_id == crpc.derive_method_id("bank.v1.Shard/__Private")
+
+
+@pytest.mark.parametrize("edition", [2023, 2024])
+def test_edition_is_accepted(tmp_path: Path, edition: int) -> None:
+    version = subprocess.check_output(["protoc", "--version"], text=True).split()[1]
+    if int(version.split(".")[0]) < 32:
+        pytest.skip(f"protoc {version} lacks edition 2024; tests/dependencies/run newest has it")
+    text = f'edition = "{edition}"; message M {{}} service Service {{ rpc Get(M) returns (M); }}'
+    process = run_protoc(tmp_path, {"service.proto": text})
+    assert (process.returncode, process.stderr) == (0, "")
+    assert f"session, {crpc.derive_method_id('Service/Get')}," in (tmp_path / "service_crpc.py").read_text()
 
 
 def test_request_of_another_type_is_refused(generated: SimpleNamespace, session: crpc.Session) -> None:
