@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <functional>
+#include <string>
 
 #include "crpc/call_result.h"
 #include "crpc/metadata.h"
@@ -73,6 +74,9 @@ struct SessionOptions {
   /// Binds the session to the first server incarnation that it sends a call to. After that server
   /// restarts, every call fails with Status::kServerRestarted.
   bool pin_incarnation = false;
+  /// The service_name that the server must state, or calls fail with Status::kWrongService. If empty, the
+  /// session keeps the first name that its connection meets.
+  std::string service_name{};
 };
 
 /// Throws Error if a value is out of range.

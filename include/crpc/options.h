@@ -75,6 +75,9 @@ struct EndpointOptions {
   /// If empty, warnings and errors go to standard error.
   LogCallback log{};
   Interceptor interceptor{};
+  /// Names what this server holds, such as "balances/shard-7": up to 64 letters, digits and ._:/-. A session
+  /// sends no call to a server with another name than it expects. A primary and its standby share one.
+  std::string service_name{};
 };
 
 /// Throws Error if a value is out of range or the credentials are missing.

@@ -32,6 +32,9 @@ struct ServerOptions {
   LogCallback log{};
   /// Each endpoint thread runs its own copy, for the built-in methods too.
   Interceptor interceptor{};
+  /// Names what this server holds, such as "balances/shard-7": up to 64 letters, digits and ._:/-. A session
+  /// sends no call to a server with another name than it expects. A primary and its standby share one.
+  std::string service_name{};
 };
 
 /// A server with one address, several endpoint threads and a worker pool. Members are thread-safe,

@@ -8,6 +8,9 @@
 #include "crpc/address.h"
 
 namespace crpc {
+namespace detail {
+class NameState;
+}  // namespace detail
 
 /// What a session dials: an address, a list of addresses, or a host name with its current addresses. A
 /// session uses one of them at a time, and tries the others while that one does not answer.
@@ -16,7 +19,8 @@ namespace crpc {
 class ServerName {
  public:
   ServerName(const Address& address = {}) : address_(address) {}  // NOLINT(google-explicit-constructor)
-  /// `addresses` is in order of preference. Throws Error if it is empty.
+  /// `addresses` is in order of preference: sessions return to an earlier address when it answers again.
+  /// Throws Error if it is empty.
   explicit ServerName(std::vector<Address> addresses);
   /// Accepts what Address::resolve_all does, and blocks likewise. Throws Error.
   static ServerName resolve(std::string_view text);
@@ -29,12 +33,27 @@ class ServerName {
   /// Equal strings mean the same server.
   std::string to_string() const;
 
+ protected:
+  explicit ServerName(std::shared_ptr<detail::NameState> state) : state_(std::move(state)) {}
+
  private:
-  struct State;
+  friend class detail::NameState;
 
   /// Used if `state_` is null.
   Address address_;
-  std::shared_ptr<State> state_;
+  std::shared_ptr<detail::NameState> state_;
+};
+
+/// A list of addresses that the application can replace while sessions use it, as when it promotes a standby.
+/// Copies, also those of type ServerName, refer to the same list.
+class MutableServerName : public ServerName {
+ public:
+  /// `addresses` is in order of preference. Throws Error if it is empty or has a port of 0.
+  explicit MutableServerName(std::vector<Address> addresses);
+
+  /// Untransmitted calls go to the first of `addresses` if that one has changed, or if their address is no
+  /// longer listed. Transmitted calls stay with their server. Thread-safe. Throws Error as the constructor.
+  void set_addresses(std::vector<Address> addresses) const;
 };
 
 }  // namespace crpc

@@ -29,10 +29,11 @@ enum class Status : std::uint8_t {
   kResourceExhausted = 19,  ///< The client could not open the session or allocate the call.
   kPermissionDenied = 20,   ///< The server does not allow this caller to use the method.
   kHandlerAborted = 21,     ///< The handler threw or dropped the call, so its effect is Execution::kUnknown.
+  kWrongService = 22,       ///< The server has another service name than the session expects.
 };
 
 namespace detail {
-inline constexpr Status kLastStatus = Status::kHandlerAborted;
+inline constexpr Status kLastStatus = Status::kWrongService;
 }  // namespace detail
 
 /// What the client knows about the handler, independently of Status.

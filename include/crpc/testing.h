@@ -5,6 +5,8 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "crpc/client.h"
 #include "crpc/endpoint.h"
@@ -63,6 +65,7 @@ struct NodeOptions {
   std::size_t thread_count = 1;
   HardwareOptions hardware{};
   Interceptor interceptor{};
+  std::string service_name{};
 };
 
 /// Runs for each endpoint of a node at every start, to register methods or open sessions.
@@ -112,6 +115,8 @@ class Node {
   virtual void consume_cpu_time(Duration duration, std::size_t thread_index) = 0;
   /// Replaces the keys of the running endpoints and of later starts.
   virtual void set_credentials(const Credentials& credentials) = 0;
+  /// Replaces the service name of later starts.
+  virtual void set_service_name(const std::string& service_name) = 0;
   /// Drops what the node sends in the next poll that runs a handler, which includes an inline reply.
   virtual void drop_next_reply() = 0;
   /// As a NAT that loses its mappings: every port of the node but a server's own gets a new number on the
@@ -142,6 +147,7 @@ struct NetworkStatistics {
   std::uint64_t ingress_queue_drops = 0;
   std::uint64_t receive_queue_drops = 0;
   std::uint64_t poll_count = 0;
+  std::uint64_t dns_lookups = 0;
   std::uint64_t egress_queue_drops = 0;
 };
 
@@ -182,6 +188,13 @@ class Simulation {
   void partition_one_way(const Node& source, const Node& destination);
   void partition_nodes(const Node& first, const Node& second);
   void heal_partitions();
+
+  /// Makes later lookups of `name` return `addresses`, or fail if it is empty.
+  void set_dns_record(const std::string& name, std::vector<Address> addresses);
+  /// Sets the duration of later lookups, at first 1 ms. A lookup returns the record as of its start.
+  void set_dns_latency(Duration latency);
+  /// As ServerName::resolve, with the records of this simulation. Throws Error if `name` has none.
+  ServerName resolve_name(const std::string& name);
 
   /// `filter` sees each datagram as it is sent, before any fault. An empty filter forwards everything.
   void set_send_filter(DatagramFilter filter);

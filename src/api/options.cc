@@ -20,6 +20,19 @@ void check_range(std::string_view name, Value value, std::type_identity_t<Value>
     throw Error(fmt::format("{} is {}, but must be from {} to {}", name, value, minimum, maximum));
 }
 
+void check_service_name(std::string_view name) {
+  if (name.size() > detail::kMaxServiceNameBytes) {
+    throw Error(fmt::format("service_name has {} bytes, but must have at most {}", name.size(),
+                            detail::kMaxServiceNameBytes));
+  }
+  if (const std::size_t index = name.find_first_not_of(detail::kServiceNameCharacters);
+      index != std::string_view::npos) {
+    throw Error(fmt::format(
+        "service_name has the byte {:#04x} at index {}, but must consist of letters, digits and ._:/-",
+        static_cast<unsigned char>(name[index]), index));
+  }
+}
+
 }  // namespace
 
 void validate_options(const SessionOptions& options) {
@@ -27,6 +40,7 @@ void validate_options(const SessionOptions& options) {
   if (options.credit_count != 0)
     check_range("credit_count", options.credit_count, options.slot_count, detail::kMaxCreditCount);
   check_range("max_queued_calls", options.max_queued_calls, 1, 1U << 30);
+  check_service_name(options.service_name);
 }
 
 void validate_options(const EndpointOptions& options) {
@@ -35,6 +49,7 @@ void validate_options(const EndpointOptions& options) {
         "credentials are missing: supply a cluster key (crpc keygen writes one), or choose "
         "Credentials::make_insecure()");
   }
+  check_service_name(options.service_name);
   const Limits& limits = options.limits;
   check_range("max_message_bytes", limits.max_message_bytes, 1, std::size_t{1} << 30);
   check_range("max_queued_calls", limits.max_queued_calls, 1, kLargestLimit);

@@ -26,7 +26,8 @@ std::string_view to_string(Status status) {
                               "outcome_unknown",
                               "resource_exhausted",
                               "permission_denied",
-                              "handler_aborted"};
+                              "handler_aborted",
+                              "wrong_service"};
   static_assert(kNames.size() == static_cast<std::size_t>(detail::kLastStatus) + 1);
   const auto index = static_cast<std::size_t>(status);
   return index < kNames.size() ? kNames[index] : "unrecognized";

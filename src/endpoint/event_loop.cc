@@ -80,6 +80,7 @@ EventLoop::EventLoop(Endpoint& owner, const EndpointOptions& options, Environmen
                environment.entropy ? std::move(environment.entropy) : fill_from_system_entropy),
       client_(context_, std::max(kMinPulledBytes, transport_->get_receive_capacity() * 3 / 4)) {
   context_.shares_thread = environment.clock == nullptr;
+  client_.get_connections().set_wake_callback([waker = waker_] { waker->wake_endpoint(); });
   if (!options_.listen.empty()) {
     context_.listen_address = transport_->get_local_address();
     if (environment.group) context_.source_ports.avoid_main_port();

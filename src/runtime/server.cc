@@ -71,6 +71,7 @@ Server::Server(const ServerOptions& options) : state_(std::make_unique<State>(op
     EndpointOptions endpoint_options = detail::make_endpoint_options(options, index);
     endpoint_options.interceptor = options.interceptor;
     endpoint_options.listen = options.listen;
+    endpoint_options.service_name = options.service_name;
     const auto thread = std::make_shared<detail::EndpointThread>(
         endpoint_options,
         detail::Environment{

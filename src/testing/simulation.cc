@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "crpc/testing.h"
+#include "testing/virtual_resolver.h"
 #include "testing/virtual_service.h"
 
 namespace crpc::testing {
@@ -14,6 +15,7 @@ struct Simulation::State final : detail::VirtualWaiter {
 
   ~State() {
     if (current == this) current = nullptr;
+    resolver->detach_simulation();
   }
 
   void wait_until(const std::function<bool()>& condition, Duration timeout) override {
@@ -42,6 +44,8 @@ struct Simulation::State final : detail::VirtualWaiter {
 
   detail::Scheduler scheduler;
   detail::VirtualNetwork network;
+  const std::shared_ptr<detail::VirtualResolver> resolver =
+      std::make_shared<detail::VirtualResolver>(scheduler, network.statistics.dns_lookups);
   ClusterKey shared_key;
   std::vector<std::unique_ptr<detail::VirtualNode>> nodes;
 };
@@ -86,7 +90,8 @@ Node& Simulation::add_service(ServiceCallback on_start, const ServerOptions& ser
                                     .log = server_options.log,
                                     .thread_count = server_options.thread_count,
                                     .hardware = hardware,
-                                    .interceptor = server_options.interceptor});
+                                    .interceptor = server_options.interceptor,
+                                    .service_name = server_options.service_name});
 }
 
 void Simulation::set_default_link(const LinkOptions& options) { state_->network.set_default_link(options); }
@@ -105,6 +110,21 @@ void Simulation::partition_nodes(const Node& first, const Node& second) {
 }
 
 void Simulation::heal_partitions() { state_->network.heal_partitions(); }
+
+void Simulation::set_dns_record(const std::string& name, std::vector<Address> addresses) {
+  state_->resolver->records[name] = std::move(addresses);
+}
+
+void Simulation::set_dns_latency(Duration latency) {
+  if (latency < Duration::zero()) throw Error("the DNS latency must not be negative");
+  state_->resolver->latency = latency;
+}
+
+ServerName Simulation::resolve_name(const std::string& name) {
+  const std::vector<Address>& addresses = state_->resolver->records[name];
+  if (addresses.empty()) throw Error("the simulation has no DNS record for \"" + name + "\"");
+  return detail::NameState::make_name(std::make_shared<detail::NameState>(name, addresses, state_->resolver));
+}
 
 void Simulation::set_send_filter(DatagramFilter filter) {
   state_->network.send_filter = filter ? std::make_shared<DatagramFilter>(std::move(filter)) : nullptr;

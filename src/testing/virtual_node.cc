@@ -45,7 +45,8 @@ VirtualNode::VirtualNode(VirtualNetwork& network, const testing::NodeOptions& op
                         .limits = options.limits,
                         .tuning = options.tuning,
                         .log = options.log,
-                        .interceptor = options.interceptor},
+                        .interceptor = options.interceptor,
+                        .service_name = options.service_name},
       thread_count_(options.thread_count),
       on_start_(std::move(on_start)) {
   validate_node_options(options);

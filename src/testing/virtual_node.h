@@ -36,6 +36,9 @@ class VirtualNode final : public testing::Node, private VirtualSocket {
   void advance_clock(Duration jump) override;
   void consume_cpu_time(Duration duration, std::size_t thread_index) override;
   void set_credentials(const Credentials& credentials) override;
+  void set_service_name(const std::string& service_name) override {
+    endpoint_options_.service_name = service_name;
+  }
   void drop_next_reply() override { ++state_.replies_to_drop; }
   void set_ingress_rate(double bits_per_second) override;
 

@@ -1,21 +1,19 @@
 #include "crpc/server_name.h"
 
 #include <arpa/inet.h>
+#include <fmt/format.h>
 #include <sched.h>
 #include <unistd.h>
 
-#include <algorithm>
+#include <atomic>
 #include <boost/algorithm/string/case_conv.hpp>
-#include <mutex>
 
+#include "core/path/name_state.h"
 #include "transport/text_parsing.h"
 #include "util/start_thread.h"
 
 namespace crpc {
 namespace {
-
-/// Bounds the load on the resolver, however many endpoints share the name.
-constexpr Duration kMinRefreshInterval = std::chrono::milliseconds(200);
 
 /// `text` is a valid HOST:PORT.
 bool is_ip_literal(std::string_view text) {
@@ -30,68 +28,88 @@ void adopt_process_affinity() {
   if (sched_getaffinity(getpid(), sizeof(cpus), &cpus) == 0) sched_setaffinity(0, sizeof(cpus), &cpus);
 }
 
-}  // namespace
+class SystemResolver final : public detail::Resolver {
+ public:
+  TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
 
-struct ServerName::State {
-  void run_lookup() {
-    std::vector<Address> result;
+  void start_lookup(const std::string& name, Callback callback) override {
     try {
-      result = Address::resolve_all(text);
+      // getaddrinfo cannot be cancelled, so no destructor waits for the thread.
+      detail::start_thread("crpc-resolver", [name, callback] {
+        adopt_process_affinity();
+        callback(look_up_addresses(name));
+      }).detach();
     } catch (const Error&) {
-      // The next refresh tries again.
+      callback({});
     }
-    const std::scoped_lock lock(mutex);
-    if (!result.empty()) addresses = std::move(result);
-    next_refresh_time = std::chrono::steady_clock::now() + kMinRefreshInterval;
   }
 
-  std::string text;
-  std::mutex mutex;
-  std::vector<Address> addresses;
-  /// TimePoint::max() for a fixed list, and while a lookup runs.
-  TimePoint next_refresh_time = TimePoint::max();
+ private:
+  static std::vector<Address> look_up_addresses(const std::string& name) {
+    try {
+      return Address::resolve_all(name);
+    } catch (const Error&) {
+      return {};
+    }
+  }
 };
 
-ServerName::ServerName(std::vector<Address> addresses) : state_(std::make_shared<State>()) {
+void check_not_empty(const std::vector<Address>& addresses) {
   if (addresses.empty()) throw Error("a ServerName needs at least one address");
-  for (const Address& address : addresses)
-    state_->text += (state_->text.empty() ? "" : ",") + address.to_string();
-  state_->addresses = std::move(addresses);
+}
+
+/// open_session checks the other names, but cannot check a later list.
+std::vector<Address> validate_mutable_addresses(std::vector<Address> addresses) {
+  check_not_empty(addresses);
+  for (const Address& address : addresses) {
+    if (address.port == 0)
+      throw Error("the server address " + address.to_string() + " needs a port from 1 to 65535");
+  }
+  return addresses;
+}
+
+/// Two mutable names with equal lists can diverge, so each has a text of its own.
+std::string make_unique_text() {
+  static std::atomic<std::uint64_t> name_count = 0;
+  return fmt::format("mutable name {}", ++name_count);
+}
+
+}  // namespace
+
+ServerName::ServerName(std::vector<Address> addresses) {
+  check_not_empty(addresses);
+  std::string text;
+  for (const Address& address : addresses) text += (text.empty() ? "" : ",") + address.to_string();
+  state_ = std::make_shared<detail::NameState>(std::move(text), std::move(addresses), nullptr);
 }
 
 ServerName ServerName::resolve(std::string_view text) {
   std::vector<Address> addresses = Address::resolve_all(text);
   text = detail::strip_whitespace(text);
   if (is_ip_literal(text)) return addresses.front();
-  ServerName name(std::move(addresses));
-  name.state_->text = boost::algorithm::to_lower_copy(std::string(text), std::locale::classic());
-  name.state_->next_refresh_time = TimePoint{};
-  return name;
+  return ServerName(std::make_shared<detail::NameState>(
+      boost::algorithm::to_lower_copy(std::string(text), std::locale::classic()), std::move(addresses),
+      std::make_shared<SystemResolver>()));
 }
 
 std::vector<Address> ServerName::get_addresses() const {
-  if (!state_) return {address_};
-  const std::scoped_lock lock(state_->mutex);
-  return state_->addresses;
+  return state_ ? state_->get_addresses() : std::vector{address_};
 }
 
 void ServerName::start_refresh() const {
-  if (!state_) return;
-  const TimePoint now = std::chrono::steady_clock::now();
-  const std::scoped_lock lock(state_->mutex);
-  if (now < state_->next_refresh_time) return;
-  try {
-    // getaddrinfo cannot be cancelled, so no destructor waits for the thread.
-    detail::start_thread("crpc-resolver", [state = state_] {
-      adopt_process_affinity();
-      state->run_lookup();
-    }).detach();
-    state_->next_refresh_time = TimePoint::max();
-  } catch (const Error&) {
-    state_->next_refresh_time = now + kMinRefreshInterval;
-  }
+  if (state_) state_->start_refresh(detail::NameState::kMinRefreshInterval);
 }
 
-std::string ServerName::to_string() const { return state_ ? state_->text : address_.to_string(); }
+std::string ServerName::to_string() const { return state_ ? state_->get_text() : address_.to_string(); }
+
+MutableServerName::MutableServerName(std::vector<Address> addresses)
+    : ServerName(std::make_shared<detail::NameState>(
+          make_unique_text(), validate_mutable_addresses(std::move(addresses)), nullptr)) {}
+
+void MutableServerName::set_addresses(std::vector<Address> addresses) const {
+  detail::NameState* const state = detail::NameState::find_state(*this);
+  if (state == nullptr) throw Error("this MutableServerName was moved from or overwritten");
+  state->set_addresses(validate_mutable_addresses(std::move(addresses)));
+}
 
 }  // namespace crpc

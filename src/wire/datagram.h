@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <string_view>
 
 #include "crpc/address.h"
 #include "util/ip_address.h"
@@ -14,8 +15,10 @@
 namespace crpc::detail {
 
 inline constexpr std::uint8_t kProtocolVersion = 2;
-/// One bit per optional feature. A connection uses those that both peers set; none is defined yet.
-inline constexpr std::uint8_t kSupportedFeatures = 0;
+/// HELLO and its answers can end with a service name.
+inline constexpr std::uint8_t kServiceNameFeature = 0x01;
+/// One bit per optional feature. A connection uses those that both peers set.
+inline constexpr std::uint8_t kSupportedFeatures = kServiceNameFeature;
 
 enum class DatagramType : std::uint8_t {
   kHello = 0x01,
@@ -87,6 +90,8 @@ enum class NoticeReason : std::uint8_t {
   kVersionMismatch,
   kKeyNotAccepted,  ///< Carries only a CRC. `value` is the key id << 32, plus 1 if the server is insecure.
   kRouteAlive,      ///< Answers kProbeRoute. `value` is 1 if the server is draining.
+  kWrongService,    ///< The HELLO expects another service name than the server's.
+  kNeedsPadding,    ///< The HELLO is too short for an answer with the server's service name.
 };
 
 /// An answer to a HELLO that creates no connection.
@@ -108,6 +113,10 @@ struct Reset {
   WireInteger<8> incarnation;
   std::uint8_t thread_index;
 };
+
+inline constexpr std::size_t kMaxServiceNameBytes = 64;
+inline constexpr std::string_view kServiceNameCharacters =
+    "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789._:/-";
 
 static_assert(sizeof(Hello) == sizeof(Welcome) && sizeof(Hello) >= sizeof(Notice), "no amplification");
 

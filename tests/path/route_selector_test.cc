@@ -40,32 +40,42 @@ class RouteSelectorTest : public ::testing::Test {
 
 TEST_F(RouteSelectorTest, ShortSilenceOpensNoPortAndProgressClosesIt) {
   RouteSelector& selector = add_selector(1);
-  EXPECT_TRUE(selector.record_failure(false, now_).empty());
-  EXPECT_TRUE(selector.record_failure(false, now_ + 249ms).empty());
+  EXPECT_TRUE(selector.record_failure(false, 0, now_).empty());
+  EXPECT_TRUE(selector.record_failure(false, 0, now_ + 249ms).empty());
   EXPECT_EQ(sink_.last_port, 0);
-  EXPECT_EQ(selector.record_failure(false, now_ + 250ms).size(), 2U);
+  EXPECT_EQ(selector.record_failure(false, 0, now_ + 250ms).size(), 2U);
   selector.record_progress();
   EXPECT_THAT(sink_.open_ports, ::testing::IsEmpty());
 }
 
 TEST_F(RouteSelectorTest, SwitchesToThePreferredAnswerAtTheThirdFailure) {
   RouteSelector& selector = add_selector(2);
-  const auto probes = selector.record_failure(true, now_);
+  const auto probes = selector.record_failure(true, 0, now_);
   ASSERT_EQ(probes.size(), 4U);
-  for (const std::size_t index : {3, 1, 2})
-    selector.record_answer(*selector.find_probe(probes[index].nonce), index);
-  selector.record_failure(true, now_);
-  selector.record_failure(true, now_);
+  for (const std::size_t index : {3, 2}) selector.find_probe(probes[index].nonce)->incarnation = index;
+  selector.record_failure(true, 0, now_);
+  selector.record_failure(true, 0, now_);
   EXPECT_EQ(selector.get_route().address.port, 1);
-  selector.record_failure(true, now_);
+  selector.record_failure(true, 0, now_);
   EXPECT_EQ(selector.get_route(), (Route{{.port = 2}, nullptr}));
-  EXPECT_EQ(selector.get_incarnation(), 1U);
+  EXPECT_EQ(selector.get_incarnation(), 2U);
+}
+
+TEST_F(RouteSelectorTest, AnswerOfTheConnectionsOwnServerOutranksAnother) {
+  RouteSelector& selector = add_selector(3);
+  for (const RouteProbe& probe : selector.record_failure(true, 3, now_)) {
+    if (probe.route.address.port > 1)
+      selector.find_probe(probe.nonce)->incarnation = probe.route.address.port;
+  }
+  for (int count = 0; count < 3; ++count) selector.record_failure(true, 3, now_);
+  EXPECT_EQ(selector.get_route(), (Route{{.port = 3}, nullptr}));
 }
 
 TEST_F(RouteSelectorTest, AnswerOnTheCurrentRoutePreventsASwitch) {
   RouteSelector& selector = add_selector(1);
-  for (const RouteProbe& probe : selector.record_failure(true, now_)) selector.record_answer(probe, 1);
-  for (int count = 0; count < 10; ++count) selector.record_failure(true, now_);
+  for (const RouteProbe& probe : selector.record_failure(true, 0, now_))
+    selector.find_probe(probe.nonce)->incarnation = 1;
+  for (int count = 0; count < 10; ++count) selector.record_failure(true, 0, now_);
   EXPECT_EQ(selector.get_route().source_port, nullptr);
 }
 
@@ -74,7 +84,7 @@ TEST_F(RouteSelectorTest, RoundsCoverEveryAddressEvenWithoutFreePorts) {
   RouteSelector& selector = add_selector(20);
   std::set<Address> addresses;
   for (int round = 0; round < 3; ++round) {
-    for (const RouteProbe& probe : selector.record_failure(true, now_ += 500ms))
+    for (const RouteProbe& probe : selector.record_failure(true, 0, now_ += 500ms))
       addresses.insert(probe.route.address);
   }
   EXPECT_EQ(addresses.size(), 20U);
@@ -83,9 +93,9 @@ TEST_F(RouteSelectorTest, RoundsCoverEveryAddressEvenWithoutFreePorts) {
 TEST_F(RouteSelectorTest, SilentPeersShareEachNewPort) {
   for (int index = 0; index < 400; ++index) add_selector(1);
   for (int round = 1; round <= 5; ++round) {
-    now_ += 500ms;
+    now_ += 30s;
     for (RouteSelector& selector : selectors_)
-      ASSERT_EQ(selector.record_failure(true, now_).back().route.get_local_address().port, round);
+      ASSERT_EQ(selector.record_failure(true, 0, now_).back().route.get_local_address().port, round);
     EXPECT_EQ(sink_.open_ports.size(), 1U);
   }
 }

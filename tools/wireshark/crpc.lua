@@ -26,13 +26,13 @@ local VALUE_NAMES = {
   frame_type = FRAME_NAMES,
   purpose = enumerate_names("connect probe_route query_incarnation inspect"),
   notice_reason = enumerate_names(
-    "1 incarnation draining connection_limit version key_not_accepted route_alive"),
+    "1 incarnation draining connection_limit version key_not_accepted route_alive wrong_service needs_padding"),
   refusal_reason = enumerate_names([[1 unknown_method deadline_expired cancelled request_too_large
     memory_limit deferred_call_limit draining key_retired overloaded handler_backlog transfer_backlog]]),
   status = enumerate_names([[ok timeout cancelled queue_full server_overloaded server_draining unavailable
     unknown_method request_too_large response_too_large handler_error session_reset server_restarted closed
     authentication_failed incompatible_peer would_deadlock invalid_message outcome_unknown resource_exhausted
-    permission_denied handler_aborted]]),
+    permission_denied handler_aborted wrong_service]]),
   execution = enumerate_names("executed not_executed unknown"),
 }
 local IS_HEXADECIMAL = {key_id = true, key_hint = true, connection_id = true, client_connection_id = true,
@@ -43,6 +43,7 @@ local fields = {
   answer_kind = ProtoField.uint8("crpc.answer_kind", "answer_kind", base.DEC, ANSWER_NAMES),
   budget_us = ProtoField.double("crpc.budget_us", "budget_us"),
   dialled_ip = ProtoField.ipv6("crpc.dialled_ip", "dialled_ip"),
+  service_name = ProtoField.string("crpc.service_name", "service_name"),
 }
 for _, name in ipairs({"payload", "ciphertext", "tag", "padding", "client_nonce", "server_nonce"}) do
   fields[name] = ProtoField.bytes("crpc." .. name, name)
@@ -228,7 +229,11 @@ function crpc.init() key_ids = {} end
 local function dissect_control(datagram_type, buffer, tree)
   local layout = CONTROL_LAYOUTS[datagram_type]
   local ranges = dissect_layout(layout, buffer(), tree)
-  tree:add(fields.tag, buffer(layout.byte_count))
+  if buffer:len() > layout.byte_count + TAG_BYTES then
+    local range = buffer(layout.byte_count, buffer:len() - layout.byte_count - TAG_BYTES)
+    tree:add(fields.service_name, range, range:raw():sub(2):match("^[!-~]*"))
+  end
+  tree:add(fields.tag, buffer(buffer:len() - TAG_BYTES))
   if datagram_type == WELCOME then
     key_ids[ranges.connection_id:bytes():tohex()] = ranges.key_id:le_uint()
     key_ids[ranges.client_connection_id:bytes():tohex()] = ranges.key_id:le_uint()
@@ -261,7 +266,9 @@ local function read_datagram_type(buffer)
   if buffer:len() < min_bytes or buffer:len() < buffer:reported_len() then return nil end
   local datagram_type = buffer(0, 1):uint()
   local layout = CONTROL_LAYOUTS[datagram_type]
-  local is_valid = (layout and buffer:len() == layout.byte_count + TAG_BYTES) or
+  local extra_bytes = layout and buffer:len() - layout.byte_count - TAG_BYTES
+  local has_service_name = layout and extra_bytes > 0 and buffer(layout.byte_count, 1):uint() == extra_bytes - 1
+  local is_valid = extra_bytes == 0 or (has_service_name and datagram_type ~= RESET) or
                    datagram_type == SERVER_DATA or (datagram_type == CLIENT_DATA and buffer:len() >= 56)
   return is_valid and datagram_type or nil
 end

@@ -35,6 +35,7 @@ class Status(_NamedEnum):
     RESOURCE_EXHAUSTED = "resource_exhausted"
     PERMISSION_DENIED = "permission_denied"
     HANDLER_ABORTED = "handler_aborted"
+    WRONG_SERVICE = "wrong_service"
 
 
 class Execution(_NamedEnum):

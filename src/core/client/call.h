@@ -20,6 +20,8 @@ struct ClientSession;
 struct CallError {
   Status status;
   ErrorText text;
+  /// Replaces `text`. It belongs to the call's peer.
+  const std::string* message = nullptr;
 };
 
 /// Only CallExchange moves a call out of kQueued. Every state from kUnsent to kSettling holds a slot.

@@ -57,7 +57,10 @@ Completion describe_failure(ByteView payload) {
 Completion describe_error(const Call& call, const CallError& error) {
   Execution execution = call.is_transmitted ? Execution::kUnknown : Execution::kNotExecuted;
   if (call.state == CallState::kPulling) execution = Execution::kExecuted;
-  return {.status = error.status, .execution = execution, .error = error.text};
+  return {.status = error.status,
+          .execution = execution,
+          .payload = error.message != nullptr ? as_bytes(*error.message) : ByteView{},
+          .error = error.text};
 }
 
 Completion describe_answer(const Call& call, const AnswerEntry& answer) {

@@ -57,10 +57,6 @@ void ClientConnection::set_state(State state) {
 }
 
 void ClientConnection::handle_welcome(const Welcome& welcome, const Address& source, TimePoint arrival_time) {
-  if (state_ != State::kConnecting || !handshake_.verify_answer(welcome, source)) {
-    ++context_.statistics.datagrams_stale;
-    return;
-  }
   const std::optional<Channel> channel = handshake_.open_channel(welcome);
   if (!channel) {
     ++context_.statistics.datagrams_malformed;

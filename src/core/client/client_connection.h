@@ -37,7 +37,17 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   /// Returns null until the connection is established.
   const Channel* get_channel() const { return link_ ? &link_->channel : nullptr; }
 
+  Handshake& get_handshake() { return handshake_; }
+  bool is_awaiting_answer() const { return state_ == State::kConnecting && !handshake_.has_held_welcome(); }
+  /// The server of the handshake is another service. If `fails_calls`, the queued calls get that error.
+  void handle_wrong_service(bool fails_calls, TimePoint now);
+  /// Retires the connection if its peer has changed to another route.
+  void follow_route_change();
+  /// Returns the probe with `nonce` by which this connection looks for its own server, or null.
+  RouteProbe* find_probe(const ProbeNonce& nonce);
+
   // Each of these takes a datagram whose tag is valid, except handle_data, which verifies it.
+  /// The server has passed Handshake::verify_answer and the peer's ServerVerifier.
   void handle_welcome(const Welcome& welcome, const Address& source, TimePoint arrival_time);
   void handle_notice(const Notice& notice, const Address& source, TimePoint now);
   void handle_reset(const Reset& reset, const Address& source, TimePoint now);
@@ -182,6 +192,9 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   void report_route_progress();
   /// Moves a silent connection to the preferred route, or retires it if that leads to another server.
   void leave_route(TimePoint now);
+  /// Tries other source ports to the server of a connection that its peer has left.
+  void search_own_server(TimePoint now);
+  void move_to_route(const Route& route, TimePoint now);
   void handle_path_frames(ByteView frames);
   void send_path_response(TimePoint now);
   void give_up_hung_calls(TimePoint now);
@@ -219,6 +232,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   std::optional<Link> link_;
   Handshake handshake_;
   Address welcome_source_;
+  std::unique_ptr<RouteSearch> own_search_;
 };
 
 }  // namespace crpc::detail

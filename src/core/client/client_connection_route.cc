@@ -20,12 +20,13 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
   if (receive_horizon < handshake_.get_hello_time()) return;
   const Route& route = handshake_.get_route();
   if (peer_.routes.get_route() != route) return set_state(State::kClosed);
-  peer_.routes.leave_removed_address();
-  if (detect_route_change()) return set_state(State::kClosed);
-  if (handshake_.has_unanswered_hello()) {
+  if (!handshake_.has_unanswered_hello()) {
+    peer_.routes.refresh_name(now);
+  } else {
     // A closed port is normal during a restart, so it hastens the search only if there is another address.
-    const bool is_definite = context_.path_errors.find_cause(route.address, now) &&
-                             peer_.routes.get_name().get_addresses().size() > 1;
+    const bool is_definite =
+        handshake_.has_wrong_service() || (context_.path_errors.find_cause(route.address, now) &&
+                                           peer_.routes.get_name().get_addresses().size() > 1);
     if (report_route_failure(is_definite, now)) return set_state(State::kClosed);
   }
 
@@ -38,15 +39,28 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
                        is_inspection_method(peer_.ready_sessions.front().get_ready_call()->method);
   const Duration silence_duration = handshake_.get_silence_duration();
   silent_peer_entry_.set_silent(true);
-  handshake_.send_hello(awaits_inspection_ ? HelloPurpose::kInspect : HelloPurpose::kConnect, predecessor,
-                        compute_min_backoff(silence_duration), now);
+  handshake_.send_hello(awaits_inspection_ ? HelloPurpose::kInspect : HelloPurpose::kConnect,
+                        peer_.verifier.get_service_name(), predecessor, compute_min_backoff(silence_duration),
+                        now);
+}
+
+void ClientConnection::handle_wrong_service(bool fails_calls, TimePoint now) {
+  const CallError error{Status::kWrongService, {}, &peer_.verifier.get_mismatch_message()};
+  handshake_.record_wrong_service(error);
+  if (!fails_calls) return;
+  if (!report_route_failure(true, now)) queues_.fail_queued_calls(peer_, error);
+  set_state(State::kClosed);
+}
+
+void ClientConnection::follow_route_change() {
+  if (detect_route_change()) start_retirement();
 }
 
 bool ClientConnection::report_route_failure(bool is_definite, TimePoint now) {
   RouteSelector& routes = peer_.routes;
   if (routes.get_route() != handshake_.get_route()) return true;
-  for (const RouteProbe& probe : routes.record_failure(is_definite, now))
-    handshake_.send_route_probe(probe, peer_.id);
+  send_route_probes(context_, routes.record_failure(is_definite, link_ ? link_->incarnation : 0, now), peer_,
+                    handshake_.get_key_id());
   return detect_route_change();
 }
 
@@ -71,13 +85,32 @@ void ClientConnection::report_route_progress() {
 
 // A transmitted call could not run on another server anyway: only its own has the connection's keys.
 void ClientConnection::leave_route(TimePoint now) {
-  if (peer_.routes.get_incarnation() != link_->incarnation) {
-    start_retirement();
-    if (link_->recovery.get_silence_duration() >= kSupersededSilence && link_->exchange.is_blocking_session())
-      abort_connection(kSuperseded, now);
-    return;
+  if (peer_.routes.get_incarnation() == link_->incarnation)
+    return move_to_route(peer_.routes.get_route(), now);
+  start_retirement();
+  if (link_->recovery.get_silence_duration() >= kSupersededSilence && link_->exchange.is_blocking_session())
+    return abort_connection(kSuperseded, now);
+  search_own_server(now);
+}
+
+void ClientConnection::search_own_server(TimePoint now) {
+  if (!own_search_) own_search_ = std::make_unique<RouteSearch>(context_.source_ports, context_.entropy, now);
+  const RouteProbe* answer = own_search_->find_best_answer(link_->incarnation);
+  if (answer != nullptr && answer->incarnation == link_->incarnation &&
+      answer->route != handshake_.get_route()) {
+    move_to_route(answer->route, now);
+    own_search_.reset();
+  } else if (own_search_->is_round_due(now)) {
+    send_route_probes(context_, own_search_->start_round(handshake_.get_route(), {}, now), peer_,
+                      handshake_.get_key_id());
   }
-  const Route& route = peer_.routes.get_route();
+}
+
+RouteProbe* ClientConnection::find_probe(const ProbeNonce& nonce) {
+  return own_search_ ? own_search_->find_probe(nonce) : nullptr;
+}
+
+void ClientConnection::move_to_route(const Route& route, TimePoint now) {
   handshake_.set_route(route);
   link_->channel.address = welcome_source_ = route.address;
   link_->channel.local_address = route.get_local_address();

@@ -4,6 +4,8 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "core/service_field.h"
+
 namespace crpc::detail {
 namespace {
 
@@ -23,21 +25,41 @@ ConnectionPool::ConnectionPool(CoreContext& context, CallQueues& queues, std::si
       scheduler_(max_pulled_bytes),
       connections_(draw_random<std::uint64_t>(context.entropy)) {}
 
-Peer& ConnectionPool::find_or_create_peer(const ServerName& server) {
-  std::string key = server.to_string();
+Peer& ConnectionPool::find_or_create_peer(const ServerName& server, const std::string& service_name) {
+  const std::string key = server.to_string() + '=' + service_name;
   if (const auto entry = peers_.find(key); entry != peers_.end()) return entry->second;
-  Peer& peer = peers_
-                   .try_emplace(std::move(key), ++last_peer_id_,
-                                RouteSelector(server, context_.source_ports, context_.entropy))
-                   .first->second;
-  peers_by_id_[peer.id] = &peer;
+  const std::uint64_t id = ++last_peer_id_;
+  // The subscription comes first, so that no change follows the selector's copy of the addresses unnoticed.
+  std::shared_ptr<const NameState::Listener> listener;
+  if (NameState* state = NameState::find_state(server)) {
+    listener = peer_timers_.make_listener(id);
+    state->add_listener(listener);
+  }
+  Peer& peer =
+      peers_
+          .try_emplace(key, id, RouteSelector(server, context_.source_ports, context_.entropy), service_name)
+          .first->second;
+  peer.key = key;
+  peer.name_listener = std::move(listener);
+  peers_by_id_[id] = &peer;
   return peer;
+}
+
+Peer* ConnectionPool::find_peer(std::uint64_t id) const {
+  const auto entry = peers_by_id_.find(id);
+  return entry != peers_by_id_.end() ? entry->second : nullptr;
+}
+
+void ConnectionPool::detach_peer(Peer& peer) {
+  auto node = peers_.extract(peer.key);
+  node.key() = peer.key = std::to_string(peer.id);
+  peers_.insert(std::move(node));
 }
 
 void ConnectionPool::add_session(std::shared_ptr<ClientSession> session, const ServerName& server,
                                  SessionOptions options) {
   if (options.credit_count == 0) options.credit_count = options.slot_count + kDefaultSharedCreditCount;
-  Peer& peer = find_or_create_peer(server);
+  Peer& peer = find_or_create_peer(server, std::exchange(options.service_name, {}));
   if (peer.get_session_count() == kMaxSessionsPerConnection) {
     throw Error(fmt::format("this endpoint already has the maximum of {} sessions to {}",
                             kMaxSessionsPerConnection, server.to_string()));
@@ -70,10 +92,11 @@ void ConnectionPool::destroy_session(ClientSession& session, TimePoint now) {
   erase_unused_peer(peer);
 }
 
-void ConnectionPool::erase_unused_peer(const Peer& peer) {
+void ConnectionPool::erase_unused_peer(Peer& peer) {
   if (peer.get_session_count() > 0 || !peer.connections.empty()) return;
+  peer_timers_.move_timer(peer.id, peer.timer_time, TimePoint::max());
   peers_by_id_.erase(peer.id);
-  peers_.erase(peer.routes.get_name().to_string());
+  peers_.erase(peers_.find(peer.key));
 }
 
 void ConnectionPool::schedule_peer(Peer& peer, TimePoint now) {
@@ -90,6 +113,7 @@ void ConnectionPool::update_connection(ClientConnection& connection, TimePoint n
   if (peer.connection == &connection) return;
   // A retiring connection frees slots, and returns calls, for its successor.
   schedule_peer(peer, now);
+  if (peer.timer_time == TimePoint::max()) arm_peer_timer(peer, now);
   if (connection.get_state() != ClientConnection::State::kClosed) return;
   if (const Channel* channel = connection.get_channel()) local_ids_.erase(channel->peer_connection_id);
   connections_.destroy_object(connection);
@@ -132,38 +156,127 @@ void ConnectionPool::handle_data(ByteView datagram, const Address& source, TimeP
   }
 }
 
+template <class Answer>
+const Answer* ConnectionPool::open_hello_answer(ByteView datagram, std::string_view& service_name) {
+  const auto* answer = open_authenticated<Answer>(datagram);
+  if (answer == nullptr) return nullptr;
+  const std::optional<ServiceField> field = read_service_field<Answer>(datagram);
+  if (!field) {
+    ++context_.statistics.datagrams_malformed;
+    return nullptr;
+  }
+  service_name = field->name;
+  return answer;
+}
+
+ServerVerifier::Verdict ConnectionPool::verify_server(ClientConnection& connection, std::uint64_t incarnation,
+                                                      std::string_view service_name, TimePoint now) {
+  Peer& peer = connection.get_peer();
+  const ServerVerifier::Verdict verdict = peer.verifier.verify_server(
+      peer.routes.get_name(), connection.get_handshake().get_route().address, incarnation, service_name, now);
+  if (peer.verifier.accepts_service(service_name)) return verdict;
+  const bool is_refused = verdict == ServerVerifier::Verdict::kRefused;
+  connection.handle_wrong_service(is_refused, now);
+  // A later session has met no service yet.
+  if (is_refused && peer.verifier.is_service_name_learned()) detach_peer(peer);
+  return verdict;
+}
+
+void ConnectionPool::accept_welcome(ClientConnection& connection, const ReceivedWelcome& received,
+                                    TimePoint now) {
+  const ServerVerifier::Verdict verdict =
+      verify_server(connection, received.welcome.incarnation, received.service_name, now);
+  if (verdict == ServerVerifier::Verdict::kAwaitingLookup) connection.get_handshake().hold_welcome(received);
+  if (verdict == ServerVerifier::Verdict::kAccepted)
+    connection.handle_welcome(received.welcome, received.source, received.arrival_time);
+  if (const Channel* channel = connection.get_channel())
+    local_ids_[channel->peer_connection_id] = connection.get_id();
+  arm_peer_timer(connection.get_peer(), now);
+}
+
 void ConnectionPool::handle_welcome(ByteView datagram, const Address& source, TimePoint arrival_time,
                                     TimePoint now) {
-  const auto* welcome = open_authenticated<Welcome>(datagram);
+  std::string_view service_name;
+  const auto* welcome = open_hello_answer<Welcome>(datagram, service_name);
   ClientConnection* connection =
       welcome != nullptr ? find_connection(welcome->handshake.client_connection_id) : nullptr;
   if (connection == nullptr) return;
-  connection->handle_welcome(*welcome, source, arrival_time);
-  if (const Channel* channel = connection->get_channel())
-    local_ids_[channel->peer_connection_id] = connection->get_id();
+  if (!connection->is_awaiting_answer() || !connection->get_handshake().verify_answer(*welcome, source)) {
+    ++context_.statistics.datagrams_stale;
+    return;
+  }
+  accept_welcome(*connection, {*welcome, std::string(service_name), source, arrival_time}, now);
   update_connection(*connection, now);
 }
 
-void ConnectionPool::handle_route_answer(const Notice& notice, const Address& source) {
-  const auto entry = peers_by_id_.find(notice.handshake.client_connection_id);
-  const RouteProbe* probe =
-      entry != peers_by_id_.end() ? entry->second->routes.find_probe(notice.handshake.client_nonce) : nullptr;
+void ConnectionPool::handle_route_answer(const Notice& notice, std::string_view service_name,
+                                         const Address& source, TimePoint now) {
+  Peer* const peer = find_peer(notice.handshake.client_connection_id);
+  RouteProbe* probe = peer != nullptr ? peer->routes.find_probe(notice.handshake.client_nonce) : nullptr;
+  for (std::size_t index = 0; peer != nullptr && probe == nullptr && index < peer->connections.size();
+       ++index)
+    probe = peer->connections[index]->find_probe(notice.handshake.client_nonce);
   if (probe == nullptr || !is_from_dialled_server(notice, source, probe->route.address)) {
     ++context_.statistics.datagrams_stale;
-  } else if (notice.value == 0) {
-    entry->second->routes.record_answer(*probe, notice.incarnation);
+  } else if (notice.value == 0 && peer->verifier.accepts_service(service_name)) {
+    probe->incarnation = notice.incarnation;
+    arm_peer_timer(*peer, now);
   }
 }
 
 void ConnectionPool::handle_notice(ByteView datagram, const Address& source, TimePoint now) {
-  const auto* notice = open_authenticated<Notice>(datagram);
+  std::string_view service_name;
+  const auto* notice = open_hello_answer<Notice>(datagram, service_name);
   if (notice != nullptr && notice->reason == NoticeReason::kRouteAlive)
-    return handle_route_answer(*notice, source);
+    return handle_route_answer(*notice, service_name, source, now);
   ClientConnection* connection =
       notice != nullptr ? find_connection(notice->handshake.client_connection_id) : nullptr;
   if (connection == nullptr) return;
-  connection->handle_notice(*notice, source, now);
+  if (notice->reason != NoticeReason::kWrongService) {
+    connection->handle_notice(*notice, source, now);
+  } else if (connection->is_awaiting_answer() && connection->get_handshake().verify_answer(*notice, source)) {
+    verify_server(*connection, notice->incarnation, service_name, now);
+  } else {
+    ++context_.statistics.datagrams_stale;
+  }
   update_connection(*connection, now);
+}
+
+void ConnectionPool::arm_peer_timer(Peer& peer, TimePoint now) {
+  TimePoint time = peer.routes.compute_timer_time(peer.connection != nullptr, now);
+  if (peer.connection != nullptr && peer.connection->get_handshake().has_held_welcome())
+    time = std::min(time, peer.verifier.get_lookup_deadline());
+  if (time < peer.timer_time) peer_timers_.move_timer(peer.id, peer.timer_time, time);
+}
+
+void ConnectionPool::update_route(Peer& peer, TimePoint now) {
+  ClientConnection* const connection = peer.connection;
+  if (connection != nullptr) {
+    connection->follow_route_change();
+    const auto received = connection->get_handshake().take_held_welcome();
+    if (received && peer.connection == connection) accept_welcome(*connection, *received, now);
+  }
+  arm_peer_timer(peer, now);
+  if (connection != nullptr) update_connection(*connection, now);
+}
+
+void ConnectionPool::run_peer_timers(TimePoint now) {
+  for (const std::uint64_t id : peer_timers_.take_changed_peers()) {
+    Peer* const peer = find_peer(id);
+    if (peer == nullptr) continue;
+    peer->routes.apply_addresses();
+    update_route(*peer, now);
+  }
+  for (std::size_t count = 0; count < kMaxConnectionsPerPoll; ++count) {
+    const std::optional<std::uint64_t> id = peer_timers_.find_due_peer(now);
+    if (!id) break;
+    Peer& peer = *find_peer(*id);
+    peer_timers_.move_timer(*id, peer.timer_time, TimePoint::max());
+    send_route_probes(context_, peer.routes.run_timer(now), peer,
+                      peer.connection != nullptr ? peer.connection->get_handshake().get_key_id()
+                                                 : context_.key_ring.get_key_ids().front());
+    update_route(peer, now);
+  }
 }
 
 void ConnectionPool::handle_reset(ByteView datagram, const Address& source, TimePoint now) {
@@ -189,7 +302,9 @@ void ConnectionPool::abandon_calls(Peer& peer, const CallExchange::CallSelector&
 bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now,
                                      const std::function<void()>& finish_callbacks) {
   update_receiving_connection(now);
-  if (scheduler_.get_next_wake_time() > now) return false;
+  if (get_next_wake_time() > now) return false;
+  if (peer_timers_.get_next_wake_time() <= now) [[unlikely]]
+    run_peer_timers(now);
 
   boost::container::static_vector<ClientConnection*, kMaxConnectionsPerPoll> due_connections;
   while (due_connections.size() < kMaxConnectionsPerPoll) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/client/connection_scheduler.h"
+#include "core/client/peer_timers.h"
 #include "util/id_table.h"
 
 namespace crpc::detail {
@@ -13,6 +14,11 @@ namespace crpc::detail {
 class ConnectionPool {
  public:
   ConnectionPool(CoreContext& context, CallQueues& queues, std::size_t max_pulled_bytes);
+
+  /// `wake_endpoint` runs on any thread when a name has changed, and may outlive the pool.
+  void set_wake_callback(std::function<void()> wake_endpoint) {
+    peer_timers_.set_wake_callback(std::move(wake_endpoint));
+  }
 
   /// `options` are valid. Throws Error at the session limit.
   void add_session(std::shared_ptr<ClientSession> session, const ServerName& server, SessionOptions options);
@@ -36,7 +42,9 @@ class ConnectionPool {
   /// does not leave.
   bool run_connections(TimePoint receive_horizon, TimePoint now,
                        const std::function<void()>& finish_callbacks);
-  TimePoint get_next_wake_time() const { return scheduler_.get_next_wake_time(); }
+  TimePoint get_next_wake_time() const {
+    return std::min(scheduler_.get_next_wake_time(), peer_timers_.get_next_wake_time());
+  }
 
   /// Applies CallExchange::abandon_calls to every connection of `peer`.
   void abandon_calls(Peer& peer, const CallExchange::CallSelector& select_call, TimePoint now);
@@ -54,17 +62,35 @@ class ConnectionPool {
   ClientConnection* find_connection(std::uint64_t id);
   void update_receiving_connection(TimePoint now);
   void send_bulk_batch(ClientConnection& connection);
-  Peer& find_or_create_peer(const ServerName& server);
-  void handle_route_answer(const Notice& notice, const Address& source);
-  void erase_unused_peer(const Peer& peer);
+  Peer& find_or_create_peer(const ServerName& server, const std::string& service_name);
+  Peer* find_peer(std::uint64_t id) const;
+  /// Keeps later sessions from joining `peer`.
+  void detach_peer(Peer& peer);
+  void erase_unused_peer(Peer& peer);
+
+  /// As open_authenticated for a Welcome or a Notice, and sets `service_name`.
+  template <class Answer>
+  const Answer* open_hello_answer(ByteView datagram, std::string_view& service_name);
+  /// Applies the verdict on the server that answered the handshake of `connection`.
+  ServerVerifier::Verdict verify_server(ClientConnection& connection, std::uint64_t incarnation,
+                                        std::string_view service_name, TimePoint now);
+  void accept_welcome(ClientConnection& connection, const ReceivedWelcome& received, TimePoint now);
+  void handle_route_answer(const Notice& notice, std::string_view service_name, const Address& source,
+                           TimePoint now);
+  void run_peer_timers(TimePoint now);
+  /// Call it after the name of `peer` has changed or its timer has run.
+  void update_route(Peer& peer, TimePoint now);
+  /// Never postpones the timer.
+  void arm_peer_timer(Peer& peer, TimePoint now);
 
   CoreContext& context_;
   CallQueues& queues_;
-  /// By ServerName::to_string.
+  /// By Peer::key.
   std::map<std::string, Peer> peers_;
   std::unordered_map<std::uint64_t, Peer*> peers_by_id_;
   std::uint64_t last_peer_id_ = 0;
   ConnectionScheduler scheduler_;
+  PeerTimers peer_timers_;
   TimePoint expiry_scan_time_;
   IdTable<ClientConnection> connections_;
   /// From the id that the server issued to the local one, for RESET.

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "core/client/peer.h"
+#include "core/service_field.h"
+
 namespace crpc::detail {
 namespace {
 
@@ -9,7 +12,35 @@ constexpr Duration kFirstHelloInterval = std::chrono::milliseconds(2);
 constexpr std::uint32_t kMaxBackoffExponent = 4;
 constexpr std::uint32_t kMaxEvictionExponent = 7;
 
+Hello make_hello(const CoreContext& context, const HandshakeId& id, KeyId key_id, const Address& destination,
+                 HelloPurpose purpose) {
+  return {.header = {DatagramType::kHello, key_id},
+          .handshake = id,
+          .purpose = purpose,
+          .min_version = kProtocolVersion,
+          .max_version = kProtocolVersion,
+          .max_datagram_bytes = get_max_datagram_bytes(context.options.tuning.mtu, destination),
+          .max_message_bytes = context.options.limits.max_message_bytes,
+          .dialled_ip = destination.ip,
+          .dialled_port = destination.port,
+          .features = kSupportedFeatures};
+}
+
 }  // namespace
+
+// The server on another route may be at another step of a key rotation, so a copy tries a random key.
+void send_route_probes(CoreContext& context, std::span<const RouteProbe> probes, const Peer& peer,
+                       KeyId key_id) {
+  const std::span<const KeyId> key_ids = context.key_ring.get_key_ids();
+  const ServiceField service{peer.verifier.get_service_name()};
+  for (const auto& [route, nonce, incarnation] : probes) {
+    auto hello = make_hello(context, {peer.id, nonce}, key_id, route.address, HelloPurpose::kProbeRoute);
+    send_with_service(context, route.get_local_address(), route.address, hello, service);
+    hello.header.key_id = key_ids[std::to_integer<std::size_t>(nonce.front()) % key_ids.size()];
+    if (hello.header.key_id != key_id)
+      send_with_service(context, route.get_local_address(), route.address, hello, service);
+  }
+}
 
 Handshake::Handshake(CoreContext& context, Route route, std::uint64_t connection_id,
                      std::uint32_t eviction_count)
@@ -23,14 +54,15 @@ Handshake::Handshake(CoreContext& context, Route route, std::uint64_t connection
   hello_time_ = context.clock->get_time() + max_delay * std::to_integer<int>(id_.client_nonce.back()) / 256;
 }
 
-void Handshake::send_hello(HelloPurpose purpose, const Channel* predecessor, Duration min_backoff,
-                           TimePoint now) {
-  Hello hello = make_hello(route_.address, purpose);
+void Handshake::send_hello(HelloPurpose purpose, std::string_view service_name, const Channel* predecessor,
+                           Duration min_backoff, TimePoint now) {
+  Hello hello = make_next_hello(purpose);
   if (predecessor != nullptr) {
     hello.predecessor_id = predecessor->peer_connection_id;
     hello.predecessor_thread_index = predecessor->thread_index;
   }
-  context_.send_control(route_.get_local_address(), route_.address, hello);
+  send_with_service(context_, route_.get_local_address(), route_.address, hello,
+                    {service_name, is_hello_padded_ ? kMaxServiceNameBytes : service_name.size()});
 
   const Duration interval = std::max(
       min_backoff, kFirstHelloInterval * (1 << std::max(min_backoff_exponent_,
@@ -43,34 +75,18 @@ void Handshake::send_hello(HelloPurpose purpose, const Channel* predecessor, Dur
 
 void Handshake::ask_incarnation() {
   context_.send_control(route_.get_local_address(), route_.address,
-                        make_hello(route_.address, HelloPurpose::kAskIncarnation));
+                        make_next_hello(HelloPurpose::kAskIncarnation));
 }
 
-// The server on another route may be at another step of a key rotation, so a copy tries a random key.
-void Handshake::send_route_probe(const RouteProbe& probe, std::uint64_t peer_id) {
+KeyId Handshake::get_key_id() const {
   const std::span<const KeyId> key_ids = context_.key_ring.get_key_ids();
-  Hello hello = make_hello(probe.route.address, HelloPurpose::kProbeRoute);
-  hello.handshake = {peer_id, probe.nonce};
-  context_.send_control(probe.route.get_local_address(), probe.route.address, hello);
-  const KeyId other_key_id = key_ids[std::to_integer<std::size_t>(probe.nonce.front()) % key_ids.size()];
-  if (std::exchange(hello.header.key_id, other_key_id) != other_key_id)
-    context_.send_control(probe.route.get_local_address(), probe.route.address, hello);
+  return key_ids[key_index_ % key_ids.size()];
 }
 
-Hello Handshake::make_hello(const Address& destination, HelloPurpose purpose) {
+Hello Handshake::make_next_hello(HelloPurpose purpose) {
   // During a rotation the server may accept only a later key of the ring.
   if (std::exchange(is_key_rejected_, false)) ++key_index_;
-  const std::span<const KeyId> key_ids = context_.key_ring.get_key_ids();
-  return {.header = {DatagramType::kHello, key_ids[key_index_ % key_ids.size()]},
-          .handshake = id_,
-          .purpose = purpose,
-          .min_version = kProtocolVersion,
-          .max_version = kProtocolVersion,
-          .max_datagram_bytes = get_max_datagram_bytes(context_.options.tuning.mtu, destination),
-          .max_message_bytes = context_.options.limits.max_message_bytes,
-          .dialled_ip = destination.ip,
-          .dialled_port = destination.port,
-          .features = kSupportedFeatures};
+  return make_hello(context_, id_, get_key_id(), route_.address, purpose);
 }
 
 template <class Answer>
@@ -100,6 +116,12 @@ std::optional<CallError> Handshake::handle_notice(const Notice& notice) {
       } else {
         authentication_hint_ = "the server accepts none of this endpoint's cluster keys";
       }
+      return std::nullopt;
+    case NoticeReason::kNeedsPadding:
+      if (std::exchange(is_hello_padded_, true)) return std::nullopt;
+      hello_time_ = last_hello_time_;
+      silence_duration_ = {};
+      unanswered_count_ = 0;
       return std::nullopt;
     case NoticeReason::kDraining:
       return CallError{Status::kServerDraining, {"the server is draining"}};
@@ -144,6 +166,13 @@ Duration Handshake::estimate_rtt(TimePoint arrival_time) const {
 }
 
 CallError Handshake::explain_timeout(std::uint64_t timeout_us) const {
+  if (held_welcome_) {
+    return {Status::kTimeout,
+            {"a new server answered, but the lookup that verifies its address did not end within the timeout "
+             "of {value} us; check the resolver",
+             timeout_us}};
+  }
+  if (wrong_service_error_) return *wrong_service_error_;
   if (authentication_hint_ != nullptr) return {Status::kAuthenticationFailed, {authentication_hint_}};
   if (has_answer_from_other_server_) {
     return {Status::kTimeout,

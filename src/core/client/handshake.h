@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "core/client/call.h"
@@ -7,6 +8,8 @@
 #include "core/path/route_selector.h"
 
 namespace crpc::detail {
+
+struct Peer;
 
 inline constexpr CallError kServerRestarted{Status::kServerRestarted, {"the server restarted"}};
 
@@ -18,13 +21,25 @@ bool is_from_dialled_server(const Answer& answer, const Address& source, const A
   return answer.owns_address != 0 || has_same_ip_and_port(source, dialled);
 }
 
+/// Sends each of `probes` with `key_id`. Their answers have the id of `peer` as the connection id.
+void send_route_probes(CoreContext& context, std::span<const RouteProbe> probes, const Peer& peer,
+                       KeyId key_id);
+
+/// An authenticated WELCOME of the dialled server.
+struct ReceivedWelcome {
+  Welcome welcome;
+  std::string service_name;
+  Address source;
+  TimePoint arrival_time;
+};
+
 /// One attempt to connect: its nonce, HELLO retransmission and choice of key.
 class Handshake {
  public:
   /// `eviction_count` is Peer::eviction_count.
   Handshake(CoreContext& context, Route route, std::uint64_t connection_id, std::uint32_t eviction_count);
 
-  TimePoint get_hello_time() const { return hello_time_; }
+  TimePoint get_hello_time() const { return held_welcome_ ? TimePoint::max() : hello_time_; }
   /// Returns the sum of the intervals after all HELLOs so far.
   Duration get_silence_duration() const { return silence_duration_; }
   std::uint32_t get_min_backoff_exponent() const { return min_backoff_exponent_; }
@@ -34,8 +49,9 @@ class Handshake {
 
   /// `purpose` is kConnect or kInspect. `predecessor` is the retiring connection that this one replaces, or
   /// null. The next HELLO is due after at least `min_backoff`.
-  void send_hello(HelloPurpose purpose, const Channel* predecessor, Duration min_backoff, TimePoint now);
-  void send_route_probe(const RouteProbe& probe, std::uint64_t peer_id);
+  void send_hello(HelloPurpose purpose, std::string_view service_name, const Channel* predecessor,
+                  Duration min_backoff, TimePoint now);
+  KeyId get_key_id() const;
   /// Asks which incarnation listens on the route.
   void ask_incarnation();
 
@@ -48,6 +64,16 @@ class Handshake {
   /// Returns the channel that `welcome` establishes, or nothing if its limits are invalid.
   std::optional<Channel> open_channel(const Welcome& welcome) const;
 
+  /// No HELLO is due while a WELCOME awaits the lookup of its server's name.
+  void hold_welcome(const ReceivedWelcome& received) {
+    held_welcome_ = std::make_unique<ReceivedWelcome>(received);
+  }
+  bool has_held_welcome() const { return held_welcome_ != nullptr; }
+  std::unique_ptr<ReceivedWelcome> take_held_welcome() { return std::move(held_welcome_); }
+  /// Records that the server is another service. `error` explains later timeouts.
+  void record_wrong_service(const CallError& error) { wrong_service_error_ = error; }
+  bool has_wrong_service() const { return wrong_service_error_.has_value(); }
+
   /// Returns an estimate of the round-trip time, given the arrival of WELCOME.
   Duration estimate_rtt(TimePoint arrival_time) const;
   /// A WELCOME does not tell which HELLO it answers.
@@ -56,7 +82,7 @@ class Handshake {
   CallError explain_timeout(std::uint64_t timeout_us) const;
 
  private:
-  Hello make_hello(const Address& destination, HelloPurpose purpose);
+  Hello make_next_hello(HelloPurpose purpose);
 
   CoreContext& context_;
   Route route_;
@@ -65,9 +91,12 @@ class Handshake {
   std::uint32_t unanswered_count_ = 0;
   std::size_t key_index_ = 0;
   bool is_key_rejected_ = false;
+  bool is_hello_padded_ = false;
   bool has_answer_from_other_server_ = false;
   /// From an unauthenticated notice, so it only explains a timeout and never causes a failure.
   const char* authentication_hint_ = nullptr;
+  std::unique_ptr<ReceivedWelcome> held_welcome_;
+  std::optional<CallError> wrong_service_error_;
   TimePoint last_hello_time_;
   TimePoint hello_time_;
   Duration silence_duration_{};

@@ -4,7 +4,9 @@
 #include <vector>
 
 #include "core/client/call.h"
+#include "core/path/name_state.h"
 #include "core/path/route_selector.h"
+#include "core/path/server_verifier.h"
 #include "crpc/detail/session_backend.h"
 
 namespace crpc::detail {
@@ -81,9 +83,10 @@ using SessionList =
     boost::intrusive::list<ClientSession, boost::intrusive::member_hook<ClientSession, ReadyHook, kHook>,
                            boost::intrusive::constant_time_size<false>>;
 
-/// A server name and its sessions, which outlive any one connection.
+/// A server name, an expected service and their sessions, which outlive any one connection.
 struct Peer {
-  Peer(std::uint64_t peer_id, RouteSelector selector) : routes(std::move(selector)), id(peer_id) {}
+  Peer(std::uint64_t peer_id, RouteSelector selector, std::string service_name)
+      : routes(std::move(selector)), verifier(std::move(service_name)), id(peer_id) {}
 
   std::size_t get_session_count() const { return sessions.size() - free_session_indices.size(); }
 
@@ -102,6 +105,11 @@ struct Peer {
   /// turn.
   SessionList<&ClientSession::large_ready_hook> large_ready_sessions;
   RouteSelector routes;
+  ServerVerifier verifier;
+  /// ConnectionPool maintains these three.
+  std::string key;
+  std::shared_ptr<const NameState::Listener> name_listener;
+  TimePoint timer_time = TimePoint::max();
   /// Takes the position of a connection id in route probes.
   std::uint64_t id;
   /// Indexed by session index.

@@ -1,76 +1,95 @@
 #include "core/path/route_selector.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "core/path/name_state.h"
 
 namespace crpc::detail {
+namespace {
+
+/// The time for a better route to answer after a worse one has.
+constexpr Duration kRepeatInterval = std::chrono::milliseconds(10);
+
+}  // namespace
 
 RouteSelector::RouteSelector(ServerName name, SourcePortPool& ports, const EntropySource& entropy)
     : name_(std::move(name)),
       ports_(ports),
       entropy_(entropy),
-      route_{name_.get_addresses().front(), ports.acquire_default_port()} {}
+      first_address_(name_.get_addresses().front()),
+      route_{first_address_, ports.acquire_default_port()} {}
 
-std::span<const RouteProbe> RouteSelector::record_failure(bool is_definite, TimePoint now) {
-  if (!search_)
-    search_ = std::make_unique<Search>(Search{.start_time = now, .round_time = now + kMinRoundInterval});
-  if (std::optional<Answer>& answer = search_->best_answer; answer && answer->route != route_) {
-    if (++answer->failure_count < kSwitchFailureCount) return std::span(search_->probes).first(1);
-    route_ = answer->route;
-    incarnation_ = answer->incarnation;
-    search_.reset();
-    return {};
-  }
-  if (now < search_->round_time && !(is_definite && search_->round_count == 0)) return {};
-  start_round(now);
-  return search_->probes;
+bool RouteSelector::has_host_name() const {
+  const NameState* state = NameState::find_state(name_);
+  return state != nullptr && state->has_resolver();
 }
 
-void RouteSelector::leave_removed_address() {
+void RouteSelector::change_route(Route route, std::uint64_t incarnation) {
+  route_ = std::move(route);
+  incarnation_ = incarnation;
+  failure_search_.reset();
+  return_search_.reset();
+}
+
+std::span<const RouteProbe> RouteSelector::record_failure(bool is_definite, std::uint64_t incarnation,
+                                                          TimePoint now) {
+  if (!failure_search_) failure_search_ = std::make_unique<RouteSearch>(ports_, entropy_, now);
+  RouteSearch& search = *failure_search_;
+  if (const RouteProbe* answer = search.find_best_answer(incarnation); answer && answer->route != route_) {
+    const std::span<const RouteProbe> probes = search.repeat_better_probes(*answer);
+    if (probes.empty()) change_route(answer->route, answer->incarnation);
+    return probes;
+  }
+  if (!search.is_round_due(now) && (!is_definite || search.has_started_round())) return {};
+  refresh_name(now);
+  return search.start_round(route_, name_.get_addresses(), now);
+}
+
+void RouteSelector::refresh_name(TimePoint now) const {
+  if (!has_host_name()) return;
+  const Duration outage_duration = failure_search_ ? failure_search_->get_duration(now) : Duration::zero();
+  NameState::find_state(name_)->start_refresh(
+      std::clamp(outage_duration / 4, NameState::kMinRefreshInterval, kRefreshInterval));
+}
+
+void RouteSelector::apply_addresses() {
   const std::vector<Address> addresses = name_.get_addresses();
-  if (std::find(addresses.begin(), addresses.end(), route_.address) != addresses.end()) return;
-  route_ = {addresses.front(), ports_.acquire_default_port()};
-  incarnation_ = 0;
-  search_.reset();
+  const bool has_new_preference =
+      std::exchange(first_address_, addresses.front()) != addresses.front() && !has_preferred_address();
+  return_search_.reset();
+  if (has_new_preference || std::find(addresses.begin(), addresses.end(), route_.address) == addresses.end())
+    change_route({first_address_, ports_.acquire_default_port()}, 0);
 }
 
-void RouteSelector::start_round(TimePoint now) {
+TimePoint RouteSelector::compute_timer_time(bool is_connected, TimePoint now) const {
+  if (has_host_name() && is_connected) {
+    // The jitter spreads the lookups of names that were connected together.
+    return now + kRefreshInterval / 2 + kRefreshInterval * draw_random<std::uint8_t>(entropy_) / 256;
+  }
+  if (has_preferred_address()) return TimePoint::max();
+  const bool has_answer = return_search_ && return_search_->find_best_answer(0) != nullptr;
+  return now + (has_answer ? kRepeatInterval : RouteSearch::kMinRoundInterval);
+}
+
+std::span<const RouteProbe> RouteSelector::run_timer(TimePoint now) {
+  if (has_host_name()) NameState::find_state(name_)->start_refresh(kRefreshInterval / 4);
+  if (has_preferred_address()) return {};
+  if (!return_search_) return_search_ = std::make_unique<RouteSearch>(ports_, entropy_, now);
+  if (const RouteProbe* answer = return_search_->find_best_answer(0)) {
+    const std::span<const RouteProbe> probes = return_search_->repeat_better_probes(*answer);
+    if (probes.empty()) change_route(answer->route, answer->incarnation);
+    return probes;
+  }
   std::vector<Address> addresses = name_.get_addresses();
-  name_.start_refresh();
-  if (addresses.size() > kMaxAddressesPerRound) {
-    const auto offset =
-        static_cast<std::ptrdiff_t>(search_->round_count * kMaxAddressesPerRound % addresses.size());
-    std::rotate(addresses.begin(), addresses.begin() + offset, addresses.end());
-    addresses.resize(kMaxAddressesPerRound);
-  }
-
-  std::vector<RouteProbe> probes;
-  const auto add_probe = [&](const Route& route) {
-    if (std::none_of(probes.begin(), probes.end(),
-                     [&](const RouteProbe& probe) { return probe.route == route; }))
-      probes.push_back({route, draw_random<decltype(RouteProbe::nonce)>(entropy_)});
-  };
-  add_probe(route_);
-  for (const auto& port : {ports_.acquire_default_port(), ports_.acquire_newer_port(port_serial_)}) {
-    for (const Address& address : addresses) add_probe({address, port});
-  }
-  search_->probes = std::move(probes);
-  search_->best_answer.reset();
-  search_->round_time =
-      now + std::clamp((now - search_->start_time) / 8, kMinRoundInterval, kMaxRoundInterval);
-  ++search_->round_count;
+  addresses.erase(std::find(addresses.begin(), addresses.end(), route_.address), addresses.end());
+  return return_search_->start_round({first_address_, ports_.acquire_default_port()}, std::move(addresses),
+                                     now);
 }
 
-const RouteProbe* RouteSelector::find_probe(const std::array<std::byte, 16>& nonce) const {
-  if (!search_) return nullptr;
-  const auto probe = std::find_if(search_->probes.begin(), search_->probes.end(),
-                                  [&](const RouteProbe& entry) { return entry.nonce == nonce; });
-  return probe != search_->probes.end() ? &*probe : nullptr;
-}
-
-void RouteSelector::record_answer(const RouteProbe& probe, std::uint64_t incarnation) {
-  const auto index = static_cast<std::size_t>(&probe - search_->probes.data());
-  std::optional<Answer>& answer = search_->best_answer;
-  if (!answer || index < answer->probe_index) answer = Answer{probe.route, index, incarnation};
+RouteProbe* RouteSelector::find_probe(const ProbeNonce& nonce) {
+  RouteProbe* probe = failure_search_ ? failure_search_->find_probe(nonce) : nullptr;
+  return probe == nullptr && return_search_ ? return_search_->find_probe(nonce) : probe;
 }
 
 }  // namespace crpc::detail

@@ -1,37 +1,22 @@
 #pragma once
 
-#include <array>
 #include <memory>
-#include <optional>
 #include <span>
-#include <vector>
 
-#include "core/path/source_port_pool.h"
+#include "core/path/route_search.h"
 #include "crpc/server_name.h"
-#include "util/entropy.h"
 
 namespace crpc::detail {
 
-/// A HELLO that asks whether a server answers on `route`.
-struct RouteProbe {
-  Route route;
-  std::array<std::byte, 16> nonce;
-};
-
 /// Chooses the route of a peer's new connections.
 ///
-/// While the current route fails, rounds of probes try each address of the server's name from the default
-/// source port and from a new one. A new port escapes a stale conntrack entry or a broken ECMP member. The
-/// selector has no timer: the timeouts of the connection on the current route drive it.
+/// While the current route fails, the timeouts of its connection drive a search among all addresses of the
+/// name. While the route is not to the first address of a list, run_timer drives a search among the earlier
+/// ones. The addresses of a host name have no order of preference, because DNS servers rotate them.
 class RouteSelector {
  public:
-  /// The delay before the first round, and between early rounds (the Connection Attempt Delay of RFC 8305).
-  static constexpr Duration kMinRoundInterval = std::chrono::milliseconds(250);
-  static constexpr Duration kMaxRoundInterval = std::chrono::milliseconds(500);
-  static constexpr std::size_t kMaxAddressesPerRound = 8;
-  /// The current route is left after this many failures that follow an answer on another route. A server that
-  /// returns answers on every route, and one lost datagram must not move its clients.
-  static constexpr std::uint32_t kSwitchFailureCount = 3;
+  /// The mean time between the lookups of a connected peer, and the longest in an outage.
+  static constexpr Duration kRefreshInterval = std::chrono::seconds(10);
 
   /// `ports` and `entropy` outlive the selector.
   RouteSelector(ServerName name, SourcePortPool& ports, const EntropySource& entropy);
@@ -40,48 +25,42 @@ class RouteSelector {
   const Route& get_route() const { return route_; }
   /// Returns the incarnation that answered when the route was chosen, or zero if none did.
   std::uint64_t get_incarnation() const { return incarnation_; }
-  bool is_searching() const { return search_ != nullptr; }
+  bool is_searching() const { return failure_search_ != nullptr; }
 
   /// Records that the current route served a connection, which ends the search.
-  void record_progress() { search_.reset(); }
+  void record_progress() { failure_search_.reset(); }
   /// Records a timeout or a refusal on the current route, and may change the route. `is_definite` skips the
-  /// delay before the first round. Returns the probes to send, valid until the next call.
-  std::span<const RouteProbe> record_failure(bool is_definite, TimePoint now);
+  /// delay before the first round. `incarnation` is that of the failing connection, or zero. Returns the
+  /// probes to send, valid until the next call.
+  std::span<const RouteProbe> record_failure(bool is_definite, std::uint64_t incarnation, TimePoint now);
 
-  /// Changes to the first address of the name if a lookup has removed the current one.
-  void leave_removed_address();
+  /// Resolves a host name again, at intervals that grow while the route fails.
+  void refresh_name(TimePoint now) const;
+  /// Changes to the first address of the name if the current one is gone, or if a list has a new first one.
+  void apply_addresses();
 
-  /// Returns the probe of the current round with `nonce`, or null.
-  const RouteProbe* find_probe(const std::array<std::byte, 16>& nonce) const;
-  /// Records that a server that accepts connections answered `probe`, a result of find_probe.
-  void record_answer(const RouteProbe& probe, std::uint64_t incarnation);
+  /// Returns the time of the next run_timer, or TimePoint::max() if there is nothing to do.
+  TimePoint compute_timer_time(bool is_connected, TimePoint now) const;
+  /// May change the route. Returns the probes to send, valid until the next call.
+  std::span<const RouteProbe> run_timer(TimePoint now);
+
+  /// Returns the probe of a current round with `nonce`, or null.
+  RouteProbe* find_probe(const ProbeNonce& nonce);
 
  private:
-  struct Answer {
-    Route route;
-    std::size_t probe_index;
-    std::uint64_t incarnation;
-    std::uint32_t failure_count = 0;
-  };
+  bool has_host_name() const;
+  bool has_preferred_address() const { return has_host_name() || route_.address == first_address_; }
+  void change_route(Route route, std::uint64_t incarnation);
 
-  struct Search {
-    TimePoint start_time;
-    TimePoint round_time;
-    std::size_t round_count = 0;
-    /// In order of preference, starting with the current route.
-    std::vector<RouteProbe> probes;
-    std::optional<Answer> best_answer;
-  };
-
-  void start_round(TimePoint now);
-
-  std::unique_ptr<Search> search_;
+  std::unique_ptr<RouteSearch> failure_search_;
+  std::unique_ptr<RouteSearch> return_search_;
   ServerName name_;
   SourcePortPool& ports_;
   const EntropySource& entropy_;
+  /// As of the latest apply_addresses.
+  Address first_address_;
   Route route_;
   std::uint64_t incarnation_ = 0;
-  std::uint64_t port_serial_ = 0;
 };
 
 }  // namespace crpc::detail

@@ -61,6 +61,9 @@ class SourcePortPool {
     return port;
   }
 
+  /// Maintained by RouteSearch.
+  int search_count = 0;
+
  private:
   std::shared_ptr<const SourcePort> open_port(std::weak_ptr<const SourcePort>& cached_port) {
     const std::uint16_t number = sink_.open_source_port();

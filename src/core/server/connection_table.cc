@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/service_field.h"
+
 namespace crpc::detail {
 namespace {
 
@@ -9,6 +11,14 @@ constexpr Duration kUnconfirmedTimeout = std::chrono::seconds(5);
 /// Calls that were already on their way when a key was retired still run.
 constexpr Duration kRetiredKeyGracePeriod = std::chrono::milliseconds(500);
 constexpr std::size_t kMaxExpiriesPerPoll = 32;
+
+/// Sends a Welcome or a Notice.
+template <class Answer>
+void send_hello_answer(CoreContext& context, const ReceivedHello& received, const Answer& answer) {
+  const bool states_service = (received.hello.features & kServiceNameFeature) != 0;
+  send_with_service(context, received.destination, received.source, answer,
+                    states_service ? ServiceField{context.options.service_name} : ServiceField{});
+}
 
 }  // namespace
 
@@ -40,15 +50,27 @@ void ConnectionTable::handle_hello(ByteView datagram, const ReceivedBatch& batch
   hello = context_.open_control<Hello>(datagram);
   if (hello == nullptr) return;
 
-  const ReceivedHello received{*hello, batch.source, batch.destination};
+  ReceivedHello received{*hello, batch.source, batch.destination};
+  const bool has_feature = (hello->features & kServiceNameFeature) != 0;
+  const auto expected_service = has_feature ? read_service_field<Hello>(datagram) : ServiceField{};
+  const std::string& service_name = context_.options.service_name;
+  // No answer is larger than its HELLO.
+  const bool needs_padding =
+      has_feature && expected_service.value_or(ServiceField{}).length < service_name.size();
+  if (needs_padding) received.hello.features ^= kServiceNameFeature;
   if (hello->min_version > kProtocolVersion || hello->max_version < kProtocolVersion) {
     send_notice(received, NoticeReason::kVersionMismatch, kProtocolVersion);
-  } else if (hello->purpose > HelloPurpose::kInspect || hello->max_datagram_bytes < kMinDatagramLimit) {
+  } else if (hello->purpose > HelloPurpose::kInspect || hello->max_datagram_bytes < kMinDatagramLimit ||
+             !expected_service) {
     ++context_.statistics.datagrams_malformed;
   } else if (hello->purpose == HelloPurpose::kAskIncarnation) {
     send_notice(received, NoticeReason::kIncarnation, incarnation_);
   } else if (hello->purpose == HelloPurpose::kProbeRoute) {
     send_notice(received, NoticeReason::kRouteAlive, is_draining_ ? 1 : 0);
+  } else if (needs_padding) {
+    send_notice(received, NoticeReason::kNeedsPadding, 0);
+  } else if (!expected_service->name.empty() && expected_service->name != service_name) {
+    send_notice(received, NoticeReason::kWrongService, 0);
   } else if (const std::size_t index =
                  group_ ? group_->assign_thread(*hello, context_.options.limits.max_connections, now)
                         : group_index_;
@@ -81,7 +103,7 @@ void ConnectionTable::send_notice(const ReceivedHello& received, NoticeReason re
                       value,
                       incarnation_,
                       owns_dialled_address(received)};
-  context_.send_control(received.destination, received.source, notice);
+  send_hello_answer(context_, received, notice);
 }
 
 // A client that replaces its connection, as in a key rotation, briefly has two, and only the new one counts.
@@ -144,7 +166,7 @@ void ConnectionTable::accept_connection(const ReceivedHello& received, TimePoint
       .max_credits = limits.max_credits_per_session,
       .idle_timeout_ms = static_cast<std::uint64_t>(tuning.idle_timeout / std::chrono::milliseconds(1)),
       .owns_address = owns_dialled_address(received)};
-  context_.send_control(destination, source, welcome);
+  send_hello_answer(context_, received, welcome);
 }
 
 void ConnectionTable::send_reset(const DataHeader& header, ByteView datagram, const ReceivedBatch& batch) {

@@ -1,0 +1,42 @@
+#include "core/path/server_verifier.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "core/path/name_state.h"
+
+namespace crpc::detail {
+
+ServerVerifier::Verdict ServerVerifier::verify_server(const ServerName& name, const Address& address,
+                                                      std::uint64_t incarnation,
+                                                      std::string_view service_name, TimePoint now) {
+  NameState* const state = NameState::find_state(name);
+  const bool has_host_name = state != nullptr && state->has_resolver();
+  if (std::exchange(incarnation_, incarnation) != incarnation) {
+    first_answer_time_ = now;
+    if (has_host_name) lookup_number_ = state->request_lookup();
+  }
+
+  if (!accepts_service(service_name)) {
+    mismatch_message_ = fmt::format(
+        "the session {} the service \"{}\", but the server at {} states {}",
+        is_learned_ ? "first connected to" : "expects", service_name_, address.to_string(),
+        service_name.empty() ? "no service name" : fmt::format("the service \"{}\"", service_name));
+    const bool has_alternative = has_host_name || name.get_addresses().size() > 1;
+    return has_alternative && now < first_answer_time_ + kGracePeriod ? Verdict::kIgnored : Verdict::kRefused;
+  }
+
+  if (has_host_name && !state->has_lookup_ended(lookup_number_) && now < get_lookup_deadline())
+    return Verdict::kAwaitingLookup;
+  const std::vector<Address> addresses = name.get_addresses();
+  if (std::find(addresses.begin(), addresses.end(), address) == addresses.end()) return Verdict::kIgnored;
+  if (service_name != service_name_) {
+    service_name_ = service_name;
+    is_learned_ = true;
+  }
+  return Verdict::kAccepted;
+}
+
+}  // namespace crpc::detail

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "crpc/server_name.h"
+#include "crpc/types.h"
+
+namespace crpc::detail {
+
+/// Decides whether the server that answered a handshake is the one that a peer's sessions mean.
+///
+/// Any server of the cluster can hold the address of another. So the server must state the expected service
+/// name, and a host name must still have the address in a lookup that starts after the server's first answer.
+/// A lookup before the HELLO would not do: the address can change hands while the HELLO is repeated.
+class ServerVerifier {
+ public:
+  enum class Verdict : std::uint8_t {
+    kAccepted,
+    kAwaitingLookup,  ///< Ask again when the name has changed, or at get_lookup_deadline.
+    kIgnored,         ///< It is the wrong server, and the right one may yet be found.
+    kRefused,         ///< It is the wrong service, and the waiting calls must fail.
+  };
+
+  /// How long calls wait for a lookup or a search that may correct what the service name says.
+  static constexpr Duration kGracePeriod = std::chrono::milliseconds(250);
+
+  /// If `service_name` is empty, the first name that an accepted server states takes its position.
+  explicit ServerVerifier(std::string service_name) : service_name_(std::move(service_name)) {}
+
+  /// Returns the expected name, or "" if any server is accepted.
+  const std::string& get_service_name() const { return service_name_; }
+  bool is_service_name_learned() const { return is_learned_; }
+  bool accepts_service(std::string_view service_name) const {
+    return service_name_.empty() || service_name == service_name_;
+  }
+
+  /// The server of `incarnation` answered at `address`, and stated `service_name`.
+  Verdict verify_server(const ServerName& name, const Address& address, std::uint64_t incarnation,
+                        std::string_view service_name, TimePoint now);
+  /// Without a service name only the lookup tells the servers apart, so the wait for it has no limit.
+  TimePoint get_lookup_deadline() const {
+    return service_name_.empty() ? TimePoint::max() : first_answer_time_ + kGracePeriod;
+  }
+  /// Names both services of the latest mismatch.
+  const std::string& get_mismatch_message() const { return mismatch_message_; }
+
+ private:
+  std::string service_name_;
+  bool is_learned_ = false;
+  std::string mismatch_message_;
+  /// These three are of the latest server that answered.
+  std::uint64_t incarnation_ = 0;
+  TimePoint first_answer_time_;
+  std::uint64_t lookup_number_ = 0;
+};
+
+}  // namespace crpc::detail

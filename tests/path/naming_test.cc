@@ -1,0 +1,357 @@
+#include <set>
+
+#include "core/frame_client.h"
+#include "path/path_fixture.h"
+
+namespace crpc::test {
+namespace {
+
+/// Servers that answer kCustom with the name of the shard that they hold.
+class NamingTest : public PathTest {
+ public:
+  enum class Naming : std::uint8_t { kUnnamed, kNamed };
+
+  NamingTest() { client = &add_client(); }
+
+  /// Restarts `node` with the data of `shard`.
+  static void start_shard(testing::Node& node, const std::string& shard, Naming naming = Naming::kUnnamed) {
+    node.set_service_name(naming == Naming::kNamed ? shard : "");
+    node.restart();
+    node.get_endpoint().register_method(kCustom, [shard](ServerCall call) { call.respond(as_bytes(shard)); });
+  }
+
+  void set_record(const testing::Node& node) { simulation.set_dns_record(kHostName, {node.get_address()}); }
+
+  void open_session(const ServerName& name, const SessionOptions& options = {}) {
+    session = client->get_endpoint().open_session(name, options);
+  }
+  void open_host_session(const SessionOptions& options = {}) {
+    open_session(simulation.resolve_name(kHostName), options);
+  }
+  ServerName make_list() const { return ServerName({first.get_address(), second.get_address()}); }
+
+  /// Issues a call every 10 ms, and returns the shards that answered.
+  std::set<std::string> collect_shards(Duration duration) {
+    const std::size_t first_index = calls.size();
+    for (Duration elapsed{}; elapsed < duration; elapsed += 10ms) {
+      submit_call(kCustom, "", {.timeout = 100ms});
+      simulation.run_for(10ms);
+    }
+    std::set<std::string> shards;
+    for (std::size_t index = first_index; index < calls.size(); ++index) {
+      const CallResult result = wait_for_completion(calls[index]);
+      if (result.is_ok()) shards.emplace(as_text(result.response()));
+    }
+    return shards;
+  }
+
+  /// Drops the datagrams from `node` to the client's default source port.
+  void drop_default_flow(const testing::Node& node) {
+    drop_filter = [this, &node](const RecordedDatagram& datagram) {
+      return datagram.source == node.get_address() && datagram.destination == client->get_address();
+    };
+  }
+
+  static constexpr const char* kHostName = "a.test:7400";
+  testing::Node& first = add_server();
+  testing::Node& second = add_server();
+};
+
+using HostNameTest = NamingTest;
+
+TEST_F(HostNameTest, ShardsThatExchangeAddressesGetOnlyTheirOwnCalls) {
+  start_shard(first, "a");
+  set_record(first);
+  open_host_session();
+  // The outages end at every phase of the backoff of lookups.
+  for (int index = 0; index < 12; ++index) {
+    ASSERT_THAT(collect_shards(2s), ElementsAre("a")) << index;
+    first.crash();
+    second.crash();
+    collect_shards(index * index * 37ms);
+    simulation.set_dns_latency(index % 3 * 200ms);
+    set_record(index % 2 == 0 ? second : first);
+    start_shard(first, index % 2 == 0 ? "b" : "a");
+    start_shard(second, index % 2 == 0 ? "a" : "b");
+  }
+}
+
+TEST_F(HostNameTest, FirstCallUsesNoOutdatedLookup) {
+  set_record(first);
+  open_host_session();
+  start_shard(first, "b");
+  start_shard(second, "a");
+  set_record(second);
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("a"));
+}
+
+TEST_F(HostNameTest, LookupFromBeforeTheServersAnswerVerifiesNothing) {
+  set_record(first);
+  simulation.set_dns_latency(300ms);
+  first.crash();
+  open_host_session();
+  const TrackedCall& call = submit_call(kCustom, "");
+  simulation.run_for(100ms);
+  set_record(second);
+  start_shard(first, "b");
+  start_shard(second, "a");
+  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+}
+
+TEST_F(HostNameTest, ConnectedSessionFollowsItsRecordAndFinishesItsCalls) {
+  start_shard(first, "old");
+  start_shard(second, "new");
+  set_record(first);
+  open_host_session();
+  const TrackedCall& call = start_deferred_call("", {.timeout = 60s});
+  set_record(second);
+  simulation.run_for(16s);
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("new"));
+  deferred_calls.back().respond(as_bytes("done"));
+  EXPECT_THAT(wait_for_completion(call), HasResponse("done"));
+}
+
+TEST_F(HostNameTest, RotatedRecordMovesNoConnection) {
+  simulation.set_dns_record(kHostName, {first.get_address(), second.get_address()});
+  open_host_session();
+  connect_session();
+  simulation.set_dns_record(kHostName, {second.get_address(), first.get_address()});
+  simulation.run_for(60s);
+  connect_session();
+  EXPECT_EQ(get_client_statistics().handshakes_completed, 1U);
+}
+
+TEST_F(HostNameTest, FailedLookupKeepsTheAddresses) {
+  start_shard(first, "a");
+  set_record(first);
+  open_host_session();
+  simulation.set_dns_record(kHostName, {});
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("a"));
+}
+
+TEST_F(HostNameTest, HungResolverBlocksOnlyANewServerWithoutAServiceName) {
+  start_shard(first, "a", Naming::kNamed);
+  set_record(first);
+  simulation.set_dns_latency(5s);
+  open_host_session();
+  EXPECT_THAT(run_call(kCustom, ""), match_refusal(Status::kTimeout, "check the resolver"));
+  open_host_session({.service_name = "a"});
+  EXPECT_THAT(run_call(kCustom, "", {.timeout = 300ms}), HasResponse("a"));
+}
+
+TEST_F(HostNameTest, OutageOfManyNamesCausesFewLookupsAndFlows) {
+  constexpr int kNameCount = 100;
+  for (int index = 0; index < kNameCount; ++index) {
+    const std::string name = fmt::format("shard{}.test:7400", index);
+    simulation.set_dns_record(name, {{.ip = first.get_address().ip, .port = std::uint16_t(1 + index)}});
+    open_session(simulation.resolve_name(name));
+    submit_call(kEcho, "", {.timeout = 100s});
+  }
+  simulation.run_for(30s);
+  datagrams.clear();
+  const std::uint64_t lookup_count = simulation.get_statistics().dns_lookups;
+  simulation.run_for(30s);  // The lifetime of an unanswered conntrack entry.
+  std::set<std::pair<Address, Address>> flows;
+  for (const RecordedDatagram& datagram : datagrams) flows.emplace(datagram.source, datagram.destination);
+  EXPECT_LE(flows.size(), 4U * kNameCount);
+  EXPECT_LE(simulation.get_statistics().dns_lookups - lookup_count, 4U * kNameCount);
+  EXPECT_GE(simulation.get_statistics().dns_lookups - lookup_count, 2U * kNameCount);
+}
+
+using ServiceNameTest = NamingTest;
+
+TEST_F(ServiceNameTest, CallForAnotherServiceFailsWithBothNames) {
+  start_shard(first, "b", Naming::kNamed);
+  open_session(first.get_address(), {.service_name = "a"});
+  EXPECT_THAT(
+      run_call(kCustom, "", {.timeout = 1ms}),
+      match_refusal(Status::kWrongService,
+                    fmt::format(R"(expects the service "a", but the server at {} states the service "b")",
+                                first.get_address().to_string())));
+  EXPECT_EQ(first.get_endpoint().get_statistics().server_connections, 0U);
+  start_shard(first, "a", Naming::kNamed);
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("a"));
+}
+
+TEST_F(ServiceNameTest, SessionsToOneAddressKeepTheirOwnExpectations) {
+  start_shard(first, "b", Naming::kNamed);
+  open_session(first.get_address());
+  const Session unnamed_session = session;
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("b"));
+  open_session(first.get_address(), {.service_name = "a"});
+  EXPECT_EQ(run_call(kCustom, "").status, Status::kWrongService);
+  session = unnamed_session;
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("b"));
+}
+
+TEST_F(ServiceNameTest, SessionKeepsTheFirstNameAndALaterSessionMeetsTheNewOne) {
+  start_shard(first, "unnamed");
+  open_session(first.get_address());
+  EXPECT_THAT(collect_shards(100ms), ElementsAre("unnamed"));
+  start_shard(first, "a", Naming::kNamed);
+  EXPECT_THAT(collect_shards(100ms), ElementsAre("a"));
+  start_shard(first, "unnamed");
+  EXPECT_THAT(collect_shards(100ms), IsEmpty());
+  start_shard(first, "b", Naming::kNamed);
+  EXPECT_THAT(run_call(kCustom, ""),
+              match_refusal(Status::kWrongService, R"(first connected to the service "a")"));
+
+  const Session old_session = session;
+  open_session(first.get_address());
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("b"));
+  session = old_session;
+  EXPECT_EQ(run_call(kCustom, "").status, Status::kWrongService);
+}
+
+TEST_F(ServiceNameTest, StaleRecordRunsNothingAndItsCorrectionIsFollowed) {
+  start_shard(first, "a", Naming::kNamed);
+  set_record(first);
+  open_host_session();
+  connect_session();
+  start_shard(first, "b", Naming::kNamed);
+  start_shard(second, "a", Naming::kNamed);
+  EXPECT_THAT(collect_shards(2s), IsEmpty());
+  EXPECT_EQ(calls.back().completions.at(0).status, Status::kWrongService);
+  EXPECT_LT(simulation.get_statistics().dns_lookups, 15U);
+  set_record(second);
+  EXPECT_THAT(collect_shards(1s), ElementsAre("a"));
+}
+
+TEST_F(ServiceNameTest, TimeoutDuringTheSearchNamesBothServices) {
+  start_shard(first, "b", Naming::kNamed);
+  second.crash();
+  open_session(make_list(), {.service_name = "a"});
+  EXPECT_THAT(run_call(kCustom, "", {.timeout = 50ms}), match_refusal(Status::kWrongService, R"("b")"));
+}
+
+TEST_F(ServiceNameTest, AddressOfAnotherServiceIsSkippedAndNotReturnedTo) {
+  start_shard(first, "b", Naming::kNamed);
+  start_shard(second, "a", Naming::kNamed);
+  open_session(make_list(), {.service_name = "a"});
+  EXPECT_THAT(run_call(kCustom, "", {.timeout = 50ms}), HasResponse("a"));
+  EXPECT_THAT(collect_shards(3s), ElementsAre("a"));
+  EXPECT_EQ(get_client_statistics().calls_failed, 0U);
+  EXPECT_EQ(get_client_statistics().route_changes, 1U);
+}
+
+TEST_F(ServiceNameTest, ChangedNameInAWelcomeFailsAuthentication) {
+  start_shard(first, "b", Naming::kNamed);
+  drop_filter = [this](RecordedDatagram datagram) {
+    if (datagram.get_type() != DatagramType::kWelcome) return false;
+    datagram.bytes.at(sizeof(detail::Welcome) + 1) = 'a';
+    inject_datagram(datagram);
+    return true;
+  };
+  open_session(first.get_address());
+  EXPECT_EQ(run_call(kCustom, "", {.timeout = 10ms}).status, Status::kTimeout);
+  EXPECT_GT(get_client_statistics().datagrams_unauthenticated, 0U);
+}
+
+TEST_F(ServiceNameTest, HelloOfAnEarlierReleaseGetsNoNameAndPassesNoExpectation) {
+  start_shard(first, "b", Naming::kNamed);
+  drop_filter = [this](RecordedDatagram datagram) {
+    if (datagram.get_type() != DatagramType::kHello) return false;
+    auto hello = parse_control<detail::Hello>(datagram);
+    hello.features = 0;
+    datagram.bytes = seal_control(hello, key);
+    inject_datagram(datagram);
+    return true;
+  };
+  open_session(first.get_address(), {.service_name = "a"});
+  EXPECT_THAT(run_call(kCustom, ""), match_refusal(Status::kWrongService, "states no service name"));
+  EXPECT_EQ(find_last_datagram(DatagramType::kWelcome).bytes.size(), 97U);
+  open_session(first.get_address());
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("b"));
+}
+
+TEST_F(ServiceNameTest, NoAnswerIsLargerThanItsHelloAndPaddingCostsOneRoundTrip) {
+  const std::string long_name(64, 'b');
+  start_shard(first, long_name, Naming::kNamed);
+  for (const char* expected_name : {"", "a"}) {
+    datagrams.clear();
+    open_session(first.get_address(), {.service_name = expected_name});
+    const CallResult result = run_call(kCustom, "", {.timeout = 200us});
+    EXPECT_THAT(result.is_ok() ? std::string(as_text(result.response())) : result.get_error_message(),
+                HasSubstr(long_name));
+    std::size_t hello_bytes = 0;
+    for (const RecordedDatagram& datagram : datagrams) {
+      if (datagram.get_type() == DatagramType::kHello) hello_bytes = datagram.bytes.size();
+      if (datagram.get_type() > DatagramType::kNotice) continue;
+      EXPECT_LE(datagram.bytes.size(), hello_bytes);
+    }
+  }
+}
+
+TEST_F(ServiceNameTest, NameHasAtMost64PlainCharacters) {
+  const std::string longest_name = "pay/Shard-0_1.eu:" + std::string(47, 'x');
+  start_shard(first, longest_name, Naming::kNamed);
+  open_session(first.get_address(), {.service_name = longest_name});
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse(longest_name));
+  EXPECT_THAT([&] { add_server({.service_name = longest_name + "x"}); }, match_error("has 65 bytes"));
+  EXPECT_THAT([&] { open_session(first.get_address(), {.service_name = "a\nb"}); },
+              match_error("0x0a at index 1"));
+}
+
+class PreferenceTest : public NamingTest {
+ public:
+  PreferenceTest() {
+    start_shard(first, "primary");
+    start_shard(second, "standby");
+    open_session(make_list());
+  }
+};
+
+TEST_F(PreferenceTest, SessionsReturnWithinOneSecondOfThePrimarysRecovery) {
+  simulation.set_default_link({.faults = {.loss = 0.01}});
+  for (int index = 0; index < 20; ++index) {
+    index % 2 == 0 ? first.pause() : first.crash();
+    collect_shards(700ms + index * index * 53ms);
+    ASSERT_THAT(run_call(kCustom, ""), HasResponse("standby")) << index;
+    index % 2 == 0 ? first.resume() : start_shard(first, "primary");
+    // An idle client returns too.
+    index % 4 < 2 ? simulation.run_for(1s) : static_cast<void>(collect_shards(1s));
+    ASSERT_THAT(run_call(kCustom, ""), HasResponse("primary")) << index;
+  }
+}
+
+TEST_F(PreferenceTest, ReturnFailsNoCallAndEndsTheProbes) {
+  first.crash();
+  const TrackedCall& call = start_deferred_call("", {.timeout = 60s});
+  start_shard(first, "primary");
+  EXPECT_THAT(collect_shards(1s), ElementsAre("primary", "standby"));
+  deferred_calls.back().respond(as_bytes("done"));
+  EXPECT_THAT(wait_for_completion(call), HasResponse("done"));
+  EXPECT_EQ(get_client_statistics().calls_failed, 0U);
+  simulation.run_for(1s);
+  EXPECT_EQ(client->get_endpoint().get_next_deadline(), TimePoint::max());
+}
+
+TEST_F(PreferenceTest, DrainingPrimaryIsNotReturnedTo) {
+  first.get_endpoint().start_drain();
+  collect_shards(100ms);
+  const std::uint64_t failure_count = get_client_statistics().calls_failed;
+  EXPECT_THAT(collect_shards(3s), ElementsAre("standby"));
+  EXPECT_EQ(get_client_statistics().calls_failed, failure_count);
+}
+
+TEST_F(PreferenceTest, DroppedFlowMovesToAnotherPortAndNotToTheStandby) {
+  connect_session();
+  drop_default_flow(first);
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("primary"));
+  EXPECT_EQ(second.get_endpoint().get_statistics().server_connections, 0U);
+}
+
+TEST_F(PreferenceTest, ConnectionThatWasLeftStillFindsAnotherPortToItsServer) {
+  first.crash();
+  connect_session();
+  second.pause();
+  const TrackedCall& call = submit_call(kCustom, "", {.timeout = 20s});
+  start_shard(first, "primary");
+  simulation.run_for(2s);
+  drop_default_flow(second);
+  second.resume();
+  EXPECT_THAT(wait_for_completion(call), HasResponse("standby"));
+}
+
+}  // namespace
+}  // namespace crpc::test
