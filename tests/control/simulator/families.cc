@@ -17,6 +17,9 @@ using namespace std::chrono_literals;
 /// The link rate at which one thread is about 70% busy if each datagram needs an exchange of its own.
 constexpr double kBitsPerSecondPerThread = 8.5e8;
 
+/// Gives the families different draws for one seed.
+constexpr std::uint64_t kSeedStride = 7;
+
 Direction draw_direction(Sampler& sampler) {
   return sampler.draw_element({Direction::kPush, Direction::kPull, Direction::kFanOut});
 }
@@ -118,6 +121,26 @@ Scenario draw_recovery(Sampler& sampler) {
   return make_recovery_scenario(shape, incident, spike_factor);
 }
 
+Scenario draw_transfer_recovery(Sampler& sampler) {
+  using enum IncidentKind;
+  IsolationShape shape{.direction = draw_direction(sampler),
+                       .queue_bytes = static_cast<std::size_t>(sampler.draw_log_uniform(65536, 1e6)),
+                       .thread_count = sampler.draw_element({1, 4}),
+                       .sender_count = sampler.draw_count(1, 32),
+                       .shares_connection = sampler.draw_event(0.5)};
+  Incident incident{
+      .kind = sampler.draw_element({kHubPause, kPeerPause, kPartition, kRestart, kLinkSlowdown, kLongerPath}),
+      .duration = sampler.draw_duration(10ms, 5s)};
+  if (incident.kind == kLinkSlowdown) {
+    // Only an ingress port can change its rate.
+    if (shape.direction == Direction::kPull) shape.direction = Direction::kFanOut;
+    incident.bits_per_second = sampler.draw_log_uniform(30e6, 300e6);
+  } else if (incident.kind == kLongerPath) {
+    incident.added_rtt = sampler.draw_duration(500us, 5ms);
+  }
+  return make_transfer_recovery_scenario(shape, sampler.draw_log_uniform(0.2, 0.5), incident);
+}
+
 Scenario draw_link_scenario(Sampler& sampler) {
   return make_shared_link_scenario(draw_shared_link(sampler, false));
 }
@@ -130,13 +153,14 @@ struct Family {
   Scenario (*draw)(Sampler&);
 };
 
-constexpr std::array<Family, 7> kFamilies{{{"isolation", draw_isolation},
+constexpr std::array<Family, 8> kFamilies{{{"isolation", draw_isolation},
                                            {"capacity", draw_capacity},
                                            {"recovery", draw_recovery},
                                            {"incast", draw_incast},
                                            {"overload", draw_overload},
                                            {"coexistence", draw_coexistence},
-                                           {"link", draw_link_scenario}}};
+                                           {"link", draw_link_scenario},
+                                           {"transfer-recovery", draw_transfer_recovery}}};
 
 }  // namespace
 
@@ -150,7 +174,7 @@ std::vector<std::string> list_family_names() {
 Scenario draw_scenario(std::string_view family_name, std::uint64_t seed) {
   for (std::size_t index = 0; index < kFamilies.size(); ++index) {
     if (kFamilies[index].name != family_name) continue;
-    Sampler sampler(seed * kFamilies.size() + index);
+    Sampler sampler(seed * kSeedStride + index);
     Scenario scenario = kFamilies[index].draw(sampler);
     scenario.name = family_name;
     scenario.seed = seed;

@@ -41,6 +41,21 @@ CallShape make_call_shape(Direction direction, std::uint32_t message_bytes, Dura
   return shape;
 }
 
+/// `timeout` is the longest of the scenario's calls.
+void add_incident(Incident incident, Duration timeout, Scenario& scenario) {
+  incident.start_time = 800ms;
+  scenario.warmup = 300ms;
+  scenario.duration = incident.get_end_time() + 2s + timeout - scenario.warmup;
+  if (incident.kind == IncidentKind::kLinkSlowdown) {
+    const auto queue_bytes = static_cast<double>(scenario.hub_hardware.ingress_queue_bytes);
+    incident.backlog_time = from_seconds(8 * queue_bytes / incident.bits_per_second);
+  } else if (incident.kind == (scenario.is_fan_out ? IncidentKind::kHubPause : IncidentKind::kPeerPause)) {
+    // A client that resumes issues the calls of its pause at once, each with a whole timeout.
+    incident.backlog_time = timeout;
+  }
+  scenario.incident = incident;
+}
+
 }  // namespace
 
 Scenario make_empty_scenario() {
@@ -135,31 +150,35 @@ Scenario make_cpu_load_scenario(const CpuLoadShape& shape) {
   return scenario;
 }
 
-Scenario make_recovery_scenario(const CpuLoadShape& shape, Incident incident, double spike_factor) {
+Scenario make_recovery_scenario(const CpuLoadShape& shape, const Incident& incident, double spike_factor) {
   Scenario scenario = make_cpu_load_scenario(shape);
-  incident.start_time = 800ms;
-  scenario.warmup = 300ms;
-  scenario.duration = incident.get_end_time() + 2s + shape.timeout - scenario.warmup;
-  CallGroup calls = scenario.groups[0];
-  HardwareOptions& hardware = scenario.hub_hardware;
+  if (incident.kind == IncidentKind::kLinkSlowdown) scenario.hub_hardware.ingress_bits_per_second = 10e9;
+  add_incident(incident, shape.timeout, scenario);
   if (incident.kind == IncidentKind::kLoadSpike) {
-    calls.role = Role::kDisturbance;
-    calls.call_rate = spike_factor * compute_capacity(shape) - calls.call_rate;
-    calls.start_time = incident.start_time;
-    calls.stop_time = incident.get_end_time();
-    scenario.groups.push_back(calls);
-  } else if (incident.kind == IncidentKind::kLinkSlowdown) {
-    hardware.ingress_bits_per_second = 10e9;
-    incident.backlog_time =
-        from_seconds(8.0 * static_cast<double>(hardware.ingress_queue_bytes) / incident.bits_per_second);
+    CallGroup spike = scenario.groups[0];
+    spike.role = Role::kDisturbance;
+    spike.call_rate = spike_factor * compute_capacity(shape) - spike.call_rate;
+    spike.start_time = scenario.incident->start_time;
+    spike.stop_time = scenario.incident->get_end_time();
+    scenario.groups.push_back(spike);
   } else if (incident.kind == IncidentKind::kLongerPath) {
     scenario.groups[0].role = Role::kBystander;
     scenario.targets.max_added_p99 = 2 * incident.added_rtt;
-  } else if (incident.kind == (shape.is_fan_out ? IncidentKind::kHubPause : IncidentKind::kPeerPause)) {
-    // A client that resumes issues the calls of its pause at once, each with a whole timeout.
-    incident.backlog_time = shape.timeout;
   }
-  scenario.incident = incident;
+  return scenario;
+}
+
+Scenario make_transfer_recovery_scenario(const IsolationShape& shape, double load_factor,
+                                         const Incident& incident) {
+  constexpr std::uint32_t kMessageBytes = 500'000;
+  constexpr Duration kTimeout = 1s;
+  Scenario scenario = make_isolation_scenario(shape);
+  scenario.feasible_goodput *= load_factor;
+  CallGroup& transfers = scenario.groups[1];
+  transfers.shape = make_call_shape(shape.direction, kMessageBytes, kTimeout);
+  transfers.call_rate = scenario.feasible_goodput / kMessageBytes;
+  scenario.targets = {.is_below_capacity = true};
+  add_incident(incident, kTimeout, scenario);
   return scenario;
 }
 

@@ -57,7 +57,12 @@ Scenario make_cpu_load_scenario(const CpuLoadShape& shape);
 
 /// Returns the load of `shape` with an incident at 0.8 s, whose kind, duration and magnitude `incident`
 /// gives. A load spike has `spike_factor` times the capacity.
-Scenario make_recovery_scenario(const CpuLoadShape& shape, Incident incident, double spike_factor = 0);
+Scenario make_recovery_scenario(const CpuLoadShape& shape, const Incident& incident, double spike_factor = 0);
+
+/// Returns Poisson arrivals of transfers at `load_factor` times the link's rate, beside the small calls of
+/// `shape`, with an incident at 0.8 s that is no load spike.
+Scenario make_transfer_recovery_scenario(const IsolationShape& shape, double load_factor,
+                                         const Incident& incident);
 
 /// Returns a scenario with the common costs and loss, and without calls.
 Scenario make_empty_scenario();
