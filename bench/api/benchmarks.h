@@ -27,6 +27,8 @@ struct Settings {
   std::size_t sessions_per_server = 16;
   std::size_t max_request_bytes = 512;
   double calls_per_second = 100'000;
+  /// Per datagram, in each direction.
+  double loss = 0;
   std::size_t producer_thread_count = 1;
   std::size_t client_thread_count = 2;
   std::size_t server_thread_count = 2;

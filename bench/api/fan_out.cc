@@ -1,6 +1,7 @@
 #include <crpc/crpc.h>
 #include <fmt/format.h>
 #include <sys/epoll.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -18,13 +19,16 @@ constexpr crpc::MethodId kEchoMethod = 1;
 /// Producers sleep between batches of due calls, so that their CPU time is that of submission.
 constexpr crpc::Duration kProducerSleep = std::chrono::microseconds(50);
 
+crpc::FaultOptions make_faults(double loss) { return {.loss = loss, .seed = std::random_device{}()}; }
+
 /// Runs several echo servers on one thread.
 class ServerThread {
  public:
-  ServerThread(const crpc::ClusterKey& key, std::size_t server_count, const std::vector<int>& cpus) {
+  ServerThread(const crpc::ClusterKey& key, std::size_t server_count, double loss,
+               const std::vector<int>& cpus) {
     for (std::size_t index = 0; index < server_count; ++index) {
-      crpc::Endpoint& endpoint = endpoints_.emplace_back(
-          crpc::EndpointOptions{.listen = "127.0.0.1:0", .credentials = key, .tuning = {.mtu = kMtu}});
+      crpc::Endpoint& endpoint = endpoints_.emplace_back(crpc::EndpointOptions{
+          .listen = "127.0.0.1:0", .credentials = key, .tuning = {.mtu = kMtu}, .faults = make_faults(loss)});
       endpoint.register_method(kEchoMethod, [](crpc::ServerCall call) { call.respond(call.request()); });
       epoll_event event{.events = EPOLLIN, .data = {.ptr = &endpoint}};
       if (epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, endpoint.get_file_descriptor(), &event) != 0) {
@@ -106,6 +110,16 @@ double get_endpoint_cpu_seconds(crpc::Client& client) {
   return seconds;
 }
 
+std::int64_t count_endpoint_page_faults(crpc::Client& client) {
+  std::int64_t fault_count = 0;
+  client.run_on_endpoints([&](crpc::Endpoint&, std::size_t) {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    fault_count += usage.ru_minflt;
+  });
+  return fault_count;
+}
+
 void wait_for_completions(const crpc::Client& client, std::uint64_t call_count) {
   for (;;) {
     const crpc::Statistics statistics = client.get_statistics();
@@ -126,13 +140,14 @@ bool run_fan_out_benchmark(const Settings& settings) {
   const std::size_t client_cpu_count = settings.producer_thread_count + settings.client_thread_count;
   for (std::size_t index = 0; index < settings.server_thread_count; ++index) {
     server_threads.emplace_back(key, (settings.server_count + index) / settings.server_thread_count,
-                                settings.select_cpus(client_cpu_count + index, 1));
+                                settings.loss, settings.select_cpus(client_cpu_count + index, 1));
   }
 
   crpc::Client client(
       {.thread_count = settings.client_thread_count,
        .credentials = key,
-       .cpus = settings.select_cpus(settings.producer_thread_count, settings.client_thread_count)});
+       .cpus = settings.select_cpus(settings.producer_thread_count, settings.client_thread_count),
+       .faults = make_faults(settings.loss)});
   std::vector<crpc::Session> sessions;
   for (const ServerThread& server_thread : server_threads) {
     for (const crpc::Endpoint& server : server_thread.get_endpoints()) {
@@ -146,6 +161,7 @@ bool run_fan_out_benchmark(const Settings& settings) {
 
   const crpc::Statistics initial = client.get_statistics();
   const double initial_cpu_seconds = get_endpoint_cpu_seconds(client);
+  const std::int64_t initial_fault_count = count_endpoint_page_faults(client);
   const crpc::TimePoint start_time = get_time();
   ProducerTotals totals;
   std::vector<std::jthread> producers;
@@ -166,14 +182,19 @@ bool run_fan_out_benchmark(const Settings& settings) {
   const crpc::Statistics statistics = client.get_statistics();
   const auto verified_count = static_cast<double>(latency.get_count());
   fmt::print(
-      "calls_per_second={:.0f} errors={} p50_us={:.0f} p99_us={:.0f} calls_per_datagram={:.2f} "
+      "calls_per_second={:.0f} errors={} p50_us={:.0f} p99_us={:.0f} p999_us={:.0f} "
+      "calls_per_datagram={:.2f} "
+      "retransmit_fraction={:.3f} page_faults={} "
       "producer_cores={:.2f} endpoint_cores={:.2f} calls_per_core_second={:.0f}\n",
       verified_count / seconds, totals.call_count - latency.get_count(),
       to_microseconds(latency.get_quantile(0.5)), to_microseconds(latency.get_quantile(0.99)),
+      to_microseconds(latency.get_quantile(0.999)),
       static_cast<double>(statistics.calls_transmitted - initial.calls_transmitted) /
           static_cast<double>(statistics.call_datagrams_sent - initial.call_datagrams_sent),
-      totals.cpu_seconds / seconds, endpoint_cpu_seconds / seconds,
-      verified_count / (totals.cpu_seconds + endpoint_cpu_seconds));
+      static_cast<double>(statistics.retransmissions - initial.retransmissions) /
+          static_cast<double>(totals.call_count),
+      count_endpoint_page_faults(client) - initial_fault_count, totals.cpu_seconds / seconds,
+      endpoint_cpu_seconds / seconds, verified_count / (totals.cpu_seconds + endpoint_cpu_seconds));
   return totals.call_count == latency.get_count();
 }
 

@@ -21,6 +21,8 @@ int main(int argc, char** argv) try {
   ledger::add_number_flag(fan_out, "--max-request-bytes", settings.max_request_bytes,
                           api_bench::kMinRequestBytes, 65536, "Sizes are uniform from 32 bytes to this");
   ledger::add_number_flag(fan_out, "--rate", settings.calls_per_second, 1, 1e8, "Calls per second in total");
+  ledger::add_number_flag(fan_out, "--loss", settings.loss, 0, 0.5,
+                          "Share of lost datagrams in each direction");
   ledger::add_number_flag(fan_out, "--producer-threads", settings.producer_thread_count, 1, 256,
                           "Threads that submit calls");
   ledger::add_number_flag(fan_out, "--client-threads", settings.client_thread_count, 1, 256,

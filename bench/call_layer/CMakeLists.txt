@@ -1,5 +1,7 @@
 if(TARGET crpc::protoc-gen-crpc)
-  crpc_generate_stubs(call_bench_stubs PROTOS echo.proto)
+  crpc_generate_stubs(call_bench_stubs PROTOS account.proto echo.proto)
   add_executable(crpc-bench-call-layer main.cc)
   target_link_libraries(crpc-bench-call-layer PRIVATE call_bench_stubs CLI11::CLI11 fmt::fmt)
+  add_executable(crpc-bench-closed-loop closed_loop.cc)
+  target_link_libraries(crpc-bench-closed-loop PRIVATE call_bench_stubs ledger_workload)
 endif()

@@ -83,29 +83,31 @@ TEST_F(ClientOverloadTest, SilentServerDoesNotHoldUpTheRing) {
 }
 
 TEST_F(ClientOverloadTest, SubmitterRefusesACallThatWouldWaitTooLongInTheRing) {
+  constexpr std::size_t kCallCount = 3000;
+  const std::string request(1024, 'x');
   start_and_connect();
-  std::atomic<bool> is_slow = true;
-  std::atomic<std::size_t> pending_count = 0;
-  const auto complete_slowly = [&](const CallResult&) {
-    if (is_slow) std::this_thread::sleep_for(100us);
-    --pending_count;
+  block_client_thread();
+  for (std::size_t index = 0; index < kCallCount; ++index) submit_text(kEcho, request);
+  // Five polls take 2 ms or more each, and under 200 calls. The rest thus needs over 20 ms.
+  ThreadBlocker last_blocker;
+  int poll_count = 0;
+  std::function<void()> delay_poll = [&] {
+    if (++poll_count > 5) return last_blocker.block_thread();
+    std::this_thread::sleep_for(2ms);
+    session.get_backend().post_continuation(std::ref(delay_poll));
   };
-  const auto is_refused = [&](Duration timeout) {
-    const auto message = std::make_shared<std::string>();
-    session.call(kEcho, ByteView{}, {.timeout = timeout},
-                 [message, submitter = std::this_thread::get_id()](const CallResult& result) {
-                   if (std::this_thread::get_id() == submitter) *message = result.get_error_message();
-                 });
-    return message->find("the client's thread is overloaded") != std::string::npos;
-  };
-  EXPECT_TRUE(wait_until([&] {
-    for (; pending_count < 2000; ++pending_count)
-      session.call(kEcho, ByteView{}, kCallOptions, complete_slowly);
-    return is_refused(50ms);
-  }));
-  EXPECT_FALSE(is_refused(24h));
-  is_slow = false;
-  EXPECT_TRUE(wait_until([&] { return pending_count == 0 && !is_refused(1us); }));
+  session.get_backend().post_continuation(std::ref(delay_poll));
+  blocker.release_thread();
+  last_blocker.wait_until_blocked();
+
+  submit_text(kEcho, request, {.timeout = 24h});
+  Collector<CallResult> refusals;
+  session.call(kEcho, ByteView{}, {.timeout = 40ms}, refusals.make_callback());
+  EXPECT_THAT(
+      refusals.take_current_values(),
+      ElementsAre(AllOf(IsRefusal(Status::kQueueFull), HasErrorText("the client's thread is overloaded"))));
+  last_blocker.release_thread();
+  EXPECT_THAT(results.take_values(kCallCount + 1), Each(HasResponse(request)));
   client.reset();
 }
 

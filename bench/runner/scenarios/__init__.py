@@ -12,11 +12,13 @@ from . import (
     failover,
     fleet,
     gateway,
+    idiomatic,
     incast,
     isolation,
     latency,
     light,
     loss,
+    one_client,
     overload,
     recovery,
     replicated,
@@ -27,11 +29,13 @@ from . import (
 )
 
 SCENARIOS: dict[str, Mapping[str, Callable[[Benchmark], Table]]] = {
-    module.__name__.rpartition(".")[2]: module.CASES
+    module.__name__.rpartition(".")[2].replace("_", "-"): module.CASES
     for module in (
         fleet,
         server,
         gateway,
+        idiomatic,
+        one_client,
         light,
         sparse,
         dense,

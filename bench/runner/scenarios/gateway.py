@@ -6,6 +6,7 @@ from ..benchmark import Benchmark
 from ..configuration import Configuration, Flags, format_flags
 from ..processes import format_cpus
 from ..report import Metrics, Table, format_number
+from ..shapes import STANDARD_LOSS
 from ..trial import run_program
 
 TARGET_RATE = 3_300_000
@@ -57,14 +58,21 @@ def measure_slo(benchmark: Benchmark) -> Table:
     producer_threads = max(1, core_count // 4)
     client_threads = core_count - producer_threads
     rate = TARGET_RATE * core_count / CLIENT_CORE_COUNT
-    load = make_load(benchmark, rate, producer_threads, client_threads)
+    load = make_load(benchmark, rate, producer_threads, client_threads).with_flags(loss=STANDARD_LOSS)
     table = Table(
         f"{format_number(rate)} calls/s from {producer_threads} producer threads "
-        f"through {client_threads} endpoint threads",
-        ["p99_us", "p50_us", "calls_per_second", "error_count"],
+        f"through {client_threads} endpoint threads of a new Client, with 1% loss",
+        ["p99_us", "p50_us", "p999_us", "calls_per_second", "error_count", "retransmit_fraction"],
         benchmark.measure_rows({"crpc": load}, partial(run_fan_out, benchmark)),
     )
-    for metric, limit in (("p99_us", 1000), ("calls_per_second", 0.99 * rate), ("error_count", 0)):
+    limits = {
+        "p99_us": 1000,
+        "p999_us": 3000,
+        "calls_per_second": 0.99 * rate,
+        "error_count": rate * benchmark.environment.get_seconds(load) / 100_000,
+        "retransmit_fraction": 0.15,
+    }
+    for metric, limit in limits.items():
         table.check_metric("crpc", metric, limit)
     return table
 
