@@ -62,7 +62,9 @@ def score_history(rows: Iterable[Mapping[str, str]], outage: Outage) -> Metrics:
     failures_after: list[bool] = []
     recovery_seconds = 0.0
     for row in rows:
-        issue_time, has_failed = int(row["issued_ns"]) / 1e9, row["status"] != "ok"
+        issue_time = int(row["issued_ns"]) / 1e9
+        # An idle connection learns of a restart only from its next call, which must then fail.
+        has_failed = row["status"] not in ("ok", "server_restarted")
         if int(row["finished_ns"]) / 1e9 < outage.start_time:
             failures_before.append(has_failed)
         if issue_time >= outage.end_time + MAX_RECOVERY_SECONDS:

@@ -56,7 +56,10 @@ Scenario make_reference(Scenario scenario) {
 
 void score_failures(const Scenario& scenario, const CallGroup& group, const std::vector<CallRecord>& calls,
                     Score& score) {
-  const auto has_failed = [](const CallRecord& call) { return call.status != Status::kOk; };
+  // An idle connection learns of a restart only from its next call, which at-most-once execution must fail.
+  const auto has_failed = [](const CallRecord& call) {
+    return call.status != Status::kOk && call.status != Status::kServerRestarted;
+  };
   const std::optional<Incident>& incident = scenario.incident;
   // A longer path leaves every call feasible.
   const auto precedes_incident = [&](const CallRecord& call) {
