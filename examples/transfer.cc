@@ -18,10 +18,11 @@ constexpr crpc::Method<std::int64_t, std::int64_t> kAddAmount{1};
 constexpr std::uint32_t kInsufficientFunds = 1;
 
 struct Shard {
-  Shard(const crpc::ClusterKey& key, crpc::Client& client)
-      : server({.listen = "127.0.0.1:0", .credentials = key, .faults = {.loss = 0.1}}),
-        session(crpc::make_retrying_session(client.open_session(server.get_local_address()),
-                                            {.resolution_timeout = 30s})) {
+  Shard(const std::string& name, const crpc::ClusterKey& key, crpc::Client& client)
+      : server({.listen = "127.0.0.1:0", .credentials = key, .faults = {.loss = 0.1}, .service_name = name}),
+        session(crpc::make_retrying_session(
+            client.open_session(server.get_local_address(), {.service_name = name}),
+            {.resolution_timeout = 30s})) {
     kAddAmount.register_member(server, *this, &Shard::add_amount);
     server.start();
   }
@@ -63,8 +64,8 @@ void transfer_funds(const Shard& source, const Shard& destination, std::int64_t 
 int main() {
   const auto key = crpc::ClusterKey::generate();
   crpc::Client client({.credentials = key, .faults = {.loss = 0.1}});
-  Shard source(key, client);
-  Shard destination(key, client);
+  Shard source("balances/0", key, client);
+  Shard destination("balances/1", key, client);
 
   std::cout << "The destination refuses the credit three times:\n";
   destination.refusal_count = 3;

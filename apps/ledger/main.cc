@@ -42,6 +42,9 @@ CLI::App* add_serve_command(CLI::App& parent, ServeCommand& command) {
   app.add_option("--listen", command.listen, "Address to serve; port 0 selects a free port")
       ->type_name("IP:PORT")
       ->required();
+  app.add_option("--service", command.endpoint.service_name,
+                 "The shard's service name, the same on both replicas")
+      ->type_name("NAME");
   add_account_count_flag(app, command.account_count);
   add_duration_flag<std::micro>(app, "--handler-us", command.handler_time, 0, 6e7,
                                 "Time for which every small-call handler spins");
@@ -73,6 +76,8 @@ CLI::App* add_initialize_command(CLI::App& parent, InitializeCommand& command) {
   app.add_option("--server", command.server, "Either replica of the pair")
       ->type_name("HOST:PORT")
       ->required();
+  app.add_option("--service", command.endpoint.service_name, "The service name that the server must state")
+      ->type_name("NAME");
   add_duration_flag<std::milli>(app, "--timeout-ms", command.timeout, 1, 1e7,
                                 "Longest wait for both replicas");
   add_credential_flags(app, command.endpoint.key_file, command.endpoint.is_insecure);
@@ -84,6 +89,9 @@ CLI::App* add_load_command(CLI::App& parent, LoadCommand& command) {
   CLI::App& app =
       *parent.add_subcommand("load", "Generate calls, verify every response and report rates and latency");
   add_load_flags(app, command);
+  app.add_option("--services", command.service_names, "The service name that each of --servers must state")
+      ->delimiter(',')
+      ->type_name("NAME");
   add_number_flag(app, "--slots", command.slot_count, 1, 4096,
                   "Slots per session; default 32, or enough for the load")
       ->default_str("");

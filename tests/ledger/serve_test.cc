@@ -48,6 +48,18 @@ TEST_F(Serve, SighupReplacesTheKeyButKeepsItIfTheFileIsInvalid) {
   EXPECT_EQ(call_server(old_key_client, server, {}, 200ms).execution, crpc::Execution::kNotExecuted);
 }
 
+TEST_F(Serve, LoadForAnotherShardRunsNothing) {
+  ServerProcess server = start_server({"--service=ledger/1"});
+  const auto run_load = [&](const std::string& service_name) {
+    ChildProcess load = start_load(server.get_address(), {"--services", service_name, "--seconds=0.2",
+                                                          "--depth=1", "--timeout-ms=60000"});
+    return finish_load(load);
+  };
+  EXPECT_GT(run_load("ledger/0")["errors"]["wrong_service"], 0);
+  EXPECT_EQ(server.query_statistics()["handler_runs"], 0);
+  EXPECT_GT(run_load("ledger/1")["ok"], 0);
+}
+
 TEST_F(Serve, RefusesCorruptRequests) {
   ServerProcess server = start_server();
   const crpc::Session session = client.open_session(server.get_address());

@@ -90,6 +90,16 @@ TEST_F(ToolTest, CallsAMethodByName) {
   EXPECT_THAT(run_on_server("call", "/bank.Shard/Debit").output, HasSubstr("debited"));
 }
 
+TEST_F(ToolTest, ServerOfAnotherServiceGetsNoCall) {
+  create_server({.service_name = "balances/1"});
+  start_and_connect();
+  const ToolResult result = run_on_server("call", "1 --service balances/0 --json");
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.output,
+              AllOf(HasSubstr("wrong_service"), HasSubstr("balances/0"), HasSubstr("balances/1")));
+  EXPECT_EQ(run_on_server("ping", "--service balances/1").exit_code, 0);
+}
+
 TEST_F(ToolTest, InvalidInputIsNamedAndSendsNoCall) {
   start_and_connect();
   const std::vector<std::pair<ToolResult, std::string>> cases{

@@ -34,7 +34,7 @@ class ServerConnection {
                    .limits = {.max_message_bytes = kMaxMessageBytes},
                    // Results carry their own errors, and tuning advice does not apply to a few calls.
                    .log = [](crpc::LogLevel, std::string_view) {}}),
-        session_(endpoint_.open_session(arguments.server)),
+        session_(endpoint_.open_session(arguments.server, {.service_name = arguments.service_name})),
         options_{.timeout = std::chrono::milliseconds(arguments.timeout_ms)} {}
 
   crpc::CallResult call_method(crpc::MethodId method, std::string_view request) {

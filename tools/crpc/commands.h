@@ -11,6 +11,7 @@ enum ExitCode : int { kSuccess = 0, kCallFailed = 1, kInvalidInput = 2, kOutcome
 
 struct Arguments {
   std::string server;
+  std::string service_name;
   std::string key_path;
   std::string key_name;
   bool is_insecure = false;

@@ -49,6 +49,8 @@ CLI::App* add_client_command(CLI::App& app, const std::string& name, const std::
                              Arguments& arguments) {
   CLI::App* command = add_command(app, name, description, arguments);
   command->add_option("server", arguments.server, "10.0.0.1:7400, [::1]:7400 or host:7400")->required();
+  command->add_option("--service", arguments.service_name, "The service name that the server must state")
+      ->type_name("NAME");
   auto* key_file =
       command->add_option("-k,--key-file", arguments.key_path, "The cluster's key file")->type_name("FILE");
   command->add_flag("--insecure", arguments.is_insecure, "Call a server that has no key")->excludes(key_file);

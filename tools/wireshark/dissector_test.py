@@ -37,7 +37,7 @@ class DissectorTest(unittest.TestCase):
         return process
 
     def start_server(self) -> subprocess.Popen[bytes]:
-        server = self.start_ledger(f"serve --listen 127.0.0.2:{self.port} --mtu 1500")
+        server = self.start_ledger(f"serve --listen 127.0.0.2:{self.port} --mtu 1500 --service ledger/7")
         assert server.stdout
         self.assertIn(b"listening", server.stdout.readline())
         return server
@@ -111,6 +111,12 @@ class DissectorTest(unittest.TestCase):
         self.assertEqual(numbers, [str(int.from_bytes(datagram[11:16], "little")) for datagram in data])
         self.assertEqual([text[:16] for text in ciphertexts], [datagram[16:24].hex() for datagram in data])
         self.assertEqual((frame_types, set(versions), set(idle_timeouts)), ([], {"2"}, {"60000"}))
+
+    def test_decodes_service_name(self) -> None:
+        self.record_load()
+        [names] = self.read_fields("service_name", 'crpc.type == "WELCOME"')
+        [reasons] = self.read_fields("notice_reason", 'crpc.notice_reason == "needs_padding"')
+        self.assertEqual((set(names), set(reasons)), ({"ledger/7"}, {"8"}))
 
     def test_decodes_reset_after_restart(self) -> None:
         server = self.start_server()

@@ -106,20 +106,23 @@ class Cluster {
                                                       .credentials = crpc::Credentials::make_insecure(),
                                                       .log = [](auto, auto) {}});
       addresses_.push_back(reservations.back().get_local_address().to_string());
+      service_names_.push_back(fmt::format("ledger/{}", index));
     }
     for (std::uint32_t index = 0; index < command_.server_count; ++index) {
-      Arguments arguments{"serve", format_flag("listen", addresses_[index]),
+      const std::string service_argument = format_flag("service", service_names_[index]);
+      Arguments arguments{"serve", service_argument, format_flag("listen", addresses_[index]),
                           format_flag("chunk-peers", addresses_[(index + 1) % addresses_.size()]),
                           format_flag("chunk-rate", command_.chunk_rate)};
       if (command_.is_replicated) {
         const std::string backup_address = start_server(
-            backups_, {"serve", "--listen=127.0.0.1:0", format_flag("backup-of", addresses_[index])});
+            backups_,
+            {"serve", service_argument, "--listen=127.0.0.1:0", format_flag("backup-of", addresses_[index])});
         arguments.push_back(format_flag("replicate-to", backup_address));
       }
       reservations.pop_front();
       start_server(servers_, arguments);
       if (command_.is_replicated) {
-        ChildProcess(executable_, {"initialize", format_flag("server", addresses_[index]),
+        ChildProcess(executable_, {"initialize", service_argument, format_flag("server", addresses_[index]),
                                    credential_argument_, "--timeout-ms=60000"})
             .read_line("initialized");
       }
@@ -132,6 +135,7 @@ class Cluster {
       start_process(
           clients_,
           {"load", format_flag("servers", fmt::to_string(fmt::join(addresses_, ","))),
+           format_flag("services", fmt::to_string(fmt::join(service_names_, ","))),
            format_flag("client-id", index + 1),
            format_flag("rate", command_.rate * command_.server_count / command_.client_count),
            format_flag("endpoints", endpoint_count), format_flag("sessions", command_.session_count),
@@ -197,6 +201,7 @@ class Cluster {
   std::string credential_argument_;
   Arguments common_arguments_;
   std::vector<std::string> addresses_;
+  std::vector<std::string> service_names_;
   std::size_t used_cpu_count_ = 0;
   Processes backups_;
   Processes servers_;

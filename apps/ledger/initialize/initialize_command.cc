@@ -28,7 +28,8 @@ void create_ledger(crpc::Endpoint& endpoint, const crpc::Session& session, crpc:
       throw crpc::Error("it was started with neither --replicate-to nor --backup-of");
     cause = result.get_error_message();
     if (result.execution == crpc::Execution::kUnknown) cause += "; the ledger may have been created";
-    if (result.execution != crpc::Execution::kNotExecuted) break;
+    if (result.execution != crpc::Execution::kNotExecuted || result.status == crpc::Status::kWrongService)
+      break;
   } while (wait_for_retry(endpoint, deadline));
   throw crpc::Error(cause);
 }
@@ -45,9 +46,10 @@ void wait_for_synchronization(crpc::Endpoint& endpoint, const crpc::Session& ses
 
 }  // namespace
 
-void initialize_pair(crpc::Endpoint& endpoint, const crpc::Address& server, crpc::Duration timeout) try {
+void initialize_pair(crpc::Endpoint& endpoint, const crpc::Address& server, crpc::Duration timeout,
+                     const std::string& service_name) try {
   const crpc::TimePoint deadline = endpoint.get_time() + timeout;
-  const crpc::Session session = endpoint.open_session(server);
+  const crpc::Session session = endpoint.open_session(server, {.service_name = service_name});
   create_ledger(endpoint, session, deadline);
   wait_for_synchronization(endpoint, session, deadline);
 } catch (const crpc::Error& error) {
@@ -56,7 +58,8 @@ void initialize_pair(crpc::Endpoint& endpoint, const crpc::Address& server, crpc
 
 int run_initialize(const InitializeCommand& command) {
   crpc::Endpoint endpoint(make_endpoint_options(command.endpoint, {}));
-  initialize_pair(endpoint, crpc::Address::resolve(command.server), command.timeout);
+  initialize_pair(endpoint, crpc::Address::resolve(command.server), command.timeout,
+                  command.endpoint.service_name);
   print_line("initialized the ledger of " + command.server);
   return 0;
 }

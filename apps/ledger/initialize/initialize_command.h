@@ -16,7 +16,8 @@ struct InitializeCommand {
 
 /// Creates the ledger of the empty pair that `server` belongs to, and runs `endpoint` until the pair serves
 /// calls. Throws crpc::Error if either replica has data, or after `timeout`.
-void initialize_pair(crpc::Endpoint& endpoint, const crpc::Address& server, crpc::Duration timeout);
+void initialize_pair(crpc::Endpoint& endpoint, const crpc::Address& server, crpc::Duration timeout,
+                     const std::string& service_name = {});
 
 /// Returns the exit code. Throws as initialize_pair does.
 int run_initialize(const InitializeCommand& command);

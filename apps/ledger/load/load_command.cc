@@ -71,6 +71,11 @@ void prepare_context(LoadContext& context) {
   set_thread_affinity(command.process.cpus);
   context.endpoint_options = make_endpoint_options(command.endpoint, command.process);
   select_limits(context);
+  if (command.service_names.empty()) command.service_names.resize(command.servers.size());
+  if (command.service_names.size() != command.servers.size()) {
+    throw crpc::Error(fmt::format("--services has {} names, but --servers has {} addresses",
+                                  command.service_names.size(), command.servers.size()));
+  }
   for (const std::string& server : command.servers)
     context.servers.push_back(crpc::ServerName::resolve(server));
   context.bulk_requests = build_bulk_requests(command.bulk_request_bytes, command.bulk_response_bytes);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "common/endpoint_flags.h"
 #include "crpc/call_options.h"
@@ -11,6 +12,8 @@ namespace ledger {
 /// The flags of `crpc-ledger load`. main.cc describes each one.
 struct LoadCommand : LoadOptions {
   EndpointFlags endpoint;
+  /// Empty, or one for each server.
+  std::vector<std::string> service_names;
   std::uint32_t slot_count = 0;
   std::uint32_t credit_count = 0;
   std::uint32_t max_queued_calls = 0;

@@ -63,8 +63,10 @@ std::vector<LoadThread::SessionEntry> LoadThread::open_sessions(std::uint32_t co
 }
 
 void LoadThread::reopen_session(SessionEntry& entry) {
-  entry.session = poller_.get_endpoint(entry.endpoint_index)
-                      .open_session(context_.servers[entry.server_index], context_.session_options);
+  crpc::SessionOptions options = context_.session_options;
+  options.service_name = command_.service_names[entry.server_index];
+  entry.session =
+      poller_.get_endpoint(entry.endpoint_index).open_session(context_.servers[entry.server_index], options);
 }
 
 LoadThread::SessionEntry& LoadThread::draw_session(std::vector<SessionEntry>& entries,

@@ -12,8 +12,9 @@ constexpr crpc::Duration kRetryDelay = std::chrono::milliseconds(5);
 CommitStream::CommitStream(Replica& replica, crpc::Endpoint& endpoint)
     : replica_(replica),
       endpoint_(endpoint),
-      session_(
-          endpoint.open_session(replica.get_options().peer_address, {.slot_count = kMaxOutstandingBatches})),
+      session_(endpoint.open_session(
+          replica.get_options().peer_address,
+          {.slot_count = kMaxOutstandingBatches, .service_name = replica.get_options().service_name})),
       open_batch_(allocate_batch()) {}
 
 const char* CommitStream::admit_call() const {

@@ -14,7 +14,8 @@ PeerMonitor::PeerMonitor(Replica& replica, crpc::Endpoint& endpoint, PeerMonitor
     : replica_(replica),
       endpoint_(endpoint),
       options_(std::move(options)),
-      session_(endpoint.open_session(replica.get_options().peer_address)) {
+      session_(endpoint.open_session(replica.get_options().peer_address,
+                                     {.service_name = replica.get_options().service_name})) {
   endpoint_.schedule_task({}, [this] { poll_peer(); });
 }
 

@@ -27,7 +27,7 @@ const char* Replica::admit_backup_operation(Operation operation) const {
 }
 
 void Replica::query_peer(crpc::Endpoint& endpoint, std::function<void(const PeerReport&)> callback) const {
-  endpoint.open_session(options_.peer_address)
+  endpoint.open_session(options_.peer_address, {.service_name = options_.service_name})
       .call(kStatusMethod, crpc::ByteView(), {.timeout = kPeerTimeout},
             [this, callback = std::move(callback)](const crpc::CallResult& result) {
               if (result.status != crpc::Status::kClosed) callback(make_peer_report(result));

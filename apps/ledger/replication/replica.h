@@ -17,6 +17,8 @@ struct ReplicaOptions {
   crpc::Address peer_address;
   /// Nonzero, and different for every process.
   std::uint64_t process_id = 0;
+  /// Of both replicas.
+  std::string service_name{};
 };
 
 /// The result of one status call to the peer address.

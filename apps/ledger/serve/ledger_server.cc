@@ -23,7 +23,8 @@ std::unique_ptr<Replica> create_replica(const ServeCommand& command, AccountTabl
       accounts, ReplicaOptions{.role = is_primary ? Role::kPrimary : Role::kBackup,
                                .peer_address = crpc::Address::resolve(is_primary ? command.backup_address
                                                                                  : command.primary_address),
-                               .process_id = std::uniform_int_distribution<std::uint64_t>(1)(device)});
+                               .process_id = std::uniform_int_distribution<std::uint64_t>(1)(device),
+                               .service_name = command.endpoint.service_name});
 }
 
 /// Calls the member `check` of `replica` on endpoint thread 0, and waits for the argument of its callback.
@@ -57,13 +58,15 @@ LedgerServer::LedgerServer(const ServeCommand& command)
 }
 
 void LedgerServer::create_server(const std::string& listen) {
-  server_ = std::make_unique<crpc::Server>(crpc::ServerOptions{.listen = listen,
-                                                               .thread_count = command_.process.thread_count,
-                                                               .credentials = endpoint_options_.credentials,
-                                                               .cpus = command_.process.cpus,
-                                                               .worker_thread_count = command_.worker_count,
-                                                               .tuning = endpoint_options_.tuning,
-                                                               .faults = endpoint_options_.faults});
+  server_ =
+      std::make_unique<crpc::Server>(crpc::ServerOptions{.listen = listen,
+                                                         .thread_count = command_.process.thread_count,
+                                                         .credentials = endpoint_options_.credentials,
+                                                         .cpus = command_.process.cpus,
+                                                         .worker_thread_count = command_.worker_count,
+                                                         .tuning = endpoint_options_.tuning,
+                                                         .faults = endpoint_options_.faults,
+                                                         .service_name = command_.endpoint.service_name});
   server_->register_method(kPingMethod, [](crpc::ServerCall call) { call.respond(crpc::ByteView()); });
   server_->register_method(
       kSlowAccountMethod, [this](crpc::ServerCall call) { handle_slow_call(call); },
