@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "core/congestion/queue_budget.h"
+#include "core/congestion/congestion_controller.h"
 
 namespace crpc::detail {
 namespace {
@@ -64,17 +64,17 @@ class IncastSender {
   void set_base_rtt(Duration base_rtt) { sample_.base_rtt = base_rtt; }
 
   const SendLimits& run_round(Duration delay) {
-    const SendLimits& limits = controller_->get_limits();
+    const SendLimits& limits = controller_.get_limits();
     sample_.send_time = sample_.now + from_microseconds(1.4 * limits.ack_gap_ns_per_byte);
     sample_.network_rtt = sample_.base_rtt + delay;
     sample_.now = sample_.send_time + sample_.network_rtt;
-    controller_->record_ack(sample_);
+    controller_.record_ack(sample_);
     sample_.max_bytes_in_flight = 1400;
     return limits;
   }
 
  private:
-  std::unique_ptr<CongestionController> controller_ = make_queue_budget_controller();
+  CongestionController controller_{1};
   AckSample sample_;
 };
 
@@ -121,13 +121,13 @@ struct ScriptedSender {
       sample.network_rtt = sample.base_rtt + delay;
       sample.now = sample.send_time + sample.network_rtt + sample.ack_delay;
       sample.acked_bytes = sample.max_bytes_in_flight = byte_count;
-      controller->record_delivery(PathDirection::kToServer, 8, 0);
-      controller->record_ack(sample);
+      controller.record_delivery(PathDirection::kToServer, 8, 0);
+      controller.record_ack(sample);
     }
-    return controller->get_limits();
+    return controller.get_limits();
   }
 
-  std::unique_ptr<CongestionController> controller = make_queue_budget_controller();
+  CongestionController controller{1};
   AckSample sample{.now = TimePoint{1h}, .base_rtt = 20us, .client_count = 1};
 };
 
@@ -155,7 +155,7 @@ TEST(QueueBudget, LossDoesNotCollapseAWindowThatWaitsInAHost) {
     ScriptedSender sender(32);
     sender.sample.*host_delay = 3ms;
     const std::size_t window = sender.run_rounds(4, 11200, 140us).window_bytes;
-    sender.controller->record_delivery(PathDirection::kToServer, 4, 4);
+    sender.controller.record_delivery(PathDirection::kToServer, 4, 4);
     EXPECT_GT(sender.run_rounds(1, 11200, 200us).window_bytes, window / 2);
   }
 }

@@ -259,7 +259,8 @@ TEST(ProbeTest, FirstProbeOnALossyPathCopiesCallsThatWaitedForALongBatchDelay) {
   for (const unsigned batch_delay_us : {0U, 700U}) {
     Statistics statistics;
     LoadMeter load;
-    LossRecovery recovery(20us, 1, statistics, load);
+    CongestionController congestion(1);
+    LossRecovery recovery(20us, congestion, statistics, load);
     recovery.record_missing_reply();
     EXPECT_TRUE(recovery.record_probe(TimePoint(1s)));
     recovery.record_packet(detail::TrafficClass::kSmall, 0, TimePoint(1s));

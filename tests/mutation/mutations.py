@@ -26,14 +26,15 @@ MUTATIONS = [
              "if (success.payload.empty()) success.payload = answer.get_payload();"),
     Mutation("ack-before-answer", "ack", "connection_->side_table.unreported_entries.empty()", "true"),
     # Slots and credits.
-    Mutation("leaked-credit", "leak", "if (call.transfer) set_shared_credits(call, 0);", ""),
+    Mutation("leaked-credit", "leak", "if (call.transfer) transfers_.release_credits(call);", ""),
     Mutation("ignored-credit-limit", "credits",
              "1 + transfer.shared_credit_count + call.session->get_free_shared_credits()", "64U"),
     Mutation("ignored-slot-limit", "slots", "session.used_slot_count >= session.slot_limit", "false"),
     Mutation("allowance-without-credits", "credits", "1 + call.session->get_free_shared_credits()", "64U"),
     Mutation("credits-freed-in-flight", "slots|credits",
              "call.transfer && call.transfer->unsettled_range_count > 0",
-             "call.transfer && (set_shared_credits(call, 0), call.transfer->unsettled_range_count > 0)"),
+             "call.transfer &&"
+             " (transfers_.release_credits(call), call.transfer->unsettled_range_count > 0)"),
     # The watermark and the window.
     Mutation("watermark-passes-open-call", "watermark",
              "calls[sequence % kPageCalls].state == CallState::kDone",
@@ -41,17 +42,18 @@ MUTATIONS = [
     Mutation("watermark-moves-back", "at-most-once", "watermark > watermark_", "watermark != watermark_"),
     Mutation("watermark-frees-open-block", "ack", "blocks_.front().end_sequence <= watermark",
              "blocks_.front().first_sequence < watermark"),
-    Mutation("ignored-window", "window", "window_.size() + 1 < sequence_window_", "true"),
+    Mutation("ignored-window", "window", "calls_.count_free_sequences() > 1", "true"),
     # The side table.
     Mutation("release-of-next-call", "release", "if (!handle_answer(sequence, answer, now)) return;",
              "if (!handle_answer(sequence, answer, now)) return; ++sequence;"),
-    Mutation("lost-release", "leak", "releases_.push_back(item.range);", ""),
+    Mutation("lost-release", "leak", "sequences_.push_back(item.range);", ""),
     Mutation("released-push-forgotten", "at-most-once|outcome|not-executed",
              "state = SequenceState::kAdmitted;", ""),
     Mutation("outcome-sent-once", "liveness", "table.sent_outcomes.push_back(entry);", ""),
     # Repacking for a smaller datagram size.
     Mutation("repacked-with-new-sequence", "identity", "start_push(detach_call(sequence, true))",
-             "[&] { DetachedCall& pushed = detach_call(sequence, true); release_sequence(pushed);"
+             "[&] { DetachedCall& pushed = detach_call(sequence, true);"
+             " calls_.release_sequence(pushed);"
              " pushed.SetHook<SequenceTag>::unlink(); start_push(pushed); }()"),
     Mutation("repacked-response-forgotten", "watermark", "frame.is_in_window == 0", "true"),
 ]

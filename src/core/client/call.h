@@ -93,6 +93,17 @@ struct Call {
   }
   bool is_cancelled_in_handler() const { return is_completed && state == CallState::kPending; }
   bool is_timed() const { return (parameter_flags & CallParameters::kTimingFlag) != 0; }
+  /// Requires is_timed. The call has waited for batching or pacing until `paced_time`.
+  void record_transmission(TimePoint paced_time, TimePoint now) const {
+    CallTiming& timing = extras->timing;
+    if (is_transmitted) {
+      ++timing.retransmission_count;
+      return;
+    }
+    const Duration elapsed = std::max(Duration::zero(), now - submit_time);
+    timing.paced = std::clamp(paced_time - submit_time, Duration::zero(), elapsed);
+    timing.queued = elapsed - timing.paced;
+  }
 
   ClientSession* session = nullptr;
   CallId id = 0;

@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
+#include "wire/frame_decoder.h"
+
 namespace crpc::detail {
 namespace {
 
-/// A transfer of at most this size overtakes longer ones of its priority.
-constexpr std::size_t kShortTransferBytes = std::size_t{24} << 10;
-constexpr Duration kAllocationRetryInterval = std::chrono::milliseconds(1);
+/// A loss holds the watermark back for a few round trips, during which new calls still need sequences.
+constexpr std::size_t kWindowHeadroom = 4;
 
 ByteView get_block_metadata(const Call& call) {
   return {call.request + call.request_bytes, call.metadata_bytes};
@@ -15,30 +16,25 @@ ByteView get_block_metadata(const Call& call) {
 
 }  // namespace
 
+// Changes of state.
+
 void CallExchange::admit_queued_call(DetachedCall& call) {
   queues_.dequeue_call(call);
   if (is_small_call(call.method, call.request_bytes, call.metadata_bytes)) {
-    Call& moved_call = window_.append_call([&] { return std::move(static_cast<Call&>(call)); });
-    write_to_block(moved_call, call.message.metadata.get_view());
+    Call& moved_call = calls_.window.append_call([&] { return std::move(static_cast<Call&>(call)); });
+    acquire_slot(moved_call);
+    requests_.add_request(moved_call, call.message.metadata.get_view());
     queues_.destroy_call(call);
     return;
   }
-  queues_.acquire_slot(call);
-  ++call_count_;
+  acquire_slot(call);
   if (call.request_bytes > kMaxSmallMessageBytes) ++call.session->large_request_count;
   insert_call(deadlines_, call);
   start_push(call);
 }
 
-DetachedCall* CallExchange::find_detached_call(std::uint64_t sequence) {
-  const auto position = detached_calls_.find(sequence);
-  return position != detached_calls_.end() ? &*position : nullptr;
-}
-
 DetachedCall& CallExchange::remove_unsent_call(Call& call) {
-  CRPC_ASSERT(call.state == CallState::kUnsent);
-  --unsent_count_;
-  unsent_bytes_ -= call.get_entry_bytes();
+  requests_.remove_request(call);
   release_slot(call);
   call.state = CallState::kDone;
   const ByteView metadata = get_block_metadata(call);
@@ -55,7 +51,7 @@ DetachedCall& CallExchange::remove_unsent_transfer(DetachedCall& call) {
 }
 
 DetachedCall& CallExchange::detach_call(std::uint64_t sequence, bool keeps_request) {
-  Call& record = window_[sequence];
+  Call& record = calls_.window[sequence];
   CRPC_ASSERT(record.state == CallState::kRequested);
   record.state = CallState::kDetached;
   const ByteView metadata = get_block_metadata(record);
@@ -63,34 +59,28 @@ DetachedCall& CallExchange::detach_call(std::uint64_t sequence, bool keeps_reque
                                      : queues_.detach_call(std::move(record));
   call.state = CallState::kRequested;
   call.sequence = sequence;
-  insert_call(detached_calls_, call);
+  insert_call(calls_.detached_calls, call);
   insert_call(deadlines_, call);
   return call;
 }
 
-void CallExchange::release_sequence(const DetachedCall& call) {
-  if (call.has_sequence() && window_.contains(call.sequence)) window_[call.sequence].state = CallState::kDone;
-}
-
 void CallExchange::set_state(DetachedCall& call, CallState state) {
-  if (call.state == CallState::kPending) --pending_count_;
-  if (state == CallState::kPending) ++pending_count_;
-  unlink_element<QueueTag>(call);
+  if (call.state == CallState::kPending) poller_.remove_call();
+  transfers_.stop_transfer(call);
   if (state > CallState::kPushing) call.message = {};
-  if (call.transfer && call.transfer->response) free_response(*call.transfer);
   call.state = state;
 }
 
 void CallExchange::release_resources(DetachedCall& call) {
   erase_call(deadlines_, call);
-  if (call.transfer) set_shared_credits(call, 0);
+  if (call.transfer) transfers_.release_credits(call);
   call.transfer.reset();
   if (call.request_bytes > kMaxSmallMessageBytes) --call.session->large_request_count;
 }
 
 void CallExchange::finish_call(DetachedCall& call, const Completion& completion, TimePoint now) {
   set_state(call, CallState::kSettling);
-  release_sequence(call);
+  calls_.release_sequence(call);
   // An answer proves nothing about the byte ranges in flight, because it may predate them.
   if (call.transfer && call.transfer->unsettled_range_count > 0) {
     erase_call(deadlines_, call);
@@ -104,99 +94,32 @@ void CallExchange::finish_call(DetachedCall& call, const Completion& completion,
 
 void CallExchange::query_call(DetachedCall& call) {
   set_state(call, CallState::kQuerying);
-  lost_queries_.push_back(call.sequence);
+  queries_.push_back(call.sequence);
 }
 
 void CallExchange::start_push(DetachedCall& call) {
-  if (call.message.body.empty()) call.message.body = Buffer::copy_from(call.get_request());
-  // An empty request, which is pushed for its allowance, is scheduled as one byte.
-  start_transfer(call, CallState::kPushing, {{0, std::max<std::size_t>(call.message.size(), 1)}, 0});
+  set_state(call, CallState::kPushing);
+  transfers_.start_push(call);
 }
 
-void CallExchange::start_transfer(DetachedCall& call, CallState state, const RangeScheduler& scheduler) {
-  set_state(call, state);
-  if (!call.transfer) call.transfer = std::make_unique<Transfer>();
-  call.transfer->scheduler = scheduler;
-  // A request counts with its allowance, or new calls would starve the pulls of earlier ones.
-  const std::size_t byte_count =
-      scheduler.get_unsent_bytes() + (state == CallState::kPushing ? predict_response_bytes(call.method) : 0);
-  call.transfer->rank = 2 * static_cast<int>(call.priority) + (byte_count <= kShortTransferBytes ? 1 : 0);
-  schedule_transfer(call);
-}
+// Ending calls without an answer.
 
-void CallExchange::schedule_transfer(DetachedCall& call) {
-  unlink_element<QueueTag>(call);
-  if (call.state == CallState::kPulling && !call.transfer->response)
-    return pulls_awaiting_memory_.push_back(call);
-  insert_by_rank(transfers_, call, [](const DetachedCall& element) { return element.transfer->rank; });
-}
-
-void CallExchange::allocate_responses(TimePoint now) {
-  while (!pulls_awaiting_memory_.empty()) {
-    DetachedCall& call = pulls_awaiting_memory_.front();
-    if (!response_memory_.try_charge_bytes(call.transfer->response_bytes)) {
-      allocation_retry_time_ = now + kAllocationRetryInterval;
-      return;
-    }
-    call.transfer->response.emplace(call.transfer->response_bytes, 0);
-    // It has not asked for its turn meanwhile. If that is still to come, the server suspends it again.
-    call.transfer->is_waiting = false;
-    schedule_transfer(call);
+void CallExchange::shed_oldest_calls(Duration smoothed_rtt, TimePoint now) {
+  while (get_unsent_count() > 0) {
+    const std::uint64_t sequence = requests_.find_oldest_unsent();
+    requests_.set_next_unsent(sequence);
+    Call& call = calls_.window[sequence];
+    if (!call.is_too_late(now, shedder_.get_send_margin(smoothed_rtt))) break;
+    const CallError error = shed_call(call);
+    queues_.fail_call(remove_unsent_call(call), error);
+    requests_.set_next_unsent(sequence + 1);
   }
-  response_memory_.cancel_wait();
-  allocation_retry_time_ = TimePoint::max();
-}
-
-void CallExchange::free_response(Transfer& transfer) {
-  response_memory_.refund_bytes(transfer.response_bytes);
-  transfer.response.reset();
-}
-
-void CallExchange::yield_response_memory() {
-  response_memory_.cancel_wait();
-  allocation_retry_time_ = TimePoint::max();
-  if (!response_memory_.has_waiters()) return;
-  for (auto next = transfers_.begin(); next != transfers_.end();) {
-    DetachedCall& call = *next++;
-    if (!call.transfer->response) continue;
-    free_response(*call.transfer);
-    call.transfer->scheduler.restart_message();
-    schedule_transfer(call);
-  }
-}
-
-std::size_t CallExchange::get_reply_fragment_bytes() const {
-  return compute_fragment_bytes(
-      channel_.compute_plaintext_bytes(channel_.reply_datagram_limit, context_.protector.get_tag_bytes()));
-}
-
-void CallExchange::update_credits(DetachedCall& call) {
-  const Transfer& transfer = *call.transfer;
-  const auto count_further_fragments = [](std::size_t byte_count, std::size_t fragment_bytes) {
-    return byte_count > 0 ? (byte_count - 1) / fragment_bytes : 0;
-  };
-  const std::size_t outstanding_bytes = transfer.scheduler.get_outstanding_bytes();
-  const std::size_t credit_count =
-      call.state == CallState::kPulling
-          ? count_further_fragments(outstanding_bytes, get_reply_fragment_bytes())
-          : count_further_fragments(outstanding_bytes, channel_.get_fragment_bytes()) +
-                count_further_fragments(transfer.allowance_bytes, get_reply_fragment_bytes());
-  // After the datagram size has shrunk, the same bytes make more fragments than they took credits.
-  set_shared_credits(call, std::min<std::size_t>(credit_count, transfer.shared_credit_count +
-                                                                   call.session->get_free_shared_credits()));
-}
-
-void CallExchange::set_shared_credits(DetachedCall& call, std::size_t credit_count) {
-  const std::uint32_t previous_count =
-      std::exchange(call.transfer->shared_credit_count, static_cast<std::uint32_t>(credit_count));
-  CRPC_ASSERT(previous_count <= call.session->used_shared_credit_count);
-  call.session->used_shared_credit_count += call.transfer->shared_credit_count - previous_count;
-  context_.statistics.shared_credits_in_use += credit_count - previous_count;
+  calls_.window.advance_watermark();
 }
 
 void CallExchange::abandon_call(std::uint64_t sequence, const CallError& error, TimePoint now) {
-  if (window_[sequence].state == CallState::kUnsent) {
-    queues_.fail_call(remove_unsent_call(window_[sequence]), error);
+  if (calls_.window[sequence].state == CallState::kUnsent) {
+    queues_.fail_call(remove_unsent_call(calls_.window[sequence]), error);
   } else {
     abandon_call(detach_call(sequence, false), error, now);
   }
@@ -210,10 +133,8 @@ void CallExchange::abandon_call(DetachedCall& call, const CallError& error, Time
     queues_.report_outcome(call, completion, false, now);
     return;
   }
-  if (completion.execution == Execution::kExecuted) {
-    releases_.push_back({call.sequence, call.sequence + 1});
-    schedule_release(call.transfer->response_bytes, now);
-  }
+  if (completion.execution == Execution::kExecuted)
+    releases_.release_call(call.sequence, call.transfer->response_bytes, now);
   finish_call(call, completion, now);
 }
 
@@ -222,84 +143,396 @@ void CallExchange::abandon_calls(const CallSelector& select_call, TimePoint now)
     DetachedCall& call = *next++;
     if (const auto error = select_call(call)) abandon_call(call, *error, now);
   }
-  for (std::uint64_t sequence = window_.get_watermark(), end = window_.get_end(); sequence < end;
+  for (std::uint64_t sequence = calls_.window.get_watermark(), end = calls_.window.get_end(); sequence < end;
        ++sequence) {
-    if (window_[sequence].state > CallState::kRequested) continue;
-    if (const auto error = select_call(window_[sequence])) abandon_call(sequence, *error, now);
+    if (calls_.window[sequence].state > CallState::kRequested) continue;
+    if (const auto error = select_call(calls_.window[sequence])) abandon_call(sequence, *error, now);
   }
-  window_.advance_watermark();
+  calls_.window.advance_watermark();
 }
 
 void CallExchange::expire_calls(const CallSelector& explain_timeout, TimePoint now) {
   while (get_earliest_deadline(deadlines_) <= now)
     abandon_call(*deadlines_.begin(), *explain_timeout(*deadlines_.begin()), now);
-  if (window_.get_min_deadline() > now) return;
-  for (const std::uint64_t sequence : window_.take_expired_calls(now))
-    abandon_call(sequence, *explain_timeout(window_[sequence]), now);
-  window_.advance_watermark();
+  if (calls_.window.get_min_deadline() > now) return;
+  for (const std::uint64_t sequence : calls_.window.take_expired_calls(now))
+    abandon_call(sequence, *explain_timeout(calls_.window[sequence]), now);
+  calls_.window.advance_watermark();
 }
 
 void CallExchange::return_unsent_calls() {
-  for (auto next = transfers_.begin(); next != transfers_.end();) {
-    DetachedCall& call = *next++;
-    if (!call.is_transmitted) queues_.enqueue_call(remove_unsent_transfer(call), true);
-  }
-  for (std::uint64_t sequence = window_.get_end(); unsent_count_ > 0;) {
-    Call& call = window_[--sequence];
+  transfers_.visit_unsent_calls(
+      [this](DetachedCall& call) { queues_.enqueue_call(remove_unsent_transfer(call), true); });
+  for (std::uint64_t sequence = calls_.window.get_end(); get_unsent_count() > 0;) {
+    Call& call = calls_.window[--sequence];
     if (call.state == CallState::kUnsent) queues_.enqueue_call(remove_unsent_call(call), true);
   }
-  window_.advance_watermark();
+  calls_.window.advance_watermark();
 }
 
 void CallExchange::fail_calls(const CallError& error, TimePoint now) {
-  while (!detached_calls_.empty()) {
-    DetachedCall& call = *detached_calls_.begin();
+  while (!calls_.detached_calls.empty()) {
+    DetachedCall& call = *calls_.detached_calls.begin();
     if (call.transfer) call.transfer->unsettled_range_count = 0;
     finish_call(call, describe_error(call, error), now);
   }
-  for (std::uint64_t sequence = window_.get_watermark(); sequence < window_.get_end(); ++sequence) {
-    Call& call = window_[sequence];
+  for (std::uint64_t sequence = calls_.window.get_watermark(); sequence < calls_.window.get_end();
+       ++sequence) {
+    Call& call = calls_.window[sequence];
     if (call.state == CallState::kRequested) end_call(call, describe_error(call, error), now);
   }
-  window_.advance_watermark();
-  CRPC_ASSERT(call_count_ == 0 && pending_count_ == 0 && unsent_bytes_ == 0);
-}
-
-template <class Predicate>
-bool CallExchange::has_transmitted_call(Predicate predicate) const {
-  for (std::uint64_t sequence = window_.get_watermark(); sequence < window_.get_end(); ++sequence) {
-    if (window_[sequence].state == CallState::kRequested && predicate(window_[sequence])) return true;
-  }
-  return std::any_of(detached_calls_.begin(), detached_calls_.end(), predicate);
+  calls_.window.advance_watermark();
+  CRPC_ASSERT(call_count_ == 0 && !poller_.has_pending_calls() && requests_.get_unsent_bytes() == 0);
 }
 
 bool CallExchange::has_live_call() const {
-  return has_transmitted_call([](const Call& call) { return !call.is_cancelled_in_handler(); });
+  return calls_.has_transmitted_call([](const Call& call) { return !call.is_cancelled_in_handler(); });
 }
 
 bool CallExchange::is_blocking_session() const {
-  return has_transmitted_call([](const Call& call) {
+  return calls_.has_transmitted_call([](const Call& call) {
     return call.session->queued_count > 0 && call.session->get_ready_call() == nullptr;
   });
 }
 
-Duration CallExchange::measure_hang_duration() {
-  const TimePoint max_time = confirmed_poll_time_ - context_.options.tuning.give_up_timeout;
-  if (min_cancel_time_ > max_time) return {};
-  min_cancel_time_ = TimePoint::max();
-  for (const DetachedCall& call : detached_calls_) {
-    if (call.is_cancelled_in_handler()) min_cancel_time_ = std::min(min_cancel_time_, call.pending_time);
-  }
-  return min_cancel_time_ > max_time ? Duration::zero() : confirmed_poll_time_ - min_cancel_time_;
+// The server's frames.
+
+void CallExchange::handle_frames(const AckHeader& ack, ByteView frames, TimePoint now) {
+  calls_.raise_sequence_limit(ack.window_order);
+  const std::size_t previous_pending_count = poller_.get_pending_count();
+  decode_server_frames(frames, [&](const auto& frame) { handle_frame(frame, now); });
+  shedder_.record_answers(has_small_call_ || poller_.get_pending_count() > previous_pending_count,
+                          std::int64_t{1} << (ack.flags >> AckHeader::kPeerOrderShift));
+  if (transfers_.is_awaiting_memory()) [[unlikely]]
+    transfers_.allocate_responses(now);
+  const std::uint64_t previous_watermark = calls_.window.get_watermark();
+  calls_.window.advance_watermark();
+  if (calls_.window.get_watermark() == previous_watermark) return;
+  watermark_stall_detector_.record_progress();
+  releases_.record_freed_bytes(frames.size(), now);
 }
 
-Bottleneck CallExchange::find_bottleneck() const {
-  for (const DetachedCall& call : transfers_) {
-    if (call.transfer->scheduler.get_unsent_bytes() == 0) continue;
-    return call.session->get_free_shared_credits() == 0 ? Bottleneck::kCredits
-                                                        : Bottleneck::kCongestionWindow;
+void CallExchange::handle_frame(const AnswersFrame& frame, TimePoint now) {
+  std::uint32_t answer_count = 0;
+  Completion success;
+  calls_.window.prefetch_calls({frame.first_sequence, requests_.get_next_unsent()});
+  visit_entries(frame, [&](std::uint64_t sequence, const AnswerEntry& answer) {
+    ++answer_count;
+    if (answer.get_kind() != AnswerKind::kResponse || !calls_.is_requested(sequence)) [[unlikely]] {
+      handle_answer(sequence, answer, now);
+      return;
+    }
+    has_small_call_ = true;
+    success.payload = answer.get_payload();
+    end_call(calls_.window[sequence], success, now);
+  });
+  predictor_.record_answers(answer_count, frame.payload_bytes);
+}
+
+void CallExchange::handle_frame(const OutcomesFrame& frame, TimePoint now) {
+  visit_entries(frame, [&](std::uint64_t sequence, const AnswerEntry& answer) {
+    if (!handle_answer(sequence, answer, now)) return;
+    releases_.release_call(sequence, answer.get_entry_bytes(), now);
+  });
+}
+
+DetachedCall* CallExchange::find_open_call(std::uint64_t sequence) {
+  if (calls_.is_requested(sequence)) return &detach_call(sequence, false);
+  DetachedCall* call = calls_.find_detached_call(sequence);
+  return call != nullptr && call->state != CallState::kSettling ? call : nullptr;
+}
+
+bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answer, TimePoint now) {
+  const AnswerKind kind = answer.get_kind();
+  if (kind == AnswerKind::kReceiving || kind == AnswerKind::kWaiting) {
+    if (DetachedCall* call = calls_.find_detached_call(sequence)) {
+      calls_.release_sequence(*call);
+      transfers_.set_waiting(*call, kind == AnswerKind::kWaiting, now);
+    }
+    return false;
   }
-  return pending_count_ > 0 ? Bottleneck::kHandler : Bottleneck::kApplication;
+  if (kind == AnswerKind::kRefusal &&
+      read_layout<Refusal>(answer.get_payload())->reason == RefusalReason::kMemoryLimit)
+    releases_.record_memory_refusal(now);
+  if (kind != AnswerKind::kPending && calls_.is_requested(sequence)) {
+    record_refusal(calls_.window[sequence], answer, now);
+    end_call(calls_.window[sequence], describe_answer(calls_.window[sequence], answer), now);
+    return true;
+  }
+  DetachedCall* call = find_open_call(sequence);
+  if (call == nullptr) return false;
+  if (kind == AnswerKind::kPending) {
+    handle_pending(*call, now);
+    return false;
+  }
+  has_small_call_ |= !call->transfer;
+  record_outcome(*call, 0, now);
+  record_refusal(*call, answer, now);
+  finish_call(*call, describe_answer(*call, answer), now);
+  return true;
+}
+
+void CallExchange::record_refusal(const Call& call, const AnswerEntry& answer, TimePoint now) {
+  if (answer.get_kind() == AnswerKind::kResponse ||
+      describe_answer(call, answer).status != Status::kServerOverloaded)
+    return;
+  // Refusals can drain the client's queue just fast enough that no call in it times out.
+  shedder_.record_late_call();
+  if (answer.get_kind() != AnswerKind::kRefusal) return;
+  const auto [reason, limit] = *read_layout<Refusal>(answer.get_payload());
+  // Waiting does not help a request that an idle server may refuse too.
+  if (reason == RefusalReason::kMemoryLimit && call.request_bytes > limit / 2) return;
+  const bool is_large_request = call.request_bytes > kMaxSmallMessageBytes;
+  if (reason == RefusalReason::kOverloaded) shedder_.record_overload_refusal(now);
+  if ((reason == RefusalReason::kTransferBacklog || is_large_request) && transfers_.record_refusal()) {
+    transfers_.visit_unsent_calls([this](DetachedCall& unsent_call) {
+      if (unsent_call.submit_time < transfers_.get_refusal_time())
+        queues_.fail_call(remove_unsent_transfer(unsent_call), kTransfersRefused);
+    });
+  }
+  // The server expects a large response. The method's next calls thus become transfers, which back off
+  // without delaying other small calls.
+  if (reason == RefusalReason::kTransferBacklog && !is_large_request)
+    predictor_.record_response(call.method, transfers_.get_reply_fragment_bytes());
+}
+
+void CallExchange::handle_pending(DetachedCall& call, TimePoint now) {
+  if (call.state == CallState::kPulling || call.state == CallState::kPending) return;
+  calls_.release_sequence(call);
+  set_state(call, CallState::kPending);
+  poller_.add_call(call, now);
+  // The whole request has arrived, and the server has dropped the allowance.
+  if (call.transfer) {
+    call.transfer->allowance_bytes = 0;
+    transfers_.release_credits(call);
+  }
+}
+
+void CallExchange::record_outcome(const DetachedCall& call, std::size_t transfer_bytes, TimePoint now) {
+  predictor_.record_response(call.method, transfer_bytes);
+  if (call.pending_time == TimePoint{}) return;
+  poller_.record_outcome(call, now);
+  poll_stall_detector_.record_progress();
+}
+
+void CallExchange::handle_frame(const TimingFrame& frame, TimePoint /*now*/) {
+  const Call* call = calls_.is_requested(frame.sequence) ? &calls_.window[frame.sequence]
+                                                         : calls_.find_detached_call(frame.sequence);
+  if (call == nullptr || call->extras == nullptr) return;
+  call->extras->timing.server_queued = kTick * std::int64_t{frame.queued_ticks};
+  call->extras->timing.handler = kTick * std::int64_t{frame.handler_ticks};
+}
+
+void CallExchange::handle_frame(const DataFrame& frame, TimePoint now) {
+  if (frame.response_bytes > channel_.max_message_bytes) {
+    ++context_.statistics.datagrams_malformed;
+    return;
+  }
+  DetachedCall* call = find_open_call(frame.sequence);
+  if (call == nullptr) return;
+  if (frame.is_in_window == 0) calls_.release_sequence(*call);
+  Buffer response;
+  // Nobody waits for the response to a completed call without a resolution callback.
+  if (!call->is_completed || (call->extras != nullptr && call->extras->on_resolution)) {
+    if (call->state != CallState::kPulling) {
+      record_outcome(*call, frame.response_bytes, now);
+      set_state(*call, CallState::kPulling);
+      transfers_.start_pull(*call, frame, now);
+    }
+    std::optional<Buffer> complete_response = transfers_.store_fragment(*call, frame);
+    if (!complete_response) return;
+    response = std::move(*complete_response);
+  }
+  releases_.release_call(call->sequence, frame.response_bytes, now);
+  finish_call(*call, {.payload = response.get_view(), .storage = &response}, now);
+}
+
+// Loss verdicts.
+
+PacketVerdict CallExchange::settle_packet(std::uint64_t packet_number, bool is_acked, bool is_overdue,
+                                          TimePoint now) {
+  std::size_t item_count = 0;
+  double lost_item_count = 0;
+  for (; !items_.empty() && items_.front().packet_number == packet_number; items_.pop_front(), ++item_count) {
+    const SentItem& item = items_.front();
+    if (item.kind == SentItem::Kind::kRequests && item.range.end <= calls_.window.get_watermark()) continue;
+    const std::size_t missing_count = count_missing(item, is_acked);
+    if (missing_count > 0 && !is_overdue) return {};
+    // Without memory for a response, the client itself discards the bytes of the allowance.
+    if (missing_count > 0 && (item.kind != SentItem::Kind::kAllowance ||
+                              calls_.find_detached_call(item.sequence)->transfer->response)) {
+      lost_item_count += static_cast<double>(missing_count) /
+                         static_cast<double>(std::max<std::size_t>(item.range.size(), 1));
+    }
+    settle_item(item, missing_count, now);
+  }
+  if (!is_acked) return {true, item_count == 0 || lost_item_count > 0 ? 1.0 : 0.0};
+  return {true, lost_item_count > 0 ? lost_item_count / static_cast<double>(item_count) : 0.0};
+}
+
+std::size_t CallExchange::settle_acked_pushes(std::uint64_t first_number, const LossRecovery& recovery,
+                                              TimePoint now) {
+  if (items_.empty()) return 0;
+  // Only the size of a delivered range matters, so the ranges need not be adjacent.
+  SentItem run{first_number, items_.front().sequence, {}, SentItem::Kind::kPush};
+  for (; !items_.empty(); items_.pop_front(), ++run.packet_number) {
+    const SentItem& item = items_.front();
+    if (item.kind != run.kind || item.packet_number != run.packet_number || item.sequence != run.sequence ||
+        !recovery.is_acked(run.packet_number) ||
+        (items_.size() > 1 && items_[1].packet_number == run.packet_number))
+      break;
+    run.range.end += item.range.size();
+  }
+  const std::size_t packet_count = run.packet_number - first_number;
+  if (packet_count == 0) return 0;
+  DetachedCall& call = *calls_.find_detached_call(run.sequence);
+  call.transfer->unsettled_range_count -= static_cast<std::uint32_t>(packet_count - 1);
+  settle_range(call, run, 0, now);
+  return packet_count;
+}
+
+std::size_t CallExchange::count_missing(const SentItem& item, bool is_acked) {
+  using Kind = SentItem::Kind;
+  if (item.kind == Kind::kRequests) {
+    std::size_t count = 0;
+    for (std::uint64_t sequence = std::max(item.range.begin, calls_.window.get_watermark());
+         sequence < item.range.end; ++sequence)
+      count += calls_.window[sequence].state == CallState::kRequested ? 1 : 0;
+    return count;
+  }
+  if (item.kind == Kind::kRelease || item.kind == Kind::kPoll)
+    return is_acked ? 0 : std::max<std::size_t>(item.range.size(), 1);
+
+  const DetachedCall* call = calls_.find_detached_call(item.sequence);
+  if (call == nullptr) return 0;
+  // A PENDING may answer an earlier frame, so only the ack shows that a CANCEL has arrived.
+  if (item.kind == Kind::kQuery)
+    return call->state == CallState::kQuerying || (call->state == CallState::kPending && !is_acked) ? 1 : 0;
+  return TransferSet::count_missing_bytes(*call, item, is_acked);
+}
+
+void CallExchange::record_attempt(StallDetector& detector, bool is_lost, TimePoint now) {
+  if (is_lost) {
+    is_stalled_ |= detector.record_loss(now, context_.options.tuning.give_up_timeout);
+  } else {
+    detector.record_progress();
+  }
+}
+
+void CallExchange::settle_item(const SentItem& item, std::size_t missing_count, TimePoint now) {
+  const bool is_lost = missing_count > 0;
+  switch (item.kind) {
+    case SentItem::Kind::kRequests:
+      if (!is_lost) return;
+      lost_requests_.push_back(item.range);
+      if (item.range.begin <= calls_.window.get_watermark())
+        record_attempt(watermark_stall_detector_, true, now);
+      return;
+    case SentItem::Kind::kRelease:
+      if (is_lost) releases_.record_loss(item, now);
+      return;
+    case SentItem::Kind::kPoll:
+      return record_attempt(poll_stall_detector_, !poller_.settle_poll(is_lost), now);
+    case SentItem::Kind::kQuery:
+      if (!is_lost) return;
+      queries_.push_back(item.sequence);
+      return record_attempt(calls_.find_detached_call(item.sequence)->stall_detector, true, now);
+    default:
+      return settle_range(*calls_.find_detached_call(item.sequence), item, missing_count, now);
+  }
+}
+
+void CallExchange::settle_range(DetachedCall& call, const SentItem& item, std::size_t missing_count,
+                                TimePoint now) {
+  if (!transfers_.settle_range(call, item, missing_count)) {
+    if (call.state == CallState::kSettling) finish_call(call, {}, now);
+    return;
+  }
+  record_attempt(call.stall_detector, missing_count == item.range.size(), now);
+  // The whole request has arrived, and its answer has not.
+  if (call.state == CallState::kPushing && call.transfer->scheduler.is_finished()) query_call(call);
+}
+
+// The client's frames.
+
+ClientHeader CallExchange::make_header(std::size_t queued_count) const {
+  const std::size_t demand = kWindowHeadroom * (call_count_ + queued_count);
+  return {calls_.window.get_watermark(), channel_.reply_datagram_limit,
+          static_cast<std::uint8_t>(std::min<std::size_t>(std::bit_width(demand), kMaxWindowOrder))};
+}
+
+void CallExchange::write_small_frames(PacketBuilder& builder, std::size_t max_call_count) {
+  const bool has_new_watermark = releases_.get_flush_time() != TimePoint::max();
+  if (!releases_.write_frames(builder) ||
+      !poller_.write_frame(builder, channel_.received_packets.get_highest()) || !write_queries(builder))
+    return;
+  for (; !lost_requests_.empty(); lost_requests_.pop_front()) {
+    Range& sequences = lost_requests_.front();
+    sequences.begin = write_requests(builder, sequences, Transmission::kRepeated);
+    if (sequences.begin < sequences.end) return;
+  }
+  const std::uint64_t first = std::max(requests_.get_next_unsent(), calls_.window.get_watermark());
+  requests_.set_next_unsent(write_requests(
+      builder, {first, std::min(calls_.window.get_end(), first + max_call_count)}, Transmission::kFirst));
+  if (queues_.has_failures()) calls_.window.advance_watermark();
+  if (builder.is_empty() && has_new_watermark) builder.write_frame<PingFrame>();
+}
+
+bool CallExchange::write_queries(PacketBuilder& builder) {
+  for (; !queries_.empty(); queries_.pop_front()) {
+    const DetachedCall* call = calls_.find_detached_call(queries_.front());
+    if (call == nullptr || !call->needs_query()) continue;
+    if (!write_query(builder, *call)) return false;
+    builder.record_item(SentItem::Kind::kQuery, call->sequence, {});
+  }
+  return true;
+}
+
+bool CallExchange::write_query(PacketBuilder& builder, const DetachedCall& call) const {
+  const bool has_room = call.is_completed
+                            ? builder.write_frame<CancelFrame>(call.sequence, call.session->index)
+                            : builder.write_frame<PullFrame>(call.sequence, call.session->index, 0U, 0U);
+  if (has_room) builder.add_answer_bytes(predictor_.get_answer_bytes());
+  return has_room;
+}
+
+// Byte ranges are not copied: usually only the last of their batch is lost, which the ack will show.
+void CallExchange::write_probe_frames(PacketBuilder& builder) {
+  for (std::size_t index = 0; index < items_.size(); ++index) {
+    const SentItem& item = items_[index];
+    if (item.kind == SentItem::Kind::kRequests) {
+      if (write_requests(builder, item.range, Transmission::kProbe) < item.range.end) return;
+    } else if (item.kind == SentItem::Kind::kQuery) {
+      const DetachedCall* call = calls_.find_detached_call(item.sequence);
+      if (call != nullptr && call->state == CallState::kQuerying && !write_query(builder, *call)) return;
+    }
+  }
+}
+
+std::uint64_t CallExchange::write_requests(PacketBuilder& builder, Range sequences,
+                                           Transmission transmission) {
+  const bool is_first = transmission == Transmission::kFirst;
+  const Duration send_margin = shedder_.get_send_margin(builder.get_smoothed_rtt());
+  std::uint64_t sequence = std::max(sequences.begin, calls_.window.get_watermark());
+  while (sequence < sequences.end) {
+    Call& call = calls_.window[sequence];
+    if (call.state != (is_first ? CallState::kUnsent : CallState::kRequested)) {
+      ++sequence;
+    } else if (is_first && call.is_too_late(builder.get_time(), send_margin)) {
+      const CallError error = shed_call(call);
+      queues_.fail_call(remove_unsent_call(call), error);
+    } else if (call.get_entry_bytes() > sizeof(RequestEntry) + channel_.get_small_message_limit()) {
+      // The datagram size has shrunk. A transmitted call keeps its sequence.
+      is_first ? queues_.enqueue_call(remove_unsent_call(call), true)
+               : start_push(detach_call(sequence, true));
+    } else if (builder.reserve_bytes(kFrameBytes<RequestsFrame> + call.get_entry_bytes())) {
+      sequence = requests_.write_run(builder, {sequence, sequences.end},
+                                     {transmission, predictor_.get_answer_bytes(), send_margin});
+    } else {
+      break;
+    }
+  }
+  return sequence;
 }
 
 }  // namespace crpc::detail

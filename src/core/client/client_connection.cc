@@ -14,18 +14,36 @@ constexpr Duration kMaxQueueBackoff = std::chrono::seconds(1);
 /// A destructor cannot wait for the ack of CLOSE, and a lost one delays the server's drain.
 constexpr int kFinalCloseCount = 2;
 constexpr CallError kConnectionForgotten{Status::kSessionReset, {"the server no longer has the connection"}};
-constexpr std::size_t kMaxUnsentBytes = std::size_t{256} << 10;
+constexpr std::uint32_t kMaxCloseProbeCount = 12;
+/// After this much silence probes also ask the server for its incarnation.
+constexpr Duration kInquirySilence = std::chrono::milliseconds(10);
+/// After this much silence a connection yields its response memory. A shorter one is usually a stall.
+constexpr Duration kYieldSilence = std::chrono::milliseconds(100);
+/// A connection that has never been acked holds no call, so it is cheap to replace.
+constexpr Duration kUnconfirmedGiveUpTimeout = std::chrono::seconds(2);
+/// Queued calls are cold, so moving the backlog of an outage at once would delay the thread's other
+/// connections.
+constexpr std::size_t kMaxAdmittedBytesPerPoll = std::size_t{16} << 10;
+/// Calls that one session moves out of its queue before the next ready session has its turn.
+constexpr std::uint32_t kCallsPerSessionTurn = 32;
+/// Leaves enough sequences and packet numbers to finish the calls of the connection.
+constexpr std::uint64_t kRetirementSequence = WireInteger<6>::kMax / 2;
+constexpr std::uint64_t kRetirementPacketNumber = kMaxPacketNumber / 2;
+
+std::uint64_t to_milliseconds(Duration duration) {
+  return static_cast<std::uint64_t>(duration / std::chrono::milliseconds(1));
+}
 
 }  // namespace
 
-ClientConnection::Link::Link(CoreContext& context, CallQueues& queues, const Channel& opened_channel,
-                             const Welcome& welcome, Duration initial_rtt)
+ClientConnection::Link::Link(CoreContext& context, CallQueues& queues, const Peer& peer,
+                             const Channel& opened_channel, const Welcome& welcome, Duration initial_rtt)
     : channel(opened_channel),
       exchange(context, queues, channel),
-      recovery(initial_rtt,
-               static_cast<std::uint32_t>(welcome.handshake.client_connection_id ^ welcome.connection_id),
-               context.statistics, context.client_load),
+      congestion(static_cast<std::uint32_t>(welcome.handshake.client_connection_id ^ welcome.connection_id)),
+      recovery(initial_rtt, congestion, context.statistics, context.client_load),
       mtu(context, channel, context.clock->get_time()),
+      scheduler(context, peer, channel, exchange, congestion, recovery, mtu),
       incarnation(welcome.incarnation),
       is_translated(welcome.owns_address == 0),
       validity_period(Duration(std::chrono::milliseconds(std::uint32_t{welcome.idle_timeout_ms})) / 2) {
@@ -62,7 +80,7 @@ void ClientConnection::handle_welcome(const Welcome& welcome, const Address& sou
     ++context_.statistics.datagrams_malformed;
     return;
   }
-  link_.emplace(context_, queues_, *channel, welcome, handshake_.estimate_rtt(arrival_time));
+  link_.emplace(context_, queues_, peer_, *channel, welcome, handshake_.estimate_rtt(arrival_time));
   welcome_source_ = source;
   peer_.answer_delay = arrival_time - handshake_.get_first_hello_time();
   silent_peer_entry_.set_silent(false);
@@ -135,22 +153,19 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   }
   packets.mark_received(header.packet_number);
   reset_error_ = nullptr;
-  batch_delay_ = std::min<Duration>(std::chrono::microseconds(std::uint16_t{ack->batch_delay_us}),
-                                    context_.options.tuning.max_batch_delay);
-  ack_arrival_time_ = arrival_time;
+  link_->scheduler.handle_ack(*ack, arrival_time);
   const TimePoint previous_send_time = link_->recovery.get_acked_send_time();
   link_->recovery.handle_ack(*ack, arrival_time, now);
   if (const TimePoint send_time = link_->recovery.get_acked_send_time(); send_time != previous_send_time)
     peer_.answer_delay = arrival_time - send_time;
   silent_peer_entry_.set_silent(is_silent());
-  max_unsent_bytes_ = std::clamp(link_->recovery.get_window_bytes(), kFullBatchBytes, kMaxUnsentBytes);
   const ByteView frames = plaintext->subspan(sizeof(AckHeader));
   if (starts_with_path_frame(frames)) [[unlikely]]
     handle_path_frames(frames);
   link_->exchange.handle_frames(*ack, frames, now);
-  if (link_->exchange.take_small_call_flag()) link_->recovery.record_small_call();
+  if (link_->exchange.take_small_call_flag()) link_->congestion.get_pacer().record_small_call();
   detect_losses(arrival_time);
-  if (get_call_count() + peer_.queued_count == 0) link_->recovery.record_idle_state();
+  if (get_call_count() + peer_.queued_count == 0) link_->congestion.record_idle_state();
 
   if ((ack->flags & AckHeader::kRetireFlag) != 0) {
     if (!awaits_inspection_ || get_call_count() + peer_.queued_count == 0) start_retirement();
@@ -232,16 +247,213 @@ void ClientConnection::close_immediately(const CallError& error, TimePoint now) 
   abort_connection(error, now);
 }
 
+bool ClientConnection::is_validated(TimePoint now) const {
+  const TimePoint send_time = link_->recovery.get_acked_send_time();
+  return reset_error_ == nullptr && send_time != TimePoint{} && now < send_time + link_->validity_period;
+}
+
+bool ClientConnection::needs_validation(TimePoint now) const {
+  return !is_validated(now) && link_->recovery.get_probe_time() == TimePoint::max() &&
+         (has_queued_calls() || get_call_count() > 0);
+}
+
+// While the server may be gone, calls stay in their queues, and a session is not pinned to it.
+bool ClientConnection::can_admit_queued_call(TimePoint now) const {
+  return has_queued_calls() && link_->exchange.has_room() && is_validated(now) && !is_silent();
+}
+
+void ClientConnection::admit_queued_calls(TimePoint now) {
+  const std::size_t max_bytes = link_->exchange.get_requests().get_unsent_bytes() + kMaxAdmittedBytesPerPoll;
+  const auto has_room = [&] {
+    return can_admit_queued_call(now) && link_->exchange.get_requests().get_unsent_bytes() < max_bytes;
+  };
+  for (std::uint32_t count = 1; has_room(); ++count) {
+    const bool is_in_turn = peer_.large_ready_sessions.empty();
+    ClientSession& session = is_in_turn ? peer_.ready_sessions.front() : peer_.large_ready_sessions.front();
+    DetachedCall& call = session.select_next_call();
+    if (session.is_pinned && session.pinned_incarnation == 0) session.pinned_incarnation = link_->incarnation;
+    if (session.is_pinned && session.pinned_incarnation != link_->incarnation) {
+      queues_.fail_queued_call(
+          call, {Status::kServerRestarted,
+                 {"the server restarted, and the session is pinned to its earlier incarnation"}});
+    } else if (const std::size_t limit = link_->channel.max_message_bytes; call.request_bytes > limit) {
+      queues_.fail_queued_call(
+          call, {Status::kRequestTooLarge, {kServerMessageLimitFormat, call.request_bytes, limit}});
+    } else if (call.is_too_late(now, link_->exchange.get_shedder().get_send_margin(
+                                         link_->recovery.get_rtt().get_smoothed_rtt()))) {
+      queues_.fail_queued_call(call, link_->exchange.shed_call(call));
+    } else if (const auto error = link_->exchange.check_transfer_backlog(call)) {
+      queues_.fail_queued_call(call, *error);
+    } else {
+      link_->exchange.admit_queued_call(call);
+    }
+    if (is_in_turn && (count % kCallsPerSessionTurn == 0 || !has_room())) session.ready_hook.unlink();
+    CallQueues::update_readiness(session);
+  }
+}
+
+TimePoint ClientConnection::get_next_timeout(TimePoint now) const {
+  if (!link_) return handshake_.get_hello_time();
+  const LossRecovery& recovery = link_->recovery;
+  const CallExchange& exchange = link_->exchange;
+  const SendScheduler& scheduler = link_->scheduler;
+  if (link_->challenge_token) return TimePoint{};
+  if (state_ == State::kClosing) return recovery.get_probe_time();
+  if (needs_validation(now) || (state_ == State::kRetiring && get_call_count() == 0) || exchange.is_stalled())
+    return TimePoint{};
+  if (can_admit_queued_call(now)) return scheduler.get_last_batch_time();
+  TimePoint time = std::min({recovery.get_probe_time(), recovery.get_loss_time(), exchange.get_min_deadline(),
+                             exchange.get_timer_time(recovery.get_probe_timeout()),
+                             scheduler.compute_small_batch_time(is_validated(now))});
+  if (!exchange.get_transfers().empty() && now < scheduler.get_bulk_time())
+    time = std::min(time, scheduler.get_bulk_time());
+  if (get_call_count() > 0 && recovery.get_probe_time() == TimePoint::max()) {
+    // A long pacing gap or a slow handler must not let the connection expire under its calls.
+    time = std::min(time, recovery.get_acked_send_time() + link_->validity_period);
+  }
+  return state_ == State::kEstablished ? std::min(time, peer_.close_time) : time;
+}
+
+void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
+  if (!link_) {
+    run_handshake(receive_horizon, now);
+    return;
+  }
+  CallExchange& exchange = link_->exchange;
+  if (link_->challenge_token) send_path_response(now);
+  if (receive_horizon >= link_->recovery.get_loss_time()) detect_losses(receive_horizon);
+  exchange.run_timers(receive_horizon, link_->recovery.get_probe_timeout());
+  if (exchange.is_stalled()) {
+    abort_connection({Status::kSessionReset,
+                      {"the server acknowledged packets, but a call made no progress for the give_up_timeout "
+                       "of {limit} ms",
+                       0, to_milliseconds(context_.options.tuning.give_up_timeout)}},
+                     now);
+  } else if (receive_horizon >= link_->recovery.get_probe_time()) {
+    handle_probe_timeout(now);
+  }
+  if (now >= peer_.close_time || exchange.get_next_sequence() >= kRetirementSequence ||
+      std::max(link_->channel.next_packet_number, link_->channel.received_packets.get_highest()) >=
+          kRetirementPacketNumber) {
+    start_retirement();
+  }
+  if (state_ > State::kRetiring) return;
+
+  admit_queued_calls(now);
+  if (get_call_count() > 0 &&
+      link_->congestion.resume_sending(now - link_->recovery.get_acked_send_time(),
+                                       link_->recovery.get_rtt().get_smoothed_rtt(), now))
+    context_.client_load.record_arrival(now, kResumedRateCode);
+  if (state_ == State::kRetiring && get_call_count() == 0) {
+    set_state(State::kClosing);
+    send_close(now);
+  } else if (needs_validation(now)) {
+    send_probe(false, now);
+  } else if (link_->scheduler.send_due_small_batch(is_validated(now), now)) {
+    awaits_inspection_ = false;
+  }
+}
+
+bool ClientConnection::expire_calls(TimePoint now) {
+  if (!link_ || now < link_->exchange.get_min_deadline()) return false;
+  link_->exchange.expire_calls([this](const Call& call) { return record_timeout(call); }, now);
+  return true;
+}
+
+void ClientConnection::send_probe(bool copies_frames, TimePoint now) {
+  PacketBuilder builder = link_->scheduler.begin_datagram(now);
+  if (copies_frames) link_->exchange.write_probe_frames(builder);
+  builder.send_batch();
+}
+
+void ClientConnection::send_close(TimePoint now) {
+  PacketBuilder builder = link_->scheduler.begin_datagram(now);
+  builder.write_frame<CloseFrame>();
+  builder.send_batch();
+}
+
+// Only the end of the connection frees the slot of a call that its handler never answers. The other calls
+// finish first, unless they keep a session blocked for a second give_up_timeout. This needs no timer, because
+// pending calls are polled.
+void ClientConnection::give_up_hung_calls(TimePoint now) {
+  const Duration duration = link_->exchange.measure_hang_duration();
+  if (duration == Duration::zero()) [[likely]]
+    return;
+  start_retirement();
+  const Duration timeout = context_.options.tuning.give_up_timeout;
+  if (link_->exchange.has_live_call() && (duration < 2 * timeout || !link_->exchange.is_blocking_session()))
+    return;
+  close_immediately({Status::kSessionReset,
+                     {"a handler did not answer a cancelled call within the give_up_timeout of {limit} ms", 0,
+                      to_milliseconds(timeout)}},
+                    now);
+}
+
+void ClientConnection::handle_probe_timeout(TimePoint now) {
+  LossRecovery& recovery = link_->recovery;
+  Duration give_up_timeout = context_.options.tuning.give_up_timeout;
+  if (recovery.get_acked_send_time() == TimePoint{})
+    give_up_timeout = std::min(give_up_timeout, kUnconfirmedGiveUpTimeout);
+  if (reset_error_ != nullptr && is_silent()) {
+    abort_connection(*reset_error_, now);
+    return;
+  }
+  if (state_ == State::kClosing && recovery.get_probe_count() >= kMaxCloseProbeCount) {
+    set_state(State::kClosed);
+    return;
+  }
+  if (is_silent() && recovery.get_silence_duration() >= give_up_timeout) {
+    abort_connection({Status::kSessionReset,
+                      {"the server was silent for the give_up_timeout of {limit} ms", 0,
+                       to_milliseconds(give_up_timeout)}},
+                     now);
+    return;
+  }
+  if (state_ != State::kClosing && is_silent() && report_route_failure(false, now)) leave_route(now);
+  if (state_ == State::kClosed) return;
+  silent_peer_entry_.set_silent(is_silent());
+  if (is_silent() && recovery.get_silence_duration() >= kYieldSilence)
+    link_->exchange.get_transfers().yield_response_memory();
+  const bool copies_frames = recovery.record_probe(now, compute_min_backoff(recovery.get_silence_duration()));
+  ++context_.statistics.probes_sent;
+  if (state_ == State::kClosing) {
+    send_close(now);
+    return;
+  }
+  send_probe(copies_frames, now);
+  // A restart shows as RESET, unless the connection's key was retired with it.
+  if (is_silent() && recovery.get_silence_duration() >= kInquirySilence + 8 * recovery.get_probe_timeout() &&
+      recovery.get_probe_count() % 8 == 0) {
+    handshake_.ask_incarnation();
+  }
+}
+
+TransferSet::Demand ClientConnection::get_bulk_demand(TimePoint now) const {
+  if (!link_ || link_->exchange.get_transfers().empty() || !is_validated(now)) return {};
+  return link_->scheduler.get_bulk_demand(now);
+}
+
+void ClientConnection::send_bulk_batch(std::size_t max_pull_bytes, TimePoint now) {
+  awaits_inspection_ = false;
+  link_->scheduler.send_bulk_batch(max_pull_bytes, now);
+}
+
+std::size_t ClientConnection::get_pulled_bytes() const {
+  return !link_ || state_ > State::kRetiring || is_silent()
+             ? 0
+             : link_->exchange.get_transfers().get_pulled_bytes();
+}
+
 Bottleneck ClientConnection::find_bottleneck(TimePoint now) const {
   if (!link_) return Bottleneck::kHandshake;
   if (is_silent()) return Bottleneck::kPeerSilent;
   if (state_ != State::kEstablished) return Bottleneck::kDraining;
-  const LossRecovery& recovery = link_->recovery;
-  const bool is_paced = now < recovery.get_departure_time();
+  const Pacer& pacer = link_->congestion.get_pacer();
+  const bool is_paced = now < pacer.get_departure_time();
   if (has_queued_calls() || link_->exchange.get_unsent_count() > 0) {
     if (!is_validated(now)) return Bottleneck::kHandshake;
-    return is_paced || recovery.get_free_window(TrafficClass::kSmall) == 0 ? Bottleneck::kCongestionWindow
-                                                                           : Bottleneck::kBatchDelay;
+    return is_paced || pacer.get_free_window(TrafficClass::kSmall) == 0 ? Bottleneck::kCongestionWindow
+                                                                        : Bottleneck::kBatchDelay;
   }
   const Bottleneck bottleneck = link_->exchange.find_bottleneck();
   const bool is_transferring =
@@ -255,16 +467,16 @@ ConnectionInfo ClientConnection::describe_connection(TimePoint now) const {
                       .bottleneck = find_bottleneck(now),
                       .session_count = peer_.get_session_count(),
                       .queued_calls = peer_.connection == this ? peer_.queued_count : 0,
-                      .calls_in_flight = get_call_count(),
-                      .batch_delay = batch_delay_};
+                      .calls_in_flight = get_call_count()};
   if (link_) {
     info.key_id = link_->channel.key_id;
     info.key_name = context_.key_ring.get_name(info.key_id);
     info.send_mtu = link_->mtu.get_send_mtu();
     info.receive_mtu = link_->mtu.get_receive_mtu();
     info.server_incarnation = link_->incarnation;
-    info.window_bytes = link_->recovery.get_window_bytes();
-    info.bytes_in_flight = link_->recovery.get_bytes_in_flight();
+    info.window_bytes = link_->congestion.get_window_bytes();
+    info.bytes_in_flight = link_->congestion.get_pacer().get_bytes_in_flight();
+    info.batch_delay = link_->scheduler.get_batch_delay();
     info.smoothed_rtt = link_->recovery.get_rtt().get_smoothed_rtt();
   }
   return info;

@@ -3,10 +3,9 @@
 #include <boost/intrusive/set.hpp>
 #include <optional>
 
-#include "core/client/call_exchange.h"
 #include "core/client/handshake.h"
+#include "core/client/send_scheduler.h"
 #include "core/client/silent_peer_entry.h"
-#include "core/path/mtu_discovery.h"
 #include "crpc/connection_info.h"
 
 namespace crpc::detail {
@@ -14,8 +13,7 @@ namespace crpc::detail {
 struct BulkTag;
 using TimerHook = boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
-/// The lifetime of one outgoing connection, and the decision when it transmits.
-/// client_connection_transmit.cc runs the timers, and decides when each batch and probe leaves.
+/// The lifetime of one outgoing connection: its handshake, its probes and its end.
 /// client_connection_route.cc has the handshake's timer and the changes of route.
 class ClientConnection : public TimerHook, public ListHook<BulkTag> {
  public:
@@ -60,7 +58,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
     const ClientSession& session = call.session;
     const Submission& submission = call.submission;
     if (state_ != State::kEstablished || session.used_slot_count >= session.slot_limit ||
-        !peer_.ready_sessions.empty() || !link_->exchange.has_room(max_unsent_bytes_) ||
+        !peer_.ready_sessions.empty() || !link_->exchange.has_room() ||
         !link_->exchange.is_small_call(submission.method, submission.request.size(),
                                        call.options.metadata.get_bytes().size()) ||
         (session.is_pinned && session.pinned_incarnation != link_->incarnation)) [[unlikely]] {
@@ -95,7 +93,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   bool needs_scheduling(const Call& call) const {
     return wake_time > call.submit_time &&
            (link_->exchange.get_unsent_count() == 1 || call.deadline < wake_time ||
-            call.priority == Priority::kHigh || is_batch_full());
+            call.priority == Priority::kHigh || SendScheduler::is_batch_full(link_->exchange, peer_));
   }
 
   /// Completes the calls whose deadline has passed. Returns false if there can be none. Call it before
@@ -106,7 +104,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   /// Returns when poll_transmit next has work.
   TimePoint get_next_timeout(TimePoint now) const;
   /// Describes the first transfer that can move now.
-  CallExchange::BulkDemand get_bulk_demand(TimePoint now) const;
+  TransferSet::Demand get_bulk_demand(TimePoint now) const;
   void send_bulk_batch(std::size_t max_pull_bytes, TimePoint now);
   /// Returns the response bytes that were pulled and are expected to arrive.
   std::size_t get_pulled_bytes() const;
@@ -115,7 +113,6 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   void abandon_calls(const CallExchange::CallSelector& select_call, TimePoint now) {
     if (link_) link_->exchange.abandon_calls(select_call, now);
   }
-  /// Explains the timeout of a call that holds a slot on this connection or waits for one.
   /// Returns the error of a call whose deadline has passed.
   CallError record_timeout(const Call& call);
   /// Leaves new calls to another connection, and closes once the current ones are resolved.
@@ -132,17 +129,17 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   std::size_t accounted_pull_bytes = 0;
 
  private:
-  static constexpr std::size_t kFullBatchBytes = 16384;
-
   /// The parts that exist once the server has answered with WELCOME.
   struct Link {
-    Link(CoreContext& context, CallQueues& queues, const Channel& opened_channel, const Welcome& welcome,
-         Duration initial_rtt);
+    Link(CoreContext& context, CallQueues& queues, const Peer& peer, const Channel& opened_channel,
+         const Welcome& welcome, Duration initial_rtt);
 
     Channel channel;
     CallExchange exchange;
+    CongestionController congestion;
     LossRecovery recovery;
     MtuDiscovery mtu;
+    SendScheduler scheduler;
     /// Of a PATH_CHALLENGE that is not answered yet.
     std::optional<std::uint64_t> challenge_token;
     std::uint64_t incarnation;
@@ -155,34 +152,18 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
 
   /// True while the server cannot have expired the connection.
   bool is_validated(TimePoint now) const;
-  bool is_silent() const;
+  bool is_silent() const { return link_->recovery.is_silent(); }
   /// Returns the minimum time from a probe or HELLO to the next.
   Duration compute_min_backoff(Duration silence_duration) const;
-  TimePoint get_batch_end_time() const;
-  void update_client_batch_delay(TimePoint due_time, TimePoint now);
-  /// True if waiting longer could add little to the unsent calls.
-  bool is_batch_full() const {
-    return link_->exchange.get_unsent_bytes() >= kFullBatchBytes ||
-           link_->exchange.get_call_count() >= peer_.total_slot_count ||
-           !link_->exchange.has_room(max_unsent_bytes_);
-  }
-  /// True if the unsent calls should leave without waiting for the batch delay.
-  bool is_batch_complete() const;
-  std::size_t compute_batch_call_limit() const;
   std::size_t get_call_count() const { return link_ ? link_->exchange.get_call_count() : 0; }
   bool has_queued_calls() const { return state_ == State::kEstablished && !peer_.ready_sessions.empty(); }
   bool can_admit_queued_call(TimePoint now) const;
   void admit_queued_calls(TimePoint now);
   void detect_losses(TimePoint receive_horizon);
-  PacketBuilder begin_batch(TrafficClass traffic_class, std::size_t window_bytes, TimePoint now);
-  /// As begin_batch, but sends no MTU probe first.
-  PacketBuilder make_builder(TrafficClass traffic_class, std::size_t window_bytes, TimePoint now);
   /// Sends one datagram outside the window, with copies of the oldest unanswered frames or empty.
   void send_probe(bool copies_frames, TimePoint now);
   void send_close(TimePoint now);
-  TimePoint get_bulk_time() const;
   bool needs_validation(TimePoint now) const;
-  TimePoint compute_small_batch_time(TimePoint now) const;
   void run_handshake(TimePoint receive_horizon, TimePoint now);
   /// Reports a timeout or a refusal to the peer's RouteSelector. Returns whether that now prefers another
   /// route.
@@ -199,7 +180,6 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   void send_path_response(TimePoint now);
   void give_up_hung_calls(TimePoint now);
   void handle_probe_timeout(TimePoint now);
-  void send_small_batch(TimePoint now);
   void set_state(State state);
   Bottleneck find_bottleneck(TimePoint now) const;
 
@@ -211,24 +191,8 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   State state_ = State::kConnecting;
   /// The connection was opened with HelloPurpose::kInspect, and has transmitted no call yet.
   bool awaits_inspection_ = false;
-  /// Small batches since the last bulk batch, while both compete for paced departures.
-  std::uint32_t paced_small_batch_count_ = 0;
-  /// Requests beyond these wait in their sessions' queues. It follows the congestion window.
-  std::size_t max_unsent_bytes_ = kFullBatchBytes;
   /// Set from a valid RESET until the server sends data again.
   const CallError* reset_error_ = nullptr;
-  TimePoint batch_start_time_;
-  TimePoint ack_arrival_time_;
-  /// What the server asks for, and what the client's own load calls for. The longer one applies.
-  Duration batch_delay_{};
-  Duration client_batch_delay_{};
-  /// Consecutive small batches of the current batch that left ready calls queued.
-  std::uint32_t truncated_batch_count_ = 0;
-  /// Positive while recent batches collected separate calls.
-  int collection_score_ = 0;
-  TimePoint last_bulk_time_;
-  /// The batch delay of the client's thread at `last_bulk_time_`.
-  Duration client_bulk_delay_{};
   std::optional<Link> link_;
   Handshake handshake_;
   Address welcome_source_;

@@ -125,7 +125,7 @@ void ClientConnection::handle_path_frames(ByteView frames) {
 }
 
 void ClientConnection::send_path_response(TimePoint now) {
-  PacketBuilder builder = make_builder(TrafficClass::kSmall, 0, now);
+  PacketBuilder builder = link_->scheduler.begin_datagram(now);
   builder.write_frame<PathResponseFrame>(*std::exchange(link_->challenge_token, std::nullopt));
   builder.send_batch();
 }

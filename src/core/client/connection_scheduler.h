@@ -27,7 +27,7 @@ class ConnectionScheduler {
     connection.accounted_pull_bytes = connection.get_pulled_bytes();
     pulled_bytes_ += connection.accounted_pull_bytes;
 
-    const CallExchange::BulkDemand demand = connection.get_bulk_demand(now);
+    const TransferSet::Demand demand = connection.get_bulk_demand(now);
     if (demand.byte_count == 0) {
       unlink_element<BulkTag>(connection);
     } else if (!is_linked<BulkTag>(connection)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/batch_writer.h"
+#include "core/client/sent_item.h"
 #include "core/recovery/loss_recovery.h"
 
 namespace crpc::detail {
@@ -9,22 +10,28 @@ namespace crpc::detail {
 class PacketBuilder {
  public:
   /// The batch has at least one datagram, even if `window_bytes` is zero.
-  PacketBuilder(BatchWriter& writer, Channel& channel, LossRecovery& recovery, const ClientHeader& header,
+  PacketBuilder(BatchWriter& writer, Channel& channel, CongestionController& congestion,
+                LossRecovery& recovery, RingQueue<SentItem>& items, const ClientHeader& header,
                 TrafficClass traffic_class, std::size_t window_bytes, TimePoint now)
       : writer_(writer),
+        pacer_(congestion.get_pacer()),
         recovery_(recovery),
+        items_(items),
         header_(header),
         traffic_class_(traffic_class),
         reply_datagram_bytes_(channel.get_reply_datagram_bytes()),
         initial_window_bytes_(window_bytes),
         window_bytes_(window_bytes),
         now_(now) {
-    header_.backlogged_rate = recovery.take_rate_code();
+    header_.backlogged_rate = congestion.take_rate_code();
     writer_.begin_batch(channel, DatagramType::kClientData);
     write_header();
   }
 
   TimePoint get_time() const { return now_; }
+  /// Returns until when the batch has waited for the batch delay or the pacer.
+  TimePoint get_paced_time() const { return paced_time_; }
+  void set_paced_time(TimePoint time) { paced_time_ = time; }
   Duration get_smoothed_rtt() const { return recovery_.get_rtt().get_smoothed_rtt(); }
   BatchWriter& get_writer() const { return writer_; }
   bool is_empty() const { return writer_.get_used_bytes() == sizeof(ClientHeader); }
@@ -50,6 +57,11 @@ class PacketBuilder {
     return true;
   }
 
+  /// Records frames of the current packet whose effect must be checked when it is acked or declared lost.
+  void record_item(SentItem::Kind kind, std::uint64_t sequence, Range range) {
+    items_.push_back({writer_.get_packet_number(), sequence, range, kind});
+  }
+
   /// Returns how many more bytes the current packet may draw from the server. Short requests with long
   /// answers can exhaust the window within one datagram.
   std::size_t get_free_answer_bytes() const {
@@ -61,7 +73,7 @@ class PacketBuilder {
   std::size_t get_free_pull_bytes() const {
     const std::size_t burst_bytes =
         initial_window_bytes_ - std::min(initial_window_bytes_, batch_answer_bytes_);
-    const std::size_t unused_bytes = recovery_.get_unused_window(traffic_class_);
+    const std::size_t unused_bytes = pacer_.get_unused_window(traffic_class_);
     const std::size_t free_bytes =
         std::min(burst_bytes, unused_bytes - std::min(unused_bytes, answer_bytes_));
     return std::min(std::max(free_bytes, get_free_answer_bytes()), kMaxPulledBytesPerPacket - answer_bytes_);
@@ -100,7 +112,9 @@ class PacketBuilder {
   }
 
   BatchWriter& writer_;
+  const Pacer& pacer_;
   LossRecovery& recovery_;
+  RingQueue<SentItem>& items_;
   ClientHeader header_;
   TrafficClass traffic_class_;
   std::size_t reply_datagram_bytes_;
@@ -109,6 +123,7 @@ class PacketBuilder {
   std::size_t answer_bytes_ = 0;
   std::size_t batch_answer_bytes_ = 0;
   TimePoint now_;
+  TimePoint paced_time_;
 };
 
 }  // namespace crpc::detail

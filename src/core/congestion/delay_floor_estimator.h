@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "core/congestion/congestion_controller.h"
+#include "core/congestion/ack_sample.h"
 
 namespace crpc::detail {
 

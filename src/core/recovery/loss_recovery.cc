@@ -18,29 +18,20 @@ constexpr Duration kProbeSpacing = std::chrono::microseconds(2);
 constexpr int kProbeMarginDivisor = 6;
 /// A longer delay comes from a pause or a clock jump. As a first sample it would stall every timer.
 constexpr Duration kMaxDelaySample = std::chrono::milliseconds(250);
-/// The retransmission timer of CongestionControl::kNone.
-constexpr Duration kFixedTimeout = std::chrono::milliseconds(1);
 constexpr int kMaxPeerOrder = 13;
 /// Eight rate codes are a factor of two.
 constexpr int kLoadHysteresisCodes = 6;
 
 }  // namespace
 
-LossRecovery::LossRecovery(Duration initial_rtt, std::uint32_t jitter_seed, Statistics& statistics,
+LossRecovery::LossRecovery(Duration initial_rtt, CongestionController& congestion, Statistics& statistics,
                            LoadMeter& client_load)
-    : statistics_(statistics),
-      client_load_(client_load),
-      controller_(make_congestion_controller()),
-      limiter_(controller_->get_limits(), jitter_seed),
-      has_fixed_timer_(controller_->has_fixed_timer()),
-      rtt_(initial_rtt) {}
+    : statistics_(statistics), client_load_(client_load), congestion_(congestion), rtt_(initial_rtt) {}
 
 void LossRecovery::record_packet(TrafficClass traffic_class, std::size_t cost_bytes, TimePoint now) {
-  cost_bytes = limiter_.charge_packet(traffic_class, cost_bytes, now);
-  const TimePoint loss_time = has_fixed_timer_ && cost_bytes > 0
-                                  ? now + std::max(kFixedTimeout, 2 * rtt_.get_base_rtt())
-                                  : TimePoint::max();
-  packets_.push_back({now, loss_time, 0, static_cast<std::uint32_t>(cost_bytes), traffic_class, false});
+  cost_bytes = congestion_.get_pacer().charge_packet(traffic_class, cost_bytes, now);
+  packets_.push_back(
+      {now, TimePoint::max(), 0, static_cast<std::uint32_t>(cost_bytes), traffic_class, false});
   // The server does not answer an empty probe that its reply has overtaken.
   if (cost_bytes > 0) last_awaited_packet_number_ = first_packet_number_ + packets_.size() - 1;
   if (probe_time_ == TimePoint::max())
@@ -53,7 +44,8 @@ bool LossRecovery::record_probe(TimePoint now, Duration min_backoff) {
   // probe timeouts.
   const Duration backoff = silence_duration_ / 8 + (client_count_ - 1) * kProbeSpacing * (probe_count_ - 1);
   const Duration interval = std::max(
-      get_probe_timeout(), limiter_.add_jitter(std::max(min_backoff, std::min(backoff, kMaxProbeBackoff))));
+      get_probe_timeout(),
+      congestion_.get_pacer().add_jitter(std::max(min_backoff, std::min(backoff, kMaxProbeBackoff))));
   probe_time_ = now + interval;
   silence_duration_ += interval;
   // A copy saves a round trip after a loss, and only adds load during a stall. On a lossy path, a call that
@@ -66,7 +58,7 @@ bool LossRecovery::record_probe(TimePoint now, Duration min_backoff) {
 void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, TimePoint now) {
   client_count_ = 1 << std::min(ack.flags >> AckHeader::kPeerOrderShift, kMaxPeerOrder);
   batch_delay_ = std::chrono::microseconds(std::uint16_t{ack.batch_delay_us});
-  limiter_.set_only_client(client_count_ == 1);
+  congestion_.get_pacer().set_only_client(client_count_ == 1);
   const std::uint64_t acked = ack.largest_acked;
   if (acked < largest_acked_) {
     // A reordered ack can still cover packets that have left the mask of the later one.
@@ -89,7 +81,7 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, Time
 
   for (std::uint64_t number = std::max(largest_acked_ + 1, first_packet_number_); number <= acked; ++number) {
     SentPacket& packet = get_packet(number);
-    if (packet.loss_time == TimePoint::max()) packet.loss_time = arrival_time + reorder_window_;
+    packet.loss_time = arrival_time + reorder_window_;
     unsampled_bytes_ += packet.cost_bytes;
   }
   largest_acked_ = acked;
@@ -114,8 +106,8 @@ void LossRecovery::record_rtt_sample(const SentPacket& packet, const AckHeader& 
   ack_delay = std::min(ack_delay, kMaxDelaySample);
   rtt_.record_sample(network_rtt + ack_delay, network_rtt, arrival_time);
   const std::size_t acked_bytes = std::exchange(unsampled_bytes_, 0);
-  client_load_.record_arrival(arrival_time, get_limits().backlogged_rate);
-  client_load_.record_packet(LoadMeter::kSent, acked_bytes, get_limits().backlogged_rate);
+  client_load_.record_arrival(arrival_time, congestion_.get_limits().backlogged_rate);
+  client_load_.record_packet(LoadMeter::kSent, acked_bytes, congestion_.get_limits().backlogged_rate);
   pending_sample_ = AckSample({.send_time = packet.send_time,
                                .now = arrival_time,
                                .network_rtt = network_rtt,
@@ -123,24 +115,15 @@ void LossRecovery::record_rtt_sample(const SentPacket& packet, const AckHeader& 
                                .ack_delay = ack_delay,
                                .client_delay = std::max(Duration::zero(), now - arrival_time),
                                .acked_bytes = acked_bytes,
-                               .max_bytes_in_flight = limiter_.take_max_bytes_in_flight(),
+                               .max_bytes_in_flight = congestion_.get_pacer().take_max_bytes_in_flight(),
                                .load = select_load(ack.load, arrival_time),
                                .client_count = client_count_,
                                .is_bulk = packet.traffic_class == TrafficClass::kBulk});
 }
 
 void LossRecovery::apply_sample() {
-  controller_->record_ack(*pending_sample_);
-  limiter_.apply_ack_gap(pending_sample_->acked_bytes, pending_sample_->now);
+  congestion_.record_ack(*pending_sample_);
   pending_sample_.reset();
-}
-
-void LossRecovery::resume_sending(TimePoint now) {
-  const Duration idle_duration = now - acked_send_time_;
-  if (idle_duration < kIdleRounds * rtt_.get_smoothed_rtt() || idle_duration > kMaxWaveInterval) return;
-  has_resumed_ = true;
-  client_load_.record_arrival(now, kResumedRateCode);
-  limiter_.apply_restart_gap(now);
 }
 
 // The bottleneck is taken to be at the endpoint with more backlogged connections.
@@ -163,7 +146,7 @@ void LossRecovery::record_reordering() {
 void LossRecovery::retire_packet(const PacketVerdict& verdict) {
   const SentPacket& packet = packets_.front();
   if (!verdict.is_mtu_probe) record_delivery(packet, verdict.lost_fraction);
-  if (!packet.is_received) limiter_.release_packet(packet.traffic_class, packet.cost_bytes);
+  if (!packet.is_received) congestion_.get_pacer().release_packet(packet.traffic_class, packet.cost_bytes);
   packets_.pop_front();
   ++first_packet_number_;
 }
@@ -173,15 +156,15 @@ void LossRecovery::retire_bulk_run(std::size_t packet_count) {
     CRPC_ASSERT(packets_.front().traffic_class == TrafficClass::kBulk && packets_.front().is_received);
   }
   for (const PathDirection direction : {PathDirection::kToServer, PathDirection::kToClient})
-    controller_->record_delivery(direction, static_cast<double>(packet_count), 0);
+    congestion_.record_delivery(direction, static_cast<double>(packet_count), 0);
   first_packet_number_ += packet_count;
 }
 
 void LossRecovery::record_delivery(const SentPacket& packet, double lost_fraction) {
-  controller_->record_delivery(PathDirection::kToServer, 1, packet.is_received ? 0 : 1);
+  congestion_.record_delivery(PathDirection::kToServer, 1, packet.is_received ? 0 : 1);
   if (packet.is_received) {
     const double datagram_count = std::max(1.0, packet.cost_bytes * (1 / kDatagramBytes));
-    controller_->record_delivery(PathDirection::kToClient, datagram_count, datagram_count * lost_fraction);
+    congestion_.record_delivery(PathDirection::kToClient, datagram_count, datagram_count * lost_fraction);
   }
   if (!packet.is_received || lost_fraction > 0) {
     has_loss_since_probe_ = true;

@@ -1,11 +1,10 @@
 #pragma once
 
 #include <algorithm>
-#include <memory>
 #include <optional>
 #include <utility>
 
-#include "core/congestion/send_limiter.h"
+#include "core/congestion/congestion_controller.h"
 #include "core/recovery/rtt_estimator.h"
 #include "crpc/statistics.h"
 #include "util/ring_queue.h"
@@ -29,13 +28,13 @@ struct PacketShape {
 };
 
 /// The packets in flight on one connection: round-trip time, loss detection and the probe timeout (PTO) of
-/// RFC 9002. It drives the congestion controller. Timers are compared with the receive horizon, the time up
-/// to which every arrived datagram has been handled, so a client that falls behind does not mistake that for
-/// loss.
+/// RFC 9002. It reports them to the congestion controller. Timers are compared with the receive horizon, the
+/// time up to which every arrived datagram has been handled, so a client that falls behind does not mistake
+/// that for loss.
 class LossRecovery {
  public:
   /// `client_load` is shared by the outgoing connections of the endpoint.
-  LossRecovery(Duration initial_rtt, std::uint32_t jitter_seed, Statistics& statistics,
+  LossRecovery(Duration initial_rtt, CongestionController& congestion, Statistics& statistics,
                LoadMeter& client_load);
 
   /// `cost_bytes` is the larger of the packet's size and the expected size of its answers.
@@ -52,25 +51,9 @@ class LossRecovery {
   /// Returns true if the probe should copy unanswered frames. `min_backoff` bounds the mean time until the
   /// next probe from below.
   bool record_probe(TimePoint now, Duration min_backoff = {});
-  void record_idle_state() {
-    controller_->record_idle_state();
-    is_idle_while_backlogged_ = get_limits().backlogged_rate != 0;
-  }
-  /// The connection has calls.
-  void record_busy_state(TimePoint now) {
-    if (std::exchange(is_idle_while_backlogged_, false)) resume_sending(now);
-  }
-  /// Returns ClientHeader::backlogged_rate for the next batch.
-  std::uint8_t take_rate_code() {
-    return std::exchange(has_resumed_, false) ? kResumedRateCode : get_limits().backlogged_rate;
-  }
-  void record_small_call() { limiter_.record_small_call(); }
 
   /// Starts to load what handle_ack needs from outside this object.
-  void prefetch_state() const {
-    packets_.prefetch_front();
-    prefetch_for_write(controller_.get(), 8 * kCacheLineBytes);
-  }
+  void prefetch_state() const { packets_.prefetch_front(); }
   /// False if `ack` names a packet that was never sent.
   bool is_ack_valid(const AckHeader& ack) const {
     return ack.largest_acked < first_packet_number_ + packets_.size();
@@ -110,31 +93,20 @@ class LossRecovery {
   TimePoint get_probe_time() const { return probe_time_; }
   /// Returns the number of probes since the last ack of a new packet.
   std::uint32_t get_probe_count() const { return probe_count_; }
+  /// While this is true, new calls stay queued, where they remain safe to issue again.
+  bool is_silent() const { return probe_count_ >= kSilentProbeCount; }
   /// Returns the sum of the timeouts of those probes. A pause of the client does not add to it.
   Duration get_silence_duration() const { return silence_duration_; }
   /// Returns when the latest acked packet was sent, or TimePoint{}.
   TimePoint get_acked_send_time() const { return acked_send_time_; }
 
-  // See SendLimiter.
-  std::size_t get_free_window(TrafficClass traffic_class) const {
-    return limiter_.get_free_window(traffic_class);
-  }
-  std::size_t get_unused_window(TrafficClass traffic_class) const {
-    return limiter_.get_unused_window(traffic_class);
-  }
-  std::size_t get_bulk_window() const { return limiter_.get_bulk_window(); }
-  std::size_t get_bytes_in_flight() const { return limiter_.get_bytes_in_flight(); }
-  TimePoint get_departure_time() const { return limiter_.get_departure_time(); }
-
-  const SendLimits& get_limits() const { return controller_->get_limits(); }
-  std::size_t get_window_bytes() const { return get_limits().window_bytes; }
-  /// True if both traffic classes may be waiting for the same departure time.
-  bool is_pacing() const { return get_limits().backlogged_rate != 0; }
   Duration get_probe_timeout() const { return std::min(rtt_.get_probe_timeout(), max_probe_timeout_); }
   void set_max_probe_timeout(Duration timeout) { max_probe_timeout_ = timeout; }
   const RttEstimator& get_rtt() const { return rtt_; }
 
  private:
+  static constexpr std::uint32_t kSilentProbeCount = 3;
+
   struct SentPacket {
     TimePoint send_time;
     /// Set once the server has acked this packet or a later one.
@@ -152,12 +124,11 @@ class LossRecovery {
   /// Frees the window at once, because the packet may wait behind a missing one for the reordering window.
   void mark_received(SentPacket& packet) {
     if (!std::exchange(packet.is_received, true))
-      limiter_.release_packet(packet.traffic_class, packet.cost_bytes);
+      congestion_.get_pacer().release_packet(packet.traffic_class, packet.cost_bytes);
   }
   void record_rtt_sample(const SentPacket& packet, const AckHeader& ack, TimePoint arrival_time,
                          TimePoint now);
   void apply_sample();
-  void resume_sending(TimePoint now);
   LinkLoad select_load(const LinkLoad& server_load, TimePoint now);
   void retire_packet(const PacketVerdict& verdict);
   void retire_bulk_run(std::size_t packet_count);
@@ -165,14 +136,10 @@ class LossRecovery {
 
   Statistics& statistics_;
   LoadMeter& client_load_;
-  std::unique_ptr<CongestionController> controller_;
-  SendLimiter limiter_;
-  bool has_fixed_timer_;
+  CongestionController& congestion_;
   bool has_loss_since_probe_ = false;
   bool has_had_loss_ = false;
   bool uses_client_load_ = false;
-  bool is_idle_while_backlogged_ = false;
-  bool has_resumed_ = false;
   Duration batch_delay_{};
   Duration max_probe_timeout_ = Duration::max();
   int client_count_ = 1;

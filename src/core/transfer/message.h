@@ -7,6 +7,9 @@
 
 namespace crpc::detail {
 
+/// A transfer of at most this size is short: it takes about one GSO batch, and so one round trip.
+inline constexpr std::size_t kMaxShortTransferBytes = std::size_t{66} << 10;
+
 /// A message that travels as byte ranges. Its offsets count through `body` and then `metadata`.
 struct Message {
   Buffer body;

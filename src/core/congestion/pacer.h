@@ -3,19 +3,40 @@
 #include <random>
 #include <utility>
 
-#include "core/congestion/congestion_controller.h"
+#include "core/congestion/ack_sample.h"
 
 namespace crpc::detail {
 
 enum class TrafficClass : std::uint8_t { kSmall, kBulk };
 
+/// The defaults set no limit.
+struct SendLimits {
+  /// A datagram may leave while fewer bytes than this are in flight. Never zero.
+  std::size_t window_bytes = std::size_t{1} << 30;
+  /// Bulk may have this in flight even if the window has less room.
+  std::size_t bulk_reserve_bytes = 0;
+  /// What a datagram takes from the window at least.
+  std::size_t min_cost_bytes = 0;
+  /// The size of one GSO batch, or of the answers that it draws.
+  std::size_t burst_bytes = std::size_t{1} << 30;
+  /// The gap after each byte that is sent, and after each that is acknowledged.
+  double send_gap_ns_per_byte = 0;
+  double ack_gap_ns_per_byte = 0;
+  /// Until `drain_end_time`, this gap follows each byte that is sent.
+  double drain_gap_ns_per_byte = 0;
+  TimePoint drain_end_time;
+  /// The network round-trip time, which bounds the bulk data that is not waiting in a socket.
+  Duration path_rtt{};
+  /// The connection's rate while it fills its window, and otherwise zero. See encode_rate.
+  std::uint8_t backlogged_rate = 0;
+};
+
 /// Applies a controller's SendLimits: counts the bytes in flight, divides the window between the traffic
 /// classes, and paces.
-class SendLimiter {
+class Pacer {
  public:
-  /// `limits` outlives the limiter.
-  SendLimiter(const SendLimits& limits, std::uint32_t jitter_seed)
-      : limits_(limits), jitter_source_(jitter_seed) {}
+  /// `limits` outlives the pacer.
+  Pacer(const SendLimits& limits, std::uint32_t jitter_seed) : limits_(limits), jitter_source_(jitter_seed) {}
 
   /// Returns the bytes that the packet takes from the window. A `byte_count` of zero is free.
   std::size_t charge_packet(TrafficClass traffic_class, std::size_t byte_count, TimePoint now) {

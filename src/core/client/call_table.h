@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+
+#include "core/client/call_window.h"
+#include "wire/datagram.h"
+
+namespace crpc::detail {
+
+/// Assigns the sequences of one connection, and finds a call by its sequence.
+struct CallTable {
+  /// Returns how many more sequences the server accepts now.
+  std::size_t count_free_sequences() const { return sequence_limit - window.size(); }
+  void raise_sequence_limit(unsigned window_order) {
+    sequence_limit = std::max(sequence_limit, 1U << std::min(window_order, kMaxWindowOrder));
+  }
+
+  /// True if `sequence` is a small call whose request is in flight or awaits retransmission.
+  bool is_requested(std::uint64_t sequence) const {
+    return window.contains(sequence) && window[sequence].state == CallState::kRequested;
+  }
+  DetachedCall* find_detached_call(std::uint64_t sequence) {
+    const auto position = detached_calls.find(sequence);
+    return position != detached_calls.end() ? &*position : nullptr;
+  }
+  template <class Predicate>
+  bool has_transmitted_call(Predicate predicate) const {
+    for (std::uint64_t sequence = window.get_watermark(); sequence < window.get_end(); ++sequence) {
+      if (is_requested(sequence) && predicate(window[sequence])) return true;
+    }
+    return std::any_of(detached_calls.begin(), detached_calls.end(), predicate);
+  }
+
+  /// Gives the next sequence to a call that was never in the window. Requires a free sequence.
+  void assign_sequence(DetachedCall& call) {
+    call.sequence = window.get_end();
+    window.append_call([] { return Call(); });
+    detached_calls.insert(detached_calls.end(), call);
+  }
+  /// Lets the watermark pass a detached call, because the side table has it or it has ended.
+  void release_sequence(const DetachedCall& call) const {
+    if (call.has_sequence() && window.contains(call.sequence)) window[call.sequence].state = CallState::kDone;
+  }
+
+  /// The server accepts this many sequences from the watermark on.
+  std::uint32_t sequence_limit = 1U << kInitialWindowOrder;
+  CallWindow window;
+  CallsBySequence detached_calls;
+};
+
+}  // namespace crpc::detail

@@ -1,0 +1,56 @@
+#include "core/client/outcome_poller.h"
+
+namespace crpc::detail {
+namespace {
+
+/// Slower handlers do not postpone the first POLL further.
+constexpr Duration kMaxPolledHandlerTime = std::chrono::milliseconds(10);
+
+}  // namespace
+
+void OutcomePoller::add_call(DetachedCall& call, TimePoint now) {
+  ++pending_count_;
+  if (call.pending_time == TimePoint{} || call.is_completed) call.pending_time = now;
+  if (call.is_completed) min_cancel_time_ = std::min(min_cancel_time_, now);
+  change_time_ = now;
+}
+
+void OutcomePoller::record_outcome(const DetachedCall& call, TimePoint now) {
+  // One slow handler among fast ones must not postpone the POLL for the next lost outcome.
+  const Duration limit =
+      std::min<Duration>(2 * handler_time_ + std::chrono::microseconds(50), kMaxPolledHandlerTime);
+  handler_time_ += (std::min(now - call.pending_time, limit) - handler_time_) / 8;
+  change_time_ = now;
+}
+
+bool OutcomePoller::settle_poll(bool is_lost) {
+  has_missing_reply_ |= is_lost;
+  if (!has_missing_reply_ && !has_more_outcomes_) confirmed_poll_time_ = poll_time_;
+  return !has_missing_reply_;
+}
+
+bool OutcomePoller::write_frame(PacketBuilder& builder, std::uint64_t highest_received_number) {
+  if (builder.get_time() >= get_flush_time()) {
+    // Outcomes in packets after the highest received one are probably still on their way.
+    if (has_missing_reply_ || is_timer_due_) round_packet_number_ = highest_received_number;
+    if (!builder.write_frame<PollFrame>(is_timer_due_ ? kMaxPacketNumber : round_packet_number_))
+      return false;
+    builder.record_item(SentItem::Kind::kPoll, 0, {});
+    has_missing_reply_ = has_more_outcomes_ = false;
+    poll_time_ = builder.get_time();
+  }
+  is_timer_due_ = false;
+  return true;
+}
+
+Duration OutcomePoller::measure_hang_duration(const CallsBySequence& calls, Duration min_duration) {
+  const TimePoint max_time = confirmed_poll_time_ - min_duration;
+  if (min_cancel_time_ > max_time) return {};
+  min_cancel_time_ = TimePoint::max();
+  for (const DetachedCall& call : calls) {
+    if (call.is_cancelled_in_handler()) min_cancel_time_ = std::min(min_cancel_time_, call.pending_time);
+  }
+  return min_cancel_time_ > max_time ? Duration::zero() : confirmed_poll_time_ - min_cancel_time_;
+}
+
+}  // namespace crpc::detail

@@ -1,0 +1,186 @@
+#include "core/client/send_scheduler.h"
+
+#include <algorithm>
+
+namespace crpc::detail {
+namespace {
+
+/// About the cost of one exchange. Calls that arrive closer together are one burst.
+constexpr Duration kMinCollectionDuration = std::chrono::microseconds(20);
+/// The client's batch delay lasts while about one batch in five collects separate calls.
+constexpr int kCollectionReward = 4;
+constexpr int kMaxCollectionScore = 16;
+constexpr std::uint32_t kMaxPacedSmallBatches = 3;
+/// While the window allows it, bulk waits for room for this much, so that GSO batches stay efficient.
+constexpr std::size_t kMinBulkBatchBytes = 44000;
+/// Below this, a second batch costs more than its overlap saves (journal/client-runtime.md).
+constexpr std::size_t kMinSplitBytes = 6000;
+constexpr std::size_t kMaxUnsentBytes = std::size_t{256} << 10;
+
+}  // namespace
+
+void SendScheduler::handle_ack(const AckHeader& ack, TimePoint arrival_time) {
+  batch_delay_ = std::min<Duration>(std::chrono::microseconds(std::uint16_t{ack.batch_delay_us}),
+                                    context_.options.tuning.max_batch_delay);
+  ack_arrival_time_ = arrival_time;
+  exchange_.set_max_unsent_bytes(
+      std::clamp(congestion_.get_window_bytes(), kFullBatchBytes, kMaxUnsentBytes));
+}
+
+// The batch delay counts from the oldest queued call, because the time before that call delays nobody. A
+// call that follows a whole idle interval leaves at once.
+TimePoint SendScheduler::get_batch_end_time() const {
+  const Duration delay = std::max(batch_delay_, client_batch_delay_);
+  const TimePoint interval_end_time = last_batch_time_ + delay;
+  const TimePoint first_unsent_time = exchange_.get_requests().get_first_unsent_time();
+  if (first_unsent_time >= interval_end_time) return interval_end_time;
+  return std::max(interval_end_time, first_unsent_time + delay);
+}
+
+// On a thread that cannot send its batches on time, probes and retransmissions are just as late. The delay
+// applies only while separate calls keep joining a batch: otherwise it would save no send.
+void SendScheduler::update_client_batch_delay(TimePoint due_time, TimePoint now) {
+  const TimePoint first_time = exchange_.get_requests().get_first_unsent_time();
+  const TimePoint last_time = exchange_.get_requests().get_last_submit_time();
+  // Until the latest ack, the batch may have waited for the congestion window and not for the thread.
+  const TimePoint ready_time = std::max({due_time, get_batch_end_time(), first_time, ack_arrival_time_});
+  BatchDelayController& controller = context_.get_client_delay_controller();
+  controller.record_batch(last_batch_time_, now - std::min(ready_time, now), now);
+  const bool is_collecting =
+      last_time - first_time >= std::max(kMinCollectionDuration, (now - first_time) / 8);
+  // If one batch with a single call ended the delay, a few connections would have to wait for all the others.
+  collection_score_ =
+      std::clamp(collection_score_ + (is_collecting ? kCollectionReward : -1), 0, kMaxCollectionScore);
+  client_batch_delay_ = collection_score_ > 0
+                            ? std::min(controller.get_delay(), context_.options.tuning.max_batch_delay)
+                            : Duration::zero();
+}
+
+bool SendScheduler::is_batch_complete() const {
+  if (exchange_.get_requests().has_urgent_call()) return true;
+  // Calls that did not fit the window have already waited for one batch delay.
+  if (truncated_batch_count_ == 1) return true;
+  // Sending into every sliver of window that an ack frees would give an overloaded server the
+  // shortest, and so the most expensive, batches.
+  return is_batch_full(exchange_, peer_) &&
+         congestion_.get_pacer().get_unused_window(TrafficClass::kSmall) >=
+             std::min(exchange_.get_requests().get_unsent_bytes(), kFullBatchBytes);
+}
+
+// If one batch carried all of the endpoint's calls to a server with spare time, the two would take turns
+// being idle.
+std::size_t SendScheduler::compute_batch_call_limit() const {
+  if (batch_delay_ > Duration::zero() || exchange_.get_requests().get_unsent_bytes() < kMinSplitBytes)
+    return std::size_t{1} << kMaxWindowOrder;
+  return (context_.statistics.queued_calls + context_.statistics.slots_in_use + 1) / 2;
+}
+
+TimePoint SendScheduler::get_backoff_end_time() const {
+  const LoadShedder& shedder = exchange_.get_shedder();
+  if (!shedder.is_backing_off()) return TimePoint{};
+  const Call& call = exchange_.get_requests().find_oldest_unsent_call();
+  return shedder.compute_batch_time(call.submit_time, call.deadline);
+}
+
+TimePoint SendScheduler::compute_small_batch_time(bool is_validated) const {
+  TimePoint time = std::max(exchange_.get_flush_time(), last_batch_time_);
+  if (exchange_.get_unsent_count() > 0 && is_validated) {
+    time = std::min(time, std::max(is_batch_complete() ? last_batch_time_ : get_batch_end_time(),
+                                   get_backoff_end_time()));
+  }
+  if (time == TimePoint::max() || recovery_.is_silent() ||
+      congestion_.get_pacer().get_free_window(TrafficClass::kSmall) == 0)
+    return TimePoint::max();
+  return std::max(time, congestion_.get_pacer().get_departure_time());
+}
+
+bool SendScheduler::send_due_small_batch(bool is_validated, TimePoint now) {
+  const TimePoint due_time = compute_small_batch_time(is_validated);
+  if (now < due_time) return false;
+  if (exchange_.get_unsent_count() > 0) update_client_batch_delay(due_time, now);
+  send_small_batch(is_validated, now);
+  return true;
+}
+
+void SendScheduler::send_small_batch(bool is_validated, TimePoint now) {
+  if (congestion_.is_pacing() && is_validated && get_bulk_demand(now).byte_count > 0 &&
+      ++paced_small_batch_count_ > kMaxPacedSmallBatches) {
+    send_bulk_batch(channel_.get_reply_datagram_bytes(), now);
+    return;
+  }
+  LoadShedder& shedder = exchange_.get_shedder();
+  if (shedder.is_backing_off()) [[unlikely]] {
+    exchange_.shed_oldest_calls(recovery_.get_rtt().get_smoothed_rtt(), now);
+    if (now < compute_small_batch_time(is_validated)) return;
+  }
+  PacketBuilder builder =
+      begin_batch(TrafficClass::kSmall, congestion_.get_pacer().get_free_window(TrafficClass::kSmall), now);
+  const bool has_new_calls =
+      exchange_.get_unsent_count() > 0 && is_validated && now >= get_backoff_end_time();
+  builder.set_paced_time(std::max(get_batch_end_time(), congestion_.get_pacer().get_departure_time()));
+  exchange_.write_small_frames(builder, has_new_calls ? compute_batch_call_limit() : 0);
+  builder.send_frames();
+  shedder.record_batch(has_new_calls, exchange_.get_unsent_count() + peer_.queued_count > 0, now);
+  if (now >= last_batch_time_ + batch_delay_) truncated_batch_count_ = 0;
+  truncated_batch_count_ = exchange_.get_unsent_count() > 0 ? truncated_batch_count_ + 1 : 0;
+  last_batch_time_ = now;
+}
+
+// A server that asks for batching has little spare time, and back-to-back bulk batches would queue ahead
+// of the small calls of every other client. The same holds for the client's own thread.
+TimePoint SendScheduler::get_bulk_time() const {
+  return std::max(congestion_.get_pacer().get_departure_time(),
+                  last_bulk_time_ + std::max(batch_delay_, client_bulk_delay_));
+}
+
+TransferSet::Demand SendScheduler::get_bulk_demand(TimePoint now) const {
+  const TransferSet& transfers = exchange_.get_transfers();
+  if (transfers.empty() || now < get_bulk_time() || recovery_.is_silent()) return {};
+  const std::size_t free_bytes = congestion_.get_pacer().get_free_window(TrafficClass::kBulk);
+  if (free_bytes == 0) return {};
+  const TransferSet::Demand demand = transfers.get_demand();
+  const std::size_t min_bytes =
+      std::min({demand.byte_count, kMinBulkBatchBytes, congestion_.get_pacer().get_bulk_window() / 4,
+                congestion_.get_limits().burst_bytes});
+  return free_bytes >= min_bytes ? demand : TransferSet::Demand{};
+}
+
+void SendScheduler::send_bulk_batch(std::size_t max_pull_bytes, TimePoint now) {
+  paced_small_batch_count_ = 0;
+  last_bulk_time_ = now;
+  client_bulk_delay_ = std::min(context_.get_client_delay_controller().get_current_delay(now),
+                                context_.options.tuning.max_batch_delay);
+  // At least two batches fit the window, so that sender and receiver work at the same time.
+  PacketBuilder builder = begin_batch(TrafficClass::kBulk,
+                                      std::min(congestion_.get_pacer().get_free_window(TrafficClass::kBulk),
+                                               congestion_.get_pacer().get_bulk_window() / 2),
+                                      now);
+  // A busy server sends at most one packet's pulls per batch delay.
+  if (batch_delay_ > Duration::zero()) max_pull_bytes = std::min(max_pull_bytes, kMaxPulledBytesPerPacket);
+  exchange_.write_bulk_frames(builder, max_pull_bytes);
+  builder.send_frames();
+}
+
+PacketBuilder SendScheduler::begin_batch(TrafficClass traffic_class, std::size_t window_bytes,
+                                         TimePoint now) {
+  if (mtu_.has_work(now)) [[unlikely]]
+    mtu_.send_probes([&] { return make_builder(traffic_class, kMaxBatchBytes, now); }, now);
+  return make_builder(traffic_class, window_bytes, now);
+}
+
+PacketBuilder SendScheduler::make_builder(TrafficClass traffic_class, std::size_t window_bytes,
+                                          TimePoint now) {
+  const std::size_t free_slot_count =
+      peer_.total_slot_count - std::min(peer_.total_slot_count, exchange_.get_call_count());
+  return {context_.writer,
+          channel_,
+          congestion_,
+          recovery_,
+          exchange_.get_sent_items(),
+          exchange_.make_header(std::min(peer_.queued_count, free_slot_count)),
+          traffic_class,
+          window_bytes,
+          now};
+}
+
+}  // namespace crpc::detail

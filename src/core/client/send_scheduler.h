@@ -1,0 +1,87 @@
+#pragma once
+
+#include "core/client/call_exchange.h"
+#include "core/path/mtu_discovery.h"
+
+namespace crpc::detail {
+
+/// Decides what one connection sends next, and when. Small frames leave when their batch is due, and byte
+/// ranges fill the time between. Both need room in the congestion window and the consent of the pacer.
+///
+/// `is_validated` is false while the server may have forgotten the connection. No new call leaves then.
+class SendScheduler {
+ public:
+  /// All of them outlive the scheduler.
+  SendScheduler(CoreContext& context, const Peer& peer, Channel& channel, CallExchange& exchange,
+                CongestionController& congestion, LossRecovery& recovery, MtuDiscovery& mtu)
+      : context_(context),
+        peer_(peer),
+        channel_(channel),
+        exchange_(exchange),
+        congestion_(congestion),
+        recovery_(recovery),
+        mtu_(mtu) {}
+
+  void handle_ack(const AckHeader& ack, TimePoint arrival_time);
+
+  /// True if waiting longer could add little to the unsent calls.
+  static bool is_batch_full(const CallExchange& exchange, const Peer& peer) {
+    return exchange.get_requests().get_unsent_bytes() >= kFullBatchBytes ||
+           exchange.get_call_count() >= peer.total_slot_count || !exchange.has_room();
+  }
+  /// Returns when the next batch of small frames leaves, or TimePoint::max() if it awaits a call or an ack.
+  TimePoint compute_small_batch_time(bool is_validated) const;
+  /// Sends that batch if it is due. Returns whether it was.
+  bool send_due_small_batch(bool is_validated, TimePoint now);
+
+  /// Returns the earliest time of the next bulk batch.
+  TimePoint get_bulk_time() const;
+  /// Describes the first transfer that can move now. Requires a validated connection.
+  TransferSet::Demand get_bulk_demand(TimePoint now) const;
+  void send_bulk_batch(std::size_t max_pull_bytes, TimePoint now);
+
+  /// Begins a single datagram outside the congestion window, for a probe or a control frame.
+  PacketBuilder begin_datagram(TimePoint now) { return make_builder(TrafficClass::kSmall, 0, now); }
+
+  /// Returns the batch delay that the server asks for.
+  Duration get_batch_delay() const { return batch_delay_; }
+  TimePoint get_last_batch_time() const { return last_batch_time_; }
+
+ private:
+  TimePoint get_batch_end_time() const;
+  /// Returns when the backoff after a refusal lets the unsent calls leave. Requires one.
+  TimePoint get_backoff_end_time() const;
+  void update_client_batch_delay(TimePoint due_time, TimePoint now);
+  /// True if the unsent calls should leave without waiting for the batch delay.
+  bool is_batch_complete() const;
+  std::size_t compute_batch_call_limit() const;
+  void send_small_batch(bool is_validated, TimePoint now);
+  PacketBuilder begin_batch(TrafficClass traffic_class, std::size_t window_bytes, TimePoint now);
+  /// As begin_batch, but sends no MTU probe first.
+  PacketBuilder make_builder(TrafficClass traffic_class, std::size_t window_bytes, TimePoint now);
+
+  CoreContext& context_;
+  const Peer& peer_;
+  Channel& channel_;
+  CallExchange& exchange_;
+  CongestionController& congestion_;
+  LossRecovery& recovery_;
+  MtuDiscovery& mtu_;
+
+  TimePoint last_batch_time_;
+  TimePoint ack_arrival_time_;
+  /// What the server asks for, and what the client's own load calls for. The longer one applies.
+  Duration batch_delay_{};
+  Duration client_batch_delay_{};
+  /// Consecutive small batches of the current batch that left ready calls queued.
+  std::uint32_t truncated_batch_count_ = 0;
+  /// Positive while recent batches collected separate calls.
+  int collection_score_ = 0;
+  /// Small batches since the last bulk batch, while both compete for paced departures.
+  std::uint32_t paced_small_batch_count_ = 0;
+  TimePoint last_bulk_time_;
+  /// The batch delay of the client's thread at `last_bulk_time_`.
+  Duration client_bulk_delay_{};
+};
+
+}  // namespace crpc::detail

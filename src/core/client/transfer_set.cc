@@ -1,0 +1,353 @@
+#include "core/client/transfer_set.h"
+
+#include <algorithm>
+
+namespace crpc::detail {
+namespace {
+
+/// A transfer of at most this size overtakes longer ones of its priority.
+constexpr std::size_t kShortTransferBytes = std::size_t{24} << 10;
+/// Every n-th bulk batch serves the oldest transfer first, so that no priority starves.
+constexpr std::uint32_t kOldestTransferPeriod = 8;
+constexpr Duration kAllocationRetryInterval = std::chrono::milliseconds(1);
+constexpr Duration kTurnQueryInterval = std::chrono::milliseconds(50);
+
+/// Makes room for a PUSH with the start of `byte_count` bytes.
+[[gnu::always_inline]] inline bool reserve_push(PacketBuilder& builder, std::size_t byte_count) {
+  return builder.reserve_bytes(kFrameBytes<PushFrame> + std::min(byte_count, kMinFragmentBytes));
+}
+
+}  // namespace
+
+void TransferSet::start_push(DetachedCall& call) {
+  if (call.message.body.empty()) call.message.body = Buffer::copy_from(call.get_request());
+  // An empty request, which is pushed for its allowance, is scheduled as one byte.
+  start_transfer(call, {{0, std::max<std::size_t>(call.message.size(), 1)}, 0});
+}
+
+void TransferSet::start_pull(DetachedCall& call, const DataFrame& frame, TimePoint now) {
+  const std::size_t size = frame.response_bytes;
+  start_transfer(call, {{0, size}, 0});
+  Transfer& transfer = *call.transfer;
+  transfer.response_bytes = frame.response_bytes;
+  allocate_responses(now);
+  const std::size_t stored_bytes =
+      transfer.response && frame.offset == 0 ? std::size_t{frame.payload_bytes} : 0;
+  const std::size_t first_offset =
+      std::min(size, std::max<std::size_t>(stored_bytes, transfer.allowance_bytes));
+  transfer.scheduler = {{first_offset, size}, transfer.allowance_bytes};
+  update_credits(call);
+}
+
+void TransferSet::start_transfer(DetachedCall& call, const RangeScheduler& scheduler) {
+  if (!call.transfer) call.transfer = std::make_unique<Transfer>();
+  call.transfer->scheduler = scheduler;
+  // A request counts with its allowance, or new calls would starve the pulls of earlier ones.
+  const std::size_t byte_count =
+      scheduler.get_unsent_bytes() +
+      (call.state == CallState::kPushing ? predictor_.predict_transfer_bytes(call.method) : 0);
+  call.transfer->rank = 2 * static_cast<int>(call.priority) + (byte_count <= kShortTransferBytes ? 1 : 0);
+  schedule_transfer(call);
+}
+
+void TransferSet::stop_transfer(DetachedCall& call) {
+  unlink_element<QueueTag>(call);
+  if (call.transfer && call.transfer->response) free_response(*call.transfer);
+}
+
+void TransferSet::visit_unsent_calls(const std::function<void(DetachedCall&)>& visitor) {
+  for (auto next = transfers_.begin(); next != transfers_.end();) {
+    DetachedCall& call = *next++;
+    if (!call.is_transmitted) visitor(call);
+  }
+}
+
+void TransferSet::schedule_transfer(DetachedCall& call) {
+  unlink_element<QueueTag>(call);
+  if (call.state == CallState::kPulling && !call.transfer->response)
+    return pulls_awaiting_memory_.push_back(call);
+  insert_by_rank(transfers_, call, [](const DetachedCall& element) { return element.transfer->rank; });
+}
+
+void TransferSet::allocate_responses(TimePoint now) {
+  while (!pulls_awaiting_memory_.empty()) {
+    DetachedCall& call = pulls_awaiting_memory_.front();
+    if (!response_memory_.try_charge_bytes(call.transfer->response_bytes)) {
+      allocation_retry_time_ = now + kAllocationRetryInterval;
+      return;
+    }
+    call.transfer->response.emplace(call.transfer->response_bytes, 0);
+    // It has not asked for its turn meanwhile. If that is still to come, the server suspends it again.
+    call.transfer->is_waiting = false;
+    schedule_transfer(call);
+  }
+  response_memory_.cancel_wait();
+  allocation_retry_time_ = TimePoint::max();
+}
+
+void TransferSet::free_response(Transfer& transfer) {
+  response_memory_.refund_bytes(transfer.response_bytes);
+  transfer.response.reset();
+}
+
+void TransferSet::yield_response_memory() {
+  response_memory_.cancel_wait();
+  allocation_retry_time_ = TimePoint::max();
+  if (!response_memory_.has_waiters()) return;
+  for (auto next = transfers_.begin(); next != transfers_.end();) {
+    DetachedCall& call = *next++;
+    if (!call.transfer->response) continue;
+    free_response(*call.transfer);
+    call.transfer->scheduler.restart_message();
+    schedule_transfer(call);
+  }
+}
+
+std::size_t TransferSet::get_reply_fragment_bytes() const {
+  return compute_fragment_bytes(
+      channel_.compute_plaintext_bytes(channel_.reply_datagram_limit, context_.protector.get_tag_bytes()));
+}
+
+void TransferSet::update_credits(DetachedCall& call) {
+  const Transfer& transfer = *call.transfer;
+  const auto count_further_fragments = [](std::size_t byte_count, std::size_t fragment_bytes) {
+    return byte_count > 0 ? (byte_count - 1) / fragment_bytes : 0;
+  };
+  const std::size_t outstanding_bytes = transfer.scheduler.get_outstanding_bytes();
+  const std::size_t credit_count =
+      call.state == CallState::kPulling
+          ? count_further_fragments(outstanding_bytes, get_reply_fragment_bytes())
+          : count_further_fragments(outstanding_bytes, channel_.get_fragment_bytes()) +
+                count_further_fragments(transfer.allowance_bytes, get_reply_fragment_bytes());
+  // After the datagram size has shrunk, the same bytes make more fragments than they took credits.
+  set_shared_credits(call, std::min<std::size_t>(credit_count, transfer.shared_credit_count +
+                                                                   call.session->get_free_shared_credits()));
+}
+
+void TransferSet::set_shared_credits(DetachedCall& call, std::size_t credit_count) {
+  const std::uint32_t previous_count =
+      std::exchange(call.transfer->shared_credit_count, static_cast<std::uint32_t>(credit_count));
+  CRPC_ASSERT(previous_count <= call.session->used_shared_credit_count);
+  call.session->used_shared_credit_count += call.transfer->shared_credit_count - previous_count;
+  context_.statistics.shared_credits_in_use += credit_count - previous_count;
+}
+
+void TransferSet::set_waiting(DetachedCall& call, bool is_waiting, TimePoint now) {
+  if (call.transfer) call.transfer->is_waiting = is_waiting;
+  if (is_waiting) turn_query_time_ = std::min(turn_query_time_, now + kTurnQueryInterval);
+}
+
+std::optional<Buffer> TransferSet::store_fragment(DetachedCall& call, const DataFrame& frame) {
+  Transfer& transfer = *call.transfer;
+  if (frame.offset == 0) transfer.is_waiting = false;
+  if (!transfer.response) return std::nullopt;
+  if (frame.response_bytes != transfer.response_bytes ||
+      !transfer.response->store_range(frame.offset, get_payload(frame))) {
+    ++context_.statistics.datagrams_malformed;
+    return std::nullopt;
+  }
+  if (!transfer.response->is_complete()) return std::nullopt;
+  return transfer.response->get_message().body;
+}
+
+// At the longest interval, a queue of transfers with long timeouts would block its session for minutes. A
+// refusal then also applies to the transfers that were waiting when the latest one left.
+bool TransferSet::record_refusal() {
+  backoff_.record_refusal();
+  is_backoff_active_ = true;
+  if (!backoff_.is_at_maximum()) return false;
+  refusal_time_ = backoff_.get_send_time();
+  return true;
+}
+
+void TransferSet::run_timers(TimePoint receive_horizon, RingQueue<std::uint64_t>& queries) {
+  if (receive_horizon >= allocation_retry_time_) allocate_responses(receive_horizon);
+  if (receive_horizon >= turn_query_time_) {
+    turn_query_time_ = TimePoint::max();
+    for (const DetachedCall& call : transfers_) {
+      if (!call.transfer->is_waiting) continue;
+      queries.push_back(call.sequence);
+      turn_query_time_ = receive_horizon + kTurnQueryInterval;
+    }
+  }
+  is_backoff_active_ &= receive_horizon < backoff_.get_end_time();
+}
+
+// Pushed bytes are delivered if their packet is acknowledged, pulled bytes if the reassembly has them.
+std::size_t TransferSet::count_missing_bytes(const DetachedCall& call, const SentItem& item, bool is_acked) {
+  if (item.kind == SentItem::Kind::kPush)
+    return call.state == CallState::kPushing && !is_acked ? item.range.size() : 0;
+  if (call.state != CallState::kPulling ||
+      (item.kind == SentItem::Kind::kAllowance && call.transfer->allowance_bytes == 0))
+    return 0;
+  std::size_t count = 0;
+  call.transfer->visit_missing_ranges(item.range, [&](Range gap) { count += gap.size(); });
+  return count;
+}
+
+bool TransferSet::settle_range(DetachedCall& call, const SentItem& item, std::size_t missing_count) {
+  Transfer& transfer = *call.transfer;
+  const bool is_push = item.kind == SentItem::Kind::kPush;
+  CRPC_ASSERT(transfer.unsettled_range_count > 0);
+  --transfer.unsettled_range_count;
+  if (!is_push) pulled_bytes_ -= item.range.size();
+  if (item.kind == SentItem::Kind::kAllowance && std::exchange(transfer.allowance_bytes, 0) == 0)
+    return false;
+  if (call.state != (is_push ? CallState::kPushing : CallState::kPulling)) return false;
+
+  transfer.scheduler.settle_bytes(item.range.size());
+  if (missing_count > 0) {
+    if (is_push) {
+      transfer.scheduler.mark_lost(item.range);
+    } else {
+      transfer.visit_missing_ranges(item.range, [&](Range gap) { transfer.scheduler.mark_lost(gap); });
+    }
+    const std::size_t fragment_count = is_push ? 1 : (missing_count - 1) / get_reply_fragment_bytes() + 1;
+    context_.statistics.fragment_retransmissions += fragment_count;
+    if (call.extras != nullptr) call.extras->timing.retransmission_count += fragment_count;
+  }
+  update_credits(call);
+  return true;
+}
+
+// Lost bytes still hold their credits.
+std::size_t TransferSet::count_sendable_bytes(const DetachedCall& call) const {
+  const Transfer& transfer = *call.transfer;
+  const bool is_pull = call.state == CallState::kPulling;
+  if (!call.has_sequence() && (calls_.count_free_sequences() == 0 || is_backoff_active_)) return 0;
+  const RangeScheduler& scheduler = transfer.scheduler;
+  if (scheduler.get_lost_bytes() > 0 || scheduler.get_unsent_bytes() == 0 || transfer.is_waiting)
+    return scheduler.get_lost_bytes();
+  const std::size_t credit_bytes =
+      (1 + transfer.shared_credit_count + call.session->get_free_shared_credits()) *
+      (is_pull ? get_reply_fragment_bytes() : channel_.get_fragment_bytes());
+  return std::min(scheduler.get_unsent_bytes(),
+                  credit_bytes - std::min(credit_bytes, scheduler.get_outstanding_bytes()));
+}
+
+TransferSet::Demand TransferSet::get_demand() const {
+  for (const DetachedCall& call : transfers_) {
+    if (const std::size_t byte_count = count_sendable_bytes(call); byte_count > 0)
+      return {byte_count, call.state == CallState::kPulling};
+  }
+  return {};
+}
+
+void TransferSet::write_frames(PacketBuilder& builder, std::size_t max_pull_bytes) {
+  std::size_t pull_budget = max_pull_bytes;
+  if (++batch_count_ % kOldestTransferPeriod == 0) {
+    const auto is_older = [](const Call& left, const Call& right) {
+      return left.submit_time < right.submit_time;
+    };
+    write_transfer(builder, *std::min_element(transfers_.begin(), transfers_.end(), is_older), pull_budget);
+  }
+  for (DetachedCall& call : transfers_) {
+    if (!write_transfer(builder, call, pull_budget)) break;
+  }
+}
+
+bool TransferSet::write_transfer(PacketBuilder& builder, DetachedCall& call, std::size_t& pull_budget) {
+  for (std::size_t byte_count = 0; (byte_count = count_sendable_bytes(call)) > 0; update_credits(call)) {
+    if (call.state == CallState::kPushing) {
+      if (byte_count == call.transfer->scheduler.get_unsent_bytes())
+        builder.reserve_pull_bytes(std::min(pull_budget, predictor_.predict_transfer_bytes(call.method)));
+      if (!reserve_push(builder, byte_count)) return false;
+      write_push(builder, call, byte_count, pull_budget);
+      continue;
+    }
+    // The reply is whole datagrams, and beyond one GSO batch whole batches.
+    const std::size_t fragment_bytes = get_reply_fragment_bytes();
+    const std::size_t batch_bytes = count_batch_fragments(fragment_bytes) * fragment_bytes;
+    const std::size_t pulled_bytes = builder.get_batch_answer_bytes();
+    const std::size_t total_bytes = pulled_bytes + std::min(pull_budget, builder.get_free_answer_bytes());
+    const std::size_t rounded_bytes =
+        total_bytes < batch_bytes ? total_bytes : total_bytes / batch_bytes * batch_bytes;
+    std::size_t max_bytes = std::min(batch_bytes, rounded_bytes - std::min(rounded_bytes, pulled_bytes));
+    if (max_bytes < std::min(byte_count, fragment_bytes)) return true;
+    builder.reserve_pull_bytes(std::min(byte_count, max_bytes));
+    max_bytes = std::min(max_bytes, builder.get_free_pull_bytes());
+    if (byte_count > max_bytes) byte_count = max_bytes / fragment_bytes * fragment_bytes;
+    if (byte_count == 0) return true;
+    if (!builder.reserve_bytes(kFrameBytes<PullFrame>)) return false;
+    const Range range = call.transfer->scheduler.take_range(byte_count);
+    builder.get_writer().append_frame<PullFrame>(call.sequence, call.session->index, range.begin,
+                                                 range.size());
+    record_pull(builder, call, SentItem::Kind::kPull, range, pull_budget);
+  }
+  return true;
+}
+
+void TransferSet::record_pull(PacketBuilder& builder, DetachedCall& call, SentItem::Kind kind, Range range,
+                              std::size_t& pull_budget) {
+  builder.record_item(kind, call.sequence, range);
+  ++call.transfer->unsettled_range_count;
+  builder.add_answer_bytes(range.size());
+  pull_budget -= range.size();
+  pulled_bytes_ += range.size();
+  context_.statistics.fragments_transferred += (range.size() - 1) / get_reply_fragment_bytes() + 1;
+}
+
+void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::size_t max_bytes,
+                             std::size_t& pull_budget) {
+  // A transfer takes its sequence only now, so that it does not hold the watermark back while it waits.
+  if (!call.has_sequence()) {
+    calls_.assign_sequence(call);
+    if (call.is_timed()) call.record_transmission(builder.get_paced_time(), builder.get_time());
+    call.is_transmitted = true;
+    ++context_.statistics.calls_transmitted;
+    backoff_.record_transmission(builder.get_time());
+    is_backoff_active_ = builder.get_time() < backoff_.get_end_time();
+    // A refusal is likely, so only one fragment leaves until the server answers RECEIVING.
+    set_waiting(call, is_backoff_active_, builder.get_time());
+  }
+  BatchWriter& writer = builder.get_writer();
+  Transfer& transfer = *call.transfer;
+  const bool is_new_range = transfer.scheduler.get_lost_bytes() == 0;
+  const std::size_t message_bytes = call.message.size();
+  const CallParameters parameters = call.make_parameters(builder.get_time());
+  Range range;
+  do {
+    range =
+        transfer.scheduler.take_range(std::min(max_bytes, writer.get_free_bytes() - kFrameBytes<PushFrame>));
+    max_bytes -= range.size();
+    builder.record_item(SentItem::Kind::kPush, call.sequence, range);
+    ++transfer.unsettled_range_count;
+    ++context_.statistics.fragments_transferred;
+
+    auto& frame =
+        writer.append_frame<PushFrame>(call.sequence, call.session->index, parameters, call.request_bytes,
+                                       call.metadata_bytes, 0U, range.begin, 0U);
+    if (range.end >= message_bytes) {
+      range.end = message_bytes;
+      if (is_new_range) frame.allowance_bytes = grant_allowance(builder, call, pull_budget);
+    }
+    frame.payload_bytes = range.size();
+    call.message.visit_pieces(range, [&](ByteView piece) {
+      std::memcpy(writer.append_bytes(piece.size()), piece.data(), piece.size());
+    });
+  } while (max_bytes > 0 && !transfer.is_waiting && reserve_push(builder, max_bytes));
+  writer.set_prefetch_range(call.message.get_body_from(range.end));
+}
+
+std::size_t TransferSet::grant_allowance(PacketBuilder& builder, DetachedCall& call,
+                                         std::size_t& pull_budget) {
+  std::size_t byte_count = predictor_.predict_transfer_bytes(call.method);
+  if (byte_count == 0) return 0;
+  update_credits(call);
+  const std::size_t credit_bytes = (1 + call.session->get_free_shared_credits()) * get_reply_fragment_bytes();
+  byte_count = std::min({byte_count, credit_bytes, pull_budget, builder.get_free_pull_bytes()});
+  call.transfer->allowance_bytes = static_cast<std::uint32_t>(byte_count);
+  if (byte_count > 0) record_pull(builder, call, SentItem::Kind::kAllowance, {0, byte_count}, pull_budget);
+  return byte_count;
+}
+
+std::optional<Bottleneck> TransferSet::find_bottleneck() const {
+  for (const DetachedCall& call : transfers_) {
+    if (call.transfer->scheduler.get_unsent_bytes() == 0) continue;
+    return call.session->get_free_shared_credits() == 0 ? Bottleneck::kCredits
+                                                        : Bottleneck::kCongestionWindow;
+  }
+  return std::nullopt;
+}
+
+}  // namespace crpc::detail

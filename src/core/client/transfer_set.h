@@ -1,0 +1,119 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "core/admission/load_shedder.h"
+#include "core/client/call_table.h"
+#include "core/client/packet_builder.h"
+#include "core/client/peer.h"
+#include "core/client/response_size_predictor.h"
+#include "core/core_context.h"
+#include "crpc/connection_info.h"
+
+namespace crpc::detail {
+
+/// The large requests that one connection pushes and the large responses that it pulls: their order, byte
+/// ranges, credits and memory. CallExchange sets their CallState.
+class TransferSet {
+ public:
+  /// All four outlive the set.
+  TransferSet(CoreContext& context, const Channel& channel, CallTable& calls,
+              const ResponseSizePredictor& predictor)
+      : context_(context), channel_(channel), calls_(calls), predictor_(predictor) {}
+
+  /// `call` has entered kPushing.
+  void start_push(DetachedCall& call);
+  /// `call` has entered kPulling because of `frame`.
+  void start_pull(DetachedCall& call, const DataFrame& frame, TimePoint now);
+  /// `call` leaves its state. Its byte ranges in flight keep their credits.
+  void stop_transfer(DetachedCall& call);
+  void release_credits(DetachedCall& call) { set_shared_credits(call, 0); }
+  /// Passes each transfer that has sent nothing to `visitor`, which may stop it.
+  void visit_unsent_calls(const std::function<void(DetachedCall&)>& visitor);
+
+  /// Returns the response once it is complete.
+  std::optional<Buffer> store_fragment(DetachedCall& call, const DataFrame& frame);
+  /// Suspends or resumes the transfer of `call`, if it has one.
+  void set_waiting(DetachedCall& call, bool is_waiting, TimePoint now);
+  /// Starts the pulls that await memory, in order, as far as the connection's share allows.
+  void allocate_responses(TimePoint now);
+  bool is_awaiting_memory() const { return !pulls_awaiting_memory_.empty(); }
+  /// The server is silent. If other connections wait for response memory, this discards the incomplete
+  /// responses, which are pulled again once the server answers.
+  void yield_response_memory();
+
+  /// The server has refused a transfer. Returns true if get_refusal_time has advanced.
+  bool record_refusal();
+  /// The transfers that were submitted before this time are not to be sent.
+  TimePoint get_refusal_time() const { return refusal_time_; }
+
+  /// Returns the number of the item's bytes that have not had their effect.
+  static std::size_t count_missing_bytes(const DetachedCall& call, const SentItem& item, bool is_acked);
+  /// Takes the item's bytes out of flight, and schedules the missing ones again. Returns false if they belong
+  /// to an earlier state of `call`.
+  bool settle_range(DetachedCall& call, const SentItem& item, std::size_t missing_count);
+
+  struct Demand {
+    /// Zero if no transfer can move.
+    std::size_t byte_count = 0;
+    bool is_pull = false;
+  };
+  /// Describes the transfer that write_frames would serve first.
+  Demand get_demand() const;
+  /// Pushes and pulls byte ranges; the pulls ask for at most `max_pull_bytes`.
+  void write_frames(PacketBuilder& builder, std::size_t max_pull_bytes);
+
+  /// Returns when run_timers next has work.
+  TimePoint get_timer_time() const {
+    return std::min({allocation_retry_time_, turn_query_time_,
+                     is_backoff_active_ ? backoff_.get_end_time() : TimePoint::max()});
+  }
+  /// Resumes transfers that waited for memory or a backoff. Appends the sequences of those that ask whether
+  /// they have missed their turn to `queries`.
+  void run_timers(TimePoint receive_horizon, RingQueue<std::uint64_t>& queries);
+
+  bool empty() const { return transfers_.empty(); }
+  /// Returns the response bytes that were pulled and are expected to arrive.
+  std::size_t get_pulled_bytes() const { return pulled_bytes_; }
+  std::size_t get_reply_fragment_bytes() const;
+  /// Returns what limits the first transfer that has unsent bytes.
+  std::optional<Bottleneck> find_bottleneck() const;
+
+ private:
+  void start_transfer(DetachedCall& call, const RangeScheduler& scheduler);
+  void schedule_transfer(DetachedCall& call);
+  void free_response(Transfer& transfer);
+  /// Sets the credits of `call` to those that its outstanding bytes and its allowance need.
+  void update_credits(DetachedCall& call);
+  void set_shared_credits(DetachedCall& call, std::size_t credit_count);
+  std::size_t count_sendable_bytes(const DetachedCall& call) const;
+  /// Returns false once the batch is full.
+  bool write_transfer(PacketBuilder& builder, DetachedCall& call, std::size_t& pull_budget);
+  /// Writes up to `max_bytes` as consecutive frames. The datagram has room for the first.
+  void write_push(PacketBuilder& builder, DetachedCall& call, std::size_t max_bytes,
+                  std::size_t& pull_budget);
+  /// Returns the allowance for the last range of the request.
+  std::size_t grant_allowance(PacketBuilder& builder, DetachedCall& call, std::size_t& pull_budget);
+  void record_pull(PacketBuilder& builder, DetachedCall& call, SentItem::Kind kind, Range range,
+                   std::size_t& pull_budget);
+
+  /// Together, the calls in kPushing and kPulling. One that has pushed nothing has no sequence yet.
+  CallList transfers_;
+  CallList pulls_awaiting_memory_;
+  std::size_t pulled_bytes_ = 0;
+  TimePoint allocation_retry_time_ = TimePoint::max();
+  TimePoint turn_query_time_ = TimePoint::max();
+  /// No transfer starts until the end of `backoff_`.
+  bool is_backoff_active_ = false;
+  std::uint32_t batch_count_ = 0;
+  RefusalBackoff backoff_;
+  TimePoint refusal_time_;
+  CoreContext& context_;
+  const Channel& channel_;
+  CallTable& calls_;
+  const ResponseSizePredictor& predictor_;
+  ResponseMemoryShare response_memory_{context_.response_memory};
+};
+
+}  // namespace crpc::detail
