@@ -4,7 +4,8 @@
  * then NULL or 0. Such a function reports a NULL argument as an error. The destroy functions ignore NULL, and
  * the others require valid arguments. Text and bytes are copied before a function returns.
  *
- * Clients and sessions are thread-safe. Any other object may be read by several threads at once. */
+ * Clients and sessions are thread-safe. Any other object may be read by several threads at once. No function
+ * is a cancellation point. */
 
 #ifndef CRPC_CRPC_C_H
 #define CRPC_CRPC_C_H
@@ -17,6 +18,14 @@
 
 #ifdef __cplusplus
 extern "C" {
+#endif
+
+/* Marks an error that the caller must check: otherwise a call that was never submitted, or an option that was
+ * not set, would look like a success. */
+#if defined(__GNUC__)
+#define CRPC_NODISCARD __attribute__((warn_unused_result))
+#else
+#define CRPC_NODISCARD
 #endif
 
 typedef struct crpc_error crpc_error;
@@ -92,17 +101,17 @@ void crpc_error_destroy(crpc_error* error);
 
 /* Credentials */
 
-crpc_error* crpc_credentials_load_file(const char* path, crpc_credentials** credentials);
+CRPC_NODISCARD crpc_error* crpc_credentials_load_file(const char* path, crpc_credentials** credentials);
 /* `text` is one key of 64 hexadecimal digits. */
-crpc_error* crpc_credentials_parse_hex(const char* text, crpc_credentials** credentials);
+CRPC_NODISCARD crpc_error* crpc_credentials_parse_hex(const char* text, crpc_credentials** credentials);
 /* No authentication and no encryption. */
-crpc_error* crpc_credentials_make_insecure(crpc_credentials** credentials);
+CRPC_NODISCARD crpc_error* crpc_credentials_make_insecure(crpc_credentials** credentials);
 void crpc_credentials_destroy(crpc_credentials* credentials);
 
 /* Clients. The options have the defaults and ranges of docs/configuration.md, which crpc_client_create
  * checks. */
 
-crpc_error* crpc_client_options_create(crpc_client_options** options);
+CRPC_NODISCARD crpc_error* crpc_client_options_create(crpc_client_options** options);
 void crpc_client_options_set_thread_count(crpc_client_options* options, size_t thread_count);
 void crpc_client_options_set_max_message_bytes(crpc_client_options* options, size_t max_message_bytes);
 void crpc_client_options_set_busy_poll(crpc_client_options* options, bool busy_poll);
@@ -110,14 +119,15 @@ void crpc_client_options_set_busy_poll(crpc_client_options* options, bool busy_p
 void crpc_client_options_set_log_callback(crpc_client_options* options, crpc_log_callback callback,
                                           void* user_data);
 /* For tests: injects faults, such as "loss=0.01", into received datagrams. */
-crpc_error* crpc_client_options_set_faults(crpc_client_options* options, const char* faults);
+CRPC_NODISCARD crpc_error* crpc_client_options_set_faults(crpc_client_options* options, const char* faults);
 void crpc_client_options_destroy(crpc_client_options* options);
 
 /* Opens the sockets and starts the threads. `options` may be NULL. */
-crpc_error* crpc_client_create(const crpc_credentials* credentials, const crpc_client_options* options,
-                               crpc_client** client);
+CRPC_NODISCARD crpc_error* crpc_client_create(const crpc_credentials* credentials,
+                                              const crpc_client_options* options, crpc_client** client);
 /* Replaces the keys. It blocks, so it fails inside a callback. */
-crpc_error* crpc_client_set_credentials(crpc_client* client, const crpc_credentials* credentials);
+CRPC_NODISCARD crpc_error* crpc_client_set_credentials(crpc_client* client,
+                                                       const crpc_credentials* credentials);
 /* Completes every call with CRPC_STATUS_CLOSED and closes the connections. Unless it is called from a
  * callback, every callback has returned when it does. Sessions may outlive the client and refuse every call.
  */
@@ -125,7 +135,7 @@ void crpc_client_destroy(crpc_client* client);
 
 /* Sessions */
 
-crpc_error* crpc_session_options_create(crpc_session_options** options);
+CRPC_NODISCARD crpc_error* crpc_session_options_create(crpc_session_options** options);
 void crpc_session_options_set_slot_count(crpc_session_options* options, uint32_t slot_count);
 void crpc_session_options_set_credit_count(crpc_session_options* options, uint32_t credit_count);
 void crpc_session_options_set_max_queued_calls(crpc_session_options* options, uint32_t max_queued_calls);
@@ -134,8 +144,9 @@ void crpc_session_options_destroy(crpc_session_options* options);
 
 /* `server` is "10.0.0.1:7400", "[::1]:7400" or "host:7400". The first call establishes the connection.
  * `options` may be NULL. */
-crpc_error* crpc_client_open_session(crpc_client* client, const char* server,
-                                     const crpc_session_options* options, crpc_session** session);
+CRPC_NODISCARD crpc_error* crpc_client_open_session(crpc_client* client, const char* server,
+                                                    const crpc_session_options* options,
+                                                    crpc_session** session);
 /* Completes every current and later call of the session with CRPC_STATUS_CLOSED. */
 crpc_error* crpc_session_close(crpc_session* session);
 /* Frees the handle. Calls in progress continue. */
@@ -143,7 +154,7 @@ void crpc_session_destroy(crpc_session* session);
 
 /* Retries */
 
-crpc_error* crpc_retry_options_create(crpc_retry_options** options);
+CRPC_NODISCARD crpc_error* crpc_retry_options_create(crpc_retry_options** options);
 void crpc_retry_options_set_max_attempts(crpc_retry_options* options, uint32_t max_attempts);
 void crpc_retry_options_set_backoff_ns(crpc_retry_options* options, int64_t initial_backoff_ns,
                                        int64_t max_backoff_ns);
@@ -154,28 +165,30 @@ void crpc_retry_options_destroy(crpc_retry_options* options);
 /* Makes a session that submits its calls to `session`, and repeats one only after CRPC_EXECUTION_NOT_EXECUTED
  * with a transient status. It waits for the resolution of an unknown outcome, so a call can complete up to
  * the resolution timeout after its deadline. Closing it closes `session`. `options` may be NULL. */
-crpc_error* crpc_make_retrying_session(crpc_session* session, const crpc_retry_options* options,
-                                       crpc_session** retrying_session);
+CRPC_NODISCARD crpc_error* crpc_make_retrying_session(crpc_session* session,
+                                                      const crpc_retry_options* options,
+                                                      crpc_session** retrying_session);
 
 /* Calls. One crpc_call_options can serve any number of calls. */
 
-crpc_error* crpc_call_options_create(crpc_call_options** options);
+CRPC_NODISCARD crpc_error* crpc_call_options_create(crpc_call_options** options);
 /* Counts from submission. A call with neither a timeout nor a deadline times out after 1 s. */
 void crpc_call_options_set_timeout_ns(crpc_call_options* options, int64_t timeout_ns);
-/* `deadline_ns` is a time of CLOCK_MONOTONIC. If a timeout is set too, the earlier applies. */
+/* `deadline_ns` is a time of CLOCK_MONOTONIC. If a timeout is set too, the earlier applies. INT64_MAX
+ * means no limit; with any other time more than 10 years ahead, a call returns an error. */
 void crpc_call_options_set_deadline_ns(crpc_call_options* options, int64_t deadline_ns);
-crpc_error* crpc_call_options_set_priority(crpc_call_options* options, crpc_priority priority);
+CRPC_NODISCARD crpc_error* crpc_call_options_set_priority(crpc_call_options* options, crpc_priority priority);
 /* Adds or replaces an entry. `key` has 1 to 255 bytes. The limit for all entries is 1,024 bytes, of which
  * each takes 3 plus its key and value. */
-crpc_error* crpc_call_options_set_metadata(crpc_call_options* options, const char* key, const void* value,
-                                           size_t value_size);
+CRPC_NODISCARD crpc_error* crpc_call_options_set_metadata(crpc_call_options* options, const char* key,
+                                                          const void* value, size_t value_size);
 void crpc_call_options_destroy(crpc_call_options* options);
 
 /* Submits a call and waits for its result, which the caller destroys. After an error, nothing was submitted.
  * Inside a callback the result is CRPC_STATUS_WOULD_DEADLOCK. `options` may be NULL. */
-crpc_error* crpc_session_call_blocking(crpc_session* session, uint16_t method, const void* request,
-                                       size_t request_size, const crpc_call_options* options,
-                                       crpc_result** result);
+CRPC_NODISCARD crpc_error* crpc_session_call_blocking(crpc_session* session, uint16_t method,
+                                                      const void* request, size_t request_size,
+                                                      const crpc_call_options* options, crpc_result** result);
 
 /* Submits a call. After an error, nothing was submitted and no callback runs. Otherwise `on_result` runs
  * exactly once, by the deadline; for a call that is refused locally, possibly on the calling thread.
@@ -183,11 +196,13 @@ crpc_error* crpc_session_call_blocking(crpc_session* session, uint16_t method, c
  * If and only if that result has CRPC_EXECUTION_UNKNOWN, `on_resolution` runs once afterwards, with the
  * server's final answer or, if the connection was lost first, with CRPC_EXECUTION_UNKNOWN again.
  *
- * `options`, `on_resolution` and `call_id` may be NULL. The callbacks may run before `call_id` is written. */
-crpc_error* crpc_session_call(crpc_session* session, uint16_t method, const void* request,
-                              size_t request_size, const crpc_call_options* options,
-                              crpc_result_callback on_result, crpc_result_callback on_resolution,
-                              void* user_data, crpc_call_id* call_id);
+ * `options`, `on_resolution` and `call_id` may be NULL. The callbacks may run before this function returns,
+ * but only after `call_id` is written. */
+CRPC_NODISCARD crpc_error* crpc_session_call(crpc_session* session, uint16_t method, const void* request,
+                                             size_t request_size, const crpc_call_options* options,
+                                             crpc_result_callback on_result,
+                                             crpc_result_callback on_resolution, void* user_data,
+                                             crpc_call_id* call_id);
 
 /* Completes the call with CRPC_STATUS_CANCELLED, unless it completes otherwise first. */
 crpc_error* crpc_session_cancel(crpc_session* session, crpc_call_id call_id);
@@ -205,10 +220,10 @@ uint32_t crpc_result_get_error_code(const crpc_result* result);
 /* Waits for the final outcome of a blocking call, which the caller destroys: after CRPC_EXECUTION_UNKNOWN,
  * what `on_resolution` would receive, and otherwise a copy of `result`. After `timeout_ns` the outcome is
  * CRPC_STATUS_TIMEOUT with CRPC_EXECUTION_UNKNOWN, and the function can be called on `result` again. */
-crpc_error* crpc_result_wait_for_resolution(const crpc_result* result, int64_t timeout_ns,
-                                            crpc_result** resolution);
+CRPC_NODISCARD crpc_error* crpc_result_wait_for_resolution(const crpc_result* result, int64_t timeout_ns,
+                                                           crpc_result** resolution);
 /* Makes a result that the caller destroys, such as one that outlives a callback. */
-crpc_error* crpc_result_copy(const crpc_result* result, crpc_result** copy);
+CRPC_NODISCARD crpc_error* crpc_result_copy(const crpc_result* result, crpc_result** copy);
 /* Not for the argument of a callback. */
 void crpc_result_destroy(crpc_result* result);
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import inspect
 from collections.abc import Callable
 from typing import Generic, TypeVar
 
@@ -82,6 +83,10 @@ class BoundMethod(ProcessLocal, Generic[Request, Response]):
 
     def __init__(self, session: Session, method: int, encode_request: Callable[[Request], BytesLike],
                  decode_response: Callable[[bytes], Response]) -> None:
+        # A mistake in `decode_response` would otherwise show only after the handler has run.
+        for name, function in ("encode_request", encode_request), ("decode_response", decode_response):
+            if not callable(function) or inspect.iscoroutinefunction(function):
+                raise TypeError(f"{name} must be a function that is not `async`, but is {function!r}")
         self.method_id = method
         self._native_session = session._native_session
         self._encode_request = encode_request

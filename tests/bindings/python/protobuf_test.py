@@ -6,6 +6,7 @@ import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 from types import SimpleNamespace
+from typing import Any
 
 import pytest
 
@@ -78,6 +79,13 @@ def test_edition_is_accepted(tmp_path: Path, edition: int) -> None:
 def test_request_of_another_type_is_refused(generated: SimpleNamespace, session: crpc.Session) -> None:
     with pytest.raises(TypeError, match="request must be a Debit, not Amount"):
         generated.ShardClient(session).Echo.call_blocking(generated.Money.Amount(cents=7))
+
+
+def test_unusable_decoder_is_refused_before_any_call(session: crpc.Session) -> None:
+    decoders: list[Any] = [None, asyncio.sleep]
+    for decoder in decoders:
+        with pytest.raises(TypeError, match="decode_response must be a function"):
+            crpc.BoundMethod(session, ECHO, str.encode, decoder)
 
 
 @pytest.mark.filterwarnings("ignore:Unexpected end-group tag")
