@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "crpc/call_result.h"
-#include "crpc/detail/coroutine_traits.h"
+#include "crpc/callback.h"
 
 namespace crpc {
 
@@ -23,6 +23,7 @@ class CallCallback {
   template <class Function>
   requires(!std::same_as<Function, CallCallback> && detail::NonCoroutineFunction<Function, CallResult>)
       CallCallback(Function function) {  // NOLINT(google-explicit-constructor)
+    if (detail::is_empty_callable(function)) return;
     if constexpr (sizeof(Function) <= kInlineBytes && alignof(Function) <= alignof(void*)) {
       store_object(std::move(function));
       invoke_ = [](void* object, const detail::Completion& completion) {

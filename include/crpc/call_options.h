@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <functional>
 #include <string>
 
 #include "crpc/call_result.h"
+#include "crpc/callback.h"
 #include "crpc/metadata.h"
 #include "crpc/types.h"
 
@@ -28,12 +28,16 @@ class Timeout : public SaturatingDuration {
   bool is_default_ = false;
 };
 
+/// The value of CallOptions::deadline until the application sets it.
+inline constexpr TimePoint kUnsetDeadline = TimePoint::max() - Duration(1);
+
 struct CallOptions {
   /// Counts from submission, so it includes connecting and queueing. The default, 1 s, applies only to a
   /// call without a `deadline`.
   Timeout timeout{};
   /// If `timeout` is set too, the earlier applies. A nested call passes ServerCall::get_deadline().
-  TimePoint deadline = TimePoint::max();
+  /// TimePoint::max() means that the call never times out.
+  TimePoint deadline = kUnsetDeadline;
   Priority priority = Priority::kNormal;
   /// Fills CallResult::get_timing(). Off by default because it costs two clock readings on the server
   /// and a frame in the reply; turn it on for sampled calls (journal/core-design.md).
@@ -43,7 +47,7 @@ struct CallOptions {
   /// again if the connection was lost first. It runs after the call's callback has returned. Nothing can
   /// order it after a blocking call on another thread, so call_blocking of a Client throws Error if it is
   /// set: use `track_resolution` there.
-  std::function<void(const CallResult&)> on_resolution{};
+  Callback<const CallResult&> on_resolution{};
   /// For a blocking or awaited call: enables CallResult::get_resolution(). Off by default because it
   /// allocates, and makes the client fetch a late response; turn it on for calls that are not idempotent
   /// (journal/api-safety.md).
@@ -56,8 +60,9 @@ namespace detail {
 
 /// Returns the deadline of a call: `submit_time` or later, and TimePoint::max() for none.
 inline TimePoint compute_deadline(const CallOptions& options, TimePoint submit_time) {
-  const TimePoint deadline = std::max(options.deadline, submit_time);
-  if (deadline != TimePoint::max() && options.timeout.is_default()) return deadline;
+  const bool has_deadline = options.deadline != kUnsetDeadline;
+  const TimePoint deadline = has_deadline ? std::max(options.deadline, submit_time) : TimePoint::max();
+  if (has_deadline && options.timeout.is_default()) return deadline;
   return submit_time + std::clamp<Duration>(options.timeout, Duration::zero(), deadline - submit_time);
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <functional>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -55,8 +54,9 @@ class Client {
   /// Calls Endpoint::set_credentials on every thread. Blocking.
   void set_credentials(const Credentials& credentials);
 
-  /// Runs `task` on each endpoint thread in turn and rethrows its exception. Blocking.
-  void run_on_endpoints(const std::function<void(Endpoint& endpoint, std::size_t thread_index)>& task);
+  /// Runs `task(endpoint, thread_index)` on each endpoint thread in turn and rethrows its exception.
+  /// Blocking.
+  void run_on_endpoints(const Callback<Endpoint&, std::size_t>& task);
 
   /// Returns the sum over all threads. A call is counted when it leaves the submission ring.
   Statistics get_statistics() const;

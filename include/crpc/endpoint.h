@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -71,11 +70,9 @@ class Endpoint {
   /// Keeps the current or next run_once from blocking. Thread-safe; a system call only if it is blocked.
   void wake();
   /// Runs `task` inside a later poll. Thread-safe. The destructor discards tasks that have not run.
-  void post_task(std::function<void()> task);
+  void post_task(OnceCallback<> task);
   /// Runs `task` inside the first poll after `delay`.
-  void schedule_task(SaturatingDuration delay, std::function<void()> task);
-  void post_task(detail::CoroutineFunction auto) = delete;                          // Use spawn_task.
-  void schedule_task(SaturatingDuration, detail::CoroutineFunction auto) = delete;  // Use spawn_task.
+  void schedule_task(SaturatingDuration delay, OnceCallback<> task);
 
   /// For a foreign event loop: call poll when this descriptor is readable or at get_next_deadline.
   int get_file_descriptor();

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 
+#include "crpc/detail/coroutine_traits.h"
 #include "crpc/detail/spin_budget.h"
 
 namespace crpc {
@@ -19,6 +20,8 @@ class IdleWaiter {
   /// which waits for an event for at most `timeout`. That is Duration::max() if `wake_time` is
   /// TimePoint::max().
   void wait_for_work(TimePoint now, TimePoint wake_time, const std::function<void(Duration timeout)>& block);
+  void wait_for_work(TimePoint, TimePoint,
+                     detail::CoroutineFunction<Duration> auto) = delete;  // It must block.
 
  private:
   /// How the thread has waited since the last work.

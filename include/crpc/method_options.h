@@ -2,11 +2,12 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <functional>
 #include <initializer_list>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "crpc/callback.h"
 
 namespace crpc {
 
@@ -21,11 +22,17 @@ enum class Dispatch : std::uint8_t {
 /// The callers of a method, by ServerCall::get_identity.
 class IdentitySet {
  public:
-  /// Contains every caller.
-  IdentitySet() = default;
+  IdentitySet() = delete;  // `{}` is ambiguous: pass an empty vector, or make_unrestricted().
   /// Contains only `names`, and so no caller if it is empty. Throws Error for an invalid key name.
   IdentitySet(std::vector<std::string> names);  // NOLINT(google-explicit-constructor)
   IdentitySet(std::initializer_list<std::string> names) : IdentitySet(std::vector(names)) {}
+
+  /// Returns the set of every caller.
+  static IdentitySet make_unrestricted() {
+    IdentitySet identities{std::vector<std::string>()};
+    identities.is_restricted_ = false;
+    return identities;
+  }
 
   bool is_restricted() const { return is_restricted_; }
   bool contains(std::string_view identity) const {
@@ -42,12 +49,23 @@ struct MethodOptions {
   std::string name{};
   Dispatch dispatch = Dispatch::kInline;
   /// Other callers get Status::kPermissionDenied with Execution::kNotExecuted.
-  IdentitySet allowed_identities{};
+  IdentitySet allowed_identities = IdentitySet::make_unrestricted();
 };
 
 /// Runs on the endpoint's thread for each call that `allowed_identities` admits, before the handler or the
 /// worker queue. The handler runs unless the interceptor answers `call`, moves it or throws; an exception
 /// refuses the call with Status::kHandlerError. To see the outcome, use ServerCall::add_reply_observer.
-using Interceptor = std::function<void(ServerCall& call)>;
+class Interceptor : public ConcurrentCallback<ServerCall&> {
+ public:
+  Interceptor() = default;
+  // NOLINTBEGIN(google-explicit-constructor)
+  Interceptor(std::nullptr_t) {}
+  /// `callable` must return void, because a value such as `false` would refuse nothing.
+  template <class Callable>
+  requires(!std::same_as<Callable, Interceptor> &&
+           std::is_void_v<std::invoke_result_t<Callable&, ServerCall&>>) Interceptor(Callable callable)
+      : ConcurrentCallback(std::move(callable)) {}
+  // NOLINTEND(google-explicit-constructor)
+};
 
 }  // namespace crpc

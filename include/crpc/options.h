@@ -2,10 +2,10 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <string>
 #include <string_view>
 
+#include "crpc/callback.h"
 #include "crpc/credentials.h"
 #include "crpc/fault_options.h"
 #include "crpc/method_options.h"
@@ -16,7 +16,7 @@ namespace crpc {
 enum class LogLevel : std::uint8_t { kInfo, kWarning, kError };
 
 /// Runs on endpoint threads, possibly on several at once.
-using LogCallback = std::function<void(LogLevel level, std::string_view message)>;
+using LogCallback = ConcurrentCallback<LogLevel, std::string_view>;
 
 /// Resource limits of one endpoint, that is, of one thread of a Server or Client.
 struct Limits {

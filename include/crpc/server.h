@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -30,7 +29,7 @@ struct ServerOptions {
   FaultOptions faults{};
   /// If empty, warnings and errors go to standard error.
   LogCallback log{};
-  /// Each endpoint thread runs its own copy, for the built-in methods too.
+  /// Runs on each endpoint thread, for the built-in methods too.
   Interceptor interceptor{};
   /// Names what this server holds, such as "balances/shard-7": up to 64 letters, digits and ._:/-. A session
   /// sends no call to a server with another name than it expects. A primary and its standby share one.
@@ -77,12 +76,11 @@ class Server {
   /// Calls Endpoint::set_credentials on every thread. Blocking.
   void set_credentials(const Credentials& credentials);
 
-  /// Runs `task` on each endpoint thread in turn and rethrows its exception. Before start it runs on the
-  /// calling thread; after stop it does not run. Blocking.
-  void run_on_endpoints(const std::function<void(Endpoint& endpoint, std::size_t thread_index)>& task);
+  /// Runs `task(endpoint, thread_index)` on each endpoint thread in turn and rethrows its exception. Before
+  /// start it runs on the calling thread; after stop it does not run. Blocking.
+  void run_on_endpoints(const Callback<Endpoint&, std::size_t>& task);
   /// Runs `task` later on one endpoint thread. Returns false, and discards `task`, after stop.
-  bool post_task(std::size_t thread_index, std::function<void(Endpoint& endpoint)> task);
-  bool post_task(std::size_t, detail::CoroutineFunction<Endpoint&> auto) = delete;  // Use spawn_task.
+  bool post_task(std::size_t thread_index, OnceCallback<Endpoint&> task);
 
   std::size_t get_thread_count() const;
   /// Returns the address that clients connect to, with the port that was bound.

@@ -12,6 +12,7 @@
 #include "crpc/address.h"
 #include "crpc/buffer.h"
 #include "crpc/call_result.h"
+#include "crpc/callback.h"
 #include "crpc/detail/copy_bytes.h"
 #include "crpc/detail/coroutine_traits.h"
 #include "crpc/metadata.h"
@@ -159,7 +160,7 @@ class ServerCall {
   /// Sends a response of `size` bytes that `write_response(std::span<std::byte>)` fills completely. That
   /// saves a copy: the span is usually in the outgoing datagram. The request stays valid meanwhile, but
   /// `write_response` must not answer or move the call.
-  template <std::invocable<std::span<std::byte>> WriteResponse>
+  template <detail::NonCoroutineFunction<std::span<std::byte>> WriteResponse>
   void respond_in_place(std::size_t size, WriteResponse write_response) {
     detail::ResponseSpace& space = get_context().response_space;
     if (size >= space.size_limit) [[unlikely]]
@@ -201,7 +202,7 @@ class ServerCall {
 
   /// Runs `observer` with the answer, on the thread that answers or drops this call, before the answer is
   /// sent. An exception that leaves it terminates the process.
-  void add_reply_observer(std::function<void(const CallResult&)> observer);
+  void add_reply_observer(OnceCallback<const CallResult&> observer);
 
   /// For adapters that forward a reply.
   void send_reply(const detail::Reply& reply) {
@@ -240,8 +241,8 @@ class ServerCall {
   mutable std::unique_ptr<std::byte[]> request_copy_;
 };
 
-/// See Endpoint::set_prefetch_callback.
-using PrefetchCallback = std::function<void(MethodId method, ByteView request)>;
+/// Takes a method and a request; see Endpoint::set_prefetch_callback.
+using PrefetchCallback = Callback<MethodId, ByteView>;
 
 namespace detail {
 
@@ -276,17 +277,21 @@ class Handler {
   template <class Function>
   requires(!std::same_as<Function, Handler> && detail::NonCoroutineFunction<Function, ServerCall>)
       Handler(Function function)  // NOLINT(google-explicit-constructor)
-      : function_([function = std::move(function)](detail::CallContext& context) mutable {
-          function(ServerCall(context));
-        }),
-        is_mutable_(detail::MutableFunction<Function, ServerCall>) {}
+      : is_mutable_(detail::MutableFunction<Function, ServerCall>) {
+    if (detail::is_empty_callable(function)) return;
+    function_ = [function = std::move(function)](detail::CallContext& context) mutable {
+      function(ServerCall(context));
+    };
+  }
 
   template <detail::TaskFunction<ServerCall> Function>
   Handler(Function function)  // NOLINT(google-explicit-constructor)
-      : function_([function = std::make_shared<Function>(std::move(function))](detail::CallContext& context) {
-          detail::run_coroutine_handler(function, ServerCall(context));
-        }),
-        is_mutable_(detail::MutableFunction<Function, ServerCall>) {}
+      : is_mutable_(detail::MutableFunction<Function, ServerCall>) {
+    if (detail::is_empty_callable(function)) return;
+    function_ = [function = std::make_shared<Function>(std::move(function))](detail::CallContext& context) {
+      detail::run_coroutine_handler(function, ServerCall(context));
+    };
+  }
 
   /// True if the callable may modify its own members, so that several threads cannot run it.
   bool is_mutable() const { return is_mutable_; }

@@ -8,6 +8,7 @@
 
 #include "crpc/call_callback.h"
 #include "crpc/call_options.h"
+#include "crpc/detail/braced_temporary.h"
 #include "crpc/detail/session_backend.h"
 #include "crpc/resolution.h"
 
@@ -20,7 +21,7 @@ inline const std::stop_token kNoStopToken;
 /// coroutine on the endpoint's thread, after a refusal too. Once the endpoint is destroyed it does not
 /// suspend, so a loop that repeats calls must stop at Status::kClosed. A request passed as a view must stay
 /// valid until it is awaited. If the suspended coroutine is destroyed, the call continues and its result is
-/// discarded.
+/// discarded. `co_await` throws Error if the object was awaited before or moved from.
 class [[nodiscard]] CallAwaitable : public detail::ResultAwaiter {
  public:
   CallAwaitable(std::shared_ptr<detail::SessionBackend> backend, MethodId method, ByteView request,
@@ -96,7 +97,7 @@ class Session {
                      const CallOptions& options = kDefaultOptions) const {
     return {share_backend(), method, request.get_view(), request, options, detail::kNoStopToken};
   }
-  /// As above. A stop request has the effect and the thread safety of cancel; if it precedes `co_await`, the
+  /// As above. A stop request, from any thread, has the effect of cancel; if it precedes `co_await`, the
   /// call is not submitted.
   CallAwaitable call(MethodId method, ByteView request, const CallOptions& options,
                      const std::stop_token& stop_token) const {
@@ -106,6 +107,11 @@ class Session {
                      const std::stop_token& stop_token) const {
     return {share_backend(), method, request.get_view(), request, options, stop_token};
   }
+  // GCC 12 would destroy these options twice inside `co_await`. Declare them as a variable.
+  template <class Request = ByteView, detail::OwningTemporary<CallOptions> Options>
+  void call(MethodId, const Request&, Options&&, const std::stop_token& = {}) const = delete;
+  void call(MethodId, ByteView, detail::BracedOnResolution, const std::stop_token& = {}) const = delete;
+  void call(MethodId, const Buffer&, detail::BracedOnResolution, const std::stop_token& = {}) const = delete;
 
   /// Submits the call and waits for it; a session of an Endpoint runs the event loop meanwhile. Inside
   /// a callback or an inline handler it fails at once with Status::kWouldDeadlock.
@@ -123,10 +129,9 @@ class Session {
 
   /// Runs `callback` once, on the endpoint's thread, when the queue can accept a request of
   /// `request_bytes` or the session is closed. The capacity is not reserved.
-  void notify_on_capacity(std::size_t request_bytes, std::function<void()> callback) const {
+  void notify_on_capacity(std::size_t request_bytes, OnceCallback<> callback) const {
     get_backend().notify_on_capacity(request_bytes, std::move(callback));
   }
-  void notify_on_capacity(std::size_t, detail::CoroutineFunction auto) const = delete;  // Use spawn_task.
 
   /// Completes every current and later call of the session with Status::kClosed.
   void close() const { get_backend().close_session(); }

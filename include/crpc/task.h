@@ -62,7 +62,8 @@ class [[nodiscard]] Task {
 
   Task(Task&& other) noexcept : coroutine_(std::exchange(other.coroutine_, nullptr)) {}
   Task& operator=(Task&& other) noexcept {
-    std::swap(coroutine_, other.coroutine_);
+    Task moved(std::move(other));
+    std::swap(coroutine_, moved.coroutine_);
     return *this;
   }
   ~Task() {
@@ -129,8 +130,12 @@ void wait_for_future(const std::future<Value>& future) {
 }  // namespace detail
 
 /// Runs `task` on the calling thread until it first suspends, and frees it when it ends. As with
-/// std::thread, an exception that leaves it terminates the process.
-inline void spawn_task(Task<> task) { detail::run_detached(std::move(task)); }
+/// std::thread, an exception that leaves it terminates the process. Throws Error if `task` was started or
+/// moved from.
+inline void spawn_task(Task<> task) {
+  task.await_ready();
+  detail::run_detached(std::move(task));
+}
 
 /// Starts `task`, blocks until it ends, and returns its value or rethrows its exception. For tasks that
 /// use the sessions of a Client. Throws Error on an endpoint thread.

@@ -69,7 +69,7 @@ struct NodeOptions {
 };
 
 /// Runs for each endpoint of a node at every start, to register methods or open sessions.
-using StartCallback = std::function<void(Endpoint&)>;
+using StartCallback = Callback<Endpoint&>;
 
 /// Runs at every start of a service, to register methods and open sessions. It returns the application's
 /// state, or null. That state is released when the process has ended and its handlers have returned.
@@ -136,7 +136,7 @@ struct Datagram {
 
 enum class Verdict : std::uint8_t { kForward, kDrop };
 using DatagramFilter = std::function<Verdict(const Datagram&)>;
-using DatagramObserver = std::function<void(const Datagram&)>;
+using DatagramObserver = Callback<const Datagram&>;
 
 struct NetworkStatistics {
   std::uint64_t datagrams_sent = 0;
@@ -207,12 +207,12 @@ class Simulation {
   std::optional<Duration> inject_cross_traffic(const Node& node, std::size_t packet_bytes);
 
   /// Runs `task` after `delay`, outside any poll.
-  void schedule_task(Duration delay, std::function<void()> task);
+  void schedule_task(SaturatingDuration delay, OnceCallback<> task);
   /// These two, and Session::call_blocking, advance virtual time. They throw Error inside a poll.
-  void run_for(Duration duration);
+  void run_for(SaturatingDuration duration);
   /// Runs until `condition`, checked after every step, holds. Returns false if `timeout` passes first.
   [[nodiscard]] bool run_until(const std::function<bool()>& condition,
-                               Duration timeout = std::chrono::seconds(10));
+                               SaturatingDuration timeout = std::chrono::seconds(10));
 
   /// Returns the virtual time, without the clock jumps of any node.
   TimePoint get_time() const;

@@ -261,10 +261,11 @@ struct Method {
   /// The default of MethodOptions::name.
   std::string_view name{};
 
-  /// As Session::call, with a callback that takes a TypedResult<Response>.
-  template <std::invocable<TypedResult<Response>> Callback>
+  /// As Session::call, with a callback that takes a TypedResult<Response> and is not a coroutine.
+  template <detail::NonCoroutineFunction<TypedResult<Response>> Function>
   CallId call(const Session& session, const Request& request, const CallOptions& options,
-              Callback callback) const {
+              Function callback) const {
+    if (detail::is_empty_callable(callback)) throw Error("Method::call: the callback is empty");
     CallCallback decoder = [method = *this, callback = std::move(callback)](
                                const CallResult& result) mutable { callback(method.decode_result(result)); };
     return detail::EncodedMessage(request).visit_bytes(
@@ -276,8 +277,16 @@ struct Method {
     return {session, id, request, options, stop_token};
   }
   TypedAwaitable<Response> call(const Session& session, const Request& request) const {
-    return call(session, request, CallOptions{});
+    const CallOptions options;
+    return call(session, request, options);
   }
+  // GCC 12 would destroy these options or this request twice inside `co_await`. Declare them as variables.
+  template <detail::OwningTemporary<CallOptions> Options>
+  void call(const Session&, const Request&, Options&&, const std::stop_token& = {}) const = delete;
+  void call(const Session&, const Request&, detail::BracedOnResolution,
+            const std::stop_token& = {}) const = delete;
+  template <detail::OwningTemporary<Request> Temporary = Request>
+  void call(const Session&, Temporary&&, const CallOptions& = {}, const std::stop_token& = {}) const = delete;
 
   TypedResult<Response> call_blocking(const Session& session, const Request& request,
                                       const CallOptions& options = {}) const {
@@ -292,6 +301,8 @@ struct Method {
   /// `void(Request, TypedCall<Response>)`, or a coroutine of either form that returns a Task.
   template <class Service, class Function>
   void register_handler(Service& service, Function handler, MethodOptions options = {}) const {
+    if (detail::is_empty_callable(handler))
+      throw Error("the handler of method " + std::to_string(id) + " is empty");
     if (options.name.empty()) options.name = name;
     if constexpr (detail::MutableFunction<Function, Request> ||
                   detail::MutableFunction<Function, Request, TypedCall<Response>>) {

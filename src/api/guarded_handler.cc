@@ -9,7 +9,7 @@ namespace crpc {
 namespace {
 
 Handler add_interceptor(Handler handler, const Interceptor& interceptor) {
-  return [handler = std::move(handler), interceptor](ServerCall call) {
+  return [handler = std::move(handler), &interceptor](ServerCall call) {
     try {
       interceptor(call);
     } catch (...) {

@@ -86,8 +86,9 @@ CallResult Resolution::wait_for_result(SaturatingDuration timeout) const {
 }
 
 bool Resolution::Awaiter::await_suspend(std::coroutine_handle<> coroutine) {
-  return start_operation(
-      coroutine, [state = state_](CallCallback callback) { state->notify_on_result(std::move(callback)); });
+  return start_operation(coroutine, Repetition::kAllowed, [state = state_](CallCallback callback) {
+    state->notify_on_result(std::move(callback));
+  });
 }
 
 }  // namespace crpc

@@ -9,8 +9,11 @@ namespace crpc::detail {
 inline constinit thread_local const void* starting_link = nullptr;
 
 template <class Function>
-bool ResultAwaiter::start_operation(std::coroutine_handle<> coroutine, Function start) {
+bool ResultAwaiter::start_operation(std::coroutine_handle<> coroutine, Repetition repetition,
+                                    Function start) {
   if (link_ != nullptr) throw Error("two coroutines await the same awaitable");
+  if (is_consumed_) throw Error("a call can be awaited only once, and no awaitable after it was moved from");
+  is_consumed_ = repetition == Repetition::kForbidden;
   coroutine_ = coroutine;
   Link* const link = link_ = new Link(this);
   const void* const outer_link = std::exchange(starting_link, link);

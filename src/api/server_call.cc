@@ -46,8 +46,7 @@ class ObservedContext final : public detail::CallContext {
 
 }  // namespace
 
-void ServerCall::add_reply_observer(std::function<void(const CallResult&)> observer) {
-  if (!observer) throw Error("ServerCall::add_reply_observer: the observer is empty");
+void ServerCall::add_reply_observer(OnceCallback<const CallResult&> observer) {
   context_ = new ObservedContext(get_context(), std::move(observer));
 }
 

@@ -33,12 +33,13 @@ void CallAwaitable::submit_stoppable_call(CallCallback&& callback) {
   const CallId id = submit_call(std::move(callback));
   registration->callback.emplace(stop_token, [backend = std::move(backend), id] {
     // The cancellation may resume the coroutine, which destroys this function.
-    std::shared_ptr(backend)->cancel_call(id);
+    const auto owner = backend;
+    owner->dispatch_task([owner, id] { owner->cancel_call(id); });
   });
 }
 
 bool CallAwaitable::await_suspend(std::coroutine_handle<> coroutine) {
-  const bool is_pending = start_operation(coroutine, [this](CallCallback&& callback) {
+  const bool is_pending = start_operation(coroutine, Repetition::kForbidden, [this](CallCallback&& callback) {
     if (stop_token_.stop_possible()) return submit_stoppable_call(std::move(callback));
     submit_call(std::move(callback));
   });

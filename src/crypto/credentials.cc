@@ -129,6 +129,9 @@ void ClusterKey::save_file(const std::string& path) const {
 }
 
 void Credentials::add_key(const ClusterKey& key) {
+  if (key.bytes == ClusterKey().bytes)
+    throw Error(
+        "the cluster key is all zeros, as by default: use ClusterKey::generate, parse_hex or a key file");
   if (!key.name.empty()) validate_key_name(key.name);
   for (const ClusterKey& other : keys_) {
     if (other.bytes == key.bytes && other.name != key.name)

@@ -41,7 +41,7 @@ void Endpoint::register_method(MethodId method, Handler handler, const MethodOpt
 
 Session Endpoint::open_session(const ServerName& server, const SessionOptions& options) {
   get_loop().validate_server(server);
-  const auto session = std::make_shared<detail::EndpointSession>(*loop_);
+  const auto session = std::make_shared<detail::EndpointSession>(*loop_, loop_->get_handle());
   loop_->client_.open_session(session, server, options);
   loop_->sessions_.push_back(*session);
   return Session(detail::EndpointSession::make_handle(session));
@@ -65,12 +65,12 @@ void Endpoint::wake() {
   loop_->waker_->publish_and_wake([] {});
 }
 
-void Endpoint::post_task(std::function<void()> task) {
+void Endpoint::post_task(OnceCallback<> task) {
   loop_->fork_detector_.check_not_inherited("Endpoint");
   loop_->post_task(std::move(task));
 }
 
-void Endpoint::schedule_task(SaturatingDuration delay, std::function<void()> task) {
+void Endpoint::schedule_task(SaturatingDuration delay, OnceCallback<> task) {
   get_loop().tasks_.schedule_task(detail::add_saturating(get_time(), delay), std::move(task));
 }
 

@@ -16,15 +16,11 @@ VirtualWaiter* find_virtual_waiter(const EventLoop* loop) {
 std::shared_ptr<SessionBackend> EndpointSession::make_handle(std::shared_ptr<EndpointSession> session) {
   EndpointSession* const pointer = session.get();
   const auto release_on_endpoint_thread = [session = std::move(session)](EndpointSession* released) {
-    EventLoop* const owner = released->get_owner();
-    if (owner == nullptr) return;
-    const auto release_session = [owner, released] {
+    // The endpoint's own reference keeps the session until the task has run.
+    released->dispatch_task([released] {
       unlink_element<EndpointSession>(*released);  // Another thread may free it.
-      owner->get_client().release_session(*released);
-    };
-    // An inherited endpoint is never destroyed, so its reference keeps the session.
-    if (owner->is_inherited()) return;
-    owner->get_ownership().is_owned_by_other_thread() ? owner->post_task(release_session) : release_session();
+      released->get_owner()->get_client().release_session(*released);
+    });
   };
   return {pointer, release_on_endpoint_thread};
 }

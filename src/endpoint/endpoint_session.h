@@ -3,11 +3,10 @@
 #include <memory>
 
 #include "core/client/peer.h"
+#include "endpoint/loop_handle.h"
 #include "util/intrusive_list.h"
 
 namespace crpc::detail {
-
-class EventLoop;
 
 inline constexpr ErrorText kSessionInherited{
     "the session was inherited through fork: the child process must create its own Client or Endpoint"};
@@ -15,7 +14,10 @@ inline constexpr ErrorText kSessionInherited{
 /// The backend of a session that an Endpoint opened. It may outlive the endpoint.
 class EndpointSession final : public ClientSession, public ListHook<EndpointSession> {
  public:
-  explicit EndpointSession(EventLoop& loop) { endpoint = &loop; }
+  EndpointSession(EventLoop& loop, std::shared_ptr<LoopHandle> loop_handle)
+      : loop_handle_(std::move(loop_handle)) {
+    endpoint = &loop;
+  }
 
   /// Returns the application's reference to `session`. Its last copy may be released on any thread.
   static std::shared_ptr<SessionBackend> make_handle(std::shared_ptr<EndpointSession> session);
@@ -29,6 +31,7 @@ class EndpointSession final : public ClientSession, public ListHook<EndpointSess
   void notify_on_capacity(std::size_t request_bytes, std::function<void()> callback) override;
   void close_session() override;
   bool post_continuation(std::function<void()> continuation) override;
+  void dispatch_task(const std::function<void()>& task) override { loop_handle_->dispatch_task(task); }
   bool has_own_thread() const override { return false; }
   void run_loop_until(const std::function<bool()>& condition, Duration timeout) override;
   TimePoint get_time() const override;
@@ -39,6 +42,8 @@ class EndpointSession final : public ClientSession, public ListHook<EndpointSess
   EventLoop* get_loop() const;
   /// Returns null if the endpoint was destroyed.
   EventLoop* get_owner() const { return static_cast<EventLoop*>(endpoint); }
+
+  const std::shared_ptr<LoopHandle> loop_handle_;
 };
 
 }  // namespace crpc::detail

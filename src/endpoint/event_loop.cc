@@ -90,6 +90,7 @@ EventLoop::EventLoop(Endpoint& owner, const EndpointOptions& options, Environmen
 }
 
 EventLoop::~EventLoop() {
+  handle_->detach_from_loop();
   waker_->wait_for_producers();
   CRPC_ASSERT(!is_polling_ && continuations_.empty());
   for (EndpointSession& session : sessions_) session.detach_from_loop();

@@ -10,6 +10,7 @@
 #include "endpoint/call_source.h"
 #include "endpoint/endpoint_session.h"
 #include "endpoint/environment.h"
+#include "endpoint/loop_handle.h"
 #include "endpoint/memory_trimmer.h"
 #include "endpoint/task_queue.h"
 #include "endpoint/thread_ownership.h"
@@ -33,6 +34,7 @@ class EventLoop {
   bool is_inherited() const { return fork_detector_.is_inherited(); }
   /// Closes the descriptors in a child process, so that it does not keep the parent's port bound.
   void close_inherited_descriptors();
+  const std::shared_ptr<LoopHandle>& get_handle() const { return handle_; }
   ThreadOwnership& get_ownership() { return ownership_; }
   /// `source` outlives the last poll.
   void set_call_source(CallSource& source) { call_source_ = &source; }
@@ -86,6 +88,7 @@ class EventLoop {
   std::unique_ptr<Transport> transport_;
   std::function<void(TimePoint)> wait_until_;
   std::shared_ptr<Waker> waker_;
+  const std::shared_ptr<LoopHandle> handle_ = std::make_shared<LoopHandle>(*this);
   CoreContext context_;
   ClientEngine client_;
   std::unique_ptr<ServerEngine> server_;

@@ -46,7 +46,7 @@ bool SleepAwaitable::await_suspend(std::coroutine_handle<> coroutine) {
   if (!session_ && Endpoint::get_current() == nullptr)
     throw Error("sleep_for was awaited outside an endpoint's thread: pass a session as the first argument");
   const TimePoint now = session_ ? session_.get_backend().get_time() : Endpoint::get_current()->get_time();
-  return start_operation(coroutine, [&, session = session_](CallCallback callback) {
+  return start_operation(coroutine, Repetition::kAllowed, [&, session = session_](CallCallback callback) {
     const auto operation = std::make_shared<SleepOperation>(detail::add_saturating(now, delay_), stop_token_,
                                                             std::move(callback));
     if (!session) {

@@ -79,7 +79,7 @@ bool Client::is_inherited() const { return state_->threads.is_inherited(); }
 
 void Client::set_credentials(const Credentials& credentials) { state_->threads.set_credentials(credentials); }
 
-void Client::run_on_endpoints(const std::function<void(Endpoint&, std::size_t)>& task) {
+void Client::run_on_endpoints(const Callback<Endpoint&, std::size_t>& task) {
   state_->threads.run_on_endpoints("run_on_endpoints", task);
 }
 

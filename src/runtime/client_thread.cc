@@ -67,7 +67,7 @@ struct ClientThread::CallRecord {
 /// The members that most calls do not need.
 struct ClientThread::CallExtension {
   Buffer request;
-  std::function<void(const CallResult&)> on_resolution;
+  Callback<const CallResult&> on_resolution;
   std::size_t metadata_bytes;
 };
 

@@ -75,7 +75,8 @@ void EndpointThread::join() {
 bool EndpointThread::post_task(EndpointTask task) {
   if (is_inherited()) return false;
   const std::lock_guard lock(mutex_);
-  if (accepts_tasks_) endpoint_->post_task([this, task = std::move(task)] { task(*endpoint_); });
+  if (accepts_tasks_)
+    EventLoop::get_loop(*endpoint_).post_task([this, task = std::move(task)] { task(*endpoint_); });
   return accepts_tasks_;
 }
 

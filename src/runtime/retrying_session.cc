@@ -76,6 +76,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     return backend_.post_continuation(std::move(continuation));
   }
   bool admit_retry() override { return backend_.admit_retry(); }
+  void dispatch_task(const std::function<void()>& task) override { backend_.dispatch_task(task); }
   bool has_own_thread() const override { return backend_.has_own_thread(); }
   void run_loop_until(const std::function<bool()>& condition, Duration timeout) override {
     backend_.run_loop_until(condition, timeout);

@@ -168,11 +168,11 @@ bool Server::drain(SaturatingDuration timeout) {
 
 void Server::set_credentials(const Credentials& credentials) { state_->threads.set_credentials(credentials); }
 
-void Server::run_on_endpoints(const std::function<void(Endpoint&, std::size_t)>& task) {
+void Server::run_on_endpoints(const Callback<Endpoint&, std::size_t>& task) {
   state_->threads.run_on_endpoints("run_on_endpoints", task);
 }
 
-bool Server::post_task(std::size_t thread_index, std::function<void(Endpoint&)> task) {
+bool Server::post_task(std::size_t thread_index, OnceCallback<Endpoint&> task) {
   state_->threads.check_not_inherited();
   detail::check_option_range("thread_index", thread_index, 0, get_thread_count() - 1);
   return state_->threads.get_threads()[thread_index]->post_task(std::move(task));

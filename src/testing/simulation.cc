@@ -143,19 +143,20 @@ std::optional<Duration> Simulation::inject_cross_traffic(const Node& node, std::
   return state_->network.enqueue_ingress_packet(node.get_address(), packet_bytes);
 }
 
-void Simulation::schedule_task(Duration delay, std::function<void()> task) {
+void Simulation::schedule_task(SaturatingDuration delay, OnceCallback<> task) {
   detail::Scheduler& scheduler = state_->scheduler;
-  scheduler.schedule_task(detail::add_saturating(get_time(), delay), [&scheduler, task = std::move(task)] {
-    task();
-    scheduler.invalidate_due_times();
-  });
+  scheduler.schedule_task(detail::add_saturating(get_time(), delay),
+                          [&scheduler, task = OnceCallback<>::Function(std::move(task))] {
+                            task();
+                            scheduler.invalidate_due_times();
+                          });
 }
 
-void Simulation::run_for(Duration duration) {
+void Simulation::run_for(SaturatingDuration duration) {
   std::ignore = run_until([] { return false; }, duration);
 }
 
-bool Simulation::run_until(const std::function<bool()>& condition, Duration timeout) {
+bool Simulation::run_until(const std::function<bool()>& condition, SaturatingDuration timeout) {
   return state_->run_until(condition, timeout);
 }
 

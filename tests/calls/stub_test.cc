@@ -9,6 +9,12 @@ using store::common::Entry;
 using store::v1::StoreClient;
 using store::v1::StoreService;
 
+template <class Stub>
+constexpr bool kAcceptsBracedCallback = requires(Stub stub, void (*callback)(const CallResult&)) {
+  stub.get_entry({}, {.on_resolution = callback});
+};
+static_assert(kAcceptsBracedCallback<StoreClient> != detail::kDestroysBracedMembersTwice);
+
 static_assert(StoreService::kDelete.id == derive_method_id("store.v1.Store/Delete"));
 
 Entry make_entry(const std::string& value) {

@@ -160,10 +160,10 @@ TEST_F(HandlerTest, HandlerCannotBlockOrPoll) {
 }
 
 TEST_F(HandlerTest, HandlerMayReconfigureItsEndpoint) {
-  const auto reconfigure_endpoint = [](ServerCall call) {
+  const auto reconfigure_endpoint = [this](ServerCall call) {
     Endpoint& endpoint = *Endpoint::get_current();
     endpoint.register_method(0xFFFF, [](ServerCall /*call*/) {});
-    endpoint.set_credentials(ClusterKey{});
+    endpoint.set_credentials(other_key);
     endpoint.start_drain();
     call.respond(as_bytes(to_string(endpoint.list_connections().at(0).bottleneck)));
   };

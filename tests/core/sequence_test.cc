@@ -330,7 +330,7 @@ TEST_F(SequenceTest, MemoryLimitRefusalIsSticky) {
 
 TEST_F(SequenceTest, RetiredKeyRefusalIsSticky) {
   open_connection();
-  server->set_credentials(ClusterKey{});
+  server->set_credentials(other_key);
   simulation.run_for(501ms);
   expect_sticky_refusal(make_request(kCall), RefusalReason::kKeyRetired,
                         [&] { server->set_credentials(key); });

@@ -174,6 +174,8 @@ class SimulationTest : public ::testing::Test {
 
   const ClusterKey key =
       ClusterKey::parse_hex("5f1c9a7e3b2d48c6a0e9f4b71d63c8250a7be94d6c13f8259e4b0d7a61c3f582");
+  /// No node has it unless a test sets it.
+  const ClusterKey other_key{{std::byte{1}}};
   std::size_t execution_count = 0;
   std::deque<TrackedCall> calls;
   std::vector<RecordedDatagram> datagrams;

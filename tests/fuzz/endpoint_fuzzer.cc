@@ -52,15 +52,16 @@ class EndpointPair {
 
  private:
   testing::NodeOptions get_node_options() const {
-    return {.credentials = is_insecure_ ? Credentials::make_insecure() : Credentials(ClusterKey{}),
-            .limits = {.max_message_bytes = kMaxMessageBytes,
-                       .max_response_memory_bytes = kMaxMessageBytes,
-                       .max_server_memory_bytes = 2 * kMaxMessageBytes,
-                       .max_deferred_calls = 4,
-                       .max_connections = 4,
-                       .max_unconfirmed_connections = 2},
-            .tuning = {.mtu = (flags_ & 2) != 0 ? 576U : 1500U},
-            .log = [](LogLevel, std::string_view) {}};
+    return {
+        .credentials = is_insecure_ ? Credentials::make_insecure() : Credentials(ClusterKey{{std::byte{1}}}),
+        .limits = {.max_message_bytes = kMaxMessageBytes,
+                   .max_response_memory_bytes = kMaxMessageBytes,
+                   .max_server_memory_bytes = 2 * kMaxMessageBytes,
+                   .max_deferred_calls = 4,
+                   .max_connections = 4,
+                   .max_unconfirmed_connections = 2},
+        .tuning = {.mtu = (flags_ & 2) != 0 ? 576U : 1500U},
+        .log = [](LogLevel, std::string_view) {}};
   }
 
   void register_methods(Endpoint& endpoint) {

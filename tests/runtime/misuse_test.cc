@@ -48,16 +48,14 @@ static_assert(kAcceptsHandler<Server, Task<> (*)(ServerCall)> &&
 static_assert(std::is_constructible_v<CallCallback, void (*)(CallResult)> &&
               !std::is_constructible_v<CallCallback, Task<> (*)(CallResult)>);
 
-template <class Function>
-constexpr bool kAcceptsTask = requires(Endpoint& endpoint, Function function) {
-  endpoint.post_task(function);
-};
-static_assert(kAcceptsTask<void (*)()> && !kAcceptsTask<Task<> (*)()>);
-
 TEST_F(MisuseTest, ServerRejectsAMutableHandlerWhoseTypeIsErased) {
   create_server();
   EXPECT_THAT([&] { server->register_method(kCustom, Handler(make_mutable_handler())); },
               ThrowsError("method 3 is mutable"));
+}
+
+TEST_F(MisuseTest, DefaultClusterKeyIsRejected) {
+  EXPECT_THAT([] { return Credentials(ClusterKey()); }, ThrowsError("all zeros"));
 }
 
 TEST_F(MisuseTest, EmptySessionThrows) {
@@ -93,6 +91,21 @@ TEST_F(MisuseTest, SessionOfARunningEndpointThrowsOnOtherThreadsAndCanBeReleased
 
   endpoint_session = {};
   EXPECT_TRUE(wait_until([&] { return server->get_statistics().client_sessions == 0; }));
+}
+
+// The sanitizers report an access to the destroyed endpoint.
+TEST_F(MisuseTest, SessionsMayBeReleasedWhileTheirServerStops) {
+  for (int round = 0; round < 100; ++round) {
+    create_server();
+    std::vector<Session> sessions(2000);
+    server->run_on_endpoints([&](Endpoint& endpoint, std::size_t) {
+      for (Session& element : sessions) element = endpoint.open_session(server->get_local_address());
+    });
+    ASSERT_EQ(server->get_statistics().client_sessions, sessions.size());
+    server->start();
+    const std::jthread releasing_thread([&] { sessions.clear(); });
+    server.reset();
+  }
 }
 
 // The sanitizers report an access that follows the destruction.

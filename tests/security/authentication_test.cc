@@ -14,7 +14,7 @@ TEST_F(AuthenticationTest, MismatchedCredentialsFailByDeadlineAndCreateNoState) 
       {key, ClusterKey::generate(), "the server accepts none of this endpoint's cluster keys"},
       {key, insecure, "the server requires a cluster key"},
       // Insecure endpoints derive their connection keys from the all-zero key.
-      {ClusterKey{}, insecure, "the server requires a cluster key"},
+      {other_key, insecure, "the server requires a cluster key"},
       {insecure, key, "the server is insecure"}};
   for (const auto& [server_credentials, client_credentials, message] : cases) {
     start_nodes({.credentials = server_credentials}, {.credentials = client_credentials});
@@ -31,7 +31,7 @@ TEST_F(AuthenticationTest, HelloWithCopiedKeyIdGetsNoAnswer) {
   connect_session();
   RecordedDatagram hello = find_last_datagram(DatagramType::kHello);
   datagrams.clear();
-  for (const Credentials& credentials : {Credentials(ClusterKey{}), Credentials::make_insecure()}) {
+  for (const Credentials& credentials : {Credentials(other_key), Credentials::make_insecure()}) {
     hello.bytes = seal_control(parse_control<detail::Hello>(hello), credentials);
     deliver_datagram(hello);
   }
@@ -91,7 +91,7 @@ TEST_F(AuthenticationTest, KeyAppearsInNoLogMessageReportOrDatagram) {
   std::string output = format_connections(server->get_endpoint().list_connections());
   server->restart();
   EXPECT_EQ(run_call(kEcho, "").status, Status::kServerRestarted);
-  server->set_credentials(ClusterKey{});
+  server->set_credentials(other_key);
   EXPECT_EQ(run_call(kEcho, "").status, Status::kAuthenticationFailed);
   EXPECT_THAT(log_text, HasSubstr("lost the connection"));
   output += log_text + format_prometheus(get_client_statistics());

@@ -159,7 +159,7 @@ TEST_F(ForgeryTest, ResetNeedsKeyAndUnansweredPacket) {
   const RecordedDatagram answered = find_last_datagram(DatagramType::kClientData);
   submit_call(kEcho, "a");
   const RecordedDatagram unanswered = intercept_datagram(DatagramType::kClientData);
-  expect_rejection(make_reset(unanswered, key_id, ClusterKey{}));
+  expect_rejection(make_reset(unanswered, key_id, other_key));
   expect_rejection(make_reset(unanswered, detail::kInsecureKeyId, Credentials::make_insecure()));
   expect_rejection(make_reset(answered, key_id, key));
   expect_rejection(

@@ -67,7 +67,7 @@ TEST_F(RotationTest, ClientTriesLaterKeysAndKeysAddedDuringHandshake) {
   start_nodes({.credentials = new_key, .thread_count = 2});
   const TrackedCall& call = submit_call(kEcho, "a");
   simulation.run_for(100ms);
-  client->set_credentials(Credentials({key, ClusterKey{}, new_key}));
+  client->set_credentials(Credentials({key, other_key, new_key}));
   EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
 }
 
@@ -85,7 +85,7 @@ TEST_F(RotationTest, ResetReachesClientAlthoughUnknownKeyMatchesItsHint) {
   const auto compute_hint = [](const ClusterKey& cluster_key) {
     return static_cast<std::uint8_t>(detail::KeyRing(cluster_key).get_key_ids().front());
   };
-  ClusterKey colliding_key;
+  ClusterKey colliding_key = other_key;
   for (std::uint32_t counter = 2; compute_hint(colliding_key) != compute_hint(key); ++counter)
     std::memcpy(colliding_key.bytes.data(), &counter, sizeof(counter));
 

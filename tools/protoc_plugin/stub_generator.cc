@@ -81,7 +81,7 @@ constexpr std::string_view kRegistrationTemplate =
     "    {constant}.register_member(server, implementation, &Implementation::{function}, "
     "options.{function});\n";
 constexpr std::string_view kCallTemplate = R"(
-  template <::std::invocable<::crpc::TypedResult<{response}>> Callback>
+  template <::crpc::detail::NonCoroutineFunction<::crpc::TypedResult<{response}>> Callback>
   ::crpc::CallId {function}(const {request}& request, const ::crpc::CallOptions& options,
       Callback callback) const {{
     return {service}Service::{constant}.call(session_, request, options, ::std::move(callback));
@@ -93,6 +93,11 @@ constexpr std::string_view kCallTemplate = R"(
       const ::std::stop_token& stop_token = ::crpc::detail::kNoStopToken) const {{
     return {service}Service::{constant}.call(session_, request, options, stop_token);
   }}
+  // GCC 12 would destroy these options twice inside `co_await`. Declare them as a variable.
+  template <::crpc::detail::OwningTemporary<::crpc::CallOptions> Options>
+  void {function}(const {request}&, Options&&, const ::std::stop_token& = {{}}) const = delete;
+  void {function}(const {request}&, ::crpc::detail::BracedOnResolution,
+      const ::std::stop_token& = {{}}) const = delete;
   ::crpc::TypedResult<{response}> {blocking_function}(const {request}& request,
       const ::crpc::CallOptions& options = {{}}) const {{
     return {service}Service::{constant}.call_blocking(session_, request, options);

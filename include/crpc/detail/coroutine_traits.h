@@ -11,11 +11,12 @@ class Task;
 
 namespace detail {
 
-/// A callable that returns a coroutine object. Discarding that object may destroy the coroutine unstarted.
+/// A callable that returns a coroutine object or an awaitable. Discarding that may leave its work unstarted.
 template <class Function, class... Arguments>
 concept CoroutineFunction = requires {
   typename std::coroutine_traits<std::invoke_result_t<Function&, Arguments...>, Arguments...>::promise_type;
-};
+}
+|| requires(std::invoke_result_t<Function&, Arguments...>& result) { result.await_ready(); };
 
 /// A callable that has done its work when it returns.
 template <class Function, class... Arguments>

@@ -4,6 +4,7 @@
 #include <coroutine>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "crpc/call_callback.h"
 
@@ -19,6 +20,7 @@ class ResultAwaiter {
   /// Throws Error if a coroutine awaits `other`.
   ResultAwaiter(ResultAwaiter&& other) {  // NOLINT(performance-noexcept-move-constructor)
     if (other.link_ != nullptr) throw Error("an awaitable cannot be moved while a coroutine awaits it");
+    is_consumed_ = std::exchange(other.is_consumed_, true);
   }
   ResultAwaiter& operator=(const ResultAwaiter&) = delete;
   ~ResultAwaiter() {
@@ -28,10 +30,13 @@ class ResultAwaiter {
   bool await_ready() const noexcept { return false; }
 
  protected:
+  /// Whether a second `co_await` repeats the operation, or throws Error.
+  enum class Repetition : bool { kForbidden, kAllowed };
+
   /// Passes a callback to `start`. Returns false if it ran inside `start`. Otherwise it resumes
   /// `coroutine`, which on another thread may destroy this object before this function returns.
   template <class Function>
-  bool start_operation(std::coroutine_handle<> coroutine, Function start);
+  bool start_operation(std::coroutine_handle<> coroutine, Repetition repetition, Function start);
   /// Resumes the coroutine in a later poll. Returns false if `backend` has no event loop any more.
   bool resume_later(SessionBackend& backend);
   CallResult take_result() { return std::move(*result_); }
@@ -46,6 +51,8 @@ class ResultAwaiter {
   Link* link_ = nullptr;
   std::coroutine_handle<> coroutine_;
   std::optional<CallResult> result_;
+  /// Moved from, or awaited with Repetition::kForbidden.
+  bool is_consumed_ = false;
 };
 
 }  // namespace crpc::detail

@@ -32,6 +32,9 @@ class SessionBackend {
   virtual bool post_continuation(std::function<void()> continuation) = 0;
   /// Asks whether the endpoint's thread can take on the retry of a call that has just failed on this thread.
   virtual bool admit_retry() { return true; }
+  /// Runs `task` where it may use this session: at once if the calling thread may, or else in a later poll
+  /// unless the endpoint is destroyed first. Thread-safe.
+  virtual void dispatch_task(const std::function<void()>& task) { task(); }
   /// True if the event loop runs concurrently with a blocking caller, as that of a Client does.
   virtual bool has_own_thread() const = 0;
   /// Runs the event loop until `condition` holds or `timeout` passes. Requires !has_own_thread().
