@@ -30,9 +30,11 @@ Two compiler limits remain, each with one measure:
   initializers, came out of GCC 12's `std::bit_cast` with zeros for members; a flat array of bytes does not.
 
 Members were first probed with a deleted conversion. Clang 14 then elides braces and tries the member's first member, which hid
-nested empty bases. The probe now reports through `noexcept`.
+nested empty bases. The probe now reports through `noexcept`. It also stopped after 1,024 initializers, so GCC 12 accepted an array
+of views behind `char text[2000]`; a second pass skips each array with one braced initializer.
 
 ## Result
 
-Seeds 1, 4 and 5 pass with GCC 12 and Clang 14 at `-O0` and `-O2`, and with GCC 16 and Clang 23 at `-O1`. A message without padding
+Seeds 1, 4 and 5 pass with GCC 12 and Clang 14 at `-O0` and `-O2`, and with GCC 16 and Clang 23 at `-O1`. So do the fresh seeds 10
+to 17 with GCC 12 at both levels and Clang 14 at `-O1`, and seed 18 with both at `-Ofast`. A message without padding
 or floating-point members is one `memcpy`, and any other a `memcpy` and an AND with a static mask, as before.

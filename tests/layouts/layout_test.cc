@@ -145,6 +145,18 @@ TEST(LayoutTest, MembersOfLargeArrayKeepTheirHighBytes) {
   }
 }
 
+template <class Member>
+struct AfterLongArray {
+  std::int32_t id;
+  char text[2000];
+  Nanoseconds time;
+  Member member;
+};
+static_assert(detail::PlainMessage<AfterLongArray<double[2]>> &&
+              !detail::PlainMessage<AfterLongArray<std::string_view[2]>> &&
+              !detail::PlainMessage<AfterLongArray<std::array<const char*, 2>>> &&
+              !detail::PlainMessage<AfterLongArray<AfterLongArray<int* [2][2]>>>);
+
 struct Cents {
   template <class Number>
   constexpr Cents(Number number) : value(number) {}  // NOLINT(google-explicit-constructor)

@@ -10,6 +10,9 @@
 
 namespace crpc::detail {
 
+/// Bounds the compile time.
+inline constexpr std::size_t kMaxInitializerCount = 1024;
+
 template <class Member>
 using AnyMember = std::true_type;
 
@@ -33,7 +36,7 @@ constexpr bool is_initialization_noexcept(std::index_sequence<kIndexes...> /*ind
 
 /// Finds by bisection how many initializers, from `kMin` to `kMax`, an aggregate accepts.
 template <class Aggregate, std::size_t kMin = 0,
-          std::size_t kMax = std::min<std::size_t>(8 * sizeof(Aggregate), 1024)>
+          std::size_t kMax = std::min<std::size_t>(8 * sizeof(Aggregate), kMaxInitializerCount)>
 constexpr std::size_t count_initializers() {
   constexpr std::size_t kMiddle = (kMin + kMax + 1) / 2;
   if constexpr (kMin == kMax) {
@@ -48,9 +51,29 @@ constexpr std::size_t count_initializers() {
 template <class Aggregate>
 using MemberIndexes = std::make_index_sequence<count_initializers<Aggregate>()>;
 
-/// Whether `Predicate` holds for each member that count_initializers counts.
+/// Whether `Predicate` holds for the members after those of `kIndexes`. In braces, one initializer skips a
+/// whole array. The check ends at a member that accepts no such initializer.
+template <class Aggregate, template <class> class Predicate, std::size_t... kIndexes>
+constexpr bool check_braced_members(std::index_sequence<kIndexes...> /*indexes*/) {
+  using Probe = MemberInitializer<Predicate>;
+  using Control = MemberInitializer<AnyMember>;
+  if constexpr (requires { Aggregate{{MemberInitializer<AnyMember, kIndexes>{}}..., Control{}}; }) {
+    constexpr bool kHolds = requires {
+      requires noexcept(Aggregate{{MemberInitializer<AnyMember, kIndexes>{}}..., Probe{}}) ==
+          noexcept(Aggregate{{MemberInitializer<AnyMember, kIndexes>{}}..., Control{}});
+    };
+    return kHolds &&
+           check_braced_members<Aggregate, Predicate>(std::make_index_sequence<sizeof...(kIndexes) + 1>{});
+  }
+  return true;
+}
+
+/// Whether `Predicate` holds for each member that can be enumerated.
 template <class Aggregate, template <class> class Predicate>
 constexpr bool check_members() {
+  if constexpr (count_initializers<Aggregate>() == kMaxInitializerCount) {
+    if (!check_braced_members<Aggregate, Predicate>(std::index_sequence<>{})) return false;
+  }
   return is_initialization_noexcept<Aggregate, Predicate>(MemberIndexes<Aggregate>{}) ==
          is_initialization_noexcept<Aggregate, AnyMember>(MemberIndexes<Aggregate>{});
 }
