@@ -32,9 +32,9 @@ void CallAwaitable::submit_stoppable_call(CallCallback&& callback) {
   auto backend = backend_;
   const CallId id = submit_call(std::move(callback));
   registration->callback.emplace(stop_token, [backend = std::move(backend), id] {
-    // The cancellation may resume the coroutine, which destroys this function.
-    const auto owner = backend;
-    owner->dispatch_task([owner, id] { owner->cancel_call(id); });
+    // The cancellation may resume the coroutine, which destroys this function. The task has its own
+    // reference.
+    backend->dispatch_task([backend, id] { backend->cancel_call(id); });
   });
 }
 
