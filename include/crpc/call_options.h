@@ -82,6 +82,9 @@ struct SessionOptions {
   /// The service_name that the server must state, or calls fail with Status::kWrongService. If empty, the
   /// session keeps the first name that its connection meets.
   std::string service_name{};
+  /// Sessions to one server share their connections only if this is equal. A further value gives independent
+  /// congestion control and, in a Client, the next thread, but smaller batches.
+  std::uint32_t connection_index = 0;
 };
 
 /// Throws Error if a value is out of range.

@@ -13,8 +13,8 @@ namespace crpc {
 class IdleWaiter {
  public:
   /// Call it after each iteration that did work. That work became ready at `event_time`, for which the start
-  /// of the iteration is a good estimate.
-  void record_work(TimePoint event_time, TimePoint end_time);
+  /// of the iteration is a good estimate. `call_count` is the number of handlers and callbacks that it ran.
+  void record_work(TimePoint event_time, TimePoint end_time, std::uint64_t call_count = 1);
 
   /// Call it after an iteration at `now` that found no work. It either returns soon, or calls `block`,
   /// which waits for an event for at most `timeout`. That is Duration::max() if `wake_time` is

@@ -151,6 +151,8 @@ bool EventLoop::poll_once() {
   const PollScope scope(*this);
   waker_->prepare_poll();
   const TimePoint start_time = context_.clock->get_time();
+  const auto count_calls = [this] { return statistics_->calls_succeeded + statistics_->handlers_run; };
+  const std::uint64_t previous_call_count = count_calls();
   bool has_work = run_continuations();
   TimePoint now = has_work ? context_.clock->get_time() : start_time;
   has_work |= receive_datagrams(now);
@@ -182,7 +184,8 @@ bool EventLoop::poll_once() {
   poll_time_ = now;
   if (has_work) {
     const TimePoint end_time = context_.clock->get_time();
-    idle_waiter_.record_work(std::min(start_time, receive_horizon_), end_time);
+    idle_waiter_.record_work(std::min(start_time, receive_horizon_), end_time,
+                             count_calls() - previous_call_count);
     if (server_) server_->record_busy_period(start_time, end_time);
     statistics_->loop_busy_nanoseconds += static_cast<std::uint64_t>((end_time - start_time).count());
   }

@@ -35,10 +35,11 @@ class PreciseTimerScope {
 
 }  // namespace
 
-void IdleWaiter::record_work(TimePoint event_time, TimePoint end_time) {
+void IdleWaiter::record_work(TimePoint event_time, TimePoint end_time, std::uint64_t call_count) {
   const Duration duration = std::max(event_time - last_work_time_, Duration::zero());
   if (state_ == State::kSpinning) budget_.record_spinning_wait(duration, needs_timer_);
   if (state_ == State::kBlocked) budget_.record_blocking_wait(duration, needs_timer_);
+  budget_.record_batch(call_count);
   state_ = State::kWorking;
   last_work_time_ = end_time;
 }

@@ -17,10 +17,12 @@ struct Client::State {
 
   /// Returns the thread that owns the connection to `server`. Unlike a hash, round-robin assignment
   /// balances the threads with few servers too.
-  std::shared_ptr<detail::ClientThread> assign_thread(const ServerName& server) {
+  std::shared_ptr<detail::ClientThread> assign_thread(const ServerName& server,
+                                                      std::uint32_t connection_index) {
     const std::lock_guard lock(mutex);
     const std::size_t next_index = thread_indexes.size() % threads.get_threads().size();
-    const std::size_t index = thread_indexes.try_emplace(server.to_string(), next_index).first->second;
+    const std::size_t index =
+        thread_indexes.try_emplace({server.to_string(), connection_index}, next_index).first->second;
     return std::static_pointer_cast<detail::ClientThread>(threads.get_threads()[index]);
   }
 
@@ -28,7 +30,7 @@ struct Client::State {
   detail::Host* host = nullptr;
   bool is_ipv4_only = false;
   std::mutex mutex;
-  std::map<std::string, std::size_t> thread_indexes;
+  std::map<std::pair<std::string, std::uint32_t>, std::size_t> thread_indexes;
 };
 
 Client::Client(const ClientOptions& options) : state_(std::make_unique<State>(options)) {
@@ -72,7 +74,7 @@ Session Client::open_session(const ServerName& server, const SessionOptions& opt
         "cannot open a session to {}: {}", server.to_string(),
         addresses.back().port == 0 ? "the port must be from 1 to 65535" : "this host has no IPv6"));
   }
-  return detail::make_proxy_session(state_->assign_thread(server), server, options);
+  return detail::make_proxy_session(state_->assign_thread(server, options.connection_index), server, options);
 }
 
 bool Client::is_inherited() const { return state_->threads.is_inherited(); }

@@ -104,6 +104,17 @@ TEST_F(ClientTest, AssignsServersToThreadsEvenly) {
   EXPECT_THAT(connection_counts, ElementsAre(1, 1));
 }
 
+TEST_F(ClientTest, EachConnectionIndexHasItsOwnConnectionOnTheNextThread) {
+  start_and_connect({.thread_count = 2});
+  std::vector<Session> sessions;
+  for (const std::uint32_t index : {0, 7, 8, 7, 9, 0}) {
+    sessions.push_back(client->open_session(server->get_local_address(), {.connection_index = index}));
+    EXPECT_THAT(sessions.back().call_blocking(kEcho, as_bytes("a"), kCallOptions), HasResponse("a"));
+  }
+  client->run_on_endpoints(
+      [](Endpoint& endpoint, std::size_t) { EXPECT_EQ(endpoint.list_connections().size(), 2U); });
+}
+
 TEST_F(ClientTest, FullRingRefusesByNameAndStillAcceptsCancellationAndNotification) {
   start_and_connect({.ring_bytes = 16384});
   block_client_thread();

@@ -92,6 +92,31 @@ TEST(SpinBudgetTest, PeersThatWaitForEachOtherResumeSpinning) {
   }
 }
 
+TEST(SpinBudgetTest, PeersThatExchangeLargeBatchesKeepSpinning) {
+  constexpr Duration kWakeLatency = 45us;
+  for (const int call_count : {32, 64, 96, 256}) {
+    std::array<Waiter, 2> peers;
+    for (Waiter& peer : peers) peer.wait_for_arrivals(1ms, 100);
+    int block_count = 0;
+    bool has_blocked = true;
+    for (std::size_t turn = 0; turn < 10'000; ++turn) {
+      has_blocked = peers[turn % 2].wait_for(15us + call_count * 600ns + (has_blocked ? kWakeLatency : 0us));
+      peers[turn % 2].budget.record_batch(call_count);
+      block_count += has_blocked ? 1 : 0;
+    }
+    EXPECT_LT(block_count, 100) << call_count;
+  }
+}
+
+TEST(SpinBudgetTest, BarelySpinsBetweenSparseBatches) {
+  Waiter waiter;
+  for (int index = 0; index < 10'000; ++index) {
+    waiter.wait_for(1ms);
+    waiter.budget.record_batch(10);
+  }
+  EXPECT_LT(waiter.spin_time, 10'000 * 1us);
+}
+
 /// Returns the timeout with which `waiter` blocks, if it does. The wait appears to end after `duration`.
 std::optional<Duration> get_block_timeout(IdleWaiter& waiter, Duration max_wait, Duration duration) {
   const TimePoint start_time = std::chrono::steady_clock::now() - duration;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 
 #include "crpc/types.h"
 
@@ -8,11 +9,18 @@ namespace crpc::detail {
 
 /// Decides whether an idle thread spins or blocks. It is a token bucket of CPU time: spinning spends it, and
 /// each wait that spinning ends earns what blocking would have cost. Over any period, spinning therefore
-/// costs about as much as the blocking that it replaces, or less (journal/idle-spinning.md).
+/// costs about as much as the blocking that it replaces, plus a microsecond for each call in a batch, or less
+/// (journal/idle-spinning.md).
 class SpinBudget {
  public:
   /// Returns how long the current wait may spin.
   Duration get_spin_limit() const { return is_spinning_ ? std::min(balance_, kMaxSpin) : Duration::zero(); }
+
+  /// Records that the thread handled `call_count` calls at once. A wake-up would delay all of the next batch,
+  /// and the peer takes longer to produce a larger one.
+  void record_batch(std::uint64_t call_count) {
+    if (call_count > 1) add_to_balance(kCreditPerCall * static_cast<Duration::rep>(call_count - 1));
+  }
 
   /// Records a wait that ended after `duration` without blocking. `needs_timer` is true if blocking would
   /// have programmed the hardware timer.
@@ -39,6 +47,8 @@ class SpinBudget {
   static constexpr Duration kWakeCost = std::chrono::microseconds(17);
   /// The further CPU time to program the timer, and to program it again when the wait ends.
   static constexpr Duration kTimerCost = std::chrono::microseconds(15);
+  /// About the time that a peer spends on a call.
+  static constexpr Duration kCreditPerCall = std::chrono::microseconds(1);
   /// Covers the wake-up of a peer that has blocked.
   static constexpr Duration kMaxSpin = std::chrono::microseconds(250);
   static constexpr Duration kMaxBalance = 8 * kMaxSpin;

@@ -25,8 +25,9 @@ ConnectionPool::ConnectionPool(CoreContext& context, CallQueues& queues, std::si
       scheduler_(max_pulled_bytes),
       connections_(draw_random<std::uint64_t>(context.entropy)) {}
 
-Peer& ConnectionPool::find_or_create_peer(const ServerName& server, const std::string& service_name) {
-  const std::string key = server.to_string() + '=' + service_name;
+Peer& ConnectionPool::find_or_create_peer(const ServerName& server, const std::string& service_name,
+                                          std::uint32_t connection_index) {
+  const std::string key = fmt::format("{}={}#{}", server.to_string(), service_name, connection_index);
   if (const auto entry = peers_.find(key); entry != peers_.end()) return entry->second;
   const std::uint64_t id = ++last_peer_id_;
   // The subscription comes first, so that no change follows the selector's copy of the addresses unnoticed.
@@ -59,7 +60,7 @@ void ConnectionPool::detach_peer(Peer& peer) {
 void ConnectionPool::add_session(std::shared_ptr<ClientSession> session, const ServerName& server,
                                  SessionOptions options) {
   if (options.credit_count == 0) options.credit_count = options.slot_count + kDefaultSharedCreditCount;
-  Peer& peer = find_or_create_peer(server, std::exchange(options.service_name, {}));
+  Peer& peer = find_or_create_peer(server, std::exchange(options.service_name, {}), options.connection_index);
   if (peer.get_session_count() == kMaxSessionsPerConnection) {
     throw Error(fmt::format("this endpoint already has the maximum of {} sessions to {}",
                             kMaxSessionsPerConnection, server.to_string()));

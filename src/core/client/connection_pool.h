@@ -62,7 +62,8 @@ class ConnectionPool {
   ClientConnection* find_connection(std::uint64_t id);
   void update_receiving_connection(TimePoint now);
   void send_bulk_batch(ClientConnection& connection);
-  Peer& find_or_create_peer(const ServerName& server, const std::string& service_name);
+  Peer& find_or_create_peer(const ServerName& server, const std::string& service_name,
+                            std::uint32_t connection_index);
   Peer* find_peer(std::uint64_t id) const;
   /// Keeps later sessions from joining `peer`.
   void detach_peer(Peer& peer);
