@@ -74,6 +74,9 @@ implemented in C++ were not tried.
 | `KeyboardInterrupt` after the tokens were taken stranded their calls | Tokens leave the queue only after their futures are complete. A test interrupts every instruction of the callbacks. | `try` and `finally`, which leave the instructions before the `try` unprotected. |
 | `async def call` read its buffer when the task started | A plain function copies the arguments and returns the coroutine. | Submitting at once: `asyncio.run(session.call(...))` has no loop yet, and a coroutine that is never awaited would still debit. |
 
+With 32 tasks, a locally refused call, which is the binding alone, took 3.9 us of CPU time before and 4.1 us after (medians of five
+alternating runs; worst 4.1 and 5.8). Rates against a server varied too much on a loaded machine to show a difference.
+
 An interrupt inside asyncio's own `call_soon` can still lose the wake-up of one task, as it can for any future. From Python 3.11,
 `asyncio.run` turns Ctrl-C into a cancellation instead.
 

@@ -177,6 +177,12 @@ TEST_F(CApiTest, TimeoutAndDeadlineReachTheServer) {
   EXPECT_EQ(format_result(call_blocking(kEcho).get()), "ok/executed/");
 }
 
+TEST_F(CApiTest, InfiniteDeadlineReplacesTheDefaultTimeout) {
+  options = create_owned(crpc_call_options_destroy, crpc_call_options_create);
+  crpc_call_options_set_deadline_ns(options.get(), INT64_MAX);
+  EXPECT_GT(std::stoll(get_response(call_blocking(kGetRemainingTime).get())), 3'600'000);
+}
+
 TEST_F(CApiTest, CancelledCallIsResolvedAfterItsResult) {
   const crpc_call_id id = submit_call(kHold, "debit");
   wait_for_held_calls("1 0");

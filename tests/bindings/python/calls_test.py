@@ -115,6 +115,13 @@ def test_earlier_of_timeout_and_deadline_reaches_the_server(session: crpc.Sessio
     assert (result.status, result.execution) == (Status.TIMEOUT, Execution.NOT_EXECUTED)
 
 
+def test_infinite_timeout_or_deadline_replaces_the_default_timeout(session: crpc.Session) -> None:
+    for caller in session, crpc.make_retrying_session(session):
+        for timeout, deadline in (math.inf, None), (None, math.inf), (None, 1e300), (math.inf, math.inf):
+            result = caller.call_blocking(GET_REMAINING_TIME, b"", timeout=timeout, deadline=deadline)
+            assert int(result.response) > 3_600_000
+
+
 def test_invalid_call_arguments_are_named_and_submit_nothing(client: crpc.Client, server: Server) -> None:
     session = client.open_session(server.address)
     cases: list[tuple[dict[str, Any], type[Exception], str]] = [
