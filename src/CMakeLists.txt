@@ -6,7 +6,7 @@ crpc_check_version(fmt "${fmt_VERSION}")
 crpc_check_version(Boost "${Boost_VERSION}")
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS
-     api/*.cc core/*.cc endpoint/*.cc runtime/*.cc transport/*.cc util/*.cc wire/*.cc)
+     api/*.cc core/*.cc endpoint/*.cc runtime/*.cc stream/*.cc transport/*.cc util/*.cc wire/*.cc)
 add_library(crpc STATIC ${sources})
 add_library(crpc::crpc ALIAS crpc)
 target_compile_features(crpc PUBLIC cxx_std_20)

@@ -53,6 +53,7 @@ class Column:
 
 COLUMNS = {
     "calls_per_second": Column("calls/s", higher_is_better=True),
+    "messages_per_second": Column("messages/s", higher_is_better=True),
     "slo_area": Column("SLO area, calls/s", higher_is_better=True, summarize_runs=statistics.fmean),
     "slo_window_fraction": Column("windows in SLO", format_percentage, higher_is_better=True),
     "steady_calls_per_second": Column("steady calls/s", higher_is_better=True),

@@ -10,6 +10,8 @@
 #include "crpc/retry.h"
 #include "crpc/server.h"
 #include "crpc/sleep.h"
+#include "crpc/stream_handler.h"
+#include "crpc/stream_writer.h"
 #include "crpc/task.h"
 #include "crpc/typed.h"
 #include "crpc/when_all.h"

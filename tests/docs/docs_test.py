@@ -14,6 +14,8 @@ OPTION_HEADERS = {
     "CallOptions": "call_options.h",
     "MethodOptions": "method_options.h",
     "RetryOptions": "retry.h",
+    "StreamOptions": "stream_writer.h",
+    "StreamLimits": "stream_handler.h",
     "FaultOptions": "fault_options.h",
 }
 

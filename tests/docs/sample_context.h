@@ -16,6 +16,7 @@ inline constexpr crpc::MethodId kEcho = 1;
 inline constexpr crpc::MethodId kReport = 2;
 inline constexpr crpc::MethodId kReverse = 3;
 inline constexpr crpc::MethodId kDebit = 4;
+inline constexpr crpc::MethodId kReplicate = 5;
 inline constexpr std::uint32_t kInsufficientFunds = 1;
 inline constexpr std::uint32_t kLocked = 2;
 
@@ -43,6 +44,8 @@ extern crpc::ResponseGroupId group_id;
 extern std::vector<crpc::ServerCall> deferred_calls;
 extern crpc::testing::Simulation simulation;
 extern std::vector<crpc::Address> shard_addresses;
+extern std::vector<crpc::Buffer> primary_log;
+extern std::vector<crpc::Buffer> replica_log;
 extern bank::Leg leg;
 
 inline constexpr auto callback = [](const auto& /*result*/) {};

@@ -25,6 +25,7 @@ from . import (
     server,
     sessions,
     sparse,
+    stream,
     uncongested,
 )
 
@@ -48,6 +49,7 @@ SCENARIOS: dict[str, Mapping[str, Callable[[Benchmark], Table]]] = {
         sessions,
         isolation,
         bulk,
+        stream,
         overload,
         failover,
         recovery,

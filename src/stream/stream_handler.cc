@@ -1,0 +1,39 @@
+#include "crpc/stream_handler.h"
+
+#include "runtime/thread_group.h"
+#include "stream/stream_receiver.h"
+
+namespace crpc {
+namespace {
+
+using detail::StreamReceiver;
+
+Handler make_stream_method(StreamAcceptor acceptor, const StreamLimits& limits,
+                           StreamReceiver::TaskPoster post_task) {
+  using detail::check_option_range;
+  if (!acceptor) throw Error("register_stream: the acceptor is empty");
+  check_option_range("max_streams", static_cast<std::int64_t>(limits.max_streams), 1, 1 << 24);
+  check_option_range("max_reorder_bytes", static_cast<std::int64_t>(limits.max_reorder_bytes), 0, 1LL << 40);
+  check_option_range("idle_timeout in ns", limits.idle_timeout.count(), 1'000'000,
+                     Duration(std::chrono::hours(24)).count());
+  const auto receiver = std::make_shared<StreamReceiver>(std::move(acceptor), limits, std::move(post_task));
+  return [receiver](ServerCall call) { receiver->handle_call(call); };
+}
+
+}  // namespace
+
+void register_stream(Server& server, MethodId method, StreamAcceptor acceptor, const MethodOptions& options,
+                     const StreamLimits& limits) {
+  const auto post_task = [&server](std::function<void(Endpoint&)> task) {
+    server.post_task(0, std::move(task));
+  };
+  server.register_method(method, make_stream_method(std::move(acceptor), limits, post_task), options);
+}
+
+void register_stream(Endpoint& endpoint, MethodId method, StreamAcceptor acceptor,
+                     const MethodOptions& options, const StreamLimits& limits) {
+  const auto run_task = [&endpoint](const std::function<void(Endpoint&)>& task) { task(endpoint); };
+  endpoint.register_method(method, make_stream_method(std::move(acceptor), limits, run_task), options);
+}
+
+}  // namespace crpc

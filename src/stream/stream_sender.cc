@@ -1,0 +1,263 @@
+#include "stream/stream_sender.h"
+
+#include <fmt/chrono.h>
+
+#include "crpc/retry.h"
+#include "crpc/sleep.h"
+#include "endpoint/event_loop.h"
+#include "util/exception_text.h"
+
+namespace crpc::detail {
+namespace {
+
+/// The close call only narrows the unknown range, so a dead server must not delay the result for long.
+constexpr Duration kMaxCloseTimeout = std::chrono::seconds(1);
+/// Probes per StreamOptions::timeout and per StreamLimits::idle_timeout.
+constexpr int kProbesPerTimeout = 4;
+
+Metadata add_stream_header(Metadata metadata, const StreamHeader& header) {
+  metadata.set(kStreamMetadataKey, as_text(get_layout_bytes(header)));
+  return metadata;
+}
+
+}  // namespace
+
+StreamSender::StreamSender(const Session& session, MethodId method, const StreamOptions& options)
+    : session_(make_retrying_session(session, {.resolution_timeout = Duration::zero()})),
+      method_(method),
+      name_(Buffer::copy_from(as_bytes(options.name))),
+      metadata_(add_stream_header(Metadata(options.metadata), {})),  // Throws now if the header cannot fit.
+      timeout_(options.timeout),
+      max_outstanding_calls_(options.max_outstanding_calls),
+      priority_(options.priority),
+      window_(options.window_bytes, options.max_batch_bytes) {}
+
+Task<StreamWriter> StreamSender::open_stream(std::shared_ptr<StreamSender> self) {
+  // The endpoint's entropy keeps a simulation deterministic. Without an endpoint, the call fails as closed.
+  const bool has_endpoint = co_await sleep_for(self->session_, Duration::zero());
+  if (has_endpoint)
+    self->stream_id_ = draw_random<std::uint64_t>(EventLoop::get_current().get_context().entropy);
+  const StreamChunk request{StreamCallKind::kOpen, 0, self->name_};
+  const CallResult result = co_await self->start_call(request, self->timeout_, kNoStopToken);
+  if (const StreamReply* reply = self->parse_reply(result)) {
+    self->window_.set_start_position(reply->applied_position);
+    const Duration idle_timeout =
+        std::chrono::milliseconds(std::max<std::uint32_t>(reply->idle_timeout_ms, 1));
+    spawn_task(run_watchdog(self, std::min(self->timeout_, idle_timeout) / kProbesPerTimeout));
+  } else {
+    self->apply_failure(result);
+    self->phase_ = Phase::kEnded;
+  }
+  co_return StreamWriter(std::move(self));
+}
+
+bool StreamSender::is_open() const {
+  const std::lock_guard lock(mutex_);
+  return phase_ == Phase::kOpen;
+}
+
+StreamProgress StreamSender::get_progress() const {
+  const std::lock_guard lock(mutex_);
+  return {.confirmed_position = window_.get_confirmed_position(),
+          .unapplied_position = unapplied_position_,
+          .write_position = window_.get_write_position(),
+          .is_ended = phase_ == Phase::kEnded,
+          .status = status_,
+          .error_message = error_message_,
+          .error_code = error_code_};
+}
+
+std::optional<StreamPosition> StreamSender::try_write(ByteView message, const Buffer& storage) {
+  std::unique_lock lock(mutex_);
+  if (phase_ != Phase::kOpen || !window_.has_space(message.size())) return std::nullopt;
+  if (storage.empty() && !message.empty() && !window_.is_batched(message.size())) {
+    lock.unlock();  // The endpoint's thread must not wait for a large copy.
+    const Buffer copy = Buffer::copy_from(message);
+    return try_write(copy.get_view(), copy);
+  }
+  // At the limit, the next completion sends the message. Posting comes first, because it may throw.
+  const bool will_advance = outstanding_call_count_ == max_outstanding_calls_ || post_advance();
+  const StreamPosition position = window_.add_message(message, storage);
+  lock.unlock();
+  if (!will_advance) advance_stream();
+  return position;
+}
+
+void StreamSender::start_closing() {
+  std::unique_lock lock(mutex_);
+  if (phase_ != Phase::kOpen) return;
+  phase_ = Phase::kFlushing;
+  if (post_advance()) return;
+  lock.unlock();
+  advance_stream();
+}
+
+void StreamSender::notify_on_confirmation(StreamPosition position, CallCallback callback) {
+  std::unique_lock lock(mutex_);
+  if (phase_ != Phase::kEnded && position >= window_.get_confirmed_position()) {
+    callbacks_.emplace(position, std::move(callback));
+    return;
+  }
+  lock.unlock();
+  callback.invoke({});
+}
+
+bool StreamSender::post_advance() {
+  if (is_advance_posted_) return true;
+  is_advance_posted_ =
+      session_.get_backend().post_continuation([self = shared_from_this()] { self->advance_stream(); });
+  return is_advance_posted_;
+}
+
+void StreamSender::advance_stream() {
+  std::vector<Task<>> calls;
+  std::vector<CallCallback> due_callbacks;
+  std::unique_lock lock(mutex_);
+  is_advance_posted_ = false;
+  while (outstanding_call_count_ < max_outstanding_calls_) {
+    std::optional<StreamChunk> chunk = window_.take_chunk();
+    if (!chunk) break;
+    ++outstanding_call_count_;
+    calls.push_back(send_chunk(shared_from_this(), std::move(*chunk)));
+  }
+  if (phase_ == Phase::kFlushing && outstanding_call_count_ == 0) {
+    phase_ = Phase::kClosing;
+    calls.push_back(send_close(shared_from_this()));
+  }
+  const bool is_ended = phase_ == Phase::kEnded;
+  while (!callbacks_.empty() && (is_ended || callbacks_.begin()->first < window_.get_confirmed_position()))
+    due_callbacks.push_back(std::move(callbacks_.extract(callbacks_.begin()).mapped()));
+  lock.unlock();
+
+  if (is_ended) stop_source_.request_stop();
+  for (Task<>& call : calls) spawn_task(std::move(call));
+  for (CallCallback& callback : due_callbacks) callback.invoke({});
+}
+
+CallAwaitable StreamSender::start_call(const StreamChunk& chunk, Duration timeout,
+                                       const std::stop_token& stop_token) const {
+  const Metadata metadata = add_stream_header(metadata_, {chunk.kind, stream_id_, chunk.position});
+  const bool has_messages = chunk.kind == StreamCallKind::kMessage || chunk.kind == StreamCallKind::kBatch;
+  const CallOptions options{
+      .timeout = timeout, .priority = has_messages ? priority_ : Priority::kHigh, .metadata = metadata};
+  return session_.call(method_, chunk.bytes, options, stop_token);
+}
+
+Task<> StreamSender::send_chunk(std::shared_ptr<StreamSender> self, StreamChunk chunk) {
+  const std::stop_token stop_token = self->stop_source_.get_token();
+  const CallResult result = co_await self->start_call(chunk, Duration::max(), stop_token);
+  std::unique_lock lock(self->mutex_);
+  --self->outstanding_call_count_;
+  const StreamReply* reply = self->parse_reply(result);
+  reply != nullptr ? self->apply_reply(*reply, result.response()) : self->apply_failure(result);
+  // The server applies nothing beyond a gap.
+  const bool is_gap =
+      reply != nullptr ? reply->state == StreamState::kNotFound : result.execution == Execution::kNotExecuted;
+  if (is_gap && self->phase_ != Phase::kEnded)
+    self->unapplied_position_ = std::min(self->unapplied_position_, chunk.position);
+  lock.unlock();
+  self->advance_stream();
+}
+
+Task<> StreamSender::send_probe(std::shared_ptr<StreamSender> self) {
+  const std::stop_token stop_token = self->stop_source_.get_token();
+  const StreamChunk request{StreamCallKind::kProbe};
+  const CallResult result = co_await self->start_call(request, Duration::max(), stop_token);
+  std::unique_lock lock(self->mutex_);
+  self->is_probe_outstanding_ = false;
+  if (const StreamReply* reply = self->parse_reply(result)) {
+    self->apply_reply(*reply, result.response());
+  } else if (result.status == Status::kClosed) {
+    self->apply_failure(result);
+  }
+  lock.unlock();
+  self->advance_stream();
+}
+
+Task<> StreamSender::send_close(std::shared_ptr<StreamSender> self) {
+  const StreamChunk request{StreamCallKind::kClose};
+  const CallResult result =
+      co_await self->start_call(request, std::min(self->timeout_, kMaxCloseTimeout), kNoStopToken);
+  std::unique_lock lock(self->mutex_);
+  if (const StreamReply* reply = self->parse_reply(result)) self->apply_reply(*reply, result.response());
+  self->break_stream(Status::kSessionReset,
+                     "the server answered every call, but did not confirm every message");
+  self->unapplied_position_ = std::min(self->unapplied_position_, self->window_.get_sent_position());
+  self->phase_ = Phase::kEnded;
+  lock.unlock();
+  self->advance_stream();
+}
+
+Task<> StreamSender::run_watchdog(std::shared_ptr<StreamSender> self, Duration interval) {
+  const std::stop_token stop_token = self->stop_source_.get_token();
+  // Summing intervals keeps a pause of this process from counting as a stall of the server.
+  Duration stall_time{};
+  std::optional<StreamPosition> awaited_position;
+  for (bool is_running = true; is_running;) {
+    is_running = co_await sleep_for(self->session_, interval, stop_token);
+    std::unique_lock lock(self->mutex_);
+    const StreamPosition position = self->window_.get_confirmed_position();
+    stall_time = awaited_position == position ? stall_time + interval : Duration::zero();
+    awaited_position = self->outstanding_call_count_ > 0 ? std::optional(position) : std::nullopt;
+    if (!is_running) {
+      self->break_stream(Status::kClosed, "the endpoint was destroyed");
+    } else if (stall_time >= self->timeout_) {
+      const std::chrono::duration<double> timeout = self->timeout_;
+      self->break_stream(
+          Status::kTimeout,
+          fmt::format("message {} was not confirmed within the timeout of {}", position, timeout));
+      is_running = false;
+    }
+    const bool needs_probe = is_running && !std::exchange(self->is_probe_outstanding_, true);
+    lock.unlock();
+    if (needs_probe) spawn_task(send_probe(self));
+    if (!is_running) self->stop_source_.request_stop();
+    self->advance_stream();
+  }
+}
+
+const StreamReply* StreamSender::parse_reply(const CallResult& result) const {
+  const auto* reply = read_layout<StreamReply>(result.response());
+  return reply != nullptr && reply->stream_id == stream_id_ ? reply : nullptr;
+}
+
+void StreamSender::apply_reply(const StreamReply& reply, ByteView response) {
+  if (phase_ == Phase::kEnded) return;
+  if (reply.state == StreamState::kNotFound) {
+    return break_stream(
+        Status::kSessionReset,
+        "the server does not have the stream: it restarted, is another server, or has ended it");
+  }
+  window_.confirm_messages(std::min<StreamPosition>(reply.applied_position, window_.get_sent_position()));
+  if (reply.state == StreamState::kOpen) return;
+  if (const auto status = static_cast<Status>(std::uint16_t{reply.status}); status != Status::kOk) {
+    const std::string_view error_message = as_text(response.subspan(sizeof(reply)));
+    break_stream(status, error_message, reply.error_code);
+    // An earlier failure may be a consequence of this one.
+    if (status_ != Status::kOk)
+      std::tie(status_, error_message_, error_code_) = std::tuple(status, error_message, reply.error_code);
+  }
+  unapplied_position_ = window_.get_confirmed_position() + (reply.state == StreamState::kAborted ? 1 : 0);
+  window_.discard_unsent_messages();
+  phase_ = Phase::kEnded;
+}
+
+void StreamSender::apply_failure(const CallResult& result) {
+  if (result.is_ok())
+    return break_stream(Status::kInvalidMessage, fmt::format("method {} is not a stream", method_));
+  break_stream(result.status, result.get_error_message(), result.get_error_code());
+}
+
+void StreamSender::break_stream(Status status, std::string_view error_message, std::uint32_t error_code) {
+  const bool is_complete =
+      phase_ != Phase::kOpen && window_.get_confirmed_position() == window_.get_write_position();
+  if (status_ != Status::kOk || phase_ == Phase::kEnded || is_complete) return;
+  status_ = status;
+  error_message_ = error_message;
+  error_code_ = error_code;
+  unapplied_position_ = std::min(unapplied_position_, window_.get_sent_position());
+  window_.discard_unsent_messages();
+  phase_ = std::max(phase_, Phase::kFlushing);
+}
+
+}  // namespace crpc::detail

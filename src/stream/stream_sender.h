@@ -1,0 +1,86 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <stop_token>
+
+#include "stream/send_window.h"
+
+namespace crpc::detail {
+
+/// The state behind a StreamWriter. Public members are thread-safe; the others run on the session's endpoint
+/// thread. Each coroutine owns the sender through its parameter `self`.
+///
+/// Calls with messages have no deadline, because a slow handler may hold them for any time. A watchdog
+/// cancels them when the confirmed position stops advancing.
+class StreamSender : public std::enable_shared_from_this<StreamSender> {
+ public:
+  StreamSender(const Session& session, MethodId method, const StreamOptions& options);
+
+  static Task<StreamWriter> open_stream(std::shared_ptr<StreamSender> self);
+
+  const Session& get_session() const { return session_; }
+  bool is_open() const;
+  StreamProgress get_progress() const;
+  /// `storage` holds exactly `message`, or is empty.
+  std::optional<StreamPosition> try_write(ByteView message, const Buffer& storage);
+  void start_closing();
+  /// Runs `callback` once the confirmed position exceeds `position` or the stream has ended, which may be
+  /// now.
+  void notify_on_confirmation(StreamPosition position, CallCallback callback);
+
+ private:
+  enum class Phase : std::uint8_t {
+    kOpen,
+    /// Sends the remaining messages, unless the stream is broken, and waits for the outstanding calls.
+    kFlushing,
+    /// Waits for the close call, whose reply has the final position.
+    kClosing,
+    kEnded,
+  };
+
+  CallAwaitable start_call(const StreamChunk& chunk, Duration timeout,
+                           const std::stop_token& stop_token) const;
+  static Task<> send_chunk(std::shared_ptr<StreamSender> self, StreamChunk chunk);
+  static Task<> send_probe(std::shared_ptr<StreamSender> self);
+  static Task<> send_close(std::shared_ptr<StreamSender> self);
+  static Task<> run_watchdog(std::shared_ptr<StreamSender> self, Duration interval);
+
+  /// Starts the calls that are due, and runs the callbacks whose positions are confirmed.
+  void advance_stream();
+
+  // These need mutex_.
+  /// Makes the endpoint's thread call advance_stream. Returns false if the endpoint is gone. The caller then
+  /// calls advance_stream itself, whose calls complete at once as closed.
+  bool post_advance();
+  const StreamReply* parse_reply(const CallResult& result) const;
+  void apply_reply(const StreamReply& reply, ByteView response);
+  void apply_failure(const CallResult& result);
+  /// Keeps the first cause.
+  void break_stream(Status status, std::string_view error_message, std::uint32_t error_code = 0);
+
+  const Session session_;
+  const MethodId method_;
+  const Buffer name_;
+  const Metadata metadata_;
+  const Duration timeout_;
+  const std::uint32_t max_outstanding_calls_;
+  const Priority priority_;
+  std::uint64_t stream_id_ = 0;
+  /// Cancels the calls without a deadline, and ends the watchdog.
+  std::stop_source stop_source_;
+
+  mutable std::mutex mutex_;
+  SendWindow window_;
+  Phase phase_ = Phase::kOpen;
+  StreamPosition unapplied_position_ = ~StreamPosition{0};
+  Status status_ = Status::kOk;
+  std::string error_message_;
+  std::uint32_t error_code_ = 0;
+  std::uint32_t outstanding_call_count_ = 0;
+  bool is_advance_posted_ = false;
+  bool is_probe_outstanding_ = false;
+  std::multimap<StreamPosition, CallCallback> callbacks_;
+};
+
+}  // namespace crpc::detail

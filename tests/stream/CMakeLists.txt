@@ -1,0 +1,1 @@
+crpc_add_test(stream_test crpc::testing)

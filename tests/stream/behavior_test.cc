@@ -1,0 +1,353 @@
+#include "stream/stream_fixture.h"
+
+namespace crpc::stream_test {
+namespace {
+
+class StreamTest : public ::testing::Test {
+ protected:
+  /// Starts a server whose streams append to `log`, and continue at its end.
+  testing::Node& add_server(const StreamLimits& limits = {}, const ServerOptions& options = {}) {
+    return simulation.add_service(
+        [this, limits](Server& server, Client&) {
+          latest_server = &server;
+          register_stream(
+              server, kStream, [this](ServerCall& call) { return accept_stream(call); }, {}, limits);
+          return nullptr;
+        },
+        options);
+  }
+
+  StreamHandler accept_stream(ServerCall& call) {
+    if (on_open) on_open(call);
+    if (!call) return {};
+    return {[this, token = handler_token](StreamMessage& message) { return apply_message(message); },
+            log.size()};
+  }
+
+  Task<> apply_message(StreamMessage& message) {
+    const std::string text(as_text(message.get_bytes()));
+    if (on_message) on_message();
+    if (handler_time > 0s) co_await sleep_for(handler_time);
+    if (text == "reject") co_return message.reject("the disk is full", 28);
+    EXPECT_EQ(message.get_position(), log.size());
+    log.push_back(text);
+    if (text == "throw") throw std::runtime_error("the index is corrupt");
+  }
+
+  StreamWriter open_writer(const testing::Node& server, const StreamOptions& options = {}) {
+    return sync_wait(open_stream(client.open_session(server), kStream, options));
+  }
+
+  static void write_texts(const StreamWriter& writer, const std::vector<std::string>& texts) {
+    for (const std::string& text : texts) ASSERT_TRUE(writer.try_write(as_bytes(text)));
+  }
+
+  /// Returns one letter for each written message: applied, unknown or not applied.
+  static std::string format_outcomes(const StreamProgress& progress) {
+    std::string letters;
+    for (StreamPosition position = 0; position < progress.write_position; ++position) {
+      const Execution execution = progress.get_execution(position);
+      letters += execution == Execution::kExecuted ? 'A' : execution == Execution::kUnknown ? '?' : 'N';
+    }
+    return letters;
+  }
+
+  long count_handlers() const { return handler_token.use_count() - 1; }
+
+  std::vector<std::string> log;
+  Duration handler_time{};
+  std::function<void(ServerCall&)> on_open;
+  std::function<void()> on_message;
+  std::shared_ptr<int> handler_token = std::make_shared<int>();
+  Server* latest_server = nullptr;
+  testing::Simulation simulation;
+  testing::Node& client = simulation.add_client({.log = discard_log});
+};
+
+TEST_F(StreamTest, MessagesOfAnySizeArriveInOrderUnderLoss) {
+  simulation.set_default_link({.faults = {.loss = 0.05, .duplicate = 0.02, .reorder = 0.1}});
+  const StreamWriter writer = open_writer(add_server(), {.window_bytes = 1 << 20});
+  std::vector<std::string> expected_log;
+  for (const std::size_t size : {0, 1, 5'000'000, 0, 16'380, 16'381, 70'000, 3, 1'400, 300'000}) {
+    for (int repeat = 0; repeat < (size > 1'000'000 ? 1 : 10); ++repeat) {
+      const Buffer message = make_message(expected_log.size(), size);
+      ASSERT_EQ(sync_wait(writer.write(message)), expected_log.size());
+      expected_log.emplace_back(as_text(message.get_view()));
+    }
+  }
+  const StreamProgress progress = sync_wait(writer.close());
+  EXPECT_TRUE(progress.is_ok()) << progress.error_message;
+  EXPECT_EQ(progress.confirmed_position, expected_log.size());
+  EXPECT_TRUE(log == expected_log);
+  EXPECT_EQ(count_handlers(), 0);
+  EXPECT_FALSE(writer.try_write(as_bytes("late")));
+}
+
+TEST_F(StreamTest, SlowHandlerAppliesBackpressureInsteadOfBreakingTheStream) {
+  handler_time = 100ms;
+  const StreamWriter writer = open_writer(add_server(), {.window_bytes = 50 * 100, .timeout = 1s});
+  const Buffer message = make_message(0, 100 - 64);
+  std::size_t accepted_count = 0;
+  while (writer.try_write(message)) ++accepted_count;
+  EXPECT_EQ(accepted_count, 50U);
+  EXPECT_EQ(sync_wait(writer.wait_for_message(10)), Execution::kExecuted);
+  EXPECT_GT(log.size(), 10U);
+  EXPECT_EQ(sync_wait(writer.write(message)), 50U);
+  EXPECT_TRUE(sync_wait(writer.close()).is_ok());
+  EXPECT_EQ(log.size(), 51U);
+}
+
+TEST_F(StreamTest, SessionWithOneSlotDoesNotDeadlock) {
+  simulation.set_default_link({.faults = {.loss = 0.1}});
+  const StreamWriter writer =
+      sync_wait(open_stream(client.open_session(add_server(), {.slot_count = 1}), kStream));
+  for (int index = 0; index < 40; ++index)
+    ASSERT_TRUE(writer.try_write(make_message(index, index % 2 * 99'000)));
+  EXPECT_TRUE(sync_wait(writer.close()).is_ok());
+  EXPECT_EQ(log.size(), 40U);
+}
+
+TEST_F(StreamTest, RejectionEndsTheStreamAtThatMessage) {
+  const StreamWriter writer = open_writer(add_server());
+  write_texts(writer, {"a", "reject", "b", std::string(100'000, 'c'), "d"});
+  const StreamProgress progress = sync_wait(writer.close());
+  EXPECT_EQ(format_outcomes(progress), "ANNNN");
+  EXPECT_EQ(progress.status, Status::kHandlerError);
+  EXPECT_EQ(progress.error_message, "the disk is full");
+  EXPECT_EQ(progress.error_code, 28U);
+  EXPECT_THAT(log, ElementsAre("a"));
+  EXPECT_EQ(sync_wait(writer.write(Buffer())), std::nullopt);
+}
+
+TEST_F(StreamTest, ExceptionLeavesOnlyThatMessageUnknown) {
+  const StreamWriter writer = open_writer(add_server());
+  write_texts(writer, {"a", "throw", "b"});
+  const StreamProgress progress = sync_wait(writer.close());
+  EXPECT_EQ(format_outcomes(progress), "A?N");
+  EXPECT_THAT(progress.error_message, HasSubstr("the index is corrupt"));
+  EXPECT_THAT(log, ElementsAre("a", "throw"));
+}
+
+TEST_F(StreamTest, RestartLeavesTheSentMessagesUnknownAndReopeningResolvesThem) {
+  testing::Node& server = add_server();
+  const StreamWriter writer = open_writer(server, {.name = "log", .max_outstanding_calls = 1});
+  write_texts(writer, {"a"});
+  ASSERT_EQ(sync_wait(writer.wait_for_message(0)), Execution::kExecuted);
+  handler_time = 10ms;
+  write_texts(writer, {"b", "c", "d"});
+  ASSERT_TRUE(simulation.run_until([&] { return log.size() == 2; }));
+  write_texts(writer, {"e"});
+  simulation.set_send_filter([&](const testing::Datagram&) { return testing::Verdict::kDrop; });
+  server.restart();
+  simulation.set_send_filter({});
+
+  const StreamProgress progress = sync_wait(writer.close());
+  EXPECT_EQ(format_outcomes(progress), "A???N");
+  EXPECT_EQ(progress.status, Status::kServerRestarted);
+  EXPECT_EQ(open_writer(server, {.name = "log"}).get_progress().write_position, log.size());
+}
+
+TEST_F(StreamTest, AnotherServerAppliesNoMessage) {
+  testing::Node& primary = add_server();
+  const ServerName name(std::vector{primary.get_address(), add_server().get_address()});
+  const StreamWriter writer = sync_wait(open_stream(client.get_endpoint().open_session(name), kStream));
+  write_texts(writer, {"a"});
+  ASSERT_EQ(sync_wait(writer.wait_for_message(0)), Execution::kExecuted);
+  primary.crash();
+  ASSERT_TRUE(simulation.run_until([&] { return writer.get_progress().is_ended; }, 60s));
+  EXPECT_EQ(writer.get_progress().status, Status::kSessionReset);
+  EXPECT_FALSE(writer.try_write(as_bytes("b")));
+  EXPECT_THAT(log, ElementsAre("a"));
+}
+
+TEST_F(StreamTest, PartitionEndsTheStreamSoonAfterTheTimeout) {
+  testing::Node& server = add_server();
+  const StreamWriter writer = open_writer(server, {.timeout = 200ms});
+  simulation.partition_one_way(server, client);
+  write_texts(writer, {"a"});
+  const TimePoint start_time = simulation.get_time();
+  const StreamProgress progress = sync_wait(writer.close());
+  EXPECT_EQ(format_outcomes(progress), "?");
+  EXPECT_EQ(progress.status, Status::kTimeout);
+  EXPECT_GE(simulation.get_time() - start_time, 200ms);
+  EXPECT_LE(simulation.get_time() - start_time, 460ms);
+}
+
+TEST_F(StreamTest, TimeoutWithAReachableServerHasNoUnknownMessage) {
+  handler_time = 300ms;
+  const StreamWriter writer = open_writer(add_server(), {.timeout = 200ms});
+  write_texts(writer, {"a", "b", "c"});
+  const StreamProgress progress = sync_wait(writer.close());
+  EXPECT_EQ(progress.status, Status::kTimeout);
+  EXPECT_EQ(format_outcomes(progress), "ANN");
+  simulation.run_for(2s);
+  EXPECT_THAT(log, ElementsAre("a"));
+}
+
+TEST_F(StreamTest, DrainEndsTheStreamWithoutAnUnknownMessage) {
+  handler_time = 1ms;
+  const StreamWriter writer = open_writer(add_server());
+  write_texts(writer, std::vector(100, std::string(20'000, 'x')));
+  ASSERT_EQ(sync_wait(writer.wait_for_message(5)), Execution::kExecuted);
+  EXPECT_TRUE(latest_server->drain(5s));
+  const StreamProgress progress = sync_wait(writer.close());
+  EXPECT_EQ(progress.status, Status::kServerDraining);
+  EXPECT_EQ(format_outcomes(progress), std::string(log.size(), 'A') + std::string(100 - log.size(), 'N'));
+}
+
+TEST_F(StreamTest, NewStreamEndsTheEarlierOneWithItsName) {
+  handler_time = 10ms;
+  const testing::Node& server = add_server();
+  const StreamWriter first_writer = open_writer(server, {.name = "log"});
+  write_texts(first_writer, {"a", "b", "c", "d"});
+  simulation.run_for(15ms);
+  const StreamWriter second_writer = open_writer(server, {.name = "log"});
+  EXPECT_EQ(second_writer.try_write(as_bytes("x")), 2U);
+  EXPECT_TRUE(sync_wait(second_writer.close()).is_ok());
+  const StreamProgress progress = sync_wait(first_writer.close());
+  EXPECT_EQ(format_outcomes(progress), "AANN");
+  EXPECT_THAT(progress.error_message, HasSubstr("same name"));
+  EXPECT_THAT(log, ElementsAre("a", "b", "x"));
+}
+
+TEST_F(StreamTest, NameAndIdBelongToTheCallersIdentity) {
+  const ClusterKey first_key{{std::byte{1}}, "first"};
+  const ClusterKey second_key{{std::byte{2}}, "second"};
+  const testing::Node& server = add_server({}, {.credentials = Credentials({first_key, second_key})});
+  std::vector<StreamWriter> writers;
+  for (const ClusterKey& key : {first_key, second_key}) {
+    const Session session = simulation.add_client({.credentials = key}).open_session(server);
+    writers.push_back(sync_wait(open_stream(session, kStream, {.name = "log"})));
+  }
+  write_texts(writers[0], {"a"});
+  EXPECT_TRUE(sync_wait(writers[0].close()).is_ok());
+
+  const Session owner = simulation.add_client({.credentials = first_key}).open_session(server);
+  const Session other = simulation.add_client({.credentials = second_key}).open_session(server);
+  ASSERT_TRUE(send_stream_call(owner, StreamCallKind::kOpen).is_ok());
+  std::ignore = send_stream_call(other, StreamCallKind::kMessage, 1, Buffer::copy_from(as_bytes("other")));
+  std::ignore = send_stream_call(owner, StreamCallKind::kMessage, 1, Buffer::copy_from(as_bytes("owner")));
+  EXPECT_THAT(log, ElementsAre("a", "owner"));
+}
+
+TEST_F(StreamTest, IdleStreamStaysOpenAndAbandonedOneIsReclaimed) {
+  const testing::Node& server = add_server({.max_streams = 1, .idle_timeout = 1s});
+  const StreamWriter writer = open_writer(server);
+  simulation.run_for(10s);
+  write_texts(writer, {"a"});
+  EXPECT_EQ(sync_wait(writer.wait_for_message(0)), Execution::kExecuted);
+  EXPECT_EQ(open_writer(server).get_progress().status, Status::kServerOverloaded);
+
+  client.restart();
+  EXPECT_TRUE(writer.get_progress().is_ended);
+  EXPECT_EQ(writer.get_progress().status, Status::kClosed);
+  EXPECT_TRUE(simulation.run_until([&] { return count_handlers() == 0; }, 2s));
+  EXPECT_TRUE(open_writer(server).is_open());
+}
+
+TEST_F(StreamTest, StoppedServerStartsNoFurtherMessage) {
+  const Session timer_session = client.open_session(add_server());
+  const auto apply_slowly = [&](StreamMessage& message) -> Task<> {
+    co_await sleep_for(timer_session, 10ms);  // Continues on another node.
+    log.emplace_back(as_text(message.get_bytes()));
+  };
+  testing::Node& server = simulation.add_server([&](Endpoint& endpoint) {
+    register_stream(endpoint, kStream, [&](ServerCall&) { return apply_slowly; });
+  });
+  write_texts(open_writer(server), {"a", "b", "c"});
+  simulation.run_for(15ms);
+  server.stop();
+  simulation.run_for(1s);
+  EXPECT_THAT(log, ElementsAre("a", "b"));
+}
+
+TEST_F(StreamTest, DestroyedWriterStillSendsItsMessages) {
+  write_texts(open_writer(add_server()), {"a", "b"});
+  EXPECT_TRUE(simulation.run_until([&] { return count_handlers() == 0; }, 1s));
+  EXPECT_THAT(log, ElementsAre("a", "b"));
+}
+
+TEST_F(StreamTest, EarlyMessagesBeyondTheLimitAreRefusedAndRetried) {
+  testing::Node& server = add_server({.max_reorder_bytes = 100});
+  const StreamWriter writer = open_writer(server);
+  write_texts(writer, {std::string(500'000, 'x'), std::string(200, 'y')});  // The second overtakes the first.
+  EXPECT_TRUE(sync_wait(writer.close()).is_ok());
+  EXPECT_EQ(log.size(), 2U);
+  EXPECT_GT(client.get_endpoint().get_statistics().calls_retried, 0U);
+}
+
+TEST_F(StreamTest, AppliedAndDiscardedMessagesFreeTheReorderBuffer) {
+  const Session session = client.open_session(add_server({.max_reorder_bytes = 1000}));
+  const Buffer message = make_message(0, 600);
+  for (const bool fills_gap : {true, false, true}) {
+    const StreamPosition gap = log.size();
+    ASSERT_TRUE(send_stream_call(session, StreamCallKind::kOpen).is_ok());
+    EXPECT_TRUE(send_stream_call(session, StreamCallKind::kMessage, gap + 1, message).is_ok());
+    EXPECT_EQ(send_stream_call(session, StreamCallKind::kMessage, gap + 2, message).status,
+              Status::kServerOverloaded);
+    ASSERT_TRUE(!fills_gap || send_stream_call(session, StreamCallKind::kMessage, gap, message).is_ok());
+    ASSERT_TRUE(send_stream_call(session, StreamCallKind::kClose).is_ok());
+  }
+  EXPECT_EQ(log.size(), 4U);
+}
+
+TEST_F(StreamTest, OtherCallsAreServedBetweenBufferedMessages) {
+  testing::Node& server = add_server();
+  on_message = [&server] { server.consume_cpu_time(1ms, 0); };
+  const Session session = client.open_session(server);
+  ASSERT_TRUE(send_stream_call(session, StreamCallKind::kOpen).is_ok());
+  for (StreamPosition position = 1; position < 20; ++position)
+    ASSERT_TRUE(send_stream_call(session, StreamCallKind::kMessage, position).is_ok());
+  EXPECT_EQ(send_stream_call(session, StreamCallKind::kMessage, 0, {}, 2ms).status, Status::kTimeout);
+  EXPECT_TRUE(session.call_blocking(kPingMethod, ByteView(), {.timeout = 10ms}).is_ok());
+  EXPECT_TRUE(simulation.run_until([this] { return log.size() == 20; }));
+}
+
+TEST_F(StreamTest, OversizedMessageBreaksTheStreamAndNamesTheLimit) {
+  const StreamWriter writer = open_writer(add_server({}, {.limits = {.max_message_bytes = 50'000}}));
+  write_texts(writer, {"a", std::string(50'001, 'x'), "b"});
+  const StreamProgress progress = sync_wait(writer.close());
+  EXPECT_EQ(format_outcomes(progress), "ANN");
+  EXPECT_EQ(progress.status, Status::kRequestTooLarge);
+  EXPECT_THAT(progress.error_message, HasSubstr("50000"));
+}
+
+TEST_F(StreamTest, AcceptorSeesTheNameAndMetadataAndCanDecline) {
+  on_open = [](ServerCall& call) {
+    call.fail(std::string(as_text(call.request())).append(*call.get_metadata().find("epoch")), 9);
+  };
+  Metadata metadata;
+  metadata.set("epoch", "7");
+  const StreamWriter writer = open_writer(add_server(), {.name = "log", .metadata = metadata});
+  EXPECT_FALSE(writer.is_open());
+  const StreamProgress progress = sync_wait(writer.close());
+  EXPECT_EQ(progress.status, Status::kHandlerError);
+  EXPECT_EQ(progress.error_message, "log7");
+  EXPECT_EQ(progress.error_code, 9U);
+}
+
+TEST_F(StreamTest, AcceptorThatThrowsLeavesNoStream) {
+  const testing::Node& server = add_server({.max_streams = 1}, {.log = discard_log});
+  on_open = [](ServerCall&) { throw std::runtime_error("no log"); };
+  EXPECT_THAT(open_writer(server, {.name = "log"}).get_progress().error_message, HasSubstr("no log"));
+  on_open = nullptr;
+  EXPECT_TRUE(open_writer(server, {.name = "log"}).is_open());
+}
+
+TEST_F(StreamTest, MisuseFailsWithItsCause) {
+  const Session session = client.open_session(add_server());
+  EXPECT_THAT(session.call_blocking(kStream, as_bytes("a")).get_error_message(),
+              HasSubstr("use open_stream"));
+  EXPECT_THAT(sync_wait(open_stream(session, kPingMethod)).get_progress().error_message,
+              HasSubstr("is not a stream"));
+  EXPECT_EQ(sync_wait(open_stream(session, 99)).get_progress().status, Status::kUnknownMethod);
+  EXPECT_THAT([&] { std::ignore = open_stream(session, kStream, {.window_bytes = 0}); },
+              ThrowsMessage<Error>(HasSubstr("window_bytes")));
+  EXPECT_THAT([] { std::ignore = StreamWriter().close(); }, ThrowsMessage<Error>(HasSubstr("empty")));
+  EXPECT_FALSE(StreamProgress().is_ok());
+  // A result would look as if it could reject the message.
+  static_assert(!std::is_constructible_v<StreamHandler, bool (*)(StreamMessage&)>);
+}
+
+}  // namespace
+}  // namespace crpc::stream_test
