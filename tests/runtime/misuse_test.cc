@@ -178,7 +178,7 @@ TEST_F(ResourceLimitTest, SessionBeyondTheLimitFailsItsCallsUntilAnotherIsFreed)
       other_sessions.push_back(endpoint.open_session(address));
   };
   ASSERT_THAT([&] { client->run_on_endpoints(open_all_sessions); }, ThrowsError("maximum of"));
-  session.cancel(1);
+  session.cancel(std::numeric_limits<CallId>::max());  // Not 1, which the next call gets.
   EXPECT_THAT(call_text(kEcho, ""), AllOf(IsRefusal(Status::kResourceExhausted), HasErrorText("maximum of")));
   other_sessions.pop_back();
   ASSERT_TRUE(wait_until([&] { return client->get_statistics().client_sessions == other_sessions.size(); }));
