@@ -10,7 +10,8 @@ namespace crpc {
 /// its key; a bare Endpoint answers them with Status::kUnknownMethod.
 inline constexpr MethodId kFirstReservedMethod = 0xFF00;
 
-/// Responds with the request.
+/// The health check. Responds with the request, or refuses it with Status::kUnavailable while a thread of the
+/// server is stuck.
 inline constexpr MethodId kPingMethod = 0xFF00;
 /// Responds with format_prometheus of Server::get_statistics.
 inline constexpr MethodId kStatisticsMethod = 0xFF01;

@@ -31,6 +31,10 @@ class Counter {
   void operator-=(std::uint64_t amount) { set_value(get_value() - amount); }
   void operator++() { *this += 1; }
   void operator--() { *this -= 1; }
+  /// For a number that several threads write.
+  void add_atomically(std::int64_t amount) {
+    value_.fetch_add(static_cast<std::uint64_t>(amount), std::memory_order_relaxed);
+  }
 
  private:
   std::atomic<std::uint64_t> value_{0};
@@ -101,7 +105,7 @@ class MethodStatistics {
 struct ServerMethodStatistics : MethodStatistics {
   ServerMethodStatistics& operator+=(const ServerMethodStatistics& other);
 
-  /// Handler start to its answer, the worker queue included. At most one sample per millisecond and endpoint.
+  /// Handler start to its answer, the worker queue included. At most one sample per millisecond and socket.
   LatencyHistogram handler_time;
 };
 
@@ -156,6 +160,8 @@ struct KeyStatistics {
   X(duplicate_requests, counter, "Requests recognized as duplicates")                                     \
   X(resets_sent, counter, "RESET datagrams sent")                                                         \
   X(connections_expired, counter, "Incoming connections forgotten after the idle timeout")                \
+  X(socket_steals, counter, "Polls in which a server thread did the work of a late thread")               \
+  X(stuck_threads, gauge, "Server threads that have not polled for half a second")                        \
   X(server_connections, gauge, "Incoming connections, unconfirmed ones included")                         \
   X(server_memory_bytes, gauge, "Bytes counted against max_server_memory_bytes")                          \
   X(deferred_calls, gauge, "Calls whose handler has not answered yet")

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
 #include <string_view>
 #include <utility>
 
@@ -13,7 +14,7 @@ std::string_view intern_text(std::string_view text);
 
 }  // namespace detail
 
-/// Numbers by method or by key, in order of first use. One thread adds rows and any thread reads them. A row
+/// Numbers by method or by key, in order of first use. Any thread can add and read rows. A row
 /// keeps its address until the table is assigned to or destroyed.
 template <class Values>
 class StatisticsTable {
@@ -46,16 +47,17 @@ class StatisticsTable {
   }
   /// `name` must stay valid until the process exits.
   Row& find_or_add_row(std::uint32_t id, std::string_view name = {}) {
-    std::atomic<Node*>* link = &head_;
-    while (Node* node = *link) {
+    std::unique_ptr<Node> new_node;
+    for (std::atomic<Node*>* link = &head_;; link = &link->load()->next) {
+      Node* node = *link;
+      if (node == nullptr) {
+        if (!new_node) new_node = std::make_unique<Node>();
+        new_node->row.id = id;
+        new_node->row.name = name;
+        if (link->compare_exchange_strong(node, new_node.get())) return new_node.release()->row;
+      }
       if (node->row.id == id && node->row.name == name) return node->row;
-      link = &node->next;
     }
-    Node* const node = new Node;
-    node->row.id = id;
-    node->row.name = name;
-    *link = node;
-    return node->row;
   }
 
   StatisticsTable& operator+=(const StatisticsTable& other) {

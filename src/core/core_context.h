@@ -18,6 +18,8 @@
 
 namespace crpc::detail {
 
+class ThreadContext;
+
 /// Holds the plaintext of any datagram.
 struct alignas(64) PlaintextBuffer {
   std::array<std::byte, kMaxMtu> bytes;
@@ -79,6 +81,10 @@ class CoreContext {
   SourcePortPool source_ports;
   PathErrorLog path_errors;
   Address listen_address;
+  /// Server: the thread that runs the engine.
+  ThreadContext* thread = nullptr;
+  /// Server: counts the connections of each key.
+  StatisticsTable<KeyStatistics>* key_statistics = &statistics.keys;
   /// Maintained by SilentPeerEntry.
   int silent_peer_count = 0;
   ResponseMemory response_memory{statistics.response_memory_bytes, options.limits.max_response_memory_bytes};

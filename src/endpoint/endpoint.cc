@@ -29,14 +29,14 @@ detail::EventLoop& Endpoint::get_loop() const {
 Endpoint* Endpoint::get_current() { return detail::EventLoop::get_current_endpoint(); }
 
 void Endpoint::set_prefetch_callback(PrefetchCallback callback) {
-  get_loop().get_server().set_prefetch_callback(std::move(callback));
+  get_loop().get_thread_context().stage.set_prefetch_callback(std::move(callback));
 }
 
 void Endpoint::register_method(MethodId method, Handler handler, const MethodOptions& options) {
   if (options.dispatch != Dispatch::kInline)
     throw Error("Dispatch::kWorkerPool needs a Server: an Endpoint has no worker threads");
   handler = detail::make_guarded_handler(std::move(handler), options, get_loop().options_.interceptor);
-  get_loop().get_server().register_method(method, std::move(handler), options.name);
+  get_loop().get_thread_context().register_method(method, std::move(handler), options.name);
 }
 
 Session Endpoint::open_session(const ServerName& server, const SessionOptions& options) {
@@ -85,25 +85,22 @@ int Endpoint::get_socket_descriptor() const {
 
 TimePoint Endpoint::get_next_deadline() const { return get_loop().get_next_deadline(); }
 
-Duration Endpoint::get_batch_delay() const { return get_loop().get_server().get_batch_delay(); }
+Duration Endpoint::get_batch_delay() const { return get_loop().get_batch_delay(); }
 
 void Endpoint::send_withheld_responses(ResponseGroupId group_id) {
-  get_loop().get_server().send_withheld_responses(group_id);
+  get_loop().get_thread_context().response_groups.queue_group(group_id);
 }
 
-void Endpoint::start_drain() { get_loop().get_server().start_drain(); }
+void Endpoint::start_drain() { get_loop().start_drain(); }
 
-bool Endpoint::is_drained() const { return get_loop().get_server().is_drained(); }
+bool Endpoint::is_drained() const { return get_loop().is_drained(); }
 
 void Endpoint::set_credentials(const Credentials& credentials) {
   validate_options(EndpointOptions{.credentials = credentials});
   if (credentials.is_insecure() != get_loop().options_.credentials.is_insecure()) {
     throw Error("set_credentials cannot change a running endpoint between cluster keys and insecure");
   }
-  loop_->context_.key_ring = detail::KeyRing(credentials);
-  loop_->options_.credentials = credentials;
-  loop_->client_.handle_key_change();
-  if (loop_->server_) loop_->server_->handle_key_change();
+  loop_->set_credentials(credentials);
 }
 
 Address Endpoint::get_local_address() const { return loop_->transport_->get_local_address(); }
@@ -112,11 +109,6 @@ TimePoint Endpoint::get_time() const { return loop_->context_.clock->get_time();
 
 const Statistics& Endpoint::get_statistics() const { return *loop_->statistics_; }
 
-std::vector<ConnectionInfo> Endpoint::list_connections() const {
-  std::vector<ConnectionInfo> connections;
-  get_loop().client_.get_connections().list_connections(connections, get_time());
-  if (loop_->server_) loop_->server_->list_connections(connections);
-  return connections;
-}
+std::vector<ConnectionInfo> Endpoint::list_connections() const { return get_loop().list_connections(); }
 
 }  // namespace crpc

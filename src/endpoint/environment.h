@@ -4,7 +4,7 @@
 #include <functional>
 #include <memory>
 
-#include "core/server/server_group.h"
+#include "crpc/statistics.h"
 #include "transport/socket_group.h"
 #include "transport/transport.h"
 #include "util/clock.h"
@@ -12,18 +12,26 @@
 
 namespace crpc::detail {
 
-/// What an endpoint takes from its surroundings. An empty member selects the real implementation.
+class SocketPool;
+
+/// What an endpoint, or a socket of a pool, takes from its surroundings. An empty member selects the real
+/// implementation.
 struct Environment {
+  /// Each of these three moves its member out, or creates the real one. `statistics` outlives the transport.
+  std::unique_ptr<Transport> take_transport(const EndpointOptions& options, Statistics& statistics);
+  std::shared_ptr<const Clock> take_clock();
+  EntropySource take_entropy();
+
   /// If set, EndpointOptions::faults is ignored and `listen` only decides whether the endpoint serves.
   std::unique_ptr<Transport> transport;
   std::shared_ptr<const Clock> clock;
   EntropySource entropy;
   /// Replaces blocking in the kernel. It may return before the given time.
   std::function<void(TimePoint)> wait_until;
-  /// Set for the endpoints of a multi-threaded Server.
-  std::shared_ptr<ServerGroup> group;
-  std::uint16_t group_index = 0;
-  /// Endpoints are created in the order of `group_index`.
+  /// Set for the threads of a multi-threaded Server. Their own transports carry only outgoing connections.
+  std::shared_ptr<SocketPool> pool;
+  std::size_t thread_index = 0;
+  /// The real sockets of `pool`. They are created in order of index.
   std::shared_ptr<SocketGroup> sockets;
 };
 

@@ -1,14 +1,10 @@
 #include "endpoint/event_loop.h"
 
-#include <fmt/format.h>
 #include <sched.h>
 #include <unistd.h>
 
-#include <cstdio>
-
-#include "transport/open_transport.h"
+#include "endpoint/complete_options.h"
 #include "util/assert.h"
-#include "util/steady_clock.h"
 
 namespace crpc::detail {
 namespace {
@@ -17,25 +13,6 @@ namespace {
 constexpr std::size_t kMinPulledBytes = std::size_t{2} * kMaxMtu;
 
 thread_local Endpoint* current_endpoint = nullptr;
-
-void log_to_standard_error(LogLevel level, std::string_view message) {
-  if (level == LogLevel::kInfo) return;
-  std::fputs(fmt::format("crpc: {}: {}\n", level == LogLevel::kError ? "error" : "warning", message).c_str(),
-             stderr);
-}
-
-EndpointOptions complete_options(EndpointOptions options) {
-  validate_options(options);
-  if (!options.log) options.log = log_to_standard_error;
-  options.log = [log = std::move(options.log)](LogLevel level, std::string_view message) {
-    try {
-      log(level, message);
-    } catch (...) {
-      log_to_standard_error(LogLevel::kError, "the log callback threw: " + describe_current_exception());
-    }
-  };
-  return options;
-}
 
 }  // namespace
 
@@ -70,22 +47,29 @@ class EventLoop::PollScope {
 EventLoop::EventLoop(Endpoint& owner, const EndpointOptions& options, Environment&& environment)
     : owner_(owner),
       options_(complete_options(options)),
-      statistics_(std::make_unique<Statistics>()),
-      transport_(environment.transport ? std::move(environment.transport)
-                                       : open_transport(options_, *statistics_, environment.sockets.get())),
+      statistics_(environment.pool ? environment.pool->get_statistics(environment.thread_index)
+                                   : std::make_shared<Statistics>()),
+      transport_(environment.take_transport(options_, *statistics_)),
       wait_until_(std::move(environment.wait_until)),
-      waker_(std::make_shared<Waker>()),
-      context_(options_, *statistics_, *transport_,
-               environment.clock ? environment.clock : std::make_shared<SteadyClock>(),
-               environment.entropy ? std::move(environment.entropy) : fill_from_system_entropy),
-      client_(context_, std::max(kMinPulledBytes, transport_->get_receive_capacity() * 3 / 4)) {
-  context_.shares_thread = environment.clock == nullptr;
+      waker_(environment.pool ? environment.pool->get_waker(environment.thread_index)
+                              : std::make_shared<Waker>()),
+      context_(options_, *statistics_, *transport_, environment.take_clock(), environment.take_entropy()),
+      client_(context_, std::max(kMinPulledBytes, transport_->get_receive_capacity() * 3 / 4)),
+      thread_context_(options_.listen.empty() ? nullptr : std::make_unique<ThreadContext>(*statistics_)),
+      server_(thread_context_ && !environment.pool
+                  ? std::make_unique<ServerEngine>(context_, nullptr, 0,
+                                                   [waker = waker_] { waker->wake_endpoint(); })
+                  : nullptr),
+      receiver_(*transport_, context_, &client_.get_connections(), server_.get()) {
+  context_.shares_thread = !wait_until_;
   client_.get_connections().set_wake_callback([waker = waker_] { waker->wake_endpoint(); });
-  if (!options_.listen.empty()) {
+  if (server_) {
     context_.listen_address = transport_->get_local_address();
-    if (environment.group) context_.source_ports.avoid_main_port();
-    server_ = std::make_unique<ServerEngine>(context_, environment.group, environment.group_index,
-                                             [waker = waker_] { waker->wake_endpoint(); });
+    context_.thread = thread_context_.get();
+  } else if (environment.pool) {
+    context_.source_ports.avoid_main_port();
+    pool_thread_ = std::make_unique<PoolThread>(std::move(environment.pool), environment.thread_index,
+                                                *thread_context_, *context_.clock, options_.log);
   }
 }
 
@@ -104,7 +88,8 @@ void EventLoop::shut_down() {
   tasks_.take_shutdown_tasks(continuations_);
   // These may submit calls, which are now refused.
   if (run_continuations()) client_.shut_down();
-  if (server_) server_->run_pending_work(receive_horizon_);
+  if (server_) server_->run_pending_work(receiver_.get_horizon());
+  if (pool_thread_) pool_thread_->shut_down();
   context_.writer.flush_batches();
 }
 
@@ -114,6 +99,7 @@ void EventLoop::close_inherited_descriptors() {
   CRPC_ASSERT(is_inherited());
   transport_->close_inherited_descriptors();
   waker_->close_descriptors();
+  if (pool_thread_) pool_thread_->close_inherited_descriptors();
 }
 
 void EventLoop::post_task(std::function<void()> task) {
@@ -142,9 +128,44 @@ void EventLoop::validate_server(const ServerName& server) const {
   }
 }
 
-ServerEngine& EventLoop::get_server() const {
-  if (!server_) throw Error("this endpoint is a client only: EndpointOptions::listen is empty");
-  return *server_;
+ThreadContext& EventLoop::get_thread_context() const {
+  if (!thread_context_) throw Error("this endpoint is a client only: EndpointOptions::listen is empty");
+  return *thread_context_;
+}
+
+void EventLoop::start_drain() {
+  get_thread_context();
+  if (server_) return server_->start_drain();
+  pool_thread_->post_to_home_sockets([](PooledSocket& socket) { socket.get_engine().start_drain(); });
+}
+
+bool EventLoop::is_drained() const {
+  get_thread_context();
+  return server_ ? server_->is_drained() : pool_thread_->is_drained();
+}
+
+Duration EventLoop::get_batch_delay() const {
+  get_thread_context();
+  return server_ ? server_->get_batch_delay() : pool_thread_->get_pool().get_batch_delay();
+}
+
+void EventLoop::set_credentials(const Credentials& credentials) {
+  context_.key_ring = KeyRing(credentials);
+  options_.credentials = credentials;
+  client_.handle_key_change();
+  if (server_) server_->handle_key_change();
+  if (pool_thread_) {
+    pool_thread_->post_to_home_sockets(
+        [credentials](PooledSocket& socket) { socket.set_credentials(credentials); });
+  }
+}
+
+std::vector<ConnectionInfo> EventLoop::list_connections() {
+  std::vector<ConnectionInfo> connections;
+  client_.get_connections().list_connections(connections, get_time());
+  if (server_) server_->list_connections(connections);
+  if (pool_thread_) pool_thread_->list_connections(connections);
+  return connections;
 }
 
 bool EventLoop::poll_once() {
@@ -156,93 +177,44 @@ bool EventLoop::poll_once() {
   bool has_work = run_continuations();
   TimePoint now = has_work ? context_.clock->get_time() : start_time;
   has_work |= receive_datagrams(now);
-  transport_->release_batches();
-  if (server_ && server_->has_postponed_batches()) [[unlikely]] {
-    server_->serve_postponed_batches(now, [this](const ReceivedBatch& batch, TimePoint time) {
-      dispatch_batch(batch, time - batch.arrival_time, time);
-    });
-    has_work = true;
-  }
   if (call_source_ != nullptr) has_work |= call_source_->forward_calls();
-  for (const PathError& error : transport_->take_path_errors()) context_.path_errors.record_error(error, now);
   if (tasks_.get_next_deadline() <= now) {
     if (server_) server_->end_reply();
     context_.writer.flush_batches();
     for (const TaskQueue::Task& task : tasks_.take_due_tasks(now)) context_.run_callback(task);
     has_work = true;
   }
-  if (server_) has_work |= server_->run_pending_work(receive_horizon_);
+  if (server_) has_work |= server_->run_pending_work(receiver_.get_horizon());
   if (has_work) {
     context_.writer.flush_batches();
     now = context_.clock->get_time();
   }
-  has_work |= client_.run_pending_work(receive_horizon_, now);
+  has_work |= client_.run_pending_work(receiver_.get_horizon(), now);
   context_.writer.flush_batches();
 
   waker_->watch_source_ports(transport_->get_source_port_descriptor());
-  memory_trimmer_.record_usage(*statistics_, context_.pool, now);
+  const std::size_t server_bytes = server_ ? server_->get_memory_bytes() : 0;
+  memory_trimmer_.record_usage(server_bytes + statistics_->response_memory_bytes + statistics_->queued_bytes,
+                               context_.pool, now);
   poll_time_ = now;
   if (has_work) {
     const TimePoint end_time = context_.clock->get_time();
-    idle_waiter_.record_work(std::min(start_time, receive_horizon_), end_time,
+    const TimePoint arrival_time =
+        pool_thread_ ? pool_thread_->get_receive_horizon() : receiver_.get_horizon();
+    idle_waiter_.record_work(std::min(start_time, arrival_time), end_time,
                              count_calls() - previous_call_count);
-    if (server_) server_->record_busy_period(start_time, end_time);
     statistics_->loop_busy_nanoseconds += static_cast<std::uint64_t>((end_time - start_time).count());
   }
   return has_work;
 }
 
 bool EventLoop::receive_datagrams(TimePoint now) {
-  const std::span<const ReceivedBatch> batches = transport_->receive_batches(now);
-  if (batches.empty()) {
-    receive_horizon_ = now;
-    busy_start_time_ = TimePoint::max();
-    return false;
-  }
   busy_start_time_ = std::min(busy_start_time_, now);
-  if (server_ && batches.size() > 1) server_->prefetch_connections(batches);
-  for (const ReceivedBatch& batch : batches) {
-    now = context_.clock->get_time();
-    // The time to wake up from blocking is not queueing, so it must not cause batching.
-    if (!server_ || !server_->postpone_batch(batch, now))
-      dispatch_batch(batch, now - std::max(batch.arrival_time, busy_start_time_), now);
-    receive_horizon_ = std::max(receive_horizon_, batch.arrival_time);
-  }
-  return true;
-}
-
-void EventLoop::dispatch_batch(const ReceivedBatch& batch, Duration queue_delay, TimePoint now) {
-  statistics_->bytes_received += batch.bytes.size();
-  for (ByteView bytes = batch.bytes; !bytes.empty();) {
-    const ByteView datagram = bytes.first(std::min(bytes.size(), batch.segment_size));
-    bytes = bytes.subspan(datagram.size());
-    ++statistics_->datagrams_received;
-    dispatch_datagram(datagram, batch, queue_delay, now);
-  }
-  if (server_) server_->finish_batch(batch, queue_delay, now);
-}
-
-void EventLoop::dispatch_datagram(ByteView datagram, const ReceivedBatch& batch, Duration queue_delay,
-                                  TimePoint now) {
-  const auto type = static_cast<DatagramType>(datagram.front());
-  ConnectionPool& connections = client_.get_connections();
-  // The source ports of outgoing connections must not be a way around a firewall rule for the listen port.
-  const bool is_for_server = server_ && batch.destination.port == 0;
-  if (type == DatagramType::kClientData && is_for_server) {
-    server_->handle_data(datagram, batch, queue_delay, now);
-  } else if (type == DatagramType::kServerData) {
-    connections.handle_data(datagram, batch.source, batch.arrival_time, now);
-  } else if (type == DatagramType::kHello && is_for_server) {
-    server_->handle_hello(datagram, batch, now);
-  } else if (type == DatagramType::kWelcome) {
-    connections.handle_welcome(datagram, batch.source, batch.arrival_time, now);
-  } else if (type == DatagramType::kNotice) {
-    connections.handle_notice(datagram, batch.source, now);
-  } else if (type == DatagramType::kReset) {
-    connections.handle_reset(datagram, batch.source, now);
-  } else {
-    ++statistics_->datagrams_malformed;
-  }
+  bool has_work = receiver_.receive_batches(now, busy_start_time_);
+  if (pool_thread_)
+    has_work |= pool_thread_->run_next_socket(has_work ? context_.clock->get_time() : now, busy_start_time_);
+  if (!has_work) busy_start_time_ = TimePoint::max();
+  return has_work;
 }
 
 void EventLoop::run_once(Duration max_wait) {
@@ -257,8 +229,10 @@ void EventLoop::run_once(Duration max_wait) {
 }
 
 void EventLoop::block_for(Duration timeout) {
+  if (pool_thread_) return pool_thread_->block_for(timeout, *waker_);
   if (call_source_ == nullptr || call_source_->enable_wake()) {
-    waker_->wait_for_event(transport_->get_file_descriptor(), timeout);
+    pollfd socket{transport_->get_file_descriptor(), POLLIN, 0};
+    waker_->wait_for_event({&socket, 1}, timeout);
   } else {
     sched_yield();  // The producer may need this core to finish its call.
   }
@@ -269,7 +243,8 @@ TimePoint EventLoop::get_next_deadline() const {
   if (!continuations_.empty()) return TimePoint{};
   return std::min(
       {client_.get_next_deadline(), server_ ? server_->get_next_deadline() : TimePoint::max(),
-       tasks_.get_next_deadline(), transport_->get_next_deadline(), memory_trimmer_.get_trim_time(),
+       pool_thread_ ? pool_thread_->get_next_deadline() : TimePoint::max(), tasks_.get_next_deadline(),
+       transport_->get_next_deadline(), memory_trimmer_.get_trim_time(),
        is_socket_exposed_ ? transport_->get_source_port_poll_time(poll_time_) : TimePoint::max()});
 }
 

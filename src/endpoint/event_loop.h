@@ -12,6 +12,7 @@
 #include "endpoint/environment.h"
 #include "endpoint/loop_handle.h"
 #include "endpoint/memory_trimmer.h"
+#include "endpoint/pool_thread.h"
 #include "endpoint/task_queue.h"
 #include "endpoint/thread_ownership.h"
 #include "endpoint/waker.h"
@@ -62,8 +63,8 @@ class EventLoop {
   void shut_down();
 
   ClientEngine& get_client() { return client_; }
-  /// Throws Error if the endpoint does not listen.
-  ServerEngine& get_server() const;
+  /// Returns null unless the endpoint is a thread of a multi-threaded server.
+  PoolThread* get_pool_thread() const { return pool_thread_.get(); }
 
  private:
   friend class crpc::Endpoint;
@@ -76,29 +77,36 @@ class EventLoop {
   bool run_continuations();
   /// Returns whether any datagram arrived.
   bool receive_datagrams(TimePoint now);
-  /// `queue_delay` is the time that `batch` waited behind other work.
-  void dispatch_batch(const ReceivedBatch& batch, Duration queue_delay, TimePoint now);
-  void dispatch_datagram(ByteView datagram, const ReceivedBatch& batch, Duration queue_delay, TimePoint now);
+
+  // See Endpoint. The first four throw Error if it does not listen.
+  ThreadContext& get_thread_context() const;
+  void start_drain();
+  bool is_drained() const;
+  Duration get_batch_delay() const;
+  void set_credentials(const Credentials& credentials);
+  std::vector<ConnectionInfo> list_connections();
 
   const ForkDetector fork_detector_;
   ThreadOwnership ownership_;
   Endpoint& owner_;
   EndpointOptions options_;
-  std::unique_ptr<Statistics> statistics_;
+  std::shared_ptr<Statistics> statistics_;
   std::unique_ptr<Transport> transport_;
   std::function<void(TimePoint)> wait_until_;
   std::shared_ptr<Waker> waker_;
   const std::shared_ptr<LoopHandle> handle_ = std::make_shared<LoopHandle>(*this);
   CoreContext context_;
   ClientEngine client_;
+  std::unique_ptr<ThreadContext> thread_context_;
+  /// An endpoint that listens has one of these two.
   std::unique_ptr<ServerEngine> server_;
+  std::unique_ptr<PoolThread> pool_thread_;
+  BatchReceiver receiver_;
   CallSource* call_source_ = nullptr;
   TaskQueue tasks_;
   std::vector<std::function<void()>> continuations_;
   IntrusiveList<EndpointSession, EndpointSession> sessions_;
 
-  /// Every datagram that arrived before this time has been handled.
-  TimePoint receive_horizon_;
   /// The start of the current run of non-empty receives, or TimePoint::max().
   TimePoint busy_start_time_ = TimePoint::max();
   TimePoint poll_time_;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 
-#include "crpc/statistics.h"
+#include "crpc/types.h"
 #include "util/block_pool.h"
 
 namespace crpc::detail {
@@ -13,9 +13,7 @@ namespace crpc::detail {
 class MemoryTrimmer {
  public:
   /// Call it after each poll.
-  void record_usage(const Statistics& statistics, BlockPool& pool, TimePoint now) {
-    const std::size_t used_bytes =
-        statistics.server_memory_bytes + statistics.response_memory_bytes + statistics.queued_bytes;
+  void record_usage(std::size_t used_bytes, BlockPool& pool, TimePoint now) {
     peak_bytes_ = std::max(peak_bytes_, used_bytes);
     if (peak_bytes_ >= kMinPeakBytes) [[unlikely]]
       trim_after_peak(used_bytes, pool, now);

@@ -4,7 +4,7 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
-#include <array>
+#include <algorithm>
 #include <string>
 #include <system_error>
 #include <thread>
@@ -59,18 +59,19 @@ void Waker::rearm_descriptor() {
   std::atomic_thread_fence(std::memory_order_seq_cst);
 }
 
-void Waker::wait_for_event(int socket, Duration timeout) {
+void Waker::wait_for_event(std::span<pollfd> sockets, Duration timeout) {
   if (std::exchange(has_consumed_wake_, false)) return;
   const bool has_event = open_event();
   if (!has_event) timeout = std::min(timeout, kMaxWaitWithoutEvent);
   if (epoll_.is_open() ||
       state_.exchange(has_event ? State::kBlocked : State::kRunning) != State::kNotified) {
-    std::array<pollfd, 3> descriptors{
-        {{event_.get(), POLLIN, 0}, {socket, POLLIN, 0}, {source_ports_, POLLIN, 0}}};
+    descriptors_.assign(sockets.begin(), sockets.end());
+    descriptors_.insert(descriptors_.end(), {{source_ports_, POLLIN, 0}, {event_.get(), POLLIN, 0}});
     const timespec limit{timeout / std::chrono::seconds(1), (timeout % std::chrono::seconds(1)).count()};
-    ppoll(descriptors.data(), descriptors.size(), timeout == Duration::max() ? nullptr : &limit, nullptr);
+    ppoll(descriptors_.data(), descriptors_.size(), timeout == Duration::max() ? nullptr : &limit, nullptr);
+    std::copy_n(descriptors_.begin(), sockets.size(), sockets.begin());
     if (epoll_.is_open()) return;
-    if (descriptors[0].revents != 0) clear_event();
+    if (descriptors_.back().revents != 0) clear_event();
   }
   state_.exchange(State::kRunning);
   std::atomic_thread_fence(std::memory_order_seq_cst);

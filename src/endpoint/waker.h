@@ -1,7 +1,11 @@
 #pragma once
 
+#include <poll.h>
+
 #include <atomic>
 #include <cstdint>
+#include <span>
+#include <vector>
 
 #include "crpc/types.h"
 #include "util/file_descriptor.h"
@@ -35,7 +39,8 @@ class Waker {
     if (epoll_.is_open() && state_.load(std::memory_order_relaxed) == State::kNotified) rearm_descriptor();
   }
   /// Returns at once if there was a wake since the previous wait. Duration::max() means no timeout.
-  void wait_for_event(int socket, Duration timeout);
+  /// It sets the results in `sockets`.
+  void wait_for_event(std::span<pollfd> sockets, Duration timeout);
   /// Returns one descriptor for the socket and for wakes. From then on the endpoint counts as blocked
   /// between polls.
   int get_combined_descriptor(int socket);
@@ -60,6 +65,8 @@ class Waker {
   FileDescriptor event_;
   FileDescriptor epoll_;
   int source_ports_ = -1;
+  /// Storage for wait_for_event.
+  std::vector<pollfd> descriptors_;
   /// prepare_poll has cleared a wake since the previous wait.
   bool has_consumed_wake_ = false;
   alignas(64) std::atomic<State> state_{State::kRunning};

@@ -5,9 +5,17 @@
 #include <algorithm>
 
 #include "crpc/builtin_methods.h"
+#include "endpoint/event_loop.h"
 
 namespace crpc::detail {
 namespace {
+
+void answer_ping(ServerCall call) {
+  const PoolThread* thread = EventLoop::get_current().get_pool_thread();
+  const auto stuck_index = thread != nullptr ? thread->get_pool().find_stuck_thread() : std::nullopt;
+  if (!stuck_index) return call.respond(call.share_request());
+  call.refuse(fmt::format("server thread {} is stuck in an inline handler, callback or task", *stuck_index));
+}
 
 bool is_busier(const ConnectionInfo& left, const ConnectionInfo& right) {
   const auto get_rank = [](const ConnectionInfo& connection) {
@@ -50,7 +58,7 @@ class ConnectionDump {
 }  // namespace
 
 void register_builtin_methods(Endpoint& endpoint, const ThreadGroup& threads) {
-  endpoint.register_method(kPingMethod, [](ServerCall call) { call.respond(call.share_request()); });
+  endpoint.register_method(kPingMethod, answer_ping);
   endpoint.register_method(kStatisticsMethod, [&threads](ServerCall call) {
     call.respond(as_bytes(format_prometheus(threads.get_statistics())));
   });

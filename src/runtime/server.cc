@@ -8,7 +8,7 @@
 
 #include "crpc/builtin_methods.h"
 #include "crpc/task.h"
-#include "endpoint/environment.h"
+#include "endpoint/socket_pool.h"
 #include "runtime/builtin_handlers.h"
 #include "runtime/host.h"
 #include "runtime/thread_group.h"
@@ -61,21 +61,25 @@ Server::Server(const ServerOptions& options) : state_(std::make_unique<State>(op
   if (options.listen.empty())
     throw Error("listen is empty, but a Server needs an address such as 0.0.0.0:7400");
 
-  const bool is_multi_threaded = options.thread_count > 1;
-  const auto group = is_multi_threaded ? std::make_shared<detail::ServerGroup>(
-                                             options.thread_count, detail::fill_from_system_entropy)
-                                       : nullptr;
-  const auto sockets =
-      is_multi_threaded ? std::make_shared<detail::SocketGroup>(options.thread_count) : nullptr;
-  for (std::size_t index = 0; index < options.thread_count; ++index) {
+  const auto make_thread_options = [&](std::size_t index) {
     EndpointOptions endpoint_options = detail::make_endpoint_options(options, index);
     endpoint_options.interceptor = options.interceptor;
     endpoint_options.listen = options.listen;
     endpoint_options.service_name = options.service_name;
+    return endpoint_options;
+  };
+  std::shared_ptr<detail::SocketGroup> sockets;
+  std::shared_ptr<detail::SocketPool> pool;
+  if (options.thread_count > 1) {
+    sockets = std::make_shared<detail::SocketGroup>(detail::SocketPool::count_sockets(options.thread_count));
+    pool = std::make_shared<detail::SocketPool>(
+        make_thread_options(0), options.thread_count, detail::fill_from_system_entropy,
+        [&](std::size_t /*socket_index*/) { return detail::Environment{.sockets = sockets}; });
+  }
+  for (std::size_t index = 0; index < options.thread_count; ++index) {
     const auto thread = std::make_shared<detail::EndpointThread>(
-        endpoint_options,
-        detail::Environment{
-            .group = group, .group_index = static_cast<std::uint16_t>(index), .sockets = sockets});
+        make_thread_options(index),
+        detail::Environment{.pool = pool, .thread_index = index, .sockets = sockets});
     state_->threads.add_thread(thread);
     detail::register_builtin_methods(thread->get_endpoint(), state_->threads);
   }

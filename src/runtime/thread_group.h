@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "endpoint/complete_options.h"
 #include "runtime/endpoint_thread.h"
 
 namespace crpc::detail {
@@ -23,8 +24,7 @@ EndpointOptions make_endpoint_options(const Options& options, std::size_t thread
                          .tuning = options.tuning,
                          .faults = options.faults,
                          .log = options.log};
-  // A large odd step keeps the threads of processes with consecutive seeds apart.
-  result.faults.seed += thread_index * 0xD1342543DE82EF95;
+  result.faults.seed = derive_fault_seed(options.faults.seed, thread_index);
   return result;
 }
 

@@ -4,8 +4,6 @@
 
 #include <utility>
 
-#include "wire/datagram.h"
-
 namespace crpc::detail {
 namespace {
 
@@ -64,15 +62,17 @@ Endpoint& VirtualNode::get_endpoint(std::size_t thread_index) {
 
 void VirtualNode::start() {
   if (is_running()) throw Error(fmt::format("node {} is already running", address_.to_string()));
-  const EntropySource entropy = [this](std::span<std::byte> output) { network_.fill_random(output); };
   const bool is_server = !endpoint_options_.listen.empty();
-  const auto group =
-      is_server && thread_count_ > 1 ? std::make_shared<ServerGroup>(thread_count_, entropy) : nullptr;
+  VirtualSocketPool* sockets =
+      is_server && thread_count_ > 1 ? &socket_pools_.emplace_back(network_, state_, address_) : nullptr;
+  const std::shared_ptr<SocketPool> pool =
+      sockets != nullptr ? sockets->create_pool(endpoint_options_, thread_count_) : nullptr;
   for (std::uint16_t index = 0; index < static_cast<std::uint16_t>(thread_count_); ++index) {
     Address address = address_;
     if (!is_server) address.port += index;
     threads_.push_back(std::make_unique<VirtualThread>(network_, state_, address, endpoint_options_,
-                                                       Environment{.group = group, .group_index = index}));
+                                                       Environment{.pool = pool, .thread_index = index},
+                                                       sockets));
   }
   if (is_server) network_.bind_socket(address_, *this);
   set_paused(false);
@@ -82,18 +82,13 @@ void VirtualNode::start() {
 Endpoint& VirtualNode::add_client_endpoint(const EndpointOptions& options) {
   Address address = address_;
   --address.port;
-  return threads_
-      .emplace_back(std::make_unique<VirtualThread>(network_, state_, address, options, Environment{}))
+  return threads_.emplace_back(std::make_unique<VirtualThread>(network_, state_, address, options))
       ->get_endpoint();
 }
 
 bool VirtualNode::enqueue_batch(VirtualBatch& batch) {
-  std::size_t index = 0;
-  if (batch.bytes.size() > kThreadIndexOffset) {
-    const bool is_hello = static_cast<DatagramType>(batch.bytes.front()) == DatagramType::kHello;
-    index = is_hello ? ++hello_count_ : std::to_integer<std::size_t>(batch.bytes[kThreadIndexOffset]);
-  }
-  return threads_[index % threads_.size()]->enqueue_batch(batch);
+  return socket_pools_.empty() ? threads_.front()->enqueue_batch(batch)
+                               : socket_pools_.back().enqueue_batch(batch);
 }
 
 void VirtualNode::rebind_ports() {
@@ -102,6 +97,7 @@ void VirtualNode::rebind_ports() {
 
 void VirtualNode::terminate_threads(bool mute) {
   if (!endpoint_options_.listen.empty()) network_.unbind_socket(address_);
+  if (!socket_pools_.empty()) socket_pools_.back().discard_batches();
   if (released_process_count_ < processes_.size()) processes_[released_process_count_++]->release_endpoints();
   for (auto& thread : std::exchange(threads_, {})) {
     thread->terminate(mute);
@@ -141,6 +137,7 @@ void VirtualNode::consume_cpu_time(Duration duration, std::size_t thread_index) 
   require_at_least<Duration::rep>("the CPU time in ns", duration.count(), 0);
   get_endpoint(thread_index);  // Validates thread_index.
   threads_[thread_index]->consume_cpu_time(duration);
+  if (Endpoint::get_current() != &get_endpoint(thread_index)) threads_[thread_index]->finish_work();
 }
 
 void VirtualNode::set_ingress_rate(double bits_per_second) {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
 #include "crpc/testing.h"
+#include "testing/virtual_socket_pool.h"
 #include "testing/virtual_thread.h"
 
 namespace crpc::detail {
@@ -51,7 +53,7 @@ class VirtualNode final : public testing::Node, private VirtualSocket {
   void rebind_ports() override;
 
  private:
-  /// Steers a datagram for a server's port to a thread, as SocketGroup does.
+  /// Takes the datagrams for a server's port.
   bool enqueue_batch(VirtualBatch& batch) override;
   void set_paused(bool is_paused);
   void terminate_threads(bool mute);
@@ -63,8 +65,9 @@ class VirtualNode final : public testing::Node, private VirtualSocket {
   Address address_;
   EndpointOptions endpoint_options_;
   std::size_t thread_count_;
-  std::size_t hello_count_ = 0;
   testing::StartCallback on_start_;
+  /// One for each incarnation of a multi-threaded server.
+  std::deque<VirtualSocketPool> socket_pools_;
   std::vector<std::unique_ptr<VirtualThread>> threads_;
   std::vector<std::unique_ptr<VirtualThread>> terminated_threads_;
   std::vector<std::shared_ptr<VirtualProcess>> processes_;

@@ -2,10 +2,12 @@
 
 #include <utility>
 
+#include "endpoint/event_loop.h"
+#include "testing/virtual_socket_pool.h"
+
 namespace crpc::detail {
 namespace {
 
-constexpr std::size_t kMaxBatchesPerRead = 32;
 constexpr std::uint16_t kFirstEphemeralPort = 32768;
 
 }  // namespace
@@ -29,32 +31,39 @@ class VirtualThread::SocketTransport final : public Transport {
 };
 
 VirtualThread::VirtualThread(VirtualNetwork& network, NodeState& node, const Address& address,
-                             const EndpointOptions& options, Environment environment)
+                             const EndpointOptions& options, Environment environment,
+                             VirtualSocketPool* sockets)
     : Actor(network.get_scheduler()),
       network_(network),
       scheduler_(network.get_scheduler()),
       node_(node),
-      address_(address) {
-  const bool is_in_group = environment.group != nullptr;
+      address_(address),
+      receive_queue_(network, node),
+      sockets_(sockets) {
   environment.transport = std::make_unique<SocketTransport>(*this);
   environment.clock = std::shared_ptr<const Clock>(std::shared_ptr<void>(), this);
   environment.entropy = [&network](std::span<std::byte> output) { network.fill_random(output); };
   environment.wait_until = [this](TimePoint time) { wait_until(time); };
   endpoint_ = std::make_unique<Endpoint>(options, std::move(environment));
-  if (is_in_group) node_.server_threads.push_back(this);
+  endpoint_address_ = endpoint_.get();
+  pool_thread_ = EventLoop::get_loop(*endpoint_).get_pool_thread();
+  if (sockets_ != nullptr) sockets_->threads.push_back(this);
   if (!options.listen.empty()) return;
   network_ports_[0] = address_.port;
   network_.bind_socket(address_, *this);
 }
 
-VirtualThread::~VirtualThread() { terminate(true); }
+VirtualThread::~VirtualThread() {
+  terminate(true);
+  destroy_endpoint();
+  if (sockets_ != nullptr) std::erase(sockets_->threads, this);
+}
 
 void VirtualThread::terminate(bool mute) {
   is_muted_ = is_muted_ || mute;
   if (std::exchange(is_terminated_, true)) return;
-  std::erase(node_.server_threads, this);
   for (const auto& entry : network_ports_) unbind_port(entry.second);
-  for (VirtualBatch* batch : std::exchange(receive_queue_, {})) network_.release_batch(*batch);
+  receive_queue_.discard_batches();
   set_due_time(TimePoint::max());
 }
 
@@ -90,7 +99,8 @@ void VirtualThread::close_source_port(std::uint16_t port) {
 TimePoint VirtualThread::compute_due_time() const {
   if (is_terminated_ || node_.is_paused) return TimePoint::max();
   if (!receive_queue_.empty()) return busy_until_;
-  const TimePoint deadline = endpoint_->get_next_deadline();
+  TimePoint deadline = endpoint_->get_next_deadline();
+  if (pool_thread_ != nullptr) deadline = std::min(deadline, pool_thread_->find_steal_time(get_time()));
   if (deadline == TimePoint::max()) return deadline;
   return std::max(deadline, busy_until_ + node_.clock_offset) - node_.clock_offset;
 }
@@ -103,10 +113,15 @@ void VirtualThread::run_step() {
     ++network_.statistics.poll_count;
     busy_until_ = get_cpu_time() + node_.hardware.cpu_per_poll;
     endpoint_->poll();
-    // The poll may have passed a HELLO to another thread.
-    for (VirtualThread* thread : node_.server_threads) thread->update_due_time();
   }
-  update_due_time();
+  finish_work();
+}
+
+void VirtualThread::finish_work() {
+  if (sockets_ == nullptr || is_terminated_) return update_due_time();
+  // A poll that follows at once continues the round.
+  pool_thread_->record_wait(get_time() + node_.hardware.cpu_per_poll);
+  sockets_->update_due_times();
 }
 
 // The caller polls this endpoint itself, so the scheduler runs everything else until it has work.
@@ -126,11 +141,7 @@ void VirtualThread::wait_until(TimePoint local_time) {
 }
 
 bool VirtualThread::enqueue_batch(VirtualBatch& batch) {
-  // Like the kernel, the socket accepts a batch of any size while it is below its limit.
-  if (queued_bytes_ >= node_.hardware.receive_queue_bytes) return false;
-  queued_bytes_ += batch.bytes.size();
-  batch.arrival_time += node_.clock_offset;
-  receive_queue_.push_back(&batch);
+  if (!receive_queue_.enqueue_batch(batch)) return false;
   update_due_time();
   return true;
 }
@@ -138,27 +149,16 @@ bool VirtualThread::enqueue_batch(VirtualBatch& batch) {
 std::span<const ReceivedBatch> VirtualThread::receive_batches() {
   is_dropping_replies_ = false;
   if (endpoint_) handlers_run_before_poll_ = endpoint_->get_statistics().handlers_run;
-  for (VirtualBatch* batch : batch_storage_) network_.release_batch(*batch);
-  batch_storage_.clear();
-  batch_.clear();
-  while (!receive_queue_.empty() && batch_.size() < kMaxBatchesPerRead) {
-    VirtualBatch& batch = *batch_storage_.emplace_back(receive_queue_.front());
-    receive_queue_.pop_front();
-    queued_bytes_ -= batch.bytes.size();
+  const std::span<ReceivedBatch> batches = receive_queue_.receive_batches(*this);
+  for (ReceivedBatch& batch : batches) {
+    const std::uint16_t port = batch.destination.port;
     // The source port of a server may have been closed or rebound since the batch arrived.
-    const bool is_main_socket = network_ports_.contains(0) || batch.destination.port == address_.port;
-    LocalAddress destination{.port = is_main_socket ? std::uint16_t{0} : batch.destination.port};
+    if (network_ports_.contains(0) || port == address_.port) batch.destination.port = 0;
     for (const auto& [local_port, network_port] : network_ports_) {
-      if (network_port == batch.destination.port) destination.port = local_port;
+      if (network_port == port) batch.destination.port = local_port;
     }
-    batch_.push_back({batch.source, batch.bytes, batch.segment_size, batch.arrival_time, destination});
-    const auto datagram_count = static_cast<Duration::rep>(network_.record_reception(batch));
-    busy_until_ =
-        get_cpu_time() + node_.hardware.cpu_per_batch + node_.hardware.cpu_per_datagram * datagram_count;
   }
-  // The observer may have crashed the node.
-  if (is_terminated_) batch_.clear();
-  return batch_;
+  return batches;
 }
 
 void VirtualThread::send_batches(std::span<const OutgoingBatch> batches) {

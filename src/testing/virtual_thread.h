@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <memory>
 #include <set>
@@ -8,11 +7,12 @@
 
 #include "crpc/testing.h"
 #include "endpoint/environment.h"
-#include "testing/virtual_network.h"
+#include "testing/virtual_receive_queue.h"
 
 namespace crpc::detail {
 
-class VirtualThread;
+class PoolThread;
+class VirtualSocketPool;
 
 /// What the threads of one node share.
 struct NodeState {
@@ -22,24 +22,30 @@ struct NodeState {
   std::size_t replies_to_drop = 0;
   std::size_t opened_port_count = 0;
   std::set<std::uint16_t> ephemeral_ports;
-  /// Empty unless the node is a multi-threaded server.
-  std::vector<VirtualThread*> server_threads;
 };
 
 /// One endpoint with its virtual socket, clock and CPU.
 class VirtualThread final : public Scheduler::Actor, public VirtualSocket, public Clock {
  public:
+  /// `sockets` is null unless `environment` has a pool.
   VirtualThread(VirtualNetwork& network, NodeState& node, const Address& address,
-                const EndpointOptions& options, Environment environment);
+                const EndpointOptions& options, Environment environment = {},
+                VirtualSocketPool* sockets = nullptr);
   ~VirtualThread() override;
 
   Endpoint& get_endpoint() { return *endpoint_; }
+  /// Also true while `endpoint` is being destroyed.
+  bool has_endpoint(const Endpoint* endpoint) const { return endpoint == endpoint_address_; }
   /// Stops polling and receiving. With `mute`, also stops sending.
   void terminate(bool mute);
+  bool is_terminated() const { return is_terminated_; }
   /// True while a blocking member of the endpoint is advancing the simulation.
   bool is_blocked() const { return is_blocked_; }
   /// Deferred calls that outlive the endpoint still read this object's clock.
-  void destroy_endpoint() { endpoint_.reset(); }
+  void destroy_endpoint() {
+    endpoint_.reset();
+    endpoint_address_ = nullptr;
+  }
 
   /// See Node::rebind_ports.
   void rebind_ports();
@@ -49,6 +55,9 @@ class VirtualThread final : public Scheduler::Actor, public VirtualSocket, publi
   bool enqueue_batch(VirtualBatch& batch) override;
   TimePoint get_time() const override { return get_cpu_time() + node_.clock_offset; }
   void consume_cpu_time(Duration duration) { busy_until_ = get_cpu_time() + duration; }
+  /// Call it after a poll, and after CPU time was consumed outside of one.
+  void finish_work();
+  void send_batches(std::span<const OutgoingBatch> batches);
 
  private:
   class SocketTransport;
@@ -63,7 +72,6 @@ class VirtualThread final : public Scheduler::Actor, public VirtualSocket, publi
   std::uint16_t open_source_port();
   void close_source_port(std::uint16_t port);
   std::span<const ReceivedBatch> receive_batches();
-  void send_batches(std::span<const OutgoingBatch> batches);
 
   VirtualNetwork& network_;
   Scheduler& scheduler_;
@@ -77,10 +85,11 @@ class VirtualThread final : public Scheduler::Actor, public VirtualSocket, publi
   bool is_dropping_replies_ = false;
   std::uint64_t handlers_run_before_poll_ = 0;
   TimePoint busy_until_;
-  std::deque<VirtualBatch*> receive_queue_;
-  std::size_t queued_bytes_ = 0;
-  std::vector<VirtualBatch*> batch_storage_;
-  std::vector<ReceivedBatch> batch_;
+  VirtualReceiveQueue receive_queue_;
+  VirtualSocketPool* sockets_;
+  /// Null without `sockets_`.
+  PoolThread* pool_thread_ = nullptr;
+  const Endpoint* endpoint_address_ = nullptr;
   std::unique_ptr<Endpoint> endpoint_;
 };
 

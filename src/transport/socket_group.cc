@@ -41,7 +41,7 @@ void SocketGroup::attach_steering_program() const {
                  sizeof(program)) != 0) {
     const int error = errno;
     throw Error(fmt::format(
-        "thread_count is {}, but the threads cannot share {}: SO_ATTACH_REUSEPORT_CBPF failed: {}",
+        "the {} sockets of a multi-threaded server cannot share {}: SO_ATTACH_REUSEPORT_CBPF failed: {}",
         socket_count_, socket.get_local_address().to_string(), std::generic_category().message(error)));
   }
 }

@@ -7,9 +7,9 @@
 
 namespace crpc::detail {
 
-/// The sockets of a server's threads, which share one port through SO_REUSEPORT. The kernel delivers a
+/// The sockets of a multi-threaded server, which share one port through SO_REUSEPORT. The kernel delivers a
 /// datagram to the socket whose index is the datagram's thread index modulo the socket count. A HELLO goes to
-/// a random socket, so that a blocked thread does not stop every handshake.
+/// a random socket, so that a blocked socket does not stop every handshake.
 ///
 /// The sockets close together, because closing one would renumber the others. Owned by a std::shared_ptr.
 class SocketGroup : public std::enable_shared_from_this<SocketGroup> {
@@ -19,6 +19,8 @@ class SocketGroup : public std::enable_shared_from_this<SocketGroup> {
   /// Opens the socket with the next index, on `options.listen`. The result keeps the group alive. Throws
   /// Error.
   std::shared_ptr<const UdpSocket> open_socket(const EndpointOptions& options, SocketApi& api);
+  /// Requires an open socket.
+  std::shared_ptr<const UdpSocket> get_first_socket() { return {shared_from_this(), &sockets_.front()}; }
 
  private:
   void attach_steering_program() const;

@@ -51,13 +51,12 @@ UdpReceiver::Buffers::Buffers() : payloads(map_buffers()) {
 
 UdpReceiver::Buffers::~Buffers() { munmap(payloads, kMappingBytes); }
 
-std::span<const ReceivedBatch> UdpReceiver::receive_batches(
-    TimePoint now, std::span<const UdpSocket* const> further_sockets) {
+std::span<const ReceivedBatch> UdpReceiver::receive_batches(TimePoint now,
+                                                            std::span<const UdpSocket* const> sockets) {
   const std::size_t socket_limit =
-      further_sockets.empty() ? message_limit_
-                              : std::min(message_limit_, kMaxReadMessages / (further_sockets.size() + 1));
-  std::size_t message_count = read_socket(socket_, 0, socket_limit, now);
-  for (const UdpSocket* socket : further_sockets)
+      sockets.size() <= 1 ? message_limit_ : std::min(message_limit_, kMaxReadMessages / sockets.size());
+  std::size_t message_count = 0;
+  for (const UdpSocket* socket : sockets)
     message_count += read_socket(*socket, message_count, socket_limit, now);
   if (message_count == 0) {
     timestamps_.record_drain(now);

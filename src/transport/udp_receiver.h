@@ -31,10 +31,8 @@ class UdpReceiver {
   UdpReceiver(const UdpReceiver&) = delete;
   UdpReceiver& operator=(const UdpReceiver&) = delete;
 
-  /// See Transport. It reads the main socket and then `further_sockets`, which are at most kMaxReadMessages
-  /// / 2.
-  std::span<const ReceivedBatch> receive_batches(TimePoint now,
-                                                 std::span<const UdpSocket* const> further_sockets);
+  /// See Transport. It reads `sockets`, which are at most kMaxReadMessages.
+  std::span<const ReceivedBatch> receive_batches(TimePoint now, std::span<const UdpSocket* const> sockets);
   void release_batches() { scratch_.release_storage(); }
 
  private:

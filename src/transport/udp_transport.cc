@@ -6,8 +6,21 @@ namespace crpc::detail {
 
 UdpTransport::UdpTransport(const EndpointOptions& options, Statistics& statistics, SocketApi& api,
                            SocketGroup* group)
-    : socket_(group != nullptr ? group->open_socket(options, api)
-                               : std::make_shared<UdpSocket>(options, api)),
+    : UdpTransport(
+          options, statistics, api,
+          group != nullptr ? group->open_socket(options, api) : std::make_shared<UdpSocket>(options, api),
+          true) {}
+
+std::unique_ptr<UdpTransport> UdpTransport::open_outgoing(const EndpointOptions& options,
+                                                          Statistics& statistics, SocketGroup& group) {
+  return std::unique_ptr<UdpTransport>(
+      new UdpTransport(options, statistics, SocketApi::get_default(), group.get_first_socket(), false));
+}
+
+UdpTransport::UdpTransport(const EndpointOptions& options, Statistics& statistics, SocketApi& api,
+                           std::shared_ptr<const UdpSocket> socket, bool owns_main_socket)
+    : socket_(std::move(socket)),
+      owns_main_socket_(owns_main_socket),
       sender_(*socket_, options, errors_, statistics),
       source_ports_(options, socket_->get_local_address(), api, errors_, statistics),
       receiver_(*socket_, errors_, statistics) {}
@@ -26,13 +39,16 @@ void UdpTransport::send_batches(std::span<const OutgoingBatch> batches) {
 }
 
 std::span<const ReceivedBatch> UdpTransport::receive_batches(TimePoint now) {
-  if (source_ports_.is_empty()) return receiver_.receive_batches(now, {});
-  const SourcePortSet::ReadySockets sockets = source_ports_.list_ready_sockets();
+  boost::container::static_vector<const UdpSocket*, SourcePortSet::kMaxReadySockets + 1> sockets;
+  if (owns_main_socket_) sockets.push_back(socket_.get());
+  if (!source_ports_.is_empty()) {
+    for (const UdpSocket* socket : source_ports_.list_ready_sockets()) sockets.push_back(socket);
+  }
   return receiver_.receive_batches(now, {sockets.data(), sockets.size()});
 }
 
 void UdpTransport::close_inherited_descriptors() {
-  close(socket_->get_file_descriptor());
+  if (owns_main_socket_) close(socket_->get_file_descriptor());
   source_ports_.close_inherited_descriptors();
 }
 

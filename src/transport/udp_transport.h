@@ -19,6 +19,10 @@ class UdpTransport final : public Transport {
   /// next one of that group. Throws Error.
   UdpTransport(const EndpointOptions& options, Statistics& statistics,
                SocketApi& api = SocketApi::get_default(), SocketGroup* group = nullptr);
+  /// Returns a transport that reads only its further source ports. The main socket, which belongs to `group`,
+  /// gives them its IP.
+  static std::unique_ptr<UdpTransport> open_outgoing(const EndpointOptions& options, Statistics& statistics,
+                                                     SocketGroup& group);
 
   void send_batches(std::span<const OutgoingBatch> batches) override;
   std::uint32_t read_route_mtu(const Address& destination) override {
@@ -34,7 +38,7 @@ class UdpTransport final : public Transport {
   void validate_destination(const Address& destination) const override {
     socket_->validate_destination(destination);
   }
-  int get_file_descriptor() const override { return socket_->get_file_descriptor(); }
+  int get_file_descriptor() const override { return owns_main_socket_ ? socket_->get_file_descriptor() : -1; }
   int get_source_port_descriptor() const override { return source_ports_.get_descriptor(); }
   TimePoint get_source_port_poll_time(TimePoint last_poll_time) const override {
     return source_ports_.get_poll_time(last_poll_time);
@@ -44,8 +48,12 @@ class UdpTransport final : public Transport {
   std::size_t get_receive_capacity() const override { return socket_->get_receive_capacity(); }
 
  private:
+  UdpTransport(const EndpointOptions& options, Statistics& statistics, SocketApi& api,
+               std::shared_ptr<const UdpSocket> socket, bool owns_main_socket);
+
   const ForkDetector fork_detector_;
   std::shared_ptr<const UdpSocket> socket_;
+  const bool owns_main_socket_;
   PathErrorQueue errors_;
   UdpSender sender_;
   SourcePortSet source_ports_;

@@ -171,8 +171,9 @@ void CallHistory::check_completion_time(const CallRecord& call, const CallResult
   const Process& client = call.session->client;
   if (!client.is_alive()) return;  // The process may have been paused until it was terminated.
   // A handler that consumes CPU time moves its thread ahead of the machine.
-  const TimePoint now =
-      cluster_.has_overload ? client.endpoint->get_time() : cluster_.get_local_time(*client.machine);
+  const TimePoint now = cluster_.has_overload || client.machine->has_stalled
+                            ? client.endpoint->get_time()
+                            : cluster_.get_local_time(*client.machine);
   const Duration tolerance = 2 * get_longest_poll(client.machine->options.hardware);
   const Duration lateness = now - std::max(call.deadline, client.machine->stall_end);
   cluster_.require(lateness <= tolerance, "deadline", "call {} completed {} ns after its deadline",

@@ -23,9 +23,6 @@ struct Process {
   Machine* machine = nullptr;
   std::uint32_t generation = 0;
   Endpoint* endpoint = nullptr;
-  std::set<MethodId> deferring_methods{};
-  /// Calls that were the first of their method to be deferred, while the endpoint was at max_deferred_calls.
-  std::size_t unforeseen_deferral_count = 0;
 
   bool is_alive() const { return generation == machine->generation; }
 };
@@ -93,7 +90,10 @@ struct CallRecord {
   bool is_refused_by_handler() const { return is_answered && plan.answer == Answer::kRefuse; }
   bool is_unknown_to_handler() const { return is_answered && plan.answer == Answer::kReportUnknown; }
   bool is_aborted() const {
-    return is_answered && (plan.answer == Answer::kThrow || plan.answer == Answer::kDrop);
+    if (is_answered) return plan.answer == Answer::kThrow || plan.answer == Answer::kDrop;
+    // A thread that ends discards its tasks, and the next one reports the calls that they held.
+    const Machine& server = *session->server;
+    return has_run && server.options.thread_count > 1 && addressed_generation != server.generation;
   }
   bool is_resolution_pending() const {
     return plan.expects_resolution && completion && completion->execution == Execution::kUnknown &&

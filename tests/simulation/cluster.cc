@@ -51,6 +51,15 @@ bool Machine::is_drained() const {
   return is_draining;
 }
 
+std::size_t Machine::count_threads_at_deferral_limit() const {
+  std::size_t thread_count = 0;
+  for (std::size_t thread_index = 0; thread_index < options.thread_count; ++thread_index) {
+    if (node->get_endpoint(thread_index).get_statistics().deferred_calls >= options.limits.max_deferred_calls)
+      ++thread_count;
+  }
+  return thread_count;
+}
+
 bool Machine::has_incoming_connections() const {
   for (std::size_t thread_index = 0; thread_index < options.thread_count; ++thread_index) {
     if (node->get_endpoint(thread_index).get_statistics().server_connections > 0) return true;
@@ -123,6 +132,12 @@ void Cluster::start_machines(const std::function<void(Machine&, Endpoint&)>& on_
   }
 }
 
+void Cluster::stall_thread(Machine& machine, std::size_t thread_index, Duration duration) {
+  machine.node->consume_cpu_time(duration, thread_index);
+  machine.has_stalled = true;
+  machine.stall_end = std::max(machine.stall_end, get_local_time(machine)) + duration;
+}
+
 void Cluster::terminate_process(Machine& machine, bool is_crash) {
   if (!machine.node->is_running()) return;
   write_trace("m{} {}", machine.index, is_crash ? "crashes" : "exits");
@@ -130,6 +145,8 @@ void Cluster::terminate_process(Machine& machine, bool is_crash) {
     may_lose_connections = true;
   ++machine.generation;
   machine.replaced_connection_ids.clear();
+  machine.deferring_methods.clear();
+  machine.unforeseen_deferral_count = 0;
   machine.is_draining = false;
   if (is_crash) {
     machine.node->crash();

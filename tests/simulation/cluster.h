@@ -27,15 +27,23 @@ struct Machine {
   std::uint32_t generation = 0;
   bool is_draining = false;
   bool has_drained = false;
+  bool has_stalled = false;
   Duration clock_offset{};
   /// The local time at the end of the last pause, clock jump or slow handler.
   TimePoint stall_end;
 
   /// Connections of this generation that a HELLO named as its predecessor. max_connections excludes them.
   std::set<std::uint64_t> replaced_connection_ids{};
+  /// The methods that this generation has deferred, and how many first did while a thread was at
+  /// max_deferred_calls.
+  std::set<MethodId> deferring_methods{};
+  std::size_t unforeseen_deferral_count = 0;
+  /// For how long the next handler blocks its thread.
+  Duration handler_stall{};
 
   bool is_drained() const;
   bool has_incoming_connections() const;
+  std::size_t count_threads_at_deferral_limit() const;
   bool has_small_memory() const {
     return options.limits.max_server_memory_bytes < Limits{}.max_server_memory_bytes;
   }
@@ -49,6 +57,8 @@ class Cluster {
   /// Adds the nodes. `on_start` runs for each endpoint of each process.
   void start_machines(const std::function<void(Machine&, Endpoint&)>& on_start);
   void terminate_process(Machine& machine, bool is_crash);
+  /// Blocks a thread of `machine`, from its current time on.
+  void stall_thread(Machine& machine, std::size_t thread_index, Duration duration);
   Machine& get_machine(const Address& address);
   Machine& draw_server() { return machines[random.draw_index(server_count)]; }
   ClusterKey draw_key();

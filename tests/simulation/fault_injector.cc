@@ -24,6 +24,7 @@ const std::vector<FaultInjector::FaultType> FaultInjector::kFaultTypes = {
     {"crash", &FaultInjector::inject_crash, true},
     {"exit", &FaultInjector::inject_exit, true},
     {"drain", &FaultInjector::inject_drain, false},
+    {"thread_stall", &FaultInjector::inject_thread_stall, true},
     {"pause", &FaultInjector::inject_pause, true},
     {"clock_jump", &FaultInjector::inject_clock_jump, true},
     {"idle_period", &FaultInjector::inject_idle_period, false},
@@ -92,14 +93,19 @@ void FaultInjector::end_faults() {
     resume_process(machine);
 
     if (!machine.node->is_running()) machine.node->start();
+    machine.handler_stall = {};
   }
+  for (const Machine& machine : cluster_.machines)
+    cluster_.run_for(std::max(0ns, machine.stall_end - cluster_.get_local_time(machine)));
+}
+
+Duration FaultInjector::draw_fault_duration() {
+  return random_.draw_event(0.2) ? random_.draw_duration(50ms, 5s)
+                                 : random_.draw_duration(cluster_.latency, cluster_.latency * 200);
 }
 
 void FaultInjector::schedule_recovery(std::function<void()> recovery) {
-  const Duration delay = random_.draw_event(0.2)
-                             ? random_.draw_duration(50ms, 5s)
-                             : random_.draw_duration(cluster_.latency, cluster_.latency * 200);
-  cluster_.simulation.schedule_task(delay, [this, recovery = std::move(recovery)] {
+  cluster_.simulation.schedule_task(draw_fault_duration(), [this, recovery = std::move(recovery)] {
     if (!is_ended_) recovery();
   });
 }
@@ -279,6 +285,19 @@ void FaultInjector::resume_process(Machine& machine) {
   cluster_.write_trace("m{} resumes", machine.index);
   machine.node->resume();
   machine.stall_end = std::max(machine.stall_end, cluster_.get_local_time(machine));
+}
+
+// In a handler, the thread holds a socket. In a task, it holds none.
+void FaultInjector::inject_thread_stall(Machine& /*machine*/) {
+  Machine& server = cluster_.draw_server();
+  if (!server.node->is_running()) return;
+  const Duration duration = draw_fault_duration();
+  cluster_.write_trace("a thread of m{} stalls for {} ns", server.index, duration.count());
+  if (random_.draw_event(0.5)) {
+    server.handler_stall = duration;
+  } else {
+    cluster_.stall_thread(server, random_.draw_index(server.options.thread_count), duration);
+  }
 }
 
 void FaultInjector::inject_clock_jump(Machine& machine) {

@@ -35,6 +35,7 @@ class FaultInjector {
 
   /// Runs `recovery` after a random time, unless the faults end first.
   void schedule_recovery(std::function<void()> recovery);
+  Duration draw_fault_duration();
   void set_link_faults(Machine& machine, const testing::LinkOptions& options);
   testing::LinkOptions draw_faulty_link(double max_loss);
   const RecordedDatagram& draw_recent_datagram();
@@ -62,6 +63,7 @@ class FaultInjector {
   void inject_exit(Machine& machine) { restart_process(machine, false); }
   void inject_drain(Machine& machine);
   void inject_pause(Machine& machine);
+  void inject_thread_stall(Machine& machine);
   void inject_clock_jump(Machine& machine);
   void inject_idle_period(Machine& machine);
   void inject_key_rotation(Machine& machine);

@@ -308,7 +308,8 @@ void Workload::handle_call(Process& server, ServerCall& server_call) {
     server.machine->node->start();
   }
   const CallPlan& plan = call->plan;
-  if (plan.handler_cpu_time > 0ns && server.is_alive()) consume_cpu_time(server, plan.handler_cpu_time);
+  const Duration cpu_time = plan.handler_cpu_time + std::exchange(server.machine->handler_stall, {});
+  if (cpu_time > 0ns && server.is_alive()) consume_cpu_time(server, cpu_time);
   if (plan.dispatch == Dispatch::kInline || !server.is_alive()) {
     answer_call(*call, server_call);
     if (plan.answer == Answer::kThrow) throw std::runtime_error(CallHistory::get_error_text(*call));
@@ -359,22 +360,26 @@ bool Workload::withhold_response(Process& server, CallRecord& call, ServerCall& 
   return true;
 }
 
-// The limit does not refuse a method that has always answered inline.
-void Workload::check_deferral(Process& server, const CallRecord& call) {
-  const bool is_first_deferral = server.deferring_methods.insert(call.plan.method).second;
-  const std::size_t limit = server.machine->options.limits.max_deferred_calls;
-  if (server.endpoint->get_statistics().deferred_calls < limit) return;
-  cluster_.require(is_first_deferral, "limit", "call {} was admitted beyond max_deferred_calls of {}",
-                   call.index, limit);
-  ++server.unforeseen_deferral_count;
+// The limit does not refuse a method that has always answered inline. A call counts against the home thread
+// of its socket, which the handler cannot see; check_limits holds each thread to the limit.
+void Workload::check_deferral(const Process& server, const CallRecord& call) {
+  Machine& machine = *server.machine;
+  const std::size_t full_thread_count = machine.count_threads_at_deferral_limit();
+  if (machine.deferring_methods.insert(call.plan.method).second) {
+    // The gauges of a multi-threaded server lag by the current poll.
+    if (full_thread_count > 0 || machine.options.thread_count > 1) ++machine.unforeseen_deferral_count;
+    return;
+  }
+  cluster_.require(full_thread_count < machine.options.thread_count, "limit",
+                   "call {} was admitted beyond max_deferred_calls of {}", call.index,
+                   machine.options.limits.max_deferred_calls);
 }
 
 void Workload::consume_cpu_time(const Process& server, Duration duration) {
   Machine& machine = *server.machine;
   std::size_t thread_index = 0;
   while (&machine.node->get_endpoint(thread_index) != server.endpoint) ++thread_index;
-  machine.node->consume_cpu_time(duration, thread_index);
-  machine.stall_end = std::max(machine.stall_end, cluster_.get_local_time(machine)) + duration;
+  cluster_.stall_thread(machine, thread_index, duration);
 }
 
 void Workload::answer_call(CallRecord& call, ServerCall& server_call) {

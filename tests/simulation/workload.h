@@ -47,7 +47,7 @@ class Workload {
   void handle_call(Process& server, ServerCall& server_call);
   /// Returns false if the endpoint does not withhold the response.
   bool withhold_response(Process& server, CallRecord& call, ServerCall& server_call);
-  void check_deferral(Process& server, const CallRecord& call);
+  void check_deferral(const Process& server, const CallRecord& call);
   void consume_cpu_time(const Process& server, Duration duration);
   void answer_call(CallRecord& call, ServerCall& server_call);
 

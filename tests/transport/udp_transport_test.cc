@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "transport/open_transport.h"
+#include "endpoint/environment.h"
 #include "transport/transport_fixture.h"
 
 namespace crpc::detail {
@@ -251,7 +251,7 @@ TEST(UdpTransport, UnusedReceiveBuffersAreNotResident) {
 TEST(OpenTransport, InjectsFaultsIntoReceivedDatagramsOnly) {
   TestSocket peer;
   Statistics statistics;
-  const auto transport = open_transport(
+  const auto transport = Environment{}.take_transport(
       {.listen = "127.0.0.1:0", .faults = {.loss = 1}, .log = [](LogLevel, std::string_view) {}}, statistics);
   const OutgoingBatch batch{peer.get_address(), as_bytes("ab"), 1};
   transport->send_batches({&batch, 1});

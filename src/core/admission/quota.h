@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <atomic>
 #include <cstddef>
 
 #include "crpc/statistics.h"
@@ -8,17 +10,42 @@
 namespace crpc::detail {
 
 /// A limited resource that the connections of an endpoint share: bytes of memory, or deferred calls.
+///
+/// The sockets of a server thread share its limit, and may run at the same time. Each therefore leases from
+/// the common total what a check finds free, until return_lease.
 class Quota {
  public:
   /// `gauge` exports the used amount. It is only written.
-  Quota(std::size_t limit, Counter& gauge) : limit_(limit), gauge_(gauge) {}
+  Quota(std::size_t limit, Counter& gauge) : leased_amount_(limit), limit_(limit), gauge_(gauge) {}
+
+  /// `total` is the sum of the leases of all sharers. Call it first.
+  void share_limit(std::atomic<std::size_t>& total) {
+    total_ = &total;
+    leased_amount_ = 0;
+  }
+  /// Leaves the unused part of the lease to the other sharers.
+  void return_lease() {
+    if (total_ == nullptr || leased_amount_ == used_amount_) return;
+    total_->fetch_add(used_amount_ - leased_amount_, std::memory_order_relaxed);
+    leased_amount_ = used_amount_;
+  }
 
   std::size_t get_limit() const { return limit_; }
   std::size_t get_used_amount() const { return used_amount_; }
+  /// Includes the other sharers.
+  std::size_t get_total_amount() const {
+    return used_amount_ + (total_ != nullptr ? total_->load(std::memory_order_relaxed) - leased_amount_ : 0);
+  }
+  /// Returns how much may be charged: `amount` or more, if that is free.
+  std::size_t lease_free_amount(std::size_t amount) const {
+    if (used_amount_ + amount > leased_amount_ && total_ != nullptr) extend_lease(used_amount_ + amount);
+    return leased_amount_ - std::min(leased_amount_, used_amount_);
+  }
   /// True if a connection that holds `held_amount` may take `amount` more. It must leave an eighth of what it
   /// holds free for the others: a dynamic threshold.
   bool has_room(std::size_t amount, std::size_t held_amount) const {
-    return used_amount_ + amount + held_amount / 8 <= limit_;
+    amount += held_amount / 8;
+    return lease_free_amount(amount) >= amount;
   }
 
   void charge_amount(std::size_t amount) {
@@ -30,10 +57,29 @@ class Quota {
     used_amount_ -= amount;
     gauge_ -= amount;
   }
+  /// As the two above, for an amount that the gauge omits.
+  void reserve_amount(std::size_t amount) { used_amount_ += amount; }
+  void unreserve_amount(std::size_t amount) { used_amount_ -= amount; }
 
  private:
+  /// A lease grows by this fraction of the limit more than it must, so that few checks need to extend it.
+  static constexpr std::size_t kSlackDivisor = 256;
+
+  void extend_lease(std::size_t new_amount) const {
+    std::size_t total = total_->load(std::memory_order_relaxed);
+    std::size_t increase = 0;
+    do {
+      increase =
+          std::min(new_amount - leased_amount_ + limit_ / kSlackDivisor, limit_ - std::min(limit_, total));
+    } while (increase != 0 &&
+             !total_->compare_exchange_weak(total, total + increase, std::memory_order_relaxed));
+    leased_amount_ += increase;
+  }
+
   std::size_t used_amount_ = 0;
+  mutable std::size_t leased_amount_;
   std::size_t limit_;
+  std::atomic<std::size_t>* total_ = nullptr;
   Counter& gauge_;
 };
 

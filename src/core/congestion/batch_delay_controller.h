@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "crpc/types.h"
 
@@ -14,22 +15,41 @@ class ActivityCounter {
 
   /// `previous_time` is the connection's previous activity.
   void record_activity(TimePoint previous_time, TimePoint now) {
-    if (now >= start_time_ + period_) {
-      previous_count_ = now < start_time_ + 2 * period_ ? count_ : 0;
-      count_ = 0;
-      start_time_ = now;
-    }
-    if (previous_time < start_time_) ++count_;
+    advance_period(now);
+    if (previous_time >= start_time_) return;
+    ++counts_.current;
+    ++unmerged_counts_.current;
+  }
+  /// Adds the connections since the previous merge to `total`, and takes over its counts.
+  void merge_counts(ActivityCounter& total, TimePoint now) {
+    total.advance_period(now);
+    advance_period(total.start_time_);
+    total.counts_.current += unmerged_counts_.current;
+    total.counts_.previous += unmerged_counts_.previous;
+    counts_ = total.counts_;
+    unmerged_counts_ = {};
   }
 
-  /// Returns the larger count, less one.
-  std::int64_t count_others() const { return std::max({count_, previous_count_, std::int64_t{1}}) - 1; }
+  std::int64_t count_connections() const { return std::max(counts_.current, counts_.previous); }
 
  private:
+  struct Counts {
+    std::int64_t current = 0;
+    std::int64_t previous = 0;
+  };
+
+  /// Periods start at multiples of their length, so that all counters agree on them.
+  void advance_period(TimePoint now) {
+    if (now < start_time_ + period_) return;
+    for (Counts* counts : {&counts_, &unmerged_counts_})
+      *counts = {.previous = now < start_time_ + 2 * period_ ? counts->current : 0};
+    start_time_ = now - now.time_since_epoch() % period_;
+  }
+
   Duration period_;
   TimePoint start_time_;
-  std::int64_t count_ = 0;
-  std::int64_t previous_count_ = 0;
+  Counts counts_;
+  Counts unmerged_counts_;
 };
 
 /// Selects the interval that clients should leave between their datagrams. It integrates the time that
@@ -44,12 +64,22 @@ class BatchDelayController {
     busy_connections_.record_activity(previous_time, now);
     last_batch_time_ = now;
     active_connections_.record_activity(previous_time, now);
-    const Duration limit =
-        std::clamp(busy_connections_.count_others() * kMaxDelayPerConnection, Duration::zero(), max_delay_);
     const Duration target = std::max(kMinTargetQueueDelay, delay_ / kTargetDivisor);
-    delay_ = std::clamp(delay_ + std::min(queue_delay - target, kMaxError) / kGainDivisor, Duration::zero(),
-                        limit);
-    next_interval_ = std::clamp(delay_ + queue_delay, delay_, limit);
+    const Duration change = std::min(queue_delay - target, kMaxError) / kGainDivisor;
+    unmerged_change_ += change;
+    set_delay(delay_ + change / thread_count_, queue_delay);
+  }
+
+  /// The sockets of a multi-threaded server have one batch delay, `total`. Each adds what it has recorded at
+  /// intervals, which keeps the threads from contending for it.
+  bool is_merge_due(TimePoint now) const { return now >= merge_time_; }
+  void merge_state(BatchDelayController& total, std::int64_t thread_count, TimePoint now) {
+    thread_count_ = thread_count;
+    merge_time_ = now + kMergeInterval;
+    busy_connections_.merge_counts(total.busy_connections_, now);
+    active_connections_.merge_counts(total.active_connections_, now);
+    set_delay(total.delay_ + std::exchange(unmerged_change_, {}) / thread_count, next_interval_ - delay_);
+    total.delay_ = delay_;
   }
 
   /// Returns the interval for the sender of the latest batch. It includes that batch's wait, so that the next
@@ -61,8 +91,9 @@ class BatchDelayController {
     return now < last_batch_time_ + delay_ ? delay_ : Duration::zero();
   }
 
-  /// Returns the number of connections, less one, that sent something in the last tenth of a second.
-  std::int64_t count_other_connections() const { return active_connections_.count_others(); }
+  /// Returns the number of connections per thread, less one, that sent something in the last tenth of a
+  /// second.
+  std::int64_t count_other_connections() const { return count_others(active_connections_); }
 
  private:
   // journal/pacing-policy.md compares these values with others.
@@ -73,8 +104,21 @@ class BatchDelayController {
   /// About four times the cost of one exchange. Beyond that, fewer datagrams would not shorten the
   /// queue: its cause is handler time or bulk data.
   static constexpr Duration kMaxDelayPerConnection = std::chrono::microseconds(28);
+  static constexpr Duration kMergeInterval = std::chrono::microseconds(500);
+
+  std::int64_t count_others(const ActivityCounter& counter) const {
+    return std::max<std::int64_t>(counter.count_connections() - 1, 0) / thread_count_;
+  }
+  void set_delay(Duration delay, Duration queue_delay) {
+    const Duration limit = std::min(count_others(busy_connections_) * kMaxDelayPerConnection, max_delay_);
+    delay_ = std::clamp(delay, Duration::zero(), limit);
+    next_interval_ = std::clamp(delay_ + queue_delay, delay_, limit);
+  }
 
   Duration max_delay_;
+  std::int64_t thread_count_ = 1;
+  Duration unmerged_change_{};
+  TimePoint merge_time_;
   Duration delay_{};
   Duration next_interval_{};
   TimePoint last_batch_time_;

@@ -1,21 +1,11 @@
 #include "core/server/call_dispatcher.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "crpc/builtin_methods.h"
 #include "wire/frame_decoder.h"
 
 namespace crpc::detail {
-
-void CallDispatcher::register_method(MethodId method, Handler handler, std::string_view name) {
-  if (!handler) throw Error(fmt::format("the handler of method {} is empty", method));
-  if (methods_.find_entry(method) != nullptr)
-    throw Error(fmt::format("method {} is already registered", method));
-  methods_.set_entry(
-      method, {std::move(handler), &statistics_.server_methods.find_or_add_row(method, intern_text(name))});
-}
 
 inline TimePoint CallDispatcher::begin_run(RegisteredMethod& target) {
   call_.set_target(target);
@@ -48,7 +38,7 @@ void CallDispatcher::count_refusal(MethodId method, RefusalReason reason) {
 }
 
 inline void CallDispatcher::count_deferred_reply(const DeferredCall& call, Status status, TimePoint now) {
-  RegisteredMethod& target = *methods_.find_entry(call.method);
+  RegisteredMethod& target = methods_.get_entry(call.method);
   target.deferral_limiter.remove_call();
   if (status == Status::kOk) target.deferral_limiter.record_response(call.deadline, now);
   if (const Reply* reply = call.get_reply(); reply != nullptr && reply->status == Status::kOk)
@@ -70,8 +60,9 @@ bool CallDispatcher::handle_frames(ByteView frames, TimePoint arrival_time, Time
 }
 
 std::size_t CallDispatcher::count_affordable_calls() const {
-  const std::size_t free_bytes = memory_.get_free_bytes();
-  return (free_bytes - std::min(free_bytes, replies_.get_unretained_bytes())) / SideTable::kCallReserveBytes;
+  const std::size_t unretained_bytes = replies_.get_unretained_bytes();
+  const std::size_t free_bytes = memory_.lease_free_bytes(unretained_bytes + SideTable::kCallReserveBytes);
+  return (free_bytes - std::min(free_bytes, unretained_bytes)) / SideTable::kCallReserveBytes;
 }
 
 inline bool CallDispatcher::is_at_deferral_limit(MethodId method) const {
@@ -149,7 +140,7 @@ void CallDispatcher::handle_frame(const RequestsFrame& frame) {
     *state++ = SequenceState::kAdmitted;
     const std::uint64_t sequence = requests.get_sequence();
     requests.skip_entry();
-    const bool has_responded = call_.run_handler(target.handler, sequence, request);
+    const bool has_responded = call_.run_handler(*target.handler, sequence, request);
     if (!has_responded) [[unlikely]]
       ++unanswered_count;
     if (requests.is_finished() || !std::less()(state, admitted_end_) || *state != SequenceState::kUnseen ||
@@ -219,7 +210,7 @@ void CallDispatcher::execute_transfer(SideEntry& entry, const CallParameters& pa
   get_connection().side_table.clear_entry(entry, memory_);
   call_.set_parameters(parameters, admission_.get_arrival_time(), message.metadata.get_view());
   call_.set_entry(entry, &message.body);
-  end_run(*target, 1, call_.run_handler(target->handler, entry.sequence, message.body.get_view()) ? 1 : 0,
+  end_run(*target, 1, call_.run_handler(*target->handler, entry.sequence, message.body.get_view()) ? 1 : 0,
           sample_time);
 }
 

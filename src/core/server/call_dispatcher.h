@@ -5,7 +5,7 @@
 
 #include "core/server/admission_controller.h"
 #include "core/server/inline_call.h"
-#include "util/method_table.h"
+#include "core/server/method_set.h"
 #include "wire/frame_decoder.h"
 
 namespace crpc::detail {
@@ -28,14 +28,13 @@ class CallDispatcher {
         call_(context, memory, admission.get_deferred_calls(), replies, outcomes_, withheld_responses,
               mailbox) {}
 
-  void register_method(MethodId method, Handler handler, std::string_view name);
-
   /// Handles well-formed `frames` of the connection whose reply is open. Returns false if they close it.
   bool handle_frames(ByteView frames, TimePoint arrival_time, TimePoint now);
   /// Sends the replies in the mailbox, coalesced per connection.
   void send_deferred_replies(TimePoint now);
   /// Tells clients that their transfers may continue, and refuses the requests that have waited too long.
   void update_transfers(TimePoint now);
+  void share_deferring_methods(DeferringMethods& methods) { call_.share_deferring_methods(methods); }
   /// Makes the next call pass the full admission check, even within the current datagram.
   void revoke_admission() { admitted_end_ = nullptr; }
 
@@ -97,7 +96,7 @@ class CallDispatcher {
   /// The end of the states that execute_requests may use.
   SequenceState* admitted_end_ = nullptr;
 
-  MethodTable<RegisteredMethod> methods_;
+  MethodSet methods_{context_.thread};
 };
 
 }  // namespace crpc::detail

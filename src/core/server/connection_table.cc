@@ -23,13 +23,15 @@ void send_hello_answer(CoreContext& context, const ReceivedHello& received, cons
 }  // namespace
 
 ConnectionTable::ConnectionTable(CoreContext& context, ServerMemory& memory,
-                                 std::shared_ptr<ServerGroup> group, std::uint16_t group_index)
+                                 std::shared_ptr<ServerGroup> group, std::size_t socket_index)
     : context_(context),
       memory_(memory),
       group_(std::move(group)),
       incarnation_(group_ ? group_->get_incarnation() : draw_incarnation(context.entropy)),
-      group_index_(group_index),
-      connections_(draw_random<std::uint64_t>(context.entropy)) {}
+      socket_index_(socket_index),
+      connections_(draw_random<std::uint64_t>(context.entropy)) {
+  publish_connection_count();
+}
 
 void ConnectionTable::remove_all_connections() {
   connections_.visit_objects([this](ServerConnection& connection) { remove_connection(connection); });
@@ -71,21 +73,17 @@ void ConnectionTable::handle_hello(ByteView datagram, const ReceivedBatch& batch
     send_notice(received, NoticeReason::kNeedsPadding, 0);
   } else if (!expected_service->name.empty() && expected_service->name != service_name) {
     send_notice(received, NoticeReason::kWrongService, 0);
-  } else if (const std::size_t index =
-                 group_ ? group_->assign_thread(*hello, context_.options.limits.max_connections, now)
-                        : group_index_;
-             index != group_index_) {
-    group_->forward_hello(index, received, now);
+  } else if (const std::size_t index = group_ ? group_->assign_socket(*hello, now) : socket_index_;
+             index != socket_index_) {
+    group_->get_inbox(index).add_hello(received, now);
   } else {
     admit_connection(received, now);
   }
 }
 
-void ConnectionTable::accept_forwarded_hellos(TimePoint now) {
-  for (const ReceivedHello& received : group_->take_hellos(group_index_)) {
-    // The threads change their keys one after another.
-    if (context_.key_ring.has_key(received.hello.header.key_id)) admit_connection(received, now);
-  }
+void ConnectionTable::accept_forwarded_hello(const ReceivedHello& received, TimePoint now) {
+  // The sockets change their keys one after another.
+  if (context_.key_ring.has_key(received.hello.header.key_id)) admit_connection(received, now);
 }
 
 bool ConnectionTable::owns_dialled_address(const ReceivedHello& received) const {
@@ -110,17 +108,16 @@ void ConnectionTable::send_notice(const ReceivedHello& received, NoticeReason re
 void ConnectionTable::admit_connection(const ReceivedHello& received, TimePoint now) {
   if (is_draining_ && received.hello.purpose != HelloPurpose::kInspect)
     return send_notice(received, NoticeReason::kDraining, 0);
-  const Limits& limits = context_.options.limits;
   ServerConnection* predecessor = find_connection(received.hello.predecessor_id);
   if (predecessor != nullptr && predecessor->is_confirmed && !predecessor->is_replaced &&
-      replaced_count_ < limits.max_connections) {
+      replaced_count_ < max_connections_) {
     predecessor->is_replaced = true;
     ++replaced_count_;
   }
-  const std::size_t max_count = limits.max_connections + replaced_count_;
+  const std::size_t max_count = max_connections_ + replaced_count_;
   if (count_confirmed_connections() >= max_count || !connections_.has_unused_ids())
-    return send_notice(received, NoticeReason::kConnectionLimit, limits.max_connections);
-  if (unconfirmed_count_ >= limits.max_unconfirmed_connections || connections_.size() >= max_count)
+    return send_notice(received, NoticeReason::kConnectionLimit, context_.options.limits.max_connections);
+  if (unconfirmed_count_ >= max_unconfirmed_connections_ || connections_.size() >= max_count)
     remove_connection(unconfirmed_.front());
   accept_connection(received, now);
 }
@@ -148,7 +145,7 @@ void ConnectionTable::accept_connection(const ReceivedHello& received, TimePoint
                                                Role::kServer);
   channel.max_message_bytes =
       static_cast<std::uint32_t>(std::min<std::size_t>(hello.max_message_bytes, limits.max_message_bytes));
-  channel.thread_index = static_cast<std::uint8_t>(group_index_);
+  channel.thread_index = static_cast<std::uint8_t>(socket_index_);
   channel.initialize_limits(max_datagram_bytes, context_.protector.get_tag_bytes());
 
   const Welcome welcome{
@@ -170,8 +167,6 @@ void ConnectionTable::accept_connection(const ReceivedHello& received, TimePoint
 }
 
 void ConnectionTable::send_reset(const DataHeader& header, ByteView datagram, const ReceivedBatch& batch) {
-  // GRO can append a datagram to a batch for another thread.
-  if (group_ && header.thread_index % group_->get_thread_count() != group_index_) return;
   // Several keys can match the hint. Successive packet numbers try each of them.
   const std::span<const KeyId> key_ids = context_.key_ring.get_key_ids();
   for (std::size_t offset = 0; offset < key_ids.size(); ++offset) {
@@ -186,7 +181,7 @@ void ConnectionTable::send_reset(const DataHeader& header, ByteView datagram, co
                       .packet_number = header.packet_number,
                       .datagram_suffix = get_datagram_suffix(datagram),
                       .incarnation = get_incarnation(),
-                      .thread_index = static_cast<std::uint8_t>(group_index_)};
+                      .thread_index = static_cast<std::uint8_t>(socket_index_)};
     context_.send_control(batch.destination, batch.source, reset);
     ++context_.statistics.resets_sent;
     return;
@@ -196,7 +191,7 @@ void ConnectionTable::send_reset(const DataHeader& header, ByteView datagram, co
 void ConnectionTable::postpone_expiry(ServerConnection& connection, TimePoint now) {
   if (!std::exchange(connection.is_confirmed, true)) {
     --unconfirmed_count_;
-    ++connection.key->connection_count;
+    connection.key->connection_count.add_atomically(1);
     publish_connection_count();
   }
   // The slack lets most datagrams skip this list update.
@@ -208,7 +203,7 @@ void ConnectionTable::postpone_expiry(ServerConnection& connection, TimePoint no
 
 void ConnectionTable::remove_connection(ServerConnection& connection) {
   if (connection.is_confirmed) {
-    --connection.key->connection_count;
+    connection.key->connection_count.add_atomically(-1);
   } else {
     --unconfirmed_count_;
   }
@@ -222,7 +217,10 @@ void ConnectionTable::remove_connection(ServerConnection& connection) {
 }
 
 void ConnectionTable::publish_connection_count() {
-  if (group_) group_->get_load(group_index_).connection_count = count_confirmed_connections();
+  if (!group_) return;
+  SocketLoad& load = group_->get_load(socket_index_);
+  load.connection_count = count_confirmed_connections();
+  load.is_full = count_confirmed_connections() >= max_connections_;
 }
 
 void ConnectionTable::expire_connections(TimePoint receive_horizon) {
@@ -247,9 +245,9 @@ void ConnectionTable::start_drain() {
 
 void ConnectionTable::assign_identity(ServerConnection& connection) {
   const KeyId key_id = connection.channel.key_id;
-  if (connection.is_confirmed) --connection.key->connection_count;
-  connection.key = &context_.statistics.keys.find_or_add_row(key_id, context_.key_ring.get_name(key_id));
-  if (connection.is_confirmed) ++connection.key->connection_count;
+  if (connection.is_confirmed) connection.key->connection_count.add_atomically(-1);
+  connection.key = &context_.key_statistics->find_or_add_row(key_id, context_.key_ring.get_name(key_id));
+  if (connection.is_confirmed) connection.key->connection_count.add_atomically(1);
 }
 
 void ConnectionTable::retire_removed_keys(TimePoint now) {

@@ -14,17 +14,13 @@ class ConnectionTable {
  public:
   /// Without `group` the endpoint is a server by itself.
   ConnectionTable(CoreContext& context, ServerMemory& memory, std::shared_ptr<ServerGroup> group,
-                  std::uint16_t group_index);
+                  std::size_t socket_index);
 
   void handle_hello(ByteView datagram, const ReceivedBatch& batch, TimePoint now);
-  bool has_forwarded_hellos() const { return group_ && group_->has_hellos(group_index_); }
-  void accept_forwarded_hellos(TimePoint now);
-  /// Tells the sender of `batch` that the connection of `datagram` does not exist, if this thread would own
-  /// it.
+  /// Handles a HELLO that another socket has authenticated and assigned to this one.
+  void accept_forwarded_hello(const ReceivedHello& received, TimePoint now);
+  /// Tells the sender of `batch` that the connection of `datagram` does not exist.
   void send_reset(const DataHeader& header, ByteView datagram, const ReceivedBatch& batch);
-  void record_busy_period(TimePoint start_time, TimePoint end_time) {
-    if (group_) group_->get_load(group_index_).record_busy_period(start_time, end_time);
-  }
 
   bool empty() const { return connections_.size() == 0; }
   ServerConnection* find_connection(std::uint64_t id) const { return connections_.find_object(id); }
@@ -55,12 +51,15 @@ class ConnectionTable {
   IntrusiveList<ServerConnection, ExpiryTag>& get_confirmed_connections() { return confirmed_; }
 
  private:
+  /// Returns this socket's part of a limit of its home thread.
+  std::size_t divide_limit(std::size_t limit) const {
+    return group_ ? group_->divide_limit(limit, socket_index_) : limit;
+  }
   /// Applies the current name of the connection's key.
   void assign_identity(ServerConnection& connection);
-  void accept_connection(const Hello& hello, const Address& source, TimePoint now);
   bool owns_dialled_address(const ReceivedHello& received) const;
   void send_notice(const ReceivedHello& received, NoticeReason reason, std::uint64_t value);
-  /// Accepts or refuses a connection that was assigned to this thread.
+  /// Accepts or refuses a connection that was assigned to this socket.
   void admit_connection(const ReceivedHello& received, TimePoint now);
   void accept_connection(const ReceivedHello& received, TimePoint now);
   std::size_t count_confirmed_connections() const { return connections_.size() - unconfirmed_count_; }
@@ -72,7 +71,10 @@ class ConnectionTable {
   /// Null for a single thread.
   std::shared_ptr<ServerGroup> group_;
   std::uint64_t incarnation_;
-  std::uint16_t group_index_;
+  std::size_t socket_index_;
+  std::size_t max_connections_ = divide_limit(context_.options.limits.max_connections);
+  std::size_t max_unconfirmed_connections_ =
+      std::max<std::size_t>(1, divide_limit(context_.options.limits.max_unconfirmed_connections));
   bool is_draining_ = false;
   IdTable<ServerConnection> connections_;
   /// Both lists are in order of expiry_time.

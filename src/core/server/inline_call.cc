@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/server/thread_context.h"
+
 namespace crpc::detail {
 
 void InlineCall::send_reply(const Reply& reply) {
@@ -31,7 +33,7 @@ CallContext* InlineCall::defer_call() {
   memory_.charge_bytes(call.get_memory_bytes());
   deferred_calls_.charge_amount(1);
   target_->deferral_limiter.add_call();
-  deferring_methods_[method] = true;
+  deferring_methods_->add_method(method);
   progress_ = Progress::kDeferred;
   replies_.write_deferral(*entry_, is_new_call);
   return &call;
@@ -52,7 +54,8 @@ bool InlineCall::withhold_response(ResponseGroupId group_id, ByteView response) 
   using Result = WithheldResponses::Result;
   CRPC_ASSERT(progress_ == Progress::kRunning);
   if (response.size() >= window_response_limit_) return false;
-  const Result result = withheld_responses_.store_response(group_id, sequence_, response);
+  const Result result =
+      withheld_responses_.store_response(context_.thread->response_groups, group_id, sequence_, response);
   if (result == Result::kRejected) return false;
   progress_ = Progress::kRespondedInWindow;
   if (result == Result::kStartedRun) {

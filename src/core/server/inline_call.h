@@ -1,7 +1,6 @@
 #pragma once
 
-#include <bitset>
-
+#include "core/server/deferring_methods.h"
 #include "core/server/outcome_recorder.h"
 #include "core/server/registered_method.h"
 #include "core/server/withheld_responses.h"
@@ -88,7 +87,8 @@ class InlineCall final : public CallContext {
   void record_sample(RegisteredMethod& target, TimePoint sample_time);
 
   /// True if a handler of `call_method` has ever deferred a call.
-  bool has_deferred(MethodId call_method) const { return deferring_methods_[call_method]; }
+  bool has_deferred(MethodId call_method) const { return deferring_methods_->contains(call_method); }
+  void share_deferring_methods(DeferringMethods& methods) { deferring_methods_ = &methods; }
 
   void send_reply(const Reply& reply) override;
   void drop_call() noexcept override {}
@@ -120,7 +120,8 @@ class InlineCall final : public CallContext {
   OutcomeRecorder& outcomes_;
   WithheldResponses& withheld_responses_;
   std::shared_ptr<ReplyMailbox> mailbox_;
-  std::bitset<std::size_t{1} << 16> deferring_methods_;
+  DeferringMethods* deferring_methods_ = &own_deferring_methods_;
+  DeferringMethods own_deferring_methods_;
 };
 
 }  // namespace crpc::detail

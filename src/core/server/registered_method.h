@@ -33,8 +33,9 @@ struct RegisteredMethod {
     if (now >= estimate_expiry_time) large_response_bytes = 0;
   }
 
-  Handler handler;
-  ServerMethodStatistics* statistics = nullptr;
+  /// Both belong to the running thread; see MethodSet.
+  const Handler* handler = nullptr;
+  StatisticsTable<ServerMethodStatistics>::Row* statistics = nullptr;
   TimePoint next_sample_time;
   /// The mean time until the handler returns.
   Duration inline_time{};

@@ -1,5 +1,7 @@
 #include "core/server/reply_writer.h"
 
+#include "core/server/thread_context.h"
+
 namespace crpc::detail {
 namespace {
 
@@ -45,7 +47,7 @@ void ReplyWriter::send_reply() {
   context_.server_load.update_load(now);
   if (const TimePoint arrival_time = std::exchange(connection_->arrival_time, {});
       arrival_time != TimePoint{}) {
-    context_.statistics.server_delay.record_duration(now - arrival_time);
+    context_.thread->statistics.server_delay.record_duration(now - arrival_time);
     write_ack_header(AckHeader::kDelayFlag, now - arrival_time);
   } else {
     write_ack_header(0, {});

@@ -13,24 +13,50 @@ constexpr Duration kMaxNoticeInterval = std::chrono::milliseconds(250);
 }  // namespace
 
 ServerEngine::ServerEngine(CoreContext& context, const std::shared_ptr<ServerGroup>& group,
-                           std::uint16_t group_index, std::function<void()> wake_endpoint)
+                           std::size_t socket_index, const std::function<void()>& wake_endpoint)
     : context_(context),
+      group_(group),
+      socket_index_(socket_index),
       mailbox_(std::make_shared<ReplyMailbox>(context.clock, wake_endpoint)),
       memory_(context.pool, context.statistics.server_memory_bytes,
               context.options.limits.max_server_memory_bytes),
-      connections_(context, memory_, group, group_index),
+      connections_(context, memory_, group, socket_index),
       batch_delay_(context.options.tuning.max_batch_delay),
       replies_(context, memory_, connections_, batch_delay_),
       admission_(context, memory_, connections_, batch_delay_),
-      withheld_responses_(admission_.get_deferred_calls(), memory_, connections_, replies_),
+      withheld_responses_(admission_.get_deferred_calls(), memory_, connections_, replies_,
+                          group ? wake_endpoint : nullptr),
       dispatcher_(context, memory_, connections_, replies_, withheld_responses_, admission_, mailbox_) {
-  if (group) group->set_wake_callback(group_index, std::move(wake_endpoint));
+  if (!group) return;
+  get_inbox().set_wake_callback(wake_endpoint);
+  ServerGroup::QuotaTotals& totals = group->get_quota_totals(socket_index);
+  memory_.share_limit(totals.memory_bytes, group->count_home_sockets());
+  admission_.get_deferred_calls().share_limit(totals.deferred_calls);
+  dispatcher_.share_deferring_methods(group->get_deferring_methods());
 }
 
 ServerEngine::~ServerEngine() {
   // In this order: side tables refer to deferred calls, which any thread may free once the mailbox is closed.
   connections_.remove_all_connections();
   mailbox_->close_mailbox();
+}
+
+std::size_t ServerEngine::forward_run(const ReceivedBatch& batch, std::size_t offset, TimePoint now) {
+  ReceivedBatch run = batch;
+  run.bytes = batch.bytes.subspan(offset);
+  const std::size_t target_index = find_socket(run.bytes);
+  std::size_t byte_count = run.segment_size;
+  while (byte_count < run.bytes.size() && find_socket(run.bytes.subspan(byte_count)) == target_index)
+    byte_count += run.segment_size;
+  run.bytes = run.bytes.first(std::min(byte_count, run.bytes.size()));
+  group_->get_inbox(target_index).add_batch(run, now);
+  return run.bytes.size();
+}
+
+std::vector<SocketInbox::StoredBatch> ServerEngine::take_forwarded_datagrams(TimePoint now) {
+  SocketInbox::Contents contents = get_inbox().take_contents();
+  for (const ReceivedHello& hello : contents.hellos) connections_.accept_forwarded_hello(hello, now);
+  return std::move(contents.batches);
 }
 
 void ServerEngine::prefetch_connections(std::span<const ReceivedBatch> batches) const {
@@ -64,11 +90,12 @@ void ServerEngine::handle_data(ByteView datagram, const ReceivedBatch& batch, Du
     if (is_last_of_batch) connections_.send_reset(header, datagram, batch);
     return;
   }
+  PacketStage& stage = context_.thread->stage;
   const std::optional<ByteView> plaintext =
-      context_.open_datagram(connection->channel, header, datagram, stage_.get_free_buffer());
+      context_.open_datagram(connection->channel, header, datagram, stage.get_free_buffer());
   if (!plaintext) return;
   if (read_layout<ClientHeader>(*plaintext)->watermark > kMaxWatermark ||
-      !stage_.add_packet({header.connection_id, header.packet_number, *plaintext})) {
+      !stage.add_packet({header.connection_id, header.packet_number, *plaintext})) {
     ++context_.statistics.datagrams_malformed;
     return;
   }
@@ -76,11 +103,11 @@ void ServerEngine::handle_data(ByteView datagram, const ReceivedBatch& batch, Du
   if (is_new_path) [[unlikely]]
     challenge_path(*connection, datagram, batch);
   // The packet may validate its path for the next one.
-  if (is_new_path || stage_.is_ready()) finish_batch(batch, queue_delay, now);
+  if (is_new_path || stage.is_ready()) finish_batch(batch, queue_delay, now);
 }
 
 void ServerEngine::finish_batch(const ReceivedBatch& batch, Duration queue_delay, TimePoint now) {
-  for (const PacketStage::Packet& packet : stage_.take_packets())
+  for (const PacketStage::Packet& packet : context_.thread->stage.take_packets())
     handle_packet(packet, batch.arrival_time, queue_delay, now);
 }
 
@@ -152,6 +179,7 @@ inline void ServerEngine::prepare_reply(ServerConnection& connection, const Clie
     replies_.begin_reply(connection);
     connections_.record_activity(connection, now);
     batch_delay_.record_batch(connection.last_reply_time, queue_delay, now);
+    if (group_ && batch_delay_.is_merge_due(now)) group_->merge_batch_delay(batch_delay_, now);
   }
   if (header.window_order > connection.window.get_order()) [[unlikely]] {
     replies_.end_run();
@@ -170,7 +198,6 @@ bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
   if (receive_horizon >= replies_.get_release_time()) replies_.release_held_replies(receive_horizon);
   receive_horizon = std::min(receive_horizon, admission_.get_oldest_arrival_time());
   connections_.expire_connections(receive_horizon);
-  if (connections_.has_forwarded_hellos()) connections_.accept_forwarded_hellos(context_.clock->get_time());
   if (receive_horizon >= drain_monitor_.get_check_time())
     drain_monitor_.check_connections(connections_, receive_horizon);
   if (receive_horizon >= notice_time_) send_retirement_notices(receive_horizon);
@@ -178,8 +205,8 @@ bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
 }
 
 TimePoint ServerEngine::get_next_deadline() const {
-  return mailbox_->has_calls() || withheld_responses_.has_queued_runs() ||
-                 connections_.has_forwarded_hellos() || admission_.has_postponed_batches()
+  return mailbox_->has_calls() || withheld_responses_.has_queued_runs() || has_forwarded_datagrams() ||
+                 admission_.has_postponed_batches()
              ? TimePoint{}
              : std::min({notice_time_, drain_monitor_.get_check_time(), replies_.get_release_time(),
                          connections_.get_next_expiry_time(), admission_.get_transfer_update_time()});

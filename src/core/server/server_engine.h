@@ -5,7 +5,7 @@
 
 #include "core/server/call_dispatcher.h"
 #include "core/server/drain_monitor.h"
-#include "core/server/packet_stage.h"
+#include "core/server/thread_context.h"
 #include "crpc/connection_info.h"
 
 namespace crpc::detail {
@@ -13,24 +13,31 @@ namespace crpc::detail {
 /// The server half of an endpoint. It has no retransmission timer and no congestion state.
 class ServerEngine {
  public:
-  /// `wake_endpoint` is called from any thread after a deferred reply, also after destruction.
-  ServerEngine(CoreContext& context, const std::shared_ptr<ServerGroup>& group, std::uint16_t group_index,
-               std::function<void()> wake_endpoint);
+  /// `group` is null unless the engine serves socket `socket_index` of a multi-threaded server.
+  /// `wake_endpoint` is called from any thread that gives the engine work, also after destruction.
+  ServerEngine(CoreContext& context, const std::shared_ptr<ServerGroup>& group, std::size_t socket_index,
+               const std::function<void()>& wake_endpoint);
   ~ServerEngine();
 
-  void register_method(MethodId method, Handler handler, std::string_view name) {
-    dispatcher_.register_method(method, std::move(handler), name);
+  /// Leaves the unused part of the limits to the other sockets of the home thread.
+  void return_leases() {
+    memory_.return_lease();
+    admission_.get_deferred_calls().return_lease();
   }
-
-  void set_prefetch_callback(PrefetchCallback callback) { stage_.set_prefetch_callback(std::move(callback)); }
 
   void handle_hello(ByteView datagram, const ReceivedBatch& batch, TimePoint now) {
     connections_.handle_hello(datagram, batch, now);
   }
-  /// Feeds the assignment of connections to threads.
-  void record_busy_period(TimePoint start_time, TimePoint end_time) {
-    connections_.record_busy_period(start_time, end_time);
+  /// Passes on the datagrams at `offset` of `batch` that are for one other socket, and returns their size.
+  /// GRO merges the datagrams of one source port before the kernel steers them.
+  std::size_t forward_datagrams(const ReceivedBatch& batch, std::size_t offset, TimePoint now) {
+    return group_ != nullptr && find_socket(batch.bytes.subspan(offset)) != socket_index_
+               ? forward_run(batch, offset, now)
+               : 0;
   }
+  bool has_forwarded_datagrams() const { return group_ != nullptr && !get_inbox().is_empty(); }
+  /// Handles the HELLOs that other sockets have passed on, and returns the batches.
+  std::vector<SocketInbox::StoredBatch> take_forwarded_datagrams(TimePoint now);
   /// Starts to load the connections that `batches` name.
   void prefetch_connections(std::span<const ReceivedBatch> batches) const;
   /// See AdmissionController.
@@ -54,7 +61,7 @@ class ServerEngine {
   TimePoint get_next_deadline() const;
 
   ReplyMailbox& get_mailbox() { return *mailbox_; }
-  void send_withheld_responses(ResponseGroupId group_id) { withheld_responses_.queue_group(group_id); }
+  std::size_t get_memory_bytes() const { return memory_.get_used_bytes(); }
   Duration get_batch_delay() const { return batch_delay_.get_delay(); }
 
   void start_drain();
@@ -63,6 +70,16 @@ class ServerEngine {
   void list_connections(std::vector<ConnectionInfo>& output);
 
  private:
+  SocketInbox& get_inbox() const { return group_->get_inbox(socket_index_); }
+  /// Returns the index of the socket that the first datagram of `bytes` is for.
+  std::size_t find_socket(ByteView bytes) const {
+    const auto* header = read_layout<DataHeader>(bytes);
+    return header == nullptr || header->thread_index == socket_index_ ||
+                   header->type != DatagramType::kClientData
+               ? socket_index_
+               : header->thread_index % group_->get_socket_count();
+  }
+  std::size_t forward_run(const ReceivedBatch& batch, std::size_t offset, TimePoint now);
   void handle_packet(const PacketStage::Packet& packet, TimePoint arrival_time, Duration queue_delay,
                      TimePoint now);
   /// Opens the reply to `connection`, whose packet `packet_number` has `header`.
@@ -74,6 +91,8 @@ class ServerEngine {
   void send_retirement_notices(TimePoint now);
 
   CoreContext& context_;
+  std::shared_ptr<ServerGroup> group_;
+  std::size_t socket_index_;
   std::shared_ptr<ReplyMailbox> mailbox_;
   ServerMemory memory_;
   ConnectionTable connections_;
@@ -85,7 +104,6 @@ class ServerEngine {
   WithheldResponses withheld_responses_;
   DrainMonitor drain_monitor_;
   CallDispatcher dispatcher_;
-  PacketStage stage_;
 };
 
 }  // namespace crpc::detail

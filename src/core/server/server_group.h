@@ -6,58 +6,71 @@
 #include <mutex>
 #include <vector>
 
-#include "core/server/thread_balancer.h"
+#include "core/congestion/batch_delay_controller.h"
+#include "core/server/deferring_methods.h"
+#include "core/server/socket_balancer.h"
+#include "core/server/socket_inbox.h"
 #include "util/entropy.h"
-#include "wire/datagram.h"
 
 namespace crpc::detail {
 
 /// Returns a random, nonzero incarnation.
 std::uint64_t draw_incarnation(const EntropySource& entropy);
 
-/// An authenticated HELLO and its addresses.
-struct ReceivedHello {
-  Hello hello;
-  Address source;
-  LocalAddress destination;
-};
-
-/// What the endpoints of one multi-threaded server share. Thread-safe.
+/// What the sockets of one multi-threaded server share. Thread-safe.
 class ServerGroup {
  public:
-  ServerGroup(std::size_t thread_count, const EntropySource& entropy)
-      : incarnation_(draw_incarnation(entropy)), balancer_(thread_count), inboxes_(thread_count) {}
-
-  /// Call it for every thread before any of them polls. `wake_endpoint` may outlive its endpoint.
-  void set_wake_callback(std::size_t thread_index, std::function<void()> wake_endpoint) {
-    inboxes_[thread_index].wake_endpoint = std::move(wake_endpoint);
-  }
-
-  std::uint64_t get_incarnation() const { return incarnation_; }
-  std::size_t get_thread_count() const { return inboxes_.size(); }
-  ThreadLoad& get_load(std::size_t thread_index) { return balancer_.get_load(thread_index); }
-
-  /// Returns the thread that gets the connection. `max_connections` is the limit of each thread.
-  std::size_t assign_thread(const Hello& hello, std::size_t max_connections, TimePoint now);
-  /// Drops `hello` if the thread's inbox is full.
-  void forward_hello(std::size_t thread_index, const ReceivedHello& hello, TimePoint now);
-  bool has_hellos(std::size_t thread_index) const {
-    return inboxes_[thread_index].oldest_time.load() != TimePoint::max();
-  }
-  std::vector<ReceivedHello> take_hellos(std::size_t thread_index);
-
- private:
-  struct alignas(64) Inbox {
-    /// When the first element of `hellos` was added, or TimePoint::max().
-    std::atomic<TimePoint> oldest_time{TimePoint::max()};
-    std::mutex mutex;
-    std::vector<ReceivedHello> hellos;
-    std::function<void()> wake_endpoint;
+  /// The sums of the leases of a thread's home sockets; see Quota.
+  struct alignas(64) QuotaTotals {
+    std::atomic<std::size_t> memory_bytes{0};
+    std::atomic<std::size_t> deferred_calls{0};
   };
 
+  /// `socket_count` is a multiple of `thread_count`.
+  ServerGroup(std::size_t thread_count, std::size_t socket_count, const EntropySource& entropy)
+      : incarnation_(draw_incarnation(entropy)),
+        balancer_(thread_count, socket_count),
+        inboxes_(socket_count),
+        quota_totals_(thread_count) {}
+
+  std::uint64_t get_incarnation() const { return incarnation_; }
+  std::size_t get_thread_count() const { return quota_totals_.size(); }
+  std::size_t get_socket_count() const { return inboxes_.size(); }
+  std::size_t get_home_thread(std::size_t socket_index) const {
+    return balancer_.get_home_thread(socket_index);
+  }
+  std::size_t count_home_sockets() const { return get_socket_count() / get_thread_count(); }
+  /// Returns a socket's part of the `limit` of its home thread. The parts add up to it.
+  std::size_t divide_limit(std::size_t limit, std::size_t socket_index) const {
+    return (limit + count_home_sockets() - 1 - socket_index / get_thread_count()) / count_home_sockets();
+  }
+  SocketLoad& get_load(std::size_t socket_index) { return balancer_.get_load(socket_index); }
+  SocketInbox& get_inbox(std::size_t socket_index) { return inboxes_[socket_index]; }
+  QuotaTotals& get_quota_totals(std::size_t socket_index) {
+    return quota_totals_[get_home_thread(socket_index)];
+  }
+  DeferringMethods& get_deferring_methods() { return deferring_methods_; }
+
+  /// Returns the socket that gets the connection.
+  std::size_t assign_socket(const Hello& hello, TimePoint now);
+  /// Adds what `controller` has recorded to the server's batch delay, and gives it the result.
+  void merge_batch_delay(BatchDelayController& controller, TimePoint now) {
+    const std::scoped_lock lock(batch_delay_mutex_);
+    controller.merge_state(batch_delay_, static_cast<std::int64_t>(get_thread_count()), now);
+  }
+  Duration get_batch_delay() {
+    const std::scoped_lock lock(batch_delay_mutex_);
+    return batch_delay_.get_delay();
+  }
+
+ private:
   std::uint64_t incarnation_;
-  ThreadBalancer balancer_;
-  std::vector<Inbox> inboxes_;
+  SocketBalancer balancer_;
+  std::vector<SocketInbox> inboxes_;
+  std::vector<QuotaTotals> quota_totals_;
+  DeferringMethods deferring_methods_;
+  alignas(64) std::mutex batch_delay_mutex_;
+  BatchDelayController batch_delay_{Duration::max()};
 };
 
 }  // namespace crpc::detail

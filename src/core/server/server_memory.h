@@ -14,17 +14,26 @@ class ServerMemory {
   ServerMemory(BlockPool& pool, Counter& gauge, std::size_t max_bytes)
       : pool_(pool), call_bytes_(max_bytes, gauge) {}
 
-  std::size_t get_free_bytes() const {
-    const std::size_t max_bytes = call_bytes_.get_limit();
-    return max_bytes - std::min(max_bytes, call_bytes_.get_used_amount() + window_bytes_);
+  /// Shares the limit among `sharer_count` sockets; see Quota.
+  void share_limit(std::atomic<std::size_t>& total_bytes, std::size_t sharer_count) {
+    call_bytes_.share_limit(total_bytes);
+    max_window_bytes_ /= sharer_count;
   }
+  void return_lease() { call_bytes_.return_lease(); }
+
+  /// Returns how much may be allocated: `byte_count` or more, if that is free.
+  std::size_t lease_free_bytes(std::size_t byte_count) const {
+    return call_bytes_.lease_free_amount(byte_count);
+  }
+  /// What calls hold, in the sockets that share the limit too.
+  std::size_t get_used_bytes() const { return call_bytes_.get_total_amount() - window_bytes_; }
   /// `held_bytes` is what the message's connection already holds. Large messages leave a sixteenth of the
   /// limit to small calls.
   bool has_room_for_message(std::size_t byte_count, std::size_t held_bytes = 0) const {
-    return call_bytes_.has_room(byte_count + window_bytes_ + get_reserve_bytes(), held_bytes);
+    return call_bytes_.has_room(byte_count + get_reserve_bytes(), held_bytes);
   }
 
-  bool is_nearly_empty() const { return call_bytes_.get_used_amount() < get_reserve_bytes(); }
+  bool is_nearly_empty() const { return get_used_bytes() < get_reserve_bytes(); }
 
   void charge_bytes(std::size_t byte_count) { call_bytes_.charge_amount(byte_count); }
   void refund_bytes(std::size_t byte_count) { call_bytes_.refund_amount(byte_count); }
@@ -40,13 +49,15 @@ class ServerMemory {
 
   /// Sequence windows never shrink, so together they get at most a sixteenth of the limit.
   bool reserve_window_bytes(std::size_t byte_count) {
-    if (window_bytes_ + byte_count > get_reserve_bytes() || !has_room_for_message(byte_count)) return false;
+    if (window_bytes_ + byte_count > max_window_bytes_ || !has_room_for_message(byte_count)) return false;
     window_bytes_ += byte_count;
+    call_bytes_.reserve_amount(byte_count);
     return true;
   }
   void refund_window_bytes(std::size_t byte_count) {
     CRPC_ASSERT(byte_count <= window_bytes_);
     window_bytes_ -= byte_count;
+    call_bytes_.unreserve_amount(byte_count);
   }
 
  private:
@@ -55,6 +66,7 @@ class ServerMemory {
   BlockPool& pool_;
   Quota call_bytes_;
   std::size_t window_bytes_ = 0;
+  std::size_t max_window_bytes_ = get_reserve_bytes();
 };
 
 }  // namespace crpc::detail

@@ -2,18 +2,13 @@
 
 namespace crpc::detail {
 
-WithheldResponses::Group& WithheldResponses::find_or_create_group(ResponseGroupId group_id) {
-  if (recent_group_ == nullptr || recent_group_->first != group_id)
-    recent_group_ = &*groups_.try_emplace(group_id, Group{.serial_number = ++group_count_}).first;
-  return recent_group_->second;
-}
-
-WithheldResponses::Result WithheldResponses::store_response(ResponseGroupId group_id, std::uint64_t sequence,
-                                                            ByteView response) {
+WithheldResponses::Result WithheldResponses::store_response(ResponseGroups& groups, ResponseGroupId group_id,
+                                                            std::uint64_t sequence, ByteView response) {
   ServerConnection& connection = *replies_.get_connection();
   // The call that reaches the limit is moved instead, which makes the dispatcher check the next one.
   if (!deferred_calls_.has_room(2, connection.side_table.count_running_calls() + 1)) return Result::kRejected;
-  Group& group = find_or_create_group(group_id);
+  WithheldRuns& group = groups.find_or_create_runs(group_id, *this);
+  if (group.serial_number == 0) group.serial_number = ++last_serial_number_;
   SideEntry* entry = connection.side_table.find_run_before(sequence);
   const bool is_new_run = entry == nullptr || !entry->run->can_append(group.serial_number, response.size());
   if (is_new_run) {
@@ -31,25 +26,34 @@ WithheldResponses::Result WithheldResponses::store_response(ResponseGroupId grou
   return is_new_run ? Result::kStartedRun : Result::kAppendedToRun;
 }
 
-void WithheldResponses::queue_group(ResponseGroupId group_id) {
-  const auto node = groups_.extract(group_id);
-  if (!node) return;
-  recent_group_ = nullptr;
-  queued_runs_.insert(queued_runs_.end(), node.mapped().runs.begin(), node.mapped().runs.end());
-  queued_call_count_ += node.mapped().call_count;
+void WithheldResponses::queue_runs(WithheldRuns runs) {
+  {
+    const std::scoped_lock lock(queue_mutex_);
+    queue_.push_back(std::move(runs));
+    has_queued_runs_.store(true);
+  }
+  if (wake_socket_) wake_socket_();
 }
 
 void WithheldResponses::send_queued_runs() {
-  for (const auto& [connection_id, entry] : queued_runs_) {
-    // Only the end of its connection frees the entry of a withheld run.
-    ServerConnection* connection = connections_.find_connection(connection_id);
-    if (connection == nullptr) continue;
-    if (replies_.get_connection() != connection) replies_.begin_reply(*connection);
-    connection->side_table.finish_run(*entry->run);
-    replies_.write_side_entry(*entry);
+  if (!has_queued_runs()) return;
+  std::vector<WithheldRuns> groups;
+  {
+    const std::scoped_lock lock(queue_mutex_);
+    groups.swap(queue_);
+    has_queued_runs_.store(false);
   }
-  queued_runs_.clear();
-  deferred_calls_.refund_amount(std::exchange(queued_call_count_, 0));
+  for (const WithheldRuns& group : groups) {
+    for (const auto& [connection_id, entry] : group.runs) {
+      // Only the end of its connection frees the entry of a withheld run.
+      ServerConnection* connection = connections_.find_connection(connection_id);
+      if (connection == nullptr) continue;
+      if (replies_.get_connection() != connection) replies_.begin_reply(*connection);
+      connection->side_table.finish_run(*entry->run);
+      replies_.write_side_entry(*entry);
+    }
+    deferred_calls_.refund_amount(group.call_count);
+  }
 }
 
 }  // namespace crpc::detail

@@ -10,12 +10,12 @@
 
 namespace crpc::detail {
 
-/// The load of one server thread. That thread writes it, and any thread reads it.
-class alignas(64) ThreadLoad {
+/// The load of one socket of a server. The thread that holds the socket writes it, and any thread reads it.
+class alignas(64) SocketLoad {
  public:
   static constexpr Duration kWindow = std::chrono::milliseconds(100);
 
-  /// Records that the thread worked from `start_time` to `end_time`.
+  /// Records that the socket had work from `start_time` to `end_time`.
   void record_busy_period(TimePoint start_time, TimePoint end_time) {
     busy_duration_ += end_time - start_time;
     const Duration window = end_time - window_start_time_.load(std::memory_order_relaxed);
@@ -24,7 +24,7 @@ class alignas(64) ThreadLoad {
     window_start_time_.store(end_time, std::memory_order_relaxed);
     busy_duration_ = {};
   }
-  /// Returns the busy share of the last complete window. An idle thread completes none.
+  /// Returns the busy share of the last complete window. An idle socket completes none.
   double get_utilization(TimePoint now) const {
     const bool is_recent = now - window_start_time_.load(std::memory_order_relaxed) < 2 * kWindow;
     return is_recent ? utilization_.load(std::memory_order_relaxed) : 0;
@@ -32,6 +32,8 @@ class alignas(64) ThreadLoad {
 
   /// Confirmed connections.
   std::atomic<std::size_t> connection_count{0};
+  /// It has its share of max_connections.
+  std::atomic<bool> is_full{false};
 
  private:
   Duration busy_duration_{};
@@ -39,31 +41,37 @@ class alignas(64) ThreadLoad {
   std::atomic<double> utilization_{0};
 };
 
-/// Assigns each new connection to the server thread with the least expected load. Thread-safe.
+/// Assigns each new connection to the socket with the least sum of its own and its home thread's expected
+/// load. Thread-safe.
 ///
-/// Measurements lag, so hundreds of clients that connect at once would all go to one thread. Each assignment
-/// therefore adds the mean load of a connection to its thread until the next measurement.
-class ThreadBalancer {
+/// Measurements lag, so hundreds of clients that connect at once would all go to one socket. Each assignment
+/// therefore adds the mean load of a connection to its socket until the next measurement.
+class SocketBalancer {
  public:
-  explicit ThreadBalancer(std::size_t thread_count) : loads_(thread_count), expected_loads_(thread_count) {}
+  SocketBalancer(std::size_t thread_count, std::size_t socket_count)
+      : loads_(socket_count), expected_loads_(socket_count), expected_thread_loads_(thread_count) {}
 
-  ThreadLoad& get_load(std::size_t thread_index) { return loads_[thread_index]; }
-  /// Returns the thread for a HELLO, and the same one for its retransmissions. It avoids the threads for
+  std::size_t get_home_thread(std::size_t socket_index) const {
+    return socket_index % expected_thread_loads_.size();
+  }
+  SocketLoad& get_load(std::size_t socket_index) { return loads_[socket_index]; }
+  /// Returns the socket for a HELLO, and the same one for its retransmissions. It avoids the sockets for
   /// which `is_unavailable` returns true.
-  std::size_t assign_thread(std::uint64_t client_connection_id,
+  std::size_t assign_socket(std::uint64_t client_connection_id,
                             const std::function<bool(std::size_t)>& is_unavailable, TimePoint now);
 
  private:
   struct Assignment {
     std::uint64_t client_connection_id = 0;
-    std::size_t thread_index = 0;
+    std::size_t socket_index = 0;
   };
 
   void measure_loads(TimePoint now);
 
-  std::vector<ThreadLoad> loads_;
+  std::vector<SocketLoad> loads_;
   std::mutex mutex_;
   std::vector<double> expected_loads_;
+  std::vector<double> expected_thread_loads_;
   double connection_load_ = 0;
   TimePoint next_measurement_time_;
   /// A direct-mapped cache.

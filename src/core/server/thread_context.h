@@ -1,0 +1,34 @@
+#pragma once
+
+#include "core/server/packet_stage.h"
+#include "core/server/response_groups.h"
+#include "util/method_table.h"
+
+namespace crpc::detail {
+
+/// What a ServerEngine borrows from the thread that runs it. In a multi-threaded server, that thread varies.
+class ThreadContext {
+ public:
+  struct Method {
+    explicit operator bool() const { return statistics != nullptr; }
+
+    Handler handler;
+    StatisticsTable<ServerMethodStatistics>::Row* statistics = nullptr;
+  };
+
+  /// `thread_statistics` outlives the context.
+  explicit ThreadContext(Statistics& thread_statistics) : statistics(thread_statistics) {}
+
+  /// Throws Error if `handler` is empty or `method` is already registered.
+  void register_method(MethodId method, Handler handler, std::string_view name);
+  const Method* find_method(MethodId method) const { return methods_.find_entry(method); }
+
+  Statistics& statistics;
+  ResponseGroups response_groups;
+  PacketStage stage;
+
+ private:
+  MethodTable<Method> methods_;
+};
+
+}  // namespace crpc::detail

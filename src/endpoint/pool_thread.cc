@@ -1,0 +1,208 @@
+#include "endpoint/pool_thread.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <thread>
+
+namespace crpc::detail {
+namespace {
+
+/// How much longer than a thread's own sockets another socket must have waited. Its connections are in the
+/// cache of its home thread.
+constexpr Duration kStealDelay = std::chrono::microseconds(50);
+/// A blocked thread wakes after this long, to find a late thread even if it has no traffic itself.
+constexpr Duration kMaxWait = ThreadProgress::kCheckInterval / 2;
+
+}  // namespace
+
+PoolThread::PoolThread(std::shared_ptr<SocketPool> pool, std::size_t thread_index, ThreadContext& thread,
+                       const Clock& clock, const LogCallback& log)
+    : pool_(std::move(pool)),
+      thread_index_(thread_index),
+      home_sockets_(pool_->get_home_sockets(thread_index)),
+      progress_(pool_->get_progress(thread_index)),
+      thread_(thread),
+      clock_(clock),
+      log_(log),
+      round_(home_sockets_.begin(), home_sockets_.end()),
+      victim_index_(thread_index) {}
+
+bool PoolThread::run_next_socket(TimePoint now, TimePoint busy_start_time) {
+  receive_horizon_ = TimePoint::max();
+  if (progress_.has_waited(now)) begin_round(now);
+  for (std::size_t step_count = round_.size() + 1; step_count > 0; --step_count) {
+    if (next_index_ < round_.size()) {
+      if (run_socket(*round_[next_index_++], now, busy_start_time)) return true;
+      continue;
+    }
+    const TimePoint overdue_time = round_time_ - kStealDelay;
+    round_.assign(home_sockets_.begin(), home_sockets_.end());
+    next_index_ = 0;
+    begin_round(now);
+    if (steal_socket(overdue_time, now, busy_start_time)) return true;
+  }
+  return false;
+}
+
+void PoolThread::begin_round(TimePoint now) {
+  round_time_ = now;
+  if (!progress_.record_round(now)) [[likely]]
+    return;
+  thread_.statistics.stuck_threads.add_atomically(-1);
+  log_(LogLevel::kWarning, fmt::format("server thread {} is no longer stuck", thread_index_));
+}
+
+bool PoolThread::steal_socket(TimePoint overdue_time, TimePoint now, TimePoint busy_start_time) {
+  if (check_thread(victim_index_, overdue_time, now)) {
+    PooledSocket* oldest_socket = nullptr;
+    for (PooledSocket* socket : pool_->get_home_sockets(victim_index_)) {
+      if (socket->is_held() || socket->get_release_time() >= overdue_time) continue;
+      overdue_time = socket->get_release_time();
+      oldest_socket = socket;
+    }
+    if (oldest_socket != nullptr) return run_socket(*oldest_socket, now, busy_start_time);
+  }
+  victim_index_ = (victim_index_ + 1) % pool_->get_thread_count();
+  return false;
+}
+
+bool PoolThread::check_thread(std::size_t thread_index, TimePoint time, TimePoint now) {
+  ThreadProgress& progress = pool_->get_progress(thread_index);
+  if (thread_index == thread_index_ || !progress.is_late(time, now)) return false;
+  if (progress.record_lateness(now)) [[unlikely]] {
+    pool_->get_statistics(thread_index)->stuck_threads.add_atomically(1);
+    log_(LogLevel::kError,
+         fmt::format(
+             "server thread {} is stuck: an inline handler, callback or task has not returned for {} ms",
+             thread_index, (now - progress.get_round_time()) / std::chrono::milliseconds(1)));
+  }
+  return true;
+}
+
+bool PoolThread::run_socket(PooledSocket& socket, TimePoint now, TimePoint busy_start_time) {
+  if (!socket.try_acquire(thread_, now)) return false;
+  running_socket_ = &socket;
+  const bool has_work = socket.poll_once(now, busy_start_time);
+  running_socket_ = nullptr;
+  if (has_work) {
+    const TimePoint start_time = std::exchange(now, clock_.get_time());
+    socket.get_load().record_busy_period(start_time, now);
+    receive_horizon_ = socket.get_receive_horizon();
+    if (!is_home_socket(socket)) ++thread_.statistics.socket_steals;
+  }
+  release_socket(socket, now);
+  return has_work;
+}
+
+// A thread that went to sleep meanwhile does not wait for this socket, or not for its new deadline.
+void PoolThread::release_socket(PooledSocket& socket, TimePoint now) {
+  socket.release(now);
+  if (!is_home_socket(socket)) socket.get_signal().wake_threads();
+}
+
+bool PoolThread::is_home_socket(const PooledSocket& socket) const {
+  return std::find(home_sockets_.begin(), home_sockets_.end(), &socket) != home_sockets_.end();
+}
+
+TimePoint PoolThread::get_next_deadline() const {
+  TimePoint deadline = TimePoint::max();
+  for (const PooledSocket* socket : home_sockets_) deadline = std::min(deadline, socket->get_due_time());
+  return deadline;
+}
+
+void PoolThread::select_awaited_sockets(TimePoint now) {
+  round_.clear();
+  next_index_ = 0;
+  for (std::size_t index = 0; index < pool_->get_thread_count(); ++index) {
+    const bool is_own = index == thread_index_;
+    if (!is_own && !check_thread(index, now - kStealDelay, now)) continue;
+    for (PooledSocket* socket : pool_->get_home_sockets(index)) {
+      if (!socket->is_held() && (is_own || socket->get_signal().set_substitute(thread_index_)))
+        round_.push_back(socket);
+    }
+  }
+}
+
+void PoolThread::block_for(Duration timeout, Waker& waker) {
+  const TimePoint now = clock_.get_time();
+  select_awaited_sockets(now);
+  timeout = std::min(timeout, kMaxWait);
+  descriptors_.clear();
+  for (const PooledSocket* socket : round_) {
+    descriptors_.push_back({socket->get_transport().get_file_descriptor(), POLLIN, 0});
+    timeout = std::clamp(socket->get_due_time(), now, now + timeout) - now;
+  }
+  progress_.record_wait(TimePoint{});
+  waker.wait_for_event(descriptors_, timeout);
+  std::size_t ready_count = 0;
+  for (std::size_t index = 0; index < round_.size(); ++index) {
+    if (!is_home_socket(*round_[index])) round_[index]->get_signal().clear_substitute();
+    if (descriptors_[index].revents != 0) std::swap(round_[ready_count++], round_[index]);
+  }
+}
+
+TimePoint PoolThread::find_steal_time(TimePoint time) const {
+  constexpr Duration kDelay = kStealDelay + Duration(1);
+  TimePoint steal_time = TimePoint::max();
+  for (std::size_t index = 0; index < pool_->get_thread_count(); ++index) {
+    const ThreadProgress& progress = pool_->get_progress(index);
+    const auto consider_time = [&](TimePoint candidate) {
+      if (progress.is_late(candidate - kStealDelay, candidate)) steal_time = std::min(steal_time, candidate);
+    };
+    const TimePoint late_time = std::max(time, progress.get_round_time() + kDelay);
+    if (index == thread_index_ || !progress.is_late(late_time, late_time)) continue;
+    if (!progress.is_stuck()) consider_time(std::max(late_time, progress.get_check_time()));
+    for (const PooledSocket* socket : pool_->get_home_sockets(index))
+      consider_time(std::max({late_time, socket->get_due_time(), socket->get_release_time() + kDelay}));
+  }
+  return steal_time;
+}
+
+bool PoolThread::try_with_socket(PooledSocket& socket, const std::function<void()>& function) {
+  if (&socket == running_socket_) {
+    socket.run_posted_tasks();
+    function();
+    return true;
+  }
+  const TimePoint now = std::max(clock_.get_time(), socket.get_release_time());
+  if (!socket.try_acquire(thread_, now)) return false;
+  function();
+  release_socket(socket, now);
+  return true;
+}
+
+void PoolThread::post_to_home_sockets(const PooledSocket::Task& task) {
+  for (PooledSocket* socket : home_sockets_) {
+    socket->post_task(task);
+    try_with_socket(*socket, [] {});
+  }
+}
+
+bool PoolThread::is_drained() const {
+  return std::all_of(home_sockets_.begin(), home_sockets_.end(), std::mem_fn(&PooledSocket::is_drained));
+}
+
+void PoolThread::list_connections(std::vector<ConnectionInfo>& output) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + kMaxWait;
+  for (PooledSocket* socket : home_sockets_) {
+    while (!try_with_socket(*socket, [&] { socket->get_engine().list_connections(output); }) &&
+           std::chrono::steady_clock::now() < deadline)
+      std::this_thread::yield();
+  }
+}
+
+void PoolThread::close_inherited_descriptors() {
+  for (PooledSocket* socket : home_sockets_) socket->get_transport().close_inherited_descriptors();
+}
+
+// The thread's last callbacks may have answered calls of any socket. The last thread finds none held.
+void PoolThread::shut_down() {
+  progress_.record_wait(TimePoint{});
+  for (std::size_t index = 0; index < pool_->get_socket_count(); ++index) {
+    PooledSocket& socket = pool_->get_socket(index);
+    try_with_socket(socket, [&] { socket.flush_replies(); });
+  }
+}
+
+}  // namespace crpc::detail

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <poll.h>
+
+#include <memory>
+#include <vector>
+
+#include "endpoint/socket_pool.h"
+
+namespace crpc::detail {
+
+/// Decides which socket of a pool one thread runs next. The thread polls its home sockets in rounds. After
+/// each round it looks at one other thread, and steals a socket that has waited clearly longer than its own.
+/// Before it blocks, it becomes the substitute for the sockets of late threads.
+class PoolThread {
+ public:
+  /// `thread`, `clock` and `log` outlive this object.
+  PoolThread(std::shared_ptr<SocketPool> pool, std::size_t thread_index, ThreadContext& thread,
+             const Clock& clock, const LogCallback& log);
+
+  /// Polls sockets until one has had work, and returns false if none has. See BatchReceiver for
+  /// `busy_start_time`.
+  bool run_next_socket(TimePoint now, TimePoint busy_start_time);
+  /// Returns when a home socket has work that its descriptor does not signal.
+  TimePoint get_next_deadline() const;
+
+  /// Returns the receive horizon of the socket that the latest run_next_socket found work in, or else
+  /// TimePoint::max().
+  TimePoint get_receive_horizon() const { return receive_horizon_; }
+
+  /// Blocks until `waker` wakes, a socket has work or `timeout` has passed. It may return earlier.
+  void block_for(Duration timeout, Waker& waker);
+  /// For a simulated thread, which has no descriptors. It waits from `time` until its next poll.
+  void record_wait(TimePoint time) { progress_.record_wait(time); }
+  /// For a simulated thread. Returns when, from `time` on, it would find work of a late thread.
+  TimePoint find_steal_time(TimePoint time) const;
+
+  /// Runs `task` with each home socket: at once, or else before that socket handles further datagrams.
+  void post_to_home_sockets(const PooledSocket::Task& task);
+  bool is_drained() const;
+  /// Omits the connections of a socket that another thread holds for more than 50 ms.
+  void list_connections(std::vector<ConnectionInfo>& output);
+  /// Sends the answers that are ready. The thread runs no socket afterwards.
+  void shut_down();
+
+  SocketPool& get_pool() const { return *pool_; }
+  void close_inherited_descriptors();
+
+ private:
+  void begin_round(TimePoint now);
+  /// Makes the next round consist of the sockets to wait for.
+  void select_awaited_sockets(TimePoint now);
+  /// Returns whether it found work. Only sockets that nobody has polled since `overdue_time` qualify.
+  bool steal_socket(TimePoint overdue_time, TimePoint now, TimePoint busy_start_time);
+  /// As ThreadProgress::is_late. It also reports a thread that has become stuck.
+  bool check_thread(std::size_t thread_index, TimePoint time, TimePoint now);
+  bool run_socket(PooledSocket& socket, TimePoint now, TimePoint busy_start_time);
+  /// Runs `function` while the thread holds `socket`, which a caller further up may already do. Returns false
+  /// if another thread holds it.
+  bool try_with_socket(PooledSocket& socket, const std::function<void()>& function);
+  void release_socket(PooledSocket& socket, TimePoint now);
+  bool is_home_socket(const PooledSocket& socket) const;
+
+  const std::shared_ptr<SocketPool> pool_;
+  const std::size_t thread_index_;
+  const std::span<PooledSocket* const> home_sockets_;
+  ThreadProgress& progress_;
+  ThreadContext& thread_;
+  const Clock& clock_;
+  const LogCallback& log_;
+
+  /// The sockets of the current round, and the index of the next one.
+  std::vector<PooledSocket*> round_;
+  std::size_t next_index_ = 0;
+  TimePoint round_time_;
+  /// The thread that the next steal_socket looks at.
+  std::size_t victim_index_;
+  /// The socket whose handlers may be running.
+  PooledSocket* running_socket_ = nullptr;
+  TimePoint receive_horizon_;
+  /// Storage for block_for.
+  std::vector<pollfd> descriptors_;
+};
+
+}  // namespace crpc::detail
