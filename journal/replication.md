@@ -127,3 +127,10 @@ recoveries and 4,533 losses of every copy, each of them reported. Each defect be
 | Cached `ready`; exit beside an incomplete peer | Seed 1 |
 | No check of the sender or the receiver; `initialize` ignores the peer | Directed simulation tests only |
 | An incomplete backup confirms a commit; no priority between two stopping replicas | Nothing at first; each now has a directed test |
+
+## A later review
+
+A line-by-line reading by a model that had not written the code found one wrong answer. If a primary was restarted and initialized
+with another backup, the old backup saw the conflict, logged it, and still answered lookups from the old ledger with `ok`. It now
+refuses them. Reasoning through the other suspicions found no fault: two concurrent `initialize` commands, a status report that
+outlives its process, a snapshot that races with commits, and the unconfirmed batches that `restart_server` drops.

@@ -285,6 +285,29 @@ TEST_F(SimulatedReplication, LateRequestsOfEarlierProcessesAreRefused) {
   }
 }
 
+TEST(ReplicationConflict, BackupRefusesLookupsWhileItsPrimaryHoldsAnotherLedger) {
+  Random random(1);
+  crpc::testing::Simulation simulation;
+  SimulatedReplica primary(simulation, random, Role::kPrimary);
+  SimulatedReplica old_backup(simulation, random, Role::kBackup);
+  SimulatedReplica new_backup(simulation, random, Role::kBackup);
+  crpc::testing::Node& client = simulation.add_client({.log = [](auto, auto) {}});
+  for (SimulatedReplica* backup : {&old_backup, &new_backup}) {
+    primary.crash_process();
+    primary.start_process(*backup);
+    backup->start_process(primary);
+    initialize_pair(client.get_endpoint(), backup->get_node().get_address(), 2s);
+  }
+  ASSERT_TRUE(simulation.run_until([&] { return old_backup.has_pair_state(PairState::kConflictingData); }));
+
+  MessageEncoder encoder;
+  const crpc::CallResult result =
+      client.open_session(old_backup.get_node())
+          .call_blocking(kAccountMethod, encoder.encode_fields(Request(), kHeaderBytes));
+  EXPECT_EQ(result.execution, crpc::Execution::kNotExecuted);
+  EXPECT_THAT(result.get_error_message(), HasSubstr("stale data"));
+}
+
 // The case arises if an IP address moves back to a process that was replaced but not killed.
 TEST(PairClassification, ProcessWithDataOfAnotherHistoryIsNotAccepted) {
   const ReplicaStatus backup{

@@ -22,8 +22,11 @@ void Replica::register_methods(crpc::Endpoint& endpoint) {
 const char* Replica::admit_backup_operation(Operation operation) const {
   if (operation != Operation::kLookup) return "a backup accepts lookups only; send updates to its primary";
   const PairState state = get_pair_state();
-  if (state == PairState::kSynchronized || get_status().data_state == DataState::kComplete) return nullptr;
-  return describe_pair_state(state);
+  if (state == PairState::kSynchronized) return nullptr;
+  // In a conflict, this copy may be the stale one.
+  const bool is_usable =
+      state != PairState::kConflictingData && get_status().data_state == DataState::kComplete;
+  return is_usable ? nullptr : describe_pair_state(state);
 }
 
 void Replica::query_peer(crpc::Endpoint& endpoint, std::function<void(const PeerReport&)> callback) const {
