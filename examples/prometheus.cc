@@ -5,6 +5,7 @@
 #include <crpc/crpc.h>
 
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <iostream>
@@ -44,7 +45,10 @@ void answer_scrape(const std::shared_ptr<Scrape>& scrape, const crpc::Server& se
 void accept_scrapes(tcp::acceptor& acceptor, const crpc::Server& server) {
   acceptor.async_accept([&](beast::error_code error, tcp::socket socket) {
     if (!error) answer_scrape(std::make_shared<Scrape>(std::move(socket)), server);
-    accept_scrapes(acceptor, server);
+    // An error such as EMFILE persists, so accepting again at once would occupy a core.
+    const auto timer = std::make_shared<boost::asio::steady_timer>(
+        acceptor.get_executor(), std::chrono::milliseconds(error ? 100 : 0));
+    timer->async_wait([timer, &acceptor, &server](beast::error_code) { accept_scrapes(acceptor, server); });
   });
 }
 
@@ -73,11 +77,14 @@ int main(int argc, char** argv) try {
   tcp::acceptor acceptor(context, {boost::asio::ip::address_v4::loopback(), port});
   accept_scrapes(acceptor, server);
   std::cout << "# serving http://" << acceptor.local_endpoint() << "/metrics" << std::endl;
-  const std::jthread http_thread([&context] { context.run(); });
-  if (argc > 1) return 0;  // The destructor of http_thread waits until the process is interrupted.
+  const tcp::endpoint address = acceptor.local_endpoint();
+  std::jthread http_thread([&context](const std::stop_token& stop_token) {
+    const std::stop_callback stop_context(stop_token, [&context] { context.stop(); });
+    context.run();
+  });
+  if (argc > 1) http_thread.join();  // Until the process is interrupted.
 
-  const std::string metrics = fetch_metrics(acceptor.local_endpoint());
-  context.stop();
+  const std::string metrics = fetch_metrics(address);
   std::cout << metrics;
   return metrics.find("crpc_handlers_run_total 1\n") != std::string::npos ? 0 : 1;
 } catch (const std::exception& error) {

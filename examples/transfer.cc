@@ -38,6 +38,7 @@ struct Shard {
     call.respond(balance);
   }
 
+  // Atomic only because main reads them. The check of the balance relies on the server's single thread.
   std::atomic<std::int64_t> balance = 100;
   std::atomic<int> refusal_count = 0;
   std::atomic<bool> is_slow = false;
