@@ -6,6 +6,7 @@
 #include <crpc/testing.h>
 
 #include <algorithm>
+#include <unordered_map>
 #include <vector>
 
 #include "bank.crpc.h"
@@ -22,6 +23,7 @@ inline constexpr std::uint32_t kLocked = 2;
 
 struct DebitRequest {
   std::int64_t amount_cents;
+  std::uint64_t account;
 };
 struct DebitResponse {
   std::int64_t balance_cents;
