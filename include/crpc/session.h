@@ -27,41 +27,46 @@ class [[nodiscard]] CallAwaitable : public detail::ResultAwaiter {
   CallAwaitable(std::shared_ptr<detail::SessionBackend> backend, MethodId method, ByteView request,
                 Buffer storage, const CallOptions& options, const std::stop_token& stop_token)
       : backend_(std::move(backend)),
-        method_(method),
         request_(request),
         storage_(std::move(storage)),
-        options_(options),
-        stop_token_(stop_token) {
-    if (options.metadata.empty()) return;
-    metadata_ = Buffer::copy_from(options.metadata.get_bytes());
-    options_.metadata = MetadataView(metadata_.get_view());
+        timeout_(options.timeout),
+        deadline_(options.deadline),
+        method_(method),
+        priority_(options.priority) {
+    if (options.record_timing || options.on_resolution || options.track_resolution ||
+        !options.metadata.empty() || stop_token.stop_possible()) [[unlikely]]
+      create_extension(options, stop_token);
   }
 
   bool await_suspend(std::coroutine_handle<> coroutine);
   [[nodiscard]] CallResult await_resume() {
     CallResult result = take_result();
-    if (resolution_) attach_resolution(result);
+    if (extension_) attach_resolution(result);
     return result;
   }
 
  private:
   template <class Response>
   friend class TypedAwaitable;
-  struct StopRegistration;
+  /// What most calls do not need. Every byte of this object is one more in the caller's coroutine frame.
+  struct Extension;
+  struct ExtensionDeleter {
+    void operator()(Extension* extension) const noexcept;
+  };
 
+  void create_extension(const CallOptions& options, const std::stop_token& stop_token);
   void attach_resolution(CallResult& result);
-  CallId submit_call(CallCallback&& callback);
-  void submit_stoppable_call(CallCallback&& callback);
+  detail::Submission make_submission() const;
+  void submit_extended_call(CallCallback&& callback);
 
   std::shared_ptr<detail::SessionBackend> backend_;
-  MethodId method_;
   ByteView request_;
   Buffer storage_;
-  Buffer metadata_;
-  CallOptions options_;
-  std::stop_token stop_token_;
-  std::shared_ptr<StopRegistration> stop_registration_;
-  std::shared_ptr<detail::ResolutionState> resolution_;
+  std::unique_ptr<Extension, ExtensionDeleter> extension_;
+  Timeout timeout_;
+  TimePoint deadline_;
+  MethodId method_;
+  Priority priority_;
 };
 
 /// A handle to a stream of unordered calls to one server, with its own slots, credits and queue. Copies

@@ -15,12 +15,13 @@
 namespace crpc {
 namespace detail {
 
-template <class Awaitable>
-class ChildTask;
+template <class Value>
+class RunningTask;
 
 template <class Value>
 struct TaskValue {
-  void return_value(Value returned) { value.emplace(std::move(returned)); }
+  void return_value(Value&& returned) { value.emplace(std::move(returned)); }
+  void return_value(const Value& returned) { value.emplace(returned); }
   Value take_value() { return std::move(*value); }
 
   std::optional<Value> value;
@@ -89,8 +90,7 @@ class [[nodiscard]] Task {
   }
 
  private:
-  template <class Awaitable>
-  friend class detail::ChildTask;
+  friend class detail::RunningTask<Value>;
 
   explicit Task(std::coroutine_handle<promise_type> coroutine) : coroutine_(coroutine) {}
 
@@ -98,6 +98,34 @@ class [[nodiscard]] Task {
 };
 
 namespace detail {
+
+/// A task that runs concurrently with its parent from start_task until the parent awaits this object.
+template <class Value>
+class RunningTask : public std::suspend_always {
+ public:
+  /// Throws Error if `task` was moved from or has been started.
+  explicit RunningTask(Task<Value> task) : task_(std::move(task)) { task_.await_ready(); }
+
+  /// Returns whether the task has finished already.
+  bool start_task() {
+    task_.coroutine_.resume();
+    return task_.coroutine_.promise().rendezvous.load(std::memory_order_acquire);
+  }
+  bool await_suspend(std::coroutine_handle<> parent) {
+    auto& promise = task_.coroutine_.promise();
+    promise.continuation = parent;
+    return !promise.rendezvous.exchange(true, std::memory_order_acq_rel);
+  }
+  /// Returns the value of the finished task, or rethrows its exception.
+  Value& get_value() {
+    auto& promise = task_.coroutine_.promise();
+    if (promise.exception) std::rethrow_exception(promise.exception);
+    return *promise.value;
+  }
+
+ private:
+  Task<Value> task_;
+};
 
 inline DetachedTask run_detached(Task<> task) { co_await task; }
 

@@ -87,6 +87,9 @@ class EncodedMessage {
     return size_ <= kInlineBytes ? ByteView(inline_bytes_.data(), size_) : buffer_.get_view();
   }
 
+  /// Returns the space for a small message, which may be overwritten once the message is no longer needed.
+  std::span<std::byte> get_inline_space() { return inline_bytes_; }
+
   /// Calls `function` with a ByteView or a Buffer.
   template <class Function>
   auto visit_bytes(Function function) const {
@@ -128,11 +131,10 @@ class [[nodiscard]] TypedResult {
         timing(result.get_timing()),
         resolution(result.get_resolution()),
         error_code(result.get_error_code()) {
-    if (!result.is_ok()) {
+    if (result.is_ok()) {
+      decode_response(method, result.response());
+    } else {
       error_message = result.get_error_message();
-    } else if (!Codec<Response>::decode_message(result.response(), response_)) {
-      status = Status::kInvalidMessage;
-      error_message = detail::format_parse_error("response", method, result.response());
     }
   }
   TypedResult(const TypedResult&) = default;
@@ -177,6 +179,20 @@ class [[nodiscard]] TypedResult {
   }
 
  private:
+  template <class>
+  friend class TypedAwaitable;
+
+  /// Decodes a response without timing and resolution.
+  TypedResult(MethodId method, ByteView response) : status(Status::kOk), execution(Execution::kExecuted) {
+    decode_response(method, response);
+  }
+
+  void decode_response(MethodId method, ByteView response) {
+    if (Codec<Response>::decode_message(response, response_)) [[likely]]
+      return;
+    status = Status::kInvalidMessage;
+    error_message = detail::format_parse_error("response", method, response);
+  }
   void check_status() const {
     if (!is_ok()) detail::throw_missing_response(status, execution, error_message);
   }
@@ -191,19 +207,23 @@ class [[nodiscard]] TypedAwaitable {
   template <class Request>
   TypedAwaitable(const Session& session, MethodId method, const Request& request, const CallOptions& options,
                  const std::stop_token& stop_token)
-      : method_(method), request_(request), awaitable_(request_.visit_bytes([&](const auto& bytes) {
+      : request_(request), awaitable_(request_.visit_bytes([&](const auto& bytes) {
           return session.call(method, bytes, options, stop_token);
         })) {}
 
   bool await_ready() const noexcept { return false; }
   bool await_suspend(std::coroutine_handle<> coroutine) {
     awaitable_.request_ = request_.get_view();  // This object may have been moved.
+    // A session has copied the request before it can succeed.
+    awaitable_.set_response_space(request_.get_inline_space());
     return awaitable_.await_suspend(coroutine);
   }
-  TypedResult<Response> await_resume() { return {method_, awaitable_.await_resume()}; }
+  TypedResult<Response> await_resume() {
+    if (awaitable_.has_plain_response()) return {awaitable_.method_, awaitable_.get_plain_response()};
+    return {awaitable_.method_, awaitable_.await_resume()};
+  }
 
  private:
-  MethodId method_;
   detail::EncodedMessage request_;
   CallAwaitable awaitable_;
 };
@@ -223,7 +243,9 @@ class TypedCall {
   ~TypedCall() = default;
 
   void respond(const Response& response) {
-    detail::EncodedMessage(response).visit_bytes([this](const auto& bytes) { call_->respond(bytes); });
+    call_->respond_in_place(Codec<Response>::get_encoded_size(response), [&](std::span<std::byte> output) {
+      Codec<Response>::encode_message(response, output);
+    });
   }
   void fail(std::string_view message, std::uint32_t error_code = 0) { call_->fail(message, error_code); }
   void refuse(std::string_view message, Status status = Status::kUnavailable, std::uint32_t error_code = 0) {
@@ -304,16 +326,17 @@ struct Method {
     if (detail::is_empty_callable(handler))
       throw Error("the handler of method " + std::to_string(id) + " is empty");
     if (options.name.empty()) options.name = name;
+    auto target = wrap_handler(std::move(handler));
     if constexpr (detail::MutableFunction<Function, Request> ||
                   detail::MutableFunction<Function, Request, TypedCall<Response>>) {
-      auto decoder = [handler = std::move(handler)](ServerCall&& call) mutable {
-        return run_handler(handler, call);
+      auto decoder = [target = std::move(target)](ServerCall&& call) mutable {
+        return run_handler(target, call);
       };
       service.register_method(id, std::move(decoder), options);
     } else {
-      auto decoder = [handler = std::move(handler)](ServerCall&& call) {
+      auto decoder = [target = std::move(target)](ServerCall&& call) {
         // The cast is for a `mutable` lambda without captures.
-        return run_handler(const_cast<Function&>(handler), call);
+        return run_handler(const_cast<std::remove_const_t<decltype(target)>&>(target), call);
       };
       service.register_method(id, std::move(decoder), options);
     }
@@ -362,6 +385,44 @@ struct Method {
   requires(!std::invocable<Function&, Request>) static void run_handler(Function& handler, ServerCall& call) {
     if (Request request{}; decode_request(call, request))
       handler(std::move(request), TypedCall<Response>(call));
+  }
+
+  /// A coroutine that returns the response shares its callable with the calls that are suspended in it.
+  template <class Function>
+  static auto wrap_handler(Function handler) {
+    if constexpr (requires {
+                    { handler(std::declval<Request>()) } -> std::same_as<Task<Response>>;
+                  }) {
+      return std::make_shared<Function>(std::move(handler));
+    } else {
+      return handler;
+    }
+  }
+  template <class Function>
+  static void run_handler(const std::shared_ptr<Function>& handler, ServerCall& call) {
+    run_responding_coroutine(handler, call);
+  }
+  /// Defers the call only if the handler suspends. Both references are valid until then.
+  template <class Function>
+  static detail::DetachedTask run_responding_coroutine(const std::shared_ptr<Function>& handler,
+                                                       ServerCall& call) {
+    std::shared_ptr<Function> owner;
+    ServerCall deferred_call;
+    ServerCall* current_call = &call;
+    try {
+      Request request{};
+      if (!decode_request(call, request)) co_return;
+      detail::RunningTask<Response> task((*handler)(std::move(request)));
+      if (!task.start_task()) {
+        owner = handler;
+        deferred_call = std::move(call);
+        current_call = &deferred_call;
+        co_await task;
+      }
+      TypedCall<Response>(*current_call).respond(task.get_value());
+    } catch (...) {
+      detail::fail_dropped_calls([current_call] { *current_call = ServerCall(); });
+    }
   }
   /// Handler keeps both arguments alive until the coroutine ends.
   template <class Function>

@@ -18,20 +18,14 @@ template <class Awaitable>
 using AwaitValue =
     std::conditional_t<std::is_void_v<AwaitResult<Awaitable>>, std::monostate, AwaitResult<Awaitable>>;
 
-/// A task that runs concurrently with its parent from start_task until the parent awaits this object.
+/// Runs any awaitable as a RunningTask.
 template <class Awaitable>
-class ChildTask : public std::suspend_always {
+class ChildTask : public RunningTask<AwaitValue<Awaitable>> {
  public:
-  explicit ChildTask(Awaitable&& awaitable) : task_(await_value(std::move(awaitable))) {}
+  explicit ChildTask(Awaitable&& awaitable)
+      : RunningTask<AwaitValue<Awaitable>>(await_value(std::move(awaitable))) {}
 
-  void start_task() { task_.coroutine_.resume(); }
-  bool await_suspend(std::coroutine_handle<> parent) {
-    auto& promise = task_.coroutine_.promise();
-    promise.continuation = parent;
-    return !promise.rendezvous.exchange(true, std::memory_order_acq_rel);
-  }
-  /// Returns the value of the finished task, or rethrows its exception.
-  AwaitValue<Awaitable> take_value() { return task_.await_resume(); }
+  AwaitValue<Awaitable> take_value() { return std::move(this->get_value()); }
 
  private:
   static Task<AwaitValue<Awaitable>> await_value(Awaitable awaitable) {
@@ -42,8 +36,6 @@ class ChildTask : public std::suspend_always {
       co_return co_await awaitable;
     }
   }
-
-  Task<AwaitValue<Awaitable>> task_;
 };
 
 template <class... Awaitables>

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "crpc/detail/copy_bytes.h"
 #include "crpc/detail/result_awaiter.h"
 #include "crpc/detail/session_backend.h"
 
@@ -22,7 +23,7 @@ bool ResultAwaiter::start_operation(std::coroutine_handle<> coroutine, Repetitio
       const bool is_synchronous = starting_link == link;
       if (is_synchronous) starting_link = nullptr;
       if (ResultAwaiter* awaiter = consume_link(link)) {
-        awaiter->result_.emplace(result);
+        awaiter->store_result(result);
         if (!is_synchronous) awaiter->coroutine_.resume();
       }
     });
@@ -38,6 +39,17 @@ inline ResultAwaiter* ResultAwaiter::consume_link(Link* link) {
   if (awaiter != nullptr) awaiter->link_ = nullptr;
   delete link;
   return awaiter;
+}
+
+inline void ResultAwaiter::store_result(const CallResult& result) {
+  const Completion& completion = result.get_completion();
+  if (result.is_ok() && completion.timing == nullptr && completion.payload.size() < response_space_.size()) {
+    copy_bytes(response_space_.data(), completion.payload);
+    response_space_ = response_space_.first(completion.payload.size());
+    has_plain_response_ = true;
+  } else {
+    result_.emplace(result);
+  }
 }
 
 inline bool ResultAwaiter::resume_later(SessionBackend& backend) {

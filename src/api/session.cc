@@ -5,49 +5,66 @@
 
 namespace crpc {
 
-struct CallAwaitable::StopRegistration {
-  std::optional<std::stop_callback<std::function<void()>>> callback;
+struct CallAwaitable::Extension {
+  using StopRegistration = std::optional<std::stop_callback<std::function<void()>>>;
+
+  CallOptions options;
+  Buffer metadata;
+  std::stop_token stop_token;
+  std::shared_ptr<StopRegistration> stop_registration;
+  std::shared_ptr<detail::ResolutionState> resolution;
 };
 
-[[gnu::always_inline]] inline CallId CallAwaitable::submit_call(CallCallback&& callback) {
-  const detail::Submission submission{
-      .method = method_, .request = request_, .storage = storage_.empty() ? nullptr : &storage_};
-  if (!options_.track_resolution) return backend_->submit_call(submission, options_, std::move(callback));
-  CallOptions options = options_;
-  resolution_ = detail::ResolutionState::track_call(backend_, options);
-  return backend_->submit_call(submission, options, std::move(callback));
+void CallAwaitable::ExtensionDeleter::operator()(Extension* extension) const noexcept { delete extension; }
+
+void CallAwaitable::create_extension(const CallOptions& options, const std::stop_token& stop_token) {
+  extension_.reset(new Extension{options, Buffer::copy_from(options.metadata.get_bytes()), stop_token});
+  extension_->options.metadata = MetadataView(extension_->metadata.get_view());
 }
 
-void CallAwaitable::submit_stoppable_call(CallCallback&& callback) {
-  if (stop_token_.stop_requested()) {
-    if (CallOptions options = options_; options.track_resolution)
-      resolution_ = detail::ResolutionState::track_call(backend_, options);
+inline detail::Submission CallAwaitable::make_submission() const {
+  return {.method = method_, .request = request_, .storage = storage_.empty() ? nullptr : &storage_};
+}
+
+void CallAwaitable::submit_extended_call(CallCallback&& callback) {
+  Extension& extension = *extension_;
+  if (extension.options.track_resolution) {
+    extension.resolution = detail::ResolutionState::track_call(backend_, extension.options);
+    set_response_space({});
+  }
+  if (!extension.stop_token.stop_possible()) {
+    backend_->submit_call(make_submission(), extension.options, std::move(callback));
+    return;
+  }
+  if (extension.stop_token.stop_requested()) {
     return callback.invoke({.status = Status::kCancelled,
                             .execution = Execution::kNotExecuted,
                             .error = {"a stop was requested before the call was awaited"}});
   }
   // After the submission, another thread may destroy this object.
-  const auto registration = stop_registration_ = std::make_shared<StopRegistration>();
-  const std::stop_token stop_token = stop_token_;
+  const auto registration = extension.stop_registration = std::make_shared<Extension::StopRegistration>();
+  const std::stop_token stop_token = extension.stop_token;
   auto backend = backend_;
-  const CallId id = submit_call(std::move(callback));
-  registration->callback.emplace(stop_token, [backend = std::move(backend), id] {
-    // The cancellation may resume the coroutine, which destroys this function. The task has its own
-    // reference.
-    backend->dispatch_task([backend, id] { backend->cancel_call(id); });
+  const CallId id = backend->submit_call(make_submission(), extension.options, std::move(callback));
+  registration->emplace(stop_token, [backend = std::move(backend), id] {
+    // The cancellation may resume the coroutine, which destroys this function.
+    const auto owner = backend;
+    owner->dispatch_task([owner, id] { owner->cancel_call(id); });
   });
 }
 
 bool CallAwaitable::await_suspend(std::coroutine_handle<> coroutine) {
   const bool is_pending = start_operation(coroutine, Repetition::kForbidden, [this](CallCallback&& callback) {
-    if (stop_token_.stop_possible()) return submit_stoppable_call(std::move(callback));
-    submit_call(std::move(callback));
+    if (extension_) return submit_extended_call(std::move(callback));
+    backend_->submit_call(make_submission(), {timeout_, deadline_, priority_}, std::move(callback));
   });
   // A coroutine that repeats a refused call must let the event loop run, or the refusals never end.
   return is_pending || resume_later(*std::shared_ptr(backend_));
 }
 
-void CallAwaitable::attach_resolution(CallResult& result) { resolution_->attach_to_result(result); }
+void CallAwaitable::attach_resolution(CallResult& result) {
+  if (extension_->resolution) extension_->resolution->attach_to_result(result);
+}
 
 void Session::throw_empty_error() {
   throw Error(

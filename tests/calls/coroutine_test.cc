@@ -90,6 +90,42 @@ TEST_F(CoroutineTest, DestroyingTheEndpointEndsASleep) {
   EXPECT_THAT(results, ElementsAre(false, false, false));
 }
 
+constexpr Method<std::string, std::string> kTextMethod{kCustom};
+
+TEST_F(CoroutineTest, TypedHandlerIsDeferredOnlyWhileItIsSuspended) {
+  std::vector<std::uint64_t> deferred_counts;
+  const auto handler = [&, suffix = std::string(100, '!')](const std::string& request) -> Task<std::string> {
+    deferred_counts.push_back(get_server_statistics().deferred_calls);
+    if (request.starts_with("sleep")) co_await sleep_for(1ms);
+    deferred_counts.push_back(get_server_statistics().deferred_calls);
+    if (request.ends_with("throw")) throw Error("no such account");
+    co_return request + suffix;
+  };
+  kTextMethod.register_handler(server->get_endpoint(), handler);
+  for (const std::string prefix : {"", "sleep"}) {
+    const std::string request = prefix + std::string(100, 'x');
+    EXPECT_THAT(run_call(kCustom, request), HasResponse(request + std::string(100, '!')));
+    EXPECT_THAT(run_call(kCustom, request + "throw"),
+                HasError(Status::kHandlerAborted, Execution::kUnknown, "no such account"));
+  }
+  EXPECT_THAT(deferred_counts, ElementsAre(0, 0, 0, 0, 0, 1, 0, 1));
+}
+
+TEST_F(CoroutineTest, AwaitedTypedCallHasItsResponseTimingAndResolutionAtEverySize) {
+  kTextMethod.register_handler(server->get_endpoint(),
+                               [](const std::string& request) { return make_payload(std::stoul(request)); });
+  const CallOptions variants[] = {{}, {.record_timing = true}, {.track_resolution = true}};
+  for (const std::size_t size : {0, 1, 639, 640, 641, 1400, 2049, 100'000}) {
+    for (const CallOptions& options : variants) {
+      const std::string request = std::to_string(size);
+      const TypedResult<std::string> result = await_result(kTextMethod.call(session, request, options));
+      EXPECT_EQ(result.get_response(), make_payload(size));
+      EXPECT_EQ(result.timing.network > 0s, options.record_timing);
+      EXPECT_EQ(static_cast<bool>(result.resolution), options.track_resolution);
+    }
+  }
+}
+
 TEST_F(CoroutineTest, SleepNeedsASessionOutsideAnEndpointThread) {
   EXPECT_THAT([&] { await_result(sleep_for(1ms)); }, match_error("pass a session"));
 }

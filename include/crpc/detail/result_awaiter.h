@@ -4,6 +4,7 @@
 #include <coroutine>
 #include <memory>
 #include <optional>
+#include <span>
 #include <utility>
 
 #include "crpc/call_callback.h"
@@ -16,7 +17,7 @@ class SessionBackend;
 /// while it waits, though not concurrently with the resumption.
 class ResultAwaiter {
  public:
-  ResultAwaiter() = default;
+  ResultAwaiter() {}  // NOLINT(modernize-use-equals-default): value initialization would clear result_.
   /// Throws Error if a coroutine awaits `other`.
   ResultAwaiter(ResultAwaiter&& other) {  // NOLINT(performance-noexcept-move-constructor)
     if (other.link_ != nullptr) throw Error("an awaitable cannot be moved while a coroutine awaits it");
@@ -41,18 +42,27 @@ class ResultAwaiter {
   bool resume_later(SessionBackend& backend);
   CallResult take_result() { return std::move(*result_); }
 
+  /// A response that fits `space` and has no timing is copied there instead of into a CallResult, which would
+  /// allocate.
+  void set_response_space(std::span<std::byte> space) { response_space_ = space; }
+  bool has_plain_response() const { return has_plain_response_; }
+  ByteView get_plain_response() const { return response_space_; }
+
  private:
   /// Points to the awaiter until that is destroyed. The pending callback owns it.
   using Link = std::atomic<ResultAwaiter*>;
 
   /// Frees `link`, and returns its awaiter or null.
   static ResultAwaiter* consume_link(Link* link);
+  void store_result(const CallResult& result);
 
   Link* link_ = nullptr;
   std::coroutine_handle<> coroutine_;
-  std::optional<CallResult> result_;
+  std::span<std::byte> response_space_;
+  bool has_plain_response_ = false;
   /// Moved from, or awaited with Repetition::kForbidden.
   bool is_consumed_ = false;
+  std::optional<CallResult> result_;
 };
 
 }  // namespace crpc::detail
