@@ -69,7 +69,7 @@ class CallStream {
     start_open_loop(client.get_endpoint(), calls_per_second, random);
   }
   void start_open_loop(Endpoint& client, double calls_per_second, std::mt19937_64& random) {
-    schedule_arrivals(client, simulation_.get_time(), calls_per_second, random);
+    schedule_arrivals(client, client.get_time(), calls_per_second, random);
   }
 
   /// Issues `burst_size` calls now, and again after each `period`.
@@ -130,13 +130,14 @@ class CallStream {
   void schedule_arrivals(Timer& timer, TimePoint arrival_time, double calls_per_second,
                          std::mt19937_64& random) {
     if (is_stopped_) return;
+    const TimePoint now = timer.get_time();
     while (true) {
       const std::chrono::duration<double> gap(std::exponential_distribution<>(calls_per_second)(random));
       arrival_time += std::chrono::round<Duration>(gap);
-      if (arrival_time > simulation_.get_time()) break;
+      if (arrival_time > now) break;
       issue_call(arrival_time);
     }
-    timer.schedule_task(arrival_time - simulation_.get_time(),
+    timer.schedule_task(arrival_time - timer.get_time(),
                         [this, &timer, arrival_time, calls_per_second, &random] {
                           issue_call(arrival_time);
                           schedule_arrivals(timer, arrival_time, calls_per_second, random);
