@@ -167,11 +167,24 @@ const void* crpc_result_get_response(const crpc_result* result, size_t* response
 
 const char* crpc_result_get_error_message(const crpc_result* result) {
   try {
-    const std::lock_guard lock(result->error_message_mutex);
+    const std::lock_guard lock(result->text_mutex);
     if (!result->error_message) result->error_message = result->value.get_error_message();
     return result->error_message->c_str();
   } catch (const std::exception&) {
     return "out of memory while formatting the error message";
+  }
+}
+
+const char* crpc_result_get_redirect_address(const crpc_result* result) {
+  try {
+    const std::lock_guard lock(result->text_mutex);
+    if (!result->redirect_address) {
+      const std::optional<crpc::Address> address = result->value.get_redirect_address();
+      result->redirect_address = address ? address->to_string() : "";
+    }
+    return result->redirect_address->c_str();
+  } catch (const std::exception&) {
+    return "";
   }
 }
 

@@ -10,6 +10,13 @@ namespace {
 
 crpc_error out_of_memory_error{"out of memory"};
 
+std::vector<crpc::Address> resolve_addresses(const char* const* texts, std::size_t address_count) {
+  std::vector<crpc::Address> addresses;
+  for (const char* text : std::span(require_argument(texts, "addresses"), address_count))
+    addresses.push_back(crpc::Address::resolve(require_argument(text, "addresses[i]")));
+  return addresses;
+}
+
 }  // namespace
 
 crpc_error* crpc::c::make_error(const char* message) noexcept {
@@ -119,6 +126,12 @@ void crpc_session_options_set_pin_incarnation(crpc_session_options* options, boo
   options->value.pin_incarnation = pin_incarnation;
 }
 
+crpc_error* crpc_session_options_set_service_name(crpc_session_options* options, const char* service_name) {
+  return catch_errors([&] {
+    require_argument(options, "options")->value.service_name = require_argument(service_name, "service_name");
+  });
+}
+
 void crpc_session_options_destroy(crpc_session_options* options) { delete options; }
 
 crpc_error* crpc_client_open_session(crpc_client* client, const char* server,
@@ -135,6 +148,30 @@ crpc_error* crpc_session_close(crpc_session* session) {
 }
 
 void crpc_session_destroy(crpc_session* session) { crpc::c::destroy_handle(session); }
+
+crpc_error* crpc_mutable_server_name_create(const char* const* addresses, size_t address_count,
+                                            crpc_mutable_server_name** name) {
+  return create_handle(name, "name",
+                       [&] { return crpc::MutableServerName(resolve_addresses(addresses, address_count)); });
+}
+
+crpc_error* crpc_mutable_server_name_set_addresses(crpc_mutable_server_name* name,
+                                                   const char* const* addresses, size_t address_count) {
+  return catch_errors([&] {
+    require_argument(name, "name")->value.set_addresses(resolve_addresses(addresses, address_count));
+  });
+}
+
+void crpc_mutable_server_name_destroy(crpc_mutable_server_name* name) { delete name; }
+
+crpc_error* crpc_client_open_session_to_name(crpc_client* client, const crpc_mutable_server_name* name,
+                                             const crpc_session_options* options, crpc_session** session) {
+  return create_handle(session, "session", [&] {
+    return require_argument(client, "client")
+        ->value.open_session(require_argument(name, "name")->value,
+                             options != nullptr ? options->value : crpc::SessionOptions{});
+  });
+}
 
 crpc_error* crpc_retry_options_create(crpc_retry_options** options) {
   return create_handle(options, "options", [] { return crpc::RetryOptions{}; });

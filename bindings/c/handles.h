@@ -31,6 +31,10 @@ struct crpc_client {
   crpc::Client value;
 };
 
+struct crpc_mutable_server_name {
+  crpc::MutableServerName value;
+};
+
 struct crpc_session_options {
   crpc::SessionOptions value;
 };
@@ -51,9 +55,10 @@ struct crpc_call_options {
 
 struct crpc_result {
   crpc::CallResult value;
-  /// Formatted on first use, because most results are never asked for it.
+  /// Formatted on first use, because most results are never asked for them.
   mutable std::optional<std::string> error_message;
-  mutable std::mutex error_message_mutex;
+  mutable std::optional<std::string> redirect_address;
+  mutable std::mutex text_mutex;
 };
 
 // NOLINTEND(readability-identifier-naming)

@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 
+#include "crpc/address.h"
 #include "crpc/buffer.h"
 #include "crpc/status.h"
 #include "crpc/types.h"
@@ -43,7 +45,7 @@ struct Completion {
     const std::byte* data = payload.data();
     std::size_t size = payload.size();
     asm("" : "+r"(data), "+r"(size));
-    return {status, execution, {data, size}, storage, timing, error, error_code};
+    return {status, execution, {data, size}, storage, timing, error, error_code, is_retry_exhausted};
   }
 
   Status status = Status::kOk;
@@ -53,7 +55,12 @@ struct Completion {
   const CallTiming* timing = nullptr;
   ErrorText error{};
   std::uint32_t error_code = 0;
+  /// A retrying session, in this process or behind a server that forwarded its result, has given up.
+  bool is_retry_exhausted = false;
 };
+
+/// Returns the address in the error message of a redirect, or nothing for any other result.
+std::optional<Address> parse_redirect(Status status, std::string_view message);
 
 }  // namespace detail
 
@@ -101,6 +108,10 @@ class CallResult {
   std::string get_error_message() const;
   /// Returns the code that the handler passed to ServerCall::fail or refuse, or 0.
   std::uint32_t get_error_code() const { return completion_.error_code; }
+  /// Returns the address that the handler passed to ServerCall::redirect, or nothing.
+  std::optional<Address> get_redirect_address() const {
+    return detail::parse_redirect(status, as_text(completion_.payload));
+  }
   CallTiming get_timing() const { return completion_.timing != nullptr ? *completion_.timing : CallTiming{}; }
   /// Returns the final outcome of a blocking or awaited call, which follows if this one is unknown. The
   /// handle is empty without CallOptions::track_resolution.

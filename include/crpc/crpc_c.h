@@ -4,8 +4,8 @@
  * then NULL or 0. Such a function reports a NULL argument as an error. The destroy functions ignore NULL, and
  * the others require valid arguments. Text and bytes are copied before a function returns.
  *
- * Clients and sessions are thread-safe. Any other object may be read by several threads at once. No function
- * is a cancellation point. */
+ * Clients, sessions and server names are thread-safe. Any other object may be read by several threads at
+ * once. No function is a cancellation point. */
 
 #ifndef CRPC_CRPC_C_H
 #define CRPC_CRPC_C_H
@@ -32,6 +32,7 @@ typedef struct crpc_error crpc_error;
 typedef struct crpc_credentials crpc_credentials;
 typedef struct crpc_client_options crpc_client_options;
 typedef struct crpc_client crpc_client;
+typedef struct crpc_mutable_server_name crpc_mutable_server_name;
 typedef struct crpc_session_options crpc_session_options;
 typedef struct crpc_session crpc_session;
 typedef struct crpc_retry_options crpc_retry_options;
@@ -63,7 +64,8 @@ enum {
   CRPC_STATUS_RESOURCE_EXHAUSTED = 19,
   CRPC_STATUS_PERMISSION_DENIED = 20,
   CRPC_STATUS_HANDLER_ABORTED = 21,
-  CRPC_STATUS_WRONG_SERVICE = 22
+  CRPC_STATUS_WRONG_SERVICE = 22,
+  CRPC_STATUS_REDIRECTED = 23
 };
 
 /* What the client knows about the handler, independently of the status. */
@@ -140,6 +142,9 @@ void crpc_session_options_set_slot_count(crpc_session_options* options, uint32_t
 void crpc_session_options_set_credit_count(crpc_session_options* options, uint32_t credit_count);
 void crpc_session_options_set_max_queued_calls(crpc_session_options* options, uint32_t max_queued_calls);
 void crpc_session_options_set_pin_incarnation(crpc_session_options* options, bool pin_incarnation);
+/* Calls to a server that states another name complete with CRPC_STATUS_WRONG_SERVICE. Without this option, a
+ * session keeps the first name that it meets. */
+crpc_error* crpc_session_options_set_service_name(crpc_session_options* options, const char* service_name);
 void crpc_session_options_destroy(crpc_session_options* options);
 
 /* `server` is "10.0.0.1:7400", "[::1]:7400" or "host:7400". The first call establishes the connection.
@@ -151,6 +156,20 @@ CRPC_NODISCARD crpc_error* crpc_client_open_session(crpc_client* client, const c
 crpc_error* crpc_session_close(crpc_session* session);
 /* Frees the handle. Calls in progress continue. */
 void crpc_session_destroy(crpc_session* session);
+
+/* A list of addresses that the application can replace while sessions use it, as when it promotes a standby.
+ * The list is in order of preference. A host name in it is resolved once, which blocks. */
+
+crpc_error* crpc_mutable_server_name_create(const char* const* addresses, size_t address_count,
+                                            crpc_mutable_server_name** name);
+/* Untransmitted calls go to the first address if that one has changed, or if theirs is no longer listed. */
+crpc_error* crpc_mutable_server_name_set_addresses(crpc_mutable_server_name* name,
+                                                   const char* const* addresses, size_t address_count);
+/* Frees the handle. Its sessions keep the latest list. */
+void crpc_mutable_server_name_destroy(crpc_mutable_server_name* name);
+/* As crpc_client_open_session. */
+crpc_error* crpc_client_open_session_to_name(crpc_client* client, const crpc_mutable_server_name* name,
+                                             const crpc_session_options* options, crpc_session** session);
 
 /* Retries */
 
@@ -217,6 +236,8 @@ const void* crpc_result_get_response(const crpc_result* result, size_t* response
 const char* crpc_result_get_error_message(const crpc_result* result);
 /* Returns the application's code that the handler failed or refused the call with, or 0. */
 uint32_t crpc_result_get_error_code(const crpc_result* result);
+/* Returns the address of CRPC_STATUS_REDIRECTED, such as "10.0.0.2:7400", and otherwise "". */
+const char* crpc_result_get_redirect_address(const crpc_result* result);
 /* Waits for the final outcome of a blocking call, which the caller destroys: after CRPC_EXECUTION_UNKNOWN,
  * what `on_resolution` would receive, and otherwise a copy of `result`. After `timeout_ns` the outcome is
  * CRPC_STATUS_TIMEOUT with CRPC_EXECUTION_UNKNOWN, and the function can be called on `result` again. */

@@ -13,9 +13,10 @@ struct RetryOptions {
   /// at `initial_backoff` and doubles up to `max_backoff`.
   SaturatingDuration initial_backoff = std::chrono::milliseconds(2);
   SaturatingDuration max_backoff = std::chrono::milliseconds(500);
-  /// The session's retry budget is a token bucket that starts full, with `budget_burst` tokens. Each call
-  /// adds `budget_ratio` tokens and each retry takes one. At most `budget_burst` calls are in backoff at a
-  /// time.
+  /// The retry budget is a token bucket that starts full, with `budget_burst` tokens. Each call adds
+  /// `budget_ratio` tokens and each retry takes one. The sessions of a Client or Endpoint share it if they
+  /// have the same server name and these two values. At most `budget_burst` calls of a session are in
+  /// backoff.
   double budget_ratio = 0.1;
   std::uint32_t budget_burst = 1000;
   /// How long a call with an unknown outcome waits for its resolution, also beyond its deadline.
@@ -27,6 +28,7 @@ void validate_options(const RetryOptions& options);
 
 /// Returns a session that submits its calls to `session`, and repeats one only after Execution::kNotExecuted
 /// with a transient status. So the handler still runs at most once. All attempts share the call's deadline.
+/// After a redirect, that call and later ones go to the new address, unless `session` is pinned.
 ///
 /// A call completes with the result of its last attempt or, if that is unknown, with its resolution: at the
 /// latest `resolution_timeout` after the deadline. Cancelling or closing ends the backoff and that wait.

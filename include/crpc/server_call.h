@@ -28,6 +28,7 @@ struct Reply {
   ByteView payload;                 ///< The response, or an error message.
   const Buffer* storage = nullptr;  ///< If set, holds exactly `payload`.
   std::uint32_t error_code = 0;
+  bool is_retry_exhausted = false;  ///< See Completion. Requires Status::kUnavailable.
 };
 
 /// Returns the reply for a handler that threw or dropped its call. It may have done any part of its work.
@@ -189,8 +190,12 @@ class ServerCall {
   void refuse(std::string_view message, Status status = Status::kUnavailable, std::uint32_t error_code = 0) {
     if (status == Status::kOk || status == Status::kOutcomeUnknown || status == Status::kHandlerAborted)
       throw Error("ServerCall::refuse: status must not be kOk, kOutcomeUnknown or kHandlerAborted");
+    if (status == Status::kRedirected) throw Error("ServerCall::refuse: use redirect for kRedirected");
     send_reply({status, Execution::kNotExecuted, as_bytes(message), nullptr, error_code});
   }
+  /// Refuses with Status::kRedirected: another server of the same service, such as the new primary, should
+  /// get this call and the session's later ones. Throws Error if `address` has a wildcard IP or port 0.
+  void redirect(const Address& address, std::string_view message = {});
   /// Answers with Status::kOutcomeUnknown and Execution::kUnknown: the call may or may not have taken effect,
   /// as after a nested call with an unknown outcome. The answer is final, so the resolution is unknown too.
   void report_unknown_outcome(std::string_view message) {

@@ -30,10 +30,11 @@ enum class Status : std::uint8_t {
   kPermissionDenied = 20,   ///< The server does not allow this caller to use the method.
   kHandlerAborted = 21,     ///< The handler threw or dropped the call, so its effect is Execution::kUnknown.
   kWrongService = 22,       ///< The server has another service name than the session expects.
+  kRedirected = 23,         ///< The handler called ServerCall::redirect.
 };
 
 namespace detail {
-inline constexpr Status kLastStatus = Status::kWrongService;
+inline constexpr Status kLastStatus = Status::kRedirected;
 }  // namespace detail
 
 /// What the client knows about the handler, independently of Status.

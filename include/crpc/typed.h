@@ -130,7 +130,8 @@ class [[nodiscard]] TypedResult {
         execution(result.execution),
         timing(result.get_timing()),
         resolution(result.get_resolution()),
-        error_code(result.get_error_code()) {
+        error_code(result.get_error_code()),
+        is_retry_exhausted_(result.get_completion().is_retry_exhausted) {
     if (result.is_ok()) {
       decode_response(method, result.response());
     } else {
@@ -146,6 +147,7 @@ class [[nodiscard]] TypedResult {
         timing(other.timing),
         resolution(std::move(other.resolution)),
         error_code(std::exchange(other.error_code, 0)),
+        is_retry_exhausted_(other.is_retry_exhausted_),
         response_(std::move(other.response_)) {}
   TypedResult& operator=(TypedResult&& other) noexcept(std::is_nothrow_move_assignable_v<Response>) {
     if (this == &other) return *this;
@@ -155,6 +157,7 @@ class [[nodiscard]] TypedResult {
     timing = other.timing;
     resolution = std::move(other.resolution);
     error_code = std::exchange(other.error_code, 0);
+    is_retry_exhausted_ = other.is_retry_exhausted_;
     response_ = std::move(other.response_);
     return *this;
   }
@@ -168,6 +171,10 @@ class [[nodiscard]] TypedResult {
   std::uint32_t error_code = 0;  ///< See CallResult::get_error_code.
 
   bool is_ok() const { return status == Status::kOk; }
+  /// See CallResult::get_redirect_address.
+  std::optional<Address> get_redirect_address() const {
+    return detail::parse_redirect(status, error_message);
+  }
   /// Throws Error, with the status, the execution and the error message, unless is_ok().
   const Response& get_response() const& {
     check_status();
@@ -193,10 +200,14 @@ class [[nodiscard]] TypedResult {
     status = Status::kInvalidMessage;
     error_message = detail::format_parse_error("response", method, response);
   }
+  template <class>
+  friend class TypedCall;
+
   void check_status() const {
     if (!is_ok()) detail::throw_missing_response(status, execution, error_message);
   }
 
+  bool is_retry_exhausted_ = false;
   Response response_{};
 };
 
@@ -251,6 +262,7 @@ class TypedCall {
   void refuse(std::string_view message, Status status = Status::kUnavailable, std::uint32_t error_code = 0) {
     call_->refuse(message, status, error_code);
   }
+  void redirect(const Address& address, std::string_view message = {}) { call_->redirect(address, message); }
   void report_unknown_outcome(std::string_view message) { call_->report_unknown_outcome(message); }
   /// As ServerCall::forward_result, for a nested call that failed. Throws Error if it succeeded.
   template <class NestedResponse>
@@ -259,7 +271,8 @@ class TypedCall {
     call_->forward_result(CallResult({.status = result.status,
                                       .execution = result.execution,
                                       .payload = as_bytes(result.error_message),
-                                      .error_code = result.error_code}));
+                                      .error_code = result.error_code,
+                                      .is_retry_exhausted = result.is_retry_exhausted_}));
   }
 
   /// For the identity, the metadata, the deadline and cancellation.

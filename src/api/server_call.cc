@@ -66,7 +66,8 @@ void ServerCall::forward_result(const CallResult& result) {
   if (result.is_ok()) {
     send_reply({.payload = result.response(), .storage = result.get_completion().storage});
   } else if (result.execution == Execution::kNotExecuted) {
-    refuse(result.get_error_message(), Status::kUnavailable, result.get_error_code());
+    send_reply({Status::kUnavailable, Execution::kNotExecuted, as_bytes(result.get_error_message()), nullptr,
+                result.get_error_code(), result.get_completion().is_retry_exhausted});
   } else if (result.execution == Execution::kExecuted) {
     // The status tells a handler that failed from one whose response was lost.
     send_reply({result.status, Execution::kExecuted, as_bytes(result.get_error_message()), nullptr,

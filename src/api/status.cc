@@ -27,7 +27,8 @@ std::string_view to_string(Status status) {
                               "resource_exhausted",
                               "permission_denied",
                               "handler_aborted",
-                              "wrong_service"};
+                              "wrong_service",
+                              "redirected"};
   static_assert(kNames.size() == static_cast<std::size_t>(detail::kLastStatus) + 1);
   const auto index = static_cast<std::size_t>(status);
   return index < kNames.size() ? kNames[index] : "unrecognized";

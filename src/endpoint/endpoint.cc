@@ -40,11 +40,7 @@ void Endpoint::register_method(MethodId method, Handler handler, const MethodOpt
 }
 
 Session Endpoint::open_session(const ServerName& server, const SessionOptions& options) {
-  get_loop().validate_server(server);
-  const auto session = std::make_shared<detail::EndpointSession>(*loop_, loop_->get_handle());
-  loop_->client_.open_session(session, server, options);
-  loop_->sessions_.push_back(*session);
-  return Session(detail::EndpointSession::make_handle(session));
+  return Session(get_loop().open_session(server, options, false));
 }
 
 bool Endpoint::poll() { return get_loop().poll_once(); }

@@ -87,6 +87,25 @@ void EndpointSession::notify_on_capacity(std::size_t request_bytes, std::functio
 
 void EndpointSession::close_session() {
   if (EventLoop* loop = get_loop()) loop->get_client().close_session(*this);
+  if (redirected_session_) redirected_session_->close_session();
+}
+
+std::shared_ptr<RetryBudget> EndpointSession::share_retry_budget(double ratio, std::uint32_t burst) {
+  if (get_owner() == nullptr || get_owner()->is_inherited()) return nullptr;
+  return loop_handle_->retry_budgets.share_budget(peer->routes.get_name().to_string(), ratio, burst);
+}
+
+std::shared_ptr<SessionBackend> EndpointSession::follow_redirect(const Address& address) {
+  EventLoop* const loop = get_loop();
+  if (loop == nullptr || is_pinned || is_closed) return nullptr;
+  if (!redirected_session_) {
+    SessionOptions redirected_options = options;
+    redirected_options.service_name = peer->verifier.get_service_name();
+    redirected_session_ = loop->open_session(peer->routes.get_name(), redirected_options, true);
+  }
+  loop->get_client().get_connections().apply_redirect(
+      *static_cast<EndpointSession&>(*redirected_session_).peer, address, loop->get_time());
+  return redirected_session_;
 }
 
 bool EndpointSession::post_continuation(std::function<void()> continuation) {

@@ -39,6 +39,16 @@ class EventLoop {
   ThreadOwnership& get_ownership() { return ownership_; }
   /// `source` outlives the last poll.
   void set_call_source(CallSource& source) { call_source_ = &source; }
+  /// See Endpoint::open_session and ClientSession::follows_redirects.
+  std::shared_ptr<SessionBackend> open_session(const ServerName& server, const SessionOptions& options,
+                                               bool follows_redirects) {
+    validate_server(server);
+    const auto session = std::make_shared<EndpointSession>(*this, handle_);
+    session->follows_redirects = follows_redirects;
+    client_.open_session(session, server, options);
+    sessions_.push_back(*session);
+    return EndpointSession::make_handle(session);
+  }
   /// See Endpoint::post_task.
   void post_task(std::function<void()> task);
   /// See SessionBackend::post_continuation.

@@ -3,6 +3,7 @@
 #include <functional>
 #include <mutex>
 
+#include "endpoint/retry_budget.h"
 #include "util/fork_detector.h"
 
 namespace crpc::detail {
@@ -19,6 +20,8 @@ class LoopHandle {
   void dispatch_task(const std::function<void()>& task);
   /// The loop's destructor calls this first.
   void detach_from_loop();
+
+  RetryBudgetTable retry_budgets;
 
  private:
   const ForkDetector fork_detector_;

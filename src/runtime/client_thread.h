@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "endpoint/call_source.h"
+#include "endpoint/retry_budget.h"
 #include "runtime/drain_rate_estimator.h"
 #include "runtime/endpoint_thread.h"
 #include "runtime/record_ring.h"
@@ -56,6 +57,8 @@ class ClientThread final : public EndpointThread, private CallSource {
   void release_target(std::shared_ptr<SessionTarget> target);
 
   void add_statistics(Statistics& total) const override;
+
+  RetryBudgetTable retry_budgets;
 
  private:
   struct CallRecord;

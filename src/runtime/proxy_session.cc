@@ -49,6 +49,7 @@ class ProxySession final : public SessionBackend {
 
   void close_session() override {
     if (is_closed_.exchange(true)) return;
+    if (has_redirected_session_) redirected_session_->is_closed_ = true;
     thread_->post_task([&target = *target_](Endpoint&) {
       target.is_closed = true;
       if (target.session) target.session.close();
@@ -56,6 +57,24 @@ class ProxySession final : public SessionBackend {
   }
 
   bool admit_retry() override { return thread_->admit_retry(); }
+
+  std::shared_ptr<RetryBudget> share_retry_budget(double ratio, std::uint32_t burst) override {
+    if (thread_->is_inherited()) return nullptr;
+    return thread_->retry_budgets.share_budget(target_->server.to_string(), ratio, burst);
+  }
+
+  std::shared_ptr<SessionBackend> follow_redirect(const Address& address) override {
+    std::shared_ptr<SessionBackend> backend = target_->session.get_backend().follow_redirect(address);
+    if (!backend) return nullptr;
+    if (!redirected_session_) {
+      auto target = std::make_shared<SessionTarget>(target_->server, target_->options);
+      target->session = Session(std::move(backend));
+      redirected_session_ = std::make_shared<ProxySession>(thread_, std::move(target));
+      has_redirected_session_ = true;
+      if (is_closed_) redirected_session_->is_closed_ = true;
+    }
+    return redirected_session_;
+  }
 
   bool post_continuation(std::function<void()> continuation) override {
     return thread_->post_continuation(std::move(continuation));
@@ -71,6 +90,9 @@ class ProxySession final : public SessionBackend {
   const std::shared_ptr<ClientThread> thread_;
   std::shared_ptr<SessionTarget> target_;
   std::atomic<bool> is_closed_{false};
+  /// Publishes `redirected_session_`, which the endpoint's thread sets once.
+  std::atomic<bool> has_redirected_session_{false};
+  std::shared_ptr<ProxySession> redirected_session_;
 };
 
 }  // namespace

@@ -65,8 +65,9 @@ struct alignas(64) RetriedCall {
   std::shared_ptr<RetryingSession> session;
   /// Zero once the call has completed. The session's mutex guards it.
   CallId id = 0;
-  /// The id of the latest attempt in the wrapped session. The session's mutex guards it.
+  /// The id of the latest attempt in `attempt_backend`. The session's mutex guards both.
   CallId attempt_id = 0;
+  SessionBackend* attempt_backend = nullptr;
   std::atomic<std::uint32_t> reference_count{0};
   std::uint32_t table_index = 0;
 

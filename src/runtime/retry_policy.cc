@@ -19,7 +19,8 @@ void validate_options(const RetryOptions& options) {
 namespace detail {
 
 bool RetryPolicy::is_retryable(const CallResult& result) {
-  if (result.execution != Execution::kNotExecuted) return false;
+  // If each hop of a chain repeated the attempts of the next, their number would grow exponentially.
+  if (result.execution != Execution::kNotExecuted || result.get_completion().is_retry_exhausted) return false;
   switch (result.status) {
     case Status::kTimeout:
     case Status::kQueueFull:
@@ -29,6 +30,8 @@ bool RetryPolicy::is_retryable(const CallResult& result) {
     case Status::kSessionReset:
     case Status::kServerRestarted:
     case Status::kResourceExhausted:
+    case Status::kWrongService:
+    case Status::kRedirected:
       return true;
     default:
       return false;
@@ -44,7 +47,7 @@ Duration RetryPolicy::get_backoff(std::uint32_t attempt_count) const {
 
 bool RetryPolicy::can_retry(std::uint32_t attempt_count, Duration remaining_time) const {
   return attempt_count < options_.max_attempts && get_backoff(attempt_count) / 2 < remaining_time &&
-         token_count_ >= 1 && waiting_call_count_ < options_.budget_burst;
+         budget_->has_token() && waiting_call_count_ < options_.budget_burst;
 }
 
 Duration RetryPolicy::draw_delay(std::uint32_t attempt_count, const EntropySource& entropy) const {

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <algorithm>
+#include <memory>
 
 #include "crpc/retry.h"
+#include "endpoint/retry_budget.h"
 #include "util/entropy.h"
 
 namespace crpc::detail {
@@ -10,19 +11,21 @@ namespace crpc::detail {
 /// Decides whether and when a session repeats a call.
 class RetryPolicy {
  public:
-  explicit RetryPolicy(const RetryOptions& options) : options_(options), token_count_(options.budget_burst) {}
+  /// Without `budget` the session has one of its own.
+  RetryPolicy(const RetryOptions& options, std::shared_ptr<RetryBudget> budget)
+      : options_(options),
+        budget_(budget ? std::move(budget)
+                       : std::make_shared<RetryBudget>(options.budget_ratio, options.budget_burst)) {}
 
   /// True if the handler did not run and another attempt may succeed.
   static bool is_retryable(const CallResult& result);
 
-  void record_call() {
-    token_count_ = std::min<double>(token_count_ + options_.budget_ratio, options_.budget_burst);
-  }
+  void record_call() { budget_->record_call(); }
   /// False if the call must end.
   bool can_retry(std::uint32_t attempt_count, Duration remaining_time) const;
   /// Charges the budget for another attempt. Requires can_retry.
   void begin_backoff() {
-    token_count_ -= 1;
+    budget_->take_token();
     ++waiting_call_count_;
   }
   /// Follows each begin_backoff, when the call stops waiting.
@@ -33,7 +36,7 @@ class RetryPolicy {
   Duration get_backoff(std::uint32_t attempt_count) const;
 
   const RetryOptions options_;
-  double token_count_;
+  const std::shared_ptr<RetryBudget> budget_;
   std::uint32_t waiting_call_count_ = 0;
 };
 

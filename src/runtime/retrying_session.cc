@@ -17,7 +17,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
       : session_(session),
         backend_(session.get_backend()),
         resolution_timeout_(options.resolution_timeout),
-        policy_(options) {}
+        policy_(options, backend_.share_retry_budget(options.budget_ratio, options.budget_burst)) {}
 
   CallId submit_call(const Submission& submission, const CallOptions& options,
                      CallCallback&& callback) override {
@@ -70,7 +70,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
   }
 
   void notify_on_capacity(std::size_t request_bytes, std::function<void()> callback) override {
-    backend_.notify_on_capacity(request_bytes, std::move(callback));
+    current_backend_.load()->notify_on_capacity(request_bytes, std::move(callback));
   }
   bool post_continuation(std::function<void()> continuation) override {
     return backend_.post_continuation(std::move(continuation));
@@ -106,25 +106,47 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
       handle_result(is_final ? std::exchange(state.attempt_reference, nullptr) : state.attempt_reference,
                     result);
     };
+    SessionBackend* const backend = current_backend_;
     CallId attempt_id = 0;
     call->attempt_reference = call;
     try {
-      attempt_id = backend_.submit_call(call->make_submission(), options, callback);
+      attempt_id = backend->submit_call(call->make_submission(), options, callback);
     } catch (...) {
       call->attempt_reference.reset();
       throw;
     }
     const std::lock_guard lock(mutex_);
     // The endpoint's thread may have started the second attempt already.
-    if (!is_first || call->attempt_id == 0) call->attempt_id = attempt_id;
+    if (is_first && call->attempt_id != 0) return;
+    call->attempt_id = attempt_id;
+    call->attempt_backend = backend;
+  }
+
+  /// Later calls follow the redirect too, even if this one has no attempt left.
+  void follow_redirect_later(const CallResult& result) {
+    const std::optional<Address> address = result.get_redirect_address();
+    if (!address) return;
+    post_continuation([self = shared_from_this(), address] {
+      if (const auto backend = self->backend_.follow_redirect(*address))
+        self->current_backend_ = backend.get();
+    });
+  }
+
+  /// Completes the call with a refusal that it would have retried with more attempts, budget or time.
+  void give_up_call(RetriedCall& call, const CallResult& result) {
+    Completion completion = result.get_completion();
+    completion.is_retry_exhausted = true;
+    complete_call(call, completion);
   }
 
   /// After a local refusal this runs on the submitting thread.
   void handle_result(const CallPointer& call, const CallResult& result) {
+    if (result.status == Status::kRedirected) [[unlikely]]
+      follow_redirect_later(result);
     const bool is_unknown = result.execution == Execution::kUnknown;
     if (is_unknown ? call->abort_status != Status::kOk : !RetryPolicy::is_retryable(result))
       return complete_call(*call, result.get_completion());
-    if (!is_unknown && !begin_backoff(*call)) return complete_call(*call, result.get_completion());
+    if (!is_unknown && !begin_backoff(*call)) return give_up_call(*call, result);
     call->result = result;
     call->needs_reset = true;
     // A resolution can arrive, and replace an unknown result, before the continuation runs.
@@ -173,7 +195,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     Duration delay = resolution_timeout_;
     if (call->is_in_backoff) {
       delay = policy_.draw_delay(call->attempt_count, loop.get_context().entropy);
-      if (delay >= call->options.deadline - now) return complete_call(*call, call->result->get_completion());
+      if (delay >= call->options.deadline - now) return give_up_call(*call, *call->result);
     }
     call->timer =
         loop.start_timer(add_saturating(std::min(now, call->options.deadline), delay), [this, call] {
@@ -215,12 +237,13 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     // Without an id, the submitting thread still uses the call.
     if (call->id == 0 || call->attempt_id == 0) return;
     const CallId attempt_id = call->attempt_id;
+    SessionBackend* const backend = call->attempt_backend;
     lock.unlock();
     call->abort_status = status;
     if (call->timer) {
       end_wait(call);
     } else if (status == Status::kCancelled) {
-      backend_.cancel_call(attempt_id);
+      backend->cancel_call(attempt_id);
     }
   }
 
@@ -242,6 +265,8 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
 
   const Session session_;
   SessionBackend& backend_;
+  /// Gets new attempts: `backend_`, or after a redirect the second session that it owns.
+  std::atomic<SessionBackend*> current_backend_{&backend_};
   const Duration resolution_timeout_;
   const ForkDetector fork_detector_;
 

@@ -1,6 +1,5 @@
 #include "crpc/server_name.h"
 
-#include <arpa/inet.h>
 #include <fmt/format.h>
 #include <sched.h>
 #include <unistd.h>
@@ -10,17 +9,11 @@
 
 #include "core/path/name_state.h"
 #include "transport/text_parsing.h"
+#include "util/ip_address.h"
 #include "util/start_thread.h"
 
 namespace crpc {
 namespace {
-
-/// `text` is a valid HOST:PORT.
-bool is_ip_literal(std::string_view text) {
-  in_addr parsed{};
-  return text.starts_with('[') ||
-         inet_pton(AF_INET, std::string(text.substr(0, text.rfind(':'))).c_str(), &parsed) == 1;
-}
 
 /// A new thread inherits the affinity of its creator, which may be an endpoint thread that spins on one core.
 void adopt_process_affinity() {
@@ -86,7 +79,7 @@ ServerName::ServerName(std::vector<Address> addresses) {
 ServerName ServerName::resolve(std::string_view text) {
   std::vector<Address> addresses = Address::resolve_all(text);
   text = detail::strip_whitespace(text);
-  if (is_ip_literal(text)) return addresses.front();
+  if (detail::is_ip_literal(text)) return addresses.front();
   return ServerName(std::make_shared<detail::NameState>(
       boost::algorithm::to_lower_copy(std::string(text), std::locale::classic()), std::move(addresses),
       std::make_shared<SystemResolver>()));

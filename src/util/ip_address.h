@@ -1,5 +1,7 @@
 #pragma once
 
+#include <arpa/inet.h>
+
 #include <algorithm>
 
 #include "crpc/address.h"
@@ -17,6 +19,13 @@ inline bool has_same_ip_and_port(const Address& left, const Address& right) {
 inline bool is_wildcard_address(const Address& address) {
   return std::all_of(address.ip.end() - (address.is_ipv4() ? 4 : 16), address.ip.end(),
                      [](std::uint8_t byte) { return byte == 0; });
+}
+
+/// True if the host of `text`, a HOST:PORT, needs no lookup.
+inline bool is_ip_literal(std::string_view text) {
+  in_addr parsed{};
+  return text.starts_with('[') ||
+         inet_pton(AF_INET, std::string(text.substr(0, text.rfind(':'))).c_str(), &parsed) == 1;
 }
 
 }  // namespace crpc::detail

@@ -10,6 +10,10 @@ namespace crpc::detail {
 
 inline constexpr std::string_view kDroppedCallMessage = "the handler dropped the call without answering it";
 
+/// Stands for Status::kUnavailable with Completion::is_retry_exhausted. A client that does not know it
+/// reports kUnavailable too.
+inline constexpr Status kRetryExhaustedStatus{255};
+
 /// A server without Status::kHandlerAborted reports an aborted handler as a decline with one of two messages.
 inline bool is_legacy_abort(const FailureHeader& header, std::string_view message) {
   return header.status == Status::kHandlerError && header.execution == Execution::kExecuted &&

@@ -130,6 +130,30 @@ TEST_F(CApiTest, BlockingAndCallbackCallsReturnTheResponse) {
   }
 }
 
+TEST_F(CApiTest, SessionFollowsItsNameAndChecksTheService) {
+  crpc::Server standby(
+      {.listen = "127.0.0.1:0", .credentials = crpc::ClusterKey::parse_hex(kKey), .service_name = "b"});
+  register_methods(standby);
+  standby.start();
+  const std::array texts{server.get_local_address().to_string(), standby.get_local_address().to_string()};
+  const std::array addresses{texts[0].c_str(), texts[1].c_str()};
+  const auto name =
+      create_owned(crpc_mutable_server_name_destroy, crpc_mutable_server_name_create, addresses.data(), 1);
+  const auto session_options = create_owned(crpc_session_options_destroy, crpc_session_options_create);
+  EXPECT_EQ(take_message(crpc_session_options_set_service_name(session_options.get(), "b")), "");
+  session = create_owned(crpc_session_destroy, crpc_client_open_session_to_name, client.get(), name.get(),
+                         session_options.get());
+  EXPECT_EQ(crpc_result_get_status(call_blocking(kEcho).get()), CRPC_STATUS_WRONG_SERVICE);
+
+  EXPECT_THAT(take_message(crpc_mutable_server_name_set_addresses(name.get(), addresses.data(), 0)),
+              HasSubstr("at least one address"));
+  EXPECT_EQ(take_message(crpc_mutable_server_name_set_addresses(name.get(), &addresses[1], 1)), "");
+  EXPECT_STREQ(crpc_result_get_redirect_address(call_blocking(kRedirect, texts[1]).get()), "");
+  const auto result = call_blocking(kRedirect, texts[0]);
+  EXPECT_EQ(format_result(result.get()), "redirected/not_executed/");
+  EXPECT_EQ(crpc_result_get_redirect_address(result.get()), texts[0]);
+}
+
 TEST_F(CApiTest, FailedCallsAreResultsWithAMessage) {
   for (const auto& [method, expected] : {std::pair{kFail, "handler_error/executed/"},
                                          {kRefuse, "unavailable/not_executed/"},

@@ -12,7 +12,8 @@ int main(int argc, char** argv) {
   }
   crpc::Server server({.listen = argv[1],
                        .credentials = crpc::Credentials::load_file(argv[2]),
-                       .faults = crpc::FaultOptions::parse(argv[3])});
+                       .faults = crpc::FaultOptions::parse(argv[3]),
+                       .service_name = "test/1"});
   test_service::register_methods(server);
   std::cout << server.get_local_address().to_string() << std::endl;
   std::cin.tie(nullptr);

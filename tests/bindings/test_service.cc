@@ -38,6 +38,10 @@ void register_methods(crpc::Server& server) {
                          [](ServerCall call) { call.report_unknown_outcome(as_text(call.request())); });
   server.register_method(kThrow,
                          [](ServerCall call) { throw crpc::Error(std::string(as_text(call.request()))); });
+  server.register_method(kRedirect, [own_address = server.get_local_address()](ServerCall call) {
+    const auto address = crpc::Address::resolve(as_text(call.request()));
+    address == own_address ? call.respond(call.request()) : call.redirect(address);
+  });
   server.register_method(kGetRemainingTime, [](ServerCall call) {
     call.respond(as_bytes(std::to_string(call.get_remaining_time() / std::chrono::milliseconds(1))));
   });

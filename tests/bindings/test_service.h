@@ -27,6 +27,8 @@ inline constexpr crpc::MethodId kRefuseTwice = 10;
 inline constexpr crpc::MethodId kListMetadata = 11;
 /// Throws an exception with the request as its message.
 inline constexpr crpc::MethodId kThrow = 20;
+/// Redirects to the address in the request, or responds with that address if it is the server's own.
+inline constexpr crpc::MethodId kRedirect = 30;
 /// kEcho under the id of a generated stub.
 inline constexpr crpc::MethodId kDerivedEcho = crpc::derive_method_id("bank.v1.Shard/Echo");
 

@@ -4,6 +4,7 @@
 
 #include "core/simulation_fixture.h"
 #include "crpc/task.h"
+#include "crpc/typed.h"
 
 namespace crpc::test {
 namespace {
@@ -83,6 +84,44 @@ TEST_F(RetryTest, BudgetLimitsRetriesToItsBurstAndRatio) {
   start_retrying({.budget_ratio = 0.25, .budget_burst = 5});
   for (int index = 0; index <= 40; ++index) EXPECT_EQ(run_call(kCustom, "").status, Status::kUnavailable);
   EXPECT_EQ(attempt_times.size(), 41U + 5 + 10);
+}
+
+TEST_F(RetryTest, SessionsToOneServerShareABudgetThatOutlivesThem) {
+  const RetryOptions options{.budget_ratio = 0, .budget_burst = 5};
+  start_retrying(options);
+  for (int index = 0; index < 20; ++index) {
+    session = {};
+    session = make_retrying_session(client->open_session(*server), options);
+    EXPECT_EQ(run_call(kCustom, "").status, Status::kUnavailable);
+  }
+  EXPECT_EQ(attempt_times.size(), 20U + 5);
+
+  testing::Node& other_server = add_server();
+  other_server.get_endpoint().register_method(kCustom, [](ServerCall call) { call.refuse("busy"); });
+  session = make_retrying_session(client->open_session(other_server), options);
+  run_call(kCustom, "");
+  EXPECT_EQ(other_server.get_endpoint().get_statistics().handlers_run, 1U + 5);
+}
+
+TEST_F(RetryTest, OnlyTheLastHopOfAChainRetries) {
+  start_retrying({.max_attempts = 3});
+  testing::Node* next_hop = server;
+  for (const bool is_typed : {false, true}) {
+    testing::Node& hop = add_server();
+    const Session nested_session = make_retrying_session(hop.open_session(*next_hop), {.max_attempts = 3});
+    hop.get_endpoint().register_method(kCustom, [nested_session, is_typed](ServerCall call) {
+      nested_session.call(
+          kCustom, ByteView(), {},
+          [is_typed, call = std::make_shared<ServerCall>(std::move(call))](const CallResult& result) {
+            if (!is_typed) return call->forward_result(result);
+            TypedCall<int>(*call).forward_error(TypedResult<int>(kCustom, result));
+          });
+    });
+    next_hop = &hop;
+  }
+  session = make_retrying_session(client->open_session(*next_hop), {.max_attempts = 3});
+  EXPECT_THAT(run_call(kCustom, ""), match_refusal(Status::kUnavailable, "busy"));
+  EXPECT_EQ(attempt_times.size(), 3U);
 }
 
 TEST_F(RetryTest, RepeatsNeitherAPermanentRefusalNorAnExecutedCall) {

@@ -1,4 +1,5 @@
 #include <map>
+#include <set>
 
 #include "path/path_fixture.h"
 
@@ -23,6 +24,23 @@ class MigrationTest : public PathTest {
     };
     session = client->get_endpoint().open_session(service, options);
     connect_session();
+  }
+
+  /// Makes the server ignore the first connection of a new `session`, as a thread that hangs would, while it
+  /// answers HELLOs. Returns once the client has noticed the silence.
+  const TrackedCall& submit_call_to_hung_thread(const SessionOptions& options) {
+    start_nodes({}, {}, options);
+    connect_session();
+    const auto read_connection_id = [](const RecordedDatagram& datagram) -> std::uint64_t {
+      return detail::read_layout<detail::DataHeader>(as_bytes(datagram.bytes))->connection_id;
+    };
+    drop_filter = [=, hung_id = read_connection_id(find_last_datagram(DatagramType::kClientData))](
+                      const RecordedDatagram& datagram) {
+      return datagram.get_type() == DatagramType::kClientData && read_connection_id(datagram) == hung_id;
+    };
+    const TrackedCall& call = submit_call(kEcho, "a", {.timeout = 60s});
+    simulation.run_for(10ms);
+    return call;
   }
 
   std::uint64_t count_calls_on_other_server() const {
@@ -67,6 +85,57 @@ TEST_F(MigrationTest, CallsInFlightMoveToANewSourcePortOfTheSameServer) {
   expect_mixed_calls_to_succeed();
   EXPECT_EQ(get_client_statistics().route_changes, 1U);
   EXPECT_EQ(get_client_statistics().handshakes_completed, 1U);
+}
+
+TEST_F(MigrationTest, FlowLeavesALossyEcmpMember) {
+  start_nodes();
+  connect_session();
+  // The member of the first three source ports is lossy.
+  drop_filter = [this, random = std::minstd_rand(),
+                 ports = std::map<Address, std::size_t>()](const RecordedDatagram& datagram) mutable {
+    if (datagram.destination != server->get_address()) return false;
+    return ports.try_emplace(datagram.source, ports.size()).first->second < 3 && random() % 100 < 60;
+  };
+  const auto count_failures = [this](Duration duration) {
+    const std::uint64_t failure_count = get_client_statistics().calls_failed;
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1ms) {
+      submit_call(kEcho, "a", {.timeout = 200us});
+      simulation.run_for(1ms);
+    }
+    return get_client_statistics().calls_failed - failure_count;
+  };
+  EXPECT_GT(count_failures(2s), 100U);
+  EXPECT_EQ(count_failures(1s), 0U);
+  EXPECT_EQ(get_client_statistics().handshakes_completed, 1U);
+}
+
+TEST_F(MigrationTest, LossOnEveryPortMovesNothingAndTheTrialsBackOff) {
+  start_nodes();
+  connect_session();
+  simulation.set_default_link({.faults = {.loss = 0.3}});
+  for (int count = 0; count < 6000; ++count) {
+    submit_call(kEcho, "a");
+    simulation.run_for(10ms);
+  }
+  std::set<Address> sources;
+  for (const RecordedDatagram& datagram : datagrams) sources.insert(datagram.source);
+  EXPECT_LE(sources.size(), 15U);
+  EXPECT_EQ(get_client_statistics().route_changes, 0U);
+}
+
+TEST_F(MigrationTest, UntransmittedCallsLeaveAHungServerThread) {
+  const TrackedCall& transmitted_call = submit_call_to_hung_thread({.slot_count = 2});
+  EXPECT_THAT(run_call(kEcho, "b", {.timeout = 500ms}), HasResponse("b"));
+  simulation.run_for(10s);
+  drop_filter = nullptr;
+  EXPECT_THAT(wait_for_completion(transmitted_call), HasResponse("a"));
+}
+
+TEST_F(MigrationTest, HungServerThreadBlocksASessionForTwoSecondsAtMost) {
+  const TrackedCall& transmitted_call = submit_call_to_hung_thread({.slot_count = 1});
+  EXPECT_THAT(run_call(kEcho, "b", {.timeout = 2s}), HasResponse("b"));
+  EXPECT_THAT(wait_for_completion(transmitted_call),
+              HasError(Status::kSessionReset, Execution::kUnknown, "the thread of this connection"));
 }
 
 TEST_F(MigrationTest, NewRouteIsSearchedForALargerMtu) {

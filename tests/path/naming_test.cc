@@ -353,5 +353,53 @@ TEST_F(PreferenceTest, ConnectionThatWasLeftStillFindsAnotherPortToItsServer) {
   EXPECT_THAT(wait_for_completion(call), HasResponse("standby"));
 }
 
+class MutableNameTest : public NamingTest {
+ public:
+  MutableNameTest() {
+    start_shard(first, "primary");
+    start_shard(second, "standby");
+    open_session(name, {.slot_count = 4});
+    connect_session();
+  }
+
+  const MutableServerName name{{first.get_address()}};
+};
+
+TEST_F(MutableNameTest, NextCallGoesToTheNewAddressAndTransmittedCallsFinish) {
+  const TrackedCall& call = start_deferred_call();
+  name.set_addresses({second.get_address(), first.get_address()});
+  EXPECT_THAT(run_call(kCustom, "", {.timeout = 1ms}), HasResponse("standby"));
+  simulation.run_for(500ms);
+  deferred_calls.back().respond(as_bytes("done"));
+  EXPECT_THAT(wait_for_completion(call), HasResponse("done"));
+}
+
+TEST_F(MutableNameTest, SlotsOfADeadPrimaryAreFreeWithin100Ms) {
+  for (const Duration detection_time : {0ms, 30ms, 3000ms}) {
+    first.crash();
+    for (int count = 0; count < 4; ++count) submit_call(kCustom, "", {.timeout = 60s});
+    simulation.run_for(detection_time + 1ms);
+    name.set_addresses({second.get_address()});
+    EXPECT_THAT(run_call(kCustom, "", {.timeout = 100ms}), HasResponse("standby"));
+    EXPECT_EQ(calls[calls.size() - 2].completions.at(0).execution, Execution::kUnknown);
+    start_shard(first, "primary");
+    name.set_addresses({first.get_address()});
+    EXPECT_THAT(run_call(kCustom, ""), HasResponse("primary"));
+  }
+  EXPECT_EQ(second.get_endpoint().get_statistics().handlers_run, 3U);
+}
+
+TEST_F(MutableNameTest, NamesWithEqualListsStayIndependent) {
+  open_session(MutableServerName({first.get_address()}));
+  name.set_addresses({second.get_address()});
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("primary"));
+}
+
+TEST_F(MutableNameTest, InvalidListIsRejectedAndChangesNothing) {
+  EXPECT_THAT([&] { name.set_addresses({}); }, match_error("at least one address"));
+  EXPECT_THAT([&] { name.set_addresses({second.get_address(), {}}); }, match_error("needs a port"));
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("primary"));
+}
+
 }  // namespace
 }  // namespace crpc::test

@@ -128,8 +128,9 @@ TEST_F(RoutingTest, ConnectionLeavesTheChangedSourceOfItsHello) {
 TEST_F(RoutingTest, ConnectionWithoutAnAckIsReplacedAfterTwoSeconds) {
   start_nodes();
   drop_filter = [this](const RecordedDatagram& datagram) {
-    return datagram.get_type() == DatagramType::kServerData &&
-           get_client_statistics().handshakes_completed == 1;
+    // An answer to a route probe would end the connection sooner.
+    return datagram.source == server->get_address() && get_client_statistics().handshakes_completed == 1 &&
+           datagram.get_type() != DatagramType::kWelcome;
   };
   const TimePoint start_time = simulation.get_time();
   EXPECT_THAT(run_call(kEcho, "a", {.timeout = 60s}), HasResponse("a"));

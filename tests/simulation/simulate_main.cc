@@ -21,6 +21,7 @@ struct Arguments {
   unsigned job_count = 1;
   std::uint64_t max_failures = 10;
   bool trace = false;
+  bool is_routing = false;
 };
 
 thread_local std::uint64_t current_seed = 0;
@@ -43,7 +44,8 @@ int run_seeds(const Arguments& arguments) {
   const auto run_job = [&] {
     for (std::uint64_t offset = next_offset++; offset < arguments.seed_count; offset = next_offset++) {
       current_seed = arguments.first_seed + offset;
-      const SeedResult result = run_seed(current_seed, arguments.trace ? stdout : nullptr);
+      const SeedResult result = (arguments.is_routing ? run_routing_seed : run_seed)(
+          current_seed, arguments.trace ? stdout : nullptr);
       const std::lock_guard lock(mutex);
       ++finished_count;
       for (const auto& [key, count] : result.counts) totals[key] += count;
@@ -79,6 +81,7 @@ int main(int argc, char** argv) {
   auto* jobs = app.add_option("--jobs", arguments.job_count, "Threads")->check(CLI::Range(1, 1024));
   app.add_option("--max-failures", arguments.max_failures, "Stop after this many failed seeds")
       ->check(CLI::PositiveNumber);
+  app.add_flag("--routing", arguments.is_routing, "Simulate exchanged addresses, stale DNS and redirects");
   app.add_flag("--trace", arguments.trace, "Print every call, fault and decoded datagram")->excludes(jobs);
   CLI11_PARSE(app, argc, argv);
 

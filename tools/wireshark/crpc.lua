@@ -32,7 +32,7 @@ local VALUE_NAMES = {
   status = enumerate_names([[ok timeout cancelled queue_full server_overloaded server_draining unavailable
     unknown_method request_too_large response_too_large handler_error session_reset server_restarted closed
     authentication_failed incompatible_peer would_deadlock invalid_message outcome_unknown resource_exhausted
-    permission_denied handler_aborted wrong_service]]),
+    permission_denied handler_aborted wrong_service redirected 255 retries_exhausted]]),
   execution = enumerate_names("executed not_executed unknown"),
 }
 local IS_HEXADECIMAL = {key_id = true, key_hint = true, connection_id = true, client_connection_id = true,

@@ -6,7 +6,7 @@
 
 from . import _native
 from ._call import Call
-from ._client import Client, Credentials
+from ._client import Client, Credentials, MutableServerName
 from ._enums import Execution, Priority, Status
 from ._errors import Error, ExecutedError, NotExecutedError, UnknownOutcomeError
 from ._native import derive_method_id
@@ -17,6 +17,6 @@ __version__ = _native.VERSION
 
 __all__ = [
     "BoundMethod", "Call", "CallResult", "Client", "Credentials", "Error", "ExecutedError", "Execution",
-    "NotExecutedError", "Priority", "Session", "Status", "UnknownOutcomeError", "derive_method_id",
-    "make_retrying_session",
+    "MutableServerName", "NotExecutedError", "Priority", "Session", "Status", "UnknownOutcomeError",
+    "derive_method_id", "make_retrying_session",
 ]

@@ -1,9 +1,10 @@
-"""Credentials and clients."""
+"""Credentials, server names and clients."""
 
 from __future__ import annotations
 
 import atexit
 import os
+from collections.abc import Iterable
 
 from . import _native
 from ._process_local import ProcessLocal
@@ -43,6 +44,26 @@ def _unwrap_credentials(credentials: Credentials) -> _native.Credentials:
     return credentials._native_credentials
 
 
+def _list_addresses(addresses: Iterable[str]) -> list[str]:
+    if isinstance(addresses, (str, bytes)):
+        raise TypeError(f"addresses must be a list of str, not {type(addresses).__name__}")
+    return list(addresses)
+
+
+class MutableServerName(ProcessLocal):
+    """Addresses that the application can replace while sessions use them, as when it promotes a standby.
+
+    They are in order of preference. A host name among them is resolved once, which blocks. Thread-safe.
+    """
+
+    def __init__(self, addresses: Iterable[str]) -> None:
+        self._native_name = _native.MutableServerName(_list_addresses(addresses))
+
+    def set_addresses(self, addresses: Iterable[str]) -> None:
+        """Untransmitted calls go to the first address if that one has changed, or if theirs is no longer listed."""
+        self._native_name.set_addresses(_list_addresses(addresses))
+
+
 class Client(ProcessLocal):
     """A thread-safe client with its own threads and one connection per server.
 
@@ -55,11 +76,17 @@ class Client(ProcessLocal):
         self._native_client = _native.Client(
             _unwrap_credentials(credentials), thread_count, max_message_bytes, busy_poll, faults)
 
-    def open_session(self, server: str, *, slot_count: int | None = None, credit_count: int | None = None,
-                     max_queued_calls: int | None = None, pin_incarnation: bool = False) -> Session:
-        """`server` is "10.0.0.1:7400", "[::1]:7400" or "host:7400". The first call connects. Raises Error."""
+    def open_session(self, server: str | MutableServerName, *, slot_count: int | None = None,
+                     credit_count: int | None = None, max_queued_calls: int | None = None,
+                     pin_incarnation: bool = False, service_name: str = "") -> Session:
+        """`server` is "10.0.0.1:7400", "[::1]:7400", "host:7400" or a MutableServerName. The first call connects.
+
+        A server that does not state `service_name` gets no call. Without it, the session keeps the first name
+        that it meets. Raises Error.
+        """
         return Session(self._native_client.open_session(
-            server, slot_count, credit_count, max_queued_calls, pin_incarnation))
+            server._native_name if isinstance(server, MutableServerName) else server,
+            slot_count, credit_count, max_queued_calls, pin_incarnation, service_name))
 
     def set_credentials(self, credentials: Credentials) -> None:
         """Replaces the keys."""

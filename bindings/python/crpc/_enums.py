@@ -36,6 +36,7 @@ class Status(_NamedEnum):
     PERMISSION_DENIED = "permission_denied"
     HANDLER_ABORTED = "handler_aborted"
     WRONG_SERVICE = "wrong_service"
+    REDIRECTED = "redirected"
 
 
 class Execution(_NamedEnum):

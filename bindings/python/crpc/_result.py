@@ -26,16 +26,17 @@ _ERROR_TYPES = {
 class CallResult(Generic[Response]):
     """The outcome of a call. `status` says how it completed, and `execution` whether its handler ran."""
 
-    __slots__ = ("status", "execution", "error_message", "error_code", "_response", "_resolution",
-                 "_decode_response")
+    __slots__ = ("status", "execution", "error_message", "error_code", "redirect_address", "_response",
+                 "_resolution", "_decode_response")
 
     def __init__(self, pending: _native.PendingResult, decode_response: Callable[[bytes], Response]) -> None:
         """Blocks until `pending` is ready."""
-        status, execution, response, error_message, error_code = pending.wait_for_fields()
+        status, execution, response, error_message, error_code, redirect_address = pending.wait_for_fields()
         self.status: Status = _STATUSES[status]
         self.execution: Execution = _EXECUTIONS[execution]
         self.error_message: str = error_message
         self.error_code: int = error_code
+        self.redirect_address: str | None = redirect_address
         if execution == "unknown":
             self._resolution = pending.get_resolution()
             self._decode_response = decode_response

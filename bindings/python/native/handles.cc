@@ -37,6 +37,22 @@ std::vector<std::weak_ptr<ClientHandle>> open_clients;
 
 }  // namespace
 
+ServerName resolve_server_name(py::handle text) {
+  const std::string name = convert_text(text, "server");
+  const GilRelease gil_release;
+  return ServerName::resolve(name);
+}
+
+std::vector<Address> resolve_addresses(const py::list& texts) {
+  std::vector<Address> addresses;
+  for (const py::handle text : texts) {
+    const std::string name = convert_text(text, "an address");
+    const GilRelease gil_release;
+    addresses.push_back(Address::resolve(name));
+  }
+  return addresses;
+}
+
 std::shared_ptr<ClientHandle> ClientHandle::create_client(const ClientOptions& options) {
   auto client = std::make_shared<ClientHandle>(options);
   std::erase_if(open_clients, [](const auto& reference) { return reference.expired(); });
@@ -64,10 +80,8 @@ std::shared_ptr<Client> ClientHandle::share_client() const {
   return client_;
 }
 
-Session ClientHandle::open_session(const std::string& server, const SessionOptions& options) const {
-  const std::shared_ptr<Client> client = share_client();
-  const GilRelease gil_release;
-  return client->open_session(server, options);
+Session ClientHandle::open_session(const ServerName& server, const SessionOptions& options) const {
+  return share_client()->open_session(server, options);
 }
 
 void ClientHandle::set_credentials(const Credentials& credentials) const {

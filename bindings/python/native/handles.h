@@ -10,6 +10,10 @@
 
 namespace crpc::python {
 
+/// These two resolve host names without the GIL.
+ServerName resolve_server_name(py::handle text);
+std::vector<Address> resolve_addresses(const py::list& texts);
+
 /// A Client that can be closed while sessions and calls still refer to it.
 class ClientHandle {
  public:
@@ -21,7 +25,7 @@ class ClientHandle {
 
   /// Throws Error in a child process that inherited the client.
   void check_process() const;
-  Session open_session(const std::string& server, const SessionOptions& options) const;
+  Session open_session(const ServerName& server, const SessionOptions& options) const;
   void set_credentials(const Credentials& credentials) const;
   Statistics get_statistics() const { return share_client()->get_statistics(); }
   void close();

@@ -43,12 +43,23 @@ std::shared_ptr<ClientHandle> create_client(const Credentials& credentials, py::
 
 SessionHandle open_session(const std::shared_ptr<ClientHandle>& client, py::handle server,
                            py::handle slot_count, py::handle credit_count, py::handle max_queued_calls,
-                           bool pin_incarnation) {
-  SessionOptions options{.pin_incarnation = pin_incarnation};
+                           bool pin_incarnation, py::handle service_name) {
+  SessionOptions options{.pin_incarnation = pin_incarnation,
+                         .service_name = convert_text(service_name, "service_name")};
   set_integer_option(options.slot_count, slot_count, "slot_count");
   set_integer_option(options.credit_count, credit_count, "credit_count");
   set_integer_option(options.max_queued_calls, max_queued_calls, "max_queued_calls");
-  return {client, client->open_session(convert_text(server, "server"), options)};
+  if (py::isinstance<MutableServerName>(server))
+    return {client, client->open_session(server.cast<const MutableServerName&>(), options)};
+  return {client, client->open_session(resolve_server_name(server), options)};
+}
+
+void define_server_name(py::module_& module) {
+  py::class_<MutableServerName>(module, "MutableServerName", py::module_local())
+      .def(py::init([](const py::list& texts) { return MutableServerName(resolve_addresses(texts)); }))
+      .def("set_addresses", [](const MutableServerName& name, const py::list& texts) {
+        name.set_addresses(resolve_addresses(texts));
+      });
 }
 
 py::dict get_statistics(const ClientHandle& client) {
@@ -110,9 +121,11 @@ void define_session(py::module_& module) {
 py::tuple wait_for_fields(const ResultHandle& handle) {
   handle.wait_until_ready(Duration::max());
   const CallResult& result = handle.get_pending_result().get_result();
+  const std::optional<Address> redirect_address = result.get_redirect_address();
   return py::make_tuple(to_string(result.status), to_string(result.execution),
                         py::bytes(as_text(result.response())), decode_text(result.get_error_message()),
-                        result.get_error_code());
+                        result.get_error_code(),
+                        redirect_address ? std::optional(redirect_address->to_string()) : std::nullopt);
 }
 
 void define_result(py::module_& module) {
@@ -155,6 +168,7 @@ PYBIND11_MODULE(_native, module) {
   });
   register_error_translator();
   define_credentials(module);
+  define_server_name(module);
   define_result(module);
   define_session(module);
   define_client(module);

@@ -1,11 +1,14 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 
 #include "crpc/call_callback.h"
 #include "crpc/call_options.h"
 
 namespace crpc::detail {
+
+class RetryBudget;
 
 /// A call as it is passed to a backend. Its pointers are borrowed until the backend returns.
 struct Submission {
@@ -32,6 +35,14 @@ class SessionBackend {
   virtual bool post_continuation(std::function<void()> continuation) = 0;
   /// Asks whether the endpoint's thread can take on the retry of a call that has just failed on this thread.
   virtual bool admit_retry() { return true; }
+  /// Returns the budget that the endpoint's retrying sessions to this server share, or null if there is none.
+  virtual std::shared_ptr<RetryBudget> share_retry_budget(double /*ratio*/, std::uint32_t /*burst*/) {
+    return nullptr;
+  }
+  /// Returns a second session to the same name, on the same thread, whose untransmitted calls now go to
+  /// `address`. It is always the same one, and closes with this session. Returns null if this session must
+  /// stay with its server. Requires a continuation of a session that has had an answer.
+  virtual std::shared_ptr<SessionBackend> follow_redirect(const Address& /*address*/) { return nullptr; }
   /// Runs `task` where it may use this session: at once if the calling thread may, or else in a later poll
   /// unless the endpoint is destroyed first. Thread-safe.
   virtual void dispatch_task(const std::function<void()>& task) { task(); }

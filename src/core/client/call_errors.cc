@@ -45,11 +45,13 @@ Completion describe_refusal(const Call& call, const Refusal& refusal) {
 
 Completion describe_failure(ByteView payload) {
   const ByteView message = payload.subspan(sizeof(FailureHeader));
-  const FailureHeader failure = decode_failure(*read_layout<FailureHeader>(payload), as_text(message));
+  const FailureHeader& header = *read_layout<FailureHeader>(payload);
+  const FailureHeader failure = decode_failure(header, as_text(message));
   return {.status = failure.status,
           .execution = failure.execution,
           .payload = message,
-          .error_code = failure.error_code};
+          .error_code = failure.error_code,
+          .is_retry_exhausted = header.status == kRetryExhaustedStatus};
 }
 
 }  // namespace

@@ -172,6 +172,8 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   } else if (peer_.routes.is_searching()) {
     report_route_progress();
   }
+  if (is_comparing_ports_ || link_->congestion.get_loss_rate() > PortComparison::kMinLossRate) [[unlikely]]
+    compare_source_ports(now);
   give_up_hung_calls(now);
   if (state_ == State::kClosing && link_->recovery.get_probe_time() == TimePoint::max())
     set_state(State::kClosed);
@@ -409,7 +411,7 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
                      now);
     return;
   }
-  if (state_ != State::kClosing && is_silent() && report_route_failure(false, now)) leave_route(now);
+  if (state_ != State::kClosing && is_silent()) handle_silence(now);
   if (state_ == State::kClosed) return;
   silent_peer_entry_.set_silent(is_silent());
   if (is_silent() && recovery.get_silence_duration() >= kYieldSilence)

@@ -6,6 +6,7 @@
 #include "core/client/handshake.h"
 #include "core/client/send_scheduler.h"
 #include "core/client/silent_peer_entry.h"
+#include "core/path/port_comparison.h"
 #include "crpc/connection_info.h"
 
 namespace crpc::detail {
@@ -41,7 +42,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   void handle_wrong_service(bool fails_calls, TimePoint now);
   /// Retires the connection if its peer has changed to another route.
   void follow_route_change();
-  /// Returns the probe with `nonce` by which this connection looks for its own server, or null.
+  /// Returns the probe with `nonce` that this connection sent for itself and not for its peer, or null.
   RouteProbe* find_probe(const ProbeNonce& nonce);
 
   // Each of these takes a datagram whose tag is valid, except handle_data, which verifies it.
@@ -171,8 +172,10 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   /// As report_route_failure, after the selector has had its turn. It counts and logs a change.
   bool detect_route_change();
   void report_route_progress();
-  /// Moves a silent connection to the preferred route, or retires it if that leads to another server.
-  void leave_route(TimePoint now);
+  /// Moves a silent connection to another route to its server, or leaves new calls to another connection.
+  void handle_silence(TimePoint now);
+  /// Moves the connection if another source port is less lossy.
+  void compare_source_ports(TimePoint now);
   /// Tries other source ports to the server of a connection that its peer has left.
   void search_own_server(TimePoint now);
   void move_to_route(const Route& route, TimePoint now);
@@ -191,12 +194,16 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   State state_ = State::kConnecting;
   /// The connection was opened with HelloPurpose::kInspect, and has transmitted no call yet.
   bool awaits_inspection_ = false;
+  bool is_comparing_ports_ = false;
+  /// Consecutive probe timeouts although the server answers route probes.
+  std::uint8_t stuck_probe_count_ = 0;
   /// Set from a valid RESET until the server sends data again.
   const CallError* reset_error_ = nullptr;
   std::optional<Link> link_;
   Handshake handshake_;
   Address welcome_source_;
   std::unique_ptr<RouteSearch> own_search_;
+  std::unique_ptr<PortComparison> port_comparison_;
 };
 
 }  // namespace crpc::detail

@@ -10,8 +10,14 @@ namespace {
 /// A silent server may only be paused, so its calls keep their slots after another server has taken over.
 /// From this much silence on they give way to calls that wait for a slot.
 constexpr Duration kSupersededSilence = std::chrono::milliseconds(1500);
+/// The same after the application has named the successor, as when it promotes a standby.
+constexpr Duration kReplacedSilence = std::chrono::milliseconds(40);
 constexpr CallError kSuperseded{Status::kSessionReset,
                                 {"the server was silent, and another one answers for its name or address"}};
+constexpr CallError kThreadStuck{Status::kSessionReset,
+                                 {"the server answers, but the thread of this connection was silent"}};
+/// The answers to the probes of a PortComparison get two probe timeouts, and at least this long.
+constexpr Duration kMinTrialDuration = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -84,13 +90,47 @@ void ClientConnection::report_route_progress() {
 }
 
 // A transmitted call could not run on another server anyway: only its own has the connection's keys.
-void ClientConnection::leave_route(TimePoint now) {
-  if (peer_.routes.get_incarnation() == link_->incarnation)
-    return move_to_route(peer_.routes.get_route(), now);
+void ClientConnection::handle_silence(TimePoint now) {
+  RouteSelector& routes = peer_.routes;
+  const bool is_stuck = stuck_probe_count_ == RouteSearch::kAttemptCount;
+  if (!is_stuck && !report_route_failure(false, now)) {
+    const bool has_calls = get_call_count() + peer_.queued_count > 0;
+    stuck_probe_count_ =
+        has_calls && routes.is_server_answering(link_->incarnation) ? stuck_probe_count_ + 1 : 0;
+    if (stuck_probe_count_ == RouteSearch::kAttemptCount) {
+      routes.record_progress();
+      start_retirement();
+    }
+    return;
+  }
+  if (!is_stuck && routes.get_incarnation() == link_->incarnation)
+    return move_to_route(routes.get_route(), now);
   start_retirement();
-  if (link_->recovery.get_silence_duration() >= kSupersededSilence && link_->exchange.is_blocking_session())
-    return abort_connection(kSuperseded, now);
+  const bool is_replaced =
+      routes.is_chosen_by_application() && routes.get_route().address != link_->channel.address;
+  if (link_->recovery.get_silence_duration() >= (is_replaced ? kReplacedSilence : kSupersededSilence) &&
+      link_->exchange.is_blocking_session())
+    return abort_connection(is_stuck && !is_replaced ? kThreadStuck : kSuperseded, now);
   search_own_server(now);
+}
+
+void ClientConnection::compare_source_ports(TimePoint now) {
+  if (!port_comparison_)
+    port_comparison_ = std::make_unique<PortComparison>(context_.source_ports, context_.entropy);
+  const Route& route = handshake_.get_route();
+  const bool is_current = state_ == State::kEstablished && peer_.routes.get_route() == route;
+  if (port_comparison_->has_trial()) {
+    const std::optional<Route> new_route = port_comparison_->finish_due_trial(link_->incarnation, now);
+    if (new_route && is_current && new_route->address == route.address) {
+      peer_.routes.change_route(*new_route, link_->incarnation);
+      if (detect_route_change()) move_to_route(*new_route, now);
+    }
+  } else if (is_current) {
+    const Duration timeout = std::max(kMinTrialDuration, 2 * link_->recovery.get_probe_timeout());
+    send_route_probes(context_, port_comparison_->start_due_trial(route, timeout, now), peer_,
+                      handshake_.get_key_id());
+  }
+  is_comparing_ports_ = port_comparison_->has_trial();
 }
 
 void ClientConnection::search_own_server(TimePoint now) {
@@ -107,7 +147,8 @@ void ClientConnection::search_own_server(TimePoint now) {
 }
 
 RouteProbe* ClientConnection::find_probe(const ProbeNonce& nonce) {
-  return own_search_ ? own_search_->find_probe(nonce) : nullptr;
+  RouteProbe* probe = own_search_ ? own_search_->find_probe(nonce) : nullptr;
+  return probe == nullptr && port_comparison_ ? port_comparison_->find_probe(nonce) : probe;
 }
 
 void ClientConnection::move_to_route(const Route& route, TimePoint now) {

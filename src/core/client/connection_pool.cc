@@ -26,8 +26,9 @@ ConnectionPool::ConnectionPool(CoreContext& context, CallQueues& queues, std::si
       connections_(draw_random<std::uint64_t>(context.entropy)) {}
 
 Peer& ConnectionPool::find_or_create_peer(const ServerName& server, const std::string& service_name,
-                                          std::uint32_t connection_index) {
-  const std::string key = fmt::format("{}={}#{}", server.to_string(), service_name, connection_index);
+                                          std::uint32_t connection_index, bool follows_redirects) {
+  const std::string key = fmt::format("{}={}#{}{}", server.to_string(), service_name, connection_index,
+                                      follows_redirects ? ">" : "");
   if (const auto entry = peers_.find(key); entry != peers_.end()) return entry->second;
   const std::uint64_t id = ++last_peer_id_;
   // The subscription comes first, so that no change follows the selector's copy of the addresses unnoticed.
@@ -60,7 +61,8 @@ void ConnectionPool::detach_peer(Peer& peer) {
 void ConnectionPool::add_session(std::shared_ptr<ClientSession> session, const ServerName& server,
                                  SessionOptions options) {
   if (options.credit_count == 0) options.credit_count = options.slot_count + kDefaultSharedCreditCount;
-  Peer& peer = find_or_create_peer(server, std::exchange(options.service_name, {}), options.connection_index);
+  Peer& peer = find_or_create_peer(server, std::exchange(options.service_name, {}), options.connection_index,
+                                   session->follows_redirects);
   if (peer.get_session_count() == kMaxSessionsPerConnection) {
     throw Error(fmt::format("this endpoint already has the maximum of {} sessions to {}",
                             kMaxSessionsPerConnection, server.to_string()));
@@ -173,8 +175,12 @@ const Answer* ConnectionPool::open_hello_answer(ByteView datagram, std::string_v
 ServerVerifier::Verdict ConnectionPool::verify_server(ClientConnection& connection, std::uint64_t incarnation,
                                                       std::string_view service_name, TimePoint now) {
   Peer& peer = connection.get_peer();
-  const ServerVerifier::Verdict verdict = peer.verifier.verify_server(
-      peer.routes.get_name(), connection.get_handshake().get_route().address, incarnation, service_name, now);
+  const bool is_redirect_target = peer.routes.record_server(incarnation);
+  connection.follow_route_change();
+  if (peer.connection != &connection) return ServerVerifier::Verdict::kIgnored;
+  const ServerVerifier::Verdict verdict =
+      peer.verifier.verify_server(peer.routes.get_name(), peer.routes.get_route().address, incarnation,
+                                  service_name, is_redirect_target, now);
   if (peer.verifier.accepts_service(service_name)) return verdict;
   const bool is_refused = verdict == ServerVerifier::Verdict::kRefused;
   connection.handle_wrong_service(is_refused, now);
@@ -261,11 +267,18 @@ void ConnectionPool::update_route(Peer& peer, TimePoint now) {
   if (connection != nullptr) update_connection(*connection, now);
 }
 
+void ConnectionPool::apply_redirect(Peer& peer, const Address& address, TimePoint now) {
+  peer.routes.apply_redirect(address);
+  update_route(peer, now);
+}
+
 void ConnectionPool::run_peer_timers(TimePoint now) {
   for (const std::uint64_t id : peer_timers_.take_changed_peers()) {
     Peer* const peer = find_peer(id);
     if (peer == nullptr) continue;
     peer->routes.apply_addresses();
+    // The first address of a list may have just returned.
+    if (!peer->routes.has_host_name()) peer_timers_.move_timer(id, peer->timer_time, now);
     update_route(*peer, now);
   }
   for (std::size_t count = 0; count < kMaxConnectionsPerPoll; ++count) {

@@ -48,6 +48,8 @@ class ConnectionPool {
 
   /// Applies CallExchange::abandon_calls to every connection of `peer`.
   void abandon_calls(Peer& peer, const CallExchange::CallSelector& select_call, TimePoint now);
+  /// Sends the untransmitted calls of `peer` to `address`. Not for use inside a callback.
+  void apply_redirect(Peer& peer, const Address& address, TimePoint now);
   /// Retires the connections that do not use the first key of the ring.
   void handle_key_change(TimePoint now);
   /// Closes every connection and fails every call.
@@ -63,7 +65,7 @@ class ConnectionPool {
   void update_receiving_connection(TimePoint now);
   void send_bulk_batch(ClientConnection& connection);
   Peer& find_or_create_peer(const ServerName& server, const std::string& service_name,
-                            std::uint32_t connection_index);
+                            std::uint32_t connection_index, bool follows_redirects);
   Peer* find_peer(std::uint64_t id) const;
   /// Keeps later sessions from joining `peer`.
   void detach_peer(Peer& peer);
@@ -79,7 +81,7 @@ class ConnectionPool {
   void handle_route_answer(const Notice& notice, std::string_view service_name, const Address& source,
                            TimePoint now);
   void run_peer_timers(TimePoint now);
-  /// Call it after the name of `peer` has changed or its timer has run.
+  /// Call it after the route of `peer` may have changed without a failure, or a lookup has ended.
   void update_route(Peer& peer, TimePoint now);
   /// Never postpones the timer.
   void arm_peer_timer(Peer& peer, TimePoint now);

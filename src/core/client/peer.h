@@ -76,6 +76,8 @@ struct alignas(64) ClientSession : SessionBackend {
   std::uint32_t used_shared_credit_count = 0;
   /// Zero until a pinned session transmits a call.
   std::uint64_t pinned_incarnation = 0;
+  /// Set before the session is opened. Such sessions have peers of their own, so a redirect moves no other.
+  bool follows_redirects = false;
 };
 
 template <ReadyHook ClientSession::*kHook>

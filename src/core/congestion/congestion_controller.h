@@ -35,6 +35,7 @@ class CongestionController {
 
   Pacer& get_pacer() { return pacer_; }
   const Pacer& get_pacer() const { return pacer_; }
+  double get_loss_rate() const { return losses_.get_mean_rate(); }
   const SendLimits& get_limits() const { return limits_; }
   std::size_t get_window_bytes() const { return limits_.window_bytes; }
   /// True if both traffic classes may be waiting for the same departure time.

@@ -9,7 +9,6 @@ std::vector<Address> NameState::get_addresses() const {
 
 void NameState::set_addresses(std::vector<Address> addresses) {
   Lock lock(mutex_);
-  if (addresses == addresses_) return;
   addresses_ = std::move(addresses);
   notify_listeners(lock);
 }

@@ -12,6 +12,12 @@ constexpr Duration kMaxPortInterval = std::chrono::seconds(30);
 
 }  // namespace
 
+RouteProbe* find_probe(std::span<RouteProbe> probes, const ProbeNonce& nonce) {
+  const auto probe = std::find_if(probes.begin(), probes.end(),
+                                  [&](const RouteProbe& entry) { return entry.nonce == nonce; });
+  return probe != probes.end() ? &*probe : nullptr;
+}
+
 RouteSearch::RouteSearch(SourcePortPool& ports, const EntropySource& entropy, TimePoint now)
     : ports_(ports), entropy_(entropy), start_time_(now), round_time_(now + kMinRoundInterval) {
   ++ports_.search_count;
@@ -50,12 +56,6 @@ std::span<const RouteProbe> RouteSearch::start_round(const Route& first_route, s
   round_time_ = now + std::clamp(get_duration(now) / 8, kMinRoundInterval, kMaxRoundInterval);
   ++round_count_;
   return probes_;
-}
-
-RouteProbe* RouteSearch::find_probe(const ProbeNonce& nonce) {
-  const auto probe = std::find_if(probes_.begin(), probes_.end(),
-                                  [&](const RouteProbe& entry) { return entry.nonce == nonce; });
-  return probe != probes_.end() ? &*probe : nullptr;
 }
 
 const RouteProbe* RouteSearch::find_best_answer(std::uint64_t preferred_incarnation) const {

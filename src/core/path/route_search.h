@@ -19,6 +19,9 @@ struct RouteProbe {
   std::uint64_t incarnation = 0;
 };
 
+/// Returns the probe with `nonce`, or null.
+RouteProbe* find_probe(std::span<RouteProbe> probes, const ProbeNonce& nonce);
+
 /// Rounds of probes that try addresses from the default source port and from a new one. A new port escapes a
 /// stale conntrack entry or a broken ECMP member.
 class RouteSearch {
@@ -46,7 +49,7 @@ class RouteSearch {
   std::span<const RouteProbe> start_round(const Route& first_route, std::vector<Address> addresses,
                                           TimePoint now);
   /// Returns the probe of the current round with `nonce`, or null.
-  RouteProbe* find_probe(const ProbeNonce& nonce);
+  RouteProbe* find_probe(const ProbeNonce& nonce) { return detail::find_probe(probes_, nonce); }
   /// Returns the answered probe of the highest rank, or null. Only the server with `preferred_incarnation`
   /// can resolve the calls that it holds, so its answers outrank all others.
   const RouteProbe* find_best_answer(std::uint64_t preferred_incarnation) const;

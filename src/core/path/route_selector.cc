@@ -26,10 +26,30 @@ bool RouteSelector::has_host_name() const {
 }
 
 void RouteSelector::change_route(Route route, std::uint64_t incarnation) {
+  if (route.address != route_.address) redirect_incarnation_.reset();
   route_ = std::move(route);
   incarnation_ = incarnation;
   failure_search_.reset();
   return_search_.reset();
+}
+
+void RouteSelector::apply_redirect(const Address& address) {
+  if (address != route_.address) change_route({address, ports_.acquire_default_port()}, 0);
+  if (!redirect_incarnation_) redirect_incarnation_ = 0;
+}
+
+bool RouteSelector::record_server(std::uint64_t incarnation) {
+  if (!redirect_incarnation_) return false;
+  if (redirect_incarnation_ == 0U) redirect_incarnation_ = incarnation;
+  if (redirect_incarnation_ == incarnation) return true;
+  redirect_incarnation_.reset();
+  leave_unlisted_address(name_.get_addresses());
+  return false;
+}
+
+bool RouteSelector::is_server_answering(std::uint64_t incarnation) const {
+  const RouteProbe* answer = failure_search_ ? failure_search_->find_best_answer(incarnation) : nullptr;
+  return answer != nullptr && answer->route == route_ && answer->incarnation == incarnation;
 }
 
 std::span<const RouteProbe> RouteSelector::record_failure(bool is_definite, std::uint64_t incarnation,
@@ -53,13 +73,23 @@ void RouteSelector::refresh_name(TimePoint now) const {
       std::clamp(outage_duration / 4, NameState::kMinRefreshInterval, kRefreshInterval));
 }
 
+void RouteSelector::leave_unlisted_address(const std::vector<Address>& addresses) {
+  if (!redirect_incarnation_ &&
+      std::find(addresses.begin(), addresses.end(), route_.address) == addresses.end())
+    change_route({addresses.front(), ports_.acquire_default_port()}, 0);
+}
+
 void RouteSelector::apply_addresses() {
   const std::vector<Address> addresses = name_.get_addresses();
-  const bool has_new_preference =
-      std::exchange(first_address_, addresses.front()) != addresses.front() && !has_preferred_address();
-  return_search_.reset();
-  if (has_new_preference || std::find(addresses.begin(), addresses.end(), route_.address) == addresses.end())
-    change_route({first_address_, ports_.acquire_default_port()}, 0);
+  const bool has_new_first_address = std::exchange(first_address_, addresses.front()) != addresses.front();
+  if (!has_host_name()) {
+    has_replaced_list_ = true;
+    return_search_.reset();
+    const bool was_redirected = std::exchange(redirect_incarnation_, std::nullopt).has_value();
+    if ((has_new_first_address || was_redirected) && route_.address != first_address_)
+      change_route({first_address_, ports_.acquire_default_port()}, 0);
+  }
+  leave_unlisted_address(addresses);
 }
 
 TimePoint RouteSelector::compute_timer_time(bool is_connected, TimePoint now) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "core/path/route_search.h"
@@ -13,6 +14,8 @@ namespace crpc::detail {
 /// While the current route fails, the timeouts of its connection drive a search among all addresses of the
 /// name. While the route is not to the first address of a list, run_timer drives a search among the earlier
 /// ones. The addresses of a host name have no order of preference, because DNS servers rotate them.
+///
+/// A redirect overrides the name for as long as the first process that answers at its address does.
 class RouteSelector {
  public:
   /// The mean time between the lookups of a connected peer, and the longest in an outage.
@@ -26,6 +29,19 @@ class RouteSelector {
   /// Returns the incarnation that answered when the route was chosen, or zero if none did.
   std::uint64_t get_incarnation() const { return incarnation_; }
   bool is_searching() const { return failure_search_ != nullptr; }
+  bool has_host_name() const;
+  /// True if the application's latest list has the route's address as its first.
+  bool is_chosen_by_application() const { return has_replaced_list_ && route_.address == first_address_; }
+  /// True if `incarnation` has answered the search on the current route. A connection that stays silent
+  /// nevertheless is on a thread of that server that hangs.
+  bool is_server_answering(std::uint64_t incarnation) const;
+
+  /// Changes to `route`, on which `incarnation` has answered unless it is zero.
+  void change_route(Route route, std::uint64_t incarnation);
+  void apply_redirect(const Address& address);
+  /// Records that `incarnation` answered a handshake on the route. Returns whether a redirect vouches for it.
+  /// If it has replaced the redirect's server, the route may change.
+  bool record_server(std::uint64_t incarnation);
 
   /// Records that the current route served a connection, which ends the search.
   void record_progress() { failure_search_.reset(); }
@@ -36,7 +52,8 @@ class RouteSelector {
 
   /// Resolves a host name again, at intervals that grow while the route fails.
   void refresh_name(TimePoint now) const;
-  /// Changes to the first address of the name if the current one is gone, or if a list has a new first one.
+  /// Call it after a lookup or a replacement of the list. Changes to the first address of the name if the
+  /// current one is gone, or if a list has a new first one. A replacement also ends a redirect.
   void apply_addresses();
 
   /// Returns the time of the next run_timer, or TimePoint::max() if there is nothing to do.
@@ -48,9 +65,10 @@ class RouteSelector {
   RouteProbe* find_probe(const ProbeNonce& nonce);
 
  private:
-  bool has_host_name() const;
-  bool has_preferred_address() const { return has_host_name() || route_.address == first_address_; }
-  void change_route(Route route, std::uint64_t incarnation);
+  bool has_preferred_address() const {
+    return has_host_name() || redirect_incarnation_ || route_.address == first_address_;
+  }
+  void leave_unlisted_address(const std::vector<Address>& addresses);
 
   std::unique_ptr<RouteSearch> failure_search_;
   std::unique_ptr<RouteSearch> return_search_;
@@ -61,6 +79,9 @@ class RouteSelector {
   Address first_address_;
   Route route_;
   std::uint64_t incarnation_ = 0;
+  /// Set while the route is that of a redirect. It is zero until a server has answered there.
+  std::optional<std::uint64_t> redirect_incarnation_;
+  bool has_replaced_list_ = false;
 };
 
 }  // namespace crpc::detail

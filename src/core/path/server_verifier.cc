@@ -11,7 +11,8 @@ namespace crpc::detail {
 
 ServerVerifier::Verdict ServerVerifier::verify_server(const ServerName& name, const Address& address,
                                                       std::uint64_t incarnation,
-                                                      std::string_view service_name, TimePoint now) {
+                                                      std::string_view service_name, bool is_redirect_target,
+                                                      TimePoint now) {
   NameState* const state = NameState::find_state(name);
   const bool has_host_name = state != nullptr && state->has_resolver();
   if (std::exchange(incarnation_, incarnation) != incarnation) {
@@ -24,14 +25,16 @@ ServerVerifier::Verdict ServerVerifier::verify_server(const ServerName& name, co
         "the session {} the service \"{}\", but the server at {} states {}",
         is_learned_ ? "first connected to" : "expects", service_name_, address.to_string(),
         service_name.empty() ? "no service name" : fmt::format("the service \"{}\"", service_name));
-    const bool has_alternative = has_host_name || name.get_addresses().size() > 1;
+    const bool has_alternative = has_host_name || is_redirect_target || name.get_addresses().size() > 1;
     return has_alternative && now < first_answer_time_ + kGracePeriod ? Verdict::kIgnored : Verdict::kRefused;
   }
 
-  if (has_host_name && !state->has_lookup_ended(lookup_number_) && now < get_lookup_deadline())
-    return Verdict::kAwaitingLookup;
-  const std::vector<Address> addresses = name.get_addresses();
-  if (std::find(addresses.begin(), addresses.end(), address) == addresses.end()) return Verdict::kIgnored;
+  if (!is_redirect_target) {
+    if (has_host_name && !state->has_lookup_ended(lookup_number_) && now < get_lookup_deadline())
+      return Verdict::kAwaitingLookup;
+    const std::vector<Address> addresses = name.get_addresses();
+    if (std::find(addresses.begin(), addresses.end(), address) == addresses.end()) return Verdict::kIgnored;
+  }
   if (service_name != service_name_) {
     service_name_ = service_name;
     is_learned_ = true;

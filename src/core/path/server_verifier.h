@@ -36,9 +36,10 @@ class ServerVerifier {
     return service_name_.empty() || service_name == service_name_;
   }
 
-  /// The server of `incarnation` answered at `address`, and stated `service_name`.
+  /// The server of `incarnation` answered at `address`, and stated `service_name`. If a redirect vouches
+  /// for it, `name` need not have the address.
   Verdict verify_server(const ServerName& name, const Address& address, std::uint64_t incarnation,
-                        std::string_view service_name, TimePoint now);
+                        std::string_view service_name, bool is_redirect_target, TimePoint now);
   /// Without a service name only the lookup tells the servers apart, so the wait for it has no limit.
   TimePoint get_lookup_deadline() const {
     return service_name_.empty() ? TimePoint::max() : first_answer_time_ + kGracePeriod;

@@ -105,6 +105,7 @@ ByteView DeferredCall::retain_bytes(ByteView bytes, const Buffer* storage, Buffe
 void DeferredCall::send_reply(const Reply& reply) {
   reply_ = {reply.status, reply.execution, retain_bytes(reply.payload, reply.storage, reply_storage_)};
   reply_.error_code = reply.error_code;
+  reply_.is_retry_exhausted = reply.is_retry_exhausted;
   if (!reply_storage_.empty()) reply_.storage = &reply_storage_;
   mailbox_->push_call(*this);
 }

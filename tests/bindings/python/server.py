@@ -22,6 +22,7 @@ GET_REMAINING_TIME = 9
 REFUSE_TWICE = 10
 LIST_METADATA = 11
 THROW = 20
+REDIRECT = 30
 BUILTIN_CONNECTIONS = 0xFF02
 
 # For waits that are not expected to expire, even on a loaded machine.

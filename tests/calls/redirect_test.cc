@@ -1,0 +1,187 @@
+#include "core/simulation_fixture.h"
+#include "crpc/retry.h"
+#include "crpc/typed.h"
+
+namespace crpc::test {
+namespace {
+
+/// Three servers of one service. Each answers kCustom with its index, or redirects to the primary.
+class RedirectTest : public SimulationTest {
+ public:
+  RedirectTest() {
+    for (std::size_t index = 0; index < replicas.size(); ++index) {
+      replicas[index] = &add_server();
+      restart_replica(index);
+    }
+    client = &add_client();
+    name.set_addresses({replicas[0]->get_address()});
+    open_retrying_session();
+  }
+
+  void restart_replica(std::size_t index, const std::string& service_name = "") {
+    replicas[index]->set_service_name(service_name);
+    replicas[index]->restart();
+    replicas[index]->get_endpoint().register_method(kCustom, [this, index](ServerCall call) {
+      if (index == primary_index) return call.respond(as_bytes(std::to_string(index)));
+      ++redirect_count;
+      call.redirect(replicas[primary_index]->get_address(), "not the primary");
+    });
+  }
+
+  void open_retrying_session(const RetryOptions& options = {}, const SessionOptions& session_options = {}) {
+    plain_session = client->get_endpoint().open_session(name, session_options);
+    session = make_retrying_session(plain_session, options);
+  }
+
+  void move_to_replica(std::size_t index) {
+    primary_index = index;
+    ASSERT_THAT(run_call(kCustom, ""), HasResponse(std::to_string(index)));
+  }
+
+  std::array<testing::Node*, 3> replicas{};
+  std::size_t primary_index = 0;
+  std::size_t redirect_count = 0;
+  const MutableServerName name{{Address{.port = 1}}};
+  Session plain_session;
+};
+
+TEST_F(RedirectTest, RetryingSessionFollowsEachRedirectOnce) {
+  for (const std::size_t index : {1, 1, 2, 2, 0, 0}) move_to_replica(index);
+  EXPECT_EQ(redirect_count, 3U);
+}
+
+TEST_F(RedirectTest, PlainSessionReportsTheAddressAndStays) {
+  move_to_replica(1);
+  session = plain_session;
+  const CallResult result = run_call(kCustom, "");
+  const Address address = replicas[1]->get_address();
+  EXPECT_THAT(result, match_refusal(Status::kRedirected, address.to_string() + ": not the primary"));
+  EXPECT_EQ(result.get_redirect_address(), address);
+  EXPECT_EQ(TypedResult<int>(kCustom, result).get_redirect_address(), address);
+}
+
+TEST_F(RedirectTest, PinnedSessionStays) {
+  open_retrying_session({}, {.pin_incarnation = true});
+  primary_index = 1;
+  EXPECT_EQ(run_call(kCustom, "").status, Status::kRedirected);
+  EXPECT_EQ(replicas[1]->get_endpoint().get_statistics().datagrams_received, 0U);
+}
+
+TEST_F(RedirectTest, LaterCallsFollowAlthoughTheBudgetIsEmpty) {
+  open_retrying_session({.budget_ratio = 0, .budget_burst = 0});
+  primary_index = 1;
+  EXPECT_EQ(run_call(kCustom, "").status, Status::kRedirected);
+  simulation.run_for(1us);
+  move_to_replica(1);
+}
+
+TEST_F(RedirectTest, CycleEndsAtMaxAttempts) {
+  for (const std::size_t index : {0, 1}) {
+    replicas[index]->get_endpoint().register_method(4, [this, index](ServerCall call) {
+      ++redirect_count;
+      call.redirect(replicas[1 - index]->get_address());
+    });
+  }
+  EXPECT_THAT(run_call(4, "", {.timeout = 10s}), match_refusal(Status::kRedirected, ""));
+  EXPECT_EQ(redirect_count, RetryOptions{}.max_attempts);
+}
+
+TEST_F(RedirectTest, ServerOfAnotherServiceGetsNoCall) {
+  restart_replica(0, "a");
+  restart_replica(1, "b");
+  primary_index = 1;
+  EXPECT_EQ(run_call(kCustom, "").execution, Execution::kNotExecuted);
+  EXPECT_EQ(replicas[1]->get_endpoint().get_statistics().handlers_run, 0U);
+  move_to_replica(0);
+}
+
+TEST_F(RedirectTest, NewProcessAtTheAddressGetsNoCall) {
+  move_to_replica(1);
+  restart_replica(1);
+  primary_index = 0;
+  EXPECT_EQ(run_call(kCustom, "").status, Status::kServerRestarted);
+  move_to_replica(0);
+  EXPECT_EQ(replicas[1]->get_endpoint().get_statistics().handlers_run, 0U);
+}
+
+TEST_F(RedirectTest, SessionReturnsToItsNameWhenTheAddressIsSilent) {
+  move_to_replica(1);
+  replicas[1]->crash();
+  primary_index = 2;
+  EXPECT_EQ(run_call(kCustom, "", {.timeout = 10ms}).execution, Execution::kUnknown);
+  move_to_replica(2);
+}
+
+TEST_F(RedirectTest, RedirectOutlivesItsSenderAndALookup) {
+  simulation.set_dns_record("a.test:7400", {replicas[0]->get_address()});
+  session =
+      make_retrying_session(client->get_endpoint().open_session(simulation.resolve_name("a.test:7400")));
+  move_to_replica(1);
+  replicas[0]->crash();
+  simulation.run_for(20s);
+  move_to_replica(1);
+}
+
+TEST_F(RedirectTest, ApplicationOverridesARedirectWithAnUnchangedList) {
+  move_to_replica(1);
+  replicas[1]->crash();
+  primary_index = 0;
+  name.set_addresses({replicas[0]->get_address()});
+  EXPECT_THAT(run_call(kCustom, "", {.timeout = 1ms}), HasResponse("0"));
+}
+
+TEST_F(RedirectTest, UnknownOutcomeIsNotRepeatedOnTheNewPrimary) {
+  connect_session();
+  drop_filter = [this](const RecordedDatagram& datagram) {
+    return datagram.source == replicas[0]->get_address();
+  };
+  const TrackedCall& call = submit_call(kCustom, "", {.timeout = 10ms});
+  simulation.run_for(1ms);
+  name.set_addresses({replicas[1]->get_address()});
+  move_to_replica(1);
+  EXPECT_THAT(wait_for_completion(call), HasError(Status::kTimeout, Execution::kUnknown, ""));
+  drop_filter = nullptr;
+  EXPECT_THAT(wait_for_resolution(call), HasResponse("0"));
+  EXPECT_EQ(replicas[1]->get_endpoint().get_statistics().handlers_run, 1U);
+}
+
+TEST_F(RedirectTest, CancelAndCloseReachTheNewServer) {
+  move_to_replica(1);
+  const TrackedCall& call = start_deferred_call();
+  session.cancel(call.id);
+  EXPECT_EQ(wait_for_completion(call).status, Status::kCancelled);
+  wait_until([this] { return deferred_calls.back().is_cancelled(); });
+  plain_session.close();
+  EXPECT_THAT(run_call(kCustom, ""), match_refusal(Status::kClosed, ""));
+}
+
+TEST_F(RedirectTest, ReleasedSessionLeavesNoConnection) {
+  move_to_replica(1);
+  session = plain_session = {};
+  simulation.run_for(2s);
+  EXPECT_EQ(get_client_statistics().client_sessions, 0U);
+  EXPECT_EQ(get_client_statistics().client_connections, 0U);
+}
+
+TEST_F(RedirectTest, InvalidRedirectThrowsAndLeavesTheCallUnanswered) {
+  const TrackedCall& call = start_deferred_call();
+  ServerCall& server_call = deferred_calls.back();
+  EXPECT_THAT([&] { server_call.redirect(Address::resolve("0.0.0.0:7400")); }, match_error("a specific IP"));
+  EXPECT_THAT([&] { server_call.refuse("", Status::kRedirected); }, match_error("use redirect"));
+  server_call.respond(as_bytes("a"));
+  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+}
+
+TEST(RedirectMessageTest, OnlyAnIpLiteralIsAnAddress) {
+  const auto parse_message = [](std::string_view message, Status status = Status::kRedirected) {
+    return CallResult({.status = status, .payload = as_bytes(message)}).get_redirect_address();
+  };
+  EXPECT_EQ(parse_message("redirected to [fd00::]:7400: a: b"), Address::resolve("[fd00::]:7400"));
+  EXPECT_EQ(parse_message("redirected to 10.0.0.1:7400", Status::kUnavailable), std::nullopt);
+  for (const char* text :
+       {"", "localhost:7400", "10.0.0.1", "10.0.0.1:0", "10.0.0.1:x", "[x]:1", "0.0.0.0:1"})
+    EXPECT_EQ(parse_message(std::string("redirected to ") + text), std::nullopt) << text;
+}
+
+}  // namespace
+}  // namespace crpc::test
