@@ -20,6 +20,7 @@ void MemoryTrimmer::trim_after_peak(std::size_t used_bytes, BlockPool& pool, Tim
   *this = {};
   pool.free_cached_blocks();
   get_buffer_pool().free_cached_blocks();
+  HeapReserve::refill_current();
 #ifdef __GLIBC__
   malloc_trim(0);  // By itself glibc returns only the top of a heap.
 #endif

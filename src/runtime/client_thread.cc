@@ -72,7 +72,8 @@ struct ClientThread::CallExtension {
 };
 
 ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_bytes)
-    : EndpointThread(options, Environment{}),
+    // After a stall, the calls of a full ring arrive at once.
+    : EndpointThread(options, Environment{}, ring_bytes),
       limits_(options.limits),
       loop_(EventLoop::get_loop(get_endpoint())),
       engine_(loop_.get_client()),

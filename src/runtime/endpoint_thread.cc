@@ -8,6 +8,7 @@
 
 #include "endpoint/event_loop.h"
 #include "util/assert.h"
+#include "util/heap_reserve.h"
 #include "util/start_thread.h"
 
 namespace crpc::detail {
@@ -34,8 +35,10 @@ class OrphanedThread {
 
 }  // namespace
 
-EndpointThread::EndpointThread(const EndpointOptions& options, Environment&& environment)
-    : endpoint_(std::make_unique<Endpoint>(options, std::move(environment))) {}
+EndpointThread::EndpointThread(const EndpointOptions& options, Environment&& environment,
+                               std::size_t reserved_bytes)
+    : endpoint_(std::make_unique<Endpoint>(options, std::move(environment))),
+      reserved_bytes_(reserved_bytes) {}
 
 void EndpointThread::start(const std::string& name, std::optional<int> cpu) {
   CRPC_ASSERT(!thread_.joinable() && !is_joined_);
@@ -92,6 +95,8 @@ void EndpointThread::wake_endpoint() {
 
 void EndpointThread::run_event_loop() {
   current_thread = this;
+  const HeapReserve reserve(reserved_bytes_);
+  readiness_.set_value();
   {
     const ThreadOwnership::Scope ownership_scope(EventLoop::get_loop(*endpoint_).get_ownership());
     while (is_running_) endpoint_->run_once();

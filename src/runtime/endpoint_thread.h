@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -18,7 +19,8 @@ using EndpointTask = std::function<void(Endpoint&)>;
 /// start and join; other public members are thread-safe.
 class EndpointThread : public std::enable_shared_from_this<EndpointThread> {
  public:
-  EndpointThread(const EndpointOptions& options, Environment&& environment);
+  /// The thread keeps a HeapReserve of `reserved_bytes`.
+  EndpointThread(const EndpointOptions& options, Environment&& environment, std::size_t reserved_bytes);
   /// Refers to an endpoint that a Host runs and destroys. This object is never started.
   explicit EndpointThread(Endpoint& endpoint) : endpoint_(std::shared_ptr<void>(), &endpoint) {}
   EndpointThread(const EndpointThread&) = delete;
@@ -37,6 +39,8 @@ class EndpointThread : public std::enable_shared_from_this<EndpointThread> {
 
   /// Throws Error if the thread cannot be created, or cannot be pinned to `cpu`; it then runs unpinned.
   void start(const std::string& name, std::optional<int> cpu);
+  /// Waits until a started thread has reserved its memory. Call it once.
+  void wait_until_ready() { readiness_.get_future().wait(); }
   /// Ends the thread after the tasks that were posted before.
   void request_stop();
   /// Waits until the endpoint is destroyed. On the thread itself it returns at once.
@@ -65,6 +69,8 @@ class EndpointThread : public std::enable_shared_from_this<EndpointThread> {
   std::unique_ptr<Statistics> final_statistics_;
   bool accepts_tasks_ = true;
 
+  const std::size_t reserved_bytes_ = 0;
+  std::promise<void> readiness_;
   bool is_running_ = true;
   bool is_joined_ = false;
   std::jthread thread_;

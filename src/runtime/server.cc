@@ -19,6 +19,10 @@ namespace {
 
 constexpr Duration kDrainCheckInterval = std::chrono::microseconds(500);
 
+/// Each thread touches this fraction of max_server_memory_bytes at its start. By default that is 4 MiB, the
+/// retained answers of 15,000 typical calls.
+constexpr std::size_t kReservedMemoryDivisor = 128;
+
 /// Sets `drained` once the endpoint has drained. The checks end at `deadline`.
 void report_when_drained(Endpoint& endpoint, TimePoint deadline,
                          const std::shared_ptr<std::promise<bool>>& drained) {
@@ -79,7 +83,8 @@ Server::Server(const ServerOptions& options) : state_(std::make_unique<State>(op
   for (std::size_t index = 0; index < options.thread_count; ++index) {
     const auto thread = std::make_shared<detail::EndpointThread>(
         make_thread_options(index),
-        detail::Environment{.pool = pool, .thread_index = index, .sockets = sockets});
+        detail::Environment{.pool = pool, .thread_index = index, .sockets = sockets},
+        options.limits.max_server_memory_bytes / kReservedMemoryDivisor);
     state_->threads.add_thread(thread);
     detail::register_builtin_methods(thread->get_endpoint(), state_->threads);
   }

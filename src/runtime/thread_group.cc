@@ -35,6 +35,7 @@ void ThreadGroup::start() {
     threads_[index]->start(fmt::format("crpc-{}-{}", owner_name_, index),
                            cpus_.empty() ? std::nullopt : std::optional(cpus_[index % cpus_.size()]));
   }
+  for (const auto& thread : threads_) thread->wait_until_ready();
 }
 
 void ThreadGroup::stop() {

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "transport/control_message.h"
+#include "util/heap_reserve.h"
 
 namespace crpc::detail {
 namespace {
@@ -21,10 +22,11 @@ constexpr std::size_t kBufferBytes = 65536;
 constexpr std::size_t kBufferStride = kBufferBytes + std::size_t{23} * 64;
 constexpr std::size_t kMappingBytes = kBufferStride * UdpReceiver::kMaxReadMessages;
 
-/// Only the pages that the kernel copies a datagram into become resident.
+/// On an application's thread, only the pages that the kernel copies a datagram into become resident.
 std::byte* map_buffers() {
-  void* mapping = mmap(nullptr, kMappingBytes, PROT_READ | PROT_WRITE,
-                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  void* mapping = mmap(
+      nullptr, kMappingBytes, PROT_READ | PROT_WRITE,
+      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | (HeapReserve::has_current() ? MAP_POPULATE : 0), -1, 0);
   if (mapping == MAP_FAILED) {
     throw Error(fmt::format("cannot map {} bytes of receive buffers: {}", kMappingBytes,
                             std::generic_category().message(errno)));

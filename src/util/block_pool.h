@@ -8,6 +8,8 @@
 #include <utility>
 #include <vector>
 
+#include "util/heap_reserve.h"
+
 namespace crpc::detail {
 
 #if defined(__has_feature)
@@ -39,7 +41,7 @@ class BlockPool {
   void* allocate_block(std::size_t size) {
     const SizeClass size_class = get_size_class(size);
     std::vector<void*>& blocks = free_lists_[size_class.index];
-    if (blocks.empty()) return ::operator new(size_class.bytes);
+    if (blocks.empty()) return HeapReserve::allocate_bytes(size_class.bytes);
     spare_bytes_ += size_class.bytes;
     void* const block = blocks.back();
     blocks.pop_back();

@@ -10,9 +10,9 @@ namespace crpc::detail {
 template <class Storage>
 class ThreadScratch {
  public:
-  /// The contents are unspecified after a release.
+  /// The contents are unspecified after a release. New storage is cleared, so that no later use faults.
   Storage& acquire_storage() {
-    if (!storage_) storage_.reset(spare_ != nullptr ? std::exchange(spare_, nullptr) : new Storage);
+    if (!storage_) storage_.reset(spare_ != nullptr ? std::exchange(spare_, nullptr) : new Storage());
     return *storage_;
   }
 

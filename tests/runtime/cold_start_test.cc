@@ -1,0 +1,75 @@
+#include <sys/resource.h>
+
+#include "runtime/loopback_fixture.h"
+#include "util/block_pool.h"
+
+namespace crpc::test {
+namespace {
+
+#if defined(__SANITIZE_THREAD__) || CRPC_HAS_FEATURE(thread_sanitizer)
+constexpr bool kHasSystemAllocator = false;
+#else
+constexpr bool kHasSystemAllocator = detail::BlockPool::kIsCaching;
+#endif
+
+template <class Owner>
+std::int64_t count_page_faults(Owner& owner) {
+  rusage usage{};
+  owner.run_on_endpoints([&](Endpoint&, std::size_t) { getrusage(RUSAGE_THREAD, &usage); });
+  return usage.ru_minflt;
+}
+
+class ColdStartTest : public LoopbackTest {
+ protected:
+  void SetUp() override {
+    if (!kHasSystemAllocator) GTEST_SKIP() << "a sanitizer replaces the allocator";
+    held_calls_.reserve(kMaxHeldCalls);
+    create_server();
+    server->register_method(kCustom, [this](ServerCall call) { held_calls_.push_back(std::move(call)); });
+    start_and_connect();
+    session = client->open_session(server->get_local_address(), {.slot_count = kMaxHeldCalls});
+    hold_calls(1, 800);
+  }
+
+  /// Makes the server hold `call_count` calls at once, and then answer them.
+  void hold_calls(std::size_t call_count, std::size_t request_bytes) {
+    const std::string request(request_bytes, 'x');
+    std::atomic<std::size_t> success_count = 0;
+    for (std::size_t index = 0; index < call_count; ++index) {
+      session.call(kCustom, as_bytes(request), kCallOptions,
+                   [&](const CallResult& result) { success_count += result.is_ok() ? 1 : 0; });
+    }
+    EXPECT_TRUE(wait_until([&] { return server->get_statistics().deferred_calls == call_count; }));
+    server->run_on_endpoints([&](Endpoint&, std::size_t) {
+      for (; !held_calls_.empty(); held_calls_.pop_back()) held_calls_.back().respond(ByteView{});
+    });
+    EXPECT_TRUE(wait_until([&] { return success_count == call_count; }));
+  }
+
+  /// Without a reserve, each side takes about 500 page faults.
+  void expect_few_page_faults() {
+    const std::int64_t client_count = count_page_faults(*client);
+    const std::int64_t server_count = count_page_faults(*server);
+    hold_calls(kMaxHeldCalls, 800);
+    EXPECT_LT(count_page_faults(*client) - client_count, 100);
+    EXPECT_LT(count_page_faults(*server) - server_count, 100);
+  }
+
+ private:
+  static constexpr std::uint32_t kMaxHeldCalls = 2000;
+
+  std::vector<ServerCall> held_calls_;
+};
+
+TEST_F(ColdStartTest, FirstLoadStepTakesFewPageFaults) { expect_few_page_faults(); }
+
+TEST_F(ColdStartTest, LoadStepAfterATrimTakesFewPageFaults) {
+  hold_calls(2000, 800);
+  hold_calls(5, 8 << 20);
+  // The server trims its memory one second after such a peak.
+  std::this_thread::sleep_for(1500ms);
+  expect_few_page_faults();
+}
+
+}  // namespace
+}  // namespace crpc::test
