@@ -35,8 +35,9 @@ class ServerThread {
         throw fmt::system_error(errno, "epoll_ctl");
       }
     }
-    thread_ = std::jthread([this, cpus](const std::stop_token& stop_token) {
+    thread_ = std::jthread([this, cpus, key](const std::stop_token& stop_token) {
       ledger::set_thread_affinity(cpus);
+      warm_up(key);
       std::array<epoll_event, 64> events{};
       while (!stop_token.stop_requested()) {
         const int count = epoll_wait(epoll_descriptor_, events.data(), events.size(), 0);
@@ -52,8 +53,31 @@ class ServerThread {
   }
 
   const std::deque<crpc::Endpoint>& get_endpoints() const { return endpoints_; }
+  void wait_until_warm() const { is_warm_.wait(false); }
 
  private:
+  /// Only the Client is to be cold. The servers share its address space, so their page faults would stall it.
+  void warm_up(const crpc::ClusterKey& key) {
+    crpc::Endpoint client({.credentials = key});
+    const std::string request(512, 'x');
+    for (crpc::Endpoint& server : endpoints_) {
+      const crpc::Session session = client.open_session(server.get_local_address(), {.slot_count = 256});
+      std::size_t pending_count = 0;
+      for (std::size_t burst_size = 1; burst_size <= 256; burst_size += burst_size / 8 + 1) {
+        for (; pending_count < burst_size; ++pending_count)
+          session.call(kEchoMethod, crpc::as_bytes(request).first(512 - 7 * (burst_size % 64)), {},
+                       [&](const crpc::CallResult&) { --pending_count; });
+        while (pending_count > 0) {
+          client.poll();
+          server.poll();
+        }
+      }
+    }
+    is_warm_ = true;
+    is_warm_.notify_all();
+  }
+
+  std::atomic<bool> is_warm_{false};
   int epoll_descriptor_ = epoll_create1(EPOLL_CLOEXEC);
   std::deque<crpc::Endpoint> endpoints_;
   std::jthread thread_;
@@ -142,6 +166,8 @@ bool run_fan_out_benchmark(const Settings& settings) {
     server_threads.emplace_back(key, (settings.server_count + index) / settings.server_thread_count,
                                 settings.loss, settings.select_cpus(client_cpu_count + index, 1));
   }
+
+  for (const ServerThread& server_thread : server_threads) server_thread.wait_until_warm();
 
   crpc::Client client(
       {.thread_count = settings.client_thread_count,
