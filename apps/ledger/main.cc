@@ -108,6 +108,8 @@ CLI::App* add_load_command(CLI::App& parent, LoadCommand& command) {
   add_number_flag(app, "--churn-rate", command.churn_rate, 0, 1e7, "Sessions replaced per second");
   app.add_flag("--bulk-separate-sessions", command.use_separate_bulk_sessions,
                "Give bulk calls sessions of their own");
+  app.add_flag("--share-sockets", command.shares_sockets,
+               "Give each thread one socket, on which each of its --endpoints has connections of its own");
   app.add_option("--history", command.history_path, "Write a CSV row per small-call completion")
       ->type_name("FILE");
   app.add_flag("--history-details", command.write_history_details,

@@ -20,6 +20,7 @@ struct LoadCommand : LoadOptions {
   crpc::Priority priority = crpc::Priority::kNormal;
   double churn_rate = 0;
   bool use_separate_bulk_sessions = false;
+  bool shares_sockets = false;
   std::string history_path;
   std::string resolutions_path;
   bool write_history_details = false;

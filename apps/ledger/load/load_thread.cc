@@ -41,7 +41,8 @@ LoadThread::LoadThread(const LoadContext& context, std::uint32_t thread_index)
       results_{.recorder = LoadRecorder(command_, endpoint_count_)},
       history_(context.history.get()),
       resolutions_(context.resolutions.get()),
-      poller_(replace_fault_seed(context.endpoint_options, random_.draw_bits()), endpoint_count_),
+      poller_(replace_fault_seed(context.endpoint_options, random_.draw_bits()),
+              command_.shares_sockets ? 1 : endpoint_count_),
       sessions_(open_sessions(command_.session_count)),
       bulk_sessions_(open_sessions(command_.use_separate_bulk_sessions ? 1 : 0)) {}
 
@@ -65,8 +66,8 @@ std::vector<LoadThread::SessionEntry> LoadThread::open_sessions(std::uint32_t co
 void LoadThread::reopen_session(SessionEntry& entry) {
   crpc::SessionOptions options = context_.session_options;
   options.service_name = command_.service_names[entry.server_index];
-  entry.session =
-      poller_.get_endpoint(entry.endpoint_index).open_session(context_.servers[entry.server_index], options);
+  options.connection_index = entry.endpoint_index;
+  entry.session = get_endpoint(entry).open_session(context_.servers[entry.server_index], options);
 }
 
 LoadThread::SessionEntry& LoadThread::draw_session(std::vector<SessionEntry>& entries,
@@ -130,7 +131,7 @@ void LoadThread::generate_load(crpc::TimePoint start_time) {
   start_arrivals(start_time);
   run_until(measurement_start);
 
-  for (std::uint32_t index = 0; index < endpoint_count_; ++index) {
+  for (std::uint32_t index = 0; index < poller_.get_endpoint_count(); ++index) {
     results_.counters.subtract_baseline(poller_.get_endpoint(index).get_statistics());
   }
   const double initial_cpu_seconds = get_cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
@@ -142,7 +143,7 @@ void LoadThread::generate_load(crpc::TimePoint start_time) {
   results_.busy_seconds = command_.process.busy_poll ? to_seconds(busy_time_) : results_.cpu_seconds;
 
   finish_calls();
-  for (std::uint32_t index = 0; index < endpoint_count_; ++index) {
+  for (std::uint32_t index = 0; index < poller_.get_endpoint_count(); ++index) {
     results_.counters.add_statistics(poller_.get_endpoint(index).get_statistics());
   }
   poller_.close_endpoints();
@@ -334,8 +335,7 @@ std::uint64_t LoadThread::issue_bulk(SessionEntry& entry, crpc::TimePoint arriva
     issue_bulk(next_entry, now);
   };
   results_.recorder.record_bulk_issue();
-  issue_bulk_call(poller_.get_endpoint(entry.endpoint_index), entry.session, request,
-                  {.timeout = command_.timeout}, complete_bulk);
+  issue_bulk_call(get_endpoint(entry), entry.session, request, {.timeout = command_.timeout}, complete_bulk);
   return payload_bytes;
 }
 

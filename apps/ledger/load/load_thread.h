@@ -70,6 +70,9 @@ class LoadThread {
   };
 
   std::vector<SessionEntry> open_sessions(std::uint32_t count_per_connection);
+  crpc::Endpoint& get_endpoint(const SessionEntry& entry) {
+    return poller_.get_endpoint(command_.shares_sockets ? 0 : entry.endpoint_index);
+  }
   void reopen_session(SessionEntry& entry);
   SessionEntry& draw_session(std::vector<SessionEntry>& entries, std::uint32_t endpoint_index);
   /// Returns the session of an open-loop call. It was drawn two calls earlier, so that it is in the cache.

@@ -22,6 +22,8 @@ void add_workload_flags(CLI::App& app, WorkloadOptions& options) {
   add_number_flag(app, "--slow-fraction", options.slow_fraction, 0, 1,
                   "Share of calls whose handler sleeps on the server's worker pool");
   add_number_flag(app, "--slow-handler-us", options.slow_handler_us, 0, 4e6, "Sleep time of a slow handler");
+  add_number_flag(app, "--blocking-fraction", options.blocking_fraction, 0, 1,
+                  "Share of calls whose inline handler blocks its thread for 5 to 20 ms");
 }
 
 void add_arrival_flags(CLI::App& app, LoadOptions& options) {

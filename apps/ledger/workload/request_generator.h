@@ -28,6 +28,7 @@ struct WorkloadOptions {
   HandlerDistribution handler_distribution = HandlerDistribution::kFixed;
   double slow_fraction = 0;
   double slow_handler_us = 50'000;
+  double blocking_fraction = 0;
   std::uint64_t seed = 1;
 };
 
@@ -51,7 +52,8 @@ class RequestGenerator {
                     .amount = static_cast<std::uint16_t>(1 + random.draw_below(kMaxAmount)),
                     .operation = static_cast<Operation>(random.draw_below(3)),
                     .response_bytes = options_.response_bytes.draw_size(random)};
-    if (options_.handler_us > 0 || options_.slow_fraction > 0) draw_handler_time(random, request);
+    if (options_.handler_us > 0 || options_.slow_fraction > 0 || options_.blocking_fraction > 0)
+      draw_handler_time(random, request);
     return {request, options_.request_bytes.draw_size(random)};
   }
 
@@ -65,6 +67,8 @@ class RequestGenerator {
     if (random.draw_fraction() < options_.slow_fraction) {
       request.is_slow = 1;
       handler_us = options_.slow_handler_us;
+    } else if (options_.blocking_fraction > 0 && random.draw_fraction() < options_.blocking_fraction) {
+      handler_us = 5000 + 15000 * random.draw_fraction();
     } else if (options_.handler_distribution == HandlerDistribution::kExponential) {
       handler_us = random.draw_exponential(handler_us);
     }
