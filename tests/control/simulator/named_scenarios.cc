@@ -9,6 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+const SessionOptions kFewSlots{.slot_count = 32};
+
 /// Returns `shape` with the load factor that gives `call_rate`.
 CpuLoadShape set_call_rate(CpuLoadShape shape, double call_rate) {
   shape.load_factor = call_rate / compute_capacity(shape);
@@ -19,7 +21,7 @@ CpuLoadShape set_call_rate(CpuLoadShape shape, double call_rate) {
 Scenario make_queued_calls(std::uint32_t depth) {
   Scenario scenario = make_empty_scenario();
   scenario.rtt = 10us;
-  scenario.groups = {{.shape = {512, 512}, .depth = depth}};
+  scenario.groups = {{.shape = {512, 512}, .depth = depth, .session = kFewSlots}};
   scenario.warmup = 100ms;
   scenario.duration = 300ms;
   scenario.feasible_goodput = 512 * 740000;
@@ -34,6 +36,7 @@ Scenario make_backlog_after_pause() {
   scenario.rtt = 10us;
   scenario.groups[0].shape.request_bytes = 512;
   scenario.groups[0].shape.response_bytes = 512;
+  scenario.groups[0].session = kFewSlots;
   scenario.feasible_goodput = 512 * 560000;
   scenario.warmup = 100ms;
   scenario.incident->start_time = 200ms;
@@ -64,10 +67,12 @@ Scenario make_hanging_method() {
   scenario.groups = {{.role = Role::kBackground,
                       .shape = {.options = {.timeout = 100ms}},
                       .call_rate = 1600,
-                      .burst_size = 800},
+                      .burst_size = 800,
+                      .session = kFewSlots},
                      {.role = Role::kDisturbance,
                       .shape = {.options = {.timeout = 100ms}, .method = kHangingMethod},
-                      .call_rate = 1000}};
+                      .call_rate = 1000,
+                      .session = kFewSlots}};
   scenario.warmup = 900ms;
   scenario.duration = 2s;
   scenario.targets = {.is_below_capacity = true};
