@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-const SessionOptions kFewSlots{.slot_count = 32};
+constexpr std::uint32_t kFewSlots = 32;
 
 /// Returns `shape` with the load factor that gives `call_rate`.
 CpuLoadShape set_call_rate(CpuLoadShape shape, double call_rate) {
@@ -21,7 +21,8 @@ CpuLoadShape set_call_rate(CpuLoadShape shape, double call_rate) {
 Scenario make_queued_calls(std::uint32_t depth) {
   Scenario scenario = make_empty_scenario();
   scenario.rtt = 10us;
-  scenario.groups = {{.shape = {512, 512}, .depth = depth, .session = kFewSlots}};
+  scenario.groups = {{.shape = {512, 512}, .depth = depth}};
+  for (CallGroup& group : scenario.groups) group.session.slot_count = kFewSlots;
   scenario.warmup = 100ms;
   scenario.duration = 300ms;
   scenario.feasible_goodput = 512 * 740000;
@@ -36,7 +37,7 @@ Scenario make_backlog_after_pause() {
   scenario.rtt = 10us;
   scenario.groups[0].shape.request_bytes = 512;
   scenario.groups[0].shape.response_bytes = 512;
-  scenario.groups[0].session = kFewSlots;
+  for (CallGroup& group : scenario.groups) group.session.slot_count = kFewSlots;
   scenario.feasible_goodput = 512 * 560000;
   scenario.warmup = 100ms;
   scenario.incident->start_time = 200ms;
@@ -67,12 +68,11 @@ Scenario make_hanging_method() {
   scenario.groups = {{.role = Role::kBackground,
                       .shape = {.options = {.timeout = 100ms}},
                       .call_rate = 1600,
-                      .burst_size = 800,
-                      .session = kFewSlots},
+                      .burst_size = 800},
                      {.role = Role::kDisturbance,
                       .shape = {.options = {.timeout = 100ms}, .method = kHangingMethod},
-                      .call_rate = 1000,
-                      .session = kFewSlots}};
+                      .call_rate = 1000}};
+  for (CallGroup& group : scenario.groups) group.session.slot_count = kFewSlots;
   scenario.warmup = 900ms;
   scenario.duration = 2s;
   scenario.targets = {.is_below_capacity = true};
