@@ -18,11 +18,13 @@ struct ClusterKey {
   /// On a server, the identity of the callers that use this key; see ServerCall::get_identity. It is
   /// optional and case-sensitive, several keys may share it, and it is never transmitted.
   std::string name{};
+  /// Set by parse_hex. Without it, a key of all zeros counts as uninitialized and is rejected.
+  bool is_parsed = false;
 
   static ClusterKey generate();
   /// Parses 64 hexadecimal digits. Throws Error, whose message never contains key material.
   static ClusterKey parse_hex(std::string_view text);
-  /// Creates a key file with mode 0600. Throws Error if `path` exists.
+  /// Creates a key file with mode 0600. Throws Error if `path` exists or the key is uninitialized.
   void save_file(const std::string& path) const;
 };
 
@@ -33,7 +35,7 @@ class Credentials {
   Credentials() = default;
   Credentials(const ClusterKey& key) { add_key(key); }  // NOLINT(google-explicit-constructor)
   /// New outgoing connections use the first key. Every key is accepted. Throws Error if a name is invalid,
-  /// or a key is all zeros or listed under two names.
+  /// or a key is uninitialized or listed under two names.
   explicit Credentials(const std::vector<ClusterKey>& keys) {
     for (const ClusterKey& key : keys) add_key(key);
   }

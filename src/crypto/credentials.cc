@@ -73,6 +73,13 @@ ClusterKey parse_key_line(std::string_view line) {
   return key;
 }
 
+void validate_key(const ClusterKey& key) {
+  if (!key.is_parsed && key.bytes == ClusterKey().bytes)
+    throw Error(
+        "the cluster key is all zeros, as by default: use ClusterKey::generate, parse_hex or a key file");
+  if (!key.name.empty()) validate_key_name(key.name);
+}
+
 }  // namespace
 
 void validate_key_name(std::string_view name) {
@@ -103,7 +110,7 @@ ClusterKey ClusterKey::parse_hex(std::string_view text) {
     throw Error(
         fmt::format("the cluster key has {} hexadecimal digits; expected {}", digits.size(), kKeyDigits));
   }
-  ClusterKey key;
+  ClusterKey key{.is_parsed = true};
   for (std::size_t index = 0; index < key.bytes.size(); ++index) {
     const char* pair = &digits[2 * index];
     unsigned char value = 0;
@@ -114,7 +121,7 @@ ClusterKey ClusterKey::parse_hex(std::string_view text) {
 }
 
 void ClusterKey::save_file(const std::string& path) const {
-  if (!name.empty()) validate_key_name(name);
+  validate_key(*this);
   const std::string line = fmt::format("{}{}{}\n", detail::format_hex(bytes), name.empty() ? "" : " ", name);
   const detail::FileDescriptor file(
       open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, kKeyFileMode));
@@ -129,10 +136,7 @@ void ClusterKey::save_file(const std::string& path) const {
 }
 
 void Credentials::add_key(const ClusterKey& key) {
-  if (key.bytes == ClusterKey().bytes)
-    throw Error(
-        "the cluster key is all zeros, as by default: use ClusterKey::generate, parse_hex or a key file");
-  if (!key.name.empty()) validate_key_name(key.name);
+  validate_key(key);
   for (const ClusterKey& other : keys_) {
     if (other.bytes == key.bytes && other.name != key.name)
       throw Error(fmt::format("one key is listed under two names, '{}' and '{}'", other.name, key.name));

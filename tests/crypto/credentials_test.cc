@@ -70,6 +70,17 @@ TEST_F(KeyFileTest, SavesWithMode0600UnderAnyUmask) {
   }
 }
 
+TEST_F(KeyFileTest, ZeroKeyIsValidOnlyIfTextStatesIt) {
+  EXPECT_THAT([&] { ClusterKey().save_file(path_); }, ThrowsMessage<Error>(HasSubstr("all zeros")));
+  EXPECT_FALSE(std::filesystem::exists(path_));
+
+  const std::string zero_key(64, '0');
+  const Credentials parsed_credentials = ClusterKey::parse_hex(zero_key);
+  parsed_credentials.get_keys().at(0).save_file(path_);
+  EXPECT_THAT(load_keys(), ElementsAre(zero_key));
+  EXPECT_EQ(Credentials(Credentials::load_file(path_).get_keys()).get_keys().size(), 1U);
+}
+
 TEST_F(KeyFileTest, SaveKeepsAnExistingFile) {
   write_file(kFirstKey);
   EXPECT_THAT([&] { ClusterKey::generate().save_file(path_); },
