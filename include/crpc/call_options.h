@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <string>
 
 #include "crpc/call_result.h"
 #include "crpc/callback.h"
 #include "crpc/metadata.h"
+#include "crpc/service_name.h"
 #include "crpc/types.h"
 
 namespace crpc {
@@ -81,7 +81,7 @@ struct SessionOptions {
   bool pin_incarnation = false;
   /// The service_name that the server must state, or calls fail with Status::kWrongService. If empty, the
   /// session keeps the first name that its connection meets.
-  std::string service_name{};
+  ServiceName service_name{};
   /// Sessions to one server share their connections only if this is equal. A further value gives independent
   /// congestion control and, in a Client, the next thread, but smaller batches.
   std::uint32_t connection_index = 0;

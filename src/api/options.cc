@@ -20,11 +20,9 @@ void check_range(std::string_view name, Value value, std::type_identity_t<Value>
     throw Error(fmt::format("{} is {}, but must be from {} to {}", name, value, minimum, maximum));
 }
 
-void check_service_name(std::string_view name) {
-  if (name.size() > detail::kMaxServiceNameBytes) {
-    throw Error(fmt::format("service_name has {} bytes, but must have at most {}", name.size(),
-                            detail::kMaxServiceNameBytes));
-  }
+void check_service_name(const ServiceName& service_name) {
+  static_assert(ServiceName::kMaxBytes == detail::kMaxServiceNameBytes);
+  const std::string_view name = service_name.get_text();
   if (const std::size_t index = name.find_first_not_of(detail::kServiceNameCharacters);
       index != std::string_view::npos) {
     throw Error(fmt::format(
@@ -34,6 +32,10 @@ void check_service_name(std::string_view name) {
 }
 
 }  // namespace
+
+void ServiceName::throw_size_error(std::size_t size) {
+  throw Error(fmt::format("service_name has {} bytes, but must have at most {}", size, kMaxBytes));
+}
 
 void validate_options(const SessionOptions& options) {
   check_range("slot_count", options.slot_count, 1, detail::kMaxSlotCount);

@@ -140,6 +140,25 @@ Task<bool> await_with_safe_arguments(Session session, std::shared_ptr<int> captu
   co_return first.is_ok() && second.get_response() == request.name&& third.get_response() == 7;
 }
 
+// These options are arguments of functions whose result can be awaited in the same expression.
+static_assert(std::is_trivially_copyable_v<SessionOptions> && std::is_trivially_copyable_v<RetryOptions> &&
+              std::is_trivially_copyable_v<StreamOptions>);
+
+Task<bool> await_calls_of_temporary_sessions(Client& client, Address address, std::string service_name) {
+  const CallResult first = co_await client.open_session(address).call(kEcho, ByteView(), kCallOptions);
+  const CallResult second = co_await client.open_session(address, {.service_name = service_name})
+                                .call(kEcho, ByteView(), kCallOptions);
+  co_return first.is_ok() && second.is_ok();
+}
+
+TEST_F(AwaitMisuseTest, SessionCanBeOpenedInsideTheAwaitedExpression) {
+  const std::string service_name(ServiceName::kMaxBytes, 'a');
+  create_server({.service_name = service_name});
+  start_and_connect();
+  EXPECT_TRUE(
+      sync_wait(await_calls_of_temporary_sessions(*client, server->get_local_address(), service_name)));
+}
+
 TEST_F(AwaitMisuseTest, VariablesAndBracedOptionsWithoutACallbackWork) {
   start_and_connect();
   const auto capture = std::make_shared<int>();

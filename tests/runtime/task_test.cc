@@ -82,7 +82,7 @@ Task<> repeat_refused_call(Session session, MethodId method, Collector<CallResul
   }
 }
 
-const SessionOptions kSmallQueue{.slot_count = 1, .max_queued_calls = 4};
+constexpr SessionOptions kSmallQueue{.slot_count = 1, .max_queued_calls = 4};
 
 TEST_F(TaskTest, ImmediateRetriesLetAnEndpointPoll) {
   start_and_connect();

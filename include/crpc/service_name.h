@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <concepts>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "crpc/types.h"
+
+namespace crpc {
+
+/// A copy of a service name. Unlike std::string it is trivially copyable, so options that contain it can be
+/// `constexpr`, and are safe inside `co_await` with GCC 12 (see detail/braced_temporary.h).
+class ServiceName {
+ public:
+  static constexpr std::size_t kMaxBytes = 64;
+
+  constexpr ServiceName() = default;
+  /// Throws Error if `name` has more than kMaxBytes.
+  template <std::convertible_to<std::string_view> Text>
+  constexpr ServiceName(const Text& name) {  // NOLINT(google-explicit-constructor)
+    const std::string_view text = name;
+    if (text.size() > kMaxBytes) throw_size_error(text.size());
+    std::copy(text.begin(), text.end(), characters_.begin());
+    size_ = static_cast<std::uint8_t>(text.size());
+  }
+
+  /// The view lives as long as this object.
+  constexpr std::string_view get_text() const { return {characters_.data(), size_}; }
+  operator std::string() const { return std::string(get_text()); }  // NOLINT(google-explicit-constructor)
+
+ private:
+  [[noreturn]] static void throw_size_error(std::size_t size);
+
+  std::array<char, kMaxBytes> characters_{};
+  std::uint8_t size_ = 0;
+};
+
+}  // namespace crpc
