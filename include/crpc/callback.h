@@ -43,13 +43,17 @@ class Callback {
 
 namespace detail {
 
+/// A holder such as std::function, whose type does not show whether its target is `mutable`.
+template <class Callable>
+concept ErasedFunction = requires(const Callable& callable) {
+  typename Callable::result_type;
+  callable.target_type();
+};
+
 /// True for a null function pointer or an empty holder.
 template <class Callable>
 bool is_empty_callable(const Callable& callable) {
-  if constexpr (std::is_pointer_v<Callable> || requires {
-                  typename Callable::result_type;
-                  callable.target_type();
-                }) {
+  if constexpr (std::is_pointer_v<Callable> || ErasedFunction<Callable>) {
     return callable == nullptr;
   } else {
     return false;
@@ -58,8 +62,9 @@ bool is_empty_callable(const Callable& callable) {
 
 }  // namespace detail
 
-/// A Callback that several threads run. A `mutable` callable keeps one state: all copies share it, and its
-/// invocations take a lock. Any other callable is copied, and the copies run concurrently.
+/// A Callback that several threads run. A `mutable` callable, or a std::function, which may hold one, keeps
+/// one state: all copies share it, and its invocations take a lock. Any other callable is copied, and the
+/// copies run concurrently.
 template <class... Arguments>
 class ConcurrentCallback : public Callback<Arguments...> {
  public:
@@ -74,8 +79,9 @@ class ConcurrentCallback : public Callback<Arguments...> {
 
  private:
   template <class Callable>
-  static auto share_state(Callable callable) {
-    if constexpr (detail::MutableFunction<Callable, Arguments...>) {
+  static Callback<Arguments...> share_state(Callable callable) {
+    if constexpr (detail::MutableFunction<Callable, Arguments...> || detail::ErasedFunction<Callable>) {
+      if (detail::is_empty_callable(callable)) return nullptr;
       struct State {
         explicit State(Callable&& source) : callable(std::move(source)) {}
 

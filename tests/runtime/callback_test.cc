@@ -95,14 +95,20 @@ TEST_F(CallbackTest, MutableInterceptorHasOneStateForAllMethodsAndThreads) {
   }
 }
 
-TEST_F(CallbackTest, TypeErasedInterceptorHasOneStateForAllMethods) {
+TEST_F(CallbackTest, TypeErasedInterceptorHasOneStateForAllMethodsAndThreads) {
   const std::function<void(ServerCall&)> interceptor = [call_count = 0](ServerCall& call) mutable {
     call.respond(as_bytes(std::to_string(++call_count)));
   };
-  create_server({.interceptor = interceptor});
+  create_server({.thread_count = 4, .interceptor = interceptor});
   start_and_connect();
   EXPECT_THAT(call_text(kEcho, ""), HasResponse("1"));
   EXPECT_THAT(call_text(kDefer, ""), HasResponse("2"));
+  std::deque<Client> clients;
+  for (int call_count = 3; call_count <= 10; ++call_count) {
+    session =
+        clients.emplace_back(ClientOptions{.credentials = key}).open_session(server->get_local_address());
+    EXPECT_THAT(call_text(kEcho, ""), HasResponse(std::to_string(call_count)));
+  }
 }
 
 TEST_F(CallbackTest, MutableLogCallbackHasOneStateForAllThreads) {
