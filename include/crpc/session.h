@@ -19,16 +19,16 @@ inline const std::stop_token kNoStopToken;
 
 /// The result of Session::call without a callback. `co_await` submits the call and resumes the
 /// coroutine on the endpoint's thread, after a refusal too. Once the endpoint is destroyed it does not
-/// suspend, so a loop that repeats calls must stop at Status::kClosed. A request passed as a view must stay
-/// valid until it is awaited. If the suspended coroutine is destroyed, the call continues and its result is
-/// discarded. `co_await` throws Error if the object was awaited before or moved from.
+/// suspend, so a loop that repeats calls must stop at Status::kClosed. It owns its request and metadata. If
+/// the suspended coroutine is destroyed, the call continues and its result is discarded. `co_await` throws
+/// Error if the object was awaited before or moved from.
 class [[nodiscard]] CallAwaitable : public detail::ResultAwaiter {
  public:
-  CallAwaitable(std::shared_ptr<detail::SessionBackend> backend, MethodId method, ByteView request,
-                Buffer storage, const CallOptions& options, const std::stop_token& stop_token)
+  CallAwaitable(std::shared_ptr<detail::SessionBackend> backend, MethodId method, Buffer request,
+                const CallOptions& options, const std::stop_token& stop_token)
       : backend_(std::move(backend)),
-        request_(request),
-        storage_(std::move(storage)),
+        request_(request.get_view()),
+        storage_(std::move(request)),
         timeout_(options.timeout),
         deadline_(options.deadline),
         method_(method),
@@ -96,21 +96,21 @@ class Session {
   }
 
   CallAwaitable call(MethodId method, ByteView request, const CallOptions& options = kDefaultOptions) const {
-    return {share_backend(), method, request, Buffer(), options, detail::kNoStopToken};
+    return call(method, request, options, detail::kNoStopToken);
   }
   CallAwaitable call(MethodId method, const Buffer& request,
                      const CallOptions& options = kDefaultOptions) const {
-    return {share_backend(), method, request.get_view(), request, options, detail::kNoStopToken};
+    return call(method, request, options, detail::kNoStopToken);
   }
   /// As above. A stop request, from any thread, has the effect of cancel; if it precedes `co_await`, the
   /// call is not submitted.
   CallAwaitable call(MethodId method, ByteView request, const CallOptions& options,
                      const std::stop_token& stop_token) const {
-    return {share_backend(), method, request, Buffer(), options, stop_token};
+    return {share_backend(), method, Buffer::copy_from(request), options, stop_token};
   }
   CallAwaitable call(MethodId method, const Buffer& request, const CallOptions& options,
                      const std::stop_token& stop_token) const {
-    return {share_backend(), method, request.get_view(), request, options, stop_token};
+    return {share_backend(), method, request, options, stop_token};
   }
   // GCC 12 would destroy these options twice inside `co_await`. Declare them as a variable.
   template <class Request = ByteView, detail::OwningTemporary<CallOptions> Options>

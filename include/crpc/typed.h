@@ -87,6 +87,9 @@ class EncodedMessage {
     return size_ <= kInlineBytes ? ByteView(inline_bytes_.data(), size_) : buffer_.get_view();
   }
 
+  /// Returns an empty Buffer for a small message.
+  const Buffer& get_buffer() const { return buffer_; }
+
   /// Returns the space for a small message, which may be overwritten once the message is no longer needed.
   std::span<std::byte> get_inline_space() { return inline_bytes_; }
 
@@ -218,13 +221,11 @@ class [[nodiscard]] TypedAwaitable {
   template <class Request>
   TypedAwaitable(const Session& session, MethodId method, const Request& request, const CallOptions& options,
                  const std::stop_token& stop_token)
-      : request_(request), awaitable_(request_.visit_bytes([&](const auto& bytes) {
-          return session.call(method, bytes, options, stop_token);
-        })) {}
+      : request_(request), awaitable_(session.call(method, request_.get_buffer(), options, stop_token)) {}
 
   bool await_ready() const noexcept { return false; }
   bool await_suspend(std::coroutine_handle<> coroutine) {
-    awaitable_.request_ = request_.get_view();  // This object may have been moved.
+    awaitable_.request_ = request_.get_view();  // A small request is in this object, which may have moved.
     // A session has copied the request before it can succeed.
     awaitable_.set_response_space(request_.get_inline_space());
     return awaitable_.await_suspend(coroutine);

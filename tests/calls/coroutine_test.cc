@@ -49,6 +49,19 @@ TEST_F(CoroutineTest, WhenAllKeepsTheOrderOfAVector) {
   EXPECT_THAT(await_result(when_all(std::vector<Task<int>>())), IsEmpty());
 }
 
+TEST_F(CoroutineTest, AwaitableKeepsItsRequestWhenTheCallerReusesTheMemory) {
+  for (const std::size_t size : {1, 100, 1000, 100'000}) {
+    std::string request(size, 'a');
+    std::vector<CallAwaitable> awaitables;
+    awaitables.push_back(session.call(kEcho, as_bytes(request)));
+    std::ranges::fill(request, 'b');
+    awaitables.push_back(session.call(kEcho, as_bytes(request), {}, stop_source.get_token()));
+    std::ranges::fill(request, 'c');
+    EXPECT_THAT(await_result(when_all(std::move(awaitables))),
+                ElementsAre(HasResponse(std::string(size, 'a')), HasResponse(std::string(size, 'b'))));
+  }
+}
+
 TEST_F(CoroutineTest, WhenAllWaitsForAllBeforeItRethrows) {
   const auto await_all = [&] {
     await_result(when_all(throw_after_delay(session, 2ms, "first"), throw_after_delay(session, 1ms, "second"),
