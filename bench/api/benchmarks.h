@@ -52,5 +52,7 @@ inline double to_microseconds(crpc::Duration duration) { return 1e6 * to_seconds
 bool run_path_benchmarks(const Settings& settings);
 /// Open-loop calls from application threads through one Client to many servers.
 bool run_fan_out_benchmark(const Settings& settings);
+/// Open-loop calls through the promotion of a standby.
+bool run_promotion_benchmark(const Settings& settings);
 
 }  // namespace api_bench

@@ -29,8 +29,18 @@ int main(int argc, char** argv) try {
                           "Endpoint threads of the Client");
   ledger::add_number_flag(fan_out, "--server-threads", settings.server_thread_count, 1, 256,
                           "Threads that run the servers");
+
+  CLI::App& promotion =
+      *app.add_subcommand("promotion", "Open-loop calls through the promotion of a standby");
+  ledger::add_number_flag(promotion, "--sessions", settings.sessions_per_server, 1, 4096,
+                          "Retrying sessions");
+  ledger::add_number_flag(promotion, "--rate", settings.calls_per_second, 1, 1e7,
+                          "Calls per second in total");
+  ledger::add_number_flag(promotion, "--loss", settings.loss, 0, 0.5,
+                          "Share of lost datagrams in each direction");
   CLI11_PARSE(app, argc, argv);
 
+  if (promotion) return api_bench::run_promotion_benchmark(settings) ? 0 : 1;
   return (fan_out ? api_bench::run_fan_out_benchmark(settings) : api_bench::run_path_benchmarks(settings))
              ? 0
              : 1;

@@ -36,6 +36,55 @@ TEST_F(ConcurrencyTest, ThreadsShareARetryingSession) {
   EXPECT_EQ(results.get_count(), 0U);
 }
 
+TEST_F(ConcurrencyTest, ThreadsCallThroughRedirectsAndReplacedAddresses) {
+  create_server();
+  Server standby({.listen = "127.0.0.1:0", .credentials = key});
+  const std::array<Server*, 2> replicas{&*server, &standby};
+  std::atomic<std::size_t> primary_index = 0;
+  std::atomic<int> run_count = 0;
+  for (std::size_t index = 0; index < replicas.size(); ++index) {
+    replicas[index]->register_method(kCustom, [&, index](ServerCall call) {
+      if (index != primary_index) return call.redirect(replicas[1 - index]->get_local_address());
+      ++run_count;
+      call.respond(call.request());
+    });
+  }
+  standby.start();
+  start_and_connect();
+  const MutableServerName name({server->get_local_address()});
+  const Session plain_session = client->open_session(name);
+  session =
+      make_retrying_session(plain_session, {.max_attempts = 1000, .max_backoff = 2ms, .budget_ratio = 100});
+  std::vector<std::jthread> threads;
+  for (const char prefix : {'a', 'b', 'c'}) {
+    threads.emplace_back([&, prefix] {
+      for (int index = 0; index < 100; ++index) {
+        if (prefix == 'a' && index % 10 == 0) primary_index = 1 - primary_index;
+        if (prefix == 'b' && index % 25 == 0)
+          name.set_addresses({replicas[primary_index]->get_local_address()});
+        const std::string request = prefix + std::to_string(index);
+        EXPECT_THAT(call_text(kCustom, request), HasResponse(request));
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(run_count, 300);
+  plain_session.close();
+  EXPECT_THAT(call_text(kCustom, ""), IsRefusal(Status::kClosed));
+  server->stop();
+}
+
+TEST_F(ConcurrencyTest, ReplacedAddressesWakeAnIdleEndpoint) {
+  start_and_connect();
+  const MutableServerName name({server->get_local_address()});
+  session = client->open_session(name);
+  EXPECT_THAT(call_text(kEcho, "a"), HasResponse("a"));
+  const std::uint64_t connection_count = client->get_statistics().client_connections;
+  std::this_thread::sleep_for(100ms);  // The last ack has arrived, and the thread blocks.
+  name.set_addresses({{.ip = server->get_local_address().ip, .port = 1}});
+  EXPECT_TRUE(wait_until([&] { return client->get_statistics().client_connections < connection_count; }));
+}
+
 TEST_F(ConcurrencyTest, DestroyingTheClientEndsABackoff) {
   start_and_connect();
   session = make_retrying_session(session, {.initial_backoff = 1h, .max_backoff = 1h});

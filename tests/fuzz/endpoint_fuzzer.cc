@@ -61,7 +61,8 @@ class EndpointPair {
                    .max_connections = 4,
                    .max_unconfirmed_connections = 2},
         .tuning = {.mtu = (flags_ & 2) != 0 ? 576U : 1500U},
-        .log = [](LogLevel, std::string_view) {}};
+        .log = [](LogLevel, std::string_view) {},
+        .service_name = (flags_ & 4) != 0 ? "shard/1" : ""};
   }
 
   void register_methods(Endpoint& endpoint) {
@@ -70,14 +71,18 @@ class EndpointPair {
                              [](ServerCall call) { call.respond(ByteView(kPayload).first(6000)); });
     endpoint.register_method(kDeferred,
                              [this](ServerCall call) { deferred_calls_.push_back(std::move(call)); });
-    endpoint.register_method(kFailing, [](ServerCall call) { call.fail("failure"); });
+    endpoint.register_method(kFailing, [address = endpoint.get_local_address()](ServerCall call) {
+      call.request().empty() ? call.redirect(address) : call.fail("failure");
+    });
   }
 
   void open_session(Session& session) {
     const std::uint32_t bits = input_.read_byte();
-    session = client_.open_session(server_, {.slot_count = 1 + (bits & 7),
-                                             .credit_count = (bits & 8) != 0 ? 8U : 0U,
-                                             .pin_incarnation = (bits & 16) != 0});
+    session = client_.open_session(
+        server_, {.slot_count = 1 + (bits & 7),
+                  .credit_count = (bits & 8) != 0 ? 8U : 0U,
+                  .pin_incarnation = (bits & 16) != 0,
+                  .service_name = std::array{"", "", "shard/1", "shard/2"}[(bits >> 5) & 3]});
   }
 
   void submit_call(const Session& session) {
@@ -89,6 +94,8 @@ class EndpointPair {
                        "a response obeys the limit");
       require_property(result.is_ok() == result.get_error_message().empty(),
                        "exactly the failures have a message");
+      require_property(!result.get_redirect_address() || result.status == Status::kRedirected,
+                       "only a redirect has an address");
     };
     int& completion_count = completion_counts_.emplace_back();
     const std::uint32_t method_bits = input_.read_byte();

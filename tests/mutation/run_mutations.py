@@ -49,11 +49,12 @@ def run_build_step(directory: Path, *command: str) -> None:
         sys.exit(f"{result.stdout}{result.stderr}error: '{' '.join(command)}' failed")
 
 
-def find_violation(directory: Path, mutation_name: str, check: str, seeds: range) -> re.Match[str] | None:
+def find_violation(directory: Path, mutation_name: str, check: str, seeds: range,
+                   is_routing: bool) -> re.Match[str] | None:
     """Stops at the first violation of `check`, because a seeded bug may also crash or hang other seeds."""
     command = ["timeout", str(RUN_TIMEOUT_SECONDS), str(directory / "build/bin/crpc-simulate"),
                f"--seed={seeds.start}", f"--seed-count={len(seeds)}", f"--max-failures={len(seeds)}",
-               f"--jobs={min(8, len(os.sched_getaffinity(0)))}"]
+               f"--jobs={min(8, len(os.sched_getaffinity(0)))}"] + (["--routing"] if is_routing else [])
     with subprocess.Popen(command, text=True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL,
                           env={**os.environ, SELECTOR: mutation_name}) as process:
         for line in process.stdout or []:
@@ -67,9 +68,10 @@ def check_mutation(directory: Path, mutation: Mutation) -> bool:
     """Returns true if a seed violates the expected check with the bug, and no check without it."""
     for first_seed in range(1, MAX_SEED_COUNT, SEEDS_PER_RUN):
         seeds = range(first_seed, first_seed + SEEDS_PER_RUN)
-        if violation := find_violation(directory, mutation.name, mutation.expected_check, seeds):
+        if violation := find_violation(directory, mutation.name, mutation.expected_check, seeds,
+                                       mutation.is_routing):
             seed = int(violation[1])
-            if find_violation(directory, "", ".*", range(seed, seed + 1)):
+            if find_violation(directory, "", ".*", range(seed, seed + 1), mutation.is_routing):
                 sys.exit(f"error: seed {seed} fails without a seeded bug")
             print(f"caught  {mutation.name:<28} {violation[0]}", flush=True)
             return True

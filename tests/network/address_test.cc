@@ -165,6 +165,31 @@ TEST_P(KernelAddress, AddressThatLeftItsNameGetsNoNewConnection) {
   EXPECT_EQ(unrelated_server.get_statistics().datagrams_received, 0U);
 }
 
+TEST_P(KernelAddress, ShardThatTakesOverTheAddressOfANameGetsNoCall) {
+  add_addresses(kServer, "left", 3, 3);
+  Server& old_server = start_server();
+  set_host_name({get_ip(3, 2)});
+  open_session("server.test:7400");
+  expect_calls_to_succeed();
+  old_server.stop();
+  set_host_name({get_ip(3, 3)});
+  const Server& other_shard = start_server();
+  start_server(get_address(3, 3));
+  expect_recovery();
+  EXPECT_EQ(other_shard.get_statistics().handlers_run, 0U);
+}
+
+TEST_P(KernelAddress, ConnectionLeavesALossySourcePort) {
+  start_server();
+  open_session();
+  expect_calls_to_succeed();
+  set_rules(kClientRouter, "filter", "forward",
+            fmt::format("udp sport {} numgen random mod 100 < 60 drop", client->get_local_address().port));
+  wait_for_result([&](const CallResult& /*result*/) { return client->get_statistics().route_changes > 0; });
+  expect_recovery();
+  expect_only_one_connection();
+}
+
 TEST_P(KernelAddress, EveryAddressOfANameIsTried) {
   start_server();
   set_host_name({get_ip(3, 8, true), get_ip(3, 9, false), get_ip(3, 2, !is_ipv4()), get_ip(3, 2)});
