@@ -63,13 +63,14 @@ struct alignas(64) RetriedCall {
   static constexpr std::size_t kMaxReusedRequestBytes = 1536;
 
   std::shared_ptr<RetryingSession> session;
-  /// Zero once the call has completed. The session's mutex guards it.
-  CallId id = 0;
+  /// Zero once the call has completed.
+  std::atomic<CallId> id{0};
   /// The id of the latest attempt in `attempt_backend`. The session's mutex guards both.
   CallId attempt_id = 0;
   SessionBackend* attempt_backend = nullptr;
   std::atomic<std::uint32_t> reference_count{0};
   std::uint32_t table_index = 0;
+  RetriedCall* next_returned_call = nullptr;
 
   // After the first attempt is submitted, only the endpoint's thread changes the remaining members.
   /// Owns this object until the attempt's final result, so that its callbacks need no allocation or
@@ -95,22 +96,36 @@ struct alignas(64) RetriedCall {
 };
 
 /// Finds the calls of a session by id, and reuses their memory: it is usually allocated and freed by
-/// different threads, which would contend for the allocator's lock. The session's mutex guards it.
+/// different threads, which would contend for the allocator's lock. The session's mutex guards all members
+/// but return_call.
 class RetriedCallTable {
  public:
   RetriedCallPointer create_call() {
+    if (spare_calls_.empty()) collect_returned_calls();
     if (spare_calls_.empty()) add_spare_call();
     RetriedCall* const call = spare_calls_.back();
     spare_calls_.pop_back();
-    call->id = ++call_count_ << kIndexBits | call->table_index;
+    call->id.store(++call_count_ << kIndexBits | call->table_index, std::memory_order_relaxed);
     return call;
   }
 
-  /// Takes a call without references, after reset_state.
-  void recycle_call(RetriedCall& call) {
-    spare_calls_.push_back(&call);
+  /// Takes a call without references, after reset_state. It needs no lock, so the submitting threads cannot
+  /// delay the endpoint's. Returns true if collect_returned_calls is due.
+  bool return_call(RetriedCall& call) {
+    call.next_returned_call = returned_calls_.load(std::memory_order_relaxed);
+    while (
+        !returned_calls_.compare_exchange_weak(call.next_returned_call, &call, std::memory_order_release)) {
+    }
+    return returned_count_.fetch_add(1, std::memory_order_relaxed) >= kMaxReturnedCount;
+  }
+
+  void collect_returned_calls() {
+    returned_count_.store(0, std::memory_order_relaxed);
+    for (RetriedCall* call = returned_calls_.exchange(nullptr, std::memory_order_acquire); call != nullptr;
+         call = call->next_returned_call)
+      spare_calls_.push_back(call);
     const std::size_t used_count = calls_.size() - empty_indices_.size() - spare_calls_.size();
-    for (; spare_calls_.size() > kMinSpareCount + kSparesPerCall * used_count; spare_calls_.pop_back()) {
+    for (; spare_calls_.size() > kMaxReturnedCount + kSparesPerCall * used_count; spare_calls_.pop_back()) {
       empty_indices_.push_back(spare_calls_.back()->table_index);
       calls_[empty_indices_.back()].reset();
     }
@@ -119,15 +134,17 @@ class RetriedCallTable {
   /// Returns null if the call has completed.
   RetriedCallPointer find_call(CallId id) const {
     const std::size_t index = id & ((CallId{1} << kIndexBits) - 1);
-    return id != 0 && index < calls_.size() && calls_[index] && calls_[index]->id == id ? calls_[index].get()
-                                                                                        : nullptr;
+    return index < calls_.size() && calls_[index] && calls_[index]->id == id ? share_call(*calls_[index])
+                                                                             : nullptr;
   }
 
   /// Returns the calls that have not completed.
   std::vector<RetriedCallPointer> list_calls() const {
     std::vector<RetriedCallPointer> calls;
+    calls.reserve(calls_.size());  // An exception would release the calls under the mutex.
     for (const auto& call : calls_) {
-      if (call && call->id != 0) calls.emplace_back(call.get());
+      if (RetriedCallPointer shared_call = call ? share_call(*call) : nullptr)
+        calls.push_back(std::move(shared_call));
     }
     return calls;
   }
@@ -135,13 +152,23 @@ class RetriedCallTable {
  private:
   /// More calls than this would take over 100 GB. An id repeats after 2^36 calls.
   static constexpr int kIndexBits = 28;
+  /// Bounds the memory of an idle session.
+  static constexpr std::size_t kMaxReturnedCount = 128;
   /// Calls complete in bursts, so the number of spare objects follows the number in use.
-  static constexpr std::size_t kMinSpareCount = 64;
   static constexpr std::size_t kSparesPerCall = 4;
+
+  /// Returns null if `call` has completed.
+  static RetriedCallPointer share_call(RetriedCall& call) {
+    if (call.id == 0) return nullptr;
+    for (std::uint32_t count = call.reference_count; count != 0;) {
+      if (call.reference_count.compare_exchange_weak(count, count + 1)) return {&call, false};
+    }
+    return nullptr;
+  }
 
   void add_spare_call() {
     if (empty_indices_.empty()) {
-      // So that recycle_call cannot throw.
+      // So that collect_returned_calls cannot throw.
       spare_calls_.reserve(std::bit_ceil(calls_.size() + 1));
       empty_indices_.reserve(std::bit_ceil(calls_.size() + 1));
       calls_.emplace_back();
@@ -158,6 +185,8 @@ class RetriedCallTable {
   std::vector<RetriedCall*> spare_calls_;
   std::vector<std::uint32_t> empty_indices_;
   std::vector<std::unique_ptr<RetriedCall>> calls_;
+  alignas(64) std::atomic<RetriedCall*> returned_calls_{nullptr};
+  std::atomic<std::size_t> returned_count_{0};
 };
 
 }  // namespace crpc::detail

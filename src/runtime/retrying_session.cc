@@ -85,8 +85,9 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
 
   void recycle_call(RetriedCall& call) {
     call.reset_state();
+    if (!calls_.return_call(call)) return;
     const std::lock_guard lock(mutex_);
-    calls_.recycle_call(call);
+    calls_.collect_returned_calls();
   }
 
  private:
@@ -258,10 +259,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     if (call.timer) EventLoop::get_current().cancel_timer(*std::exchange(call.timer, std::nullopt));
   }
 
-  void remove_call(RetriedCall& call) {
-    const std::lock_guard lock(mutex_);
-    call.id = 0;
-  }
+  static void remove_call(RetriedCall& call) { call.id.store(0, std::memory_order_relaxed); }
 
   const Session session_;
   SessionBackend& backend_;
@@ -270,7 +268,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
   const Duration resolution_timeout_;
   const ForkDetector fork_detector_;
 
-  AdaptiveMutex mutex_;
+  alignas(64) AdaptiveMutex mutex_;
   RetryPolicy policy_;
   RetriedCallTable calls_;
 };
