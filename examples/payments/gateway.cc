@@ -21,10 +21,17 @@ crpc::Task<std::optional<std::int64_t>> fetch_total(ShardClient shard, crpc::Cal
 }  // namespace
 
 Gateway::Gateway(crpc::Server& server, crpc::Client& client,
-                 const std::vector<std::string>& shard_addresses) {
-  for (const std::string& address : shard_addresses)
-    sessions_.push_back(crpc::make_retrying_session(client.open_session(address)));
-  GatewayService::register_methods(server, *this, {.transfer_funds = {.allowed_identities = {"frontend"}}});
+                 const std::vector<crpc::Address>& shard_addresses) {
+  for (const crpc::Address& address : shard_addresses) {
+    const crpc::SessionOptions options{.service_name = get_shard_service_name(sessions_.size())};
+    server_names_.emplace_back(std::vector{address});
+    sessions_.push_back(crpc::make_retrying_session(client.open_session(server_names_.back(), options)));
+  }
+  // Resolving a host name blocks, so move_shard runs on a worker.
+  GatewayService::register_methods(
+      server, *this,
+      {.transfer_funds = {.allowed_identities = {"frontend"}},
+       .move_shard = {.dispatch = crpc::Dispatch::kWorkerPool, .allowed_identities = {"operator"}}});
   for (const crpc::Session& session : sessions_) crpc::spawn_task(recover_transfers(session));
 }
 
@@ -55,6 +62,16 @@ crpc::Task<> Gateway::recover_transfers(crpc::Session session) const {
       tasks.push_back(credit_and_settle(transfer, {}));
     co_await crpc::when_all(std::move(tasks));
   }
+}
+
+void Gateway::move_shard(const ShardAddress& request, crpc::TypedCall<Receipt> call) const {
+  if (request.shard_index() >= server_names_.size()) return call.fail("shard_index names no shard");
+  try {
+    server_names_[request.shard_index()].set_addresses({crpc::Address::resolve(request.address())});
+  } catch (const crpc::Error& error) {
+    return call.fail(error.what());
+  }
+  call.respond({});
 }
 
 crpc::Task<> Gateway::get_total(const Query& /*query*/, crpc::TypedCall<Total> call) const {

@@ -13,10 +13,23 @@
 namespace payments {
 namespace {
 
-std::string prepend_checksum(const std::string& text) {
+std::string format_entry(const JournalEntry& entry) {
+  google::protobuf::TextFormat::Printer printer;
+  printer.SetSingleLineMode(true);
+  printer.SetHideUnknownFields(true);  // A newer caller may send them, and they would not parse.
+  std::string text;
+  printer.PrintToString(entry, &text);
+  return text;
+}
+
+std::uint32_t compute_checksum(const std::string& text) {
   boost::crc_32_type crc;
   crc.process_bytes(text.data(), text.size());
-  return std::to_string(crc.checksum()) + ' ' + text;
+  return crc.checksum();
+}
+
+std::string prepend_checksum(const std::string& text) {
+  return std::to_string(compute_checksum(text)) + ' ' + text;
 }
 
 }  // namespace
@@ -49,13 +62,13 @@ std::size_t Journal::read_entries() {
   return valid_bytes;
 }
 
+std::uint32_t Journal::get_last_checksum() const {
+  return entries_.empty() ? 0 : compute_checksum(format_entry(entries_.back()));
+}
+
 void Journal::append_entry(const JournalEntry& entry) {
   if (has_failed_) throw crpc::Error("an earlier write to the journal " + path_ + " failed");
-  google::protobuf::TextFormat::Printer printer;
-  printer.SetSingleLineMode(true);
-  std::string text;
-  printer.PrintToString(entry, &text);
-  has_failed_ = std::fprintf(file_.get(), "%s\n", prepend_checksum(text).c_str()) < 0 ||
+  has_failed_ = std::fprintf(file_.get(), "%s\n", prepend_checksum(format_entry(entry)).c_str()) < 0 ||
                 std::fflush(file_.get()) != 0 || fdatasync(fileno(file_.get())) != 0;
   check_success(!has_failed_, "write");
   entries_.push_back(entry);

@@ -18,6 +18,7 @@ class Journal {
   explicit Journal(std::string path);
 
   const std::vector<JournalEntry>& get_entries() const { return entries_; }
+  std::uint32_t get_last_checksum() const;
   /// Returns once `entry` is on disk. After a failed write the file may end with any part of that entry, so
   /// this and every later call throw crpc::Error.
   void append_entry(const JournalEntry& entry);

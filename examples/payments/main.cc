@@ -1,4 +1,4 @@
-// Runs one process of the payments example: a shard, the gateway, the frontend or the analytics client.
+// Runs one process of the payments example: a shard, the gateway, or a client of either.
 #include <CLI/CLI.hpp>
 #include <charconv>
 #include <csignal>
@@ -17,6 +17,10 @@ struct Arguments {
   std::string faults;
   std::string address;
   std::string journal_path;
+  std::uint32_t shard_index = 0;
+  std::string primary_address;
+  std::string standby_address;
+  std::string gateway_address;
   std::string shard_key_path;
   std::vector<std::string> shard_addresses;
 };
@@ -31,11 +35,12 @@ void audit_call(crpc::ServerCall& call) {
   });
 }
 
-crpc::ServerOptions make_server_options(const Arguments& arguments) {
+crpc::ServerOptions make_server_options(const Arguments& arguments, const std::string& service_name) {
   return {.listen = arguments.address,
           .credentials = crpc::Credentials::load_file(arguments.key_path),
           .faults = crpc::FaultOptions::parse(arguments.faults),
-          .interceptor = audit_call};
+          .interceptor = audit_call,
+          .service_name = service_name};
 }
 
 crpc::ClientOptions make_client_options(const Arguments& arguments, const std::string& key_path) {
@@ -63,18 +68,25 @@ void serve_until_signal(crpc::Server& server, const sigset_t& signals) {
 // A service is declared first, so that it is destroyed after the threads that run it have ended.
 void run_shard(const Arguments& arguments) {
   const sigset_t signals = block_exit_signals();
+  ShardOptions options{.journal_path = arguments.journal_path,
+                       .service_name = get_shard_service_name(arguments.shard_index)};
+  if (!arguments.primary_address.empty()) options.primary = crpc::Address::resolve(arguments.primary_address);
+  if (!arguments.standby_address.empty()) options.standby = crpc::Address::resolve(arguments.standby_address);
   std::optional<Shard> shard;
-  crpc::Server server(make_server_options(arguments));
-  shard.emplace(server, arguments.journal_path);
+  crpc::Client client(make_client_options(arguments, arguments.key_path));
+  crpc::Server server(make_server_options(arguments, options.service_name));
+  shard.emplace(server, client, options);
   serve_until_signal(server, signals);
 }
 
 void run_gateway(const Arguments& arguments) {
   const sigset_t signals = block_exit_signals();
+  std::vector<crpc::Address> shard_addresses(arguments.shard_addresses.size());
+  std::ranges::transform(arguments.shard_addresses, shard_addresses.begin(), crpc::Address::resolve);
   std::optional<Gateway> gateway;
   crpc::Client client(make_client_options(arguments, arguments.shard_key_path));
-  crpc::Server server(make_server_options(arguments));
-  gateway.emplace(server, client, arguments.shard_addresses);
+  crpc::Server server(make_server_options(arguments, kGatewayServiceName));
+  gateway.emplace(server, client, shard_addresses);
   serve_until_signal(server, signals);
 }
 
@@ -92,7 +104,8 @@ Integer read_integer(std::istream& fields, const std::string& name) {
 
 void run_frontend(const Arguments& arguments) {
   crpc::Client client(make_client_options(arguments, arguments.key_path));
-  const crpc::Session session = crpc::make_retrying_session(client.open_session(arguments.address));
+  const crpc::Session session = crpc::make_retrying_session(
+      client.open_session(arguments.address, {.service_name = kGatewayServiceName}));
   for (std::string line; std::getline(std::cin >> std::ws, line);) {
     std::istringstream fields(line);
     TransferRequest transfer;
@@ -110,10 +123,29 @@ void run_frontend(const Arguments& arguments) {
   }
 }
 
+/// Promotes a standby and points the gateway at it. Both steps may be repeated after an error.
+void run_promotion(const Arguments& arguments) {
+  crpc::Client client(make_client_options(arguments, arguments.key_path));
+  const crpc::CallOptions options{.timeout = std::chrono::seconds(30)};
+  const ShardClient standby(client.open_session(
+      arguments.address, {.service_name = get_shard_service_name(arguments.shard_index)}));
+  const auto promotion = standby.promote_standby_blocking({}, options);
+  if (!promotion.is_ok()) throw crpc::Error(promotion.error_message);
+
+  ShardAddress request;
+  request.set_shard_index(arguments.shard_index);
+  request.set_address(arguments.address);
+  const GatewayClient gateway(
+      client.open_session(arguments.gateway_address, {.service_name = kGatewayServiceName}));
+  const auto move = gateway.move_shard_blocking(request, options);
+  if (!move.is_ok())
+    throw crpc::Error("the standby is promoted, but the gateway failed: " + move.error_message);
+}
+
 /// Reads a shard's total, and shows that its key cannot debit.
 void run_analytics(const Arguments& arguments) {
   crpc::Client client(make_client_options(arguments, arguments.key_path));
-  const ShardClient shard(client.open_session(arguments.address));
+  const ShardClient shard(crpc::make_retrying_session(client.open_session(arguments.address)));
   const crpc::CallOptions options{.timeout = std::chrono::seconds(30)};
   const auto total = shard.get_total_blocking({}, options);
   if (!total.is_ok()) throw crpc::Error(total.error_message);
@@ -138,13 +170,18 @@ int main(int argc, char** argv) {
     role->add_option("--faults", arguments.faults, "Injected faults, such as loss=0.05");
     return role;
   };
-  add_role("shard", "Hold balances", payments::run_shard)
-      ->add_option("--journal", arguments.journal_path)
-      ->required();
+  CLI::App* shard = add_role("shard", "Hold balances", payments::run_shard);
+  shard->add_option("--index", arguments.shard_index, "The position in the gateway's --shards")->required();
+  shard->add_option("--journal", arguments.journal_path)->required();
+  shard->add_option("--replicate-to", arguments.standby_address, "The address of this primary's standby")
+      ->excludes(shard->add_option("--standby-of", arguments.primary_address, "The address of the primary"));
   CLI::App* gateway = add_role("gateway", "Transfer funds between shards", payments::run_gateway);
   gateway->add_option("--shard-key-file", arguments.shard_key_path)->required();
   gateway->add_option("--shards", arguments.shard_addresses)->required();
   add_role("frontend", "Submit the transfers on standard input to the gateway", payments::run_frontend);
+  CLI::App* promote = add_role("promote", "Make a standby the primary", payments::run_promotion);
+  promote->add_option("--index", arguments.shard_index)->required();
+  promote->add_option("--gateway", arguments.gateway_address)->required();
   add_role("analytics", "Read a shard's total", payments::run_analytics);
   try {
     app.parse(argc, argv);

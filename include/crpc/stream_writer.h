@@ -90,6 +90,8 @@ class [[nodiscard]] StreamWriter {
 
   /// Waits until the message at `position` is confirmed or the stream has ended, and returns its outcome.
   Task<Execution> wait_for_message(StreamPosition position) const;
+  /// Waits until the stream has ended, without closing it.
+  Task<StreamProgress> wait_for_end() const;
   /// Waits until every written message is confirmed or the stream has broken, and ends the stream.
   Task<StreamProgress> close() const;
 

@@ -47,8 +47,8 @@ Task<Execution> wait_for_stream_message(SenderPointer sender, StreamPosition pos
   co_return sender->get_progress().get_execution(position);
 }
 
-Task<StreamProgress> close_stream(SenderPointer sender) {
-  sender->start_closing();
+Task<StreamProgress> wait_for_stream_end(SenderPointer sender, bool should_close) {
+  if (should_close) sender->start_closing();
   ConfirmationAwaiter end(*sender, kEndOfStream);
   co_await end;
   co_return sender->get_progress();
@@ -81,7 +81,9 @@ Task<Execution> StreamWriter::wait_for_message(StreamPosition position) const {
   return wait_for_stream_message(get_sender(), position);
 }
 
-Task<StreamProgress> StreamWriter::close() const { return close_stream(get_sender()); }
+Task<StreamProgress> StreamWriter::wait_for_end() const { return wait_for_stream_end(get_sender(), false); }
+
+Task<StreamProgress> StreamWriter::close() const { return wait_for_stream_end(get_sender(), true); }
 
 const SenderPointer& StreamWriter::get_sender() const {
   if (!sender_) throw Error("StreamWriter is empty: it was default-constructed or moved from");

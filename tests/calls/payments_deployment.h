@@ -3,6 +3,7 @@
 #include <crpc/testing.h>
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <filesystem>
 #include <random>
 
@@ -32,7 +33,8 @@ class TemporaryDirectory {
   std::string get_file_path(const std::string& name) const { return path_ + "/" + name; }
 
  private:
-  std::string path_ = ::testing::TempDir() + "crpc-payments-XXXXXX";
+  /// In memory, because the tests call fsync thousands of times.
+  std::string path_ = "/dev/shm/crpc-payments-XXXXXX";
 };
 
 /// The processes of the payments example on a virtual network. Account `n` is the only one used on shard `n`.
@@ -42,32 +44,81 @@ class Deployment {
   using Balances = std::array<std::int64_t, kShardCount>;
   using Result = std::optional<crpc::TypedResult<Receipt>>;
 
-  explicit Deployment(std::uint64_t seed) : random(seed), simulation({.seed = seed}) {
-    std::vector<std::string> addresses;
+  explicit Deployment(std::uint64_t seed, bool has_standbys = false)
+      : random(seed), simulation({.seed = seed}) {
     for (std::size_t index = 0; index < kShardCount; ++index) {
-      const std::string path = directory_.get_file_path("journal" + std::to_string(index));
-      shards.push_back(&simulation.add_service(
-          [path](crpc::Server& server, crpc::Client&) { return std::make_shared<Shard>(server, path); },
-          {.credentials = gateway_key_}));
-      addresses.push_back(shards.back()->get_address().to_string());
-      journals_.push_back({shards.back(), path});
+      shards.push_back(&add_shard(index));
+      shard_addresses.push_back(shards.back()->get_address());
+      if (!has_standbys) continue;
+      standbys.push_back(&add_shard(index));
+      pair_shards(*shards.back(), *standbys.back());
     }
     gateway = &simulation.add_service(
-        [addresses](crpc::Server& server, crpc::Client& client) {
-          return std::make_shared<Gateway>(server, client, addresses);
+        [this](crpc::Server& server, crpc::Client& client) {
+          return std::make_shared<Gateway>(server, client, shard_addresses);
         },
-        {.credentials = frontend_key_}, {.credentials = gateway_key_, .log = discard_log});
+        {.credentials = crpc::Credentials({frontend_key_, operator_key_}),
+         .service_name = kGatewayServiceName},
+        {.credentials = gateway_key_, .log = discard_log});
     frontend = &simulation.add_client({.credentials = frontend_key_, .log = discard_log});
-    auditor_ = &simulation.add_client({.credentials = gateway_key_, .log = discard_log});
+    operator_ = &simulation.add_client({.credentials = operator_key_, .log = discard_log});
     simulation.set_send_filter([this](const crpc::testing::Datagram& datagram) {
       if (before_send) before_send();
-      for (JournalFile& journal : journals_) {
-        if (journal.node->get_address() != datagram.source) continue;
-        if (!journal.node->is_running()) return crpc::testing::Verdict::kDrop;
-        journal.published_bytes = std::filesystem::file_size(journal.path);
+      for (ShardProcess& process : processes_) {
+        if (process.node == nullptr || process.node->get_address().ip != datagram.source.ip) continue;
+        if (!process.node->is_running()) return crpc::testing::Verdict::kDrop;
+        process.published_bytes = std::filesystem::file_size(process.options.journal_path);
       }
       return crpc::testing::Verdict::kForward;
     });
+  }
+
+  crpc::testing::Node& add_shard(std::size_t index) {
+    ShardProcess& process = processes_.emplace_back();
+    process.options.journal_path = directory_.get_file_path("journal" + std::to_string(processes_.size()));
+    process.options.service_name = get_shard_service_name(index);
+    process.node = &simulation.add_service(
+        [&process](crpc::Server& server, crpc::Client& client) {
+          return std::make_shared<Shard>(server, client, process.options);
+        },
+        {.credentials = crpc::Credentials({shard_key_, gateway_key_, operator_key_}),
+         .log = discard_log,
+         .service_name = get_shard_service_name(index)},
+        {.credentials = shard_key_, .log = discard_log});
+    return *process.node;
+  }
+
+  /// Restarts both processes in these roles.
+  void pair_shards(crpc::testing::Node& primary, crpc::testing::Node& standby) {
+    ShardOptions& primary_options = find_process(primary)->options;
+    ShardOptions& standby_options = find_process(standby)->options;
+    primary_options.primary = standby_options.standby = std::nullopt;
+    primary_options.standby = standby.get_address();
+    standby_options.primary = primary.get_address();
+    standby.restart();
+    primary.restart();
+  }
+
+  /// Crashes `shard` and deletes its journal.
+  void lose_disk(crpc::testing::Node& shard) {
+    shard.crash();
+    ShardProcess& process = *find_process(shard);
+    std::filesystem::resize_file(process.options.journal_path, process.published_bytes = 0);
+  }
+
+  crpc::TypedResult<Receipt> promote_standby(const crpc::testing::Node& standby) {
+    return ShardClient(crpc::make_retrying_session(operator_->open_session(standby)))
+        .promote_standby_blocking({});
+  }
+
+  /// Also changes the address with which the gateway restarts.
+  crpc::TypedResult<Receipt> move_shard(std::uint32_t index, const crpc::testing::Node& shard) {
+    shard_addresses[index] = shard.get_address();
+    ShardAddress request;
+    request.set_shard_index(index);
+    request.set_address(shard.get_address().to_string());
+    return GatewayClient(crpc::make_retrying_session(operator_->open_session(*gateway)))
+        .move_shard_blocking(request);
   }
 
   /// Starts `transfer` on the frontend. The returned object is set when the frontend has a result or crashes.
@@ -89,21 +140,26 @@ class Deployment {
   void crash_node(crpc::testing::Node& node, crpc::Duration downtime) {
     if (!node.is_running()) return;
     node.crash();
-    for (const JournalFile& journal : journals_) {
-      if (journal.node != &node) continue;
-      std::uniform_int_distribution size(journal.published_bytes, std::filesystem::file_size(journal.path));
+    if (const ShardProcess* process = find_process(node)) {
+      const std::string& path = process->options.journal_path;
+      std::uniform_int_distribution size(process->published_bytes, std::filesystem::file_size(path));
       const std::uintmax_t remaining_bytes = size(random);
       torn_write_count += remaining_bytes < size.max() ? 1 : 0;
-      std::filesystem::resize_file(journal.path, remaining_bytes);
+      std::filesystem::resize_file(path, remaining_bytes);
     }
     simulation.schedule_task(downtime, [&node] { node.start(); });
+  }
+
+  crpc::TypedResult<Total> read_total(std::size_t index) {
+    const crpc::Session session = operator_->get_endpoint().open_session(shard_addresses[index]);
+    return ShardClient(crpc::make_retrying_session(session))
+        .get_total_blocking({}, {.timeout = std::chrono::seconds(10)});
   }
 
   Balances read_balances() {
     Balances balances{};
     for (std::size_t index = 0; index < kShardCount; ++index) {
-      const ShardClient shard(crpc::make_retrying_session(auditor_->open_session(*shards[index])));
-      const auto total = shard.get_total_blocking({}, {.timeout = std::chrono::seconds(10)});
+      const auto total = read_total(index);
       EXPECT_TRUE(total.is_ok()) << total.error_message;
       balances[index] = total.get_response().amount();
     }
@@ -111,13 +167,17 @@ class Deployment {
   }
 
  private:
-  struct JournalFile {
-    crpc::testing::Node* node;
-    std::string path;
-    /// The size of the file when the node last sent a datagram.
+  struct ShardProcess {
+    crpc::testing::Node* node = nullptr;
+    ShardOptions options;
+    /// The size of the journal when the node last sent a datagram.
     std::uintmax_t published_bytes = 0;
   };
 
+  ShardProcess* find_process(const crpc::testing::Node& node) {
+    const auto process = std::ranges::find(processes_, &node, &ShardProcess::node);
+    return process != processes_.end() ? &*process : nullptr;
+  }
   static void discard_log(crpc::LogLevel /*level*/, std::string_view /*message*/) {}
   static crpc::Task<> store_result(crpc::Session session, TransferRequest transfer,
                                    std::shared_ptr<Result> result) {
@@ -126,9 +186,11 @@ class Deployment {
 
   const crpc::ClusterKey gateway_key_{{std::byte{1}}, "gateway"};
   const crpc::ClusterKey frontend_key_{{std::byte{2}}, "frontend"};
+  const crpc::ClusterKey shard_key_{{std::byte{3}}, "shard"};
+  const crpc::ClusterKey operator_key_{{std::byte{4}}, "operator"};
   TemporaryDirectory directory_;
-  std::vector<JournalFile> journals_;
-  crpc::testing::Node* auditor_ = nullptr;
+  std::deque<ShardProcess> processes_;
+  crpc::testing::Node* operator_ = nullptr;
 
  public:
   std::mt19937_64 random;
@@ -136,6 +198,9 @@ class Deployment {
   std::function<void()> before_send;
   std::size_t torn_write_count = 0;
   std::vector<crpc::testing::Node*> shards;
+  std::vector<crpc::testing::Node*> standbys;
+  /// What the gateway reads when it starts.
+  std::vector<crpc::Address> shard_addresses;
   crpc::testing::Node* gateway = nullptr;
   crpc::testing::Node* frontend = nullptr;
   /// Last, because its destructor runs callbacks that use the other members.

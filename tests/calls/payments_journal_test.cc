@@ -62,6 +62,18 @@ TEST_F(PaymentsJournalTest, CorruptEarlierEntryIsAnErrorAndKeepsTheFile) {
   EXPECT_EQ(std::filesystem::file_size(path), content.size());
 }
 
+TEST_F(PaymentsJournalTest, LastChecksumDependsOnEveryEntry) {
+  const auto write_journal = [this](std::int32_t first_amount) {
+    Journal journal(directory.get_file_path(std::to_string(first_amount)));
+    journal.append_entry(make_debit(first_amount));
+    JournalEntry entry = make_debit(7);
+    entry.set_previous_checksum(journal.get_last_checksum());
+    journal.append_entry(entry);
+    return journal.get_last_checksum();
+  };
+  EXPECT_NE(write_journal(1), write_journal(2));
+}
+
 TEST_F(PaymentsJournalTest, SecondUserOfTheFileIsRejected) {
   const Journal journal(path);
   EXPECT_THAT([&] { read_amounts(); }, ThrowsMessage<crpc::Error>(HasSubstr("cannot lock")));

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include <numeric>
 
 #include "calls/payments_deployment.h"
@@ -6,8 +8,11 @@ namespace payments {
 namespace {
 
 using namespace std::chrono_literals;
+using ::testing::HasSubstr;
 using Balances = Deployment::Balances;
 
+/// The parameter of both is the seed.
+class PaymentsCrashTest : public ::testing::TestWithParam<std::uint64_t> {};
 class PaymentsSimulationTest : public ::testing::TestWithParam<std::uint64_t> {};
 
 /// Crashes one node before datagram number `step` of a transfer. Returns false if the transfer has fewer.
@@ -35,7 +40,7 @@ bool check_crash_at_step(Deployment& deployment, crpc::testing::Node& node, std:
   return datagram_count > step;
 }
 
-TEST_P(PaymentsSimulationTest, CrashAtEveryStepKeepsTheSumOfBalances) {
+TEST_P(PaymentsCrashTest, CrashAtEveryStepKeepsTheSumOfBalances) {
   std::size_t torn_write_count = 0;
   for (const bool crashes_frontend : {false, true}) {
     for (std::size_t node_index = 0; node_index < 3; ++node_index) {
@@ -52,11 +57,27 @@ TEST_P(PaymentsSimulationTest, CrashAtEveryStepKeepsTheSumOfBalances) {
   EXPECT_GE(torn_write_count, 2U);
 }
 
-TEST_P(PaymentsSimulationTest, ResultsAreFinalAndExplainTheBalancesUnderOverlappingFaults) {
-  Deployment deployment(GetParam());
+/// Promotes a standby while its primary may still run. Then that primary either stays and redirects, or is
+/// cut off for ever.
+void fail_over_shard(Deployment& deployment, std::uint32_t index,
+                     std::vector<crpc::testing::Node*>& crashing_nodes) {
+  for (int attempt = 0; !deployment.promote_standby(*deployment.standbys[index]).is_ok(); ++attempt) {
+    ASSERT_LT(attempt, 1000);
+    deployment.simulation.run_for(10ms);
+  }
+  if (deployment.random() % 2 == 0) return;
+  for (const crpc::testing::Node* node : crashing_nodes)
+    deployment.simulation.partition_nodes(*deployment.shards[index], *node);
+  while (!deployment.move_shard(index, *deployment.standbys[index]).is_ok())
+    deployment.simulation.run_for(10ms);
+}
+
+void check_history_under_faults(std::uint64_t seed, bool has_standbys) {
+  Deployment deployment(seed, has_standbys);
   std::mt19937_64& random = deployment.random;
   deployment.simulation.set_default_link({.faults = {.loss = 0.05}});
   std::vector nodes = deployment.shards;
+  nodes.insert(nodes.end(), deployment.standbys.begin(), deployment.standbys.end());
   nodes.insert(nodes.end(), {deployment.gateway, deployment.frontend});
   deployment.before_send = [&] {
     if (random() % 40 == 0) deployment.crash_node(*nodes[random() % nodes.size()], 1ms * (random() % 20));
@@ -65,6 +86,7 @@ TEST_P(PaymentsSimulationTest, ResultsAreFinalAndExplainTheBalancesUnderOverlapp
   // The amounts differ, so the transfers are distinct, although many of them share an id.
   for (std::int32_t amount = 400; amount < 460; ++amount) {
     deployment.simulation.run_for(1ms * (random() % 5));
+    if (has_standbys && amount % 20 == 15) fail_over_shard(deployment, (amount - 400) / 20, nodes);
     ASSERT_TRUE(deployment.simulation.run_until([&] { return deployment.frontend->is_running(); }));
     TransferRequest transfer = make_transfer(random() % 30, 0, 0, amount);
     transfer.set_source_account(random() % Deployment::kShardCount);
@@ -93,6 +115,15 @@ TEST_P(PaymentsSimulationTest, ResultsAreFinalAndExplainTheBalancesUnderOverlapp
   for (const std::int64_t balance : expected_balances) EXPECT_GE(balance, -Shard::kOverdraftLimit);
 }
 
+TEST_P(PaymentsSimulationTest, ResultsAreFinalAndExplainTheBalancesUnderOverlappingFaults) {
+  check_history_under_faults(GetParam(), false);
+}
+
+TEST_P(PaymentsSimulationTest, ResultsAreFinalAndExplainTheBalancesAcrossFailovers) {
+  check_history_under_faults(GetParam(), true);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PaymentsCrashTest, ::testing::Range<std::uint64_t>(1, 6));
 INSTANTIATE_TEST_SUITE_P(Seeds, PaymentsSimulationTest, ::testing::Range<std::uint64_t>(1, 6));
 
 TEST(PaymentsTest, ReusedTransferIdIsDeclined) {
@@ -135,6 +166,106 @@ TEST(PaymentsTest, RestartedFrontendReportsRefusedTransferAsUnknown) {
   deployment.shards[1]->start();
   deployment.simulation.run_for(10s);
   EXPECT_EQ(deployment.read_balances(), (Balances{-250, 250, 0}));
+}
+
+TEST(PaymentsTest, FieldOfANewerFrontendIsIgnored) {
+  Deployment deployment(1, true);
+  TransferRequest transfer = make_transfer(1, 0, 1, 100);
+  ASSERT_TRUE(transfer.MergeFromString("\x7a\x01x"));  // Field 15, a string.
+  ASSERT_TRUE(deployment.run_transfer(transfer).is_ok());
+  deployment.shards[0]->restart();
+  deployment.standbys[1]->restart();
+  EXPECT_TRUE(deployment.run_transfer(transfer).is_ok());
+  EXPECT_EQ(deployment.read_balances(), (Balances{-100, 100, 0}));
+}
+
+TEST(PaymentsTest, ExchangedShardAddressesMoveNoMoney) {
+  Deployment deployment(1);
+  ASSERT_TRUE(deployment.run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  std::swap(deployment.shard_addresses[0], deployment.shard_addresses[1]);
+  deployment.gateway->restart();
+  EXPECT_THAT(deployment.run_transfer(make_transfer(1, 0, 1, 100)).error_message,
+              HasSubstr("payments/shard-1"));
+  std::swap(deployment.shard_addresses[0], deployment.shard_addresses[1]);
+  EXPECT_EQ(deployment.read_balances(), (Balances{-100, 100, 0}));
+}
+
+class PaymentsStandbyTest : public ::testing::Test, public Deployment {
+ protected:
+  PaymentsStandbyTest() : Deployment(1, true) {
+    EXPECT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  }
+
+  /// Returns whether a transfer succeeds within 3 s. Afterwards the frontend abandons it.
+  bool try_transfer(const TransferRequest& transfer) {
+    const auto result = submit_transfer(transfer);
+    simulation.run_for(3s);
+    frontend->restart();
+    return result->value().is_ok();
+  }
+};
+
+TEST_F(PaymentsStandbyTest, PromotedStandbyHasEveryConfirmedTransferAndGetsItsOwnStandby) {
+  lose_disk(*shards[0]);
+  ASSERT_TRUE(promote_standby(*standbys[0]).is_ok());
+  standbys[0]->restart();
+  ASSERT_TRUE(move_shard(0, *standbys[0]).is_ok());
+  EXPECT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  EXPECT_TRUE(run_transfer(make_transfer(2, 0, 1, 5)).is_ok());
+
+  pair_shards(*standbys[0], *shards[0]);
+  EXPECT_TRUE(run_transfer(make_transfer(3, 0, 1, 5)).is_ok());
+  lose_disk(*standbys[0]);
+  ASSERT_TRUE(promote_standby(*shards[0]).is_ok());
+  ASSERT_TRUE(move_shard(0, *shards[0]).is_ok());
+  EXPECT_EQ(read_balances(), (Balances{-110, 110, 0}));
+}
+
+TEST_F(PaymentsStandbyTest, StandbyAndOldPrimaryRedirect) {
+  ASSERT_TRUE(move_shard(1, *standbys[1]).is_ok());
+  ASSERT_TRUE(promote_standby(*standbys[0]).is_ok());
+  EXPECT_TRUE(run_transfer(make_transfer(2, 0, 1, 5)).is_ok());
+  EXPECT_EQ(read_balances(), (Balances{-105, 105, 0}));
+}
+
+TEST_F(PaymentsStandbyTest, DebitThatOnlyThePrimaryHasIsNeverCredited) {
+  simulation.partition_nodes(*shards[0], *standbys[0]);
+  EXPECT_FALSE(try_transfer(make_transfer(2, 0, 1, 5)));
+  lose_disk(*shards[0]);
+  ASSERT_TRUE(promote_standby(*standbys[0]).is_ok());
+  ASSERT_TRUE(move_shard(0, *standbys[0]).is_ok());
+  EXPECT_EQ(read_balances(), (Balances{-100, 100, 0}));
+}
+
+TEST_F(PaymentsStandbyTest, ProcessWithAnEmptyDiskNeitherAnswersNorIsPromoted) {
+  lose_disk(*shards[0]);
+  shards[0]->start();
+  EXPECT_EQ(read_total(0).status, crpc::Status::kUnavailable);
+  EXPECT_FALSE(try_transfer(make_transfer(1, 0, 1, 7)));
+  ASSERT_TRUE(promote_standby(*standbys[0]).is_ok());
+
+  shards[1]->crash();
+  lose_disk(*standbys[1]);
+  standbys[1]->start();
+  EXPECT_THAT(promote_standby(*standbys[1]).error_message, HasSubstr("has not caught up"));
+  shards[1]->start();
+  simulation.run_for(2s);
+  ASSERT_TRUE(promote_standby(*standbys[1]).is_ok());
+  EXPECT_EQ(read_balances(), (Balances{-100, 100, 0}));
+}
+
+TEST_F(PaymentsStandbyTest, OldPrimaryWithAnUnconfirmedEntryIsNotUsedAsAStandby) {
+  simulation.partition_nodes(*shards[0], *standbys[0]);
+  submit_transfer(make_transfer(2, 0, 1, 5));
+  simulation.run_for(1ms);
+  EXPECT_FALSE(try_transfer(make_transfer(4, 0, 1, 6)));
+  ASSERT_TRUE(promote_standby(*standbys[0]).is_ok());
+  ASSERT_TRUE(move_shard(0, *standbys[0]).is_ok());
+  EXPECT_TRUE(try_transfer(make_transfer(4, 0, 1, 6)));  // Both journals now have its debit at one position.
+  simulation.heal_partitions();
+  pair_shards(*standbys[0], *shards[0]);
+  EXPECT_FALSE(try_transfer(make_transfer(3, 0, 1, 7)));
+  EXPECT_FALSE(promote_standby(*shards[0]).is_ok());
 }
 
 }  // namespace

@@ -19,7 +19,13 @@ OVERDRAFT_LIMIT = 1000
 FAULTS = ["--faults", "loss=0.05,duplicate=0.02,reorder=0.02"]
 # The process id makes the loopback address unique, so a restarted server can bind its port again.
 HOST = f"127.{64 + (os.getpid() >> 16)}.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
-ADDRESSES = {"gateway": f"{HOST}:17400", "shard0": f"{HOST}:17401", "shard1": f"{HOST}:17402"}
+ADDRESSES = {"gateway": f"{HOST}:17400", "shard0": f"{HOST}:17401", "shard1": f"{HOST}:17402",
+             "standby0": f"{HOST}:17403"}
+SHARD_FLAGS = {
+    "shard0": ["--index", "0", "--replicate-to", ADDRESSES["standby0"]],
+    "standby0": ["--index", "0", "--standby-of", ADDRESSES["shard0"]],
+    "shard1": ["--index", "1"],
+}
 
 
 def format_traceparent(transfer_id: int) -> str:
@@ -29,10 +35,13 @@ def format_traceparent(transfer_id: int) -> str:
 class PaymentsTest(unittest.TestCase):
     def setUp(self) -> None:
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        for name in ["frontend", "gateway", "analytics"]:
+        for name in ["frontend", "gateway", "shard", "operator", "analytics"]:
             self.run_command(sys.argv[2], "keygen", f"{name}.key", "--name", name)
-        shard_keys = self.read_file("gateway.key") + self.read_file("analytics.key")
-        (self.directory / "shard.key").write_text(shard_keys)
+        key_files = {"shard": ["shard", "gateway", "operator", "analytics"],
+                     "gateway": ["frontend", "operator"]}
+        for server, names in key_files.items():
+            keys = "".join(self.read_file(f"{name}.key") for name in names)
+            (self.directory / f"{server}.keys").write_text(keys)
         self.servers: dict[str, subprocess.Popen[str]] = {}
         for name in ADDRESSES:
             self.start_server(name)
@@ -66,11 +75,12 @@ class PaymentsTest(unittest.TestCase):
 
     def start_server(self, name: str) -> None:
         if name == "gateway":
-            arguments = ["gateway", ADDRESSES[name], "--key-file", "frontend.key",
+            arguments = ["gateway", ADDRESSES[name], "--key-file", "gateway.keys",
                          "--shard-key-file", "gateway.key",
                          "--shards", ADDRESSES["shard0"], ADDRESSES["shard1"]]
         else:
-            arguments = ["shard", ADDRESSES[name], "--key-file", "shard.key", "--journal", f"{name}.journal"]
+            arguments = ["shard", ADDRESSES[name], "--key-file", "shard.keys", "--journal", f"{name}.journal",
+                         *SHARD_FLAGS[name]]
         with open(self.directory / f"{name}.audit", "a") as audit_log:
             self.servers[name] = self.start_process(arguments, audit_log.fileno())
         self.run_tool("ping", name)
@@ -99,14 +109,15 @@ class PaymentsTest(unittest.TestCase):
         self.results[int(transfer_id)] = result
         return result
 
-    def check_shards(self) -> None:
-        for index, shard in enumerate(["shard0", "shard1"]):
+    def check_shards(self, first_shard: str = "shard0") -> None:
+        for index, shard in enumerate([first_shard, "shard1"]):
             total = sum(balance for account, balance in self.expected_balances.items()
                         if account % 2 == index)
             output = self.run_command(sys.argv[1], "analytics", ADDRESSES[shard],
                                       "--key-file", "analytics.key")
             self.assertEqual(output, f"total: {total}\ndebit: permission_denied, not_executed\n")
-            audit_records = set(self.read_file(f"{shard}.audit").splitlines())
+            audit_records = {record for name, flags in SHARD_FLAGS.items() if flags[1] == str(index)
+                             for record in self.read_file(f"{name}.audit").splitlines()}
             for transfer_id, (source, destination, _) in self.transfers.items():
                 if self.results[transfer_id] == "ok" and index in (source % 2, destination % 2):
                     self.assertIn(f"{format_traceparent(transfer_id)} gateway ok", audit_records)
@@ -144,6 +155,17 @@ class PaymentsTest(unittest.TestCase):
             self.servers["shard1"].send_signal(signal.SIGCONT)
             self.assertEqual(self.check_next_result(), "ok")
         self.check_shards()
+
+    def test_promoted_standby_continues_after_its_primary_is_killed(self) -> None:
+        for index in range(100):
+            self.submit_transfer(index % 8, self.random.randrange(8), self.random.randint(1, 900))
+        for index in range(100):
+            if index == 10:
+                self.servers["shard0"].kill()
+                self.run_command(sys.argv[1], "promote", ADDRESSES["standby0"], "--index", "0",
+                                 "--gateway", ADDRESSES["gateway"], "--key-file", "operator.key")
+            self.check_next_result()
+        self.check_shards("standby0")
 
     def test_frontend_rejects_malformed_numbers(self) -> None:
         for line in ["1 0 1 2.50", "1 -1 1 250 00", "1 0 1 4294967546 00", "1 0 1 1 000 00"]:

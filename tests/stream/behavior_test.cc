@@ -97,6 +97,15 @@ TEST_F(StreamTest, SlowHandlerAppliesBackpressureInsteadOfBreakingTheStream) {
   EXPECT_EQ(log.size(), 51U);
 }
 
+TEST_F(StreamTest, BatchMayTakeLongerThanEveryDefaultTimeout) {
+  handler_time = 400ms;
+  const StreamWriter writer = open_writer(add_server());
+  write_texts(writer, std::vector(500, std::string("a")));
+  const StreamProgress progress = sync_wait(writer.close());
+  EXPECT_TRUE(progress.is_ok()) << progress.error_message;
+  EXPECT_EQ(log.size(), 500U);
+}
+
 TEST_F(StreamTest, SessionWithOneSlotDoesNotDeadlock) {
   simulation.set_default_link({.faults = {.loss = 0.1}});
   const StreamWriter writer =
@@ -154,8 +163,8 @@ TEST_F(StreamTest, AnotherServerAppliesNoMessage) {
   write_texts(writer, {"a"});
   ASSERT_EQ(sync_wait(writer.wait_for_message(0)), Execution::kExecuted);
   primary.crash();
-  ASSERT_TRUE(simulation.run_until([&] { return writer.get_progress().is_ended; }, 60s));
-  EXPECT_EQ(writer.get_progress().status, Status::kSessionReset);
+  ASSERT_TRUE(simulation.run_until([&] { return !writer.is_open(); }, 60s));
+  EXPECT_EQ(sync_wait(writer.wait_for_end()).status, Status::kSessionReset);
   EXPECT_FALSE(writer.try_write(as_bytes("b")));
   EXPECT_THAT(log, ElementsAre("a"));
 }
@@ -324,6 +333,18 @@ TEST_F(StreamTest, AcceptorSeesTheNameAndMetadataAndCanDecline) {
   EXPECT_EQ(progress.status, Status::kHandlerError);
   EXPECT_EQ(progress.error_message, "log7");
   EXPECT_EQ(progress.error_code, 9U);
+}
+
+TEST_F(StreamTest, StreamStaysWithTheServerThatItsOpeningWasRedirectedTo) {
+  const testing::Node& primary = add_server();
+  on_open = [&, is_first = true](ServerCall& call) mutable {
+    if (std::exchange(is_first, false)) call.redirect(primary.get_address());
+  };
+  const StreamWriter writer = open_writer(add_server());
+  simulation.run_for(120s);
+  write_texts(writer, {"a"});
+  EXPECT_TRUE(sync_wait(writer.close()).is_ok());
+  EXPECT_THAT(log, ElementsAre("a"));
 }
 
 TEST_F(StreamTest, AcceptorThatThrowsLeavesNoStream) {

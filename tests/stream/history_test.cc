@@ -107,7 +107,11 @@ class StreamScenario {
   }
 
   /// A server's logs survive its crashes.
-  StreamHandler accept_stream(std::size_t server_index, const ServerCall& call) {
+  StreamHandler accept_stream(std::size_t server_index, ServerCall& call) {
+    if (draw_below(10) == 0) {
+      call.redirect(nodes_[1 - server_index]->get_address());
+      return {};
+    }
     const std::size_t record_index = std::stoul(std::string(call.get_metadata().find("record").value()));
     Log& log = logs_[{server_index, std::string(as_text(call.request()))}];
     StreamRecord& record = records_[record_index];
