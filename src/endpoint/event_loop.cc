@@ -203,6 +203,7 @@ bool EventLoop::poll_once() {
         pool_thread_ ? pool_thread_->get_receive_horizon() : receiver_.get_horizon();
     idle_waiter_.record_work(std::min(start_time, arrival_time), end_time,
                              count_calls() - previous_call_count);
+    if (server_) server_->record_busy_time(end_time - start_time);
     statistics_->loop_busy_nanoseconds += static_cast<std::uint64_t>((end_time - start_time).count());
   }
   return has_work;

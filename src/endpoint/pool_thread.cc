@@ -88,6 +88,7 @@ bool PoolThread::run_socket(PooledSocket& socket, TimePoint now, TimePoint busy_
   if (has_work) {
     const TimePoint start_time = std::exchange(now, clock_.get_time());
     socket.get_load().record_busy_period(start_time, now);
+    socket.get_engine().record_busy_time(now - start_time);
     receive_horizon_ = socket.get_receive_horizon();
     if (!is_home_socket(socket)) ++thread_.statistics.socket_steals;
   }

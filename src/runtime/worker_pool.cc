@@ -202,8 +202,9 @@ void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, Tim
   if (previous != nullptr && enqueue_time <= worker.previous_start_time)
     previous->handler_time = smooth_handler_time(previous->handler_time, now - worker.previous_start_time);
 
-  const auto verdict = worker.limiter.check_call(now - enqueue_time, call.get_deadline() - enqueue_time,
-                                                 target.handler_time, now);
+  const Duration wait = now - enqueue_time;
+  const auto verdict =
+      worker.limiter.check_call({wait, call.get_deadline() - enqueue_time, target.handler_time}, wait, now);
   if (verdict == QueueDelayLimiter::Verdict::kOverloaded) {
     call.refuse("the server is overloaded: calls wait too long for a worker thread",
                 Status::kServerOverloaded);

@@ -88,7 +88,7 @@ enum class AnswerKind : std::uint8_t {
   kRefusal = 2,    ///< A Refusal: the call did not run and never will.
   kPending = 3,    ///< The handler is running, and the side table has the call.
   kReceiving = 4,  ///< The request is incomplete, and the side table has the call.
-  kWaiting = 5,    ///< The transfer awaits its turn, and the side table has the call.
+  kWaiting = 5,    ///< As kReceiving, also for a response. Only earlier versions send it.
 };
 
 struct FailureHeader {

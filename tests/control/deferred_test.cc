@@ -126,7 +126,8 @@ TEST_F(DeferredOverload, RefusalsOfTheHandlerMakeTheClientShed) {
   CallStream& stream = add_client({.options = {}, .method = kSizedMethod + 1}, {.slot_count = 1});
   for (int count = 0; count < 800; ++count) stream.issue_call();
   simulation.run_for(1s);
-  EXPECT_THAT(stream.last_failure->get_error_message(), ::testing::HasSubstr("spent half of its timeout"));
+  EXPECT_EQ(stream.failure_count, 800U);
+  EXPECT_LT(get_server_statistics().handlers_run, 780U);
 }
 
 /// The parameter is true if the handler withholds its response, and false if it moves the call.

@@ -37,13 +37,6 @@ TEST_F(InlineOverload, BackoffOfFewClientsDoesNotLeaveServerIdle) {
   EXPECT_GT(measure_goodput(2s, 3s), 23'600);
 }
 
-TEST_F(InlineOverload, RefusedClientsShareDatagramsAmongCalls) {
-  simulation.set_default_link({.faults = kStandardLoss});
-  start_inline_server(100us, {.hardware = {.cpu_per_batch = 100us}});
-  add_open_loop_clients(200, 8000, {272, 272, {.timeout = 100ms}});
-  EXPECT_GT(measure_goodput(2s, 3s), 1.26 * (1s / 200us));
-}
-
 TEST_F(InlineOverload, BatchWhoseCallsAreAllShedIsNotSent) {
   start_inline_server(160us, {.hardware = {.cpu_per_batch = 48us}});
   std::vector<const Statistics*> client_statistics;

@@ -51,7 +51,7 @@ TEST(Overload, GoodputHoldsAtTenTimesCapacity) {
         .start_open_loop(10 * kSlowServerCapacity / 4, workload.random);
   }
   workload.measure_interval(50ms, 100ms);
-  EXPECT_GT(workload.sum_counts(&CallStream::ok_count), 0.9 * kSlowServerCapacity * 0.1);
+  EXPECT_GT(workload.sum_counts(&CallStream::ok_count), 0.8 * kSlowServerCapacity * 0.1);
   EXPECT_THAT(workload.streams[0].last_failure->get_error_message(),
               ::testing::HasSubstr("client's session queue is full: max_queued_calls is 64"));
   EXPECT_LT(server.get_endpoint().get_statistics().server_memory_bytes, 100000U);

@@ -41,6 +41,58 @@ TEST_F(MemoryOverload, DeferredResponsesOfPausedClientLeaveRoomForOthers) {
   EXPECT_EQ(count_failures(), 0);
 }
 
+/// A client issues calls for responses of 1 MiB, and is cut off for longer than their timeout.
+class UnreadResponses : public OverloadTest {
+ public:
+  void abandon_calls(int call_count) {
+    const auto register_method = [](Endpoint& endpoint) {
+      endpoint.register_method(
+          kSizedMethod, [&endpoint](ServerCall call) { respond_after(endpoint, 10ms, std::move(call)); });
+    };
+    server = &simulation.add_server(register_method, {.limits = {.max_server_memory_bytes = 64 * kMiB}});
+    const auto record_resolution = [this](const CallResult& result) { resolutions.push_back(result); };
+    CallStream& stream = add_client({4, kMiB, {.timeout = 100ms, .on_resolution = record_resolution}});
+    for (int count = 0; count < call_count; ++count) stream.issue_call();
+    simulation.run_for(5ms);
+    simulation.partition_nodes(*last_client, *server);
+    simulation.run_for(90ms);
+    ASSERT_GT(get_server_statistics().server_memory_bytes, call_count * kMiB);
+    simulation.run_for(30ms);
+  }
+  std::ptrdiff_t resolve_calls_and_count_responses() {
+    simulation.heal_partitions();
+    simulation.run_for(2s);
+    EXPECT_THAT(resolutions, ::testing::Each(::testing::Field(&CallResult::execution, Execution::kExecuted)));
+    EXPECT_EQ(get_server_statistics().server_memory_bytes, 0U);
+    return std::ranges::count_if(resolutions, &CallResult::is_ok);
+  }
+
+  std::vector<CallResult> resolutions;
+};
+
+TEST_F(UnreadResponses, TakeASixteenthOfTheLimitAfterTheirDeadlines) {
+  abandon_calls(30);
+  EXPECT_LT(get_server_statistics().server_memory_bytes, 5 * kMiB);
+  EXPECT_EQ(resolve_calls_and_count_responses(), 4);
+  EXPECT_EQ(resolutions.size(), 30U);
+}
+
+TEST_F(UnreadResponses, StayForTheirResolutionIfTheyAreFew) {
+  abandon_calls(3);
+  simulation.run_for(5s);
+  EXPECT_EQ(resolve_calls_and_count_responses(), 3);
+}
+
+TEST_F(MemoryOverload, IncompleteRequestsOfPausedClientAreRefusedAfterTheirDeadlines) {
+  start_inline_server(0s, {.limits = {.max_server_memory_bytes = 64 * kMiB}});
+  add_client({16 * kMiB, 4, {.timeout = 100ms}}).issue_call();
+  ASSERT_TRUE(simulation.run_until([&] { return get_server_statistics().server_memory_bytes > kMiB; }));
+  last_client->pause();
+  simulation.run_for(120ms);
+  EXPECT_LT(get_server_statistics().server_memory_bytes, kMiB);
+  EXPECT_EQ(get_server_statistics().calls_refused, 1U);
+}
+
 TEST_F(MemoryOverload, ResponseThatNoLongerFitsDoesNotDisableItsMethod) {
   start_inline_server(0s, {.limits = {.max_server_memory_bytes = kMiB}});
   add_client({4, kMiB * 15 / 16 - 1000, {}}).issue_call();

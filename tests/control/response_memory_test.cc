@@ -50,46 +50,6 @@ TEST_F(ResponseMemoryTest, SilentServerKeepsMemoryThatNoOtherServerNeeds) {
   EXPECT_EQ(get_client_statistics().response_memory_bytes, 400'000U);
 }
 
-TEST_F(ResponseMemoryTest, SuspendedPullThatYieldedResumesAlthoughItsTurnWasLost) {
-  constexpr std::size_t kThreadCount = 64;
-  client = &add_client({.limits = {.max_response_memory_bytes = kMaxBytes},
-                        .thread_count = kThreadCount,
-                        .hardware = {.ingress_bits_per_second = 40e6}});
-  const std::string response = make_payload(1'000'000);
-  connect_new_server(response);
-  const testing::Node& busy_server = *server;
-  std::vector<Session> other_sessions;
-  for (std::size_t index = 1; index < kThreadCount; ++index) {
-    other_sessions.emplace_back(client->get_endpoint(index).open_session(busy_server.get_address()))
-        .call(kCustom, ByteView(), {.timeout = 5s}, [](const CallResult& /*result*/) {});
-  }
-  simulation.run_for(100ms);
-  const TrackedCall& call = start_deferred_call("", {.timeout = 10s});
-  deferred_calls[0].respond(as_bytes(make_payload(10'000'000)));
-  simulation.run_for(1500ms);
-  const std::uint64_t fragment_count = get_client_statistics().fragments_transferred;
-  simulation.run_for(100ms);
-  ASSERT_EQ(get_client_statistics().fragments_transferred, fragment_count) << "the pull is not suspended";
-
-  // A slow response takes the memory, and holds it beyond the next WAITING.
-  connect_new_server(response, {.slot_count = 1, .credit_count = 1});
-  simulation.set_link(*server, *client, {.latency = 10ms});
-  submit_call(kCustom, "", {.timeout = 60s});
-  simulation.partition_nodes(*client, busy_server);
-  simulation.run_for(300ms);
-  simulation.heal_partitions();
-  simulation.run_for(300ms);
-
-  drop_filter = [&](const RecordedDatagram& datagram) {
-    return datagram.destination.port == client->get_address().port && datagram.bytes.size() > 1000;
-  };
-  for (const Session& other_session : other_sessions) other_session.close();
-  session.close();
-  simulation.run_for(1500ms);
-  drop_filter = nullptr;
-  EXPECT_TRUE(wait_for_completion(call).is_ok());
-}
-
 TEST_F(ResponseMemoryTest, SlowServerLeavesMemoryToOthers) {
   connect_new_server(make_payload(100'000), {.slot_count = 8, .credit_count = 8});
   simulation.set_link(*server, *client, {.latency = 50ms});

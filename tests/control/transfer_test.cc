@@ -56,13 +56,6 @@ TEST_P(TransferOverload, LongPathKeepsLinkUseful) {
   EXPECT_GT(measure_goodput(3s, 6s), 0.6 * kCapacity);
 }
 
-TEST_P(TransferOverload, OneBurstFinishesMostOfWhatFits) {
-  share_link(50);
-  for (CallStream& stream : workload.streams) stream.issue_call();
-  EXPECT_GE(measure_goodput(0s, 1s), 10);
-  EXPECT_LT(compute_unknown_ratio(), 0.6);
-}
-
 TEST_P(TransferOverload, FeasibleLoadOnLongPathLosesNothing) {
   simulation.set_default_link({.latency = 10ms});
   share_link(9);

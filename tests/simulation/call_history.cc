@@ -228,6 +228,13 @@ bool CallHistory::is_overtaken_by_key_rotation(const CallRecord& call) const {
              : call.session->client.endpoint->get_time() >= call.deadline;
 }
 
+// The clocks of all machines start together, and only jump forward.
+bool CallHistory::may_response_expire(const CallRecord& call) const {
+  return call.plan.response_bytes > kMaxAlwaysSmallBytes && call.session->server->has_small_memory() &&
+         cluster_.get_local_time(*call.session->server) + call.session->client.machine->clock_offset >=
+             call.deadline;
+}
+
 bool CallHistory::is_status_justified(const CallRecord& call, const CallResult& result) const {
   const SessionRecord& session = *call.session;
   const Limits& client_limits = session.client.machine->options.limits;

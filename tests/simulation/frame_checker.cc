@@ -183,10 +183,6 @@ void FrameChecker::check_answer(std::uint64_t sequence, AnswerKind kind, ByteVie
   TransmittedCall* call = find_call(sequence);
   if (call == nullptr) return;
   ++call->answer_count;
-  if (kind == AnswerKind::kWaiting) {
-    cluster_.count_event("wire", call->outcome ? "waiting_response" : "waiting_request");
-    return;
-  }
   if (kind == AnswerKind::kRefusal) {
     history_.record_refusal(*call->record);
     if (read_layout<detail::Refusal>(payload)->reason == detail::RefusalReason::kOverloaded)
@@ -196,6 +192,12 @@ void FrameChecker::check_answer(std::uint64_t sequence, AnswerKind kind, ByteVie
   const std::size_t compared_bytes =
       kind == AnswerKind::kFailure ? payload.size() : std::size_t{kind == AnswerKind::kRefusal};
   std::pair answer(kind, std::string(as_text(payload.first(compared_bytes))));
+  if (call->outcome && call->outcome->first == AnswerKind::kResponse && kind == AnswerKind::kFailure &&
+      read_layout<detail::FailureHeader>(payload)->status == Status::kResponseTooLarge &&
+      history_.may_response_expire(*call->record)) {
+    cluster_.count_event("wire", "expired_response");
+    call->outcome = answer;
+  }
   cluster_.require(!call->outcome || call->outcome == answer, "outcome",
                    "the server changed the outcome of call {}", call->record->index);
   if (!is_final(kind) || call->outcome) return;

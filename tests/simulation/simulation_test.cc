@@ -40,7 +40,7 @@ TEST(SimulationCoverageTest, SeedsReachEveryOutcome) {
         "session_reset", "server_restarted", "closed", "authentication_failed", "outcome_unknown"}},
       {"wire",
        {"allowance", "full_window", "outcome_after_many_windows", "repacked_request", "repacked_response",
-        "unvalidated_address", "overload_refusal", "waiting_request"}},
+        "unvalidated_address", "overload_refusal", "expired_response"}},
       {"resolution", {"executed", "not_executed", "unknown"}},
       {"drop", {"link", "ingress_queue", "receive_queue"}},
       {"cluster", {"secure", "insecure", "completed_key_rotation"}}};

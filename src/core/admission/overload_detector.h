@@ -1,30 +1,54 @@
 #pragma once
 
-#include "crpc/types.h"
+#include <algorithm>
+
+#include "util/clock.h"
 
 namespace crpc::detail {
 
-/// Tells sustained overload of a queue from a burst or a stall. Overload starts when calls have missed their
-/// deadlines for kOnsetDuration without the queue becoming short, and ends after kHoldDuration without a
-/// miss. docs/architecture.md explains the model, and journal/admission-control.md the values.
+/// Tells sustained overload of a queue from a burst or a stall. Its unit of time is the median timeout of the
+/// queue's calls. Overload starts when calls have been late for half of it, or for 100 ms, while the queue
+/// never became short, and ends when the queue has not been long for a whole one. journal/overload-model.md
+/// has the measurements.
 class OverloadDetector {
  public:
-  static constexpr Duration kOnsetDuration = std::chrono::milliseconds(100);
-  static constexpr Duration kHoldDuration = std::chrono::seconds(1);
+  bool is_overloaded(TimePoint now) const { return is_confirmed_ && now < end_time_; }
+  /// Returns zero before the first record_timeout.
+  Duration get_median_timeout() const { return median_timeout_; }
 
-  bool is_overloaded(TimePoint now) const { return now < end_time_; }
-  void record_short_queue() { onset_time_ = {}; }
-  /// A call was late, or was refused because of the overload.
-  void record_miss(TimePoint now) {
-    if (onset_time_ == TimePoint{} || now > onset_time_ + kHoldDuration) onset_time_ = now + kOnsetDuration;
-    if (is_overloaded(now) || now >= onset_time_) record_overload(now);
+  /// `timeout` is the time that a call had remaining when it entered the queue.
+  void record_timeout(Duration timeout) {
+    // One step per sample, so that neither a retransmission nor a call without a deadline moves it far.
+    const Duration step = median_timeout_ / kMedianStepDivisor;
+    median_timeout_ = step <= Duration::zero()
+                          ? timeout
+                          : median_timeout_ + std::clamp(timeout - median_timeout_, -step, step);
   }
-  void record_overload(TimePoint now) { end_time_ = now + kHoldDuration; }
+  void record_short_queue() {
+    if (!is_confirmed_) end_time_ = {};
+  }
+  /// A current overload, or its onset, lasts at least until a timeout after `long_queue_time`.
+  void prolong_overload(TimePoint long_queue_time, TimePoint now) {
+    if (now < end_time_) end_time_ = std::max(end_time_, add_saturating(long_queue_time, median_timeout_));
+  }
+  void record_late_call(TimePoint now) {
+    if (now >= end_time_) {
+      start_time_ = now;
+      is_confirmed_ = false;
+    }
+    end_time_ = std::max(end_time_, add_saturating(now, median_timeout_));
+    is_confirmed_ |= now - start_time_ >= std::min(median_timeout_ / 2, kMaxOnsetDuration);
+  }
 
  private:
-  /// When a further miss starts the overload, or TimePoint{}.
-  TimePoint onset_time_;
+  static constexpr int kMedianStepDivisor = 16;
+  /// The backlog of any stall is refused in less time.
+  static constexpr Duration kMaxOnsetDuration = std::chrono::milliseconds(100);
+
+  Duration median_timeout_{};
+  TimePoint start_time_;
   TimePoint end_time_;
+  bool is_confirmed_ = false;
 };
 
 }  // namespace crpc::detail

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <algorithm>
-#include <array>
-#include <list>
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <queue>
 #include <vector>
 
 #include "wire/gso_batch.h"
@@ -13,62 +14,62 @@ namespace crpc::detail {
 /// batches of one connection keep their order, or its client would declare the overtaken packets lost.
 class PostponedQueue {
  public:
-  /// In order of descending priority.
-  enum Level : std::uint8_t { kTransfer, kLight, kHeavy };
-
   struct Entry {
-    std::uint64_t connection_id;
-    std::uint64_t serial_number;
     ReceivedBatch batch;
     std::vector<std::byte> storage;
   };
 
-  bool empty() const { return byte_count_ == 0; }
+  bool empty() const { return entries_.empty(); }
   std::size_t get_byte_count() const { return byte_count_; }
   /// Returns TimePoint::max() if the queue is empty.
-  TimePoint get_oldest_arrival_time() const {
-    return empty() ? TimePoint::max() : lists_[find_oldest_level()].front().batch.arrival_time;
-  }
-  bool has_priority_batch() const { return !lists_[kTransfer].empty() || !lists_[kLight].empty(); }
+  TimePoint get_oldest_arrival_time() const { return empty() ? TimePoint::max() : arrivals_.front().time; }
+  bool has_priority_batch() const { return !priorities_.empty(); }
 
-  void add_batch(Level level, std::uint64_t connection_id, const ReceivedBatch& batch) {
-    Entry& entry = lists_[level].emplace_back(
-        Entry{connection_id, ++batch_count_, batch, {batch.bytes.begin(), batch.bytes.end()}});
+  /// `due_time` orders the batches that have priority, and is TimePoint::max() for the others.
+  void add_batch(std::uint64_t connection_id, const ReceivedBatch& batch, TimePoint due_time) {
+    const Key key{connection_id, ++batch_count_};
+    Entry& entry = entries_[key] = {batch, {batch.bytes.begin(), batch.bytes.end()}};
     entry.batch.bytes = entry.storage;
-    byte_count_ += sizeof(Entry) + batch.bytes.size();
-  }
-  /// Raises the batches of one connection to `level`.
-  void promote_batches(Level level, std::uint64_t connection_id) {
-    for (std::size_t index = level + 1; index < lists_.size(); ++index) {
-      for (auto next = lists_[index].begin(); next != lists_[index].end();) {
-        const auto entry = next++;
-        if (entry->connection_id == connection_id)
-          lists_[level].splice(lists_[level].end(), lists_[index], entry);
-      }
-    }
+    byte_count_ += kOverheadBytes + batch.bytes.size();
+    arrivals_.push_back({batch.arrival_time, key});
+    if (due_time != TimePoint::max()) priorities_.push({due_time, key});
   }
 
   /// Requires has_priority_batch.
-  Entry take_priority_batch() { return take_batch(lists_[kTransfer].empty() ? kLight : kTransfer); }
-  Entry take_oldest_batch() { return take_batch(find_oldest_level()); }
+  Entry take_priority_batch() { return take_batch(priorities_.top().key); }
+  Entry take_oldest_batch() { return take_batch(arrivals_.front().key); }
 
  private:
-  std::size_t find_oldest_level() const {
-    const auto get_serial_number = [](const std::list<Entry>& list) {
-      return list.empty() ? UINT64_MAX : list.front().serial_number;
-    };
-    return static_cast<std::size_t>(std::ranges::min_element(lists_, {}, get_serial_number) - lists_.begin());
-  }
-  Entry take_batch(std::size_t level) {
-    Entry entry = std::move(lists_[level].front());
-    lists_[level].pop_front();
-    byte_count_ -= sizeof(Entry) + entry.storage.size();
+  struct Key {
+    auto operator<=>(const Key&) const = default;
+
+    std::uint64_t connection_id;
+    std::uint64_t serial_number;
+  };
+  struct TimedKey {
+    auto operator<=>(const TimedKey&) const = default;
+
+    TimePoint time;
+    Key key;
+  };
+
+  static constexpr std::size_t kOverheadBytes = sizeof(Entry) + 3 * sizeof(TimedKey);
+
+  /// Takes the oldest batch of the connection of `key`.
+  Entry take_batch(Key key) {
+    Entry entry = std::move(entries_.extract(entries_.lower_bound({key.connection_id, 0})).mapped());
+    byte_count_ -= kOverheadBytes + entry.storage.size();
+    while (!arrivals_.empty() && !entries_.contains(arrivals_.front().key)) arrivals_.pop_front();
+    while (!priorities_.empty() && !entries_.contains(priorities_.top().key)) priorities_.pop();
     return entry;
   }
 
+  std::map<Key, Entry> entries_;
+  /// Both may still name batches that have left, but not in their first element.
+  std::deque<TimedKey> arrivals_;
+  std::priority_queue<TimedKey, std::vector<TimedKey>, std::greater<>> priorities_;
   std::size_t byte_count_ = 0;
   std::uint64_t batch_count_ = 0;
-  std::array<std::list<Entry>, kHeavy + 1> lists_;
 };
 
 }  // namespace crpc::detail

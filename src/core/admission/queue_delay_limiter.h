@@ -12,49 +12,66 @@ inline Duration smooth_handler_time(Duration mean, Duration sample) {
   return mean == Duration::zero() ? sample : mean + (sample - mean) / 4;
 }
 
-/// Decides whether the call at the head of a FIFO queue runs: the socket's or the worker pool's.
+/// Decides whether a call that leaves a queue runs. It serves the queues whose delay can be read off each
+/// call: the socket's and the worker pool's.
 class QueueDelayLimiter {
  public:
   enum class Verdict : std::uint8_t { kRun, kLate, kOverloaded };
 
-  /// A shorter wait is never overload.
-  static constexpr Duration kShortWait = std::chrono::milliseconds(5);
+  /// A shorter delay is no queue, unless it is a noticeable part of a call's timeout.
+  static constexpr Duration kMinQueueDelay = std::chrono::milliseconds(1);
 
-  /// True if a call cannot finish in time. It had `budget` until its deadline when it entered the queue,
-  /// `wait` ago. A quarter of the wait is left for the answer. A call that has not waited runs whatever
-  /// `handler_time` is, so that a wrong estimate is corrected.
-  static bool is_call_late(Duration wait, Duration budget, Duration handler_time) {
-    return wait + wait / 4 + std::min(handler_time, 4 * wait) >= budget;
+  struct QueuedCall {
+    Duration wait;
+    /// When it entered the queue.
+    Duration time_remaining;
+    Duration handler_time;
+  };
+
+  /// True if `call` cannot finish in time. A quarter of the wait is left for the answer. A call that has not
+  /// waited runs whatever its `handler_time` is, so that a wrong estimate is corrected.
+  static bool is_call_late(const QueuedCall& call) {
+    return call.wait + call.wait / 4 + std::min(call.handler_time, 4 * call.wait) >= call.time_remaining;
   }
 
   bool is_overloaded(TimePoint now) const { return detector_.is_overloaded(now); }
 
-  Verdict check_call(Duration wait, Duration budget, Duration handler_time, TimePoint now) {
-    const bool is_late = is_call_late(wait, budget, handler_time);
-    if (wait < kShortWait) [[likely]] {
+  Duration get_median_timeout() const { return detector_.get_median_timeout(); }
+
+  /// `queue_delay` is the wait of the queue's oldest call, which `call` may have overtaken.
+  Verdict check_call(const QueuedCall& call, Duration queue_delay, TimePoint now) {
+    const bool is_late = is_call_late(call);
+    // Only the calls that meet a queue count for the median, or those between two bursts would set it.
+    if (!is_late && queue_delay < std::min(kMinQueueDelay, call.time_remaining / (2 * kMaxWaitDivisor)))
+        [[likely]] {
       detector_.record_short_queue();
-    } else if (detector_.is_overloaded(now) &&
-               wait > update_typical_budget(budget) / kOverloadBudgetDivisor) {
-      detector_.record_miss(now);
-      return Verdict::kOverloaded;
-    } else if (is_late) {
-      detector_.record_miss(now);
+      return Verdict::kRun;
     }
+    detector_.record_timeout(call.time_remaining);
+    const Duration timeout = detector_.get_median_timeout();
+    if (queue_delay <= timeout / kMaxWaitDivisor) {
+      detector_.record_short_queue();
+    } else if (is_late && call.time_remaining >= timeout / 2) {
+      // A retransmission does not count: it can be late in a backlog that every other call survives.
+      detector_.record_late_call(now);
+    } else {
+      detector_.prolong_overload(now, now);
+    }
+    // A limit per call alone would starve the clients whose calls have waited in their own queues.
+    if (is_overloaded(now) && call.wait > std::max(timeout, call.time_remaining) / kMaxWaitDivisor)
+      return Verdict::kOverloaded;
     return is_late ? Verdict::kLate : Verdict::kRun;
   }
 
+  /// A refused client returns at `retry_time`. Until then a short queue does not show that the load has
+  /// fallen.
+  void record_retry_time(TimePoint retry_time, TimePoint now) { detector_.prolong_overload(retry_time, now); }
+
  private:
   /// A call whose datagram is lost passes the queue about three times: a PTO and a second round trip.
-  static constexpr int kOverloadBudgetDivisor = 8;
-
-  /// A threshold per call would starve the clients whose calls have waited in their own queues.
-  Duration update_typical_budget(Duration budget) {
-    typical_budget_ += (std::min(budget, 2 * typical_budget_ + kShortWait) - typical_budget_) / 16;
-    return typical_budget_;
-  }
+  static constexpr int kMaxWaitDivisor = 8;
 
   OverloadDetector detector_;
-  Duration typical_budget_ = std::chrono::seconds(1);
 };
 
 }  // namespace crpc::detail

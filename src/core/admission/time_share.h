@@ -7,11 +7,11 @@
 
 namespace crpc::detail {
 
-/// A leaky bucket of the server time that one connection uses, in four bytes. A connection is light while it
-/// uses less than half of an equal share, so the light ones together cannot overload the server.
+/// A leaky bucket of the server time that one connection uses, in four bytes. A connection is a sparse flow
+/// while it uses less than half of an equal share, so the sparse flows together cannot overload the server.
 class TimeShare {
  public:
-  bool is_light(TimePoint now) const { return get_debt(now) < kBurstDebt; }
+  bool is_sparse(TimePoint now) const { return get_debt(now) < kBurstDebt; }
 
   void charge_time(Duration duration, std::int64_t connection_count, TimePoint now) {
     empty_time_us_ = truncate_time(now + std::min(kMaxDebt, get_debt(now) + 2 * connection_count * duration));

@@ -86,11 +86,6 @@ struct Call {
   std::uint64_t get_timeout_us() const {
     return static_cast<std::uint64_t>((deadline - submit_time) / std::chrono::microseconds(1));
   }
-  /// Under overload a queue delivers calls just before their deadline. Sending those would occupy the server
-  /// with work that nobody waits for, and turn safe failures into unknown outcomes.
-  bool is_too_late(TimePoint now, Duration send_margin) const {
-    return deadline - now < send_margin && deadline - now < now - submit_time;
-  }
   bool is_cancelled_in_handler() const { return is_completed && state == CallState::kPending; }
   bool is_timed() const { return (parameter_flags & CallParameters::kTimingFlag) != 0; }
   /// Requires is_timed. The call has waited for batching or pacing until `paced_time`.
@@ -147,8 +142,8 @@ struct Transfer {
   std::uint32_t unsettled_range_count = 0;
   /// A connection serves its transfers in order of descending rank.
   int rank = 0;
-  /// The transfer awaits its turn, so only lost bytes are sent.
-  bool is_waiting = false;
+  /// Only its first bytes are sent, until those are acknowledged.
+  bool awaits_admission = false;
 };
 
 struct QueueTag;
@@ -166,11 +161,7 @@ struct DetachedCall : Call, ListHook<QueueTag>, SetHook<DeadlineTag>, SetHook<Se
   explicit DetachedCall(Call&& call) : Call(std::move(call)) {}
 
   bool has_sequence() const { return SetHook<SequenceTag>::is_linked(); }
-  bool needs_query() const {
-    if (state == CallState::kPushing || state == CallState::kPulling)
-      return transfer->is_waiting && transfer->scheduler.get_outstanding_bytes() == 0;
-    return state == CallState::kQuerying || is_cancelled_in_handler();
-  }
+  bool needs_query() const { return state == CallState::kQuerying || is_cancelled_in_handler(); }
 
   std::uint64_t sequence = 0;
   /// Holds the metadata, and the request unless that is in the trailing bytes.

@@ -109,8 +109,8 @@ void CallExchange::shed_oldest_calls(Duration smoothed_rtt, TimePoint now) {
     const std::uint64_t sequence = requests_.find_oldest_unsent();
     requests_.set_next_unsent(sequence);
     Call& call = calls_.window[sequence];
-    if (!call.is_too_late(now, shedder_.get_send_margin(smoothed_rtt))) break;
-    const CallError error = shed_call(call);
+    if (!shedder_.is_too_late(call, smoothed_rtt, now)) break;
+    const CallError error = shed_call(call, now);
     queues_.fail_call(remove_unsent_call(call), error);
     requests_.set_next_unsent(sequence + 1);
   }
@@ -199,10 +199,7 @@ bool CallExchange::is_blocking_session() const {
 
 void CallExchange::handle_frames(const AckHeader& ack, ByteView frames, TimePoint now) {
   calls_.raise_sequence_limit(ack.window_order);
-  const std::size_t previous_pending_count = poller_.get_pending_count();
   decode_server_frames(frames, [&](const auto& frame) { handle_frame(frame, now); });
-  shedder_.record_answers(has_small_call_ || poller_.get_pending_count() > previous_pending_count,
-                          std::int64_t{1} << (ack.flags >> AckHeader::kPeerOrderShift));
   if (transfers_.is_awaiting_memory()) [[unlikely]]
     transfers_.allocate_responses(now);
   const std::uint64_t previous_watermark = calls_.window.get_watermark();
@@ -247,7 +244,7 @@ bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answ
   if (kind == AnswerKind::kReceiving || kind == AnswerKind::kWaiting) {
     if (DetachedCall* call = calls_.find_detached_call(sequence)) {
       calls_.release_sequence(*call);
-      transfers_.set_waiting(*call, kind == AnswerKind::kWaiting, now);
+      transfers_.get_backoff().record_admission();
     }
     return false;
   }
@@ -266,6 +263,7 @@ bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answ
     return false;
   }
   has_small_call_ |= !call->transfer;
+  if (call->transfer && kind != AnswerKind::kRefusal) transfers_.get_backoff().record_admission();
   record_outcome(*call, 0, now);
   record_refusal(*call, answer, now);
   finish_call(*call, describe_answer(*call, answer), now);
@@ -277,16 +275,18 @@ void CallExchange::record_refusal(const Call& call, const AnswerEntry& answer, T
       describe_answer(call, answer).status != Status::kServerOverloaded)
     return;
   // Refusals can drain the client's queue just fast enough that no call in it times out.
-  shedder_.record_late_call();
+  shedder_.record_failure(call, now);
   if (answer.get_kind() != AnswerKind::kRefusal) return;
   const auto [reason, limit] = *read_layout<Refusal>(answer.get_payload());
   // Waiting does not help a request that an idle server may refuse too.
   if (reason == RefusalReason::kMemoryLimit && call.request_bytes > limit / 2) return;
   const bool is_large_request = call.request_bytes > kMaxSmallMessageBytes;
-  if (reason == RefusalReason::kOverloaded) shedder_.record_overload_refusal(now);
-  if ((reason == RefusalReason::kTransferBacklog || is_large_request) && transfers_.record_refusal()) {
+  if (reason == RefusalReason::kOverloaded)
+    backoff_.record_refusal(std::chrono::microseconds(std::uint64_t{limit}), now);
+  if ((reason == RefusalReason::kTransferBacklog || is_large_request)) {
+    transfers_.get_backoff().record_refusal(call.deadline - call.submit_time, now);
     transfers_.visit_unsent_calls([this](DetachedCall& unsent_call) {
-      if (unsent_call.submit_time < transfers_.get_refusal_time())
+      if (unsent_call.submit_time < transfers_.get_backoff().get_cutoff_time())
         queues_.fail_call(remove_unsent_transfer(unsent_call), kTransfersRefused);
     });
   }
@@ -512,14 +512,13 @@ void CallExchange::write_probe_frames(PacketBuilder& builder) {
 std::uint64_t CallExchange::write_requests(PacketBuilder& builder, Range sequences,
                                            Transmission transmission) {
   const bool is_first = transmission == Transmission::kFirst;
-  const Duration send_margin = shedder_.get_send_margin(builder.get_smoothed_rtt());
   std::uint64_t sequence = std::max(sequences.begin, calls_.window.get_watermark());
   while (sequence < sequences.end) {
     Call& call = calls_.window[sequence];
     if (call.state != (is_first ? CallState::kUnsent : CallState::kRequested)) {
       ++sequence;
-    } else if (is_first && call.is_too_late(builder.get_time(), send_margin)) {
-      const CallError error = shed_call(call);
+    } else if (is_first && shedder_.is_too_late(call, builder.get_smoothed_rtt(), builder.get_time())) {
+      const CallError error = shed_call(call, builder.get_time());
       queues_.fail_call(remove_unsent_call(call), error);
     } else if (call.get_entry_bytes() > sizeof(RequestEntry) + channel_.get_small_message_limit()) {
       // The datagram size has shrunk. A transmitted call keeps its sequence.
@@ -527,7 +526,7 @@ std::uint64_t CallExchange::write_requests(PacketBuilder& builder, Range sequenc
                : start_push(detach_call(sequence, true));
     } else if (builder.reserve_bytes(kFrameBytes<RequestsFrame> + call.get_entry_bytes())) {
       sequence = requests_.write_run(builder, {sequence, sequences.end},
-                                     {transmission, predictor_.get_answer_bytes(), send_margin});
+                                     {transmission, predictor_.get_answer_bytes(), shedder_});
     } else {
       break;
     }

@@ -2,8 +2,9 @@
 
 #include <functional>
 
-#include "core/admission/load_shedder.h"
+#include "core/admission/call_backoff.h"
 #include "core/client/call_queues.h"
+#include "core/client/load_shedder.h"
 #include "core/client/outcome_poller.h"
 #include "core/client/release_queue.h"
 #include "core/client/request_writer.h"
@@ -56,18 +57,20 @@ class CallExchange {
   }
   void prefetch_open_block(std::size_t request_bytes) const { calls_.window.prefetch_tail(request_bytes); }
 
+  CallBackoff& get_backoff() { return backoff_; }
+  const CallBackoff& get_backoff() const { return backoff_; }
   LoadShedder& get_shedder() { return shedder_; }
   const LoadShedder& get_shedder() const { return shedder_; }
   /// Returns the error of a call that is_too_late to be sent.
-  CallError shed_call(const Call& call) {
-    shedder_.record_late_call();
-    return describe_late_call(call, shedder_.is_shedding());
+  CallError shed_call(const Call& call, TimePoint now) {
+    shedder_.record_failure(call, now);
+    return describe_late_call(call, shedder_.is_overloaded(call, now));
   }
   /// Fails the oldest unsent calls as far as they are too late to be sent.
   void shed_oldest_calls(Duration smoothed_rtt, TimePoint now);
   /// Returns an error if the untransmitted `call` is a transfer that has waited through lasting refusals.
   std::optional<CallError> check_transfer_backlog(const Call& call) const {
-    if (call.submit_time >= transfers_.get_refusal_time() ||
+    if (call.submit_time >= transfers_.get_backoff().get_cutoff_time() ||
         is_small_call(call.method, call.request_bytes, call.metadata_bytes)) [[likely]]
       return std::nullopt;
     return kTransfersRefused;
@@ -128,7 +131,7 @@ class CallExchange {
     return std::min(transfers_.get_timer_time(), poller_.get_timer_time(probe_timeout));
   }
   void run_timers(TimePoint receive_horizon, Duration probe_timeout) {
-    if (receive_horizon >= transfers_.get_timer_time()) transfers_.run_timers(receive_horizon, queries_);
+    if (receive_horizon >= transfers_.get_timer_time()) transfers_.run_timers(receive_horizon);
     poller_.run_timer(receive_horizon, probe_timeout);
   }
   TimePoint get_min_deadline() const {
@@ -244,6 +247,7 @@ class CallExchange {
   TransferSet transfers_{context_, channel_, calls_, predictor_};
   OutcomePoller poller_;
   LoadShedder shedder_;
+  CallBackoff backoff_;
 
   bool has_small_call_ = false;
   bool is_stalled_ = false;

@@ -66,7 +66,7 @@ void CallQueues::dequeue_call(DetachedCall& call) {
   if (!session.queue.empty())
     prefetch_for_write(&session.queue.front(), sizeof(DetachedCall) + call.trailing_bytes);
   erase_call(deadlines_, call);
-  --session.queued_count;
+  if (--session.queued_count == 0) session.overload_detector.record_short_queue();
   --session.peer->queued_count;
   --statistics_.queued_calls;
   statistics_.queued_bytes -= call.request_bytes;

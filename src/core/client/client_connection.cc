@@ -210,7 +210,8 @@ Duration ClientConnection::compute_min_backoff(Duration silence_duration) const 
 
 CallError ClientConnection::record_timeout(const Call& call) {
   if (!link_) return handshake_.explain_timeout(call.get_timeout_us());
-  link_->exchange.get_shedder().record_late_call();
+  // The calls that expire while the server is silent say nothing of its capacity.
+  if (!call.is_transmitted && !is_silent()) link_->exchange.get_shedder().record_failure(call, call.deadline);
   const char* format = "the call was not answered within its timeout of {value} us";
   if (is_silent()) {
     format = describe_silence(
@@ -281,9 +282,9 @@ void ClientConnection::admit_queued_calls(TimePoint now) {
     } else if (const std::size_t limit = link_->channel.max_message_bytes; call.request_bytes > limit) {
       queues_.fail_queued_call(
           call, {Status::kRequestTooLarge, {kServerMessageLimitFormat, call.request_bytes, limit}});
-    } else if (call.is_too_late(now, link_->exchange.get_shedder().get_send_margin(
-                                         link_->recovery.get_rtt().get_smoothed_rtt()))) {
-      queues_.fail_queued_call(call, link_->exchange.shed_call(call));
+    } else if (link_->exchange.get_shedder().is_too_late(call, link_->recovery.get_rtt().get_smoothed_rtt(),
+                                                         now)) {
+      queues_.fail_queued_call(call, link_->exchange.shed_call(call, now));
     } else if (const auto error = link_->exchange.check_transfer_backlog(call)) {
       queues_.fail_queued_call(call, *error);
     } else {

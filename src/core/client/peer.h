@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/admission/overload_detector.h"
 #include "core/client/call.h"
 #include "core/path/name_state.h"
 #include "core/path/route_selector.h"
@@ -78,6 +79,8 @@ struct alignas(64) ClientSession : SessionBackend {
   std::uint64_t pinned_incarnation = 0;
   /// Set before the session is opened. Such sessions have peers of their own, so a redirect moves no other.
   bool follows_redirects = false;
+  /// Of the calls that wait for its slots. See LoadShedder.
+  OverloadDetector overload_detector;
 };
 
 template <ReadyHook ClientSession::*kHook>

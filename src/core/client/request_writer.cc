@@ -9,10 +9,11 @@ std::uint64_t RequestWriter::find_oldest_unsent() const {
 }
 
 std::uint64_t RequestWriter::write_run(PacketBuilder& builder, Range sequences, const RunOptions& options) {
-  const auto [transmission, answer_bytes, send_margin] = options;
+  const auto& [transmission, answer_bytes, shedder] = options;
   const bool is_first = transmission == Transmission::kFirst;
   const CallState state = is_first ? CallState::kUnsent : CallState::kRequested;
   const TimePoint now = builder.get_time();
+  const Duration smoothed_rtt = builder.get_smoothed_rtt();
   if (sequences.size() * answer_bytes > builder.get_free_answer_bytes())
     sequences.end = sequences.begin + (builder.get_free_answer_bytes() - 1) / answer_bytes + 1;
   BatchWriter& writer = builder.get_writer();
@@ -29,7 +30,7 @@ std::uint64_t RequestWriter::write_run(PacketBuilder& builder, Range sequences, 
     Call& call = window_[sequence];
     const std::size_t entry_bytes = call.get_entry_bytes();
     if (call.state != state || run_bytes + entry_bytes > max_bytes ||
-        (is_first && call.is_too_late(now, send_margin)))
+        (is_first && shedder.is_too_late(call, smoothed_rtt, now)))
       break;
     std::byte* const entry = const_cast<std::byte*>(call.request) - sizeof(RequestEntry);
     if (entry != uncopied.data() + uncopied.size()) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/client/call_window.h"
+#include "core/client/load_shedder.h"
 #include "core/client/packet_builder.h"
 #include "core/client/peer.h"
 
@@ -58,8 +59,8 @@ class RequestWriter {
     Transmission transmission;
     /// The expected size of each answer.
     std::size_t answer_bytes;
-    /// A first transmission ends before a call that is_too_late with this margin.
-    Duration send_margin;
+    /// A first transmission ends before a call that is_too_late.
+    const LoadShedder& shedder;
   };
   /// Writes one run that starts with the first of `sequences`, for which the datagram has room. Returns its
   /// end.

@@ -23,6 +23,10 @@ void SendScheduler::handle_ack(const AckHeader& ack, TimePoint arrival_time) {
   batch_delay_ = std::min<Duration>(std::chrono::microseconds(std::uint16_t{ack.batch_delay_us}),
                                     context_.options.tuning.max_batch_delay);
   ack_arrival_time_ = arrival_time;
+  if ((ack.flags & AckHeader::kDelayFlag) != 0) {
+    exchange_.get_backoff().record_ack(kTick * std::int64_t{ack.ack_delay_ticks},
+                                       std::int64_t{1} << (ack.flags >> AckHeader::kPeerOrderShift));
+  }
   exchange_.set_max_unsent_bytes(
       std::clamp(congestion_.get_window_bytes(), kFullBatchBytes, kMaxUnsentBytes));
 }
@@ -76,10 +80,12 @@ std::size_t SendScheduler::compute_batch_call_limit() const {
 }
 
 TimePoint SendScheduler::get_backoff_end_time() const {
-  const LoadShedder& shedder = exchange_.get_shedder();
-  if (!shedder.is_backing_off()) return TimePoint{};
-  const Call& call = exchange_.get_requests().find_oldest_unsent_call();
-  return shedder.compute_batch_time(call.submit_time, call.deadline);
+  const CallBackoff& backoff = exchange_.get_backoff();
+  const RequestWriter& requests = exchange_.get_requests();
+  if (requests.get_first_unsent_time() >= backoff.get_end_time()) return TimePoint{};
+  if (requests.has_urgent_call() || is_batch_full(exchange_, peer_)) return backoff.get_retry_time();
+  const Call& call = requests.find_oldest_unsent_call();
+  return backoff.compute_batch_time(call.submit_time, call.deadline);
 }
 
 TimePoint SendScheduler::compute_small_batch_time(bool is_validated) const {
@@ -108,8 +114,7 @@ void SendScheduler::send_small_batch(bool is_validated, TimePoint now) {
     send_bulk_batch(channel_.get_reply_datagram_bytes(), now);
     return;
   }
-  LoadShedder& shedder = exchange_.get_shedder();
-  if (shedder.is_backing_off()) [[unlikely]] {
+  if (exchange_.get_requests().get_first_unsent_time() < exchange_.get_backoff().get_end_time()) {
     exchange_.shed_oldest_calls(recovery_.get_rtt().get_smoothed_rtt(), now);
     if (now < compute_small_batch_time(is_validated)) return;
   }
@@ -117,10 +122,15 @@ void SendScheduler::send_small_batch(bool is_validated, TimePoint now) {
       begin_batch(TrafficClass::kSmall, congestion_.get_pacer().get_free_window(TrafficClass::kSmall), now);
   const bool has_new_calls =
       exchange_.get_unsent_count() > 0 && is_validated && now >= get_backoff_end_time();
+  if (has_new_calls) {
+    const Call& call = exchange_.get_requests().find_oldest_unsent_call();
+    exchange_.get_backoff().record_batch(call.deadline - call.submit_time, now);
+  }
   builder.set_paced_time(std::max(get_batch_end_time(), congestion_.get_pacer().get_departure_time()));
   exchange_.write_small_frames(builder, has_new_calls ? compute_batch_call_limit() : 0);
   builder.send_frames();
-  shedder.record_batch(has_new_calls, exchange_.get_unsent_count() + peer_.queued_count > 0, now);
+  if (exchange_.get_unsent_count() == 0 && peer_.ready_sessions.empty())
+    exchange_.get_shedder().record_empty_queue();
   if (now >= last_batch_time_ + batch_delay_) truncated_batch_count_ = 0;
   truncated_batch_count_ = exchange_.get_unsent_count() > 0 ? truncated_batch_count_ + 1 : 0;
   last_batch_time_ = now;

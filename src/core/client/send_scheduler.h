@@ -49,7 +49,7 @@ class SendScheduler {
 
  private:
   TimePoint get_batch_end_time() const;
-  /// Returns when the backoff after a refusal lets the unsent calls leave. Requires one.
+  /// Returns when the CallBackoff lets the unsent calls leave. Requires one.
   TimePoint get_backoff_end_time() const;
   void update_client_batch_delay(TimePoint due_time, TimePoint now);
   /// True if the unsent calls should leave without waiting for the batch delay.

@@ -10,7 +10,6 @@ constexpr std::size_t kShortTransferBytes = std::size_t{24} << 10;
 /// Every n-th bulk batch serves the oldest transfer first, so that no priority starves.
 constexpr std::uint32_t kOldestTransferPeriod = 8;
 constexpr Duration kAllocationRetryInterval = std::chrono::milliseconds(1);
-constexpr Duration kTurnQueryInterval = std::chrono::milliseconds(50);
 
 /// Makes room for a PUSH with the start of `byte_count` bytes.
 [[gnu::always_inline]] inline bool reserve_push(PacketBuilder& builder, std::size_t byte_count) {
@@ -26,6 +25,7 @@ void TransferSet::start_push(DetachedCall& call) {
 }
 
 void TransferSet::start_pull(DetachedCall& call, const DataFrame& frame, TimePoint now) {
+  backoff_.record_admission();
   const std::size_t size = frame.response_bytes;
   start_transfer(call, {{0, size}, 0});
   Transfer& transfer = *call.transfer;
@@ -42,6 +42,7 @@ void TransferSet::start_pull(DetachedCall& call, const DataFrame& frame, TimePoi
 void TransferSet::start_transfer(DetachedCall& call, const RangeScheduler& scheduler) {
   if (!call.transfer) call.transfer = std::make_unique<Transfer>();
   call.transfer->scheduler = scheduler;
+  call.transfer->awaits_admission = false;
   // A request counts with its allowance, or new calls would starve the pulls of earlier ones.
   const std::size_t byte_count =
       scheduler.get_unsent_bytes() +
@@ -77,8 +78,6 @@ void TransferSet::allocate_responses(TimePoint now) {
       return;
     }
     call.transfer->response.emplace(call.transfer->response_bytes, 0);
-    // It has not asked for its turn meanwhile. If that is still to come, the server suspends it again.
-    call.transfer->is_waiting = false;
     schedule_transfer(call);
   }
   response_memory_.cancel_wait();
@@ -132,14 +131,8 @@ void TransferSet::set_shared_credits(DetachedCall& call, std::size_t credit_coun
   context_.statistics.shared_credits_in_use += credit_count - previous_count;
 }
 
-void TransferSet::set_waiting(DetachedCall& call, bool is_waiting, TimePoint now) {
-  if (call.transfer) call.transfer->is_waiting = is_waiting;
-  if (is_waiting) turn_query_time_ = std::min(turn_query_time_, now + kTurnQueryInterval);
-}
-
 std::optional<Buffer> TransferSet::store_fragment(DetachedCall& call, const DataFrame& frame) {
   Transfer& transfer = *call.transfer;
-  if (frame.offset == 0) transfer.is_waiting = false;
   if (!transfer.response) return std::nullopt;
   if (frame.response_bytes != transfer.response_bytes ||
       !transfer.response->store_range(frame.offset, get_payload(frame))) {
@@ -150,27 +143,9 @@ std::optional<Buffer> TransferSet::store_fragment(DetachedCall& call, const Data
   return transfer.response->get_message().body;
 }
 
-// At the longest interval, a queue of transfers with long timeouts would block its session for minutes. A
-// refusal then also applies to the transfers that were waiting when the latest one left.
-bool TransferSet::record_refusal() {
-  backoff_.record_refusal();
-  is_backoff_active_ = true;
-  if (!backoff_.is_at_maximum()) return false;
-  refusal_time_ = backoff_.get_send_time();
-  return true;
-}
-
-void TransferSet::run_timers(TimePoint receive_horizon, RingQueue<std::uint64_t>& queries) {
+void TransferSet::run_timers(TimePoint receive_horizon) {
   if (receive_horizon >= allocation_retry_time_) allocate_responses(receive_horizon);
-  if (receive_horizon >= turn_query_time_) {
-    turn_query_time_ = TimePoint::max();
-    for (const DetachedCall& call : transfers_) {
-      if (!call.transfer->is_waiting) continue;
-      queries.push_back(call.sequence);
-      turn_query_time_ = receive_horizon + kTurnQueryInterval;
-    }
-  }
-  is_backoff_active_ &= receive_horizon < backoff_.get_end_time();
+  backoff_.expire_backoff(receive_horizon);
 }
 
 // Pushed bytes are delivered if their packet is acknowledged, pulled bytes if the reassembly has them.
@@ -196,6 +171,7 @@ bool TransferSet::settle_range(DetachedCall& call, const SentItem& item, std::si
   if (call.state != (is_push ? CallState::kPushing : CallState::kPulling)) return false;
 
   transfer.scheduler.settle_bytes(item.range.size());
+  transfer.awaits_admission &= missing_count > 0;
   if (missing_count > 0) {
     if (is_push) {
       transfer.scheduler.mark_lost(item.range);
@@ -214,9 +190,9 @@ bool TransferSet::settle_range(DetachedCall& call, const SentItem& item, std::si
 std::size_t TransferSet::count_sendable_bytes(const DetachedCall& call) const {
   const Transfer& transfer = *call.transfer;
   const bool is_pull = call.state == CallState::kPulling;
-  if (!call.has_sequence() && (calls_.count_free_sequences() == 0 || is_backoff_active_)) return 0;
+  if (!call.has_sequence() && (calls_.count_free_sequences() == 0 || backoff_.is_blocking())) return 0;
   const RangeScheduler& scheduler = transfer.scheduler;
-  if (scheduler.get_lost_bytes() > 0 || scheduler.get_unsent_bytes() == 0 || transfer.is_waiting)
+  if (scheduler.get_lost_bytes() > 0 || scheduler.get_unsent_bytes() == 0 || transfer.awaits_admission)
     return scheduler.get_lost_bytes();
   const std::size_t credit_bytes =
       (1 + transfer.shared_credit_count + call.session->get_free_shared_credits()) *
@@ -295,10 +271,10 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
     if (call.is_timed()) call.record_transmission(builder.get_paced_time(), builder.get_time());
     call.is_transmitted = true;
     ++context_.statistics.calls_transmitted;
-    backoff_.record_transmission(builder.get_time());
-    is_backoff_active_ = builder.get_time() < backoff_.get_end_time();
-    // A refusal is likely, so only one fragment leaves until the server answers RECEIVING.
-    set_waiting(call, is_backoff_active_, builder.get_time());
+    backoff_.record_new_transfer(builder.get_time());
+    // A refusal is likely, so only a few bytes leave until the server has answered them.
+    call.transfer->awaits_admission = backoff_.is_active();
+    if (backoff_.is_active()) max_bytes = std::min(max_bytes, kMinFragmentBytes);
   }
   BatchWriter& writer = builder.get_writer();
   Transfer& transfer = *call.transfer;
@@ -325,7 +301,7 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
     call.message.visit_pieces(range, [&](ByteView piece) {
       std::memcpy(writer.append_bytes(piece.size()), piece.data(), piece.size());
     });
-  } while (max_bytes > 0 && !transfer.is_waiting && reserve_push(builder, max_bytes));
+  } while (max_bytes > 0 && !transfer.awaits_admission && reserve_push(builder, max_bytes));
   writer.set_prefetch_range(call.message.get_body_from(range.end));
 }
 

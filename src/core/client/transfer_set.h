@@ -3,7 +3,7 @@
 #include <functional>
 #include <optional>
 
-#include "core/admission/load_shedder.h"
+#include "core/admission/transfer_backoff.h"
 #include "core/client/call_table.h"
 #include "core/client/packet_builder.h"
 #include "core/client/peer.h"
@@ -34,8 +34,6 @@ class TransferSet {
 
   /// Returns the response once it is complete.
   std::optional<Buffer> store_fragment(DetachedCall& call, const DataFrame& frame);
-  /// Suspends or resumes the transfer of `call`, if it has one.
-  void set_waiting(DetachedCall& call, bool is_waiting, TimePoint now);
   /// Starts the pulls that await memory, in order, as far as the connection's share allows.
   void allocate_responses(TimePoint now);
   bool is_awaiting_memory() const { return !pulls_awaiting_memory_.empty(); }
@@ -43,10 +41,8 @@ class TransferSet {
   /// responses, which are pulled again once the server answers.
   void yield_response_memory();
 
-  /// The server has refused a transfer. Returns true if get_refusal_time has advanced.
-  bool record_refusal();
-  /// The transfers that were submitted before this time are not to be sent.
-  TimePoint get_refusal_time() const { return refusal_time_; }
+  TransferBackoff& get_backoff() { return backoff_; }
+  const TransferBackoff& get_backoff() const { return backoff_; }
 
   /// Returns the number of the item's bytes that have not had their effect.
   static std::size_t count_missing_bytes(const DetachedCall& call, const SentItem& item, bool is_acked);
@@ -65,13 +61,9 @@ class TransferSet {
   void write_frames(PacketBuilder& builder, std::size_t max_pull_bytes);
 
   /// Returns when run_timers next has work.
-  TimePoint get_timer_time() const {
-    return std::min({allocation_retry_time_, turn_query_time_,
-                     is_backoff_active_ ? backoff_.get_end_time() : TimePoint::max()});
-  }
-  /// Resumes transfers that waited for memory or a backoff. Appends the sequences of those that ask whether
-  /// they have missed their turn to `queries`.
-  void run_timers(TimePoint receive_horizon, RingQueue<std::uint64_t>& queries);
+  TimePoint get_timer_time() const { return std::min(allocation_retry_time_, backoff_.get_end_time()); }
+  /// Resumes transfers that waited for memory or a backoff.
+  void run_timers(TimePoint receive_horizon);
 
   bool empty() const { return transfers_.empty(); }
   /// Returns the response bytes that were pulled and are expected to arrive.
@@ -103,12 +95,8 @@ class TransferSet {
   CallList pulls_awaiting_memory_;
   std::size_t pulled_bytes_ = 0;
   TimePoint allocation_retry_time_ = TimePoint::max();
-  TimePoint turn_query_time_ = TimePoint::max();
-  /// No transfer starts until the end of `backoff_`.
-  bool is_backoff_active_ = false;
   std::uint32_t batch_count_ = 0;
-  RefusalBackoff backoff_;
-  TimePoint refusal_time_;
+  TransferBackoff backoff_;
   CoreContext& context_;
   const Channel& channel_;
   CallTable& calls_;

@@ -1,61 +1,105 @@
 #include "core/server/admission_controller.h"
-
 namespace crpc::detail {
 namespace {
 
-constexpr Duration kIsolationDuration = std::chrono::milliseconds(100);
-constexpr Duration kPostponedSlice = std::chrono::microseconds(200);
+/// What a packet costs in system calls, outside the time that is measured for it.
+constexpr Duration kPacketOverhead = std::chrono::microseconds(2);
 
 }  // namespace
 
-bool AdmissionController::postpone_by_level(const ReceivedBatch& batch, TimePoint now) {
+AdmissionController::AdmissionController(CoreContext& context, const ServerMemory& memory,
+                                         const ConnectionTable& connections,
+                                         const BatchDelayController& batch_delay, ServerGroup* group)
+    : clock_(*context.clock),
+      memory_(memory),
+      connections_(connections),
+      batch_delay_(batch_delay),
+      deferred_calls_(context.options.limits.max_deferred_calls, context.statistics.deferred_calls),
+      scheduler_(clock_, context.options.tuning.socket_buffer_bytes),
+      shared_state_(group != nullptr ? group->get_admission_state() : own_state_),
+      max_expired_bytes_(context.options.limits.max_server_memory_bytes / 16) {}
+
+bool AdmissionController::offer_batch(const ReceivedBatch& batch, TimePoint now) {
   const auto* header = read_layout<DataHeader>(batch.bytes);
   if (header == nullptr || header->type != DatagramType::kClientData) return false;
-  ServerConnection* connection = connections_.find_connection(header->connection_id);
+  const ServerConnection* connection = connections_.find_connection(header->connection_id);
   if (connection == nullptr) return false;
-  auto level = connection->time_share.is_light(now) ? PostponedQueue::kLight : PostponedQueue::kHeavy;
-  if (connection->transfer_packet_count > 0 && turns_.time_share.is_light(now))
-    level = PostponedQueue::kTransfer;
-  // The copies lower a saturated server's rate, so they are made only while some batch gains from them.
-  // During overload that may be the next one of a light connection, which would be refused after a wait in
-  // the socket.
-  const Duration wait = now - std::min(batch.arrival_time, postponed_.get_oldest_arrival_time());
-  if (level == PostponedQueue::kLight || socket_limiter_.is_overloaded(now_) ||
-      (level == PostponedQueue::kTransfer && wait >= QueueDelayLimiter::kShortWait))
-    isolation_end_time_ = now + kIsolationDuration;
-  if (postponed_.empty() && now >= isolation_end_time_) return false;
-  if (connection->postponed_batch_count++ > 0) postponed_.promote_batches(level, connection->id);
-  postponed_.add_batch(level, connection->id, batch);
+  const Duration median_timeout = socket_limiter_.get_median_timeout();
+  const CallParameters parameters{.budget = connection->time_remaining_code};
+  const BatchScheduler::Sender sender{
+      .connection_id = connection->id,
+      .timeout = connection->time_remaining_code == 0 ? median_timeout : parameters.get_remaining_time(),
+      .is_sparse = connection->time_share.is_sparse(now),
+      .has_transfer = connection->transfers.active_count > 0};
+  return scheduler_.postpone_batch(batch, sender, median_timeout, socket_limiter_.is_overloaded(now), now);
+}
+
+// Transfers are free, or the first batch of a connection's next one would wait behind all small calls.
+void AdmissionController::charge_packet(ServerConnection& connection) {
+  now_ = clock_.get_time();
+  const Duration duration = now_ - std::exchange(charged_time_, now_) + kPacketOverhead;
+  if (!has_transfer_range_)
+    connection.time_share.charge_time(duration, batch_delay_.count_other_connections() + 1, now_);
+}
+
+bool AdmissionController::refuse_for_overload(ServerConnection& connection, const RegisteredMethod& method) {
+  const Duration batch_cost = batch_cost_.get_cost();
+  // The client would then be idle for longer than a queue of a few batches lasts.
+  if (now_ - arrival_time_ <= RetrySchedule::kSpacingFactor * batch_cost) return false;
+  // One refusal tells the client its retry time. A further one saves only its handler, if that matters.
+  if (now_ < connection.retry_time) return method.inline_time >= batch_cost / RetrySchedule::kSpacingFactor;
+  connection.retry_time = shared_state_.retries.reserve_time(batch_cost, now_);
+  socket_limiter_.record_retry_time(connection.retry_time, now_);
   return true;
 }
 
-void AdmissionController::serve_postponed_batches(
-    TimePoint read_time, const std::function<void(const ReceivedBatch&, TimePoint now)>& handle_batch) {
-  TimePoint now = clock_.get_time();
-  const auto serve_batch = [&](const PostponedQueue::Entry& entry) {
-    if (ServerConnection* connection = connections_.find_connection(entry.connection_id))
-      --connection->postponed_batch_count;
-    handle_batch(entry.batch, now);
-    now = clock_.get_time();
-  };
-  for (const TimePoint end_time = now + kPostponedSlice; now < end_time && postponed_.has_priority_batch();)
-    serve_batch(postponed_.take_priority_batch());
-  // However many connections count as light, the oldest batches get half of the time.
-  const bool is_isolating =
-      now < isolation_end_time_ && postponed_.get_oldest_arrival_time() <= now - kMinOvertakenWait;
-  const TimePoint end_time =
-      is_isolating ? now + std::max(kPostponedSlice, now - read_time) : TimePoint::max();
-  while (!postponed_.empty() && (now < end_time || postponed_.get_byte_count() > max_postponed_bytes_))
-    serve_batch(postponed_.take_oldest_batch());
+// A new message leaves as much free as its connection holds. The margin to the limit of Quota is for the
+// responses of calls that are already running.
+bool AdmissionController::has_memory_share(const ServerConnection& connection,
+                                           std::size_t message_bytes) const {
+  return memory_.has_room_for_message(message_bytes + connection.side_table.get_charged_bytes());
 }
 
-std::vector<Turn::CallKey> AdmissionController::update_turns(TimePoint now) {
-  std::vector<Turn::CallKey> keys;
-  for (TurnScheduler* scheduler : {&turns_.pushes, &turns_.pulls}) {
-    if (now >= scheduler->get_update_time())
-      std::ranges::copy(scheduler->update_turns(now), std::back_inserter(keys));
+RefusalReason AdmissionController::check_backlog(const ServerConnection& connection, TransferBacklog& backlog,
+                                                 std::size_t message_bytes) const {
+  return message_bytes <= kMaxShortTransferBytes || !connection.transfers.is_slow ||
+                 backlog.admit_transfer(now_)
+             ? RefusalReason::kNone
+             : RefusalReason::kTransferBacklog;
+}
+
+RefusalReason AdmissionController::check_push(const ServerConnection& connection, std::size_t message_bytes) {
+  if (!has_memory_share(connection, SideTable::kCallReserveBytes + message_bytes))
+    return RefusalReason::kMemoryLimit;
+  return check_backlog(connection, shared_state_.pushes, message_bytes);
+}
+
+RefusalReason AdmissionController::check_pull(const ServerConnection& connection, RegisteredMethod& method) {
+  // No later call would find more memory than one on an empty server.
+  if (!memory_.is_nearly_empty() && !has_memory_share(connection, method.large_response_bytes)) {
+    method.record_memory_refusal(now_);
+    return RefusalReason::kTransferBacklog;
   }
-  return keys;
+  return check_backlog(connection, shared_state_.pulls, method.large_response_bytes);
+}
+
+void AdmissionController::track_transfer(ServerConnection& connection, SideEntry& entry, TimePoint deadline) {
+  const std::size_t message_bytes =
+      entry.request ? entry.request->get_message().size() : entry.response.size();
+  entry.transfer = std::make_unique<TrackedTransfer>(
+      TrackedTransfer::Parameters{connection.id, entry.sequence, message_bytes,
+                                  std::min(clock_.get_recent_time(), deadline), deadline},
+      entry.request ? shared_state_.pushes : shared_state_.pulls, connection.transfers);
+  transfers_.add_transfer(*entry.transfer);
+}
+
+const TrackedTransfer* AdmissionController::take_expired_transfer(TimePoint now) {
+  while (transfers_.get_expiry_time() <= now) {
+    TrackedTransfer& transfer = transfers_.take_first_transfer();
+    transfer.leave_backlog();
+    expired_transfers_.add_transfer(transfer);
+  }
+  return get_transfer_expiry_time() <= now ? &expired_transfers_.take_first_transfer() : nullptr;
 }
 
 }  // namespace crpc::detail

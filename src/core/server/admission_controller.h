@@ -1,57 +1,43 @@
 #pragma once
 
-#include <functional>
-
-#include "core/admission/postponed_queue.h"
+#include "core/admission/batch_cost_estimator.h"
+#include "core/admission/batch_scheduler.h"
 #include "core/congestion/batch_delay_controller.h"
 #include "core/server/connection_table.h"
 #include "core/server/registered_method.h"
 
 namespace crpc::detail {
 
-/// Refuses the new calls that an endpoint cannot finish in time, and keeps the time while handlers run.
+/// Decides in which order an endpoint serves its received batches, and which new calls it refuses. It also
+/// keeps the time while handlers run.
 class AdmissionController {
  public:
-  /// A packet that waits for less finds no queue, and its time is not charged to its connection.
-  static constexpr Duration kDrainedWait = std::chrono::milliseconds(1);
+  using BatchHandler = BatchScheduler::BatchHandler;
 
-  using BatchHandler = std::function<void(const ReceivedBatch&, TimePoint now)>;
-
+  /// `group` is null for a server with one endpoint, and otherwise outlives the controller.
   AdmissionController(CoreContext& context, const ServerMemory& memory, const ConnectionTable& connections,
-                      const BatchDelayController& batch_delay)
-      : clock_(*context.clock),
-        memory_(memory),
-        connections_(connections),
-        batch_delay_(batch_delay),
-        deferred_calls_(context.options.limits.max_deferred_calls, context.statistics.deferred_calls),
-        max_postponed_bytes_(context.options.tuning.socket_buffer_bytes) {}
+                      const BatchDelayController& batch_delay, ServerGroup* group);
 
-  /// Queues a copy of `batch`, and returns true, if a queue has formed in which others may need to overtake
-  /// it.
+  // The order of batches.
+
+  /// Call it for each received batch. Returns true if it has queued a copy for serve_postponed_batches.
   bool postpone_batch(const ReceivedBatch& batch, TimePoint now) {
-    return (!postponed_.empty() || now - batch.arrival_time >= kMinOvertakenWait) &&
-           postpone_by_level(batch, now);
+    batch_cost_.record_batch();
+    return (!scheduler_.empty() || now - batch.arrival_time >= BatchScheduler::kMinQueueDelay) &&
+           offer_batch(batch, now);
   }
   /// Passes postponed batches to `handle_batch` until the socket, last read at `read_time`, is due again.
-  void serve_postponed_batches(TimePoint read_time, const BatchHandler& handle_batch);
-  bool has_postponed_batches() const { return !postponed_.empty(); }
+  void serve_postponed_batches(TimePoint read_time, const BatchHandler& handle_batch) {
+    scheduler_.serve_batches(read_time, handle_batch);
+  }
+  bool has_postponed_batches() const { return !scheduler_.empty(); }
   /// Of the postponed batches, or TimePoint::max().
-  TimePoint get_oldest_arrival_time() const { return postponed_.get_oldest_arrival_time(); }
-  /// True if the reply to `connection` must leave before other connections' handlers run. The ack delay omits
-  /// that wait, which would thus shrink a transfer's congestion window.
-  bool is_reply_urgent(const ServerConnection& connection) const {
-    return !postponed_.empty() && connection.transfer_packet_count > 0;
-  }
+  TimePoint get_oldest_arrival_time() const { return scheduler_.get_oldest_arrival_time(); }
+  /// True if the latest packet has overtaken others, so that its reply must not wait for their handlers. The
+  /// ack delay would also omit that wait, which would shrink a transfer's congestion window.
+  bool is_reply_urgent() const { return oldest_arrival_time_ < arrival_time_; }
 
-  TimePoint get_transfer_update_time() const {
-    return std::min(turns_.pushes.get_update_time(), turns_.pulls.get_update_time());
-  }
-  /// See TurnScheduler.
-  std::vector<Turn::CallKey> update_turns(TimePoint now);
-
-  /// Counts the calls whose handler has returned without answering, or whose response is withheld.
-  Quota& get_deferred_calls() { return deferred_calls_; }
-  const Quota& get_deferred_calls() const { return deferred_calls_; }
+  // The time.
 
   /// Returns a time that lags by about RegisteredMethod::kClockInterval at most.
   TimePoint get_time() const { return now_; }
@@ -62,28 +48,27 @@ class AdmissionController {
     now_ = std::max(now_, now);
     arrival_time_ = arrival_time;
     if (connection.unacked_packet_count == 0) reply_start_time_ = now_;
-    is_overtaking_ = postponed_.get_oldest_arrival_time() < arrival_time;
-    packet_time_ = kPacketOverhead;
+    oldest_arrival_time_ = std::min(arrival_time, scheduler_.get_oldest_arrival_time());
+    charged_time_ = std::max(charged_time_, now);
+    has_transfer_range_ = false;
   }
   void end_packet(ServerConnection& connection) {
-    const bool has_transfer = connection.transfer_packet_count == kTransferPacketCount;
-    connection.transfer_packet_count -= connection.transfer_packet_count > 0 ? 1 : 0;
-    if (!has_queue()) [[likely]]
-      return;
-    connection.time_share.charge_time(packet_time_, batch_delay_.count_other_connections() + 1, now_);
-    if (has_transfer) turns_.time_share.charge_time(packet_time_, kTrafficClassCount, now_);
+    if (now_ - oldest_arrival_time_ >= BatchScheduler::kMinQueueDelay) [[unlikely]]
+      charge_packet(connection);
   }
 
   /// `call_count` handlers of `method` have run.
   void record_run(const RegisteredMethod& method, std::size_t call_count) {
     const Duration duration = method.inline_time * static_cast<Duration::rep>(call_count);
-    packet_time_ += duration;
     clock_lag_ += duration;
+    batch_cost_.record_handler_time(duration);
     if (clock_lag_ < RegisteredMethod::kClockInterval) [[likely]]
       return;
     clock_lag_ = {};
     now_ = clock_.get_time();
   }
+  /// The endpoint has worked for `duration`, handlers included.
+  void record_busy_time(Duration duration) { batch_cost_.record_busy_time(duration); }
   /// Returns true once per kMaxReplyDelay of a batch's handlers: its answers so far must then leave.
   bool take_due_reply() {
     if (now_ - reply_start_time_ < kMaxReplyDelay) [[likely]]
@@ -92,101 +77,92 @@ class AdmissionController {
     return true;
   }
 
-  /// `budget` counts from the arrival of the current packet.
-  bool is_call_late(const RegisteredMethod& method, Duration budget) const {
-    return QueueDelayLimiter::is_call_late(now_ - arrival_time_, budget, method.inline_time);
+  // Refusals. Each `time_remaining` counts from the arrival of the current packet.
+
+  /// Counts the calls whose handler has returned without answering, or whose response is withheld.
+  Quota& get_deferred_calls() { return deferred_calls_; }
+  const Quota& get_deferred_calls() const { return deferred_calls_; }
+
+  bool is_call_late(const RegisteredMethod& method, Duration time_remaining) const {
+    return QueueDelayLimiter::is_call_late({now_ - arrival_time_, time_remaining, method.inline_time});
   }
   /// Each of these returns why a new call is refused, or kNone.
   RefusalReason check_call(ServerConnection& connection, RegisteredMethod& method, std::size_t request_bytes,
-                           Duration budget) {
-    const Duration wait = now_ - arrival_time_;
-    // Only a run shows whether a method's responses are large, so one call per second counts as a transfer.
-    const bool may_be_transfer =
-        std::max(request_bytes, method.large_response_bytes) >= kMinSharedTransferBytes ||
-        now_ >= method.next_sample_time + OverloadDetector::kHoldDuration;
-    const bool uses_transfer_share = may_be_transfer && turns_.time_share.is_light(now_);
-    if (uses_transfer_share) connection.transfer_packet_count = kTransferPacketCount;
-    // The short wait of a packet that overtakes does not show a short queue.
-    if ((!is_overtaking_ || wait >= QueueDelayLimiter::kShortWait) &&
-        socket_limiter_.check_call(wait, budget, method.inline_time, now_) ==
-            QueueDelayLimiter::Verdict::kOverloaded &&
-        !uses_transfer_share) [[unlikely]] {
-      return RefusalReason::kOverloaded;
+                           Duration time_remaining) {
+    connection.time_remaining_code = CallParameters::encode_budget(time_remaining);
+    scheduler_.record_call(time_remaining, now_);
+    const auto verdict = socket_limiter_.check_call(
+        {now_ - arrival_time_, time_remaining, method.inline_time}, now_ - oldest_arrival_time_, now_);
+    if (verdict != QueueDelayLimiter::Verdict::kRun) [[unlikely]] {
+      // Long transfers have a limiter of their own.
+      if (verdict == QueueDelayLimiter::Verdict::kOverloaded &&
+          std::max(request_bytes, method.large_response_bytes) <= kMaxShortTransferBytes &&
+          refuse_for_overload(connection, method))
+        return RefusalReason::kOverloaded;
+      if (is_call_late(method, time_remaining)) return RefusalReason::kDeadlineExpired;
     }
-    if (is_call_late(method, budget)) return RefusalReason::kDeadlineExpired;
-    if (!method.deferral_limiter.admit_call(budget, now_)) return RefusalReason::kHandlerBacklog;
-    if (method.large_response_bytes == 0) [[likely]]
-      return RefusalReason::kNone;
-    // No later call would find more memory than one on an empty server.
-    if (!memory_.is_nearly_empty() && !has_memory_share(connection, method.large_response_bytes)) {
-      method.record_memory_refusal(now_);
-      return RefusalReason::kTransferBacklog;
-    }
-    return admit_message(connection, turns_.pulls, method.large_response_bytes, budget)
-               ? RefusalReason::kNone
-               : RefusalReason::kTransferBacklog;
+    if (!method.admit_deferred_call(time_remaining, now_)) return RefusalReason::kHandlerBacklog;
+    return method.large_response_bytes == 0 ? RefusalReason::kNone : check_pull(connection, method);
   }
-  RefusalReason check_push(ServerConnection& connection, std::size_t message_bytes, Duration budget) {
-    if (!has_memory_share(connection, SideTable::kCallReserveBytes + message_bytes))
-      return RefusalReason::kMemoryLimit;
-    return admit_message(connection, turns_.pushes, message_bytes, budget) ? RefusalReason::kNone
-                                                                           : RefusalReason::kTransferBacklog;
-  }
+  RefusalReason check_push(const ServerConnection& connection, std::size_t message_bytes);
 
+  // Transfers.
+
+  /// Starts to track the large request or response that `entry` now holds.
+  void track_transfer(ServerConnection& connection, SideEntry& entry, TimePoint deadline);
   /// The client has pushed or pulled a byte range of `entry`.
-  void record_range(ServerConnection& connection, const SideEntry& entry, std::size_t end_offset) {
-    if ((entry.request ? entry.request->get_message().size() : entry.response.size()) >=
-        kMinSharedTransferBytes)
-      connection.transfer_packet_count = kTransferPacketCount;
-    if (!entry.turn) return;
-    (entry.request ? turns_.pushes : turns_.pulls).record_range(*entry.turn, end_offset, now_);
-    entry.turn->update_slow_flag(connection.has_slow_transfer, now_);
+  void record_range(const SideEntry& entry, std::size_t end_offset) {
+    if (!entry.transfer || !entry.transfer->is_active()) return;
+    entry.transfer->record_range(end_offset, now_);
+    has_transfer_range_ = true;
   }
+  /// Returns when take_expired_transfer next has a result.
+  TimePoint get_transfer_expiry_time() const {
+    return std::min(transfers_.get_expiry_time(), expired_transfers_.get_byte_count() > max_expired_bytes_
+                                                      ? TimePoint{}
+                                                      : TimePoint::max());
+  }
+  /// Returns a transfer whose memory is to be freed, or null.
+  const TrackedTransfer* take_expired_transfer(TimePoint now);
 
  private:
-  /// What a packet costs beside its handlers.
-  static constexpr Duration kPacketOverhead = std::chrono::microseconds(2);
   static constexpr Duration kMaxReplyDelay = std::chrono::milliseconds(1);
-  /// Transfers and small calls. Transfers are thus light up to a quarter of the time.
-  static constexpr std::int64_t kTrafficClassCount = 2;
-  static constexpr std::size_t kMinSharedTransferBytes = 32768;
-  /// Covers the small batches and probes between two bulk batches.
-  static constexpr std::uint8_t kTransferPacketCount = 32;
 
-  /// A saturated server has a queue of up to this length without being overloaded. It is served in order,
-  /// because copying each batch would cost a tenth of the capacity.
-  static constexpr Duration kMinOvertakenWait = std::chrono::milliseconds(3);
-
-  bool postpone_by_level(const ReceivedBatch& batch, TimePoint now);
-  bool has_queue() const { return is_overtaking_ || now_ - arrival_time_ >= kDrainedWait; }
-  /// A connection whose transfers are fast does not share the bottleneck of the slow ones.
-  bool admit_message(const ServerConnection& connection, TurnScheduler& scheduler, std::size_t message_bytes,
-                     Duration budget) const {
-    return scheduler.admit_message(message_bytes, budget, now_) || !connection.has_slow_transfer;
-  }
-  /// A connection leaves as much memory free as it holds: a dynamic threshold.
-  bool has_memory_share(const ServerConnection& connection, std::size_t message_bytes) const {
-    return memory_.has_room_for_message(message_bytes + connection.side_table.get_charged_bytes());
-  }
+  bool offer_batch(const ReceivedBatch& batch, TimePoint now);
+  /// Charges the current packet to the time share of `connection`.
+  void charge_packet(ServerConnection& connection);
+  /// Returns whether a call that has waited too long is refused. If so, `connection` has a retry time.
+  bool refuse_for_overload(ServerConnection& connection, const RegisteredMethod& method);
+  RefusalReason check_pull(const ServerConnection& connection, RegisteredMethod& method);
+  RefusalReason check_backlog(const ServerConnection& connection, TransferBacklog& backlog,
+                              std::size_t message_bytes) const;
+  bool has_memory_share(const ServerConnection& connection, std::size_t message_bytes) const;
 
   TimePoint now_;
+  /// Of the current packet, and of that or an older one that it has overtaken.
   TimePoint arrival_time_;
+  TimePoint oldest_arrival_time_;
   TimePoint reply_start_time_;
-  /// The estimated handler time since `now_`, and the estimated time of the current packet.
+  /// The estimated handler time since `now_`.
   Duration clock_lag_{};
-  Duration packet_time_{};
-  bool is_overtaking_ = false;
+  /// The start of the current batch, or the end of its latest charged packet.
+  TimePoint charged_time_;
+  bool has_transfer_range_ = false;
   QueueDelayLimiter socket_limiter_;
   const Clock& clock_;
   const ServerMemory& memory_;
   const ConnectionTable& connections_;
   const BatchDelayController& batch_delay_;
   Quota deferred_calls_;
-  TransferTurns turns_;
-  PostponedQueue postponed_;
-  std::size_t max_postponed_bytes_;
-  /// Until this time, a light connection counts as present.
-  TimePoint isolation_end_time_;
+  BatchScheduler scheduler_;
+  /// Used without a ServerGroup.
+  SharedAdmissionState own_state_{1};
+  SharedAdmissionState& shared_state_;
+  BatchCostEstimator batch_cost_;
+  TransferExpiryQueue transfers_;
+  /// Kept for the clients that resolve their calls later, up to `max_expired_bytes_`.
+  TransferExpiryQueue expired_transfers_;
+  std::size_t max_expired_bytes_;
 };
 
 }  // namespace crpc::detail

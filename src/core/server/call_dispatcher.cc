@@ -39,8 +39,11 @@ void CallDispatcher::count_refusal(MethodId method, RefusalReason reason) {
 
 inline void CallDispatcher::count_deferred_reply(const DeferredCall& call, Status status, TimePoint now) {
   RegisteredMethod& target = methods_.get_entry(call.method);
-  target.deferral_limiter.remove_call();
-  if (status == Status::kOk) target.deferral_limiter.record_response(call.deadline, now);
+  --target.deferred_call_count;
+  if (status == Status::kOk) {
+    target.deferral_limiter.record_progress(1, target.latest_time_remaining, now);
+    target.deferral_limiter.record_lateness(now >= call.deadline, now);
+  }
   if (const Reply* reply = call.get_reply(); reply != nullptr && reply->status == Status::kOk)
     target.record_response(reply->payload.size());
   ServerMethodStatistics& statistics = *target.statistics;
@@ -84,7 +87,7 @@ inline RefusalReason CallDispatcher::check_admission(const CallParameters& param
 
 bool CallDispatcher::admit_after_deferral(RegisteredMethod& target, const CallParameters& parameters) {
   return call_.continue_after_deferral() && !is_at_deferral_limit(parameters.method) &&
-         target.deferral_limiter.admit_call(parameters.get_remaining_time(), admission_.get_time());
+         target.admit_deferred_call(parameters.get_remaining_time(), admission_.get_time());
 }
 
 void CallDispatcher::refuse_call(std::uint64_t sequence, SequenceState& state, RefusalReason reason) {
@@ -156,8 +159,7 @@ SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame&
   replies_.end_run();
   RefusalReason reason = check_admission(frame.parameters, frame.request_bytes);
   const std::size_t message_bytes = std::size_t{frame.request_bytes} + frame.metadata_bytes;
-  const Duration budget = frame.parameters.get_remaining_time();
-  if (reason == RefusalReason::kNone) reason = admission_.check_push(get_connection(), message_bytes, budget);
+  if (reason == RefusalReason::kNone) reason = admission_.check_push(get_connection(), message_bytes);
   if (reason != RefusalReason::kNone) {
     count_refusal(frame.parameters.method, reason);
     refuse_call(frame.sequence, state, reason);
@@ -166,8 +168,8 @@ SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame&
   state = SequenceState::kAdmitted;
   SideEntry& entry = get_connection().side_table.create_entry(frame.sequence, memory_);
   get_connection().side_table.start_request(entry, frame, memory_);
-  entry.turn = TurnScheduler::create_turn({get_connection().id, frame.sequence}, message_bytes,
-                                          admission_.get_arrival_time() + budget, admission_.get_time());
+  admission_.track_transfer(get_connection(), entry,
+                            admission_.get_arrival_time() + frame.parameters.get_remaining_time());
   return &entry;
 }
 
@@ -184,13 +186,15 @@ void CallDispatcher::handle_frame(const PushFrame& frame) {
   if (frame.request_bytes != message.body.size() || frame.metadata_bytes != message.metadata.size() ||
       !entry->request->store_range(frame.offset, get_payload(frame))) {
     ++statistics_.datagrams_malformed;
-  } else if (entry->request->is_complete()) {
+    return;
+  }
+  admission_.record_range(*entry, std::size_t{frame.offset} + frame.payload_bytes);
+  if (entry->request->is_complete()) {
     entry->allowance_bytes = take_pull_budget(frame.allowance_bytes);
     execute_transfer(*entry, frame.parameters);
   } else {
-    admission_.record_range(get_connection(), *entry, std::size_t{frame.offset} + frame.payload_bytes);
     // Within the window, the client's watermark still waits for an answer.
-    if (state != nullptr || entry->is_waiting()) replies_.write_side_entry(*entry);
+    if (state != nullptr) replies_.write_side_entry(*entry);
   }
 }
 
@@ -228,26 +232,25 @@ void CallDispatcher::handle_frame(const PullFrame& frame) {
                                                : get_connection().window.find_answer(frame.sequence);
   ByteView response = entry != nullptr ? entry->response.get_view() : ByteView();
   if (answer != nullptr && answer->get_kind() == AnswerKind::kResponse) response = answer->get_payload();
+  // The response may have expired since the client learned its size.
+  if (entry != nullptr && answer != nullptr && answer->get_kind() == AnswerKind::kFailure)
+    return replies_.repeat_answer(frame.sequence);
   if (response.empty()) return;
   // The client knows of the outcome, so a POLL need not repeat it.
   if (entry != nullptr && entry->run == nullptr) unlink_element<SideEntry>(*entry);
   const std::uint64_t offset = frame.offset;
   const Range range{offset, offset + take_pull_budget(frame.byte_count)};
   replies_.write_range(frame.sequence, response, range, entry == nullptr);
-  if (entry == nullptr) return;
-  admission_.record_range(get_connection(), *entry, range.end);
-  if (entry->is_waiting()) replies_.write_side_entry(*entry);
+  if (entry != nullptr) admission_.record_range(*entry, range.end);
 }
 
-void CallDispatcher::update_transfers(TimePoint now) {
-  for (const auto& [connection_id, sequence] : admission_.update_turns(now)) {
-    ServerConnection& connection = *connections_.find_connection(connection_id);
-    SideEntry& entry = *connection.side_table.find_entry(sequence);
-    entry.turn->update_slow_flag(connection.has_slow_transfer, now);
-    if (entry.is_waiting() && !entry.request) continue;  // A response is final, however late it is.
+void CallDispatcher::expire_transfers(TimePoint now) {
+  while (const TrackedTransfer* transfer = admission_.take_expired_transfer(now)) {
+    ServerConnection& connection = *connections_.find_connection(transfer->get_parameters().connection_id);
+    SideEntry& entry = *connection.side_table.find_entry(transfer->get_parameters().sequence);
     if (replies_.get_connection() != &connection) replies_.begin_reply(connection);
-    entry.is_waiting() ? refuse_transfer(entry, RefusalReason::kTransferBacklog)
-                       : replies_.write_side_entry(entry);
+    entry.request ? refuse_transfer(entry, RefusalReason::kDeadlineExpired)
+                  : outcomes_.discard_expired_response(entry);
   }
 }
 

@@ -24,7 +24,7 @@ class CallDispatcher {
         replies_(replies),
         mailbox_(mailbox),
         admission_(admission),
-        outcomes_(context, memory, replies),
+        outcomes_(context, memory, replies, admission),
         call_(context, memory, admission.get_deferred_calls(), replies, outcomes_, withheld_responses,
               mailbox) {}
 
@@ -32,8 +32,8 @@ class CallDispatcher {
   bool handle_frames(ByteView frames, TimePoint arrival_time, TimePoint now);
   /// Sends the replies in the mailbox, coalesced per connection.
   void send_deferred_replies(TimePoint now);
-  /// Tells clients that their transfers may continue, and refuses the requests that have waited too long.
-  void update_transfers(TimePoint now);
+  /// Frees the large messages that a silent client has left beyond their deadlines.
+  void expire_transfers(TimePoint now);
   void share_deferring_methods(DeferringMethods& methods) { call_.share_deferring_methods(methods); }
   /// Makes the next call pass the full admission check, even within the current datagram.
   void revoke_admission() { admitted_end_ = nullptr; }

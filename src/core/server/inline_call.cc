@@ -32,7 +32,7 @@ CallContext* InlineCall::defer_call() {
   connection.side_table.store_running_call(*entry_, call, memory_);
   memory_.charge_bytes(call.get_memory_bytes());
   deferred_calls_.charge_amount(1);
-  target_->deferral_limiter.add_call();
+  ++target_->deferred_call_count;
   deferring_methods_->add_method(method);
   progress_ = Progress::kDeferred;
   replies_.write_deferral(*entry_, is_new_call);

@@ -49,6 +49,15 @@ void OutcomeRecorder::record_failure(std::uint64_t sequence, SideEntry* entry, c
   record_answer(sequence, entry, AnswerKind::kFailure, {payload.data(), sizeof(FailureHeader) + size});
 }
 
+void OutcomeRecorder::discard_expired_response(SideEntry& entry) {
+  const std::string message =
+      fmt::format("the server discarded a response of {} bytes that the client had not read by its deadline",
+                  entry.response.size());
+  replies_.get_connection()->side_table.clear_entry(entry, memory_);
+  record_failure(entry.sequence, &entry,
+                 {Status::kResponseTooLarge, Execution::kExecuted, as_bytes(message)});
+}
+
 Status OutcomeRecorder::record_large_response(std::uint64_t sequence, SideEntry* entry, const Reply& reply,
                                               TimePoint deadline) {
   ServerConnection& connection = *replies_.get_connection();
@@ -70,8 +79,7 @@ Status OutcomeRecorder::record_large_response(std::uint64_t sequence, SideEntry*
     return discard_response("max_server_memory_bytes", context_.options.limits.max_server_memory_bytes);
   connection.side_table.store_response(
       *entry, reply.storage != nullptr ? *reply.storage : Buffer::copy_from(reply.payload), memory_);
-  entry->turn = TurnScheduler::create_turn({connection.id, sequence}, response_bytes, deadline,
-                                           context_.clock->get_recent_time());
+  admission_.track_transfer(connection, *entry, deadline);
   replies_.write_side_entry(*entry);
   return Status::kOk;
 }

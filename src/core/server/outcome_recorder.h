@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/server/admission_controller.h"
 #include "core/server/reply_writer.h"
 #include "crpc/server_call.h"
 
@@ -11,13 +12,16 @@ Reply make_missing_reply(std::string_view exception_message);
 /// Turns a handler's reply into an outcome within the limits, stores it and sends it.
 class OutcomeRecorder {
  public:
-  OutcomeRecorder(CoreContext& context, ServerMemory& memory, ReplyWriter& replies)
-      : context_(context), memory_(memory), replies_(replies) {}
+  OutcomeRecorder(CoreContext& context, ServerMemory& memory, ReplyWriter& replies,
+                  AdmissionController& admission)
+      : context_(context), memory_(memory), replies_(replies), admission_(admission) {}
 
   /// The call belongs to the connection whose reply is open. `entry` is null unless the side table has the
   /// call. `start_time` is TimePoint{} unless the call is timed. Returns the status that the client gets.
   Status record_reply(std::uint64_t sequence, SideEntry* entry, const Reply& reply, TimePoint start_time,
                       TimePoint deadline);
+  /// Replaces the large response of `entry`, whose deadline has passed, by a failure that says that it ran.
+  void discard_expired_response(SideEntry& entry);
 
  private:
   void record_answer(std::uint64_t sequence, SideEntry* entry, AnswerKind kind, ByteView payload);
@@ -28,6 +32,7 @@ class OutcomeRecorder {
   CoreContext& context_;
   ServerMemory& memory_;
   ReplyWriter& replies_;
+  AdmissionController& admission_;
 };
 
 }  // namespace crpc::detail

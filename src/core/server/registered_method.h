@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/admission/deferral_limiter.h"
+#include "core/admission/backlog_limiter.h"
 #include "core/admission/queue_delay_limiter.h"
 #include "crpc/server_call.h"
 #include "crpc/statistics.h"
@@ -14,6 +14,7 @@ struct RegisteredMethod {
   static constexpr Duration kMinSampleInterval = std::chrono::milliseconds(1);
   /// The estimated handler time after which the dispatcher reads the clock.
   static constexpr Duration kClockInterval = std::chrono::microseconds(100);
+  static constexpr Duration kRefusedEstimateLifetime = std::chrono::seconds(1);
 
   explicit operator bool() const { return statistics != nullptr; }
 
@@ -29,8 +30,14 @@ struct RegisteredMethod {
   /// A call was refused because `large_response_bytes` did not fit. Only a handler corrects that estimate, so
   /// it expires if refusals last.
   void record_memory_refusal(TimePoint now) {
-    estimate_expiry_time = std::min(estimate_expiry_time, now + OverloadDetector::kHoldDuration);
+    estimate_expiry_time = std::min(estimate_expiry_time, now + kRefusedEstimateLifetime);
     if (now >= estimate_expiry_time) large_response_bytes = 0;
+  }
+  bool admit_deferred_call(Duration time_remaining, TimePoint now) {
+    latest_time_remaining = time_remaining;
+    return !deferral_limiter.is_overloaded(now) ||
+           deferral_limiter.admit_work(
+               BacklogLimiter::compute_rate(static_cast<double>(deferred_call_count), time_remaining), now);
   }
 
   /// Both belong to the running thread; see MethodSet.
@@ -44,7 +51,11 @@ struct RegisteredMethod {
   /// A maximum of the large responses that decays with each sample.
   std::size_t large_response_bytes = 0;
   TimePoint estimate_expiry_time = TimePoint::max();
-  DeferralLimiter deferral_limiter;
+  /// Its deferred calls, which wait in a queue of the application.
+  std::size_t deferred_call_count = 0;
+  /// Of the latest call. It stands for the timeouts of the deferred calls, which do not keep theirs.
+  Duration latest_time_remaining{};
+  BacklogLimiter deferral_limiter;
 };
 
 }  // namespace crpc::detail

@@ -36,8 +36,7 @@ void ReplyWriter::end_reply() {
 void ReplyWriter::send_reply() {
   for (auto& entries = connection_->side_table.unreported_entries; !entries.empty(); entries.pop_front()) {
     SideEntry& entry = entries.front();
-    AnswerKind kind = entry.request ? AnswerKind::kReceiving : AnswerKind::kPending;
-    if (entry.is_waiting()) kind = AnswerKind::kWaiting;
+    const AnswerKind kind = entry.request ? AnswerKind::kReceiving : AnswerKind::kPending;
     for (std::uint64_t sequence = entry.sequence; sequence < entry.get_end_sequence(); ++sequence)
       write_entry(RunType::kRepeatedAnswers, sequence, kind, {});
     entry.allowance_bytes = 0;  // The client takes it back with this ack.
@@ -139,11 +138,6 @@ void ReplyWriter::write_side_entry(SideEntry& entry, bool is_polled) {
     if (!is_linked<SideEntry>(entry)) table.unreported_entries.push_back(entry);
     return;
   }
-  // Only a PULL makes a response wait, so the client knows of the outcome.
-  if (entry.is_waiting()) {
-    unlink_element<SideEntry>(entry);
-    return write_entry(RunType::kRepeatedAnswers, entry.sequence, AnswerKind::kWaiting, {});
-  }
   if (entry.run == nullptr) {
     write_outcome(entry, is_polled);
   } else {
@@ -244,6 +238,12 @@ Refusal ReplyWriter::describe_refusal(RefusalReason reason) const {
       return {reason, limits.max_server_memory_bytes};
     case RefusalReason::kDeferredCallLimit:
       return {reason, limits.max_deferred_calls};
+    case RefusalReason::kOverloaded: {
+      // Zero would leave the delay to the client.
+      const std::int64_t delay_us =
+          (connection_->retry_time - context_.clock->get_recent_time()) / std::chrono::microseconds(1);
+      return {reason, static_cast<std::uint64_t>(std::max<std::int64_t>(delay_us, 1))};
+    }
     default:
       return {reason, 0};
   }

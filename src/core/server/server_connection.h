@@ -23,23 +23,22 @@ struct ServerConnection : ListHook<ExpiryTag> {
   /// Of the latest ClientHeader.
   std::uint8_t backlogged_rate = 0;
   bool is_confirmed = false;
-  /// Its transfers take part in the current overload, so new ones may be refused.
-  bool has_slow_transfer = false;
   /// A HELLO has named it as its predecessor, so it no longer counts against max_connections.
   bool is_replaced = false;
   /// Packets that were received since the latest reply left.
   std::uint16_t unacked_packet_count = 0;
+  /// CallParameters::budget of its latest call. A batch is ordered by it before it is decrypted.
+  std::uint16_t time_remaining_code = 0;
   /// Its name is the identity of the caller.
   StatisticsTable<KeyStatistics>::Row* key = nullptr;
   SequenceWindow window;
   SideTable side_table;
   TimeShare time_share;
-  /// Its batches in the PostponedQueue.
-  std::uint16_t postponed_batch_count = 0;
-  /// For this many more packets, the connection counts as having a transfer.
-  std::uint8_t transfer_packet_count = 0;
+  ConnectionTransfers transfers;
   TimePoint expiry_time;
   TimePoint last_reply_time;
+  /// After a refusal for overload, the client is asked to send no new call before this time.
+  TimePoint retry_time;
   /// When the highest packet arrived, until an ack has reported its delay. Otherwise TimePoint{}.
   TimePoint arrival_time;
   /// Set when the connection's key is retired: new calls are refused from this time on.

@@ -23,7 +23,7 @@ ServerEngine::ServerEngine(CoreContext& context, const std::shared_ptr<ServerGro
       connections_(context, memory_, group, socket_index),
       batch_delay_(context.options.tuning.max_batch_delay),
       replies_(context, memory_, connections_, batch_delay_),
-      admission_(context, memory_, connections_, batch_delay_),
+      admission_(context, memory_, connections_, batch_delay_, group.get()),
       withheld_responses_(admission_.get_deferred_calls(), memory_, connections_, replies_,
                           group ? wake_endpoint : nullptr),
       dispatcher_(context, memory_, connections_, replies_, withheld_responses_, admission_, mailbox_) {
@@ -172,7 +172,7 @@ inline void ServerEngine::prepare_reply(ServerConnection& connection, const Clie
     channel.set_datagram_limit(header.datagram_limit, context_.protector.get_tag_bytes());
   }
   if (const ServerConnection* previous = replies_.get_connection(); previous != &connection) {
-    if (previous != nullptr && admission_.is_reply_urgent(*previous)) [[unlikely]] {
+    if (previous != nullptr && admission_.is_reply_urgent()) [[unlikely]] {
       replies_.end_reply();
       context_.writer.flush_batches();
     }
@@ -193,7 +193,7 @@ bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
     withheld_responses_.send_queued_runs();
     dispatcher_.send_deferred_replies(receive_horizon);
   }
-  if (receive_horizon >= admission_.get_transfer_update_time()) dispatcher_.update_transfers(receive_horizon);
+  if (receive_horizon >= admission_.get_transfer_expiry_time()) dispatcher_.expire_transfers(receive_horizon);
   replies_.end_reply();
   if (receive_horizon >= replies_.get_release_time()) replies_.release_held_replies(receive_horizon);
   receive_horizon = std::min(receive_horizon, admission_.get_oldest_arrival_time());
@@ -209,7 +209,7 @@ TimePoint ServerEngine::get_next_deadline() const {
                  admission_.has_postponed_batches()
              ? TimePoint{}
              : std::min({notice_time_, drain_monitor_.get_check_time(), replies_.get_release_time(),
-                         connections_.get_next_expiry_time(), admission_.get_transfer_update_time()});
+                         connections_.get_next_expiry_time(), admission_.get_transfer_expiry_time()});
 }
 
 void ServerEngine::start_drain() {

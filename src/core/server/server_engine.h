@@ -47,6 +47,7 @@ class ServerEngine {
   void serve_postponed_batches(TimePoint read_time, const AdmissionController::BatchHandler& handle_batch) {
     admission_.serve_postponed_batches(read_time, handle_batch);
   }
+  void record_busy_time(Duration duration) { admission_.record_busy_time(duration); }
   bool has_postponed_batches() const { return admission_.has_postponed_batches(); }
   /// Authenticates one datagram of `batch`, and handles it now or in finish_batch. `queue_delay` is the time
   /// that it waited behind other work. Consecutive datagrams of a connection share a reply.

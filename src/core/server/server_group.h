@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "core/admission/shared_admission_state.h"
 #include "core/congestion/batch_delay_controller.h"
 #include "core/server/deferring_methods.h"
 #include "core/server/socket_balancer.h"
@@ -31,7 +32,8 @@ class ServerGroup {
       : incarnation_(draw_incarnation(entropy)),
         balancer_(thread_count, socket_count),
         inboxes_(socket_count),
-        quota_totals_(thread_count) {}
+        quota_totals_(thread_count),
+        admission_state_(thread_count) {}
 
   std::uint64_t get_incarnation() const { return incarnation_; }
   std::size_t get_thread_count() const { return quota_totals_.size(); }
@@ -49,6 +51,7 @@ class ServerGroup {
   QuotaTotals& get_quota_totals(std::size_t socket_index) {
     return quota_totals_[get_home_thread(socket_index)];
   }
+  SharedAdmissionState& get_admission_state() { return admission_state_; }
   DeferringMethods& get_deferring_methods() { return deferring_methods_; }
 
   /// Returns the socket that gets the connection.
@@ -69,6 +72,7 @@ class ServerGroup {
   std::vector<SocketInbox> inboxes_;
   std::vector<QuotaTotals> quota_totals_;
   DeferringMethods deferring_methods_;
+  alignas(64) SharedAdmissionState admission_state_;
   alignas(64) std::mutex batch_delay_mutex_;
   BatchDelayController batch_delay_{Duration::max()};
 };

@@ -60,7 +60,7 @@ void SideTable::clear_entry(SideEntry& entry, ServerMemory& memory) {
     memory.free_block(answer, answer->get_entry_bytes());
   if (ResponseRun* run = std::exchange(entry.run, nullptr)) memory.free_block(run, sizeof(ResponseRun));
   entry.request.reset();
-  entry.turn.reset();
+  entry.transfer.reset();
   if (std::exchange(entry.running_call, nullptr) != nullptr) --running_call_count_;
   entry.response = {};
 }

@@ -3,7 +3,7 @@
 #include <boost/intrusive/splay_set.hpp>
 #include <memory>
 
-#include "core/admission/turn_scheduler.h"
+#include "core/admission/tracked_transfer.h"
 #include "core/server/deferred_call.h"
 #include "core/server/response_run.h"
 #include "core/server/server_memory.h"
@@ -20,7 +20,6 @@ struct SideEntry : boost::intrusive::bs_set_base_hook<>, ListHook<SideEntry> {
   bool is_finished() const {
     return answer != nullptr || !response.empty() || (run != nullptr && !run->is_withheld());
   }
-  bool is_waiting() const { return turn && turn->is_waiting; }
   std::uint64_t get_end_sequence() const { return sequence + (run != nullptr ? run->get_call_count() : 1); }
   /// Returns the small final answer to `call_sequence`, or null.
   const AnswerEntry* find_answer(std::uint64_t call_sequence) const {
@@ -35,8 +34,8 @@ struct SideEntry : boost::intrusive::bs_set_base_hook<>, ListHook<SideEntry> {
   /// A large response.
   Buffer response;
   ResponseRun* run = nullptr;
-  /// Set if `request` or `response` is long enough to take turns.
-  std::unique_ptr<Turn> turn;
+  /// Set with `request` or `response`.
+  std::unique_ptr<TrackedTransfer> transfer;
   /// The server packet that last carried the outcome.
   std::uint64_t packet_number = 0;
   /// What `request`, `running_call` or `response` is charged.

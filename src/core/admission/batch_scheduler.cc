@@ -1,0 +1,65 @@
+#include "core/admission/batch_scheduler.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace crpc::detail {
+namespace {
+
+/// A timeout below this part of the median gives priority.
+constexpr int kUrgentTimeoutDivisor = 4;
+constexpr Duration kSliceDuration = std::chrono::microseconds(200);
+/// The clients' windows keep a shorter queue at a saturated server, through which transfers keep up.
+constexpr Duration kMaxTransferWait = std::chrono::milliseconds(5);
+constexpr std::int64_t kMaxByteBalance = 4 * std::int64_t{kMaxBatchBytes};
+
+}  // namespace
+
+bool BatchScheduler::postpone_batch(const ReceivedBatch& batch, const Sender& sender, Duration median_timeout,
+                                    bool is_overloaded, TimePoint now) {
+  const Duration wait = now - batch.arrival_time;
+  const Duration urgent_timeout = median_timeout / kUrgentTimeoutDivisor;
+  if (!sender.has_transfer) {
+    const auto byte_count = static_cast<std::int64_t>(batch.bytes.size());
+    heavy_byte_balance_ = std::clamp(heavy_byte_balance_ + (sender.is_sparse ? -byte_count : byte_count),
+                                     -kMaxByteBalance, kMaxByteBalance);
+  }
+  // After a stall every connection is sparse, and none would overtake. During overload the batch that gains
+  // may be the next one of a sparse flow, which would be refused after a wait in the socket.
+  if ((sender.is_sparse && heavy_byte_balance_ > 0) || short_timeout_ < urgent_timeout ||
+      (sender.has_transfer && wait > kMaxTransferWait) || is_overloaded)
+    active_end_time_ = now + kActiveDuration;
+  if (queue_.empty() && now >= active_end_time_) return false;
+
+  TimePoint due_time = TimePoint::max();
+  // A transfer goes after the small calls that have the same timeout.
+  if (sender.is_sparse || sender.timeout < urgent_timeout || sender.has_transfer)
+    due_time = batch.arrival_time + sender.timeout * (sender.has_transfer ? 2 : 1);
+  queue_.add_batch(sender.connection_id, batch, due_time);
+  is_socket_behind_ = wait > kMinQueueDelay;
+  return true;
+}
+
+void BatchScheduler::serve_batches(TimePoint read_time, const BatchHandler& handle_batch) {
+  TimePoint now = clock_.get_time();
+  // A batch in the socket cannot overtake, so reading comes first. Without a bound, a flood would allow
+  // nothing else.
+  first_read_time_ = std::min(first_read_time_, read_time);
+  if (std::exchange(is_socket_behind_, false) && now - first_read_time_ < kMinQueueDelay &&
+      queue_.get_byte_count() <= max_bytes_)
+    return;
+  read_time = std::exchange(first_read_time_, TimePoint::max());
+
+  const auto serve_batch = [&](const PostponedQueue::Entry& entry) {
+    handle_batch(entry.batch, now);
+    now = clock_.get_time();
+  };
+  for (const TimePoint end_time = now + kSliceDuration; now < end_time && queue_.has_priority_batch();)
+    serve_batch(queue_.take_priority_batch());
+  const bool is_active = now < active_end_time_ && queue_.get_oldest_arrival_time() <= now - kMinQueueDelay;
+  const TimePoint end_time = is_active ? now + std::max(kSliceDuration, now - read_time) : TimePoint::max();
+  while (!queue_.empty() && (now < end_time || queue_.get_byte_count() > max_bytes_))
+    serve_batch(queue_.take_oldest_batch());
+}
+
+}  // namespace crpc::detail

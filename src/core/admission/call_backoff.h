@@ -1,0 +1,65 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "core/admission/retry_schedule.h"
+
+namespace crpc::detail {
+
+/// Holds back the new small calls of one connection for a server that cannot keep up. That server pays for
+/// each batch, whether it runs one call, runs many or refuses them all.
+///
+/// - As the server's queue grows, the *collection interval* spaces the batches. It fails no call.
+/// - After a refusal, no call leaves before the retry time that the server has stated.
+class CallBackoff {
+ public:
+  /// The latest answered packet spent `server_delay` in a server that has `client_count` active clients.
+  void record_ack(Duration server_delay, std::int64_t client_count) {
+    server_delay_ = server_delay;
+    max_interval_ = client_count * kMaxIntervalPerClient;
+    const Duration excess_delay = server_delay - std::min(server_delay, timeout_ / kHarmlessDelayDivisor);
+    // Without smoothing, all clients would hold and release their calls together.
+    interval_ = (3 * interval_ + std::min(kIntervalGain * excess_delay, max_interval_)) / 4;
+  }
+  /// `retry_delay` is zero if the server states none.
+  void record_refusal(Duration retry_delay, TimePoint now) {
+    // The server is busy for as long as its queue is, unless that was this connection's own.
+    retry_delay = retry_delay > Duration::zero()
+                      ? std::max(retry_delay, std::min(server_delay_, max_interval_))
+                      : max_interval_;
+    retry_time_ = now + std::min(retry_delay, RetrySchedule::kMaxDelay);
+  }
+  /// New calls leave. `timeout` is that of the oldest.
+  void record_batch(Duration timeout, TimePoint now) {
+    timeout_ = timeout;
+    batch_time_ = now;
+  }
+
+  /// No call that is submitted from this time on is delayed.
+  TimePoint get_end_time() const { return std::max(retry_time_, batch_time_ + interval_); }
+  TimePoint get_retry_time() const { return retry_time_; }
+  /// Returns when a batch leaves that further calls could join, given the times of its oldest call. That call
+  /// keeps half of its timeout after the server's queue, to recover from a loss.
+  TimePoint compute_batch_time(TimePoint submit_time, TimePoint deadline) const {
+    const Duration timeout = deadline - submit_time;
+    const TimePoint latest_time = submit_time + std::min(timeout / 8 * 3, timeout / 2 - server_delay_);
+    return std::max(retry_time_, std::min(batch_time_ + interval_, latest_time));
+  }
+
+ private:
+  /// At this interval, batches take about a tenth of a server's time. A longer one would save little.
+  static constexpr Duration kMaxIntervalPerClient = std::chrono::microseconds(64);
+  /// The interval is kIntervalGain times the server's delay beyond this part of the timeout.
+  static constexpr int kHarmlessDelayDivisor = 64;
+  static constexpr int kIntervalGain = 8;
+
+  TimePoint retry_time_;
+  TimePoint batch_time_;
+  Duration interval_{};
+  Duration max_interval_{};
+  Duration server_delay_{};
+  Duration timeout_ = Duration::max();
+};
+
+}  // namespace crpc::detail

@@ -1,0 +1,75 @@
+#include "core/admission/tracked_transfer.h"
+
+#include <cmath>
+
+#include "core/transfer/message.h"
+
+namespace crpc::detail {
+
+void TransferBacklog::add_demand(std::int64_t demand) {
+  const std::lock_guard lock(mutex_);
+  demand_ += demand;
+}
+
+bool TransferBacklog::admit_transfer(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  return limiter_.admit_work(static_cast<double>(demand_), now);
+}
+
+// Equal shares of a link make all transfers late together, so that is predicted instead of awaited.
+void TransferBacklog::record_progress(std::size_t byte_count, Duration timeout, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  if (limiter_.record_progress(static_cast<double>(byte_count), timeout, now))
+    limiter_.record_lateness(static_cast<double>(demand_) > limiter_.get_throughput(), now);
+}
+
+TrackedTransfer::TrackedTransfer(const Parameters& parameters, TransferBacklog& backlog,
+                                 ConnectionTransfers& connection)
+    : parameters_(parameters), backlog_(backlog), connection_(connection) {
+  // One without time remaining is about to be cancelled, and its demand would have no bound.
+  if (parameters.message_bytes <= kMaxShortTransferBytes || get_timeout() < std::chrono::milliseconds(1) ||
+      connection.active_count == UINT16_MAX)
+    return;
+  demand_ = std::llround(
+      std::ceil(BacklogLimiter::compute_rate(static_cast<double>(parameters.message_bytes), get_timeout())));
+  backlog_.add_demand(demand_);
+  ++connection_.active_count;
+}
+
+TrackedTransfer::~TrackedTransfer() {
+  leave_backlog();
+  if (queue_ != nullptr) queue_->remove_transfer(*this);
+}
+
+void TrackedTransfer::record_range(std::size_t end_offset, TimePoint now) {
+  if (!is_active()) return;
+  end_offset = std::clamp(end_offset, reported_offset_, parameters_.message_bytes);
+  const bool is_complete = end_offset == parameters_.message_bytes;
+  const Duration elapsed = now - parameters_.start_time;
+  if (elapsed > get_timeout() / 2) connection_.is_slow = true;
+  if (is_complete && elapsed < get_timeout() / 4) connection_.is_slow = false;
+  // The backlog's lock is too costly for every fragment.
+  if (is_complete || end_offset - reported_offset_ >= kMaxShortTransferBytes / 2)
+    backlog_.record_progress(end_offset - std::exchange(reported_offset_, end_offset), get_timeout(), now);
+  if (is_complete) leave_backlog();
+}
+
+void TrackedTransfer::leave_backlog() {
+  if (!is_active()) return;
+  backlog_.add_demand(-std::exchange(demand_, 0));
+  --connection_.active_count;
+}
+
+void TransferExpiryQueue::add_transfer(TrackedTransfer& transfer) {
+  transfers_.insert(transfer);
+  byte_count_ += transfer.parameters_.message_bytes;
+  transfer.queue_ = this;
+}
+
+void TransferExpiryQueue::remove_transfer(TrackedTransfer& transfer) {
+  transfers_.erase(transfers_.iterator_to(transfer));
+  byte_count_ -= transfer.parameters_.message_bytes;
+  transfer.queue_ = nullptr;
+}
+
+}  // namespace crpc::detail

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <boost/intrusive/set.hpp>
+#include <cstdint>
+#include <mutex>
+
+#include "core/admission/backlog_limiter.h"
+
+namespace crpc::detail {
+
+/// The transfers of one direction of a whole server, which share its link. Thread-safe.
+class TransferBacklog {
+ public:
+  /// Demands are in bytes per second.
+  void add_demand(std::int64_t demand);
+  bool admit_transfer(TimePoint now);
+  void record_progress(std::size_t byte_count, Duration timeout, TimePoint now);
+
+ private:
+  std::mutex mutex_;
+  std::int64_t demand_ = 0;
+  BacklogLimiter limiter_;
+};
+
+/// What admission control knows about the transfers of one connection.
+struct ConnectionTransfers {
+  /// Long transfers that are incomplete.
+  std::uint16_t active_count = 0;
+  /// One took over half of its timeout, and none has finished in a quarter since. Otherwise the connection
+  /// does not share the bottleneck of the late transfers, and is not refused for them.
+  bool is_slow = false;
+};
+
+class TransferExpiryQueue;
+
+/// A large request or response that the server holds.
+class TrackedTransfer : public boost::intrusive::set_base_hook<> {
+ public:
+  struct Parameters {
+    std::uint64_t connection_id;
+    std::uint64_t sequence;
+    std::size_t message_bytes;
+    TimePoint start_time;
+    TimePoint deadline;
+  };
+
+  /// `backlog` and `connection` outlive the transfer.
+  TrackedTransfer(const Parameters& parameters, TransferBacklog& backlog, ConnectionTransfers& connection);
+  TrackedTransfer(const TrackedTransfer&) = delete;
+  TrackedTransfer& operator=(const TrackedTransfer&) = delete;
+  ~TrackedTransfer();
+
+  const Parameters& get_parameters() const { return parameters_; }
+  /// True while it counts in its backlog: it is long, incomplete and has not expired.
+  bool is_active() const { return demand_ > 0; }
+  /// The server's copy of the deadline is rounded, and a live client ends the transfer itself.
+  TimePoint get_expiry_time() const { return parameters_.deadline + get_timeout() / 8; }
+
+  /// The client has pushed or pulled a byte range that ends at `end_offset`.
+  void record_range(std::size_t end_offset, TimePoint now);
+  void leave_backlog();
+
+ private:
+  friend class TransferExpiryQueue;
+
+  Duration get_timeout() const { return parameters_.deadline - parameters_.start_time; }
+
+  Parameters parameters_;
+  TransferBacklog& backlog_;
+  ConnectionTransfers& connection_;
+  TransferExpiryQueue* queue_ = nullptr;
+  std::int64_t demand_ = 0;
+  /// The bytes up to here count as progress of the backlog.
+  std::size_t reported_offset_ = 0;
+};
+
+/// Orders the transfers of one endpoint by expiry time. A transfer leaves it when it is destroyed.
+class TransferExpiryQueue {
+ public:
+  void add_transfer(TrackedTransfer& transfer);
+  void remove_transfer(TrackedTransfer& transfer);
+  std::size_t get_byte_count() const { return byte_count_; }
+  TimePoint get_expiry_time() const {
+    return transfers_.empty() ? TimePoint::max() : transfers_.begin()->get_expiry_time();
+  }
+  /// Requires a transfer.
+  TrackedTransfer& take_first_transfer() {
+    TrackedTransfer& transfer = *transfers_.begin();
+    remove_transfer(transfer);
+    return transfer;
+  }
+
+ private:
+  struct ExpiryKey {
+    using type = TimePoint;
+    type operator()(const TrackedTransfer& transfer) const { return transfer.get_expiry_time(); }
+  };
+
+  boost::intrusive::multiset<TrackedTransfer, boost::intrusive::key_of_value<ExpiryKey>,
+                             boost::intrusive::constant_time_size<false>>
+      transfers_;
+  std::size_t byte_count_ = 0;
+};
+
+}  // namespace crpc::detail

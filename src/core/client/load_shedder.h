@@ -1,0 +1,43 @@
+#pragma once
+
+#include "core/client/peer.h"
+
+namespace crpc::detail {
+
+/// Decides which calls one connection of a client does not send. A standing FIFO queue would deliver every
+/// call just before its deadline, which turns safe failures into unknown outcomes.
+class LoadShedder {
+ public:
+  /// True if the untransmitted `call` is to fail instead. No call does in the first half of its timeout.
+  bool is_too_late(const Call& call, Duration smoothed_rtt, TimePoint now) const {
+    return has_spent_half_of_timeout(call, now) &&
+           (call.deadline - now < smoothed_rtt * 3 / 2 || is_overloaded(call, now));
+  }
+  bool is_overloaded(const Call& call, TimePoint now) const {
+    return (awaits_slot(call) ? call.session->overload_detector : detector_).is_overloaded(now);
+  }
+
+  /// `call` has expired in the client, was too late to be sent, or was refused because of an overload.
+  void record_failure(const Call& call, TimePoint now) {
+    if (!has_spent_half_of_timeout(call, now)) return;
+    OverloadDetector& detector = awaits_slot(call) ? call.session->overload_detector : detector_;
+    detector.record_timeout(call.deadline - call.submit_time);
+    detector.record_late_call(now);
+  }
+  /// Every call that could leave has left.
+  void record_empty_queue() { detector_.record_short_queue(); }
+
+ private:
+  static bool has_spent_half_of_timeout(const Call& call, TimePoint now) {
+    return call.deadline - now < now - call.submit_time;
+  }
+  /// The lateness of such a call says nothing about the connection's other sessions.
+  static bool awaits_slot(const Call& call) {
+    return call.session->used_slot_count + call.session->queued_count > call.session->slot_limit;
+  }
+
+  /// Of the calls that wait for the connection.
+  OverloadDetector detector_;
+};
+
+}  // namespace crpc::detail
