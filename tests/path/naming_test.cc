@@ -203,6 +203,20 @@ TEST_F(ServiceNameTest, SessionKeepsTheFirstNameAndALaterSessionMeetsTheNewOne) 
   EXPECT_EQ(run_call(kCustom, "").status, Status::kWrongService);
 }
 
+TEST_F(ServiceNameTest, FirstCallAfterAnIdlePeriodUsesTheCorrectedRecord) {
+  start_shard(first, "b", Naming::kNamed);
+  start_shard(second, "a", Naming::kNamed);
+  for (const Duration timeout : {1000ms, 20ms}) {
+    set_record(first);
+    open_host_session({.service_name = "a", .connection_index = static_cast<std::uint32_t>(timeout / 1ms)});
+    EXPECT_EQ(run_call(kCustom, "", {.timeout = timeout}).status, Status::kWrongService);
+    simulation.run_for(60s);
+    set_record(second);
+    simulation.run_for(60s);
+    EXPECT_THAT(run_call(kCustom, ""), HasResponse("a"));
+  }
+}
+
 TEST_F(ServiceNameTest, StaleRecordRunsNothingAndItsCorrectionIsFollowed) {
   start_shard(first, "a", Naming::kNamed);
   set_record(first);

@@ -15,12 +15,15 @@ ServerVerifier::Verdict ServerVerifier::verify_server(const ServerName& name, co
                                                       TimePoint now) {
   NameState* const state = NameState::find_state(name);
   const bool has_host_name = state != nullptr && state->has_resolver();
-  if (std::exchange(incarnation_, incarnation) != incarnation) {
+  const bool is_accepted_service = accepts_service(service_name);
+  // While no call was waiting, nothing has looked for the right server.
+  const bool was_idle = !is_accepted_service && std::exchange(mismatch_time_, now) + kGracePeriod < now;
+  if (std::exchange(incarnation_, incarnation) != incarnation || was_idle) {
     first_answer_time_ = now;
     if (has_host_name) lookup_number_ = state->request_lookup();
   }
 
-  if (!accepts_service(service_name)) {
+  if (!is_accepted_service) {
     mismatch_message_ = fmt::format(
         "the session {} the service \"{}\", but the server at {} states {}",
         is_learned_ ? "first connected to" : "expects", service_name_, address.to_string(),

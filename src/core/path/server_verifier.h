@@ -51,6 +51,7 @@ class ServerVerifier {
   std::string service_name_;
   bool is_learned_ = false;
   std::string mismatch_message_;
+  TimePoint mismatch_time_;
   /// These three are of the latest server that answered.
   std::uint64_t incarnation_ = 0;
   TimePoint first_answer_time_;
