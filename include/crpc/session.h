@@ -69,7 +69,7 @@ class [[nodiscard]] CallAwaitable : public detail::ResultAwaiter {
   Priority priority_;
 };
 
-/// A handle to a stream of unordered calls to one server, with its own slots, credits and queue. Copies
+/// A handle for unordered calls to one server, with its own slots, credits and queue. Copies
 /// refer to the same session. Calls in progress continue after the last handle is destroyed.
 ///
 /// A session of a Client is thread-safe. A session of an Endpoint belongs to that endpoint's thread: its

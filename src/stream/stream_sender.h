@@ -5,6 +5,7 @@
 #include <stop_token>
 
 #include "stream/send_window.h"
+#include "util/fork_detector.h"
 
 namespace crpc::detail {
 
@@ -20,6 +21,7 @@ class StreamSender : public std::enable_shared_from_this<StreamSender> {
   static Task<StreamWriter> open_stream(std::shared_ptr<StreamSender> self);
 
   const Session& get_session() const { return session_; }
+  const ForkDetector& get_fork_detector() const { return fork_detector_; }
   bool is_open() const;
   StreamProgress get_progress() const;
   /// `storage` holds exactly `message`, or is empty.
@@ -66,6 +68,7 @@ class StreamSender : public std::enable_shared_from_this<StreamSender> {
   const Duration timeout_;
   const std::uint32_t max_outstanding_calls_;
   const Priority priority_;
+  const ForkDetector fork_detector_;
   std::uint64_t stream_id_ = 0;
   /// Cancels the calls without a deadline, and ends the watchdog.
   std::stop_source stop_source_;

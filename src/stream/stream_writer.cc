@@ -57,11 +57,17 @@ Task<StreamProgress> wait_for_stream_end(SenderPointer sender, bool should_close
 }  // namespace
 
 StreamWriter::~StreamWriter() {
-  if (sender_)
+  if (!sender_) return;
+  if (sender_->get_fork_detector().is_inherited()) {
+    detail::retain_inherited_object(new (std::nothrow) SenderPointer(std::move(sender_)));
+  } else {
     sender_->get_session().get_backend().dispatch_task([sender = sender_] { sender->start_closing(); });
+  }
 }
 
-bool StreamWriter::is_open() const { return sender_ && sender_->is_open(); }
+bool StreamWriter::is_open() const {
+  return sender_ && !sender_->get_fork_detector().is_inherited() && sender_->is_open();
+}
 
 StreamProgress StreamWriter::get_progress() const { return get_sender()->get_progress(); }
 
@@ -87,6 +93,8 @@ Task<StreamProgress> StreamWriter::close() const { return wait_for_stream_end(ge
 
 const SenderPointer& StreamWriter::get_sender() const {
   if (!sender_) throw Error("StreamWriter is empty: it was default-constructed or moved from");
+  // The parent still sends the messages, so the child must not report them as not applied.
+  sender_->get_fork_detector().check_not_inherited("StreamWriter");
   return sender_;
 }
 

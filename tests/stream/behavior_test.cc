@@ -1,3 +1,6 @@
+#include <sys/wait.h>
+#include <unistd.h>
+
 #include "stream/stream_fixture.h"
 
 namespace crpc::stream_test {
@@ -353,6 +356,23 @@ TEST_F(StreamTest, AcceptorThatThrowsLeavesNoStream) {
   EXPECT_THAT(open_writer(server, {.name = "log"}).get_progress().error_message, HasSubstr("no log"));
   on_open = nullptr;
   EXPECT_TRUE(open_writer(server, {.name = "log"}).is_open());
+}
+
+TEST_F(StreamTest, ChildProcessReportsNothingAboutItsParentsMessages) {
+  StreamWriter writer = open_writer(add_server());
+  write_texts(writer, {"a"});
+  const pid_t child = fork();
+  if (child == 0) {
+    EXPECT_FALSE(writer.is_open());
+    EXPECT_THAT([&] { std::ignore = writer.close(); }, ThrowsMessage<Error>(HasSubstr("fork")));
+    writer = {};
+    _exit(HasFailure() ? 1 : 0);
+  }
+  int status = -1;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
+  EXPECT_TRUE(sync_wait(writer.close()).is_ok());
+  EXPECT_THAT(log, ElementsAre("a"));
 }
 
 TEST_F(StreamTest, MisuseFailsWithItsCause) {
