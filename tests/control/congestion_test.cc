@@ -1,11 +1,7 @@
-#include <gtest/gtest.h>
-
-#include "control/workload.h"
+#include "control/control_fixture.h"
 
 namespace crpc::testing {
 namespace {
-
-using namespace std::chrono_literals;
 
 constexpr double kLinkBitsPerSecond = 1e9;
 constexpr std::uint32_t kChunkBytes = 65536;
@@ -18,29 +14,27 @@ struct IncastResult {
 };
 
 /// Connects `peer_count` nodes to one behind a 1 Gbit/s port with a 64 KB queue, over links with 1% loss.
-void build_incast(Workload& workload, int peer_count, const CallShape& shape) {
-  Simulation& simulation = workload.simulation;
-  simulation.set_default_link({.faults = {.loss = 0.01}});
-  const NodeOptions hub_options{.hardware = {.ingress_bits_per_second = kLinkBitsPerSecond}};
+void build_incast(Star& star, int peer_count, const CallShape& shape) {
+  star.start_server({.faults = kStandardLoss}, {.ingress_bits_per_second = kLinkBitsPerSecond});
   const bool is_pull = shape.response_bytes > shape.request_bytes;
-  Node& hub = simulation.add_server(register_sized_method, hub_options);
+  Node& hub = *star.server;
   for (int index = 0; index < peer_count; ++index) {
-    Node& peer = simulation.add_server(register_sized_method);
-    workload.add_stream(is_pull ? hub.open_session(peer) : peer.open_session(hub), shape);
+    Node& peer = star.simulation.add_server(register_sized_method);
+    star.workload.add_stream(is_pull ? hub.open_session(peer) : peer.open_session(hub), shape);
   }
 }
 
 IncastResult run_incast(const CallShape& shape, std::size_t depth) {
-  Workload workload({.seed = get_test_seed(), .isolated_endpoints = true});
-  build_incast(workload, 300, shape);
+  Star star;
+  Workload& workload = star.workload;
+  build_incast(star, 300, shape);
   for (CallStream& stream : workload.streams) stream.start_closed_loop(depth);
   const Duration duration = 500ms;
   workload.measure_interval(duration, duration);
   const double payload_bits =
       8 * workload.sum_counts(&CallStream::ok_count) * std::max(shape.request_bytes, shape.response_bytes);
   const NetworkStatistics& network = workload.simulation.get_statistics();
-  const auto drop_count =
-      static_cast<double>(network.ingress_queue_drops - workload.network_before.ingress_queue_drops);
+  const double drop_count = star.count_queue_drops();
   // Half of the received datagrams passed the bottleneck; the others are their answers.
   const auto passed_count =
       static_cast<double>(network.datagrams_received - workload.network_before.datagrams_received) / 2;
@@ -68,8 +62,9 @@ TEST(Incast, RepeatedWavesDoNotSlowDown) {
   constexpr int kClientCount = 300;
   constexpr int kCallsPerWave = 8;
   constexpr Duration kWireTime = Duration(kClientCount * 2 * 1212 * 8);
-  Workload workload({.seed = get_test_seed(), .isolated_endpoints = true});
-  build_incast(workload, kClientCount, {272, 32});
+  Star star;
+  Workload& workload = star.workload;
+  build_incast(star, kClientCount, {272, 32});
   for (int wave = 1; wave <= 10; ++wave) {
     for (CallStream& stream : workload.streams) {
       for (int index = 0; index < kCallsPerWave; ++index) stream.issue_call();

@@ -1,6 +1,6 @@
 #include <memory>
 
-#include "control/overload_fixture.h"
+#include "control/control_fixture.h"
 #include "crpc/sleep.h"
 #include "crpc/task.h"
 #include "crpc/when_all.h"
@@ -8,11 +8,11 @@
 namespace crpc::testing {
 namespace {
 
-class WorkerOverload : public OverloadTest {
+class WorkerOverload : public ControlTest {
  public:
   static constexpr double kCapacity = 400;
 
-  WorkerOverload() : OverloadTest(false) {}
+  WorkerOverload() : ControlTest(false) {}
 
   void start_workers(std::size_t worker_count = 4, Duration handler_time = 10ms) {
     const auto start_service = [handler_time](Server& service, Client& client) {
@@ -63,7 +63,7 @@ TEST_F(WorkerOverload, BurstThatFitsItsTimeoutSucceeds) {
 }
 
 /// The application has a FIFO queue of its own that ignores deadlines.
-class DeferredOverload : public OverloadTest {
+class DeferredOverload : public ControlTest {
  public:
   DeferredOverload() {
     simulation.set_default_link({.faults = kStandardLoss});
@@ -131,7 +131,7 @@ TEST_F(DeferredOverload, RefusalsOfTheHandlerMakeTheClientShed) {
 }
 
 /// The parameter is true if the handler withholds its response, and false if it moves the call.
-class DeferredCallShare : public OverloadTest, public ::testing::WithParamInterface<bool> {};
+class DeferredCallShare : public ControlTest, public ::testing::WithParamInterface<bool> {};
 
 TEST_P(DeferredCallShare, OneConnectionLeavesRoomForOthers) {
   constexpr ResponseGroupId kGroupId = 1;

@@ -1,54 +1,38 @@
-#include <gtest/gtest.h>
-
-#include "control/workload.h"
+#include "control/control_fixture.h"
 
 namespace crpc::testing {
 namespace {
 
-using namespace std::chrono_literals;
-
 /// 300 peers of one node that is behind a queue of 64 KB, at 1% loss.
-class IncastTransient : public ::testing::Test {
+class IncastTransient : public ControlTest {
  protected:
   static constexpr int kPeerCount = 300;
   /// Four requests of 272 bytes make a packet of this size.
   static constexpr int kPacketBits = 1212 * 8;
 
-  Node& add_hub(double bits_per_second) {
-    simulation_.set_default_link({.faults = {.loss = 0.01}});
-    return simulation_.add_server(register_sized_method,
-                                  {.hardware = {.ingress_bits_per_second = bits_per_second}});
-  }
-
   void add_clients(double bits_per_second) {
-    Node& server = add_hub(bits_per_second);
-    for (int index = 0; index < kPeerCount; ++index)
-      workload_.add_stream(simulation_.add_client().open_session(server), {272, 32, {.timeout = 100ms}});
+    start_server({.faults = kStandardLoss}, {.ingress_bits_per_second = bits_per_second});
+    for (int index = 0; index < kPeerCount; ++index) add_client({272, 32, {.timeout = 100ms}});
   }
 
   /// Returns the queue drops per datagram of the calls that succeeded in the measured interval.
   double compute_drop_ratio(double datagrams_per_call) const {
-    const auto drop_count = static_cast<double>(simulation_.get_statistics().ingress_queue_drops -
-                                                workload_.network_before.ingress_queue_drops);
-    return drop_count / (datagrams_per_call * workload_.sum_counts(&CallStream::ok_count));
+    return count_queue_drops() / (datagrams_per_call * workload.sum_counts(&CallStream::ok_count));
   }
-
-  Workload workload_{{.seed = get_test_seed(), .isolated_endpoints = true}};
-  Simulation& simulation_ = workload_.simulation;
 };
 
 TEST_F(IncastTransient, SimultaneousStartOnASlowLinkSettlesQuickly) {
   add_clients(250e6);
-  for (CallStream& stream : workload_.streams) stream.start_closed_loop(8);
-  workload_.measure_interval(0s, 500ms);
+  for (CallStream& stream : workload.streams) stream.start_closed_loop(8);
+  workload.measure_interval(0s, 500ms);
   EXPECT_LT(compute_drop_ratio(0.25), 0.28);
-  EXPECT_LT(workload_.sum_counts(&CallStream::failure_count), 150);
+  EXPECT_LT(workload.sum_counts(&CallStream::failure_count), 150);
 }
 
 TEST_F(IncastTransient, SendersWithOneShortCallEachSlowDownToo) {
   add_clients(100e6);
-  for (CallStream& stream : workload_.streams) stream.start_closed_loop(1);
-  workload_.measure_interval(1s, 1s);
+  for (CallStream& stream : workload.streams) stream.start_closed_loop(1);
+  workload.measure_interval(1s, 1s);
   EXPECT_LT(compute_drop_ratio(1), 0.02);
 }
 
@@ -56,31 +40,32 @@ TEST_F(IncastTransient, LaterWavesDropLittle) {
   constexpr int kCallsPerWave = 16;
   add_clients(1e9);
   for (int wave = 0; wave < 30; ++wave) {
-    if (wave == 15) workload_.measure_interval(0s, 0s);
-    for (CallStream& stream : workload_.streams) {
+    if (wave == 15) workload.measure_interval(0s, 0s);
+    for (CallStream& stream : workload.streams) {
       for (int index = 0; index < kCallsPerWave; ++index) stream.issue_call();
     }
-    simulation_.run_for(50ms);
+    simulation.run_for(50ms);
   }
   EXPECT_LT(compute_drop_ratio(0.25), 0.12);
   Duration longest_wave{};
-  for (const CallStream& stream : workload_.streams)
+  for (const CallStream& stream : workload.streams)
     longest_wave = std::max(longest_wave, stream.latency.get_quantile(1));
   EXPECT_LT(longest_wave, 2 * Duration(kPeerCount * kCallsPerWave / 4 * kPacketBits) + 2ms);
-  EXPECT_EQ(workload_.sum_counts(&CallStream::ok_count), 15 * kPeerCount * kCallsPerWave);
+  EXPECT_EQ(workload.sum_counts(&CallStream::ok_count), 15 * kPeerCount * kCallsPerWave);
 }
 
 // A larger window would raise the rate of a slow server only by making its replies bursts.
 TEST_F(IncastTransient, PullsFromSlowAndFastServersDropLittle) {
-  Node& client = add_hub(1e9);
+  start_server({.faults = kStandardLoss}, {.ingress_bits_per_second = 1e9});
+  Node& client = *server;
   for (int index = 0; index < kPeerCount; ++index) {
-    Node& server = simulation_.add_server(register_sized_method,
-                                          {.hardware = {.cpu_per_poll = index % 4 * 5ms + 100ns}});
-    workload_.add_stream(client.open_session(server), {32, 65536, {.timeout = 5s}}).start_closed_loop(1);
+    Node& peer =
+        simulation.add_server(register_sized_method, {.hardware = {.cpu_per_poll = index % 4 * 5ms + 100ns}});
+    workload.add_stream(client.open_session(peer), {32, 65536, {.timeout = 5s}}).start_closed_loop(1);
   }
-  workload_.measure_interval(500ms, 700ms);
+  workload.measure_interval(500ms, 700ms);
   EXPECT_LT(compute_drop_ratio(47), 0.01);
-  EXPECT_GT(8 * 65536 * workload_.sum_counts(&CallStream::ok_count), 0.65 * 0.7e9);
+  EXPECT_GT(8 * 65536 * workload.sum_counts(&CallStream::ok_count), 0.65 * 0.7e9);
 }
 
 }  // namespace

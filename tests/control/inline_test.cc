@@ -1,9 +1,9 @@
-#include "control/overload_fixture.h"
+#include "control/control_fixture.h"
 
 namespace crpc::testing {
 namespace {
 
-class InlineOverload : public OverloadTest {
+class InlineOverload : public ControlTest {
  public:
   static constexpr double kCapacity = 1s / 45us;  // With kKernelCosts.
 

@@ -1,11 +1,7 @@
-#include <gmock/gmock.h>
-
-#include "control/workload.h"
+#include "control/control_fixture.h"
 
 namespace crpc::testing {
 namespace {
-
-using namespace std::chrono_literals;
 
 constexpr std::uint32_t kBulkBytes = 4 << 20;
 
@@ -103,11 +99,8 @@ double count_deferred_calls(double loss) {
   Workload workload;
   workload.simulation.set_default_link({.faults = {.loss = loss}});
   Node& server = workload.simulation.add_server([](Endpoint& endpoint) {
-    endpoint.register_method(kSizedMethod, [&endpoint](ServerCall call) {
-      endpoint.schedule_task(20us, [deferred = std::make_shared<ServerCall>(std::move(call))] {
-        respond_with_requested_size(*deferred);
-      });
-    });
+    endpoint.register_method(
+        kSizedMethod, [&endpoint](ServerCall call) { respond_after(endpoint, 20us, std::move(call)); });
   });
   workload.add_stream(workload.simulation.add_client().open_session(server)).start_closed_loop(1);
   workload.measure_interval(10ms, 100ms);

@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "control/overload_fixture.h"
+#include "control/control_fixture.h"
 #include "util/block_pool.h"
 
 namespace crpc::testing {
@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::size_t kMiB = std::size_t{1} << 20;
 
-using MemoryOverload = OverloadTest;
+using MemoryOverload = ControlTest;
 
 TEST_F(MemoryOverload, PausedClientHoldsHalfOfTheLimitAtMost) {
   start_inline_server(0s, {.limits = {.max_server_memory_bytes = 64 * kMiB}});
@@ -42,7 +42,7 @@ TEST_F(MemoryOverload, DeferredResponsesOfPausedClientLeaveRoomForOthers) {
 }
 
 /// A client issues calls for responses of 1 MiB, and is cut off for longer than their timeout.
-class UnreadResponses : public OverloadTest {
+class UnreadResponses : public ControlTest {
  public:
   void abandon_calls(int call_count) {
     const auto register_method = [](Endpoint& endpoint) {
@@ -107,7 +107,7 @@ TEST_F(MemoryOverload, ResponseThatNoLongerFitsDoesNotDisableItsMethod) {
 }
 
 /// A paused client holds a response, beside which no second one fits.
-class ExhaustedMemory : public OverloadTest {
+class ExhaustedMemory : public ControlTest {
  public:
   static constexpr std::uint32_t kLargeBytes = 600'000;
 
@@ -151,7 +151,7 @@ TEST_F(ExhaustedMemory, BriefRefusalsSpareQueuedTransfers) {
   EXPECT_GT(stream.ok_count, 90U);
 }
 
-class MemoryReturn : public OverloadTest, public ::testing::WithParamInterface<std::uint32_t> {
+class MemoryReturn : public ControlTest, public ::testing::WithParamInterface<std::uint32_t> {
  public:
   static double read_resident_mib() {
     std::size_t total_page_count = 0;

@@ -1,11 +1,11 @@
 // The probes and HELLOs of many clients must not keep a slow server saturated after an outage.
 
-#include "control/overload_fixture.h"
+#include "control/control_fixture.h"
 
 namespace crpc::testing {
 namespace {
 
-class RetryStorm : public OverloadTest {
+class RetryStorm : public ControlTest {
  public:
   static constexpr int kClientCount = 600;
   static constexpr double kRate = 4 * kClientCount;

@@ -1,12 +1,12 @@
 // Transfers keep a share of a server whose processor is overloaded by small calls.
 
-#include "control/overload_fixture.h"
+#include "control/control_fixture.h"
 
 namespace crpc::testing {
 namespace {
 
 /// The parameter is true for large requests, and false for large responses.
-class TransferShare : public OverloadTest, public ::testing::WithParamInterface<bool> {
+class TransferShare : public ControlTest, public ::testing::WithParamInterface<bool> {
  public:
   static constexpr MethodId kTransferMethod = kSizedMethod + 1;
   static constexpr double kCapacity = 1s / 205us;
@@ -60,7 +60,7 @@ TEST_P(TransferShare, LeavesMostOfTheTimeToSmallCalls) {
   EXPECT_GT(measure_goodput(1s, 2s), 0.6 * kCapacity);
 }
 
-using LargeRequestShare = OverloadTest;
+using LargeRequestShare = ControlTest;
 
 TEST_F(LargeRequestShare, AcksDoNotWaitForTheHandlersOfOtherClients) {
   start_inline_server(40us);

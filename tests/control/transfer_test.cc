@@ -1,4 +1,4 @@
-#include "control/overload_fixture.h"
+#include "control/control_fixture.h"
 
 namespace crpc::testing {
 namespace {
@@ -9,7 +9,7 @@ constexpr HardwareOptions kBottleneck{.ingress_bits_per_second = 100e6, .ingress
 constexpr double kCapacity = 14.3;
 
 /// The parameter is true for large requests, and false for large responses.
-class TransferOverload : public OverloadTest, public ::testing::WithParamInterface<bool> {
+class TransferOverload : public ControlTest, public ::testing::WithParamInterface<bool> {
  public:
   static CallShape make_shape(std::uint32_t message_bytes = kMessageBytes, Duration timeout = 1s) {
     return {GetParam() ? message_bytes : 32, GetParam() ? 32 : message_bytes, {.timeout = timeout}};

@@ -10,12 +10,19 @@ using namespace std::chrono_literals;
 
 inline constexpr FaultOptions kStandardLoss{.loss = 0.01};
 
-/// One server and its clients. `--gtest_output` shows the
-/// measured values.
-class OverloadTest : public ::testing::Test {
+/// One server and its clients, in a simulation with the test's seed. `--gtest_output` shows the measured
+/// values.
+class Star {
  public:
-  explicit OverloadTest(bool isolated_endpoints = true)
+  explicit Star(bool isolated_endpoints = true)
       : workload({.seed = get_test_seed(), .isolated_endpoints = isolated_endpoints}) {}
+
+  /// Sets the default link too.
+  void start_server(const LinkOptions& link, const HardwareOptions& hardware = {},
+                    const Tuning& tuning = {}) {
+    simulation.set_default_link(link);
+    server = &simulation.add_server(register_sized_method, {.tuning = tuning, .hardware = hardware});
+  }
 
   /// The handler computes for `handler_time`.
   void start_inline_server(Duration handler_time, const NodeOptions& options = {.hardware = kKernelCosts}) {
@@ -28,11 +35,11 @@ class OverloadTest : public ::testing::Test {
         [=](Endpoint& endpoint) { endpoint.register_method(kSizedMethod, handle_call); }, options);
   }
 
-  CallStream& add_client(const CallShape& shape, const SessionOptions& options = {}) {
-    last_client = &simulation.add_client(client_options);
+  CallStream& add_client(const CallShape& shape = {}, const SessionOptions& options = {}) {
+    last_client = clients.emplace_back(&simulation.add_client(client_options));
     return workload.add_stream(last_client->open_session(*server, options), shape);
   }
-  void add_open_loop_clients(int client_count, double total_rate, const CallShape& shape) {
+  void add_open_loop_clients(int client_count, double total_rate, const CallShape& shape = {}) {
     for (int index = 0; index < client_count; ++index) {
       CallStream& stream = add_client(shape);
       stream.start_open_loop(*last_client, total_rate / client_count, workload.random);
@@ -52,10 +59,21 @@ class OverloadTest : public ::testing::Test {
     return record_value("unknown", workload.sum_counts(&CallStream::unknown_count) /
                                        workload.sum_counts(&CallStream::ok_count));
   }
+  /// Covers the latest Workload::measure_interval.
+  double count_queue_drops() const {
+    return static_cast<double>(simulation.get_statistics().ingress_queue_drops -
+                               workload.network_before.ingress_queue_drops);
+  }
+  /// Adds up a counter of the nodes that add_client has added.
+  double sum_counter(Counter Statistics::*counter) const {
+    std::uint64_t sum = 0;
+    for (Node* client : clients) sum += client->get_endpoint().get_statistics().*counter;
+    return static_cast<double>(sum);
+  }
   const Statistics& get_server_statistics() const { return server->get_endpoint().get_statistics(); }
 
   static double record_value(const char* name, double value) {
-    RecordProperty(name, std::to_string(value));
+    ::testing::Test::RecordProperty(name, std::to_string(value));
     return value;
   }
 
@@ -64,7 +82,13 @@ class OverloadTest : public ::testing::Test {
   NodeOptions client_options;
   Duration inline_handler_time{};
   Node* server = nullptr;
+  std::vector<Node*> clients;
   Node* last_client = nullptr;
+};
+
+class ControlTest : public ::testing::Test, public Star {
+ public:
+  explicit ControlTest(bool isolated_endpoints = true) : Star(isolated_endpoints) {}
 };
 
 }  // namespace crpc::testing
