@@ -23,7 +23,7 @@ crpc::Task<std::string> reverse_text(crpc::Session session, std::string text) {
 int main() {
   const crpc::ClusterKey key = crpc::ClusterKey::generate();
 
-  crpc::Server backend({.listen = "127.0.0.1:0", .credentials = key});
+  crpc::Server backend({.listen = "127.0.0.1:0", .credentials = key, .service_name = "backend"});
   backend.register_method(kReverse, [](crpc::ServerCall call) {
     const std::string_view text = crpc::as_text(call.request());
     call.respond(crpc::as_bytes(std::string(text.rbegin(), text.rend())));
@@ -33,7 +33,8 @@ int main() {
   // Each gateway thread calls the backend through its own endpoint, so a call never changes threads.
   crpc::Server gateway({.listen = "127.0.0.1:0", .thread_count = 2, .credentials = key});
   gateway.run_on_endpoints([&](crpc::Endpoint& endpoint, std::size_t /*thread_index*/) {
-    const crpc::Session session = endpoint.open_session(backend.get_local_address());
+    const crpc::Session session =
+        endpoint.open_session(backend.get_local_address(), {.service_name = "backend"});
     endpoint.register_method(
         kReverse, [session](crpc::ServerCall call) { return forward_call(session, std::move(call)); });
   });

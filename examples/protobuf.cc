@@ -19,12 +19,13 @@ int main() {
   const crpc::ClusterKey key = crpc::ClusterKey::generate();
 
   Accounts accounts;
-  crpc::Server server({.listen = "127.0.0.1:0", .credentials = key});
+  crpc::Server server({.listen = "127.0.0.1:0", .credentials = key, .service_name = "accounts"});
   example::AccountsService::register_methods(server, accounts);
   server.start();
 
   crpc::Client client({.credentials = key});
-  const example::AccountsClient stub(client.open_session(server.get_local_address()));
+  const example::AccountsClient stub(
+      client.open_session(server.get_local_address(), {.service_name = "accounts"}));
   example::BalanceRequest request;
   request.set_account("savings");
   const auto result = stub.get_balance_blocking(request);

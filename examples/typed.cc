@@ -15,7 +15,7 @@ int main() {
   const crpc::ClusterKey key = crpc::ClusterKey::generate();
 
   std::int64_t balance_cents = 1000;  // The server has one thread, so this needs no lock.
-  crpc::Server server({.listen = "127.0.0.1:0", .credentials = key});
+  crpc::Server server({.listen = "127.0.0.1:0", .credentials = key, .service_name = "accounts"});
   kDebit.register_handler(server, [&](DebitRequest request, crpc::TypedCall<DebitResponse> call) {
     if (request.amount_cents <= 0 || request.amount_cents > balance_cents) {
       call.fail("amount_cents must be positive and at most the balance");
@@ -27,7 +27,7 @@ int main() {
   server.start();
 
   crpc::Client client({.credentials = key});
-  const crpc::Session session = client.open_session(server.get_local_address());
+  const crpc::Session session = client.open_session(server.get_local_address(), {.service_name = "accounts"});
   const crpc::TypedResult<DebitResponse> first = kDebit.call_blocking(session, {.amount_cents = 700});
   std::cout << "first debit: balance " << first.get_response().balance_cents << '\n';
   const crpc::TypedResult<DebitResponse> second = kDebit.call_blocking(session, {.amount_cents = 700});

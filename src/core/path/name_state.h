@@ -35,9 +35,12 @@ class NameState : public std::enable_shared_from_this<NameState> {
   /// Bounds the load on the resolver, however many endpoints share the name.
   static constexpr Duration kMinRefreshInterval = std::chrono::milliseconds(200);
 
-  /// `resolver` is null unless `text` has a host name.
+  /// `resolver` is null unless `text` has a host name, whose lookup has just returned `addresses`.
   NameState(std::string text, std::vector<Address> addresses, std::shared_ptr<Resolver> resolver)
-      : text_(std::move(text)), resolver_(std::move(resolver)), addresses_(std::move(addresses)) {}
+      : text_(std::move(text)),
+        resolver_(std::move(resolver)),
+        addresses_(std::move(addresses)),
+        lookup_end_time_(resolver_ ? resolver_->get_time() : TimePoint{}) {}
 
   static ServerName make_name(std::shared_ptr<NameState> state) { return ServerName(std::move(state)); }
   /// Returns null for a single, fixed address.
@@ -77,7 +80,7 @@ class NameState : public std::enable_shared_from_this<NameState> {
   std::optional<ForkDetector> lookup_process_;
   std::uint64_t ended_count_ = 0;
   std::uint64_t requested_count_ = 0;
-  TimePoint lookup_end_time_ = TimePoint::min();
+  TimePoint lookup_end_time_;
 };
 
 }  // namespace crpc::detail
