@@ -90,6 +90,7 @@ TEST_F(HostNameTest, LookupFromBeforeTheServersAnswerVerifiesNothing) {
   simulation.set_dns_latency(300ms);
   first.crash();
   open_host_session();
+  simulation.run_for(1s);
   const TrackedCall& call = submit_call(kCustom, "");
   simulation.run_for(100ms);
   set_record(second);
