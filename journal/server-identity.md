@@ -65,8 +65,8 @@ The interval of new ports grows with the number of searches, not with time alone
 
 ## A lossy ECMP member
 
-At 60% loss the route is rarely silent for 250 ms. The test on real sockets never moved in 20 s, and now ends in 0.5 s. Changing the port blindly, as
-Google's PLB changes the flow label, was rejected without a trial: an incast would move every client to a second socket for nothing. The client instead compares 16 probes on
+At 60% loss the route is rarely silent for 250 ms. The test on real sockets never moved in 20 s, and now ends in 0.5 s. Changing the port blindly
+was rejected without a trial: an incast would move every client to a second socket for nothing. The client instead compares 16 probes on
 each port. At 30% loss on every port, a minute of trials moves nothing.
 
 ## A hung server thread

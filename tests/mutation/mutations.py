@@ -58,10 +58,11 @@ MUTATIONS = [
              " pushed.SetHook<SequenceTag>::unlink(); start_push(pushed); }()"),
     Mutation("repacked-response-forgotten", "watermark", "frame.is_in_window == 0", "true"),
     # Names and routes.
-    Mutation("forgotten-service-name", "right-shard", "service_name != service_name_", "false", is_routing=True),
+    Mutation("forgotten-service-name", "right-shard", "service_name != service_name_", "false",
+             is_routing=True),
     Mutation("no-lookup-after-answer", "right-shard", "state->has_lookup_ended(lookup_number_)", "true",
              is_routing=True),
     Mutation("resolution-becomes-refusal", "not-executed",
-             "resolution.status != Status::kCancelled || resolution.execution != Execution::kNotExecuted", "false",
-             is_routing=True),
+             "resolution.status != Status::kCancelled || resolution.execution != Execution::kNotExecuted",
+             "false", is_routing=True),
 ]

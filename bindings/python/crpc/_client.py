@@ -60,7 +60,7 @@ class MutableServerName(ProcessLocal):
         self._native_name = _native.MutableServerName(_list_addresses(addresses))
 
     def set_addresses(self, addresses: Iterable[str]) -> None:
-        """Untransmitted calls go to the first address if that one has changed, or if theirs is no longer listed."""
+        """Untransmitted calls go to the first address if it is new, or if theirs is no longer listed."""
         self._native_name.set_addresses(_list_addresses(addresses))
 
 
@@ -79,10 +79,10 @@ class Client(ProcessLocal):
     def open_session(self, server: str | MutableServerName, *, slot_count: int | None = None,
                      credit_count: int | None = None, max_queued_calls: int | None = None,
                      pin_incarnation: bool = False, service_name: str = "") -> Session:
-        """`server` is "10.0.0.1:7400", "[::1]:7400", "host:7400" or a MutableServerName. The first call connects.
+        """`server` is "10.0.0.1:7400", "[::1]:7400", "host:7400" or a MutableServerName.
 
-        A server that does not state `service_name` gets no call. Without it, the session keeps the first name
-        that it meets. Raises Error.
+        The first call connects. A server that does not state `service_name` gets no call. Without it, the
+        session keeps the first name that it meets. Raises Error.
         """
         return Session(self._native_client.open_session(
             server._native_name if isinstance(server, MutableServerName) else server,

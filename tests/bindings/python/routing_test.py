@@ -20,7 +20,8 @@ def standby(server: Server, tmp_path_factory: pytest.TempPathFactory) -> Iterato
 
 
 def test_other_service_gets_no_call(client: crpc.Client, server: Server) -> None:
-    result = client.open_session(server.address, service_name="test/0").call_blocking(ECHO, b"", timeout=LONG_TIMEOUT)
+    session = client.open_session(server.address, service_name="test/0")
+    result = session.call_blocking(ECHO, b"", timeout=LONG_TIMEOUT)
     assert (result.status, result.execution) == (Status.WRONG_SERVICE, Execution.NOT_EXECUTED)
     assert '"test/0"' in result.error_message and '"test/1"' in result.error_message
     session = client.open_session(server.address, service_name="test/1")
