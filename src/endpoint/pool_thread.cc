@@ -25,46 +25,66 @@ PoolThread::PoolThread(std::shared_ptr<SocketPool> pool, std::size_t thread_inde
       thread_(thread),
       clock_(clock),
       log_(log),
-      round_(home_sockets_.begin(), home_sockets_.end()),
       victim_index_(thread_index) {}
 
 bool PoolThread::run_next_socket(TimePoint now, TimePoint busy_start_time) {
   receive_horizon_ = TimePoint::max();
-  if (progress_.has_waited(now)) begin_round(now);
-  for (std::size_t step_count = round_.size() + 1; step_count > 0; --step_count) {
-    if (next_index_ < round_.size()) {
-      if (run_socket(*round_[next_index_++], now, busy_start_time)) return true;
-      continue;
-    }
-    const TimePoint overdue_time = round_time_ - kStealDelay;
-    round_.assign(home_sockets_.begin(), home_sockets_.end());
-    next_index_ = 0;
-    begin_round(now);
-    if (steal_socket(overdue_time, now, busy_start_time)) return true;
+  if (progress_.has_waited(now)) record_round(now);
+  if (continue_round(now, busy_start_time)) return true;
+  begin_round(now);
+  return continue_round(now, busy_start_time);
+}
+
+bool PoolThread::continue_round(TimePoint now, TimePoint busy_start_time) {
+  while (next_index_ < round_.size()) {
+    if (run_socket(*round_[next_index_++], now, busy_start_time)) return true;
   }
   return false;
 }
 
+// One system call for all sockets costs as much as one read that finds nothing.
 void PoolThread::begin_round(TimePoint now) {
+  const TimePoint overdue_time = round_time_ - kStealDelay;
+  record_round(now);
+  clear_round();
+  victim_index_ = (victim_index_ + 1) % pool_->get_thread_count();
+  if (check_thread(victim_index_, overdue_time, now)) {
+    for (PooledSocket* socket : pool_->get_home_sockets(victim_index_)) {
+      if (!socket->is_held() && socket->get_release_time() < overdue_time) add_to_round(*socket);
+    }
+  }
+  for (PooledSocket* socket : home_sockets_) add_to_round(*socket);
+  // Simulated sockets have no descriptors. They raise their signals instead.
+  if (descriptors_.front().fd >= 0) poll(descriptors_.data(), descriptors_.size(), 0);
+  remove_idle_sockets(now);
+}
+
+void PoolThread::clear_round() {
+  round_.clear();
+  descriptors_.clear();
+  next_index_ = 0;
+}
+
+void PoolThread::add_to_round(PooledSocket& socket) {
+  round_.push_back(&socket);
+  descriptors_.push_back({socket.get_descriptor(), POLLIN, 0});
+}
+
+void PoolThread::remove_idle_sockets(TimePoint now) {
+  std::size_t socket_count = 0;
+  for (std::size_t index = 0; index < round_.size(); ++index) {
+    if (descriptors_[index].revents != 0 || round_[index]->get_due_time() <= now)
+      round_[socket_count++] = round_[index];
+  }
+  round_.resize(socket_count);
+}
+
+void PoolThread::record_round(TimePoint now) {
   round_time_ = now;
   if (!progress_.record_round(now)) [[likely]]
     return;
   thread_.statistics.stuck_threads.add_atomically(-1);
   log_(LogLevel::kWarning, fmt::format("server thread {} is no longer stuck", thread_index_));
-}
-
-bool PoolThread::steal_socket(TimePoint overdue_time, TimePoint now, TimePoint busy_start_time) {
-  if (check_thread(victim_index_, overdue_time, now)) {
-    PooledSocket* oldest_socket = nullptr;
-    for (PooledSocket* socket : pool_->get_home_sockets(victim_index_)) {
-      if (socket->is_held() || socket->get_release_time() >= overdue_time) continue;
-      overdue_time = socket->get_release_time();
-      oldest_socket = socket;
-    }
-    if (oldest_socket != nullptr) return run_socket(*oldest_socket, now, busy_start_time);
-  }
-  victim_index_ = (victim_index_ + 1) % pool_->get_thread_count();
-  return false;
 }
 
 bool PoolThread::check_thread(std::size_t thread_index, TimePoint time, TimePoint now) {
@@ -112,35 +132,25 @@ TimePoint PoolThread::get_next_deadline() const {
   return deadline;
 }
 
-void PoolThread::select_awaited_sockets(TimePoint now) {
-  round_.clear();
-  next_index_ = 0;
+void PoolThread::block_for(Duration timeout, Waker& waker) {
+  const TimePoint now = clock_.get_time();
+  TimePoint wake_time = now + std::min(timeout, kMaxWait);
+  clear_round();
   for (std::size_t index = 0; index < pool_->get_thread_count(); ++index) {
     const bool is_own = index == thread_index_;
     if (!is_own && !check_thread(index, now - kStealDelay, now)) continue;
     for (PooledSocket* socket : pool_->get_home_sockets(index)) {
-      if (!socket->is_held() && (is_own || socket->get_signal().set_substitute(thread_index_)))
-        round_.push_back(socket);
+      if (socket->is_held() || (!is_own && !socket->get_signal().set_substitute(thread_index_))) continue;
+      add_to_round(*socket);
+      wake_time = std::min(wake_time, socket->get_due_time());
     }
   }
-}
-
-void PoolThread::block_for(Duration timeout, Waker& waker) {
-  const TimePoint now = clock_.get_time();
-  select_awaited_sockets(now);
-  timeout = std::min(timeout, kMaxWait);
-  descriptors_.clear();
-  for (const PooledSocket* socket : round_) {
-    descriptors_.push_back({socket->get_transport().get_file_descriptor(), POLLIN, 0});
-    timeout = std::clamp(socket->get_due_time(), now, now + timeout) - now;
-  }
   progress_.record_wait(TimePoint{});
-  waker.wait_for_event(descriptors_, timeout);
-  std::size_t ready_count = 0;
-  for (std::size_t index = 0; index < round_.size(); ++index) {
-    if (!is_home_socket(*round_[index])) round_[index]->get_signal().clear_substitute();
-    if (descriptors_[index].revents != 0) std::swap(round_[ready_count++], round_[index]);
+  waker.wait_for_event(descriptors_, std::max(wake_time, now) - now);
+  for (PooledSocket* socket : round_) {
+    if (!is_home_socket(*socket)) socket->get_signal().clear_substitute();
   }
+  remove_idle_sockets(clock_.get_time());
 }
 
 TimePoint PoolThread::find_steal_time(TimePoint time) const {

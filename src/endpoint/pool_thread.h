@@ -9,9 +9,9 @@
 
 namespace crpc::detail {
 
-/// Decides which socket of a pool one thread runs next. The thread polls its home sockets in rounds. After
-/// each round it looks at one other thread, and steals a socket that has waited clearly longer than its own.
-/// Before it blocks, it becomes the substitute for the sockets of late threads.
+/// Decides which socket of a pool one thread runs next. In each round, the thread runs those of its home
+/// sockets that have work. It also looks at one other thread, and steals the sockets that have waited clearly
+/// longer than its own. Before it blocks, it becomes the substitute for the sockets of late threads.
 class PoolThread {
  public:
   /// `thread`, `clock` and `log` outlive this object.
@@ -47,11 +47,15 @@ class PoolThread {
   void close_inherited_descriptors();
 
  private:
+  /// Runs the remaining sockets of the round until one has had work, and returns false if none has.
+  bool continue_round(TimePoint now, TimePoint busy_start_time);
   void begin_round(TimePoint now);
-  /// Makes the next round consist of the sockets to wait for.
-  void select_awaited_sockets(TimePoint now);
-  /// Returns whether it found work. Only sockets that nobody has polled since `overdue_time` qualify.
-  bool steal_socket(TimePoint overdue_time, TimePoint now, TimePoint busy_start_time);
+  void clear_round();
+  void add_to_round(PooledSocket& socket);
+  /// Requires the results of polling `descriptors_`.
+  void remove_idle_sockets(TimePoint now);
+  /// Shows the other threads that this one keeps up.
+  void record_round(TimePoint now);
   /// As ThreadProgress::is_late. It also reports a thread that has become stuck.
   bool check_thread(std::size_t thread_index, TimePoint time, TimePoint now);
   bool run_socket(PooledSocket& socket, TimePoint now, TimePoint busy_start_time);
@@ -72,14 +76,14 @@ class PoolThread {
   /// The sockets of the current round, and the index of the next one.
   std::vector<PooledSocket*> round_;
   std::size_t next_index_ = 0;
+  /// Those of `round_`, until remove_idle_sockets.
+  std::vector<pollfd> descriptors_;
   TimePoint round_time_;
-  /// The thread that the next steal_socket looks at.
+  /// The thread that the latest round looked at.
   std::size_t victim_index_;
   /// The socket whose handlers may be running.
   PooledSocket* running_socket_ = nullptr;
   TimePoint receive_horizon_;
-  /// Storage for block_for.
-  std::vector<pollfd> descriptors_;
 };
 
 }  // namespace crpc::detail

@@ -51,6 +51,7 @@ class PooledSocket final : private DatagramSink {
   TimePoint get_due_time() const;
   /// As of the latest release.
   bool is_drained() const { return is_drained_.load(); }
+  int get_descriptor() const { return descriptor_; }
   SocketSignal& get_signal() const { return *signal_; }
   Transport& get_transport() const { return *transport_; }
 
@@ -66,6 +67,7 @@ class PooledSocket final : private DatagramSink {
   /// What has not been published yet.
   Statistics statistics_;
   const std::unique_ptr<Transport> transport_;
+  const int descriptor_ = transport_->get_file_descriptor();
   CoreContext context_;
   ServerEngine engine_;
   BatchReceiver receiver_;
