@@ -2,7 +2,7 @@
 
 import subprocess
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cache, cached_property
 from pathlib import Path
 
 LEDGER_PROGRAM = "crpc-ledger"
@@ -22,6 +22,10 @@ class Build:
     def has_periodic_loss(self) -> bool:
         # The error for an unknown fault option lists the known ones.
         return "loss-period-us" in self._read_output("serve", "--listen", "127.0.0.1:0", "--faults", "x=1")
+
+    @cache
+    def has_load_flag(self, flag: str) -> bool:
+        return flag in self._read_output("load", "--help")
 
     def _read_output(self, *arguments: str) -> str:
         command = [str(self.bin_directory / LEDGER_PROGRAM), *arguments]

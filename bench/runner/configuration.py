@@ -35,6 +35,8 @@ class Configuration:
     alias_count: int = 1
     has_backup: bool = False
     max_client_threads: int = 6
+    # The endpoints of a client thread share one socket, if the build's generator supports that.
+    shares_sockets: bool = False
     # A second load process that runs at the same time. Its metrics get the prefix "neighbor_".
     neighbor: "Configuration | None" = None
     neighbor_has_server: bool = False

@@ -210,8 +210,10 @@ class Trial:
     ) -> Process:
         address_count = configuration.server_count * configuration.alias_count
         addresses = [get_server_address(first_server_index + offset) for offset in range(address_count)]
+        shares_sockets = configuration.shares_sockets and configuration.program is Program.CRPC
         flags = {
             "servers": ",".join(addresses),
+            "share_sockets": shares_sockets and self._build.has_load_flag("--share-sockets"),
             **configuration.load_flags,
             **flags,
             "busy_poll": configuration.clients_busy_poll or self.environment.uses_busy_poll(configuration),

@@ -12,6 +12,7 @@ from ..report import Metrics, Table, format_number
 from ..shapes import FLEET
 from ..slo import Slo
 from ..trial import Trial
+from .server import scale_fleet
 
 FAULT_START_SECONDS = 0.2
 OUTAGE_SECONDS = 0.5
@@ -22,6 +23,7 @@ SETTLED_INTERVAL_COUNT = 5
 TWO_SERVERS = replace(FLEET, server_count=2, max_client_threads=12, minimum_seconds=1.5).with_flags(
     timeline_ms=TIMELINE_MS
 )
+FULL_THREAD_COUNT = 4
 FAULTS: dict[str, tuple[Incident, float]] = {
     "kill": (kill_server, OUTAGE_SECONDS),
     "pause": (pause_server, OUTAGE_SECONDS),
@@ -66,14 +68,20 @@ def find_slo_recovery(timeline: list[Metrics], start_seconds: float) -> float:
     return math.inf
 
 
-def measure_failover(fault: str, benchmark: Benchmark) -> Table:
+def measure_failover(fault: str, max_thread_count: int, benchmark: Benchmark) -> Table:
     _, outage_seconds = FAULTS[fault]
+    thread_count = max(1, min(max_thread_count, benchmark.get_max_server_threads() // 2))
+    servers = TWO_SERVERS
+    if thread_count > 1:
+        servers = replace(
+            scale_fleet(thread_count, thread_count), server_count=2, minimum_seconds=servers.minimum_seconds
+        ).with_flags(timeline_ms=TIMELINE_MS)
     configurations = {
-        f"{format_number(rate)}/s each": TWO_SERVERS.with_rate(2 * rate)
+        f"{format_number(rate * thread_count)}/s each": servers.with_rate(2 * rate * thread_count)
         for rate in benchmark.select_peak_rates(replace(TWO_SERVERS, minimum_seconds=0))
     }
     table = Table(
-        f"two servers, the first down for {outage_seconds} s",
+        f"two servers with {thread_count} threads each, the first down for {outage_seconds} s",
         ["others_p99_us", "others_p999_us", "others_failure_fraction", "recovery_us", "slo_recovery_us"],
         benchmark.measure_rows(configurations, partial(run_with_fault, benchmark, *FAULTS[fault])),
     )
@@ -86,4 +94,7 @@ def measure_failover(fault: str, benchmark: Benchmark) -> Table:
     return table
 
 
-CASES = {fault: partial(measure_failover, fault) for fault in FAULTS}
+CASES = {
+    **{fault: partial(measure_failover, fault, 1) for fault in FAULTS},
+    **{f"{fault}-pooled": partial(measure_failover, fault, FULL_THREAD_COUNT) for fault in FAULTS},
+}

@@ -2,12 +2,13 @@
 
 from dataclasses import replace
 from functools import partial
+from math import inf
 
 from ..benchmark import Benchmark
 from ..configuration import Configuration
 from ..report import Table, format_number
 from ..shapes import FLEET, FLEET_ENDPOINTS_PER_THREAD, TCP_WRITE_INTERVALS_US
-from ..slo import REPLICATION_BYTES_PER_SECOND
+from ..slo import REPLICATION_BYTES_PER_SECOND, Slo
 
 TARGET_RATE = 5e6
 FULL_THREAD_COUNT = 12
@@ -20,10 +21,14 @@ SECONDS = 30
 HEAVY_ENDPOINT_FRACTION = 0.04
 # A generator thread's cost follows its endpoints more than its calls.
 HEAVY_CLIENT_THREAD_COUNT = 4
+# The mean time of a handler that --blocking-fraction selects.
+BLOCKING_SECONDS = 0.0125
 
 
 def scale_fleet(thread_count: int, scale: float) -> Configuration:
-    configuration = replace(FLEET, server_threads=thread_count, max_client_threads=FULL_CLIENT_THREAD_COUNT)
+    configuration = replace(
+        FLEET, server_threads=thread_count, max_client_threads=FULL_CLIENT_THREAD_COUNT, shares_sockets=True
+    )
     return configuration.with_flags(
         endpoints=round(FLEET_ENDPOINTS_PER_THREAD * scale),
         bulk_rate=round(REPLICATION_BYTES_PER_SECOND * scale),
@@ -59,6 +64,7 @@ def measure_server(
     handler_us: float = 0,
     is_unequal: bool = False,
     busy_poll: bool = True,
+    blocked_share: float = 0,
 ) -> Table:
     """With too few CPUs, the threads, the endpoints, the replication and the rate are reduced alike."""
     cpu_share = len(benchmark.environment.cpus) / (full_thread_count + FULL_CLIENT_THREAD_COUNT)
@@ -70,6 +76,10 @@ def measure_server(
         prefix = f"{format_number(rate)}/s: "
         if is_unequal:
             configurations[f"{prefix}crpc"] = make_unequal_load(thread_count, scale, rate)
+        elif blocked_share:
+            load = replace(scale_fleet(thread_count, scale), slo=Slo(p999_us=inf)).with_rate(rate)
+            fraction = blocked_share / BLOCKING_SECONDS / thread_rate
+            configurations[f"{prefix}crpc"] = load.with_flags(blocking_fraction=fraction)
         else:
             load = scale_fleet(thread_count, scale).with_rate(rate).with_flags(handler_us=handler_us)
             configurations.update(benchmark.list_systems(load, prefix, TCP_WRITE_INTERVALS_US[-1:]))
@@ -82,6 +92,8 @@ def measure_server(
     )
     if is_unequal:
         table.notes.append(f"the neighbor has {HEAVY_ENDPOINT_FRACTION:.0%} of the endpoints")
+    if blocked_share:
+        table.notes.append(f"handlers block for 5 to 20 ms, {blocked_share:.0%} of the time")
     if thread_count < full_thread_count:
         table.notes.append(f"the load is scaled to {thread_count}/{full_thread_count}, to fit --cpus")
     table.note_busy_clients()
@@ -92,6 +104,7 @@ CASES = {
     "full": partial(measure_server),
     "8-threads": partial(measure_server, full_thread_count=8),
     "blocking": partial(measure_server, full_thread_count=10, busy_poll=False),
+    "stall": partial(measure_server, blocked_share=0.02),
     "unequal": partial(measure_server, is_unequal=True),
     "handler-2us": partial(measure_server, full_rate=TARGET_RATE / 2, handler_us=2),
     "scaling": partial(measure_scaling),
