@@ -40,10 +40,13 @@ message 0 as the opening would have saved that round trip, but a server could no
 | The receiver yields to its event loop after 100 us, instead of after each buffered call | Yielding each time applied one call per poll while a poll received more, so a backlog persisted after each loss. Without the yield, seven alternating runs at 1% loss gave 28.1k instead of 23.9k messages/s of 64 KB, and 1.27M instead of 1.07M of 1 KB. With the time slice, 64 KB went from 0.80 to 0.95 of unordered calls. |
 
 Messages of 4 MB reached 0.96 of the better unordered depth, with and without 1% loss; two earlier sets gave 0.91 to 0.98.
+A later set of three 10 s runs missed the target of 0.9 without loss, at 0.80, and gave 1.02 with it. Three runs cannot resolve 10% on
+this machine: 25 alternating pairs of 1.5 s against seven outstanding calls had ratios from 0.57 to 1.30. Their median was 0.98 with and
+without loss, and the ratios of their sums 0.98 and 0.96.
 
 ## Checks
 
-The history check passed 900 seeds besides its default ones. It found one bug: a stopped server kept the streams of a worker-pool method,
+The history check passed 2,100 seeds besides its default ones, 1,200 of them with redirects. It found one bug: a stopped server kept the streams of a worker-pool method,
 because the pool keeps its handlers until it is destroyed. The idle timer now owns that duty. Of 15 seeded bugs, 11 failed a test at
 first. The other four (two leaks of the reorder budget, the yield and the identity check) now have tests.
 
