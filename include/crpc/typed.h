@@ -425,6 +425,7 @@ struct Method {
     ServerCall* current_call = &call;
     try {
       Request request{};
+      // NOLINTNEXTLINE(bugprone-use-after-move): reported although the move follows.
       if (!decode_request(call, request)) co_return;
       detail::RunningTask<Response> task((*handler)(std::move(request)));
       if (!task.start_task()) {

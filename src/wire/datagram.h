@@ -17,8 +17,10 @@ namespace crpc::detail {
 inline constexpr std::uint8_t kProtocolVersion = 2;
 /// HELLO and its answers can end with a service name.
 inline constexpr std::uint8_t kServiceNameFeature = 0x01;
+/// WELCOME has the server's thread count, and acks have AckHeader::kSaturationFlag.
+inline constexpr std::uint8_t kThreadPoolFeature = 0x08;
 /// One bit per optional feature. A connection uses those that both peers set.
-inline constexpr std::uint8_t kSupportedFeatures = kServiceNameFeature;
+inline constexpr std::uint8_t kSupportedFeatures = kServiceNameFeature | kThreadPoolFeature;
 
 enum class DatagramType : std::uint8_t {
   kHello = 0x01,
@@ -49,7 +51,7 @@ struct Welcome {
   std::uint8_t version;
   std::uint8_t features;
   std::uint8_t thread_index;
-  WireInteger<2> reserved;
+  WireInteger<2> thread_count;  ///< Zero without kThreadPoolFeature.
   WireInteger<2> max_datagram_bytes;
   WireInteger<4> max_message_bytes;
   WireInteger<2> max_slots;
@@ -156,6 +158,8 @@ struct LinkLoad {
 struct AckHeader {
   static constexpr std::uint8_t kRetireFlag = 1;
   static constexpr std::uint8_t kDelayFlag = 2;
+  /// The connection alone takes most of a thread's time, so a parallel one would raise its throughput.
+  static constexpr std::uint8_t kSaturationFlag = 4;
   /// The five high bits of `flags` hold the bit width of the number of other active connections.
   static constexpr unsigned kPeerOrderShift = 3;
 

@@ -50,7 +50,7 @@ for _, name in ipairs({"payload", "ciphertext", "tag", "padding", "client_nonce"
 end
 
 local FLAG_MASKS = {
-  flags = {retire = 1, delay_valid = 2},
+  flags = {retire = 1, delay_valid = 2, saturation = 4},
   budget = {has_metadata = 0x4000, is_timed = 0x8000},
   datagram_limit = {no_gso = 0x8000},
 }
@@ -80,7 +80,7 @@ local CONTROL_LAYOUTS = {
     max_message_bytes 4, dialled_ip 16, dialled_port 2, features 1, predecessor_id 8,
     predecessor_thread_index 1, padding 15]]),
   [WELCOME] = define_layout(HANDSHAKE .. [[server_nonce 16, connection_id 8, incarnation 8, version 1,
-    features 1, thread_index 1, reserved 2, max_datagram_bytes 2, max_message_bytes 4, max_slots 2,
+    features 1, thread_index 1, thread_count 2, max_datagram_bytes 2, max_message_bytes 4, max_slots 2,
     max_credits 2, idle_timeout_ms 4, owns_address 1]]),
   [NOTICE] = define_layout(HANDSHAKE .. "notice_reason 1, value 8, incarnation 8, owns_address 1"),
   [RESET] = define_layout([[type 1, key_id 4, connection_id 8, packet_number 5, datagram_suffix 8,

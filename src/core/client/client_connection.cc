@@ -45,6 +45,7 @@ ClientConnection::Link::Link(CoreContext& context, CallQueues& queues, const Pee
       mtu(context, channel, context.clock->get_time()),
       scheduler(context, peer, channel, exchange, congestion, recovery, mtu),
       incarnation(welcome.incarnation),
+      thread_count((welcome.features & kThreadPoolFeature) != 0 ? std::uint16_t{welcome.thread_count} : 0),
       is_translated(welcome.owns_address == 0),
       validity_period(Duration(std::chrono::milliseconds(std::uint32_t{welcome.idle_timeout_ms})) / 2) {
   // Probes keep a connection alive, so several must leave before the server's idle timeout.
@@ -58,7 +59,11 @@ ClientConnection::ClientConnection(std::uint64_t id, CoreContext& context, CallQ
       queues_(queues),
       peer_(peer),
       handshake_(context, peer.routes.get_route(), id, std::exchange(peer.eviction_count, 0)) {
-  peer_.connection = this;
+  if (is_parallel_) {
+    peer_.parallel_connections.push_back(this);
+  } else {
+    peer_.connection = this;
+  }
   peer_.connections.push_back(this);
   ++context_.statistics.client_connections;
 }
@@ -71,7 +76,9 @@ ClientConnection::~ClientConnection() {
 
 void ClientConnection::set_state(State state) {
   state_ = state;
-  if (state > State::kEstablished && peer_.connection == this) peer_.connection = nullptr;
+  if (state <= State::kEstablished) return;
+  if (peer_.connection == this) peer_.connection = nullptr;
+  if (std::exchange(is_parallel_, false)) std::erase(peer_.parallel_connections, this);
 }
 
 void ClientConnection::handle_welcome(const Welcome& welcome, const Address& source, TimePoint arrival_time) {
@@ -97,7 +104,7 @@ void ClientConnection::handle_notice(const Notice& notice, const Address& source
   const std::optional<CallError> error = handshake_.handle_notice(notice);
   if (state_ == State::kConnecting && error) {
     // Behind a load balancer or a name, another server may be ready for the calls.
-    if (notice.reason != NoticeReason::kDraining || !report_route_failure(true, now))
+    if (!is_parallel_ && (notice.reason != NoticeReason::kDraining || !report_route_failure(true, now)))
       queues_.fail_queued_calls(peer_, *error);
     set_state(State::kClosed);
   } else if (link_ && notice.reason == NoticeReason::kIncarnation && notice.value != link_->incarnation) {
@@ -162,8 +169,16 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   const ByteView frames = plaintext->subspan(sizeof(AckHeader));
   if (starts_with_path_frame(frames)) [[unlikely]]
     handle_path_frames(frames);
+  const bool has_concurrent_calls = get_call_count() > 1;
   link_->exchange.handle_frames(*ack, frames, now);
-  if (link_->exchange.take_small_call_flag()) link_->congestion.get_pacer().record_small_call();
+  const bool has_small_call = link_->exchange.take_small_call_flag();
+  if (has_small_call) link_->congestion.get_pacer().record_small_call();
+  // Neither transfers nor calls that are made one at a time gain from a parallel connection.
+  if (has_small_call && has_concurrent_calls && (ack->flags & AckHeader::kSaturationFlag) != 0) [[unlikely]]
+    record_saturation(arrival_time);
+  if (!peer_.parallel_connections.empty() && peer_.connection == this &&
+      (ack->flags & AckHeader::kDelayFlag) != 0)
+    peer_.connection_count.record_ack_delay(kTick * std::uint32_t{ack->ack_delay_ticks}, arrival_time);
   detect_losses(arrival_time);
   if (get_call_count() + peer_.queued_count == 0) link_->congestion.record_idle_state();
 
@@ -262,7 +277,8 @@ bool ClientConnection::needs_validation(TimePoint now) const {
 
 // While the server may be gone, calls stay in their queues, and a session is not pinned to it.
 bool ClientConnection::can_admit_queued_call(TimePoint now) const {
-  return has_queued_calls() && link_->exchange.has_room() && is_validated(now) && !is_silent();
+  return has_queued_calls() && can_take_call() && is_validated(now) &&
+         (peer_.parallel_connections.empty() || is_due_for_queued_call());
 }
 
 void ClientConnection::admit_queued_calls(TimePoint now) {
@@ -314,14 +330,14 @@ TimePoint ClientConnection::get_next_timeout(TimePoint now) const {
     // A long pacing gap or a slow handler must not let the connection expire under its calls.
     time = std::min(time, recovery.get_acked_send_time() + link_->validity_period);
   }
+  if (is_parallel_) time = std::min(time, get_parallel_check_time());
   return state_ == State::kEstablished ? std::min(time, peer_.close_time) : time;
 }
 
 void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
-  if (!link_) {
-    run_handshake(receive_horizon, now);
-    return;
-  }
+  if (!link_)
+    return is_parallel_ ? run_parallel_handshake(receive_horizon, now) : run_handshake(receive_horizon, now);
+  if (is_parallel_) check_parallel_retirement(now);
   CallExchange& exchange = link_->exchange;
   if (link_->challenge_token) send_path_response(now);
   if (receive_horizon >= link_->recovery.get_loss_time()) detect_losses(receive_horizon);

@@ -15,7 +15,8 @@ struct BulkTag;
 using TimerHook = boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
 /// The lifetime of one outgoing connection: its handshake, its probes and its end.
-/// client_connection_route.cc has the handshake's timer and the changes of route.
+/// client_connection_route.cc has the handshake's timer and the changes of route, and
+/// client_connection_parallel.cc what concerns a peer's parallel connections.
 class ClientConnection : public TimerHook, public ListHook<BulkTag> {
  public:
   enum class State : std::uint8_t {
@@ -26,7 +27,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
     kClosed,    ///< Holds no call, and can be destroyed.
   };
 
-  /// Becomes the peer's connection for new calls.
+  /// Becomes the peer's connection for new calls, or a parallel connection if it has one.
   ClientConnection(std::uint64_t id, CoreContext& context, CallQueues& queues, Peer& peer);
   ~ClientConnection();
 
@@ -35,6 +36,17 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   Peer& get_peer() const { return peer_; }
   /// Returns null until the connection is established.
   const Channel* get_channel() const { return link_ ? &link_->channel : nullptr; }
+
+  bool is_parallel() const { return is_parallel_; }
+  /// Returns the connection of `peer` that has room and the fewest calls, or else Peer::connection.
+  static ClientConnection* find_least_loaded(const Peer& peer);
+  /// Returns whether the peer is to open a parallel connection now.
+  bool take_parallel_request() {
+    return std::exchange(requests_parallel_connection_, false) && state_ == State::kEstablished;
+  }
+  /// Closes this connecting parallel connection unless the server of `incarnation` is that of
+  /// Peer::connection.
+  bool verify_parallel_server(std::uint64_t incarnation);
 
   Handshake& get_handshake() { return handshake_; }
   bool is_awaiting_answer() const { return state_ == State::kConnecting && !handshake_.has_held_welcome(); }
@@ -144,6 +156,8 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
     /// Of a PATH_CHALLENGE that is not answered yet.
     std::optional<std::uint64_t> challenge_token;
     std::uint64_t incarnation;
+    /// Of the server, or zero if it is unknown.
+    std::uint16_t thread_count;
     /// The server does not listen on the dialled address, as behind NAT. Only the source address of its
     /// datagrams then shows that the dialled address leads to it.
     bool is_translated;
@@ -183,6 +197,18 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   void send_path_response(TimePoint now);
   void give_up_hung_calls(TimePoint now);
   void handle_probe_timeout(TimePoint now);
+  void record_saturation(TimePoint now);
+  bool can_take_call() const {
+    return state_ == State::kEstablished && link_->exchange.has_room() && !is_silent();
+  }
+  /// True if the next queued call is for this connection and not for another of its peer.
+  bool is_due_for_queued_call() const;
+  /// True if Peer::connection has ended, or leads elsewhere than this parallel connection.
+  bool is_orphaned() const;
+  /// Returns when check_parallel_retirement has work.
+  TimePoint get_parallel_check_time() const;
+  void check_parallel_retirement(TimePoint now);
+  void run_parallel_handshake(TimePoint receive_horizon, TimePoint now);
   void set_state(State state);
   Bottleneck find_bottleneck(TimePoint now) const;
 
@@ -192,6 +218,9 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   Peer& peer_;
   SilentPeerEntry silent_peer_entry_{context_.silent_peer_count};
   State state_ = State::kConnecting;
+  /// It is in Peer::parallel_connections.
+  bool is_parallel_ = peer_.connection != nullptr;
+  bool requests_parallel_connection_ = false;
   /// The connection was opened with HelloPurpose::kInspect, and has transmitted no call yet.
   bool awaits_inspection_ = false;
   bool is_comparing_ports_ = false;

@@ -118,7 +118,7 @@ void ClientConnection::compare_source_ports(TimePoint now) {
   if (!port_comparison_)
     port_comparison_ = std::make_unique<PortComparison>(context_.source_ports, context_.entropy);
   const Route& route = handshake_.get_route();
-  const bool is_current = state_ == State::kEstablished && peer_.routes.get_route() == route;
+  const bool is_current = peer_.connection == this && peer_.routes.get_route() == route;
   if (port_comparison_->has_trial()) {
     const std::optional<Route> new_route = port_comparison_->finish_due_trial(link_->incarnation, now);
     if (new_route && is_current && new_route->address == route.address) {

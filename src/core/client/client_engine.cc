@@ -58,6 +58,8 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
   const CallId id = submission.id != 0 ? submission.id : ++session.last_call_id;
   ++context_.statistics.calls_submitted;
   ClientConnection* connection = session.is_closed || is_shut_down_ ? nullptr : session.peer->connection;
+  if (connection != nullptr && !session.peer->parallel_connections.empty()) [[unlikely]]
+    connection = ClientConnection::find_least_loaded(*session.peer);
   const Call* call =
       connection != nullptr
           ? connection->try_submit_call({session, id, submit_time, submission, options, callback})

@@ -107,15 +107,21 @@ void ConnectionPool::schedule_peer(Peer& peer, TimePoint now) {
     connections_.create_object(context_, queues_, peer);
   if (peer.connection != nullptr && peer.connection != receiving_connection_)
     scheduler_.schedule_connection(*peer.connection, now);
+  for (ClientConnection* connection : peer.parallel_connections) {
+    if (connection != receiving_connection_) scheduler_.schedule_connection(*connection, now);
+  }
 }
 
 void ConnectionPool::update_connection(ClientConnection& connection, TimePoint now) {
   if (&connection == receiving_connection_) receiving_connection_ = nullptr;
   scheduler_.schedule_connection(connection, now);
   Peer& peer = connection.get_peer();
-  if (peer.connection == &connection) return;
-  // A retiring connection frees slots, and returns calls, for its successor.
+  if (connection.take_parallel_request() && peer.connection != nullptr) [[unlikely]]
+    connections_.create_object(context_, queues_, peer);
+  if (peer.connection == &connection && peer.parallel_connections.empty()) return;
+  // One connection frees slots, and returns calls, for the others.
   schedule_peer(peer, now);
+  if (connection.get_state() <= ClientConnection::State::kEstablished) return;
   if (peer.timer_time == TimePoint::max()) arm_peer_timer(peer, now);
   if (connection.get_state() != ClientConnection::State::kClosed) return;
   if (const Channel* channel = connection.get_channel()) local_ids_.erase(channel->peer_connection_id);
@@ -175,6 +181,10 @@ const Answer* ConnectionPool::open_hello_answer(ByteView datagram, std::string_v
 ServerVerifier::Verdict ConnectionPool::verify_server(ClientConnection& connection, std::uint64_t incarnation,
                                                       std::string_view service_name, TimePoint now) {
   Peer& peer = connection.get_peer();
+  if (connection.is_parallel()) {
+    return connection.verify_parallel_server(incarnation) ? ServerVerifier::Verdict::kAccepted
+                                                          : ServerVerifier::Verdict::kIgnored;
+  }
   const bool is_redirect_target = peer.routes.record_server(incarnation);
   connection.follow_route_change();
   if (peer.connection != &connection) return ServerVerifier::Verdict::kIgnored;

@@ -5,6 +5,7 @@
 
 #include "core/admission/overload_detector.h"
 #include "core/client/call.h"
+#include "core/client/connection_count_controller.h"
 #include "core/path/name_state.h"
 #include "core/path/route_selector.h"
 #include "core/path/server_verifier.h"
@@ -97,6 +98,8 @@ struct Peer {
 
   /// The connection for new calls, or null. Retiring connections finish their calls beside it.
   ClientConnection* connection = nullptr;
+  /// They share the small calls with `connection`, to use further threads of its server.
+  std::vector<ClientConnection*> parallel_connections;
   /// Sessions for which get_ready_call() is not null, served round-robin.
   SessionList<&ClientSession::ready_hook> ready_sessions;
   std::size_t queued_count = 0;
@@ -115,6 +118,7 @@ struct Peer {
   std::string key;
   std::shared_ptr<const NameState::Listener> name_listener;
   TimePoint timer_time = TimePoint::max();
+  ConnectionCountController connection_count;
   /// Takes the position of a connection id in route probes.
   std::uint64_t id;
   /// Indexed by session index.

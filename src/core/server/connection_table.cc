@@ -148,6 +148,9 @@ void ConnectionTable::accept_connection(const ReceivedHello& received, TimePoint
   channel.thread_index = static_cast<std::uint8_t>(socket_index_);
   channel.initialize_limits(max_datagram_bytes, context_.protector.get_tag_bytes());
 
+  connection.has_thread_pool_feature = (hello.features & kThreadPoolFeature) != 0;
+  const std::size_t thread_count = group_ ? group_->get_thread_count() : 1;
+
   const Welcome welcome{
       .header = {DatagramType::kWelcome, channel.key_id},
       .handshake = hello.handshake,
@@ -157,6 +160,7 @@ void ConnectionTable::accept_connection(const ReceivedHello& received, TimePoint
       .version = kProtocolVersion,
       .features = static_cast<std::uint8_t>(hello.features & kSupportedFeatures),
       .thread_index = channel.thread_index,
+      .thread_count = connection.has_thread_pool_feature ? thread_count : 0,
       .max_datagram_bytes = max_datagram_bytes,
       .max_message_bytes = channel.max_message_bytes,
       .max_slots = limits.max_slots_per_session,

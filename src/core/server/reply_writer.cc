@@ -90,6 +90,7 @@ void ReplyWriter::reserve_bytes(std::size_t byte_count) {
 // this datagram or an earlier one. The client's loss detection depends on that.
 void ReplyWriter::write_ack_header(std::uint8_t flags, Duration ack_delay) {
   if (connections_.is_retiring(*connection_)) flags |= AckHeader::kRetireFlag;
+  if (saturation_.is_saturating(connection_->id)) flags |= AckHeader::kSaturationFlag;
   context_.server_load.record_packet(LoadMeter::kSent, writer_.get_used_bytes() + kPacketHeaderBytes,
                                      connection_->backlogged_rate);
   flags |= std::bit_width(static_cast<std::uint32_t>(batch_delay_.count_other_connections()))

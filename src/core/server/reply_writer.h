@@ -3,6 +3,7 @@
 #include "core/congestion/batch_delay_controller.h"
 #include "core/core_context.h"
 #include "core/server/connection_table.h"
+#include "core/server/saturation_detector.h"
 
 namespace crpc::detail {
 
@@ -26,6 +27,11 @@ class ReplyWriter {
   void end_reply();
   /// As end_reply, without the wait.
   void send_reply();
+  /// Charges the time since `start_time` to the connection of the open reply, if there is one.
+  void record_work(TimePoint start_time) {
+    if (connection_ != nullptr && connection_->has_thread_pool_feature)
+      saturation_.record_work(connection_->id, start_time, context_.clock->get_time());
+  }
   /// Sends the held replies whose time has come.
   void release_held_replies(TimePoint now);
   TimePoint get_release_time() const {
@@ -124,6 +130,7 @@ class ReplyWriter {
   bool has_deferral_ = false;
   bool is_resumed_ = false;
   RingQueue<HeldReply> held_replies_;
+  SaturationDetector saturation_;
 };
 
 }  // namespace crpc::detail

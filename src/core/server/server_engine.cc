@@ -109,6 +109,7 @@ void ServerEngine::handle_data(ByteView datagram, const ReceivedBatch& batch, Du
 void ServerEngine::finish_batch(const ReceivedBatch& batch, Duration queue_delay, TimePoint now) {
   for (const PacketStage::Packet& packet : context_.thread->stage.take_packets())
     handle_packet(packet, batch.arrival_time, queue_delay, now);
+  if (group_) replies_.record_work(now);
 }
 
 void ServerEngine::challenge_path(ServerConnection& connection, ByteView datagram,

@@ -1,0 +1,181 @@
+#include <set>
+
+#include "core/simulation_fixture.h"
+
+namespace crpc::test {
+namespace {
+
+class ParallelConnectionsTest : public SimulationTest {
+ protected:
+  /// kCustom takes `handler_time`, and records its request.
+  testing::Node& add_slow_server(std::size_t thread_count) {
+    const auto node = std::make_shared<testing::Node*>();
+    const auto register_method = [this, node](Endpoint& endpoint) {
+      endpoint.register_method(kCustom, [this, node](ServerCall call) {
+        std::size_t index = 0;
+        while (&(*node)->get_endpoint(index) != Endpoint::get_current()) ++index;
+        (*node)->consume_cpu_time(handler_time, index);
+        EXPECT_TRUE(executed_requests.emplace(as_text(call.request())).second) << "a handler ran twice";
+        last_server = *node;
+        call.respond(call.request());
+      });
+    };
+    return *(*node =
+                 &simulation.add_server(register_method, {.credentials = key, .thread_count = thread_count}));
+  }
+  void connect_client(std::size_t thread_count, const SessionOptions& options = {}) {
+    server = &add_slow_server(thread_count);
+    client = &add_client();
+    session = client->open_session(*server, options);
+  }
+
+  /// Makes one call, and further ones for as long as `is_looping` is set.
+  void submit_next_call(const Session& caller) {
+    const std::string request = std::to_string(++call_count);
+    caller.call(kCustom, as_bytes(request), {.timeout = 100ms},
+                [this, caller, request](const CallResult& result) {
+                  ++completion_count;
+                  if (result.is_ok()) {
+                    ++success_count;
+                    EXPECT_THAT(result, HasResponse(request));
+                  }
+                  if (result.execution == Execution::kNotExecuted) refused_requests.push_back(request);
+                  if (is_looping && result.status != Status::kClosed) submit_next_call(caller);
+                });
+  }
+  void start_closed_loop(std::size_t depth) {
+    is_looping = true;
+    for (std::size_t index = 0; index < depth; ++index) submit_next_call(session);
+  }
+  void stop_closed_loop() {
+    is_looping = false;
+    wait_until([this] { return completion_count == call_count; });
+  }
+  void run_open_loop(const Session& caller, Duration interval, Duration duration) {
+    for (Duration time{}; time < duration; time += interval) {
+      submit_next_call(caller);
+      simulation.run_for(interval);
+    }
+  }
+  std::size_t count_successes(Duration duration) {
+    success_count = 0;
+    simulation.run_for(duration);
+    return success_count;
+  }
+
+  Duration handler_time = 100us;
+  bool is_looping = false;
+  std::size_t call_count = 0;
+  std::size_t completion_count = 0;
+  std::size_t success_count = 0;
+  std::set<std::string> executed_requests;
+  std::vector<std::string> refused_requests;
+  const testing::Node* last_server = nullptr;
+};
+
+TEST_F(ParallelConnectionsTest, OneSessionUsesEveryThreadWithinItsSlots) {
+  for (const auto& [depth, slot_count] : {std::pair(32, 1024U), {256, 32U}, {256, 1024U}}) {
+    connect_client(4, {.slot_count = slot_count});
+    start_closed_loop(depth);
+    simulation.run_for(100ms);
+    EXPECT_GT(count_successes(100ms), 3 * (100ms / handler_time))
+        << depth << " calls, " << slot_count << " slots";
+    EXPECT_EQ(get_client_statistics().client_connections, 4U);
+    EXPECT_EQ(get_client_statistics().slots_in_use, std::min<std::size_t>(depth, slot_count));
+    stop_closed_loop();
+  }
+}
+
+TEST_F(ParallelConnectionsTest, ConnectionsFollowTheLoadWithoutOscillating) {
+  connect_client(8);
+  run_open_loop(session, handler_time * 2 / 3, 200ms);
+  EXPECT_THAT(get_client_statistics().client_connections, ::testing::AnyOf(2U, 3U));
+  const std::uint64_t handshake_count = get_client_statistics().handshakes_completed;
+  run_open_loop(session, handler_time * 2 / 3, 1s);
+  EXPECT_EQ(get_client_statistics().handshakes_completed, handshake_count);
+  run_open_loop(session, handler_time * 10, 1500ms);
+  EXPECT_EQ(get_client_statistics().client_connections, 1U);
+  EXPECT_EQ(success_count, call_count);
+
+  start_closed_loop(64);
+  simulation.run_for(200ms);
+  stop_closed_loop();
+  simulation.run_for(3s);
+  EXPECT_EQ(get_client_statistics().client_connections, 1U);
+}
+
+TEST_F(ParallelConnectionsTest, OnlyAClientThatGainsOpensMore) {
+  connect_client(1);
+  start_closed_loop(64);
+  simulation.run_for(200ms);
+  stop_closed_loop();
+  EXPECT_EQ(get_client_statistics().handshakes_completed, 1U) << "the server has one thread";
+
+  connect_client(2);
+  start_closed_loop(1);
+  simulation.run_for(200ms);
+  stop_closed_loop();
+  EXPECT_EQ(get_client_statistics().handshakes_completed, 1U) << "one call at a time";
+
+  // Some of these share a socket with the heavy client.
+  testing::Node& light_client = add_client();
+  std::vector<Session> light_sessions;
+  for (std::uint32_t index = 0; index < 32; ++index)
+    light_sessions.push_back(light_client.open_session(*server, {.connection_index = index}));
+  for (int round = 0; round < 10; ++round) {
+    if (round == 1) start_closed_loop(64);
+    for (const Session& light_session : light_sessions) {
+      for (int index = 0; index < 4; ++index)
+        light_session.call(kEcho, ByteView{}, {}, [](const CallResult&) {});
+    }
+    simulation.run_for(20ms);
+  }
+  stop_closed_loop();
+  EXPECT_EQ(get_client_statistics().client_connections, 2U);
+  EXPECT_EQ(light_client.get_endpoint().get_statistics().handshakes_completed, light_sessions.size());
+}
+
+TEST_F(ParallelConnectionsTest, AllConnectionsLeaveAReplacedServer) {
+  connect_client(4);
+  const testing::Node& successor = add_slow_server(4);
+  const MutableServerName name({server->get_address()});
+  session = client->get_endpoint().open_session(name);
+  start_closed_loop(32);
+  simulation.run_for(100ms);
+  ASSERT_EQ(get_client_statistics().client_connections, 4U);
+  name.set_addresses({successor.get_address()});
+  simulation.run_for(10ms);
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_EQ(last_server, &successor);
+    simulation.run_for(1ms);
+  }
+  stop_closed_loop();
+  EXPECT_EQ(success_count, call_count);
+}
+
+TEST_F(ParallelConnectionsTest, OutcomesAreTrueUnderLossPausesAndRestarts) {
+  connect_client(4);
+  simulation.set_default_link({.faults = {.loss = 0.05, .duplicate = 0.05, .reorder = 0.05}});
+  start_closed_loop(128);
+  std::mt19937 random(1);
+  for (int round = 0; round < 24; ++round) {
+    simulation.run_for(1ms * (random() % 60));
+    if (round % 3 == 0) server->restart();
+    if (round % 3 == 1) server->pause();
+    if (round % 3 == 2) simulation.partition_one_way(*server, *client);
+    simulation.run_for(1ms * (random() % 150));
+    if (server->is_paused()) server->resume();
+    simulation.heal_partitions();
+  }
+  simulation.run_for(300ms);
+  EXPECT_GT(count_successes(100ms), 3 * (100ms / handler_time));
+  stop_closed_loop();
+  simulation.run_for(3s);
+  EXPECT_EQ(get_client_statistics().slots_in_use, 0U);
+  EXPECT_LE(get_client_statistics().client_connections, 1U);
+  for (const std::string& request : refused_requests)
+    EXPECT_FALSE(executed_requests.contains(request)) << request;
+}
+
+}  // namespace
+}  // namespace crpc::test
