@@ -25,10 +25,12 @@ constexpr std::size_t kMaxActionCount = 64;
 constexpr std::uint64_t kMaxPollCount = 200'000;
 constexpr std::array<std::byte, kMaxMessageBytes + 1> kPayload{};
 
+ClusterKey make_key() { return {{std::byte{1}}}; }
+
 class EndpointPair {
  public:
   explicit EndpointPair(ByteView input) : input_(input) {
-    cipher_.add_key({});
+    cipher_.add_key(make_key());
     simulation_.set_send_filter(
         [this](const testing::Datagram& datagram) { return filter_datagram(datagram); });
   }
@@ -52,17 +54,16 @@ class EndpointPair {
 
  private:
   testing::NodeOptions get_node_options() const {
-    return {
-        .credentials = is_insecure_ ? Credentials::make_insecure() : Credentials(ClusterKey{{std::byte{1}}}),
-        .limits = {.max_message_bytes = kMaxMessageBytes,
-                   .max_response_memory_bytes = kMaxMessageBytes,
-                   .max_server_memory_bytes = 2 * kMaxMessageBytes,
-                   .max_deferred_calls = 4,
-                   .max_connections = 4,
-                   .max_unconfirmed_connections = 2},
-        .tuning = {.mtu = (flags_ & 2) != 0 ? 576U : 1500U},
-        .log = [](LogLevel, std::string_view) {},
-        .service_name = (flags_ & 4) != 0 ? "shard/1" : ""};
+    return {.credentials = is_insecure_ ? Credentials::make_insecure() : Credentials(make_key()),
+            .limits = {.max_message_bytes = kMaxMessageBytes,
+                       .max_response_memory_bytes = kMaxMessageBytes,
+                       .max_server_memory_bytes = 2 * kMaxMessageBytes,
+                       .max_deferred_calls = 4,
+                       .max_connections = 4,
+                       .max_unconfirmed_connections = 2},
+            .tuning = {.mtu = (flags_ & 2) != 0 ? 576U : 1500U},
+            .log = [](LogLevel, std::string_view) {},
+            .service_name = (flags_ & 4) != 0 ? "shard/1" : ""};
   }
 
   void register_methods(Endpoint& endpoint) {
