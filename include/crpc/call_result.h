@@ -12,14 +12,27 @@
 
 namespace crpc {
 
-/// Where a call spent its time. Filled only with CallOptions::record_timing.
+/// Where a call spent its time. Filled only with CallOptions::record_timing. The durations add up to the
+/// call's latency; for a retrying session, each is the sum over all attempts.
 struct CallTiming {
+  Duration get_total() const {
+    return queued + paced + network + handler + server_queued + response_queued + backoff + unattributed;
+  }
+  CallTiming& operator+=(const CallTiming& other);
+
   Duration queued{};   ///< Waiting for a connection, a slot or the congestion window.
   Duration paced{};    ///< Waiting for the datagram's departure time.
-  Duration network{};  ///< First transmission to completion, less `server_queued` and `handler`.
-  Duration handler{};  ///< Handler start to its reply, as measured by the server.
+  Duration network{};  ///< On the wire, and recovering from losses.
+  /// Handler start to its reply. For a deferred handler that has not replied, its time so far.
+  Duration handler{};
   std::uint32_t retransmission_count = 0;
-  Duration server_queued{};  ///< Arrival in the server's socket to the handler's start.
+  std::uint32_t retry_count = 0;  ///< Attempts of a retrying session after the first.
+  Duration server_queued{};       ///< Waiting in the server for other calls, before and after the handler.
+  Duration response_queued{};     ///< The answer's arrival in the client's socket to its processing.
+  Duration backoff{};             ///< Between the attempts of a retrying session.
+  /// Time that the server has not accounted for. If a call ends unanswered, the network, the server's queue
+  /// and an inline handler look alike; the timing of its resolution tells them apart.
+  Duration unattributed{};
 };
 
 class Resolution;

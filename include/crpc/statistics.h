@@ -2,43 +2,18 @@
 
 #include <algorithm>
 #include <array>
-#include <atomic>
 #include <bit>
 #include <cstdint>
+#include <map>
 #include <string>
 
+#include "crpc/counter.h"
+#include "crpc/peer_statistics.h"
 #include "crpc/statistics_table.h"
 #include "crpc/status.h"
 #include "crpc/types.h"
 
 namespace crpc {
-
-/// A number that one thread writes and any thread reads.
-class Counter {
- public:
-  Counter() = default;
-  Counter(const Counter& other) : value_(other.get_value()) {}
-  Counter& operator=(const Counter& other) {
-    set_value(other.get_value());
-    return *this;
-  }
-  ~Counter() = default;
-
-  std::uint64_t get_value() const { return value_.load(std::memory_order_relaxed); }
-  void set_value(std::uint64_t value) { value_.store(value, std::memory_order_relaxed); }
-  operator std::uint64_t() const { return get_value(); }  // NOLINT(google-explicit-constructor)
-  void operator+=(std::uint64_t amount) { set_value(get_value() + amount); }
-  void operator-=(std::uint64_t amount) { set_value(get_value() - amount); }
-  void operator++() { *this += 1; }
-  void operator--() { *this -= 1; }
-  /// For a number that several threads write.
-  void add_atomically(std::int64_t amount) {
-    value_.fetch_add(static_cast<std::uint64_t>(amount), std::memory_order_relaxed);
-  }
-
- private:
-  std::atomic<std::uint64_t> value_{0};
-};
 
 /// A log-linear histogram of durations up to 137 s, with a relative error of at most 1/64. One thread
 /// writes it and any thread reads it.
@@ -107,6 +82,9 @@ struct ServerMethodStatistics : MethodStatistics {
 
   /// Handler start to its answer, the worker queue included. At most one sample per millisecond and socket.
   LatencyHistogram handler_time;
+  /// The method's part of the Statistics members of these names.
+  Counter slow_handlers;
+  Counter slow_handler_nanoseconds;
 };
 
 struct KeyStatistics {
@@ -156,6 +134,8 @@ struct KeyStatistics {
   X(handlers_run, counter, "Handler invocations")                                                         \
   X(handlers_failed, counter,                                                                             \
     "Handlers that aborted, reported an unknown outcome or lost their response; not declines")            \
+  X(slow_handlers, counter, "Inline handlers that held their thread for at least 1 ms")                   \
+  X(slow_handler_nanoseconds, counter, "Time in slow inline handlers")                                    \
   X(calls_refused, counter, "Calls that the server or a handler refused as not executed")                 \
   X(duplicate_requests, counter, "Requests recognized as duplicates")                                     \
   X(resets_sent, counter, "RESET datagrams sent")                                                         \
@@ -166,9 +146,25 @@ struct KeyStatistics {
   X(server_memory_bytes, gauge, "Bytes counted against max_server_memory_bytes")                          \
   X(deferred_calls, gauge, "Calls whose handler has not answered yet")
 
+/// Calls X(name, Prometheus type, description) for each number of Statistics that is also kept per thread.
+#define CRPC_FOR_EACH_THREAD_METRIC(X)                                                 \
+  X(loop_busy_nanoseconds, counter, "Time in polls that did work, by thread")          \
+  X(calls_submitted, counter, "Calls submitted by the application, by thread")         \
+  X(handlers_run, counter, "Handler invocations, by thread")                           \
+  X(slow_handlers, counter, "Slow inline handlers, by thread")                         \
+  X(socket_steals, counter, "Polls in which the thread did the work of a late thread") \
+  X(stuck_threads, gauge, "1 if the server thread has not polled for half a second")
+
+#define CRPC_DECLARE_METRIC(name, type, description) Counter name;
+
+struct ThreadStatistics {
+  ThreadStatistics& operator+=(const ThreadStatistics& other);
+
+  CRPC_FOR_EACH_THREAD_METRIC(CRPC_DECLARE_METRIC)
+};
+
 /// The numbers of one endpoint, or the sum over several. A copy is a snapshot.
 struct Statistics {
-#define CRPC_DECLARE_METRIC(name, type, description) Counter name;
   CRPC_FOR_EACH_METRIC(CRPC_DECLARE_METRIC)
 #undef CRPC_DECLARE_METRIC
 
@@ -178,6 +174,8 @@ struct Statistics {
   LatencyHistogram round_trip_time;
   /// Server: arrival in the socket to departure of the answer, inline handlers included.
   LatencyHistogram server_delay;
+  /// Server: the time that each datagram waited in the socket.
+  LatencyHistogram server_queue_delay;
 
   /// Client: completed calls by method id, without names. Each attempt of a retried call counts.
   StatisticsTable<MethodStatistics> client_methods;
@@ -185,11 +183,18 @@ struct Statistics {
   StatisticsTable<ServerMethodStatistics> server_methods;
   /// Server: the keys that clients have used, by key id and name.
   StatisticsTable<KeyStatistics> keys;
+  /// Client: calls by the address of their server.
+  PeerStatisticsTable peers;
+  /// The threads of a Server or Client by index, with the name "server" or "client". Empty for an Endpoint.
+  StatisticsTable<ThreadStatistics> threads;
 
   Statistics& operator+=(const Statistics& other);
 };
 
 /// Returns `statistics` in the Prometheus text exposition format, with the prefix "crpc_".
 std::string format_prometheus(const Statistics& statistics);
+/// Returns one text for several Servers, Clients or Endpoints, with each key of `components` as the label
+/// `component`. Their separate texts cannot be concatenated, because they would declare each metric twice.
+std::string format_prometheus(const std::map<std::string, Statistics>& components);
 
 }  // namespace crpc

@@ -46,4 +46,18 @@ std::string CallResult::get_error_message() const {
   return std::string(completion_.payload.empty() ? to_string(status) : as_text(completion_.payload));
 }
 
+CallTiming& CallTiming::operator+=(const CallTiming& other) {
+  queued += other.queued;
+  paced += other.paced;
+  network += other.network;
+  handler += other.handler;
+  retransmission_count += other.retransmission_count;
+  retry_count += other.retry_count;
+  server_queued += other.server_queued;
+  response_queued += other.response_queued;
+  backoff += other.backoff;
+  unattributed += other.unattributed;
+  return *this;
+}
+
 }  // namespace crpc

@@ -47,7 +47,9 @@ void BatchReceiver::dispatch_batch(const ReceivedBatch& batch, Duration queue_de
     }
     offset += byte_count;
   }
-  if (server_ != nullptr) server_->finish_batch(batch, queue_delay, now);
+  if (server_ == nullptr) return;
+  server_->finish_batch(batch, queue_delay, now);
+  context_.thread->slow_handlers.end_interval(*context_.clock);
 }
 
 void BatchReceiver::dispatch_datagram(ByteView datagram, const ReceivedBatch& batch, Duration queue_delay,

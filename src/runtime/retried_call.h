@@ -41,6 +41,26 @@ struct alignas(64) RetriedCall {
     options.deadline = compute_deadline(call_options, now);
     options.metadata = MetadataView(ByteView(bytes).first(metadata.size()));
     needs_reset = is_large || options.on_resolution;
+    is_timed = options.record_timing;
+    if (is_timed) [[unlikely]] {
+      submit_time = now;
+      earlier_timing = {};
+    }
+  }
+
+  /// Returns the timing of the whole call, given that of its latest attempt or null.
+  CallTiming sum_timings(const CallTiming* attempt_timing, TimePoint now) const {
+    CallTiming timing = earlier_timing;
+    if (attempt_timing != nullptr) timing += *attempt_timing;
+    timing.retry_count = attempt_count - 1;
+    // The attempt's own timing ends with its result, so it lacks the wait since.
+    const Duration wait_duration = std::max(now - submit_time - timing.get_total(), Duration::zero());
+    if (is_in_backoff) {
+      timing.backoff += wait_duration;
+    } else if (result && attempt_timing == result->get_completion().timing) {
+      timing.unattributed += wait_duration;
+    }
+    return timing;
   }
 
   Submission make_submission() const {
@@ -78,6 +98,7 @@ struct alignas(64) RetriedCall {
   RetriedCallPointer attempt_reference;
   std::uint32_t attempt_count = 0;
   bool is_in_backoff = false;
+  bool is_timed = false;
   /// `large_request`, `options.on_resolution` or `result` may be set.
   bool needs_reset = false;
   /// Status::kCancelled or Status::kClosed once the application has ended the call.
@@ -93,6 +114,9 @@ struct alignas(64) RetriedCall {
   /// The metadata, followed by the request unless that is in `large_request`.
   std::vector<std::byte> bytes;
   Buffer large_request;
+  /// These two are set if `is_timed`. The timing ends at the start of the latest attempt.
+  TimePoint submit_time;
+  CallTiming earlier_timing;
 };
 
 /// Finds the calls of a session by id, and reuses their memory: it is usually allocated and freed by

@@ -94,6 +94,8 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
   using CallPointer = RetriedCallPointer;
 
   void start_attempt(const CallPointer& call) {
+    if (call->is_timed && call->result) [[unlikely]]
+      call->earlier_timing = call->sum_timings(call->result->get_completion().timing, get_time());
     const bool is_first = ++call->attempt_count == 1;
     CRPC_ASSERT(is_first || call->result->execution == Execution::kNotExecuted);
     end_backoff(*call);
@@ -166,10 +168,14 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
       const CallResult result = std::move(*call->result);
       Completion completion = result.get_completion();
       completion.execution = Execution::kNotExecuted;
+      completion.timing = resolution.get_completion().timing;
       return complete_call(*call, completion);
     }
     // A later poll orders this after the callback, and after the return of a blocking call.
-    const auto report_resolution = [call, resolution] { call->options.on_resolution(resolution); };
+    const auto report_resolution = [call,
+                                    resolution = add_earlier_attempts(*call, resolution.get_completion())] {
+      call->options.on_resolution(resolution);
+    };
     const bool must_report = call->options.on_resolution && !post_continuation(report_resolution);
     if (call->callback) complete_call(*call, call->result->get_completion());
     if (must_report) report_resolution();
@@ -248,7 +254,27 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     }
   }
 
+  /// Returns a result that owns `completion`, with the timing of the whole call.
+  CallResult add_earlier_attempts(const RetriedCall& call, Completion completion) const {
+    CallTiming timing;
+    if (call.is_timed) {
+      // A call that ends during its backoff has a completion of this session's own.
+      if (completion.timing == nullptr && call.result)
+        completion.timing = call.result->get_completion().timing;
+      timing = call.sum_timings(completion.timing, get_time());
+      completion.timing = &timing;
+    }
+    const CallResult borrowed_result(completion);
+    return CallResult(borrowed_result);
+  }
+
   void complete_call(RetriedCall& call, const Completion& completion) {
+    if (call.is_timed) [[unlikely]]
+      return invoke_callback(call, add_earlier_attempts(call, completion).get_completion());
+    invoke_callback(call, completion);
+  }
+
+  void invoke_callback(RetriedCall& call, const Completion& completion) {
     remove_call(call);
     end_backoff(call);
     cancel_timer(call);

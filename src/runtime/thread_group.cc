@@ -81,7 +81,18 @@ void ThreadGroup::set_credentials(const Credentials& credentials) {
 Statistics ThreadGroup::get_statistics() const {
   check_not_inherited();
   Statistics total;
-  for (const auto& thread : threads_) thread->add_statistics(total);
+  const std::string_view role = owner_name_ == "Server" ? "server" : "client";
+  for (std::uint32_t index = 0; index < threads_.size(); ++index) {
+    // A thread's numbers are what it adds to the total. A copy of its histograms would double the cost.
+    ThreadStatistics& row = total.threads.find_or_add_row(index, role);
+#define CRPC_SUBTRACT_TOTAL(name, type, description) row.name -= total.name;
+#define CRPC_ADD_TOTAL(name, type, description) row.name += total.name;
+    CRPC_FOR_EACH_THREAD_METRIC(CRPC_SUBTRACT_TOTAL)
+    threads_[index]->add_statistics(total);
+    CRPC_FOR_EACH_THREAD_METRIC(CRPC_ADD_TOTAL)
+#undef CRPC_SUBTRACT_TOTAL
+#undef CRPC_ADD_TOTAL
+  }
   return total;
 }
 

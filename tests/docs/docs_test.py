@@ -86,7 +86,8 @@ class DocsTest(unittest.TestCase):
 
     def test_operations_lists_exactly_the_metrics(self) -> None:
         expected_names = set(re.findall(r"^  X\((\w+),", read_file("include/crpc/statistics.h"), re.M))
-        histograms = re.findall(r'append_histogram\(output, "(\w+)"', read_file("src/api/statistics.cc"))
+        expected_names = {name.replace("_nanoseconds", "_seconds") for name in expected_names}
+        histograms = re.findall(r'write_histogram\("(\w+)"', read_file("src/api/prometheus.cc"))
         expected_names |= {f"{name}_seconds" for name in histograms}
         rows = re.findall(r"^\|.*", read_section("operations.md", "Metrics"), re.MULTILINE)
         self.assertEqual(set(re.findall(r"`(\w+)`", " ".join(rows))), expected_names)

@@ -1,3 +1,5 @@
+#include <cstdio>
+
 #include "runtime/loopback_fixture.h"
 
 namespace crpc::test {
@@ -63,6 +65,60 @@ TEST_F(MetricsTest, TimeInABlockedServerThreadIsNotNetworkTime) {
   std::this_thread::sleep_for(50ms);
   blocker.release_thread();
   EXPECT_GE(results.take_value().get_timing().server_queued, 49ms);
+}
+
+TEST_F(MetricsTest, EachThreadHasItsOwnSeries) {
+  create_server({.thread_count = 3});
+  server->register_method(kCustom, [](ServerCall call) {
+    std::this_thread::sleep_for(5ms);
+    call.respond(ByteView());
+  });
+  start_and_connect();
+  server->post_task(2, [this](Endpoint&) { blocker.block_thread(); });
+  blocker.wait_until_blocked();
+  ASSERT_TRUE(call_text(kCustom, "").is_ok());
+  ASSERT_TRUE(wait_until([&] { return server->get_statistics().stuck_threads > 0; }));
+  const Statistics statistics = server->get_statistics();
+  blocker.release_thread();
+  const auto& threads = statistics.threads;
+  EXPECT_EQ(threads.find_row(0)->slow_handlers + threads.find_row(1)->slow_handlers, 1U);
+  EXPECT_EQ(threads.find_row(2)->handlers_run, 0U);
+  EXPECT_THAT(format_prometheus(statistics),
+              HasSubstr("\ncrpc_thread_stuck_threads{role=\"server\",thread=\"2\"} 1\n"));
+  EXPECT_THAT(format_prometheus(client->get_statistics()),
+              HasSubstr("\ncrpc_thread_calls_submitted_total{role=\"client\",thread=\"0\"} 1\n"));
+}
+
+/// Returns the exit status of `promtool check metrics`, which prints its findings.
+int check_with_promtool(const std::string& text) {
+  FILE* const input = popen("promtool check metrics", "w");  // NOLINT(cert-env33-c)
+  if (input == nullptr) return -1;
+  std::fwrite(text.data(), 1, text.size(), input);
+  return pclose(input);
+}
+
+TEST_F(MetricsTest, PromtoolAcceptsServerAndClient) {
+  create_server({.thread_count = 2, .service_name = "balances/7"});
+  server->register_method(kCustom, [](ServerCall call) { call.fail(""); }, {.name = "a\"b\\c\nd"});
+  start_and_connect();
+  ASSERT_TRUE(call_text(kEcho, "").is_ok());
+  ASSERT_FALSE(call_text(kCustom, "").is_ok());
+  Statistics statistics = server->get_statistics();
+  EXPECT_EQ(check_with_promtool(format_prometheus(statistics)), 0);
+  EXPECT_EQ(check_with_promtool(format_prometheus(client->get_statistics())), 0);
+
+  const std::string text = format_prometheus({{"shard", statistics}, {"frontend", client->get_statistics()}});
+  EXPECT_EQ(check_with_promtool(text), 0);
+  EXPECT_THAT(text, HasSubstr("\ncrpc_calls_failed_total{component=\"frontend\"} 1\n"
+                              "crpc_calls_failed_total{component=\"shard\"} 0\n"));
+  statistics += client->get_statistics();
+  EXPECT_EQ(check_with_promtool(format_prometheus(statistics)), 0);
+}
+
+TEST_F(MetricsTest, DurationsAreExportedInSeconds) {
+  Statistics statistics;
+  statistics.loop_busy_nanoseconds += 1'500'000'000;
+  EXPECT_THAT(format_prometheus(statistics), HasSubstr("\ncrpc_loop_busy_seconds_total 1.5\n"));
 }
 
 }  // namespace

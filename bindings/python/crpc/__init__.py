@@ -10,13 +10,13 @@ from ._client import Client, Credentials, MutableServerName
 from ._enums import Execution, Priority, Status
 from ._errors import Error, ExecutedError, NotExecutedError, UnknownOutcomeError
 from ._native import derive_method_id
-from ._result import CallResult
+from ._result import CallResult, CallTiming
 from ._session import BoundMethod, Session, make_retrying_session
 
 __version__ = _native.VERSION
 
 __all__ = [
-    "BoundMethod", "Call", "CallResult", "Client", "Credentials", "Error", "ExecutedError", "Execution",
-    "MutableServerName", "NotExecutedError", "Priority", "Session", "Status", "UnknownOutcomeError",
-    "derive_method_id", "make_retrying_session",
+    "BoundMethod", "Call", "CallResult", "CallTiming", "Client", "Credentials", "Error", "ExecutedError",
+    "Execution", "MutableServerName", "NotExecutedError", "Priority", "Session", "Status",
+    "UnknownOutcomeError", "derive_method_id", "make_retrying_session",
 ]

@@ -46,9 +46,10 @@ def wait_or_cancel_blocking(pending: _native.PendingResult,
 
 async def _submit_and_wait(session: _native.Session, method: int, request: bytes, timeout: float | None,
                            deadline: float | None, priority: int, metadata: Metadata | None,
+                           record_timing: bool,
                            decode_response: Callable[[bytes], Response]) -> CallResult[Response]:
     dispatcher = get_dispatcher()  # First, so that an Error always means that nothing was submitted.
-    pending = session.start_call(method, request, timeout, deadline, priority, metadata)
+    pending = session.start_call(method, request, timeout, deadline, priority, metadata, record_timing)
     try:
         await dispatcher.create_future(pending)
     except BaseException:
@@ -58,7 +59,7 @@ async def _submit_and_wait(session: _native.Session, method: int, request: bytes
 
 
 def make_call_coroutine(session: _native.Session, method: int, request: BytesLike, timeout: float | None,
-                        deadline: float | None, priority: int, metadata: Metadata | None,
+                        deadline: float | None, priority: int, metadata: Metadata | None, record_timing: bool,
                         decode_response: Callable[[bytes], Response]) -> CallCoroutine[Response]:
     """Returns a coroutine that submits a call, waits for it, and cancels it if the task is cancelled.
 
@@ -67,4 +68,4 @@ def make_call_coroutine(session: _native.Session, method: int, request: BytesLik
     if metadata is not None and hasattr(metadata, "keys"):  # start_call reports any other type.
         metadata = dict(metadata)
     return _submit_and_wait(session, method, _native.copy_request(request), timeout, deadline, priority,
-                            metadata, decode_response)
+                            metadata, record_timing, decode_response)

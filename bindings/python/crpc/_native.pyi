@@ -1,5 +1,6 @@
 import os
 from collections.abc import Mapping
+from typing import Any
 
 VERSION: str
 
@@ -20,8 +21,9 @@ class CompletionQueue:
 
 
 class PendingResult:
-    def wait_for_fields(self) -> tuple[str, str, bytes, str, int, str | None]:
-        """Returns the status, the execution, the response, the error message and code, and the redirect address."""
+    def wait_for_fields(self) -> tuple[str, str, bytes, str, int, str | None, dict[str, Any] | None]:
+        """Returns the status, the execution, the response, the error message and code, the redirect
+        address and the fields of CallTiming."""
 
     def wait_until_ready(self, timeout: float, /) -> bool: ...
     def spin_until_ready(self) -> bool: ...
@@ -34,7 +36,7 @@ class PendingResult:
 class Session:
     def start_call(self, method: int, request: bytes | bytearray | memoryview, timeout: float | None,
                    deadline: float | None, priority: int, metadata: Mapping[str, str | bytes] | None,
-                   /) -> PendingResult: ...
+                   record_timing: bool, /) -> PendingResult: ...
 
     def add_retries(self, max_attempts: int | None, initial_backoff: float | None, max_backoff: float | None,
                     budget_ratio: float | None, budget_burst: int | None, resolution_timeout: float | None,

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Any, Generic, NoReturn, TypeVar
 
 from . import _native
@@ -23,20 +24,38 @@ _ERROR_TYPES = {
 }
 
 
+@dataclass(frozen=True)
+class CallTiming:
+    """Where a call spent its time. The durations are in seconds, and add up to the call's latency."""
+
+    queued: float
+    paced: float
+    network: float
+    server_queued: float
+    handler: float
+    response_queued: float
+    backoff: float
+    unattributed: float
+    retransmission_count: int
+    retry_count: int
+
+
 class CallResult(Generic[Response]):
     """The outcome of a call. `status` says how it completed, and `execution` whether its handler ran."""
 
-    __slots__ = ("status", "execution", "error_message", "error_code", "redirect_address", "_response",
-                 "_resolution", "_decode_response")
+    __slots__ = ("status", "execution", "error_message", "error_code", "redirect_address", "timing",
+                 "_response", "_resolution", "_decode_response")
 
     def __init__(self, pending: _native.PendingResult, decode_response: Callable[[bytes], Response]) -> None:
         """Blocks until `pending` is ready."""
-        status, execution, response, error_message, error_code, redirect_address = pending.wait_for_fields()
+        (status, execution, response, error_message, error_code, redirect_address,
+         timing) = pending.wait_for_fields()
         self.status: Status = _STATUSES[status]
         self.execution: Execution = _EXECUTIONS[execution]
         self.error_message: str = error_message
         self.error_code: int = error_code
         self.redirect_address: str | None = redirect_address
+        self.timing: CallTiming | None = None if timing is None else CallTiming(**timing)
         if execution == "unknown":
             self._resolution = pending.get_resolution()
             self._decode_response = decode_response

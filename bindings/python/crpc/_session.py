@@ -23,31 +23,34 @@ class Session(ProcessLocal):
 
     def call_blocking(self, method: int, request: BytesLike, *, timeout: float | None = None,
                       deadline: float | None = None, priority: Priority = Priority.NORMAL,
-                      metadata: Metadata | None = None) -> CallResult[bytes]:
+                      metadata: Metadata | None = None, record_timing: bool = False) -> CallResult[bytes]:
         """Submits a call and waits for its result. Other threads run meanwhile.
 
         `timeout` is in seconds, and `deadline` is a value of time.monotonic(). The earlier applies; with
-        neither, the timeout is 1 s. Ctrl-C cancels the call, which may still have taken effect.
+        neither, the timeout is 1 s. Ctrl-C cancels the call, which may still have taken effect. With
+        `record_timing`, the result has a `timing`.
         """
-        pending = self._native_session.start_call(method, request, timeout, deadline, priority, metadata)
+        pending = self._native_session.start_call(method, request, timeout, deadline, priority, metadata,
+                                                  record_timing)
         return wait_or_cancel_blocking(pending, bytes)
 
     def call(self, method: int, request: BytesLike, *, timeout: float | None = None,
              deadline: float | None = None, priority: Priority = Priority.NORMAL,
-             metadata: Metadata | None = None) -> CallCoroutine[bytes]:
+             metadata: Metadata | None = None, record_timing: bool = False) -> CallCoroutine[bytes]:
         """The asyncio form of call_blocking. It copies its arguments, and its coroutine submits the call.
 
         Cancelling the task cancels the call, which may still have taken effect. To learn whether it did, use
         start_call.
         """
         return make_call_coroutine(self._native_session, method, request, timeout, deadline, priority,
-                                   metadata, bytes)
+                                   metadata, record_timing, bytes)
 
     def start_call(self, method: int, request: BytesLike, *, timeout: float | None = None,
                    deadline: float | None = None, priority: Priority = Priority.NORMAL,
-                   metadata: Metadata | None = None) -> Call[bytes]:
+                   metadata: Metadata | None = None, record_timing: bool = False) -> Call[bytes]:
         """Submits a call without waiting for it. The parameters are those of call_blocking."""
-        pending = self._native_session.start_call(method, request, timeout, deadline, priority, metadata)
+        pending = self._native_session.start_call(method, request, timeout, deadline, priority, metadata,
+                                                  record_timing)
         return Call(pending, bytes)
 
     def close(self) -> None:
@@ -94,23 +97,25 @@ class BoundMethod(ProcessLocal, Generic[Request, Response]):
 
     def call_blocking(self, request: Request, *, timeout: float | None = None,
                       deadline: float | None = None, priority: Priority = Priority.NORMAL,
-                      metadata: Metadata | None = None) -> CallResult[Response]:
-        pending = self._submit_request(request, timeout, deadline, priority, metadata)
+                      metadata: Metadata | None = None, record_timing: bool = False) -> CallResult[Response]:
+        pending = self._submit_request(request, timeout, deadline, priority, metadata, record_timing)
         return wait_or_cancel_blocking(pending, self._decode_response)
 
     def call(self, request: Request, *, timeout: float | None = None,
              deadline: float | None = None, priority: Priority = Priority.NORMAL,
-             metadata: Metadata | None = None) -> CallCoroutine[Response]:
+             metadata: Metadata | None = None, record_timing: bool = False) -> CallCoroutine[Response]:
         return make_call_coroutine(self._native_session, self.method_id, self._encode_request(request),
-                                   timeout, deadline, priority, metadata, self._decode_response)
+                                   timeout, deadline, priority, metadata, record_timing, self._decode_response)
 
     def start_call(self, request: Request, *, timeout: float | None = None,
                    deadline: float | None = None, priority: Priority = Priority.NORMAL,
-                   metadata: Metadata | None = None) -> Call[Response]:
-        pending = self._submit_request(request, timeout, deadline, priority, metadata)
+                   metadata: Metadata | None = None, record_timing: bool = False) -> Call[Response]:
+        pending = self._submit_request(request, timeout, deadline, priority, metadata, record_timing)
         return Call(pending, self._decode_response)
 
     def _submit_request(self, request: Request, timeout: float | None, deadline: float | None,
-                        priority: Priority, metadata: Metadata | None) -> _native.PendingResult:
+                        priority: Priority, metadata: Metadata | None,
+                        record_timing: bool) -> _native.PendingResult:
         return self._native_session.start_call(
-            self.method_id, self._encode_request(request), timeout, deadline, priority, metadata)
+            self.method_id, self._encode_request(request), timeout, deadline, priority, metadata,
+            record_timing)

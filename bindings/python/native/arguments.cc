@@ -23,6 +23,11 @@ Object take_reference(PyObject* object) {
 
 }  // namespace
 
+bool convert_boolean(py::handle value, std::string_view name) {
+  if (!PyBool_Check(value.ptr())) throw_type_error(value, name, "a bool");
+  return value.ptr() == Py_True;
+}
+
 std::uint64_t convert_integer(py::handle value, std::string_view name, std::uint64_t maximum) {
   if (!PyIndex_Check(value.ptr())) throw_type_error(value, name, "an integer");
   const auto integer = take_reference<py::int_>(PyNumber_Index(value.ptr()));

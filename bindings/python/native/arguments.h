@@ -17,6 +17,7 @@ namespace crpc::python {
 
 namespace py = pybind11;
 
+bool convert_boolean(py::handle value, std::string_view name);
 std::uint64_t convert_integer(py::handle value, std::string_view name, std::uint64_t maximum);
 
 /// Leaves `option` at its default if `value` is None.

@@ -84,10 +84,11 @@ void define_client(py::module_& module) {
 }
 
 ResultHandle start_call(const SessionHandle& session, py::handle method, py::handle request,
-                        py::handle timeout, py::handle deadline, py::handle priority, py::handle metadata) {
+                        py::handle timeout, py::handle deadline, py::handle priority, py::handle metadata,
+                        py::handle record_timing) {
   const auto method_id =
       static_cast<MethodId>(convert_integer(method, "method", std::numeric_limits<MethodId>::max()));
-  CallOptions options;
+  CallOptions options{.record_timing = convert_boolean(record_timing, "record_timing")};
   set_duration_option(options.timeout, timeout, "timeout");
   if (!deadline.is_none()) options.deadline = convert_deadline(deadline);
   options.priority =
@@ -118,6 +119,23 @@ void define_session(py::module_& module) {
       .def("close", [](const SessionHandle& handle) { handle.session.close(); });
 }
 
+py::object convert_timing(const CallTiming* timing) {
+  if (timing == nullptr) return py::none();
+  py::dict fields;
+  for (const auto& [name, duration] : {std::pair("queued", timing->queued),
+                                       {"paced", timing->paced},
+                                       {"network", timing->network},
+                                       {"server_queued", timing->server_queued},
+                                       {"handler", timing->handler},
+                                       {"response_queued", timing->response_queued},
+                                       {"backoff", timing->backoff},
+                                       {"unattributed", timing->unattributed}})
+    fields[name] = std::chrono::duration<double>(duration).count();
+  fields["retransmission_count"] = timing->retransmission_count;
+  fields["retry_count"] = timing->retry_count;
+  return fields;
+}
+
 py::tuple wait_for_fields(const ResultHandle& handle) {
   handle.wait_until_ready(Duration::max());
   const CallResult& result = handle.get_pending_result().get_result();
@@ -125,7 +143,8 @@ py::tuple wait_for_fields(const ResultHandle& handle) {
   return py::make_tuple(to_string(result.status), to_string(result.execution),
                         py::bytes(as_text(result.response())), decode_text(result.get_error_message()),
                         result.get_error_code(),
-                        redirect_address ? std::optional(redirect_address->to_string()) : std::nullopt);
+                        redirect_address ? std::optional(redirect_address->to_string()) : std::nullopt,
+                        convert_timing(result.get_completion().timing));
 }
 
 void define_result(py::module_& module) {

@@ -45,6 +45,9 @@ enum class CallState : std::uint8_t {
 struct CallExtras {
   std::function<void(const CallResult&)> on_resolution;
   CallTiming timing;
+  /// For a timed call: the server has sent PENDING, and a TIMING frame.
+  bool is_deferred = false;
+  bool has_server_timing = false;
 };
 
 /// The arguments of Session::call. They are borrowed until the submission returns.

@@ -84,7 +84,7 @@ void CallExchange::finish_call(DetachedCall& call, const Completion& completion,
   // An answer proves nothing about the byte ranges in flight, because it may predate them.
   if (call.transfer && call.transfer->unsettled_range_count > 0) {
     erase_call(deadlines_, call);
-    queues_.report_outcome(call, completion, true, now);
+    report_outcome(call, completion, true, now);
     return;
   }
   release_resources(call);
@@ -127,10 +127,11 @@ void CallExchange::abandon_call(std::uint64_t sequence, const CallError& error, 
 
 void CallExchange::abandon_call(DetachedCall& call, const CallError& error, TimePoint now) {
   const Completion completion = describe_error(call, error);
+  delays_.end_deferral(call, now);
   if (completion.execution == Execution::kUnknown) {
     erase_call(deadlines_, call);
     query_call(call);
-    queues_.report_outcome(call, completion, false, now);
+    report_outcome(call, completion, false, now);
     return;
   }
   if (completion.execution == Execution::kExecuted)
@@ -301,6 +302,7 @@ void CallExchange::handle_pending(DetachedCall& call, TimePoint now) {
   calls_.release_sequence(call);
   set_state(call, CallState::kPending);
   poller_.add_call(call, now);
+  delays_.begin_deferral(call, now);
   // The whole request has arrived, and the server has dropped the allowance.
   if (call.transfer) {
     call.transfer->allowance_bytes = 0;
@@ -312,6 +314,7 @@ void CallExchange::record_outcome(const DetachedCall& call, std::size_t transfer
   predictor_.record_response(call.method, transfer_bytes);
   if (call.pending_time == TimePoint{}) return;
   poller_.record_outcome(call, now);
+  delays_.end_deferral(call, now);
   poll_stall_detector_.record_progress();
 }
 
@@ -319,6 +322,7 @@ void CallExchange::handle_frame(const TimingFrame& frame, TimePoint /*now*/) {
   const Call* call = calls_.is_requested(frame.sequence) ? &calls_.window[frame.sequence]
                                                          : calls_.find_detached_call(frame.sequence);
   if (call == nullptr || call->extras == nullptr) return;
+  call->extras->has_server_timing = true;
   call->extras->timing.server_queued = kTick * std::int64_t{frame.queued_ticks};
   call->extras->timing.handler = kTick * std::int64_t{frame.handler_ticks};
 }
@@ -355,7 +359,10 @@ PacketVerdict CallExchange::settle_packet(std::uint64_t packet_number, bool is_a
   double lost_item_count = 0;
   for (; !items_.empty() && items_.front().packet_number == packet_number; items_.pop_front(), ++item_count) {
     const SentItem& item = items_.front();
-    if (item.kind == SentItem::Kind::kRequests && item.range.end <= calls_.window.get_watermark()) continue;
+    if (item.kind == SentItem::Kind::kRequests && item.range.end <= calls_.window.get_watermark()) {
+      delays_.count_requests(item.range.size());
+      continue;
+    }
     const std::size_t missing_count = count_missing(item, is_acked);
     if (missing_count > 0 && !is_overdue) return {};
     // Without memory for a response, the client itself discards the bytes of the allowance.
@@ -423,6 +430,7 @@ void CallExchange::settle_item(const SentItem& item, std::size_t missing_count, 
   const bool is_lost = missing_count > 0;
   switch (item.kind) {
     case SentItem::Kind::kRequests:
+      delays_.count_requests(item.range.size());
       if (!is_lost) return;
       lost_requests_.push_back(item.range);
       if (item.range.begin <= calls_.window.get_watermark())

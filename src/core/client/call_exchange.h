@@ -23,8 +23,9 @@ class CallExchange {
   /// Returns the error with which a call is to be abandoned, or nothing to keep it.
   using CallSelector = std::function<std::optional<CallError>(const Call&)>;
 
-  CallExchange(CoreContext& context, CallQueues& queues, const Channel& channel)
-      : queues_(queues), channel_(channel), context_(context) {}
+  CallExchange(CoreContext& context, CallQueues& queues, const Channel& channel,
+               std::shared_ptr<PeerStatistics> peer_statistics)
+      : queues_(queues), channel_(channel), context_(context), delays_(std::move(peer_statistics)) {}
 
   // Admission.
 
@@ -141,6 +142,7 @@ class CallExchange {
   // State.
 
   const RequestWriter& get_requests() const { return requests_; }
+  DelayRecorder& get_delays() { return delays_; }
   TransferSet& get_transfers() { return transfers_; }
   const TransferSet& get_transfers() const { return transfers_; }
   std::size_t get_call_count() const { return call_count_; }
@@ -174,11 +176,16 @@ class CallExchange {
     --call_count_;
     queues_.release_slot(call);
   }
+  [[gnu::always_inline]] void report_outcome(Call& call, const Completion& completion, bool is_final,
+                                             TimePoint now) {
+    delays_.record_outcome(call, completion, now);
+    queues_.report_outcome(call, completion, is_final, now);
+  }
   /// Returns the slot of `call` and reports its final outcome, unless that was done before.
   [[gnu::always_inline]] void end_call(Call& call, const Completion& completion, TimePoint now) {
     call.state = CallState::kDone;
     release_slot(call);
-    queues_.report_outcome(call, completion, true, now);
+    report_outcome(call, completion, true, now);
     queues_.release_session(*call.session);
   }
   /// Reports the final outcome. The call ends now, or once its byte ranges in flight are settled.
@@ -233,9 +240,10 @@ class CallExchange {
   CallQueues& queues_;
   const Channel& channel_;
   CoreContext& context_;
+  DelayRecorder delays_;
   ResponseSizePredictor predictor_;
   CallTable calls_;
-  RequestWriter requests_{calls_.window, context_.statistics};
+  RequestWriter requests_{calls_.window, context_.statistics, delays_.get_statistics()};
 
   /// In order of packet number.
   RingQueue<SentItem> items_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/client/delay_recorder.h"
 #include "util/prefetch.h"
 
 namespace crpc::detail {
@@ -88,12 +89,8 @@ void CallQueues::report_with_extras(Call& call, Completion completion, bool is_f
   if (call.extras == nullptr) return;
   CallExtras& extras = *call.extras;
   if (call.is_timed()) {
-    CallTiming& timing = extras.timing;
-    const Duration elapsed = now - call.submit_time;
-    if (!call.is_transmitted) timing.queued = elapsed;
-    timing.network = std::max(Duration::zero(),
-                              elapsed - timing.queued - timing.paced - timing.server_queued - timing.handler);
-    completion.timing = &timing;
+    if (!call.is_transmitted) extras.timing.queued = now - call.submit_time;
+    completion.timing = &extras.timing;
   }
   if (!call.is_completed) {
     run_callback(call, completion, now);
@@ -116,6 +113,9 @@ void CallQueues::fail_queued_calls(Peer& peer, const CallError& error) {
 void CallQueues::deliver_failures(TimePoint now) {
   for (const auto& [call, error] : failures_) {
     CRPC_ASSERT(!call->is_transmitted);
+    PeerStatistics& peer_statistics = *call->session->peer->statistics;
+    count_completion(peer_statistics, error.status, now - call->submit_time);
+    add_duration(peer_statistics.queue_nanoseconds, now - call->submit_time);
     report_outcome(*call, describe_error(*call, error), true, now);
     release_session(*call->session);
     destroy_call(*call);

@@ -39,7 +39,7 @@ std::uint64_t to_milliseconds(Duration duration) {
 ClientConnection::Link::Link(CoreContext& context, CallQueues& queues, const Peer& peer,
                              const Channel& opened_channel, const Welcome& welcome, Duration initial_rtt)
     : channel(opened_channel),
-      exchange(context, queues, channel),
+      exchange(context, queues, channel, peer.statistics),
       congestion(static_cast<std::uint32_t>(welcome.handshake.client_connection_id ^ welcome.connection_id)),
       recovery(initial_rtt, congestion, context.statistics, context.client_load),
       mtu(context, channel, context.clock->get_time()),
@@ -65,6 +65,7 @@ ClientConnection::ClientConnection(std::uint64_t id, CoreContext& context, CallQ
     peer_.connection = this;
   }
   peer_.connections.push_back(this);
+  select_peer_statistics();
   ++context_.statistics.client_connections;
 }
 
@@ -72,6 +73,11 @@ ClientConnection::~ClientConnection() {
   if (link_) context_.protector.erase_keys(link_->channel.keys);
   std::erase(peer_.connections, this);
   --context_.statistics.client_connections;
+}
+
+void ClientConnection::select_peer_statistics() {
+  peer_.statistics = context_.statistics.peers.share_row(handshake_.get_route().address.to_string(),
+                                                         peer_.verifier.get_service_name());
 }
 
 void ClientConnection::set_state(State state) {
@@ -87,6 +93,7 @@ void ClientConnection::handle_welcome(const Welcome& welcome, const Address& sou
     ++context_.statistics.datagrams_malformed;
     return;
   }
+  select_peer_statistics();  // The server may have stated its service name.
   link_.emplace(context_, queues_, peer_, *channel, welcome, handshake_.estimate_rtt(arrival_time));
   welcome_source_ = source;
   peer_.answer_delay = arrival_time - handshake_.get_first_hello_time();
@@ -152,8 +159,10 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   }
 
   PacketWindow& packets = link_->channel.received_packets;
-  if (header.packet_number < packets.get_highest()) link_->recovery.record_reordering();
-  if (header.packet_number > packets.get_highest() + 1) {
+  const bool is_reordered = header.packet_number < packets.get_highest();
+  const bool has_gap = header.packet_number > packets.get_highest() + 1;
+  if (is_reordered) link_->recovery.record_reordering();
+  if (has_gap) {
     link_->recovery.record_missing_reply();
     link_->exchange.record_missing_reply();
     link_->mtu.record_missing_reply(now);
@@ -166,6 +175,10 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   if (const TimePoint send_time = link_->recovery.get_acked_send_time(); send_time != previous_send_time)
     peer_.answer_delay = arrival_time - send_time;
   silent_peer_entry_.set_silent(is_silent());
+  DelayRecorder& delays = link_->exchange.get_delays();
+  delays.begin_datagram(arrival_time, now, has_gap);
+  if ((ack->flags & AckHeader::kDelayFlag) != 0 && !is_reordered)
+    delays.record_network_rtt(peer_.answer_delay - kTick * std::int64_t{ack->ack_delay_ticks});
   const ByteView frames = plaintext->subspan(sizeof(AckHeader));
   if (starts_with_path_frame(frames)) [[unlikely]]
     handle_path_frames(frames);
@@ -180,6 +193,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
       (ack->flags & AckHeader::kDelayFlag) != 0)
     peer_.connection_count.record_ack_delay(kTick * std::uint32_t{ack->ack_delay_ticks}, arrival_time);
   detect_losses(arrival_time);
+  delays.end_datagram();
   if (get_call_count() + peer_.queued_count == 0) link_->congestion.record_idle_state();
 
   if ((ack->flags & AckHeader::kRetireFlag) != 0) {
@@ -200,6 +214,10 @@ void ClientConnection::detect_losses(TimePoint receive_horizon) {
       [&](std::uint64_t packet_number, bool is_acked, bool is_overdue) {
         const PacketVerdict verdict =
             link_->exchange.settle_packet(packet_number, is_acked, is_overdue, receive_horizon);
+        if (verdict.is_settled) {
+          link_->exchange.get_delays().settle_packet(link_->recovery.get_send_time(packet_number),
+                                                     is_acked && verdict.lost_fraction == 0, receive_horizon);
+        }
         return link_->mtu.settle_packet(
             {packet_number, link_->recovery.get_shape(packet_number), is_acked, is_overdue}, verdict,
             receive_horizon);
@@ -428,6 +446,7 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
                      now);
     return;
   }
+  if (is_silent()) link_->exchange.get_delays().record_silence();
   if (state_ != State::kClosing && is_silent()) handle_silence(now);
   if (state_ == State::kClosed) return;
   silent_peer_entry_.set_silent(is_silent());

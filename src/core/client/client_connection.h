@@ -93,6 +93,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
     if (!link_) return;
     context_.protector.prefetch_keys(link_->channel.keys);
     link_->exchange.prefetch_oldest_calls();
+    prefetch_for_write(&link_->exchange.get_delays().get_statistics(), sizeof(PeerStatistics));
     link_->recovery.prefetch_state();
   }
   void prefetch_open_block(std::size_t request_bytes) const {
@@ -210,6 +211,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   void check_parallel_retirement(TimePoint now);
   void run_parallel_handshake(TimePoint receive_horizon, TimePoint now);
   void set_state(State state);
+  void select_peer_statistics();
   Bottleneck find_bottleneck(TimePoint now) const;
 
   std::uint64_t id_;

@@ -10,6 +10,7 @@
 #include "core/path/route_selector.h"
 #include "core/path/server_verifier.h"
 #include "crpc/detail/session_backend.h"
+#include "crpc/peer_statistics.h"
 
 namespace crpc::detail {
 
@@ -130,6 +131,8 @@ struct Peer {
   std::uint32_t eviction_count = 0;
   /// How long the latest answered packet or HELLO waited for its ack, RESET or WELCOME.
   Duration answer_delay{};
+  /// Of the server of the latest connection. It is set before any call is queued.
+  std::shared_ptr<PeerStatistics> statistics;
 };
 
 inline void ClientSession::attach_session(Peer& owner, std::uint32_t session_index,

@@ -23,6 +23,7 @@ std::uint64_t RequestWriter::write_run(PacketBuilder& builder, Range sequences, 
 
   // Consecutive entries lie together in their block, so the copy waits until that ends.
   std::size_t run_bytes = 0;
+  Duration queue_time{};
   std::span<std::byte> uncopied;
   const auto copy_entries = [&] { copy_bytes(output + run_bytes - uncopied.size(), uncopied); };
   std::uint64_t sequence = sequences.begin;
@@ -39,6 +40,7 @@ std::uint64_t RequestWriter::write_run(PacketBuilder& builder, Range sequences, 
     }
     uncopied = {uncopied.data(), uncopied.size() + entry_bytes};
     run_bytes += entry_bytes;
+    queue_time += now - call.submit_time;
     if (call.is_timed()) [[unlikely]]
       call.record_transmission(builder.get_paced_time(), now);
     call.state = CallState::kRequested;
@@ -56,6 +58,7 @@ std::uint64_t RequestWriter::write_run(PacketBuilder& builder, Range sequences, 
     unsent_count_ -= call_count;
     unsent_bytes_ -= run_bytes;
     statistics_.calls_transmitted += call_count;
+    add_duration(peer_statistics_.queue_nanoseconds, queue_time);
     if (std::exchange(last_call_packet_number_, writer.get_packet_number()) != writer.get_packet_number())
       ++statistics_.call_datagrams_sent;
   } else {

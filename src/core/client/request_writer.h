@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/client/call_window.h"
+#include "core/client/delay_recorder.h"
 #include "core/client/load_shedder.h"
 #include "core/client/packet_builder.h"
 #include "core/client/peer.h"
@@ -13,8 +14,9 @@ enum class Transmission : std::uint8_t { kFirst, kRepeated, kProbe };
 /// packets as runs.
 class RequestWriter {
  public:
-  /// Both outlive the writer.
-  RequestWriter(CallWindow& window, Statistics& statistics) : window_(window), statistics_(statistics) {}
+  /// The arguments outlive the writer.
+  RequestWriter(CallWindow& window, Statistics& statistics, PeerStatistics& peer_statistics)
+      : window_(window), statistics_(statistics), peer_statistics_(peer_statistics) {}
 
   /// Copies the request of `call`, the latest record of the window, into the open block.
   [[gnu::always_inline]] void add_request(Call& call, ByteView metadata) {
@@ -76,6 +78,7 @@ class RequestWriter {
   std::uint64_t last_call_packet_number_ = 0;
   CallWindow& window_;
   Statistics& statistics_;
+  PeerStatistics& peer_statistics_;
 };
 
 }  // namespace crpc::detail

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/client/delay_recorder.h"
+
 namespace crpc::detail {
 namespace {
 
@@ -271,6 +273,7 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
     if (call.is_timed()) call.record_transmission(builder.get_paced_time(), builder.get_time());
     call.is_transmitted = true;
     ++context_.statistics.calls_transmitted;
+    add_duration(call.session->peer->statistics->queue_nanoseconds, builder.get_time() - call.submit_time);
     backoff_.record_new_transfer(builder.get_time());
     // A refusal is likely, so only a few bytes leave until the server has answered them.
     call.transfer->awaits_admission = backoff_.is_active();

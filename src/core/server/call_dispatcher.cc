@@ -10,7 +10,12 @@ namespace crpc::detail {
 inline TimePoint CallDispatcher::begin_run(RegisteredMethod& target) {
   call_.set_target(target);
   if (admission_.take_due_reply()) flush_reply();
-  if (target.inline_time >= RegisteredMethod::kClockInterval) context_.writer.flush_batches();
+  SlowHandlerDetector& slow_handlers = context_.thread->slow_handlers;
+  if (target.inline_time >= RegisteredMethod::kClockInterval) {
+    slow_handlers.end_interval(*context_.clock);
+    context_.writer.flush_batches();
+  }
+  slow_handlers.begin_run(*target.statistics, admission_.get_time());
   if (admission_.get_time() < target.next_sample_time) [[likely]]
     return {};
   target.large_response_bytes = target.large_response_bytes * 7 / 8;
@@ -30,6 +35,7 @@ inline void CallDispatcher::end_run(RegisteredMethod& target, std::size_t call_c
   if (sample_time != TimePoint{}) [[unlikely]]
     call_.record_sample(target, sample_time);
   admission_.record_run(target, call_count);
+  context_.thread->slow_handlers.end_run(*context_.clock, admission_.get_time());
 }
 
 void CallDispatcher::count_refusal(MethodId method, RefusalReason reason) {
@@ -54,6 +60,7 @@ inline void CallDispatcher::count_deferred_reply(const DeferredCall& call, Statu
 
 bool CallDispatcher::handle_frames(ByteView frames, TimePoint arrival_time, TimePoint now) {
   admission_.begin_packet(get_connection(), arrival_time, now);
+  context_.thread->statistics.server_queue_delay.record_duration(now - arrival_time);
   pull_budget_bytes_ = kMaxPulledBytesPerPacket;
   is_closed_ = false;
   call_.set_connection(get_connection());

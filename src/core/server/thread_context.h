@@ -2,6 +2,7 @@
 
 #include "core/server/packet_stage.h"
 #include "core/server/response_groups.h"
+#include "core/server/slow_handler_detector.h"
 #include "util/method_table.h"
 
 namespace crpc::detail {
@@ -26,6 +27,7 @@ class ThreadContext {
   Statistics& statistics;
   ResponseGroups response_groups;
   PacketStage stage;
+  SlowHandlerDetector slow_handlers{statistics};
 
  private:
   MethodTable<Method> methods_;

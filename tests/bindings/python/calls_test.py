@@ -13,8 +13,8 @@ import pytest
 
 import crpc
 from crpc import Execution, Status
-from server import (ECHO, FAIL, GET_REMAINING_TIME, HOLD, LIST_METADATA, LONG_TIMEOUT, REFUSE, RELEASE,
-                    REPORT_UNKNOWN, THROW, Server)
+from server import (ECHO, FAIL, GET_REMAINING_TIME, HOLD, LIST_METADATA, LONG_TIMEOUT, REFUSE, REFUSE_TWICE,
+                    RELEASE, REPORT_UNKNOWN, THROW, Server)
 
 INCLUDE_DIRECTORY = Path(__file__).parents[3] / "include" / "crpc"
 
@@ -25,6 +25,21 @@ def test_response_equals_request(session: crpc.Session) -> None:
         assert (result.status, result.execution, result.error_message) == (Status.OK, Execution.EXECUTED, "")
         assert result.response == request
     assert session.call_blocking(ECHO, memoryview(b"abcd")[1:3], timeout=math.inf).response == b"bc"
+
+
+def test_timing_covers_a_held_call_and_retries(session: crpc.Session, server: Server) -> None:
+    assert session.call_blocking(ECHO, b"", timeout=LONG_TIMEOUT).timing is None
+    call = session.start_call(HOLD, b"", timeout=LONG_TIMEOUT, record_timing=True)
+    server.wait_for_held_calls(1)
+    time.sleep(0.05)
+    server.call_method(RELEASE)
+    timing = call.wait_for_result_blocking().timing
+    assert timing is not None and 0.05 <= timing.handler < LONG_TIMEOUT
+    assert pickle.loads(pickle.dumps(call.wait_for_result_blocking())).timing == timing
+
+    method = crpc.BoundMethod[bytes, bytes](crpc.make_retrying_session(session), REFUSE_TWICE, bytes, bytes)
+    timing = asyncio.run(method.call(b"", timeout=LONG_TIMEOUT, record_timing=True)).timing
+    assert timing is not None and timing.retry_count == 2 and timing.backoff > 0
 
 
 def test_request_is_copied_at_submission(session: crpc.Session) -> None:
@@ -133,6 +148,7 @@ def test_invalid_call_arguments_are_named_and_submit_nothing(client: crpc.Client
         ({"timeout": math.nan}, ValueError, "timeout is NaN"),
         ({"timeout": "1"}, TypeError, "timeout must be a number of seconds, not str"),
         ({"deadline": time.time() + 1}, ValueError, r"time\.monotonic"),
+        ({"record_timing": "no"}, TypeError, "record_timing must be a bool, not str"),
         ({"priority": 3}, ValueError, "priority is 3"),
         ({"metadata": [("a", "b")]}, TypeError, "metadata must be a mapping, not list"),
         ({"metadata": {1: "a"}}, TypeError, "a metadata key must be a str, not int"),

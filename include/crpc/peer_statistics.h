@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+
+#include "crpc/counter.h"
+#include "crpc/types.h"
+
+namespace crpc {
+
+/// A client's calls to one server. Calls that are refused at submission do not count.
+struct alignas(64) PeerStatistics {
+  static constexpr std::size_t kBucketCount = 8;
+  static constexpr unsigned kFirstBucketBits = 18;
+
+  /// Returns the exclusive upper bound of a bucket: 0.26 ms, 1.05 ms and so on. The last bucket has none.
+  static constexpr Duration get_bucket_limit(std::size_t index) {
+    return Duration(std::int64_t{1} << (kFirstBucketBits + 2 * index));
+  }
+
+  PeerStatistics& operator+=(const PeerStatistics& other);
+
+  Counter failed_calls;
+  /// The next five divide the latency of small calls. This one is the time before the first transmission.
+  /// Slots and the congestion window make it rise with any of the others.
+  Counter queue_nanoseconds;
+  /// As an answer in the client's socket, while its thread was busy.
+  Counter client_nanoseconds;
+  /// On the wire, and recovering from losses.
+  Counter network_nanoseconds;
+  /// In the server's socket and in inline handlers.
+  Counter server_nanoseconds;
+  /// In deferred handlers and the worker queue, and as a withheld response.
+  Counter deferred_nanoseconds;
+  /// Submission to completion, failed calls included: the sum, and the number of calls in each bucket.
+  Counter latency_nanoseconds;
+  std::array<Counter, kBucketCount> latency_buckets;
+};
+
+/// PeerStatistics by the server's address. Thread-safe. A copy is a snapshot.
+class PeerStatisticsTable {
+ public:
+  /// An endpoint with this many rows drops those of the servers that it no longer uses. Further servers share
+  /// the row kOverflowAddress.
+  static constexpr std::size_t kMaxRowCount = 1024;
+  static constexpr std::string_view kOverflowAddress = "other";
+
+  using Visitor = std::function<void(const std::string& address, const std::string& service_name,
+                                     const PeerStatistics& statistics)>;
+
+  PeerStatisticsTable() = default;
+  PeerStatisticsTable(const PeerStatisticsTable& other) { *this += other; }
+  PeerStatisticsTable& operator=(PeerStatisticsTable other);
+  ~PeerStatisticsTable() = default;
+
+  /// `visitor` must not use this table.
+  void visit_rows(const Visitor& visitor) const;
+  /// Returns the row that counts the calls to `address`, and keeps it while the result exists. A
+  /// `service_name` that is not empty replaces that of the row.
+  std::shared_ptr<PeerStatistics> share_row(const std::string& address, std::string_view service_name);
+
+  PeerStatisticsTable& operator+=(const PeerStatisticsTable& other);
+
+ private:
+  struct Row {
+    std::string service_name;
+    std::shared_ptr<PeerStatistics> statistics = std::make_shared<PeerStatistics>();
+  };
+
+  /// Requires the mutex.
+  Row& find_or_add_row(const std::string& address, std::string_view service_name);
+
+  mutable std::mutex mutex_;
+  std::map<std::string, Row> rows_;
+};
+
+}  // namespace crpc

@@ -1,0 +1,57 @@
+#include "crpc/peer_statistics.h"
+
+namespace crpc {
+
+PeerStatistics& PeerStatistics::operator+=(const PeerStatistics& other) {
+  failed_calls += other.failed_calls;
+  queue_nanoseconds += other.queue_nanoseconds;
+  client_nanoseconds += other.client_nanoseconds;
+  network_nanoseconds += other.network_nanoseconds;
+  server_nanoseconds += other.server_nanoseconds;
+  deferred_nanoseconds += other.deferred_nanoseconds;
+  latency_nanoseconds += other.latency_nanoseconds;
+  for (std::size_t index = 0; index < kBucketCount; ++index)
+    latency_buckets[index] += other.latency_buckets[index];
+  return *this;
+}
+
+PeerStatisticsTable& PeerStatisticsTable::operator=(PeerStatisticsTable other) {
+  const std::lock_guard lock(mutex_);
+  rows_.swap(other.rows_);
+  return *this;
+}
+
+void PeerStatisticsTable::visit_rows(const Visitor& visitor) const {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [address, row] : rows_) visitor(address, row.service_name, *row.statistics);
+}
+
+PeerStatisticsTable::Row& PeerStatisticsTable::find_or_add_row(const std::string& address,
+                                                               std::string_view service_name) {
+  Row& row = rows_[address];
+  if (!service_name.empty()) row.service_name = service_name;
+  return row;
+}
+
+std::shared_ptr<PeerStatistics> PeerStatisticsTable::share_row(const std::string& address,
+                                                               std::string_view service_name) {
+  const std::lock_guard lock(mutex_);
+  const auto has_room = [&] { return rows_.size() < kMaxRowCount || rows_.contains(address); };
+  if (!has_room())
+    std::erase_if(rows_, [](const auto& entry) { return entry.second.statistics.use_count() == 1; });
+  return (has_room() ? find_or_add_row(address, service_name) : rows_[std::string(kOverflowAddress)])
+      .statistics;
+}
+
+PeerStatisticsTable& PeerStatisticsTable::operator+=(const PeerStatisticsTable& other) {
+  // The copy keeps a thread from holding two mutexes, and shortens the wait of an endpoint that adds a row.
+  std::unique_lock other_lock(other.mutex_);
+  const std::map<std::string, Row> other_rows = other.rows_;
+  other_lock.unlock();
+  const std::lock_guard lock(mutex_);
+  for (const auto& [address, row] : other_rows)
+    *find_or_add_row(address, row.service_name).statistics += *row.statistics;
+  return *this;
+}
+
+}  // namespace crpc

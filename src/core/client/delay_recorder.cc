@@ -1,0 +1,59 @@
+#include "core/client/delay_recorder.h"
+
+namespace crpc::detail {
+namespace {
+
+/// Returns the part of the latency of `call` that its timing does not cover yet.
+Duration compute_uncovered_time(const Call& call, TimePoint now) {
+  return std::max(now - call.submit_time - call.extras->timing.get_total(), Duration::zero());
+}
+
+}  // namespace
+
+void DelayRecorder::end_datagram() {
+  is_receiving_ = false;
+  if (!std::exchange(has_new_rtt_, false)) return;
+  const Duration network_time = std::min(network_rtt_ * std::exchange(delivered_count_, 0), delivery_time_);
+  add_duration(statistics_->network_nanoseconds, network_time);
+  add_duration(statistics_->server_nanoseconds, std::exchange(delivery_time_, {}) - network_time);
+}
+
+void DelayRecorder::begin_deferral(const DetachedCall& call, TimePoint now) const {
+  if (call.extras == nullptr || !call.is_timed() || call.extras->is_deferred) [[likely]]
+    return;
+  attribute_round_trip(call, false, now);
+  call.extras->is_deferred = true;
+}
+
+void DelayRecorder::attribute_round_trip(const Call& call, bool has_pulled_response, TimePoint now) const {
+  const CallExtras& extras = *call.extras;
+  CallTiming& timing = call.extras->timing;
+  timing.network = timing.unattributed = timing.response_queued = {};
+  timing.response_queued = std::min(receive_delay_, compute_uncovered_time(call, now));
+  const Duration duration = compute_uncovered_time(call, now);
+  const bool is_retransmitted = timing.retransmission_count > 0;
+  const bool takes_further_round_trips =
+      has_pulled_response || call.request_bytes > kMaxSmallMessageBytes ||
+      (extras.has_server_timing && (is_retransmitted || extras.is_deferred));
+  timing.network = takes_further_round_trips ? duration : std::min(duration, network_rtt_);
+  // An answer can wait for later handlers of its batch, and a refusal has no TIMING frame.
+  const bool has_waited_in_server = has_new_rtt_ && !is_retransmitted && !call.is_completed;
+  (has_waited_in_server ? timing.server_queued : timing.unattributed) += duration - timing.network;
+}
+
+void DelayRecorder::complete_timing(const Call& call, bool has_pulled_response, TimePoint now) const {
+  if (is_receiving_) return attribute_round_trip(call, has_pulled_response, now);
+  // The client itself ends the call.
+  const CallExtras& extras = *call.extras;
+  CallTiming& timing = call.extras->timing;
+  const Duration duration = compute_uncovered_time(call, now);
+  const Duration silence = std::clamp(now - arrival_time_, Duration::zero(), duration);
+  if (!call.is_completed && extras.is_deferred && !extras.has_server_timing) {
+    timing.handler = is_silent_ ? duration - silence : duration;
+  } else if (!call.is_completed && (extras.has_server_timing || call.request_bytes > kMaxSmallMessageBytes)) {
+    timing.network += duration - silence;
+  }
+  timing.unattributed += compute_uncovered_time(call, now);
+}
+
+}  // namespace crpc::detail

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <bit>
+#include <memory>
+
+#include "core/client/call.h"
+#include "crpc/peer_statistics.h"
+
+namespace crpc::detail {
+
+/// Adds `duration` to a sum of nanoseconds. It can be negative, because the endpoint reuses clock readings.
+inline void add_duration(Counter& nanoseconds, Duration duration) {
+  nanoseconds += static_cast<std::uint64_t>(std::max(duration, Duration::zero()).count());
+}
+
+[[gnu::always_inline]] inline void count_completion(PeerStatistics& statistics, Status status,
+                                                    Duration latency) {
+  const auto nanoseconds = static_cast<std::uint64_t>(std::max(latency, Duration::zero()).count());
+  const auto bit_count =
+      static_cast<std::size_t>(std::bit_width(nanoseconds >> PeerStatistics::kFirstBucketBits));
+  ++statistics.latency_buckets[std::min((bit_count + 1) / 2, PeerStatistics::kBucketCount - 1)];
+  statistics.latency_nanoseconds += nanoseconds;
+  if (status != Status::kOk) ++statistics.failed_calls;
+}
+
+/// Attributes the time of one connection's calls to the client, the network, the server and deferred
+/// handlers: as sums in PeerStatistics, and in the CallTiming of each timed call. Nothing here affects
+/// control.
+///
+/// An ack states the server's delay only for the newest packet, which after a stall is the one that waited
+/// least. That gives the network's round-trip time, and every earlier packet that the ack delivers has spent
+/// the rest of its time in the server.
+class DelayRecorder {
+ public:
+  explicit DelayRecorder(std::shared_ptr<PeerStatistics> statistics) : statistics_(std::move(statistics)) {}
+
+  PeerStatistics& get_statistics() const { return *statistics_; }
+
+  /// These two enclose a datagram's frames and the packets that it settles. With `has_gap`, an earlier
+  /// datagram of the server is missing.
+  void begin_datagram(TimePoint arrival_time, TimePoint now, bool has_gap) {
+    arrival_time_ = arrival_time;
+    receive_delay_ = std::max(now - arrival_time, Duration::zero());
+    is_receiving_ = true;
+    is_silent_ = false;
+    has_gap_ = has_gap;
+  }
+  void end_datagram();
+  /// The current datagram has measured the round-trip time without the server's delay.
+  void record_network_rtt(Duration network_rtt) {
+    network_rtt_ = std::max(network_rtt, Duration::zero());
+    has_new_rtt_ = true;
+  }
+  /// The server does not answer probes.
+  void record_silence() { is_silent_ = true; }
+
+  /// The packet that is being settled carried `call_count` small requests.
+  void count_requests(std::size_t call_count) { request_count_ += static_cast<Duration::rep>(call_count); }
+  /// `is_delivered` if the packet and all of its answers have arrived.
+  void settle_packet(TimePoint send_time, bool is_delivered, TimePoint now) {
+    const Duration::rep call_count = std::exchange(request_count_, 0);
+    if (!is_delivered || has_gap_) [[unlikely]]
+      return add_duration(statistics_->network_nanoseconds, (now - send_time) * call_count);
+    delivered_count_ += call_count;
+    delivery_time_ += (arrival_time_ - send_time) * call_count;
+    add_duration(statistics_->client_nanoseconds, receive_delay_ * call_count);
+  }
+
+  /// `call` enters CallState::kPending.
+  void begin_deferral(const DetachedCall& call, TimePoint now) const;
+  /// `call` is answered or abandoned.
+  void end_deferral(const DetachedCall& call, TimePoint now) const {
+    if (call.state == CallState::kPending && !call.is_completed)
+      add_duration(statistics_->deferred_nanoseconds, now - call.pending_time);
+  }
+  /// Call it before the completion or resolution of a transmitted call is reported.
+  [[gnu::always_inline]] void record_outcome(const Call& call, const Completion& completion,
+                                             TimePoint now) const {
+    if (!call.is_completed) [[likely]]
+      count_completion(*statistics_, completion.status, now - call.submit_time);
+    if (call.extras != nullptr && call.is_timed()) [[unlikely]]
+      complete_timing(call, completion.storage != nullptr, now);
+  }
+
+ private:
+  void complete_timing(const Call& call, bool has_pulled_response, TimePoint now) const;
+  /// Attributes the time of `call` that the server has not reported, up to the current datagram.
+  void attribute_round_trip(const Call& call, bool has_pulled_response, TimePoint now) const;
+
+  std::shared_ptr<PeerStatistics> statistics_;
+  Duration network_rtt_{};
+  Duration::rep request_count_ = 0;
+  /// The requests that await the next round-trip time, and the sum of their times from transmission to
+  /// answer.
+  Duration::rep delivered_count_ = 0;
+  Duration delivery_time_{};
+  // Of the latest datagram.
+  TimePoint arrival_time_;
+  Duration receive_delay_{};
+  bool is_receiving_ = false;
+  bool has_gap_ = false;
+  bool has_new_rtt_ = false;
+  bool is_silent_ = false;
+};
+
+}  // namespace crpc::detail

@@ -1,0 +1,69 @@
+#pragma once
+
+#include "crpc/statistics.h"
+#include "util/clock.h"
+
+namespace crpc::detail {
+
+/// Counts the inline handlers that hold one thread for kThreshold or longer, without a clock reading per
+/// call.
+///
+/// It times *intervals* of consecutive handlers. An interval ends with its batch, and as soon as its handlers
+/// are expected to have taken a fraction of kThreshold, so a longer one contains a slow handler. If it
+/// contains several methods, the culprit is unknown. For kSuspicionDuration after any slow interval, each run
+/// of one method is therefore an interval of its own.
+class SlowHandlerDetector {
+ public:
+  static constexpr Duration kThreshold = std::chrono::milliseconds(1);
+  static constexpr Duration kSuspicionDuration = std::chrono::minutes(1);
+
+  explicit SlowHandlerDetector(Statistics& statistics) : statistics_(statistics) {}
+
+  /// These two enclose consecutive handlers of one method. `known_time` is the caller's latest clock reading,
+  /// which it renews as handler time accumulates.
+  void begin_run(ServerMethodStatistics& method, TimePoint known_time) {
+    if (known_time > start_time_) [[unlikely]]
+      end_interval(known_time);
+    if (method_ == nullptr) method_ = &method;
+    is_mixed_ |= method_ != &method;
+  }
+  void end_run(const Clock& clock, TimePoint known_time) {
+    if (known_time > start_time_) [[unlikely]] {
+      end_interval(known_time);
+    } else if (start_time_ < suspicion_end_time_) {
+      end_interval(clock.get_recent_time());
+    }
+  }
+  /// Call it before the thread turns to other work, or to a handler that is expected to be slow.
+  void end_interval(const Clock& clock) {
+    if (method_ != nullptr) end_interval(clock.get_recent_time());
+  }
+
+ private:
+  void end_interval(TimePoint now) {
+    if (method_ != nullptr && now - start_time_ >= kThreshold) [[unlikely]]
+      count_slow_handler(now);
+    start_time_ = std::max(start_time_, now);
+    method_ = nullptr;
+    is_mixed_ = false;
+  }
+
+  void count_slow_handler(TimePoint now) {
+    const auto nanoseconds = static_cast<std::uint64_t>((now - start_time_).count());
+    suspicion_end_time_ = now + kSuspicionDuration;
+    ++statistics_.slow_handlers;
+    statistics_.slow_handler_nanoseconds += nanoseconds;
+    if (is_mixed_) return;
+    ++method_->slow_handlers;
+    method_->slow_handler_nanoseconds += nanoseconds;
+  }
+
+  /// The first method of the current interval, or null between intervals.
+  ServerMethodStatistics* method_ = nullptr;
+  bool is_mixed_ = false;
+  TimePoint start_time_;
+  TimePoint suspicion_end_time_;
+  Statistics& statistics_;
+};
+
+}  // namespace crpc::detail
