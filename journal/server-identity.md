@@ -78,5 +78,6 @@ whose lost RELEASE then kept the server's memory until the idle timeout.
 ## Checks
 
 `crpc-simulate --routing` found no wrong answer in 60,000 seeds. In about one seed of 3,000 it found a call that failed although its record had been
-corrected during an idle period; a mismatch is now examined again after a pause. Seeded bugs that skip the lookup or forget the learned name are caught by
+corrected during an idle period; a mismatch is now examined again after a pause. One seed of 30,000 more showed that an idle session without a connection
+reconnected to a process that its name had left long before, so the periodic lookups no longer depend on a connection. Seeded bugs that skip the lookup or forget the learned name are caught by
 seeds 5 and 21.

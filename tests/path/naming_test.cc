@@ -112,6 +112,21 @@ TEST_F(HostNameTest, ConnectedSessionFollowsItsRecordAndFinishesItsCalls) {
   EXPECT_THAT(wait_for_completion(call), HasResponse("done"));
 }
 
+TEST_F(HostNameTest, SessionWithoutAConnectionFollowsItsRecordToo) {
+  start_shard(first, "old");
+  start_shard(second, "new");
+  set_record(first);
+  open_host_session();
+  connect_session();
+  const ClusterKey new_key = ClusterKey::generate();
+  for (testing::Node* node : {&first, &second, client}) node->set_credentials(Credentials({new_key, key}));
+  wait_until([this] { return get_client_statistics().client_connections == 0; });
+  simulation.run_for(16s);
+  set_record(second);
+  simulation.run_for(16s);
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("new"));
+}
+
 TEST_F(HostNameTest, RotatedRecordMovesNoConnection) {
   simulation.set_dns_record(kHostName, {first.get_address(), second.get_address()});
   open_host_session();

@@ -260,7 +260,7 @@ void ConnectionPool::handle_notice(ByteView datagram, const Address& source, Tim
 }
 
 void ConnectionPool::arm_peer_timer(Peer& peer, TimePoint now) {
-  TimePoint time = peer.routes.compute_timer_time(peer.connection != nullptr, now);
+  TimePoint time = peer.routes.compute_timer_time(now);
   if (peer.connection != nullptr && peer.connection->get_handshake().has_held_welcome())
     time = std::min(time, peer.verifier.get_lookup_deadline());
   if (time < peer.timer_time) peer_timers_.move_timer(peer.id, peer.timer_time, time);

@@ -92,8 +92,8 @@ void RouteSelector::apply_addresses() {
   leave_unlisted_address(addresses);
 }
 
-TimePoint RouteSelector::compute_timer_time(bool is_connected, TimePoint now) const {
-  if (has_host_name() && is_connected) {
+TimePoint RouteSelector::compute_timer_time(TimePoint now) const {
+  if (has_host_name()) {
     // The jitter spreads the lookups of names that were connected together.
     return now + kRefreshInterval / 2 + kRefreshInterval * draw_random<std::uint8_t>(entropy_) / 256;
   }

@@ -18,7 +18,7 @@ namespace crpc::detail {
 /// A redirect overrides the name for as long as the first process that answers at its address does.
 class RouteSelector {
  public:
-  /// The mean time between the lookups of a connected peer, and the longest in an outage.
+  /// The mean time between the lookups of a peer that has been used, and the longest in an outage.
   static constexpr Duration kRefreshInterval = std::chrono::seconds(10);
 
   /// `ports` and `entropy` outlive the selector.
@@ -57,7 +57,7 @@ class RouteSelector {
   void apply_addresses();
 
   /// Returns the time of the next run_timer, or TimePoint::max() if there is nothing to do.
-  TimePoint compute_timer_time(bool is_connected, TimePoint now) const;
+  TimePoint compute_timer_time(TimePoint now) const;
   /// May change the route. Returns the probes to send, valid until the next call.
   std::span<const RouteProbe> run_timer(TimePoint now);
 
