@@ -58,6 +58,10 @@ struct CallOptions {
 
 namespace detail {
 
+/// The slots of a session whose `slot_count` is zero, without and with the most deferred calls.
+inline constexpr std::uint32_t kDefaultSlotCount = 32;
+inline constexpr std::uint32_t kMaxDefaultSlotCount = 1024;
+
 /// Returns the deadline of a call: `submit_time` or later, and TimePoint::max() for none.
 inline TimePoint compute_deadline(const CallOptions& options, TimePoint submit_time) {
   const bool has_deadline = options.deadline != kUnsetDeadline;
@@ -69,13 +73,16 @@ inline TimePoint compute_deadline(const CallOptions& options, TimePoint submit_t
 }  // namespace detail
 
 struct SessionOptions {
-  /// Calls in flight: 1 to 4,096. A lower limit of the server applies instead.
-  std::uint32_t slot_count = 32;
+  /// Calls in flight: 1 to 4,096. A lower limit of the server applies instead. Zero selects 32, plus one for
+  /// each call that the server has deferred, up to 1,024; a gateway's calls to a stalled backend then block
+  /// no others.
+  std::uint32_t slot_count = 0;
   /// Fragments in flight: `slot_count` to 65,535. Each slot owns one credit, and large messages share
-  /// the rest. Zero selects `slot_count` + 1,024. A lower limit of the server applies instead.
+  /// the rest. Zero selects `slot_count` + 1,024. A lower limit of the server applies instead. If this is
+  /// set, a `slot_count` of zero means 32.
   std::uint32_t credit_count = 0;
   /// Calls that wait for a slot. Beyond this a call is refused with Status::kQueueFull.
-  std::uint32_t max_queued_calls = 4096;
+  std::uint32_t max_queued_calls = 16384;
   /// Binds the session to the first server incarnation that it sends a call to. After that server
   /// restarts, every call fails with Status::kServerRestarted.
   bool pin_incarnation = false;

@@ -21,7 +21,7 @@ struct ServerOptions {
   /// Threads for Dispatch::kWorkerPool: 1 to 4,096. They start only if a method uses the pool.
   std::size_t worker_thread_count = 4;
   /// Calls that wait for a worker. Beyond this a call is refused with Status::kServerOverloaded.
-  std::size_t max_queued_worker_calls = 4096;
+  std::size_t max_queued_worker_calls = 65536;
   /// Applies to each endpoint thread.
   Limits limits{};
   Tuning tuning{};

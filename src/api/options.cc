@@ -38,9 +38,12 @@ void ServiceName::throw_size_error(std::size_t size) {
 }
 
 void validate_options(const SessionOptions& options) {
-  check_range("slot_count", options.slot_count, 1, detail::kMaxSlotCount);
-  if (options.credit_count != 0)
-    check_range("credit_count", options.credit_count, options.slot_count, detail::kMaxCreditCount);
+  check_range("slot_count", options.slot_count, 0, detail::kMaxSlotCount);
+  if (options.credit_count != 0) {
+    check_range("credit_count", options.credit_count,
+                options.slot_count != 0 ? options.slot_count : detail::kDefaultSlotCount,
+                detail::kMaxCreditCount);
+  }
   check_range("max_queued_calls", options.max_queued_calls, 1, 1U << 30);
   check_service_name(options.service_name);
 }

@@ -110,5 +110,44 @@ TEST_F(CreditTest, CallOfLostConnectionCompletesBeforeItsCreditsAreReused) {
   EXPECT_TRUE(wait_for_completion(successor).is_ok());
 }
 
+using DefaultSlotsTest = SimulationTest;
+
+TEST_F(DefaultSlotsTest, DeferredCallsDoNotBlockOthersUntil1024AreInFlight) {
+  start_nodes();
+  for (int index = 0; index < 1000; ++index)
+    submit_call(kDefer, "", {.timeout = index % 2 == 0 ? 50ms : 10s});
+  simulation.run_for(100ms);
+  EXPECT_EQ(deferred_calls.size(), 1000U);
+  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 5ms}), HasResponse("a"));
+  for (int index = 0; index < 100; ++index) submit_call(kDefer, "", {.timeout = 10s});
+  simulation.run_for(100ms);
+  EXPECT_EQ(deferred_calls.size(), 1024U);
+  EXPECT_EQ(get_client_statistics().slots_in_use, 1024U);
+}
+
+// More would lengthen the batches that a server cannot interrupt, and the large responses that it must hold.
+TEST_F(DefaultSlotsTest, AtMost32OtherCallsAreInFlight) {
+  start_nodes();
+  for (int index = 0; index < 100; ++index) submit_call(kDefer, "");
+  wait_until([&] { return deferred_calls.size() == 100; });
+  for (ServerCall& call : deferred_calls) call.respond(ByteView{});
+  simulation.run_for(10ms);
+  server->pause();
+  for (int index = 0; index < 100; ++index) submit_call(kEcho, "");
+  simulation.run_for(100us);
+  EXPECT_EQ(get_client_statistics().slots_in_use, 32U);
+}
+
+TEST_F(DefaultSlotsTest, QueueHoldsTheCallsOfAShortPause) {
+  start_nodes();
+  connect_session();
+  server->pause();
+  for (int index = 0; index < 6000; ++index) submit_call(kEcho, "a");
+  simulation.run_for(20ms);
+  server->resume();
+  for (const TrackedCall& call : calls) ASSERT_NE(wait_for_completion(call).status, Status::kQueueFull);
+  EXPECT_EQ(execution_count, 6000U);
+}
+
 }  // namespace
 }  // namespace crpc::test

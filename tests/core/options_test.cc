@@ -35,8 +35,7 @@ TEST_F(OptionsTest, InvalidEndpointOptionIsNamedWithValueAndRange) {
 TEST_F(OptionsTest, InvalidSessionArgumentThrows) {
   start_nodes();
   const std::vector<std::pair<SessionOptions, std::string>> cases{
-      {{.slot_count = 0}, "slot_count is 0, but must be from 1 to 4096"},
-      {{.slot_count = 4097}, "slot_count is 4097"},
+      {{.slot_count = 4097}, "slot_count is 4097, but must be from 0 to 4096"},
       {{.credit_count = 31}, "credit_count is 31, but must be from 32 to 65535"},
       {{.max_queued_calls = 0}, "max_queued_calls is 0, but must be from 1"}};
   for (const auto& entry : cases) {

@@ -25,7 +25,7 @@ TEST_F(ClientTest, RejectsInvalidOptionsByName) {
   EXPECT_THAT([&] { Client({.credentials = key, .cpus = {1023}}); }, ThrowsError("cpus contains 1023"));
   start_and_connect();
   EXPECT_THAT([&] { client->open_session("127.0.0.1:0"); }, ThrowsError("port"));
-  EXPECT_THAT([&] { client->open_session(server->get_local_address(), {.slot_count = 0}); },
+  EXPECT_THAT([&] { client->open_session(server->get_local_address(), {.slot_count = 4097}); },
               ThrowsError("slot_count"));
 }
 

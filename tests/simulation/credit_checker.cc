@@ -36,10 +36,11 @@ void CreditChecker::check_session(CreditHolder& latest) {
   });
   const SessionOptions& options = session.options;
   const Limits& limits = session.server->options.limits;
-  const std::size_t slot_limit = std::min(options.slot_count, limits.max_slots_per_session);
-  const std::size_t credit_limit =
-      std::min(options.credit_count != 0 ? options.credit_count : options.slot_count + 1024,
-               limits.max_credits_per_session);
+  const std::uint32_t default_slot_count = options.credit_count != 0 ? 32 : 1024;
+  const std::uint32_t slot_count = options.slot_count != 0 ? options.slot_count : default_slot_count;
+  const std::size_t slot_limit = std::min(slot_count, limits.max_slots_per_session);
+  const std::size_t credit_limit = std::min(
+      options.credit_count != 0 ? options.credit_count : slot_count + 1024, limits.max_credits_per_session);
   cluster_.require(calls.size() <= slot_limit, "slots", "session {} has {} calls in flight but {} slots",
                    session.index, calls.size(), slot_limit);
   cluster_.require(credit_count <= credit_limit, "credits",

@@ -160,6 +160,7 @@ SessionRecord& Workload::open_session(const Process& client, Machine& server, st
   if (random_.draw_event(0.6)) {
     options.credit_count = options.slot_count + random_.draw_value<std::uint32_t>({0, 1, 2, 7, 40});
   }
+  if (options.slot_count == 32 && sessions_.size() % 2 == 0) options.slot_count = 0;  // The default.
   if (random_.draw_event(0.15)) options.max_queued_calls = random_.draw_value<std::uint32_t>({1, 2, 8});
   cluster_.write_trace("m{} opens session {} to m{}: slots={} credits={} pinned={}", client.machine->index,
                        sessions_.size(), server.index, options.slot_count, options.credit_count,

@@ -41,6 +41,9 @@ void check_resources(const LoadCommand& command) {
   }
 }
 
+/// Fixed, so that results stay comparable between versions of the library.
+constexpr std::uint32_t kMinSlotCount = 32;
+
 /// Sizes slots and queues so that they do not limit a closed loop, a wave or 2 ms of open-loop arrivals.
 void select_limits(LoadContext& context) {
   const LoadCommand& command = context.command;
@@ -49,7 +52,7 @@ void select_limits(LoadContext& context) {
   const std::uint32_t outstanding_count = command.depth + open_loop_count + command.wave_calls +
                                           command.bulk_depth + (command.bulk_rate > 0 ? 4 : 0);
   crpc::SessionOptions& options = context.session_options;
-  options.slot_count = std::clamp(outstanding_count, options.slot_count, kMaxSlotCount);
+  options.slot_count = std::clamp(outstanding_count, kMinSlotCount, kMaxSlotCount);
   if (command.credit_count > 0) options.slot_count = std::min(options.slot_count, command.credit_count);
   if (command.slot_count > 0) options.slot_count = command.slot_count;
   options.credit_count = command.credit_count;

@@ -160,9 +160,17 @@ using SetHook =
 
 /// A call outside a CallWindow: one that is queued, deferred, abandoned or large. A small queued request
 /// follows the struct in the same block.
-struct DetachedCall : Call, ListHook<QueueTag>, SetHook<DeadlineTag>, SetHook<SequenceTag> {
+struct DetachedCall : Call,
+                      ListHook<QueueTag>,
+                      ListHook<DeadlineTag>,
+                      SetHook<DeadlineTag>,
+                      SetHook<SequenceTag> {
   explicit DetachedCall(Call&& call) : Call(std::move(call)) {}
 
+  /// True while the call waits for a handler that has deferred it.
+  bool is_deferred() const {
+    return state == CallState::kPending || (state == CallState::kQuerying && pending_time != TimePoint{});
+  }
   bool has_sequence() const { return SetHook<SequenceTag>::is_linked(); }
   bool needs_query() const { return state == CallState::kQuerying || is_cancelled_in_handler(); }
 

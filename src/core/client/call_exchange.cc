@@ -68,7 +68,9 @@ void CallExchange::set_state(DetachedCall& call, CallState state) {
   if (call.state == CallState::kPending) poller_.remove_call();
   transfers_.stop_transfer(call);
   if (state > CallState::kPushing) call.message = {};
+  const bool was_deferred = call.is_deferred();
   call.state = state;
+  if (call.is_deferred() != was_deferred) CallQueues::count_deferred_call(*call.session, !was_deferred);
 }
 
 void CallExchange::release_resources(DetachedCall& call) {

@@ -52,7 +52,11 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   } else {
     session.queue.insert(is_returned ? session.queue.begin() : session.queue.end(), call);
   }
-  insert_call(deadlines_, call);
+  if (ordered_deadlines_.empty() || ordered_deadlines_.back().deadline <= call.deadline) {
+    ordered_deadlines_.push_back(call);
+  } else {
+    insert_call(other_deadlines_, call);
+  }
   ++session.queued_count;
   ++session.peer->queued_count;
   ++statistics_.queued_calls;
@@ -66,7 +70,8 @@ void CallQueues::dequeue_call(DetachedCall& call) {
   unlink_element<QueueTag>(call);
   if (!session.queue.empty())
     prefetch_for_write(&session.queue.front(), sizeof(DetachedCall) + call.trailing_bytes);
-  erase_call(deadlines_, call);
+  unlink_element<DeadlineTag>(call);
+  erase_call(other_deadlines_, call);
   if (--session.queued_count == 0) session.overload_detector.record_short_queue();
   --session.peer->queued_count;
   --statistics_.queued_calls;
@@ -80,7 +85,7 @@ void CallQueues::set_server_limits(Peer& peer, std::uint32_t max_slots, std::uin
   if (std::exchange(peer.max_slots, max_slots) == max_slots) return;
   for (const auto& session : peer.sessions) {
     if (!session) continue;
-    session->slot_limit = std::min(session->options.slot_count, max_slots);
+    session->update_slot_limit();
     update_readiness(*session);
   }
 }

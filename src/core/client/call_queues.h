@@ -37,8 +37,16 @@ class CallQueues {
   void enqueue_call(DetachedCall& call, bool is_returned);
   void dequeue_call(DetachedCall& call);
   /// Returns the queued call with the earliest deadline, or null.
-  DetachedCall* find_earliest_call() { return deadlines_.empty() ? nullptr : &*deadlines_.begin(); }
-  TimePoint get_next_deadline() const { return get_earliest_deadline(deadlines_); }
+  DetachedCall* find_earliest_call() {
+    if (!ordered_deadlines_.empty() &&
+        ordered_deadlines_.front().deadline <= get_earliest_deadline(other_deadlines_))
+      return &ordered_deadlines_.front();
+    return other_deadlines_.empty() ? nullptr : &*other_deadlines_.begin();
+  }
+  TimePoint get_next_deadline() const {
+    return std::min(ordered_deadlines_.empty() ? TimePoint::max() : ordered_deadlines_.front().deadline,
+                    get_earliest_deadline(other_deadlines_));
+  }
   /// Returns a number that changes whenever a call leaves a queue.
   std::uint64_t get_dequeue_count() const { return dequeue_count_; }
 
@@ -52,6 +60,12 @@ class CallQueues {
     --call.session->used_slot_count;
     --statistics_.slots_in_use;
     if (call.session->queued_count > 0) update_readiness(*call.session);
+  }
+  /// A call of `session` has become deferred, or has ceased to be.
+  static void count_deferred_call(ClientSession& session, bool is_deferred) {
+    is_deferred ? ++session.deferred_count : --session.deferred_count;
+    session.update_slot_limit();
+    if (session.queued_count > 0) update_readiness(session);
   }
   /// Puts `session` on its peer's ready list, or takes it off.
   static void update_readiness(ClientSession& session);
@@ -126,7 +140,9 @@ class CallQueues {
 
   CoreContext& context_;
   Statistics& statistics_;
-  CallsByDeadline deadlines_;
+  /// A queued call is in one of these two. Most calls come in order of deadline, and so need no tree.
+  IntrusiveList<DetachedCall, DeadlineTag> ordered_deadlines_;
+  CallsByDeadline other_deadlines_;
   std::vector<Failure> failures_;
   std::vector<ClientSession*> unreferenced_sessions_;
   std::uint64_t dequeue_count_ = 0;

@@ -9,7 +9,6 @@
 namespace crpc::detail {
 namespace {
 
-constexpr std::uint32_t kDefaultSharedCreditCount = 1024;
 /// A connection outlives its last session by this long, so that session churn causes no handshakes.
 constexpr Duration kLingerDuration = std::chrono::seconds(1);
 /// Below the size of a receive batch, so that answers cannot accumulate faster than they are read.
@@ -60,7 +59,6 @@ void ConnectionPool::detach_peer(Peer& peer) {
 
 void ConnectionPool::add_session(std::shared_ptr<ClientSession> session, const ServerName& server,
                                  SessionOptions options) {
-  if (options.credit_count == 0) options.credit_count = options.slot_count + kDefaultSharedCreditCount;
   Peer& peer = find_or_create_peer(server, std::exchange(options.service_name, {}), options.connection_index,
                                    session->follows_redirects);
   if (peer.get_session_count() == kMaxSessionsPerConnection) {
@@ -75,17 +73,16 @@ void ConnectionPool::add_session(std::shared_ptr<ClientSession> session, const S
   peer.free_session_indices.pop_back();
   session->attach_session(peer, index, options);
   peer.sessions[index] = std::move(session);
-  peer.total_slot_count += options.slot_count;
   peer.close_time = TimePoint::max();
   ++context_.statistics.client_sessions;
 }
 
 // No call refers to the session, so all of its slots are resolved and its index can be reused.
 void ConnectionPool::destroy_session(ClientSession& session, TimePoint now) {
-  CRPC_ASSERT(session.used_slot_count == 0 && session.queued_count == 0 && session.large_request_count == 0 &&
-              session.used_shared_credit_count == 0);
+  CRPC_ASSERT(session.used_slot_count == 0 && session.deferred_count == 0 && session.queued_count == 0 &&
+              session.large_request_count == 0 && session.used_shared_credit_count == 0);
   Peer& peer = *session.peer;
-  peer.total_slot_count -= session.options.slot_count;
+  peer.total_slot_count -= session.slot_limit;
   peer.free_session_indices.push_back(session.index);
   peer.sessions[session.index].reset();
   --context_.statistics.client_sessions;

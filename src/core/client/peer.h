@@ -17,6 +17,8 @@ namespace crpc::detail {
 class ClientConnection;
 struct Peer;
 
+inline constexpr std::uint32_t kDefaultSharedCreditCount = 1024;
+
 using ReadyHook =
     boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
@@ -26,11 +28,15 @@ struct alignas(64) ClientSession : SessionBackend {
   /// Makes the session number `session_index` of `owner`.
   void attach_session(Peer& owner, std::uint32_t session_index, const SessionOptions& session_options);
 
+  /// Sets `slot_limit` to `base_slot_count` plus `deferred_count`, within the session's and the server's
+  /// limit.
+  void update_slot_limit();
   std::uint32_t get_free_shared_credits() const;
 
   /// Large requests leave half of the slots to small calls; those of high priority leave one.
   bool has_slot_for_large_request(Priority priority) const {
-    return large_request_count < std::max(1U, priority == Priority::kHigh ? slot_limit - 1 : slot_limit / 2);
+    const std::uint32_t limit = std::min(slot_limit, base_slot_count);
+    return large_request_count < std::max(1U, priority == Priority::kHigh ? limit - 1 : limit / 2);
   }
 
   /// Returns the queued call that can take a slot now, or null.
@@ -59,7 +65,7 @@ struct alignas(64) ClientSession : SessionBackend {
   Peer* peer = nullptr;
   CallId last_call_id = 0;
   std::uint32_t index = 0;
-  /// The lower of the session's option and the server's limit.
+  /// See update_slot_limit.
   std::uint32_t slot_limit = 0;
   std::uint32_t used_slot_count = 0;
   std::uint32_t queued_count = 0;
@@ -69,7 +75,11 @@ struct alignas(64) ClientSession : SessionBackend {
   bool is_closed = false;
   std::uint8_t large_selection_count = 0;
 
+  /// Its `slot_count` and `credit_count` are the upper limits, and not zero.
   SessionOptions options;
+  std::uint32_t base_slot_count = 0;
+  /// Calls for which DetachedCall::is_deferred holds.
+  std::uint32_t deferred_count = 0;
   ReadyHook ready_hook;
   ReadyHook large_ready_hook;
   CallList queue;
@@ -104,6 +114,7 @@ struct Peer {
   /// Sessions for which get_ready_call() is not null, served round-robin.
   SessionList<&ClientSession::ready_hook> ready_sessions;
   std::size_t queued_count = 0;
+  /// The sum of the sessions' `slot_limit`.
   std::size_t total_slot_count = 0;
   std::uint32_t max_slots = kMaxSlotCount;
   std::uint32_t max_credits = kMaxCreditCount;
@@ -139,13 +150,24 @@ inline void ClientSession::attach_session(Peer& owner, std::uint32_t session_ind
                                           const SessionOptions& session_options) {
   peer = &owner;
   index = session_index;
-  slot_limit = std::min(session_options.slot_count, owner.max_slots);
   is_pinned = session_options.pin_incarnation;
   options = session_options;
+  base_slot_count = options.slot_count != 0 ? options.slot_count : kDefaultSlotCount;
+  if (options.slot_count == 0)
+    options.slot_count = options.credit_count == 0 ? kMaxDefaultSlotCount : base_slot_count;
+  if (options.credit_count == 0) options.credit_count = options.slot_count + kDefaultSharedCreditCount;
+  update_slot_limit();
+}
+
+inline void ClientSession::update_slot_limit() {
+  peer->total_slot_count -= slot_limit;
+  slot_limit = std::min({base_slot_count + deferred_count, options.slot_count, peer->max_slots});
+  peer->total_slot_count += slot_limit;
 }
 
 inline std::uint32_t ClientSession::get_free_shared_credits() const {
-  const std::uint32_t shared_limit = std::min(options.credit_count, peer->max_credits) - slot_limit;
+  const std::uint32_t shared_limit =
+      std::min(options.credit_count, peer->max_credits) - std::min(options.slot_count, peer->max_slots);
   return shared_limit - std::min(shared_limit, used_shared_credit_count);
 }
 

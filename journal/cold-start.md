@@ -1,0 +1,38 @@
+# Page faults at a load step
+
+## Problem
+
+A new `Client` that stepped from idle to 3.3M calls/s stalled for 20 to 100 ms and failed thousands of calls. `perf record -e
+page-faults` put 18% of the process's faults in `sysmalloc` on the client's threads, about 3.3 MB each, and 7% in the kernel's copy
+into the receive buffers. The steady state needs under 0.5 MB per thread. The rest is a feedback loop: glibc grows a thread's heap
+with one `mprotect` per few blocks, that takes the address space's write lock, all threads wait for it, and their backlog needs more
+memory.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| `mlockall`, or `mallopt` to pad and never trim the heap | Works, but changes the whole application's process |
+| Fill the pools' free lists at the start | The server's retained answers use about 30 size classes, in unknown proportions |
+| An arena behind `BlockPool` | Blocks outlive their pool and move between threads, so the arena could never be freed. Its memory also stays with the size class that took it first |
+| Touch heap chunks at the start, and free them just before a pool grows (chosen) | No block changes its owner, and the containers that grow along use the same pages. It relies on the allocator reusing what the thread has just freed; one that does not gains nothing |
+
+A client thread reserves `ring_bytes`, and a server thread 1/128 of `max_server_memory_bytes`: 4 MiB each by default, and at most
+64 MiB. Both also populate their 2 MiB of receive buffers. A trim restores the reserve before it calls `malloc_trim`. An `Endpoint`
+on the application's thread reserves nothing, because a process may have thousands. Messages above 32 KiB still fault their pages in
+once.
+
+## Result
+
+`crpc-bench-api fan-out --rate 2200000 --servers 267 --loss 0.01 --seconds 1` with 2 producer, 6 client and 12 server threads, on a
+busy machine, alternating. Every run is listed.
+
+| Build | Page faults of the client's threads | Failed calls | p99, ms |
+|---|---|---|---|
+| f66760e | 4,052; 5,866; 6,700 | 217; 134k; 66k | 19, 100, 63 |
+| Just before the reserve | 6,899; 4,759; 3,194 | 199k; 134k; 173k | 103, 92, 105 |
+| With the reserve | 147; 2,352; 91 | 0; 5,567; 0 | 32, 41, 3.9 |
+| The same with warm servers | 107; 101; 108; 105 | 0 in all | 4.0, 4.3, 3.4, 3.6 |
+
+The benchmark's servers are plain endpoints in the client's address space, so their own faults stalled it too; it now warms them
+first. The remaining 17 faults per thread are containers that grow outside the pools.
