@@ -93,7 +93,7 @@ TEST_P(TransferOverload, ClientsThatAreTooSlowDoNotAffectFastClient) {
   EXPECT_EQ(workload.streams.back().failure_count, 0U);
 }
 
-TEST_P(TransferOverload, StalledTransfersLoseTheirTurns) {
+TEST_P(TransferOverload, StalledTransfersDoNotBlockNewOnes) {
   share_link(50);
   start_closed_loops();
   simulation.run_for(1500ms);
@@ -106,6 +106,17 @@ TEST_P(TransferOverload, StalledTransfersLoseTheirTurns) {
   EXPECT_EQ(stream.failure_count, 0U);
 }
 
+/// For what needs a refusal after the first bytes, which a response cannot get.
+using PushOverload = TransferOverload;
+
+TEST_P(PushOverload, OneBurstFinishesMostOfWhatFits) {
+  share_link(50);
+  for (CallStream& stream : workload.streams) stream.issue_call();
+  EXPECT_GE(measure_goodput(0s, 1s), 8);
+  EXPECT_LT(compute_unknown_ratio(), 0.6);
+}
+
+INSTANTIATE_TEST_SUITE_P(, PushOverload, ::testing::Values(true));
 INSTANTIATE_TEST_SUITE_P(, TransferOverload, ::testing::Bool(),
                          [](const auto& instance) { return instance.param ? "Push" : "Pull"; });
 

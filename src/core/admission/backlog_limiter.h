@@ -52,13 +52,17 @@ class BacklogLimiter {
   }
 
  private:
-  static constexpr int kSamplesPerTimeout = 4;
+  static constexpr int kSamplesPerTimeout = 6;
   /// After a pause, until the first sample. It refuses nothing.
   static constexpr double kUnknownThroughput = std::numeric_limits<double>::infinity();
 
   void end_sample(TimePoint now) {
-    throughput_ =
+    const double sample =
         compute_rate(std::exchange(sample_amount_, 0), now - std::exchange(sample_start_time_, now));
+    // It falls slowly, because refusals cause a dip while the remaining congestion windows grow.
+    throughput_ = throughput_ == kUnknownThroughput
+                      ? sample
+                      : std::max(sample, throughput_ + (sample - throughput_) / 4);
     max_throughput_ = is_overloaded(now) ? std::max(max_throughput_, throughput_) : throughput_;
     // If refusals halve the throughput, the calls are slow and not queued.
     if (throughput_ < max_throughput_ / 2) detector_ = {};

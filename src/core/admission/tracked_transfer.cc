@@ -16,6 +16,12 @@ bool TransferBacklog::admit_transfer(TimePoint now) {
   return limiter_.admit_work(static_cast<double>(demand_), now);
 }
 
+bool TransferBacklog::is_too_long(double timeout_fraction, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  return limiter_.is_overloaded(now) &&
+         static_cast<double>(demand_) > timeout_fraction * limiter_.get_throughput();
+}
+
 // Equal shares of a link make all transfers late together, so that is predicted instead of awaited.
 void TransferBacklog::record_progress(std::size_t byte_count, Duration timeout, TimePoint now) {
   const std::lock_guard lock(mutex_);
@@ -41,17 +47,29 @@ TrackedTransfer::~TrackedTransfer() {
   if (queue_ != nullptr) queue_->remove_transfer(*this);
 }
 
-void TrackedTransfer::record_range(std::size_t end_offset, TimePoint now) {
-  if (!is_active()) return;
+bool TrackedTransfer::record_range(std::size_t end_offset, TimePoint now) {
+  if (!is_active()) return false;
   end_offset = std::clamp(end_offset, reported_offset_, parameters_.message_bytes);
   const bool is_complete = end_offset == parameters_.message_bytes;
   const Duration elapsed = now - parameters_.start_time;
   if (elapsed > get_timeout() / 2) connection_.is_slow = true;
   if (is_complete && elapsed < get_timeout() / 4) connection_.is_slow = false;
   // The backlog's lock is too costly for every fragment.
-  if (is_complete || end_offset - reported_offset_ >= kMaxShortTransferBytes / 2)
-    backlog_.record_progress(end_offset - std::exchange(reported_offset_, end_offset), get_timeout(), now);
+  if (!is_complete && end_offset - reported_offset_ < kMaxShortTransferBytes / 8) return false;
+  backlog_.record_progress(end_offset - std::exchange(reported_offset_, end_offset), get_timeout(), now);
   if (is_complete) leave_backlog();
+  return true;
+}
+
+bool TrackedTransfer::check_infeasibility(TimePoint now) {
+  const double elapsed_fraction = std::chrono::duration<double>(now - parameters_.start_time) / get_timeout();
+  const double done_fraction =
+      static_cast<double>(reported_offset_) / static_cast<double>(parameters_.message_bytes);
+  // A younger transfer may still be in slow start. The others are taken to be as far as this one.
+  const bool is_infeasible = is_active() && elapsed_fraction > 0.25 && done_fraction < elapsed_fraction &&
+                             backlog_.is_too_long((1 - elapsed_fraction) / (1 - done_fraction), now);
+  connection_.is_slow |= is_infeasible;
+  return is_infeasible;
 }
 
 void TrackedTransfer::leave_backlog() {

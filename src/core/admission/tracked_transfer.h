@@ -14,6 +14,8 @@ class TransferBacklog {
   /// Demands are in bytes per second.
   void add_demand(std::int64_t demand);
   bool admit_transfer(TimePoint now);
+  /// True if it is overloaded, and needs more than `timeout_fraction` of its transfers' timeouts.
+  bool is_too_long(double timeout_fraction, TimePoint now);
   void record_progress(std::size_t byte_count, Duration timeout, TimePoint now);
 
  private:
@@ -56,8 +58,12 @@ class TrackedTransfer : public boost::intrusive::set_base_hook<> {
   /// The server's copy of the deadline is rounded, and a live client ends the transfer itself.
   TimePoint get_expiry_time() const { return parameters_.deadline + get_timeout() / 8; }
 
-  /// The client has pushed or pulled a byte range that ends at `end_offset`.
-  void record_range(std::size_t end_offset, TimePoint now);
+  /// The client has pushed or pulled a byte range that ends at `end_offset`. Returns true if that has
+  /// counted as progress.
+  bool record_range(std::size_t end_offset, TimePoint now);
+  /// True if it will miss its deadline at its rate so far, and so will the others unless some leave.
+  /// That makes its connection slow.
+  bool check_infeasibility(TimePoint now);
   void leave_backlog();
 
  private:

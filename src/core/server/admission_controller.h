@@ -110,11 +110,13 @@ class AdmissionController {
 
   /// Starts to track the large request or response that `entry` now holds.
   void track_transfer(ServerConnection& connection, SideEntry& entry, TimePoint deadline);
-  /// The client has pushed or pulled a byte range of `entry`.
-  void record_range(const SideEntry& entry, std::size_t end_offset) {
-    if (!entry.transfer || !entry.transfer->is_active()) return;
-    entry.transfer->record_range(end_offset, now_);
+  /// The client has pushed or pulled a byte range of `entry`. Returns false if that is a request that must be
+  /// refused, so that others finish. A response cannot be.
+  bool record_range(const SideEntry& entry, std::size_t end_offset) {
+    if (!entry.transfer || !entry.transfer->is_active()) return true;
     has_transfer_range_ = true;
+    return !(entry.transfer->record_range(end_offset, now_) && entry.request &&
+             entry.transfer->check_infeasibility(now_));
   }
   /// Returns when take_expired_transfer next has a result.
   TimePoint get_transfer_expiry_time() const {

@@ -195,7 +195,10 @@ void CallDispatcher::handle_frame(const PushFrame& frame) {
     ++statistics_.datagrams_malformed;
     return;
   }
-  admission_.record_range(*entry, std::size_t{frame.offset} + frame.payload_bytes);
+  if (!admission_.record_range(*entry, std::size_t{frame.offset} + frame.payload_bytes)) {
+    count_refusal(frame.parameters.method, RefusalReason::kTransferBacklog);
+    return refuse_transfer(*entry, RefusalReason::kTransferBacklog);
+  }
   if (entry->request->is_complete()) {
     entry->allowance_bytes = take_pull_budget(frame.allowance_bytes);
     execute_transfer(*entry, frame.parameters);
