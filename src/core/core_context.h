@@ -87,7 +87,8 @@ class CoreContext {
   StatisticsTable<KeyStatistics>* key_statistics = &statistics.keys;
   /// Maintained by SilentPeerEntry.
   int silent_peer_count = 0;
-  ResponseMemory response_memory{statistics.response_memory_bytes, options.limits.max_response_memory_bytes};
+  ResponseMemory response_memory{
+      {options.limits.max_response_memory_bytes, statistics.response_memory_bytes}};
   /// The endpoint competes for time with the thread's other endpoints. False for simulated machines.
   bool shares_thread = false;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstddef>
+#include <cstdint>
 
 #include "crpc/statistics.h"
 #include "util/assert.h"
@@ -15,6 +16,12 @@ namespace crpc::detail {
 /// the common total what a check finds free, until return_lease.
 class Quota {
  public:
+  /// The part of an otherwise free limit that one connection can get. The value divides what it holds.
+  enum class Share : std::uint8_t {
+    kHalf = 1,  ///< For a new large message.
+    kMost = 8,  ///< For the rest, such as the response of a call that has already run.
+  };
+
   /// `gauge` exports the used amount. It is only written.
   Quota(std::size_t limit, Counter& gauge) : leased_amount_(limit), limit_(limit), gauge_(gauge) {}
 
@@ -41,10 +48,10 @@ class Quota {
     if (used_amount_ + amount > leased_amount_ && total_ != nullptr) extend_lease(used_amount_ + amount);
     return leased_amount_ - std::min(leased_amount_, used_amount_);
   }
-  /// True if a connection that holds `held_amount` may take `amount` more. It must leave an eighth of what it
+  /// True if a connection that holds `held_amount` may take `amount` more. It must leave a part of what it
   /// holds free for the others: a dynamic threshold.
-  bool has_room(std::size_t amount, std::size_t held_amount) const {
-    amount += held_amount / 8;
+  bool has_room(std::size_t amount, std::size_t held_amount, Share share = Share::kMost) const {
+    amount += held_amount / static_cast<std::size_t>(share);
     return lease_free_amount(amount) >= amount;
   }
 

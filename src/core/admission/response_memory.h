@@ -2,7 +2,7 @@
 
 #include <cstddef>
 
-#include "crpc/statistics.h"
+#include "core/admission/quota.h"
 #include "util/intrusive_list.h"
 
 namespace crpc::detail {
@@ -11,8 +11,7 @@ class ResponseMemoryShare;
 
 /// The max_response_memory_bytes of a client endpoint.
 struct ResponseMemory {
-  Counter& used_bytes;
-  std::size_t max_bytes;
+  Quota bytes;
   /// The connections that hold nothing and found no room, in order of arrival.
   IntrusiveList<ResponseMemoryShare, ResponseMemory> waiters{};
 };
@@ -26,21 +25,21 @@ class ResponseMemoryShare : public ListHook<ResponseMemory> {
 
   /// After a failure, the caller must try again or call cancel_wait.
   bool try_charge_bytes(std::size_t byte_count) {
-    const std::size_t used_bytes = memory_.used_bytes;
     // One response of any legal size is always allowed, so that waiting ends.
-    const bool has_room = used_bytes == 0 || used_bytes + held_bytes_ + byte_count <= memory_.max_bytes;
+    const bool has_room = memory_.bytes.get_used_amount() == 0 ||
+                          memory_.bytes.has_room(byte_count, held_bytes_, Quota::Share::kHalf);
     if (!has_room || (!memory_.waiters.empty() && &memory_.waiters.front() != this)) {
       if (held_bytes_ == 0 && !is_linked()) memory_.waiters.push_back(*this);
       return false;
     }
     cancel_wait();
     held_bytes_ += byte_count;
-    memory_.used_bytes += byte_count;
+    memory_.bytes.charge_amount(byte_count);
     return true;
   }
   void refund_bytes(std::size_t byte_count) {
     held_bytes_ -= byte_count;
-    memory_.used_bytes -= byte_count;
+    memory_.bytes.refund_amount(byte_count);
   }
   void cancel_wait() { unlink(); }
   bool has_waiters() const { return !memory_.waiters.empty(); }

@@ -53,11 +53,11 @@ bool AdmissionController::refuse_for_overload(ServerConnection& connection, cons
   return true;
 }
 
-// A new message leaves as much free as its connection holds. The margin to the limit of Quota is for the
-// responses of calls that are already running.
+// The margin to Share::kMost is for the responses of the calls that are already running.
 bool AdmissionController::has_memory_share(const ServerConnection& connection,
                                            std::size_t message_bytes) const {
-  return memory_.has_room_for_message(message_bytes + connection.side_table.get_charged_bytes());
+  return memory_.has_room_for_message(message_bytes, connection.side_table.get_charged_bytes(),
+                                      Quota::Share::kHalf);
 }
 
 RefusalReason AdmissionController::check_backlog(const ServerConnection& connection, TransferBacklog& backlog,

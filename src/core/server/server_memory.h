@@ -29,8 +29,9 @@ class ServerMemory {
   std::size_t get_used_bytes() const { return call_bytes_.get_total_amount() - window_bytes_; }
   /// `held_bytes` is what the message's connection already holds. Large messages leave a sixteenth of the
   /// limit to small calls.
-  bool has_room_for_message(std::size_t byte_count, std::size_t held_bytes = 0) const {
-    return call_bytes_.has_room(byte_count + get_reserve_bytes(), held_bytes);
+  bool has_room_for_message(std::size_t byte_count, std::size_t held_bytes = 0,
+                            Quota::Share share = Quota::Share::kMost) const {
+    return call_bytes_.has_room(byte_count + get_reserve_bytes(), held_bytes, share);
   }
 
   bool is_nearly_empty() const { return get_used_bytes() < get_reserve_bytes(); }
