@@ -147,7 +147,7 @@ TEST_F(ExhaustedMemory, BriefRefusalsSpareQueuedTransfers) {
   for (int count = 0; count < 100; ++count) stream.issue_call();
   simulation.run_for(200ms);
   paused_client.resume();
-  simulation.run_for(10s);
+  simulation.run_for(1s);  // One admitted transfer ends the backoff.
   EXPECT_GT(stream.ok_count, 90U);
 }
 

@@ -33,7 +33,7 @@ class BacklogLimiter {
   bool record_progress(double amount, Duration timeout, TimePoint now) {
     detector_.record_timeout(timeout);
     // A refusal counts only here, so that the overload cannot outlast the measurements.
-    if (std::exchange(has_refusal_, false)) detector_.prolong_overload(now, now);
+    if (std::exchange(has_refusal_, false)) detector_.record_long_queue(now);
     if (now - std::exchange(progress_time_, now) > detector_.get_median_timeout()) [[unlikely]] {
       throughput_ = kUnknownThroughput;
       sample_start_time_ = now;

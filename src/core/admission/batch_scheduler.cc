@@ -9,34 +9,31 @@ namespace {
 /// A timeout below this part of the median gives priority.
 constexpr int kUrgentTimeoutDivisor = 4;
 constexpr Duration kSliceDuration = std::chrono::microseconds(200);
-/// The clients' windows keep a shorter queue at a saturated server, through which transfers keep up.
-constexpr Duration kMaxTransferWait = std::chrono::milliseconds(5);
 constexpr std::int64_t kMaxByteBalance = 4 * std::int64_t{kMaxBatchBytes};
 
 }  // namespace
 
 bool BatchScheduler::postpone_batch(const ReceivedBatch& batch, const Sender& sender, Duration median_timeout,
                                     bool is_overloaded, TimePoint now) {
-  const Duration wait = now - batch.arrival_time;
   const Duration urgent_timeout = median_timeout / kUrgentTimeoutDivisor;
   if (!sender.has_transfer) {
     const auto byte_count = static_cast<std::int64_t>(batch.bytes.size());
     heavy_byte_balance_ = std::clamp(heavy_byte_balance_ + (sender.is_sparse ? -byte_count : byte_count),
                                      -kMaxByteBalance, kMaxByteBalance);
   }
+  const bool is_sparse_or_bulk = sender.is_sparse || sender.has_transfer;
   // After a stall every connection is sparse, and none would overtake. During overload the batch that gains
   // may be the next one of a sparse flow, which would be refused after a wait in the socket.
-  if ((sender.is_sparse && heavy_byte_balance_ > 0) || short_timeout_ < urgent_timeout ||
-      (sender.has_transfer && wait > kMaxTransferWait) || is_overloaded)
+  if ((is_sparse_or_bulk && heavy_byte_balance_ > 0) || short_timeout_ < urgent_timeout || is_overloaded)
     active_end_time_ = now + kActiveDuration;
   if (queue_.empty() && now >= active_end_time_) return false;
 
-  TimePoint due_time = TimePoint::max();
-  // A transfer goes after the small calls that have the same timeout.
-  if (sender.is_sparse || sender.timeout < urgent_timeout || sender.has_transfer)
-    due_time = batch.arrival_time + sender.timeout * (sender.has_transfer ? 2 : 1);
+  // A transfer needs many round trips within its timeout, so it counts as nearly urgent.
+  const Duration timeout = sender.has_transfer ? urgent_timeout : sender.timeout;
+  const TimePoint due_time =
+      is_sparse_or_bulk || timeout < urgent_timeout ? batch.arrival_time + timeout : TimePoint::max();
   queue_.add_batch(sender.connection_id, batch, due_time);
-  is_socket_behind_ = wait > kMinQueueDelay;
+  is_socket_behind_ = now - batch.arrival_time > kMinQueueDelay;
   return true;
 }
 

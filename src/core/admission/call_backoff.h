@@ -16,7 +16,6 @@ class CallBackoff {
  public:
   /// The latest answered packet spent `server_delay` in a server that has `client_count` active clients.
   void record_ack(Duration server_delay, std::int64_t client_count) {
-    server_delay_ = server_delay;
     max_interval_ = client_count * kMaxIntervalPerClient;
     const Duration excess_delay = server_delay - std::min(server_delay, timeout_ / kHarmlessDelayDivisor);
     // Without smoothing, all clients would hold and release their calls together.
@@ -24,11 +23,8 @@ class CallBackoff {
   }
   /// `retry_delay` is zero if the server states none.
   void record_refusal(Duration retry_delay, TimePoint now) {
-    // The server is busy for as long as its queue is, unless that was this connection's own.
-    retry_delay = retry_delay > Duration::zero()
-                      ? std::max(retry_delay, std::min(server_delay_, max_interval_))
-                      : max_interval_;
-    retry_time_ = now + std::min(retry_delay, RetrySchedule::kMaxDelay);
+    retry_time_ = now + std::min(retry_delay > Duration::zero() ? retry_delay : max_interval_,
+                                 RetrySchedule::kMaxDelay);
   }
   /// New calls leave. `timeout` is that of the oldest.
   void record_batch(Duration timeout, TimePoint now) {
@@ -40,11 +36,10 @@ class CallBackoff {
   TimePoint get_end_time() const { return std::max(retry_time_, batch_time_ + interval_); }
   TimePoint get_retry_time() const { return retry_time_; }
   /// Returns when a batch leaves that further calls could join, given the times of its oldest call. That call
-  /// keeps half of its timeout after the server's queue, to recover from a loss.
+  /// keeps enough of its timeout to pass the server's queue and to recover from a loss.
   TimePoint compute_batch_time(TimePoint submit_time, TimePoint deadline) const {
-    const Duration timeout = deadline - submit_time;
-    const TimePoint latest_time = submit_time + std::min(timeout / 8 * 3, timeout / 2 - server_delay_);
-    return std::max(retry_time_, std::min(batch_time_ + interval_, latest_time));
+    return std::max(retry_time_,
+                    std::min(batch_time_ + interval_, submit_time + (deadline - submit_time) / 8 * 3));
   }
 
  private:
@@ -58,7 +53,6 @@ class CallBackoff {
   TimePoint batch_time_;
   Duration interval_{};
   Duration max_interval_{};
-  Duration server_delay_{};
   Duration timeout_ = Duration::max();
 };
 

@@ -27,16 +27,16 @@ class OverloadDetector {
   void record_short_queue() {
     if (!is_confirmed_) end_time_ = {};
   }
-  /// A current overload, or its onset, lasts at least until a timeout after `long_queue_time`.
-  void prolong_overload(TimePoint long_queue_time, TimePoint now) {
-    if (now < end_time_) end_time_ = std::max(end_time_, add_saturating(long_queue_time, median_timeout_));
+  /// Prolongs an overload or its onset, but starts neither.
+  void record_long_queue(TimePoint now) {
+    if (now < end_time_) postpone_end(now);
   }
   void record_late_call(TimePoint now) {
     if (now >= end_time_) {
       start_time_ = now;
       is_confirmed_ = false;
     }
-    end_time_ = std::max(end_time_, add_saturating(now, median_timeout_));
+    postpone_end(now);
     is_confirmed_ |= now - start_time_ >= std::min(median_timeout_ / 2, kMaxOnsetDuration);
   }
 
@@ -44,6 +44,8 @@ class OverloadDetector {
   static constexpr int kMedianStepDivisor = 16;
   /// The backlog of any stall is refused in less time.
   static constexpr Duration kMaxOnsetDuration = std::chrono::milliseconds(100);
+
+  void postpone_end(TimePoint now) { end_time_ = std::max(end_time_, add_saturating(now, median_timeout_)); }
 
   Duration median_timeout_{};
   TimePoint start_time_;

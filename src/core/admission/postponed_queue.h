@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <queue>
+#include <utility>
 #include <vector>
 
 #include "wire/gso_batch.h"
@@ -22,7 +23,7 @@ class PostponedQueue {
   bool empty() const { return entries_.empty(); }
   std::size_t get_byte_count() const { return byte_count_; }
   /// Returns TimePoint::max() if the queue is empty.
-  TimePoint get_oldest_arrival_time() const { return empty() ? TimePoint::max() : arrivals_.front().time; }
+  TimePoint get_oldest_arrival_time() const { return empty() ? TimePoint::max() : arrivals_.front().first; }
   bool has_priority_batch() const { return !priorities_.empty(); }
 
   /// `due_time` orders the batches that have priority, and is TimePoint::max() for the others.
@@ -31,36 +32,27 @@ class PostponedQueue {
     Entry& entry = entries_[key] = {batch, {batch.bytes.begin(), batch.bytes.end()}};
     entry.batch.bytes = entry.storage;
     byte_count_ += kOverheadBytes + batch.bytes.size();
-    arrivals_.push_back({batch.arrival_time, key});
-    if (due_time != TimePoint::max()) priorities_.push({due_time, key});
+    arrivals_.emplace_back(batch.arrival_time, key);
+    if (due_time != TimePoint::max()) priorities_.emplace(due_time, key);
   }
 
   /// Requires has_priority_batch.
-  Entry take_priority_batch() { return take_batch(priorities_.top().key); }
-  Entry take_oldest_batch() { return take_batch(arrivals_.front().key); }
+  Entry take_priority_batch() { return take_batch(priorities_.top().second); }
+  Entry take_oldest_batch() { return take_batch(arrivals_.front().second); }
 
  private:
-  struct Key {
-    auto operator<=>(const Key&) const = default;
-
-    std::uint64_t connection_id;
-    std::uint64_t serial_number;
-  };
-  struct TimedKey {
-    auto operator<=>(const TimedKey&) const = default;
-
-    TimePoint time;
-    Key key;
-  };
+  /// The connection id and a serial number.
+  using Key = std::pair<std::uint64_t, std::uint64_t>;
+  using TimedKey = std::pair<TimePoint, Key>;
 
   static constexpr std::size_t kOverheadBytes = sizeof(Entry) + 3 * sizeof(TimedKey);
 
   /// Takes the oldest batch of the connection of `key`.
   Entry take_batch(Key key) {
-    Entry entry = std::move(entries_.extract(entries_.lower_bound({key.connection_id, 0})).mapped());
+    Entry entry = std::move(entries_.extract(entries_.lower_bound({key.first, 0})).mapped());
     byte_count_ -= kOverheadBytes + entry.storage.size();
-    while (!arrivals_.empty() && !entries_.contains(arrivals_.front().key)) arrivals_.pop_front();
-    while (!priorities_.empty() && !entries_.contains(priorities_.top().key)) priorities_.pop();
+    while (!arrivals_.empty() && !entries_.contains(arrivals_.front().second)) arrivals_.pop_front();
+    while (!priorities_.empty() && !entries_.contains(priorities_.top().second)) priorities_.pop();
     return entry;
   }
 

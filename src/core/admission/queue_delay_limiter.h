@@ -51,21 +51,14 @@ class QueueDelayLimiter {
     const Duration timeout = detector_.get_median_timeout();
     if (queue_delay <= timeout / kMaxWaitDivisor) {
       detector_.record_short_queue();
-    } else if (is_late && call.time_remaining >= timeout / 2) {
-      // A retransmission does not count: it can be late in a backlog that every other call survives.
-      detector_.record_late_call(now);
     } else {
-      detector_.prolong_overload(now, now);
+      is_late ? detector_.record_late_call(now) : detector_.record_long_queue(now);
     }
     // A limit per call alone would starve the clients whose calls have waited in their own queues.
     if (is_overloaded(now) && call.wait > std::max(timeout, call.time_remaining) / kMaxWaitDivisor)
       return Verdict::kOverloaded;
     return is_late ? Verdict::kLate : Verdict::kRun;
   }
-
-  /// A refused client returns at `retry_time`. Until then a short queue does not show that the load has
-  /// fallen.
-  void record_retry_time(TimePoint retry_time, TimePoint now) { detector_.prolong_overload(retry_time, now); }
 
  private:
   /// A call whose datagram is lost passes the queue about three times: a PTO and a second round trip.

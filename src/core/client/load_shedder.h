@@ -17,15 +17,14 @@ class LoadShedder {
     return (awaits_slot(call) ? call.session->overload_detector : detector_).is_overloaded(now);
   }
 
-  /// `call` has expired in the client, was too late to be sent, or was refused because of an overload.
+  /// `call` has expired in the client, was too late to be sent, or was refused because of an overload. The
+  /// last may concern one method only, so it counts only for the call's session.
   void record_failure(const Call& call, TimePoint now) {
-    if (!has_spent_half_of_timeout(call, now)) return;
+    if (!has_spent_half_of_timeout(call, now) || (call.is_transmitted && !awaits_slot(call))) return;
     OverloadDetector& detector = awaits_slot(call) ? call.session->overload_detector : detector_;
     detector.record_timeout(call.deadline - call.submit_time);
     detector.record_late_call(now);
   }
-  /// Every call that could leave has left.
-  void record_empty_queue() { detector_.record_short_queue(); }
 
  private:
   static bool has_spent_half_of_timeout(const Call& call, TimePoint now) {

@@ -129,8 +129,6 @@ void SendScheduler::send_small_batch(bool is_validated, TimePoint now) {
   builder.set_paced_time(std::max(get_batch_end_time(), congestion_.get_pacer().get_departure_time()));
   exchange_.write_small_frames(builder, has_new_calls ? compute_batch_call_limit() : 0);
   builder.send_frames();
-  if (exchange_.get_unsent_count() == 0 && peer_.ready_sessions.empty())
-    exchange_.get_shedder().record_empty_queue();
   if (now >= last_batch_time_ + batch_delay_) truncated_batch_count_ = 0;
   truncated_batch_count_ = exchange_.get_unsent_count() > 0 ? truncated_batch_count_ + 1 : 0;
   last_batch_time_ = now;
