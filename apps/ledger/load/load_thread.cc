@@ -12,7 +12,7 @@ using IssueDelay = std::chrono::duration<std::uint32_t, std::ratio<16, std::nano
 /// Per source of arrivals, so that an overloaded generator still polls its endpoints.
 constexpr int kMaxArrivalsPerIteration = 1024;
 /// A generator that is behind schedule polls in proportion, or it would issue calls faster than it sends
-/// them.
+/// them. It stops once as many have completed, or a backlog of one server would delay the arrivals of all.
 constexpr int kArrivalsPerPoll = 16;
 constexpr std::size_t kMaxOutstandingPings = 256;
 /// Keeps a closed loop from spinning on calls that are refused at once.
@@ -175,9 +175,10 @@ void LoadThread::run_until(crpc::TimePoint time) {
 
 crpc::TimePoint LoadThread::run_iteration(crpc::TimePoint now, crpc::TimePoint wake_time) {
   const bool has_arrivals = next_arrival_time_ <= now;
-  int arrival_count = has_arrivals ? issue_due_calls(now) : 0;
+  std::int64_t arrival_count = has_arrivals ? issue_due_calls(now) : 0;
+  completion_count_ = 0;
   const bool has_polled = poller_.poll_next_endpoint(now, std::min(wake_time, next_arrival_time_));
-  while ((arrival_count -= kArrivalsPerPoll) > 0 && poller_.poll_next_endpoint(now, now)) {
+  while ((arrival_count -= kArrivalsPerPoll) > completion_count_ && poller_.poll_next_endpoint(now, now)) {
   }
   const crpc::TimePoint finish_time = read_clock();
   if (has_arrivals || has_polled) busy_time_ += finish_time - now;
@@ -283,6 +284,7 @@ void LoadThread::issue_call(SessionEntry& entry, crpc::TimePoint arrival_time) {
 
 void LoadThread::complete_call(const PendingCall& call, const crpc::CallResult& result) {
   SessionEntry& entry = *call.entry;
+  ++completion_count_;
   // A refusal may complete outside a poll, where the poller's time is stale.
   const crpc::TimePoint now =
       history_.is_enabled() || !result.is_ok() ? read_clock() : poller_.get_completion_time();

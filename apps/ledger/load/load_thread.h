@@ -107,6 +107,8 @@ class LoadThread {
   std::uint64_t next_call_id_;
   std::size_t next_bulk_index_;
   std::uint64_t unresolved_count_ = 0;
+  /// Small calls that have completed in the current iteration.
+  std::int64_t completion_count_ = 0;
 
   std::array<SessionEntry*, 3> next_sessions_{};
   ArrivalSchedule call_schedule_;
