@@ -11,6 +11,8 @@ class Clock {
   virtual TimePoint get_time() const = 0;
   /// Returns a cheaper reading that may be about 2 us old. For the endpoint's thread only.
   virtual TimePoint get_recent_time() const { return get_time(); }
+  /// As get_recent_time, but about 20 us old at most.
+  virtual TimePoint get_coarse_time() const { return get_time(); }
 };
 
 /// Returns `time + duration`, or TimePoint::max() if that overflows.

@@ -145,10 +145,10 @@ class DiagnosisTest : public SimulationTest {
     connect_session();
   }
 
-  /// Sends one batch of alternating methods. A call to kCustom in its middle has `request`.
-  void run_mixed_batch(std::string_view request) {
-    for (int index = 0; index < 20; ++index)
-      submit_call(index % 2 == 0 ? kOther : kCustom, index == 11 ? request : "");
+  /// Alternates between the methods. One of the last calls to kCustom has `request`.
+  void run_mixed_batch(int call_count, std::string_view request) {
+    for (int index = 0; index < call_count; ++index)
+      submit_call(index % 2 == 0 ? kOther : kCustom, index == call_count - 5 ? request : "");
     wait_for_completion(calls.back());
   }
 
@@ -187,16 +187,25 @@ TEST_F(DiagnosisTest, RareBlockingHandlersAreAllCounted) {
       1, 0.05);
 }
 
-TEST_F(DiagnosisTest, SlowHandlerAmongOtherMethodsIsNamedFromItsSecondOccurrence) {
+TEST_F(DiagnosisTest, SlowHandlerAmongOtherMethodsIsNamed) {
   start_blocking_server();
   for (int count = 0; count < 5; ++count) {
-    // The first batch takes each method's timed sample, which would reveal a slow handler by chance.
-    run_mixed_batch("");
-    run_mixed_batch("5");
     simulation.run_for(1s);
+    // The first batch takes each method's timed sample, which would reveal a slow handler by chance.
+    run_mixed_batch(20, "");
+    run_mixed_batch(20, "5");
   }
   EXPECT_EQ(get_server_statistics().slow_handlers, 5U);
-  EXPECT_EQ(count_slow_handlers(kCustom), 4U);
+  EXPECT_EQ(count_slow_handlers(kCustom), 5U);
+}
+
+TEST_F(DiagnosisTest, SaturatedThreadCountsSlowHandlerAndBlamesNoOtherMethod) {
+  start_blocking_server();
+  // The methods change more often than the thread may read its clock.
+  for (int count = 0; count < 50; ++count) run_mixed_batch(1000, "");
+  run_mixed_batch(1000, "5");
+  EXPECT_EQ(get_server_statistics().slow_handlers, 1U);
+  EXPECT_EQ(count_slow_handlers(kCustom), 0U);
   EXPECT_EQ(count_slow_handlers(kOther), 0U);
 }
 

@@ -9,13 +9,11 @@ namespace crpc::detail {
 /// call.
 ///
 /// It times *intervals* of consecutive handlers. An interval ends with its batch, and as soon as its handlers
-/// are expected to have taken a fraction of kThreshold, so a longer one contains a slow handler. If it
-/// contains several methods, the culprit is unknown. For kSuspicionDuration after any slow interval, each run
-/// of one method is therefore an interval of its own.
+/// are expected to have taken a fraction of kThreshold, so a longer one contains a slow handler. To tell the
+/// methods apart, it also ends with each run of one method, as far as one reading per kReadingSpacing allows.
 class SlowHandlerDetector {
  public:
   static constexpr Duration kThreshold = std::chrono::milliseconds(1);
-  static constexpr Duration kSuspicionDuration = std::chrono::minutes(1);
 
   explicit SlowHandlerDetector(Statistics& statistics) : statistics_(statistics) {}
 
@@ -30,16 +28,22 @@ class SlowHandlerDetector {
   void end_run(const Clock& clock, TimePoint known_time) {
     if (known_time > start_time_) [[unlikely]] {
       end_interval(known_time);
-    } else if (start_time_ < suspicion_end_time_) {
-      end_interval(clock.get_recent_time());
+    } else if (next_reading_time_ <= start_time_) {
+      next_reading_time_ = std::max(next_reading_time_, start_time_ - kMaxBurstDuration) + kReadingSpacing;
+      end_interval(clock.get_coarse_time());
     }
   }
   /// Call it before the thread turns to other work, or to a handler that is expected to be slow.
   void end_interval(const Clock& clock) {
-    if (method_ != nullptr) end_interval(clock.get_recent_time());
+    if (method_ != nullptr) end_interval(clock.get_coarse_time());
   }
 
  private:
+  /// Limits the readings to 1% of the thread's time (journal/diagnosis.md).
+  static constexpr Duration kReadingSpacing = std::chrono::nanoseconds(1500);
+  /// Readings that were not used within this time lapse.
+  static constexpr Duration kMaxBurstDuration = std::chrono::milliseconds(20);
+
   void end_interval(TimePoint now) {
     if (method_ != nullptr && now - start_time_ >= kThreshold) [[unlikely]]
       count_slow_handler(now);
@@ -50,7 +54,6 @@ class SlowHandlerDetector {
 
   void count_slow_handler(TimePoint now) {
     const auto nanoseconds = static_cast<std::uint64_t>((now - start_time_).count());
-    suspicion_end_time_ = now + kSuspicionDuration;
     ++statistics_.slow_handlers;
     statistics_.slow_handler_nanoseconds += nanoseconds;
     if (is_mixed_) return;
@@ -62,7 +65,7 @@ class SlowHandlerDetector {
   ServerMethodStatistics* method_ = nullptr;
   bool is_mixed_ = false;
   TimePoint start_time_;
-  TimePoint suspicion_end_time_;
+  TimePoint next_reading_time_;
   Statistics& statistics_;
 };
 
