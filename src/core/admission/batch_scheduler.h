@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "core/admission/postponed_queue.h"
+#include "core/admission/queue_delay_limiter.h"
 #include "util/clock.h"
 
 namespace crpc::detail {
@@ -27,9 +28,6 @@ class BatchScheduler {
     bool is_sparse;
     bool has_transfer;
   };
-
-  /// A batch that has waited for less is served in order.
-  static constexpr Duration kMinQueueDelay = std::chrono::milliseconds(1);
 
   /// `clock` outlives the scheduler, which holds about `max_bytes` at most.
   BatchScheduler(const Clock& clock, std::size_t max_bytes) : clock_(clock), max_bytes_(max_bytes) {}

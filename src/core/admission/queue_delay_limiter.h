@@ -7,6 +7,9 @@
 
 namespace crpc::detail {
 
+/// A shorter delay is no queue, unless it is a noticeable part of a call's timeout.
+inline constexpr Duration kMinQueueDelay = std::chrono::milliseconds(1);
+
 /// Returns the moving average `mean`, which is zero without samples, after one more `sample`.
 inline Duration smooth_handler_time(Duration mean, Duration sample) {
   return mean == Duration::zero() ? sample : mean + (sample - mean) / 4;
@@ -17,9 +20,6 @@ inline Duration smooth_handler_time(Duration mean, Duration sample) {
 class QueueDelayLimiter {
  public:
   enum class Verdict : std::uint8_t { kRun, kLate, kOverloaded };
-
-  /// A shorter delay is no queue, unless it is a noticeable part of a call's timeout.
-  static constexpr Duration kMinQueueDelay = std::chrono::milliseconds(1);
 
   struct QueuedCall {
     Duration wait;

@@ -23,8 +23,7 @@ class AdmissionController {
   /// Call it for each received batch. Returns true if it has queued a copy for serve_postponed_batches.
   bool postpone_batch(const ReceivedBatch& batch, TimePoint now) {
     batch_cost_.record_batch();
-    return (!scheduler_.empty() || now - batch.arrival_time >= BatchScheduler::kMinQueueDelay) &&
-           offer_batch(batch, now);
+    return (!scheduler_.empty() || now - batch.arrival_time >= kMinQueueDelay) && offer_batch(batch, now);
   }
   /// Passes postponed batches to `handle_batch` until the socket, last read at `read_time`, is due again.
   void serve_postponed_batches(TimePoint read_time, const BatchHandler& handle_batch) {
@@ -53,7 +52,7 @@ class AdmissionController {
     has_transfer_range_ = false;
   }
   void end_packet(ServerConnection& connection) {
-    if (now_ - oldest_arrival_time_ >= BatchScheduler::kMinQueueDelay) [[unlikely]]
+    if (now_ - oldest_arrival_time_ >= kMinQueueDelay) [[unlikely]]
       charge_packet(connection);
   }
 
