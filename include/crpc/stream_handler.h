@@ -100,8 +100,8 @@ struct StreamLimits {
 /// Throws Error as register_method does, and for an invalid limit.
 void register_stream(Server& server, MethodId method, StreamAcceptor acceptor,
                      const MethodOptions& options = {}, const StreamLimits& limits = {});
-/// As above, for a single endpoint. The threads of a Server must share one registration, because the calls of
-/// a stream can arrive on any of them.
+/// As above, for a single endpoint. Throws Error for a thread of a multi-threaded server, because the calls
+/// of a stream can arrive on any of its threads.
 void register_stream(Endpoint& endpoint, MethodId method, StreamAcceptor acceptor,
                      const MethodOptions& options = {}, const StreamLimits& limits = {});
 /// The acceptor must not be `mutable`, because several threads run it.

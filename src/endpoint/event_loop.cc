@@ -172,6 +172,7 @@ bool EventLoop::poll_once() {
   const PollScope scope(*this);
   waker_->prepare_poll();
   const TimePoint start_time = context_.clock->get_time();
+  if (pool_thread_) pool_thread_->end_wait(start_time);
   const auto count_calls = [this] { return statistics_->calls_succeeded + statistics_->handlers_run; };
   const std::uint64_t previous_call_count = count_calls();
   bool has_work = run_continuations();

@@ -29,7 +29,6 @@ PoolThread::PoolThread(std::shared_ptr<SocketPool> pool, std::size_t thread_inde
 
 bool PoolThread::run_next_socket(TimePoint now, TimePoint busy_start_time) {
   receive_horizon_ = TimePoint::max();
-  if (progress_.has_waited(now)) record_round(now);
   if (continue_round(now, busy_start_time)) return true;
   begin_round(now);
   return continue_round(now, busy_start_time);
@@ -183,11 +182,18 @@ bool PoolThread::try_with_socket(PooledSocket& socket, const std::function<void(
   return true;
 }
 
+void PoolThread::post_to_socket(PooledSocket& socket, const PooledSocket::Task& task) {
+  socket.post_task(task);
+  try_with_socket(socket, [] {});
+}
+
 void PoolThread::post_to_home_sockets(const PooledSocket::Task& task) {
-  for (PooledSocket* socket : home_sockets_) {
-    socket->post_task(task);
-    try_with_socket(*socket, [] {});
-  }
+  for (PooledSocket* socket : home_sockets_) post_to_socket(*socket, task);
+}
+
+void PoolThread::start_server_drain() {
+  for (std::size_t index = 0; index < pool_->get_socket_count(); ++index)
+    post_to_socket(pool_->get_socket(index), [](PooledSocket& socket) { socket.get_engine().start_drain(); });
 }
 
 bool PoolThread::is_drained() const {
@@ -207,9 +213,11 @@ void PoolThread::close_inherited_descriptors() {
   for (PooledSocket* socket : home_sockets_) socket->get_transport().close_inherited_descriptors();
 }
 
-// The thread's last callbacks may have answered calls of any socket. The last thread finds none held.
+// The thread's last callbacks may have answered calls of any socket. The threads do this one at a time, so
+// that the last one finds no socket held.
 void PoolThread::shut_down() {
   progress_.record_wait(TimePoint{});
+  const std::scoped_lock lock(pool_->get_shutdown_mutex());
   for (std::size_t index = 0; index < pool_->get_socket_count(); ++index) {
     PooledSocket& socket = pool_->get_socket(index);
     try_with_socket(socket, [&] { socket.flush_replies(); });

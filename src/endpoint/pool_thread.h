@@ -18,6 +18,10 @@ class PoolThread {
   PoolThread(std::shared_ptr<SocketPool> pool, std::size_t thread_index, ThreadContext& thread,
              const Clock& clock, const LogCallback& log);
 
+  /// Call it before each poll runs any application code. A thread that counts as waiting is never late.
+  void end_wait(TimePoint now) {
+    if (progress_.has_waited(now)) record_round(now);
+  }
   /// Polls sockets until one has had work, and returns false if none has. See BatchReceiver for
   /// `busy_start_time`.
   bool run_next_socket(TimePoint now, TimePoint busy_start_time);
@@ -37,6 +41,8 @@ class PoolThread {
 
   /// Runs `task` with each home socket: at once, or else before that socket handles further datagrams.
   void post_to_home_sockets(const PooledSocket::Task& task);
+  /// Drains the sockets of all threads, also those of a stuck one.
+  void start_server_drain();
   bool is_drained() const;
   /// Omits the connections of a socket that another thread holds for more than 50 ms.
   void list_connections(std::vector<ConnectionInfo>& output);
@@ -62,6 +68,7 @@ class PoolThread {
   /// Runs `function` while the thread holds `socket`, which a caller further up may already do. Returns false
   /// if another thread holds it.
   bool try_with_socket(PooledSocket& socket, const std::function<void()>& function);
+  void post_to_socket(PooledSocket& socket, const PooledSocket::Task& task);
   void release_socket(PooledSocket& socket, TimePoint now);
   bool is_home_socket(const PooledSocket& socket) const;
 

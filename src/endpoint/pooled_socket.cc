@@ -20,11 +20,13 @@ PooledSocket::PooledSocket(const EndpointOptions& options, Environment&& environ
 }
 
 bool PooledSocket::try_acquire(ThreadContext& thread, TimePoint now) {
-  if (is_held_.load(std::memory_order_relaxed) || is_held_.exchange(true, std::memory_order_acquire))
-    return false;
   // The socket's time must not run backwards.
-  if (now < get_release_time()) {
+  if (is_held_.load(std::memory_order_relaxed) || now < get_release_time() ||
+      is_held_.exchange(true, std::memory_order_acquire))
+    return false;
+  if (now < get_release_time()) [[unlikely]] {
     is_held_.store(false, std::memory_order_release);
+    signal_->wake_threads();  // A thread that found the socket held meanwhile does not wait for it.
     return false;
   }
   context_.thread = &thread;

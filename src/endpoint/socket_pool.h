@@ -1,8 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -42,6 +42,7 @@ class SocketPool {
   Duration get_batch_delay() const { return group_->get_batch_delay(); }
   /// Returns the index of a stuck thread, if there is one.
   std::optional<std::size_t> find_stuck_thread() const;
+  std::mutex& get_shutdown_mutex() { return shutdown_mutex_; }
 
  private:
   struct Thread {
@@ -54,6 +55,7 @@ class SocketPool {
   std::shared_ptr<std::vector<Waker>> wakers_;
   std::vector<Thread> threads_;
   std::vector<std::unique_ptr<PooledSocket>> sockets_;
+  std::mutex shutdown_mutex_;
 };
 
 }  // namespace crpc::detail

@@ -8,7 +8,7 @@
 
 #include "crpc/builtin_methods.h"
 #include "crpc/task.h"
-#include "endpoint/socket_pool.h"
+#include "endpoint/event_loop.h"
 #include "runtime/builtin_handlers.h"
 #include "runtime/host.h"
 #include "runtime/thread_group.h"
@@ -19,9 +19,18 @@ namespace {
 
 constexpr Duration kDrainCheckInterval = std::chrono::microseconds(500);
 
+/// A thread that has not reported this long after the timeout of a drain is stuck.
+constexpr Duration kMaxDrainReportDelay =
+    detail::ThreadProgress::kCheckInterval * detail::ThreadProgress::kStuckCheckCount;
+
 /// Each thread touches this fraction of max_server_memory_bytes at its start. By default that is 4 MiB, the
 /// retained answers of 15,000 typical calls.
 constexpr std::size_t kReservedMemoryDivisor = 128;
+
+void start_server_drain(Endpoint& endpoint) {
+  detail::PoolThread* const thread = detail::EventLoop::get_loop(endpoint).get_pool_thread();
+  thread != nullptr ? thread->start_server_drain() : endpoint.start_drain();
+}
 
 /// Sets `drained` once the endpoint has drained. The checks end at `deadline`.
 void report_when_drained(Endpoint& endpoint, TimePoint deadline,
@@ -153,21 +162,29 @@ void Server::stop() {
 }
 
 bool Server::drain(SaturatingDuration timeout) {
-  TimePoint deadline;
-  state_->threads.run_on_endpoints("drain", [&](Endpoint& endpoint, std::size_t thread_index) {
-    if (thread_index == 0) deadline = detail::add_saturating(endpoint.get_time(), timeout);
-    endpoint.start_drain();
-  });
-  if (state_->is_in_setup) return true;
+  state_->threads.check_not_inherited();
+  detail::check_blocking_allowed("Server::drain");
+  if (state_->is_in_setup) {
+    state_->threads.run_on_endpoints("drain",
+                                     [](Endpoint& endpoint, std::size_t) { endpoint.start_drain(); });
+    if (state_->is_in_setup) return true;
+  }
+  const TimePoint report_deadline = detail::add_saturating(
+      detail::add_saturating(std::chrono::steady_clock::now(), timeout), kMaxDrainReportDelay);
+  const auto has_started = std::make_shared<std::once_flag>();
+  std::vector<std::future<bool>> reports;
   for (const auto& thread : state_->threads.get_threads()) {
     auto drained = std::make_shared<std::promise<bool>>();
-    std::future<bool> is_drained = drained->get_future();
-    thread->post_task([deadline, drained = std::move(drained)](Endpoint& endpoint) {
-      report_when_drained(endpoint, deadline, drained);
+    reports.push_back(drained->get_future());
+    thread->post_task([timeout, has_started, drained = std::move(drained)](Endpoint& endpoint) {
+      std::call_once(*has_started, start_server_drain, endpoint);
+      report_when_drained(endpoint, detail::add_saturating(endpoint.get_time(), timeout), drained);
     });
-    detail::wait_for_future(is_drained);
+  }
+  for (std::future<bool>& report : reports) {
+    if (state_->host != nullptr) detail::wait_for_future(report);
     try {
-      if (!is_drained.get()) return false;
+      if (report.wait_until(report_deadline) != std::future_status::ready || !report.get()) return false;
     } catch (const std::future_error&) {
       return false;  // stop discarded the task.
     }

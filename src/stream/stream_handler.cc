@@ -1,5 +1,6 @@
 #include "crpc/stream_handler.h"
 
+#include "endpoint/event_loop.h"
 #include "runtime/thread_group.h"
 #include "stream/stream_receiver.h"
 
@@ -32,6 +33,12 @@ void register_stream(Server& server, MethodId method, StreamAcceptor acceptor, c
 
 void register_stream(Endpoint& endpoint, MethodId method, StreamAcceptor acceptor,
                      const MethodOptions& options, const StreamLimits& limits) {
+  if (detail::EventLoop::get_loop(endpoint).get_pool_thread() != nullptr) {
+    throw Error(
+        "register_stream: the endpoint is one thread of a multi-threaded server, but the calls of a stream "
+        "can "
+        "arrive on any thread; pass the Server instead");
+  }
   const auto run_task = [&endpoint](const std::function<void(Endpoint&)>& task) { task(endpoint); };
   endpoint.register_method(method, make_stream_method(std::move(acceptor), limits, run_task), options);
 }

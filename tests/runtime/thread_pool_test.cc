@@ -27,6 +27,18 @@ class ThreadPoolTest : public LoopbackTest, public ::testing::WithParamInterface
     return result;
   }
 
+  /// Returns one session for each socket of two threads.
+  std::vector<Session> connect_all_sockets() {
+    std::vector<Session> sessions(8);
+    for (Session& entry : sessions) entry = connect_client();
+    return sessions;
+  }
+
+  void block_first_thread() {
+    server->post_task(0, [this](Endpoint& /*endpoint*/) { blocker.block_thread(); });
+    blocker.wait_until_blocked();
+  }
+
   bool wait_for_log_message(std::string_view text) {
     return wait_until([&] {
       const std::vector<std::string> messages = log_messages.take_current_values();
@@ -51,10 +63,8 @@ INSTANTIATE_TEST_SUITE_P(Waiting, ThreadPoolTest, ::testing::Bool(),
 TEST_P(ThreadPoolTest, ThreadThatIsStuckInATaskFailsTheHealthCheckAndStrandsNoClient) {
   create_pool(2);
   start_and_connect();
-  std::vector<Session> sessions(8);
-  for (Session& entry : sessions) entry = connect_client();
-  server->post_task(0, [this](Endpoint& /*endpoint*/) { blocker.block_thread(); });
-  blocker.wait_until_blocked();
+  const std::vector<Session> sessions = connect_all_sockets();
+  block_first_thread();
 
   for (const Session& entry : sessions) {
     EXPECT_THAT(entry.call_blocking(kEcho, as_bytes("a"), kCallOptions), HasResponse("a"));
@@ -70,6 +80,127 @@ TEST_P(ThreadPoolTest, ThreadThatIsStuckInATaskFailsTheHealthCheckAndStrandsNoCl
   blocker.release_thread();
   ASSERT_TRUE(wait_for_log_message("server thread 0 is no longer stuck"));
   EXPECT_TRUE(wait_until([&] { return call_text(kPingMethod, "a").is_ok(); }));
+}
+
+TEST_P(ThreadPoolTest, StuckThreadIsFoundWithoutAnyTraffic) {
+  create_pool(2);
+  server->start();
+  std::this_thread::sleep_for(10ms);  // The other thread blocks in the kernel meanwhile.
+  block_first_thread();
+  EXPECT_TRUE(wait_for_log_message("server thread 0 is stuck"));
+}
+
+// The response wakes the thread, so the callback runs before the thread has looked at any of its sockets.
+TEST_P(ThreadPoolTest, ThreadThatIsStuckInACallbackStrandsNoClient) {
+  Server backend({.listen = "127.0.0.1:0", .credentials = key});
+  backend.register_method(kDefer, deferred_calls.make_callback());
+  backend.start();
+  create_pool(2);
+  server->start();
+  const std::vector<Session> sessions = connect_all_sockets();
+  server->post_task(0, [&](Endpoint& endpoint) {
+    session = endpoint.open_session(backend.get_local_address());
+    session.call(kDefer, ByteView(), kCallOptions, [this](const CallResult&) { blocker.block_thread(); });
+  });
+  ServerCall call = deferred_calls.take_value();
+  std::this_thread::sleep_for(20ms);
+  call.respond(ByteView());
+  blocker.wait_until_blocked();
+
+  for (const Session& entry : sessions)
+    ASSERT_THAT(entry.call_blocking(kEcho, as_bytes("a"), {.timeout = kTestTimeout / 4}), HasResponse("a"));
+  EXPECT_TRUE(wait_for_log_message("server thread 0 is stuck"));
+}
+
+// A thread that did not wait for the sockets of the stuck one would find each call at its periodic wake-up,
+// 48 ms later. A loaded machine only adds attempts.
+TEST_P(ThreadPoolTest, CallToASocketOfAStuckThreadWakesAnother) {
+  create_pool(2);
+  server->start();
+  const std::vector<Session> sessions = connect_all_sockets();
+  block_first_thread();
+  const auto is_answered_promptly = [](const Session& entry) {
+    std::this_thread::sleep_for(2ms);
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    return entry.call_blocking(kEcho, ByteView(), kCallOptions).is_ok() &&
+           std::chrono::steady_clock::now() - start_time < 20ms;
+  };
+  for (const Session& entry : sessions)
+    ASSERT_TRUE(wait_until([&] { return is_answered_promptly(entry) && is_answered_promptly(entry); }));
+}
+
+TEST_P(ThreadPoolTest, ClientOfAHungHandlerMovesToAnotherSocket) {
+  create_pool(2);
+  server->register_method(kCustom, [this](ServerCall call) {
+    blocker.block_thread();
+    call.respond(as_bytes("late"));
+  });
+  start_and_connect();
+  submit_text(kCustom, "");
+  blocker.wait_until_blocked();
+  std::size_t attempt_count = 0;
+  EXPECT_TRUE(wait_until([&] {
+    ++attempt_count;
+    return session.call_blocking(kEcho, ByteView(), {.timeout = 100ms}).is_ok();
+  }));
+  EXPECT_EQ(results.get_count(), 0U);
+  blocker.release_thread();
+  EXPECT_THAT(results.take_value(), HasResponse("late"));
+  EXPECT_LE(echo_count, attempt_count);
+}
+
+TEST_P(ThreadPoolTest, DrainReachesTheSocketsOfAStuckThreadAndKeepsItsTimeout) {
+  create_pool(2);
+  server->start();
+  const std::vector<Session> sessions = connect_all_sockets();
+  block_first_thread();
+  EXPECT_FALSE(server->drain(10ms));
+  const std::uint64_t previous_echo_count = echo_count;
+  for (const Session& entry : sessions)
+    EXPECT_THAT(entry.call_blocking(kEcho, ByteView(), kCallOptions), IsRefusal(Status::kServerDraining));
+  EXPECT_EQ(echo_count, previous_echo_count);
+  blocker.release_thread();
+  EXPECT_TRUE(server->drain(kTestTimeout));
+}
+
+// Each thread answers calls of the same socket in its last callbacks, while the others may hold that socket.
+TEST_P(ThreadPoolTest, AnswersOfTheLastCallbacksLeaveWhenAllThreadsStopAtOnce) {
+  constexpr std::size_t kThreadCount = 4;
+  Server backend({.listen = "127.0.0.1:0", .credentials = key});
+  Collector<ServerCall> backend_calls;
+  backend.register_method(kDefer, backend_calls.make_callback());
+  backend.start();
+  for (int round = 0; round < 40; ++round) {
+    create_pool(kThreadCount);
+    start_and_connect();
+    std::atomic<std::size_t> stopping_count{0};
+    std::array<Session, kThreadCount> backend_sessions;
+    for (std::size_t index = 0; index < kThreadCount; ++index) {
+      submit_text(kDefer, "");
+      const auto call = std::make_shared<ServerCall>(deferred_calls.take_value());
+      server->post_task(index, [&, call, index](Endpoint& endpoint) {
+        const auto answer_call = [&, call, index](const CallResult&) {
+          for (++stopping_count; stopping_count < kThreadCount;) std::this_thread::yield();
+          const TimePoint answer_time = std::chrono::steady_clock::now() + 2us * index * (round % 8);
+          while (std::chrono::steady_clock::now() < answer_time) continue;
+          call->respond(as_bytes("stopped"));
+        };
+        backend_sessions[index] = endpoint.open_session(backend.get_local_address());
+        backend_sessions[index].call(kDefer, ByteView(), kCallOptions, answer_call);
+      });
+    }
+    const std::vector<ServerCall> forwarded_calls = backend_calls.take_values(kThreadCount);
+    server->stop();
+    ASSERT_THAT(results.take_values(kThreadCount), Each(HasResponse("stopped")));
+  }
+}
+
+TEST_P(ThreadPoolTest, StreamCannotBeRegisteredForOneThread) {
+  create_pool(2);
+  server->run_on_endpoints([](Endpoint& endpoint, std::size_t /*index*/) {
+    EXPECT_THAT([&] { register_stream(endpoint, kCustom, [](ServerCall&) { return StreamHandler(); }); },
+                ThrowsError("pass the Server"));
+  });
 }
 
 TEST_P(ThreadPoolTest, BlockedHandlerStrandsOnlyItsOwnSocket) {
