@@ -26,7 +26,8 @@ class ColdStartTest : public LoopbackTest {
     held_calls_.reserve(kMaxHeldCalls);
     create_server();
     server->register_method(kCustom, [this](ServerCall call) { held_calls_.push_back(std::move(call)); });
-    start_and_connect();
+    // The client's reserve follows this. A call that passes through the queue takes 2.5 KB.
+    start_and_connect({.ring_bytes = 8 << 20});
     session = client->open_session(server->get_local_address(), {.slot_count = kMaxHeldCalls});
     hold_calls(1, 800);
   }
