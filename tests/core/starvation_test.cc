@@ -62,5 +62,29 @@ TEST_F(StarvationTest, LargeResponseGetsClientMemoryBesideSmallerOnes) {
   EXPECT_LT(large_request_count, kMaxLargeRequestCount);
 }
 
+TEST_F(StarvationTest, BacklogsForOneServerDelayACallToAnotherByAFewBatches) {
+  constexpr Duration kSendTime = 50us;
+  start_nodes({}, {.hardware = {.cpu_per_sent_batch = kSendTime}});
+  connect_session();
+  const Session light_session = session;
+  testing::Node& busy_server = add_server();
+  const std::string request = make_payload(1000);
+  std::vector<Session> sessions;
+  for (std::uint32_t index = 0; index < 30; ++index) {
+    session = sessions.emplace_back(
+        client->open_session(busy_server, {.slot_count = 1000, .connection_index = index}));
+    for (int count = 0; count < 1000; ++count) submit_call(kEcho, request, {.timeout = 10s});
+  }
+  session = light_session;
+  simulation.run_for(20ms);
+  for (int count = 0; count < 10; ++count) {
+    simulation.run_for(1ms);
+    const TimePoint start_time = simulation.get_time();
+    EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+    EXPECT_LT(simulation.get_time() - start_time, 10 * kSendTime);
+  }
+  EXPECT_GT(get_client_statistics().queued_calls, 0U);
+}
+
 }  // namespace
 }  // namespace crpc::test

@@ -103,6 +103,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   bool has_sendable_calls() const {
     return link_ && !is_silent() && (has_queued_calls() || link_->exchange.get_unsent_count() > 0);
   }
+  bool has_queued_calls() const { return state_ == State::kEstablished && !peer_.ready_sessions.empty(); }
   /// True if submitting `call` may have made get_next_timeout earlier than `wake_time`.
   bool needs_scheduling(const Call& call) const {
     return wake_time > call.submit_time &&
@@ -140,6 +141,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
 
   // ConnectionScheduler maintains these.
   TimePoint wake_time = TimePoint::max();
+  bool is_in_backlog_set = false;
   std::size_t accounted_pull_bytes = 0;
 
  private:
@@ -172,7 +174,6 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   /// Returns the minimum time from a probe or HELLO to the next.
   Duration compute_min_backoff(Duration silence_duration) const;
   std::size_t get_call_count() const { return link_ ? link_->exchange.get_call_count() : 0; }
-  bool has_queued_calls() const { return state_ == State::kEstablished && !peer_.ready_sessions.empty(); }
   bool can_admit_queued_call(TimePoint now) const;
   void admit_queued_calls(TimePoint now);
   void detect_losses(TimePoint receive_horizon);

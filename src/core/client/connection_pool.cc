@@ -11,8 +11,8 @@ namespace {
 
 /// A connection outlives its last session by this long, so that session churn causes no handshakes.
 constexpr Duration kLingerDuration = std::chrono::seconds(1);
-/// Below the size of a receive batch, so that answers cannot accumulate faster than they are read.
-constexpr std::size_t kMaxConnectionsPerPoll = 16;
+/// A send takes several microseconds, during which answers and new calls wait.
+constexpr std::size_t kMaxConnectionsPerPoll = 4;
 /// Bounds both the cost of scanning the connections that await a poll, and the lateness of their timeouts.
 constexpr Duration kExpiryScanInterval = std::chrono::milliseconds(1);
 
@@ -327,14 +327,15 @@ bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now,
   if (peer_timers_.get_next_wake_time() <= now) [[unlikely]]
     run_peer_timers(now);
 
-  boost::container::static_vector<ClientConnection*, kMaxConnectionsPerPoll> due_connections;
+  boost::container::static_vector<ClientConnection*, kMaxConnectionsPerPoll + 1> due_connections;
   while (due_connections.size() < kMaxConnectionsPerPoll) {
     ClientConnection* connection = scheduler_.take_due_connection(now);
     if (connection == nullptr) break;
     due_connections.push_back(connection);
   }
+  if (ClientConnection* connection = scheduler_.take_due_backlog(now)) due_connections.push_back(connection);
   // A deadline must not wait behind the transmissions of other connections.
-  if (due_connections.size() == kMaxConnectionsPerPoll && now >= expiry_scan_time_) {
+  if (now >= expiry_scan_time_ && scheduler_.has_due_connection(now)) {
     expiry_scan_time_ = now + kExpiryScanInterval;
     for (const std::uint64_t id : scheduler_.list_due_connections(now)) {
       ClientConnection* connection = connections_.find_object(id);

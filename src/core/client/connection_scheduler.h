@@ -7,8 +7,9 @@
 
 namespace crpc::detail {
 
-/// Decides which connection runs next. Timers and small frames go by wake time. Bulk batches go
-/// round-robin, and pulls also share one limit that protects the endpoint's receive buffer.
+/// Decides which connection runs next. Timers and small frames go by wake time, and connections with queued
+/// calls take turns apart from the others, which thus wait for one batch of a backlog at most. Bulk batches
+/// go round-robin, and pulls also share one limit that protects the endpoint's receive buffer.
 class ConnectionScheduler {
  public:
   explicit ConnectionScheduler(std::size_t max_pulled_bytes) : max_pulled_bytes_(max_pulled_bytes) {}
@@ -17,10 +18,12 @@ class ConnectionScheduler {
   void schedule_connection(ClientConnection& connection, TimePoint now) {
     const bool is_closed = connection.get_state() == ClientConnection::State::kClosed;
     const TimePoint wake_time = is_closed ? TimePoint::max() : connection.get_next_timeout(now);
-    if (wake_time != connection.wake_time) {
+    if (wake_time != connection.wake_time || connection.has_queued_calls() != connection.is_in_backlog_set) {
       connection.TimerHook::unlink();
       connection.wake_time = wake_time;
-      if (wake_time != TimePoint::max()) timers_.insert(connection);
+      connection.is_in_backlog_set = connection.has_queued_calls();
+      if (wake_time != TimePoint::max())
+        (connection.is_in_backlog_set ? backlogs_ : timers_).insert(connection);
     }
 
     pulled_bytes_ -= connection.accounted_pull_bytes;
@@ -35,20 +38,19 @@ class ConnectionScheduler {
     }
   }
 
-  /// Removes and returns the connection with the earliest wake time, if that is not after `now`.
-  ClientConnection* take_due_connection(TimePoint now) {
-    if (timers_.empty() || timers_.begin()->wake_time > now) return nullptr;
-    ClientConnection& connection = *timers_.begin();
-    timers_.erase(timers_.begin());
-    connection.wake_time = TimePoint::max();
-    return &connection;
-  }
+  /// Each of these two removes and returns the connection with the earliest wake time, if that is not after
+  /// `now`: of those without queued calls, and of those with them.
+  ClientConnection* take_due_connection(TimePoint now) { return take_earliest(timers_, now); }
+  ClientConnection* take_due_backlog(TimePoint now) { return take_earliest(backlogs_, now); }
+  bool has_due_connection(TimePoint now) const { return get_earliest_time() <= now; }
 
   /// Returns the ids of the connections whose wake time is not after `now`.
   std::vector<std::uint64_t> list_due_connections(TimePoint now) const {
     std::vector<std::uint64_t> ids;
-    for (auto next = timers_.begin(); next != timers_.end() && next->wake_time <= now; ++next)
-      ids.push_back(next->get_id());
+    for (const TimerSet* timers : {&timers_, &backlogs_}) {
+      for (auto next = timers->begin(); next != timers->end() && next->wake_time <= now; ++next)
+        ids.push_back(next->get_id());
+    }
     return ids;
   }
 
@@ -60,7 +62,7 @@ class ConnectionScheduler {
 
   TimePoint get_next_wake_time() const {
     if (!pushing_.empty() || (!pulling_.empty() && can_pull())) return TimePoint{};
-    return timers_.empty() ? TimePoint::max() : timers_.begin()->wake_time;
+    return get_earliest_time();
   }
 
  private:
@@ -72,6 +74,21 @@ class ConnectionScheduler {
     }
   };
 
+  using TimerSet = boost::intrusive::multiset<ClientConnection, boost::intrusive::compare<CompareWakeTime>,
+                                              boost::intrusive::constant_time_size<false>>;
+
+  static TimePoint get_first_time(const TimerSet& timers) {
+    return timers.empty() ? TimePoint::max() : timers.begin()->wake_time;
+  }
+  TimePoint get_earliest_time() const { return std::min(get_first_time(timers_), get_first_time(backlogs_)); }
+  static ClientConnection* take_earliest(TimerSet& timers, TimePoint now) {
+    if (get_first_time(timers) > now) return nullptr;
+    ClientConnection& connection = *timers.begin();
+    timers.erase(timers.begin());
+    connection.wake_time = TimePoint::max();
+    return &connection;
+  }
+
   bool can_pull() const { return get_free_pull_bytes() >= std::min(kMaxBatchBytes, max_pulled_bytes_ / 2); }
 
   static ClientConnection* take_front(BulkList& list) {
@@ -81,9 +98,8 @@ class ConnectionScheduler {
     return &connection;
   }
 
-  boost::intrusive::multiset<ClientConnection, boost::intrusive::compare<CompareWakeTime>,
-                             boost::intrusive::constant_time_size<false>>
-      timers_;
+  TimerSet timers_;
+  TimerSet backlogs_;
   BulkList pushing_;
   BulkList pulling_;
   std::size_t max_pulled_bytes_;

@@ -49,7 +49,9 @@ void SendScheduler::update_client_batch_delay(TimePoint due_time, TimePoint now)
   // Until the latest ack, the batch may have waited for the congestion window and not for the thread.
   const TimePoint ready_time = std::max({due_time, get_batch_end_time(), first_time, ack_arrival_time_});
   BatchDelayController& controller = context_.get_client_delay_controller();
-  controller.record_batch(last_batch_time_, now - std::min(ready_time, now), now);
+  // A backlog waits for its turn by design, and its batches are full anyway.
+  const Duration lateness = peer_.ready_sessions.empty() ? now - std::min(ready_time, now) : Duration::zero();
+  controller.record_batch(last_batch_time_, lateness, now);
   const bool is_collecting =
       last_time - first_time >= std::max(kMinCollectionDuration, (now - first_time) / 8);
   // If one batch with a single call ended the delay, a few connections would have to wait for all the others.
