@@ -1,6 +1,6 @@
 # Admission control
 
-The result is the Overload section of [docs/architecture.md](../docs/architecture.md#overload).
+[One model for overload](overload-model.md) has since replaced most of these rules.
 
 ## The problem
 
