@@ -47,9 +47,9 @@ void CallAwaitable::submit_extended_call(CallCallback&& callback) {
   auto backend = backend_;
   const CallId id = backend->submit_call(make_submission(), extension.options, std::move(callback));
   registration->emplace(stop_token, [backend = std::move(backend), id] {
-    // The cancellation may resume the coroutine, which destroys this function.
-    const auto owner = backend;
-    owner->dispatch_task([owner, id] { owner->cancel_call(id); });
+    // The cancellation may resume the coroutine, which destroys this function. The task has its own
+    // reference.
+    backend->dispatch_task([backend, id] { backend->cancel_call(id); });
   });
 }
 

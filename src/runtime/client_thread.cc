@@ -231,7 +231,7 @@ void ClientThread::cancel_call(SessionTarget& target, CallId id) {
 }
 
 void ClientThread::notify_on_capacity(SessionTarget& target, std::size_t request_bytes,
-                                      std::function<void()> callback) {
+                                      const std::function<void()>& callback) {
   // When the task runs, the calls that filled the ring have left it.
   const bool is_posted = post_after_calls([this, &target, request_bytes, callback] {
     if (!target.session) return callback();

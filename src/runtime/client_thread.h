@@ -48,7 +48,8 @@ class ClientThread final : public EndpointThread, private CallSource {
   CallId refuse_call(MethodId method, Status status, const ErrorText& error, CallCallback& callback);
 
   void cancel_call(SessionTarget& target, CallId id);
-  void notify_on_capacity(SessionTarget& target, std::size_t request_bytes, std::function<void()> callback);
+  void notify_on_capacity(SessionTarget& target, std::size_t request_bytes,
+                          const std::function<void()>& callback);
   /// See SessionBackend::admit_retry.
   bool admit_retry();
   /// See SessionBackend::post_continuation.

@@ -44,7 +44,7 @@ class ProxySession final : public SessionBackend {
   void cancel_call(CallId id) override { thread_->cancel_call(*target_, id); }
 
   void notify_on_capacity(std::size_t request_bytes, std::function<void()> callback) override {
-    thread_->notify_on_capacity(*target_, request_bytes, std::move(callback));
+    thread_->notify_on_capacity(*target_, request_bytes, callback);
   }
 
   void close_session() override {
