@@ -34,7 +34,7 @@ struct alignas(64) PeerStatistics {
   Counter client_nanoseconds;
   /// On the wire, and recovering from losses.
   Counter network_nanoseconds;
-  /// In the server's socket and in inline handlers.
+  /// In the server's socket and in inline handlers, and queued while the server stalled.
   Counter server_nanoseconds;
   /// In deferred handlers and the worker queue, and as a withheld response.
   Counter deferred_nanoseconds;

@@ -187,6 +187,20 @@ TEST_F(DiagnosisTest, RareBlockingHandlersAreAllCounted) {
       1, 0.05);
 }
 
+TEST_F(DiagnosisTest, CallsQueuedBehindAStalledServerAreServerTime) {
+  start_blocking_server();
+  session = client->open_session(*server, {.slot_count = 32});
+  for (int index = 0; index < 5000; ++index) {
+    submit_call(kCustom, index % 1000 == 500 ? "15" : "");
+    simulation.run_for(50us);
+  }
+  ASSERT_TRUE(wait_for_completion(calls.back()).is_ok());
+  const PeerStatistics peer = get_peer_statistics();
+  const auto latency = static_cast<double>(peer.latency_nanoseconds);
+  EXPECT_NEAR(static_cast<double>(peer.server_nanoseconds) / latency, 0.9, 0.1);
+  EXPECT_LT(static_cast<double>(peer.queue_nanoseconds) / latency, 0.1);
+}
+
 TEST_F(DiagnosisTest, SlowHandlerAmongOtherMethodsIsNamed) {
   start_blocking_server();
   for (int count = 0; count < 5; ++count) {

@@ -28,16 +28,21 @@ void AccountHandler::attach_endpoint(crpc::Endpoint& endpoint) {
     endpoint.set_prefetch_callback(
         [this](crpc::MethodId method, crpc::ByteView request) { prefetch_account(method, request); });
   }
+  const crpc::MethodOptions options{.name = "ledger/Account"};
   if (replica_ != nullptr || log_writer_ || handler_time_ > crpc::Duration::zero())
-    return endpoint.register_method(kAccountMethod, [this](crpc::ServerCall call) { handle_call(call); });
+    return endpoint.register_method(
+        kAccountMethod, [this](crpc::ServerCall call) { handle_call(call); }, options);
   // Without those steps, the request stays in registers.
-  endpoint.register_method(kAccountMethod, [this](crpc::ServerCall call) {
-    const std::optional<Request> request = decode_request(call.request());
-    if (!request || request->handler_ns != 0) [[unlikely]]
-      return handle_call(call);
-    ++run_count_;
-    apply_request(call, *request);
-  });
+  endpoint.register_method(
+      kAccountMethod,
+      [this](crpc::ServerCall call) {
+        const std::optional<Request> request = decode_request(call.request());
+        if (!request || request->handler_ns != 0) [[unlikely]]
+          return handle_call(call);
+        ++run_count_;
+        apply_request(call, *request);
+      },
+      options);
 }
 
 void AccountHandler::prefetch_account(crpc::MethodId method, crpc::ByteView message) {

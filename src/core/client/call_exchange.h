@@ -243,7 +243,7 @@ class CallExchange {
   DelayRecorder delays_;
   ResponseSizePredictor predictor_;
   CallTable calls_;
-  RequestWriter requests_{calls_.window, context_.statistics, delays_.get_statistics()};
+  RequestWriter requests_{calls_.window, context_.statistics, delays_};
 
   /// In order of packet number.
   RingQueue<SentItem> items_;

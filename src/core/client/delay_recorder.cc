@@ -3,6 +3,8 @@
 namespace crpc::detail {
 namespace {
 
+constexpr Duration kMinStallDuration = std::chrono::milliseconds(1);
+
 /// Returns the part of the latency of `call` that its timing does not cover yet.
 Duration compute_uncovered_time(const Call& call, TimePoint now) {
   return std::max(now - call.submit_time - call.extras->timing.get_total(), Duration::zero());
@@ -13,9 +15,22 @@ Duration compute_uncovered_time(const Call& call, TimePoint now) {
 void DelayRecorder::end_datagram() {
   is_receiving_ = false;
   if (!std::exchange(has_new_rtt_, false)) return;
+  if (delivered_count_ > 0 && first_arrival_time_ - first_send_time_ - network_rtt_ >= kMinStallDuration) {
+    if (first_send_time_ >= stall_end_time_) stall_start_time_ = first_send_time_ + network_rtt_;
+    stall_end_time_ = std::max(stall_end_time_, first_arrival_time_);
+  }
   const Duration network_time = std::min(network_rtt_ * std::exchange(delivered_count_, 0), delivery_time_);
   add_duration(statistics_->network_nanoseconds, network_time);
   add_duration(statistics_->server_nanoseconds, std::exchange(delivery_time_, {}) - network_time);
+}
+
+Duration DelayRecorder::record_stall_time(const CallWindow& window, Range sequences) const {
+  Duration stall_time{};
+  for (std::uint64_t sequence = sequences.begin; sequence < sequences.end; ++sequence)
+    stall_time +=
+        stall_end_time_ - std::clamp(window[sequence].submit_time, stall_start_time_, stall_end_time_);
+  add_duration(statistics_->server_nanoseconds, stall_time);
+  return stall_time;
 }
 
 void DelayRecorder::begin_deferral(const DetachedCall& call, TimePoint now) const {

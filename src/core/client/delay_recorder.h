@@ -3,7 +3,7 @@
 #include <bit>
 #include <memory>
 
-#include "core/client/call.h"
+#include "core/client/call_window.h"
 #include "crpc/peer_statistics.h"
 
 namespace crpc::detail {
@@ -54,6 +54,14 @@ class DelayRecorder {
   /// The server does not answer probes.
   void record_silence() { is_silent_ = true; }
 
+  /// The calls `sequences` of `window` are transmitted for the first time, after `queue_time` in total.
+  void record_queue_time(const CallWindow& window, Range sequences, Duration queue_time,
+                         TimePoint now) const {
+    if (now - queue_time < stall_end_time_) [[unlikely]]
+      queue_time -= record_stall_time(window, sequences);
+    add_duration(statistics_->queue_nanoseconds, queue_time);
+  }
+
   /// The packet that is being settled carried `call_count` small requests.
   void count_requests(std::size_t call_count) { request_count_ += static_cast<Duration::rep>(call_count); }
   /// `is_delivered` if the packet and all of its answers have arrived.
@@ -61,6 +69,10 @@ class DelayRecorder {
     const Duration::rep call_count = std::exchange(request_count_, 0);
     if (!is_delivered || has_gap_) [[unlikely]]
       return add_duration(statistics_->network_nanoseconds, (now - send_time) * call_count);
+    if (delivered_count_ == 0) {
+      first_send_time_ = send_time;
+      first_arrival_time_ = arrival_time_;
+    }
     delivered_count_ += call_count;
     delivery_time_ += (arrival_time_ - send_time) * call_count;
     add_duration(statistics_->client_nanoseconds, receive_delay_ * call_count);
@@ -83,6 +95,8 @@ class DelayRecorder {
   }
 
  private:
+  /// Counts as the server's the time for which calls were queued during its latest stall, and returns it.
+  Duration record_stall_time(const CallWindow& window, Range sequences) const;
   void complete_timing(const Call& call, bool has_pulled_response, TimePoint now) const;
   /// Attributes the time of `call` that the server has not reported, up to the current datagram.
   void attribute_round_trip(const Call& call, bool has_pulled_response, TimePoint now) const;
@@ -94,6 +108,12 @@ class DelayRecorder {
   /// answer.
   Duration::rep delivered_count_ = 0;
   Duration delivery_time_{};
+  /// Of the first of those requests, and of its answer.
+  TimePoint first_send_time_;
+  TimePoint first_arrival_time_;
+  /// The latest period in which the server held a request, and so its slot, for a millisecond or more.
+  TimePoint stall_start_time_;
+  TimePoint stall_end_time_;
   // Of the latest datagram.
   TimePoint arrival_time_;
   Duration receive_delay_{};

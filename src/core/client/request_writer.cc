@@ -58,7 +58,7 @@ std::uint64_t RequestWriter::write_run(PacketBuilder& builder, Range sequences, 
     unsent_count_ -= call_count;
     unsent_bytes_ -= run_bytes;
     statistics_.calls_transmitted += call_count;
-    add_duration(peer_statistics_.queue_nanoseconds, queue_time);
+    delays_.record_queue_time(window_, {sequences.begin, sequence}, queue_time, now);
     if (std::exchange(last_call_packet_number_, writer.get_packet_number()) != writer.get_packet_number())
       ++statistics_.call_datagrams_sent;
   } else {

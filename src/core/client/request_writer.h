@@ -15,8 +15,8 @@ enum class Transmission : std::uint8_t { kFirst, kRepeated, kProbe };
 class RequestWriter {
  public:
   /// The arguments outlive the writer.
-  RequestWriter(CallWindow& window, Statistics& statistics, PeerStatistics& peer_statistics)
-      : window_(window), statistics_(statistics), peer_statistics_(peer_statistics) {}
+  RequestWriter(CallWindow& window, Statistics& statistics, DelayRecorder& delays)
+      : window_(window), statistics_(statistics), delays_(delays) {}
 
   /// Copies the request of `call`, the latest record of the window, into the open block.
   [[gnu::always_inline]] void add_request(Call& call, ByteView metadata) {
@@ -78,7 +78,7 @@ class RequestWriter {
   std::uint64_t last_call_packet_number_ = 0;
   CallWindow& window_;
   Statistics& statistics_;
-  PeerStatistics& peer_statistics_;
+  DelayRecorder& delays_;
 };
 
 }  // namespace crpc::detail
