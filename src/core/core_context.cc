@@ -9,7 +9,7 @@ constexpr std::size_t kMaxPooledBytes = std::size_t{16} << 20;
 
 CoreContext::CoreContext(const EndpointOptions& endpoint_options, Statistics& endpoint_statistics,
                          DatagramSink& endpoint_sink, std::shared_ptr<const Clock> endpoint_clock,
-                         EntropySource entropy_source)
+                         EntropySource entropy_source, std::size_t sharer_count)
     : options(endpoint_options),
       statistics(endpoint_statistics),
       clock(std::move(endpoint_clock)),
@@ -17,7 +17,7 @@ CoreContext::CoreContext(const EndpointOptions& endpoint_options, Statistics& en
       key_ring(options.credentials),
       protector(options.credentials.is_insecure()),
       writer(endpoint_sink, protector, statistics),
-      pool(kMaxPooledBytes),
+      pool(kMaxPooledBytes / sharer_count),
       sink(endpoint_sink),
       source_ports(sink) {}
 

@@ -29,10 +29,11 @@ struct alignas(64) PlaintextBuffer {
 /// are injected, so the core is deterministic.
 class CoreContext {
  public:
-  /// `endpoint_options` and `endpoint_statistics` outlive the context.
+  /// `endpoint_options` and `endpoint_statistics` outlive the context. The `sharer_count` sockets of one
+  /// server thread divide the cache of freed blocks.
   CoreContext(const EndpointOptions& endpoint_options, Statistics& endpoint_statistics,
               DatagramSink& endpoint_sink, std::shared_ptr<const Clock> endpoint_clock,
-              EntropySource entropy_source);
+              EntropySource entropy_source, std::size_t sharer_count = 1);
 
   /// Authenticates a data datagram and returns its plaintext, which is in `output`. Counts and rejects a
   /// forged datagram.

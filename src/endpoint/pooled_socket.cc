@@ -12,7 +12,8 @@ PooledSocket::PooledSocket(const EndpointOptions& options, Environment&& environ
       home_statistics_(home_statistics),
       load_(group->get_load(socket_index)),
       transport_(environment.take_transport(options_, statistics_)),
-      context_(options_, statistics_, *this, environment.take_clock(), environment.take_entropy()),
+      context_(options_, statistics_, *this, environment.take_clock(), environment.take_entropy(),
+               group->count_home_sockets()),
       engine_(context_, group, socket_index, [signal = signal_] { signal->raise_signal(); }),
       receiver_(*transport_, context_, nullptr, &engine_) {
   context_.key_statistics = &home_statistics.keys;

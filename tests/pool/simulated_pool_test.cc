@@ -1,3 +1,5 @@
+#include <malloc.h>
+
 #include "core/simulation_fixture.h"
 
 namespace crpc::test {
@@ -29,7 +31,8 @@ class SimulatedPoolTest : public SimulationTest {
           kWithhold, [](ServerCall call) { EXPECT_TRUE(call.try_withhold_response(7, call.request())); });
     }
     for (std::size_t index = 0; index < kClientCount; ++index) {
-      session = sessions_.emplace_back(add_client().open_session(*server, {.slot_count = 256}));
+      clients_.push_back(&add_client());
+      session = sessions_.emplace_back(clients_.back()->open_session(*server, {.slot_count = 256}));
       connect_session();
     }
   }
@@ -43,11 +46,13 @@ class SimulatedPoolTest : public SimulationTest {
     submit_from(0, kBlock, milliseconds);
     simulation.run_for(100us);
   }
+  testing::Node& get_client(std::size_t index) const { return *clients_[index]; }
   const Statistics& get_thread_statistics(std::size_t index) const {
     return server->get_endpoint(index).get_statistics();
   }
 
  private:
+  std::vector<testing::Node*> clients_;
   std::vector<Session> sessions_;
 };
 
@@ -134,6 +139,28 @@ TEST_F(SimulatedPoolTest, HomeSocketsShareTheMemoryLimit) {
               match_refusal(Status::kServerOverloaded, "max_server_memory_bytes"));
   submit_from(1, kDefer, request);
   wait_until([&] { return deferred_calls.size() == 2; });
+}
+
+// Each burst alone stays below the peak after which a socket frees its cache.
+TEST_F(SimulatedPoolTest, HomeSocketsTogetherCacheNoMoreMemoryThanOneEndpoint) {
+  constexpr std::uint32_t kSlotCount = 4096;
+  const std::string request = make_payload(1000);
+  start_pool();
+  for (const std::size_t client_index : {0, 2, 4, 6}) {
+    std::vector<Session> sessions;
+    for (int count = 0; count < 3; ++count) {
+      sessions.push_back(get_client(client_index).open_session(*server, {.slot_count = kSlotCount}));
+      for (std::uint32_t index = 0; index < kSlotCount; ++index)
+        sessions.back().call(kDefer, as_bytes(request), {.timeout = 20s}, [](const CallResult&) {});
+    }
+    wait_until([&] { return deferred_calls.size() == sessions.size() * kSlotCount; });
+    for (ServerCall& call : deferred_calls) call.respond(ByteView());
+    deferred_calls.clear();
+    simulation.run_for(100ms);
+  }
+  const std::size_t heap_bytes = mallinfo2().uordblks;
+  server->crash();
+  EXPECT_LT(heap_bytes - mallinfo2().uordblks, std::size_t{24} << 20);
 }
 
 TEST_F(SimulatedPoolTest, StuckThreadIsReportedUntilItReturns) {

@@ -175,7 +175,9 @@ void CallHistory::check_completion_time(const CallRecord& call, const CallResult
                             ? client.endpoint->get_time()
                             : cluster_.get_local_time(*client.machine);
   const Duration tolerance = 2 * get_longest_poll(client.machine->options.hardware);
-  const Duration lateness = now - std::max(call.deadline, client.machine->stall_end);
+  // The stall of one thread excuses no other.
+  const TimePoint stall_end = client.machine->stall_ends[client.machine->find_thread_index(*client.endpoint)];
+  const Duration lateness = now - std::max(call.deadline, stall_end);
   cluster_.require(lateness <= tolerance, "deadline", "call {} completed {} ns after its deadline",
                    call.index, lateness.count());
   // Either side may refuse a call that has too little time left, but never abandons one early.

@@ -91,9 +91,10 @@ struct CallRecord {
   bool is_unknown_to_handler() const { return is_answered && plan.answer == Answer::kReportUnknown; }
   bool is_aborted() const {
     if (is_answered) return plan.answer == Answer::kThrow || plan.answer == Answer::kDrop;
-    // A thread that ends discards its tasks, and the next one reports the calls that they held.
+    // A thread that exits discards its tasks, and the next one reports the calls that they held.
     const Machine& server = *session->server;
-    return has_run && server.options.thread_count > 1 && addressed_generation != server.generation;
+    return has_run && server.options.thread_count > 1 && addressed_generation &&
+           server.exited_generations.contains(*addressed_generation);
   }
   bool is_resolution_pending() const {
     return plan.expects_resolution && completion && completion->execution == Execution::kUnknown &&

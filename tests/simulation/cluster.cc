@@ -51,6 +51,12 @@ bool Machine::is_drained() const {
   return is_draining;
 }
 
+std::size_t Machine::find_thread_index(const Endpoint& endpoint) const {
+  std::size_t thread_index = 0;
+  while (&node->get_endpoint(thread_index) != &endpoint) ++thread_index;
+  return thread_index;
+}
+
 std::size_t Machine::count_threads_at_deferral_limit() const {
   std::size_t thread_count = 0;
   for (std::size_t thread_index = 0; thread_index < options.thread_count; ++thread_index) {
@@ -107,6 +113,7 @@ void Cluster::start_machines(const std::function<void(Machine&, Endpoint&)>& on_
   for (std::size_t index = 0; index < machine_count; ++index) {
     const bool is_server = index < server_count;
     Machine& machine = machines.emplace_back(Machine{index, is_server, draw_node_options(is_server)});
+    machine.stall_ends.resize(machine.options.thread_count);
     machine.options.log = [this, index](LogLevel, std::string_view text) {
       write_trace("m{} log: {}", index, text);
     };
@@ -135,7 +142,8 @@ void Cluster::start_machines(const std::function<void(Machine&, Endpoint&)>& on_
 void Cluster::stall_thread(Machine& machine, std::size_t thread_index, Duration duration) {
   machine.node->consume_cpu_time(duration, thread_index);
   machine.has_stalled = true;
-  machine.stall_end = std::max(machine.stall_end, get_local_time(machine)) + duration;
+  TimePoint& stall_end = machine.stall_ends[thread_index];
+  stall_end = std::max(stall_end, get_local_time(machine)) + duration;
 }
 
 void Cluster::terminate_process(Machine& machine, bool is_crash) {
@@ -143,6 +151,7 @@ void Cluster::terminate_process(Machine& machine, bool is_crash) {
   write_trace("m{} {}", machine.index, is_crash ? "crashes" : "exits");
   if (is_crash || !machine.is_drained() || (has_rebound_ports && machine.has_incoming_connections()))
     may_lose_connections = true;
+  if (!is_crash) machine.exited_generations.insert(machine.generation);
   ++machine.generation;
   machine.replaced_connection_ids.clear();
   machine.deferring_methods.clear();

@@ -28,9 +28,11 @@ struct Machine {
   bool is_draining = false;
   bool has_drained = false;
   bool has_stalled = false;
+  /// The generations that ended with an exit and not with a crash.
+  std::set<std::uint32_t> exited_generations{};
   Duration clock_offset{};
-  /// The local time at the end of the last pause, clock jump or slow handler.
-  TimePoint stall_end;
+  /// For each thread, the local time at the end of its last pause, clock jump or stall.
+  std::vector<TimePoint> stall_ends{};
 
   /// Connections of this generation that a HELLO named as its predecessor. max_connections excludes them.
   std::set<std::uint64_t> replaced_connection_ids{};
@@ -41,6 +43,7 @@ struct Machine {
   /// For how long the next handler blocks its thread.
   Duration handler_stall{};
 
+  std::size_t find_thread_index(const Endpoint& endpoint) const;
   bool is_drained() const;
   bool has_incoming_connections() const;
   std::size_t count_threads_at_deferral_limit() const;

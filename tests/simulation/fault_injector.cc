@@ -96,7 +96,7 @@ void FaultInjector::end_faults() {
     machine.handler_stall = {};
   }
   for (const Machine& machine : cluster_.machines)
-    cluster_.run_for(std::max(0ns, machine.stall_end - cluster_.get_local_time(machine)));
+    cluster_.run_for(std::max(0ns, std::ranges::max(machine.stall_ends) - cluster_.get_local_time(machine)));
 }
 
 Duration FaultInjector::draw_fault_duration() {
@@ -284,7 +284,8 @@ void FaultInjector::resume_process(Machine& machine) {
   if (!machine.node->is_paused()) return;
   cluster_.write_trace("m{} resumes", machine.index);
   machine.node->resume();
-  machine.stall_end = std::max(machine.stall_end, cluster_.get_local_time(machine));
+  for (TimePoint& stall_end : machine.stall_ends)
+    stall_end = std::max(stall_end, cluster_.get_local_time(machine));
 }
 
 // In a handler, the thread holds a socket. In a task, it holds none.
@@ -306,7 +307,8 @@ void FaultInjector::inject_clock_jump(Machine& machine) {
   cluster_.write_trace("m{} advances its clock by {} ns", machine.index, jump.count());
   machine.node->advance_clock(jump);
   machine.clock_offset += jump;
-  machine.stall_end = std::max(machine.stall_end + jump, cluster_.get_local_time(machine));
+  for (TimePoint& stall_end : machine.stall_ends)
+    stall_end = std::max(stall_end + jump, cluster_.get_local_time(machine));
 }
 
 void FaultInjector::inject_idle_period(Machine& /*machine*/) {

@@ -377,10 +377,7 @@ void Workload::check_deferral(const Process& server, const CallRecord& call) {
 }
 
 void Workload::consume_cpu_time(const Process& server, Duration duration) {
-  Machine& machine = *server.machine;
-  std::size_t thread_index = 0;
-  while (&machine.node->get_endpoint(thread_index) != server.endpoint) ++thread_index;
-  cluster_.stall_thread(machine, thread_index, duration);
+  cluster_.stall_thread(*server.machine, server.machine->find_thread_index(*server.endpoint), duration);
 }
 
 void Workload::answer_call(CallRecord& call, ServerCall& server_call) {

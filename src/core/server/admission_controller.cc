@@ -5,6 +5,11 @@ namespace {
 /// What a packet costs in system calls, outside the time that is measured for it.
 constexpr Duration kPacketOverhead = std::chrono::microseconds(2);
 
+/// Returns one socket's part of the `byte_count` of its thread.
+std::size_t divide_bytes(std::size_t byte_count, const ServerGroup* group) {
+  return group != nullptr ? byte_count / group->count_home_sockets() : byte_count;
+}
+
 }  // namespace
 
 AdmissionController::AdmissionController(CoreContext& context, const ServerMemory& memory,
@@ -15,9 +20,9 @@ AdmissionController::AdmissionController(CoreContext& context, const ServerMemor
       connections_(connections),
       batch_delay_(batch_delay),
       deferred_calls_(context.options.limits.max_deferred_calls, context.statistics.deferred_calls),
-      scheduler_(clock_, context.options.tuning.socket_buffer_bytes),
+      scheduler_(clock_, divide_bytes(context.options.tuning.socket_buffer_bytes, group)),
       shared_state_(group != nullptr ? group->get_admission_state() : own_state_),
-      max_expired_bytes_(context.options.limits.max_server_memory_bytes / 16) {}
+      max_expired_bytes_(divide_bytes(context.options.limits.max_server_memory_bytes / 16, group)) {}
 
 bool AdmissionController::offer_batch(const ReceivedBatch& batch, TimePoint now) {
   const auto* header = read_layout<DataHeader>(batch.bytes);
