@@ -6,9 +6,12 @@ import struct
 import subprocess
 import tempfile
 import unittest
-from dataclasses import astuple, dataclass
+from dataclasses import astuple, dataclass, replace
 from pathlib import Path
 from typing import Any
+
+from run_faults import list_count_failures
+from scenarios import SCENARIOS
 
 MILLISECOND = 1_000_000
 CLIENT_ID = 7
@@ -315,6 +318,84 @@ class FleetTest(RecordTestCase):
         for self.max_bytes, expected_count in ((50_000, 0), (2_000, 1)):
             self.assert_violations()
             self.assertEqual(self.check_record()["counts"]["pairs_unverified"], expected_count)
+
+
+class ApiRecordTest(unittest.TestCase):
+    """Process 0 serves shard 0 until 500 ms, process 1 from then on, and process 2 is the client."""
+
+    # The members of ApiCall, with the values of a successful call. Times are in milliseconds.
+    TIMES = {"submit_time": 10, "deadline": 110, "finish_time": 20, "return_time": 11, "transmit_delay": 0}
+    FIELDS = {"process_index": 2, "session_id": 1, "run_process_index": 0, "workload_index": 0,
+              "shard_index": 0, "method": 1, "is_pinned": 0, "status": 0, "execution": 0, "finish_count": 1,
+              "resolved_execution": 0, "resolution_count": 0, "has_wrong_bytes": 0, "run_count": 1,
+              "run_shard_index": 0, "exceeds_slots": 0, "is_resolved_early": 0, "is_out_of_order": 0}
+    TIMED_OUT = {"status": 1, "execution": 2, "finish_time": 111, "resolution_count": 1}
+    FORWARD, ABORT, STREAM = 5, 9, 10
+
+    def check_calls(self, *changes: dict[str, int], is_killed: bool = False) -> dict[str, Any]:
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        calls = [self.TIMES | self.FIELDS | change for change in changes]
+        (directory / "calls").write_bytes(struct.pack("<Q56x", len(calls)) + b"".join(
+            struct.pack("<5q3H15B3x", *(call[name] * MILLISECOND for name in self.TIMES),
+                        *(call[name] for name in self.FIELDS)) for call in calls))
+        (directory / "delays").write_text(f"start_ns,end_ns,delay_ns\n{200 * MILLISECOND},"
+                                          f"{1000 * MILLISECOND},{100 * MILLISECOND}\n")
+        processes = [{"start_ns": start * MILLISECOND, "stop_ns": 900 * MILLISECOND, "is_killed": is_killed,
+                      "delays": "delays", "tolerance_ns": 50 * MILLISECOND} for start in (0, 500, 0)]
+        (directory / "manifest.json").write_text(json.dumps({"relays": [], "processes": processes}))
+        return run_checker("check-api", directory)
+
+    def test_accepts_correct_calls(self) -> None:
+        findings = self.check_calls(
+            {}, self.TIMED_OUT, self.TIMED_OUT | {"resolved_execution": 1, "run_count": 0},
+            {"method": self.FORWARD, "run_shard_index": 1}, {"deadline": 190, "finish_time": 330},
+            {"method": self.STREAM, "status": 11, "execution": 2})
+        self.assertEqual((findings["violations"], findings["counts"]["calls"]), ({}, 6))
+
+    def test_reports_each_violation(self) -> None:
+        late_run = {"submit_time": 490, "deadline": 590, "finish_time": 510, "run_process_index": 1}
+        cases: list[tuple[str, dict[str, int]]] = [
+            ("ran_twice", {"run_count": 2}),
+            ("ran_on_other_service", {"run_shard_index": 1}),
+            ("ran_on_other_service", {"method": self.FORWARD}),
+            ("ran_in_later_incarnation", {"run_process_index": 1}),
+            ("ran_in_later_incarnation", late_run | {"return_time": 491, "transmit_delay": 1}),
+            ("pinned_session_moved", late_run | {"is_pinned": 1}),
+            ("wrong_bytes", {"has_wrong_bytes": 1}),
+            ("slots_exceeded", {"exceeds_slots": 1}),
+            ("stream_out_of_order", {"method": self.STREAM, "is_out_of_order": 1}),
+            ("executed_but_never_ran", {"run_count": 0}),
+            ("executed_but_never_ran", self.TIMED_OUT | {"run_count": 0}),
+            ("not_executed_but_ran", {"status": 3, "execution": 1}),
+            ("not_executed_but_ran", {"method": self.STREAM, "status": 11, "execution": 1}),
+            ("not_executed_but_ran", self.TIMED_OUT | {"resolved_execution": 1}),
+            ("finished_twice", {"finish_count": 2}),
+            ("never_finished", {"finish_count": 0, "deadline": 2000}),
+            ("missed_deadline", {"finish_time": 165}),
+            ("missed_deadline", {"finish_time": 365}),
+            ("missing_resolution", self.TIMED_OUT | {"resolution_count": 0}),
+            ("unexpected_resolution", {"resolution_count": 1}),
+            ("unexpected_resolution", self.TIMED_OUT | {"is_resolved_early": 1}),
+            ("undocumented_result", {"status": 21}),
+            ("undocumented_result", {"status": 12, "execution": 1, "run_count": 0}),
+            ("undocumented_result", {"method": self.ABORT, "status": 10})]
+        for expected_name, change in cases:
+            with self.subTest(change):
+                self.assertEqual(self.check_calls({"is_pinned": 1}, change)["violations"], {expected_name: 1})
+
+    def test_killed_client_may_leave_only_calls_that_are_not_overdue(self) -> None:
+        for deadline, expected_violations in (890, {}), (110, {"missed_deadline": 1}):
+            findings = self.check_calls({"finish_count": 0, "deadline": deadline}, is_killed=True)
+            self.assertEqual(findings["violations"], expected_violations)
+
+    def test_scenario_rejects_unknown_outcomes_other_statuses_and_unexercised_checks(self) -> None:
+        scenario = replace(SCENARIOS["drain"], required_counts="deadlines_reached")
+        cases = {"outcomes_unknown is 1; expected 0": self.TIMED_OUT | {"status": 12},
+                 "status_timeout is 1; expected 0": self.TIMED_OUT | {"execution": 0, "resolution_count": 0},
+                 "deadlines_reached is 0; expected at least 1": self.FIELDS}
+        for expected_failure, change in cases.items():
+            counts = self.check_calls({}, change)["counts"]
+            self.assertEqual(list_count_failures(scenario, counts, min_calls=2), [expected_failure])
 
 
 if __name__ == "__main__":

@@ -1,23 +1,23 @@
-"""Draws a seeded list of faults and applies it to a cluster."""
+"""Draws a seeded sequence of faults and applies it to a cluster."""
 
 import random
 import signal
 import threading
 import time
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import TextIO
 
-from cluster import CALLED_SERVERS, CLIENT_FLAGS, SERVER_FLAGS, Cluster
+from api_cluster import SERVER_FLAGS, ApiCluster
+from cluster import Cluster
+from nodes import wait_until
 
-CONCURRENT_FAULT_COUNT = 2
 PARTITION_DIRECTIONS = {"partition": (True, True), "drop_to_server": (True, False),
                         "drop_to_client": (False, True)}
-STOP_SIGNALS = {"kill": signal.SIGKILL, "terminate": signal.SIGTERM}
-PROCESS_ACTIONS = ["pause", *STOP_SIGNALS]
-COMBINATIONS = [(action, target) for action in PROCESS_ACTIONS for target in CLIENT_FLAGS] + \
-    [(action, target) for action in [*PROCESS_ACTIONS, *PARTITION_DIRECTIONS] for target in SERVER_FLAGS]
+STOP_SIGNALS = {"kill": signal.SIGKILL, "terminate": signal.SIGTERM, "interrupt": signal.SIGINT}
 
 
 @dataclass
@@ -26,68 +26,120 @@ class Fault:
     target: str
     seconds: float
     link_indexes: list[int]
+    mtu: int
 
 
-def generate_faults(seed: int) -> Iterator[Fault]:
-    """Yields rounds that each hold every combination of action and target once."""
+def generate_faults(combinations: list[tuple[str, str]], link_count: int, seed: int,
+                    seconds: float) -> Iterator[Fault]:
+    """Yields each combination of action and target once, and further rounds until `seconds` have passed."""
     generator = random.Random(seed)
-    link_count = len(CLIENT_FLAGS)
+    end_time = time.monotonic() + seconds
+    is_first_round = True
     while True:
-        for action, target in generator.sample(COMBINATIONS, len(COMBINATIONS)):
-            seconds = generator.uniform(0.05, 0.6)
+        for action, target in generator.sample(combinations, len(combinations)):
+            if not is_first_round and time.monotonic() > end_time:
+                return
+            duration = generator.uniform(0.05, 0.6) if is_first_round or generator.random() < 0.8 else 2
             # An immediate restart meets the most retransmissions for the previous incarnation.
             if action in STOP_SIGNALS and generator.random() < 0.5:
-                seconds = 0
-            link_indexes = generator.sample(range(link_count), generator.randint(1, link_count))
-            yield Fault(action, target, round(seconds, 3), [0] if target == "backup" else link_indexes)
+                duration = 0
+            yield Fault(action, target, round(duration, 3),
+                        generator.sample(range(link_count), generator.randint(1, link_count)),
+                        generator.choice([576, 1280, 1450, 1500, 4000, 9000]))
+        is_first_round = False
 
 
 class FaultInjector:
+    """Faults of one kind and target exclude each other. All others may overlap."""
+
     def __init__(self, cluster: Cluster, log: TextIO) -> None:
+        self.counts: Counter[str] = Counter()
         self._cluster = cluster
         self._log = log
-        self._process_locks = {name: threading.Lock() for name in [*CLIENT_FLAGS, *SERVER_FLAGS]}
-        self._relay_locks = {name: threading.Lock() for name in SERVER_FLAGS}
-        self._restart_locks = {name: threading.Lock() for name in CALLED_SERVERS}
-        self._restart_locks["backup"] = self._restart_locks["primary"]
+        self._lock = threading.Lock()
+        self._target_locks: dict[tuple[str, str], threading.Lock] = {}
 
-    def apply_faults(self, faults: list[Fault], gap_seconds: float) -> None:
-        with ThreadPoolExecutor(CONCURRENT_FAULT_COUNT) as executor:
-            list(executor.map(lambda fault: self._apply_fault(fault, gap_seconds), faults))
+    def apply_faults(self, faults: Iterator[Fault], concurrency: int, gap_seconds: float) -> None:
+        has_ended = threading.Event()
 
-    def _apply_fault(self, fault: Fault, gap_seconds: float) -> None:
-        time.sleep(gap_seconds)
-        is_partition = fault.action in PARTITION_DIRECTIONS
-        with (self._relay_locks if is_partition else self._process_locks)[fault.target]:
-            self._log.write(f"{time.monotonic_ns()} {fault}\n")
-            if is_partition:
-                self._partition_links(fault)
-            elif fault.target in CLIENT_FLAGS:
-                self._apply_client_fault(fault)
+        def apply_next_faults(_: int) -> None:
+            try:
+                while not has_ended.wait(gap_seconds):
+                    with self._lock:
+                        if not (fault := next(faults, None)):
+                            return
+                        self.counts[fault.action] += 1
+                    self._apply_fault(fault)
+            finally:
+                has_ended.set()
+
+        with ThreadPoolExecutor(concurrency) as executor:
+            try:
+                list(executor.map(apply_next_faults, range(concurrency)))
+            finally:
+                has_ended.set()
+
+    def _apply_fault(self, fault: Fault) -> None:
+        cluster = self._cluster
+        kind = "partition" if fault.action in PARTITION_DIRECTIONS else \
+            "pause" if fault.action in STOP_SIGNALS else fault.action
+        with self._target_locks.setdefault((kind, fault.target), threading.Lock()):
+            self._log.write(f"{time.monotonic_ns() // 10**6} {fault}\n")
+            if fault.action in PARTITION_DIRECTIONS:
+                phases = [(PARTITION_DIRECTIONS[fault.action], fault.seconds), ((False, False), 0.0)]
+                for directions, seconds in phases:
+                    for link_index in fault.link_indexes:
+                        cluster.set_partition(fault.target, link_index, *directions)
+                    time.sleep(seconds)
+            elif fault.action in STOP_SIGNALS:
+                cluster.restart_node(fault.target, STOP_SIGNALS[fault.action], fault.seconds)
             elif fault.action == "pause":
-                self._cluster.servers[fault.target].pause_process(fault.seconds)
+                cluster.nodes[fault.target].pause_process(fault.seconds)
             else:
-                self._restart_server(fault)
+                assert isinstance(cluster, ApiCluster)
+                apply_api_fault(cluster, fault)
+            self._log.write(f"{time.monotonic_ns() // 10**6} end of {fault.action} {fault.target}\n")
 
-    def _partition_links(self, fault: Fault) -> None:
-        phases = [(PARTITION_DIRECTIONS[fault.action], fault.seconds), ((False, False), 0.0)]
-        for directions, seconds in phases:
-            for link_index in fault.link_indexes:
-                self._cluster.set_partition(fault.target, link_index, *directions)
-            time.sleep(seconds)
 
-    def _apply_client_fault(self, fault: Fault) -> None:
-        link_index = list(CLIENT_FLAGS).index(fault.target)
-        if fault.action == "pause":
-            return self._cluster.clients[link_index].pause_process(fault.seconds)
-        self._cluster.stop_client(link_index, STOP_SIGNALS[fault.action])
+@contextmanager
+def set_flag(cluster: ApiCluster, name: str) -> Iterator[None]:
+    cluster.toggle_flag(name)
+    yield
+    cluster.toggle_flag(name)
+
+
+def apply_api_fault(cluster: ApiCluster, fault: Fault) -> None:
+    """The target is a server; `promote` and `reverse` concern its shard."""
+    names = list(SERVER_FLAGS)
+    index = names.index(fault.target)
+    match fault.action:
+        case "stall" | "hang":
+            with set_flag(cluster, f"{fault.action}-{index}"):
+                time.sleep(2 * fault.seconds)
+        case "hang_until_recovery":
+            node = cluster.nodes[fault.target]
+            report_count = node.read_output().count("is stuck:")
+            with set_flag(cluster, f"hang-{index}"):
+                wait_until(lambda: node.read_output().count("is stuck:") > report_count,
+                           f"{fault.target} to log its stuck thread")
+                cluster.wait_for_recovery("hang")
+        case "exchange":
+            pair = [fault.target, names[(index + 2) % len(names)]]
+            for server_names, seconds in (pair[::-1], fault.seconds), (pair, 0):
+                for relay_name, server_name in zip(pair, server_names):
+                    cluster.forward_address(relay_name, server_name)
+                time.sleep(seconds)
+        case "promote":
+            cluster.toggle_flag(f"promoted-{index // 2}")
+        case "reverse":
+            cluster.toggle_flag(f"reversed-{index // 2}")
+        case "change_mtu":
+            cluster.relays[fault.target].send_command(f"mtu {fault.mtu}")
+        case "rebind":
+            cluster.relays[fault.target].send_command("rebind 0")
+        case "rotate_key":
+            cluster.rotate_key()
+        case _:
+            raise ValueError(f"unknown action '{fault.action}'")
+    if fault.action in ("promote", "reverse", "change_mtu", "rebind"):
         time.sleep(fault.seconds)
-        self._cluster.clients[link_index].start_process()
-
-    def _restart_server(self, fault: Fault) -> None:
-        # The replicas hold the ledger in memory only. One may be lost once the pair has confirmed a call.
-        with self._restart_locks[fault.target]:
-            self._cluster.wait_for_service(fault.target)
-            self._cluster.stop_server(fault.target, STOP_SIGNALS[fault.action])
-            time.sleep(fault.seconds)
-            self._cluster.servers[fault.target].start_process()

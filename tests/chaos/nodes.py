@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+from delay_monitor import DelayMonitor
 from recorded_client import start_recorded_client
 
 PROGRESS_TIMEOUT_SECONDS = 60
@@ -19,11 +20,12 @@ class ClusterError(Exception):
     """A process failed or made no progress."""
 
 
-def wait_until(condition: Callable[[], bool], description: str) -> None:
-    deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
+def wait_until(condition: Callable[[], bool], description: str,
+               timeout_seconds: float = PROGRESS_TIMEOUT_SECONDS) -> None:
+    deadline = time.monotonic() + timeout_seconds
     while not condition():
         if time.monotonic() > deadline:
-            raise ClusterError(f"timed out after {PROGRESS_TIMEOUT_SECONDS} s waiting for {description}")
+            raise ClusterError(f"timed out after {timeout_seconds} s waiting for {description}")
         time.sleep(0.005)
 
 
@@ -58,29 +60,52 @@ class Node(ABC):
     def __init__(self, name: str, command: list[str], record_directory: Path) -> None:
         self.name = name
         self.process: subprocess.Popen[bytes] | None = None
-        self._command = command
+        self.command = command
         self._record_directory = record_directory
         self._output_path = Path()
+        self._monitor: DelayMonitor | None = None
 
     @abstractmethod
     def start_process(self) -> None:
         """Starts a new incarnation and waits until it is ready."""
 
+    def wait_for_progress(self) -> None:
+        """Returns when a client has made further calls."""
+
+    def read_output(self) -> str:
+        return self._output_path.read_text(errors="replace")
+
+    def send_signal(self, signal_number: signal.Signals) -> None:
+        self._get_running_process().send_signal(signal_number)
+
     def pause_process(self, seconds: float) -> None:
-        self._get_running_process().send_signal(signal.SIGSTOP)
+        start_ns = time.monotonic_ns()
+        self.send_signal(signal.SIGSTOP)
         time.sleep(seconds)
-        self._get_running_process().send_signal(signal.SIGCONT)
+        self.send_signal(signal.SIGCONT)
+        if self._monitor:
+            end_ns = time.monotonic_ns()
+            self._monitor.record_delay(start_ns, end_ns, end_ns - start_ns)
+        self.wait_for_progress()
 
     def stop_process(self, signal_number: signal.Signals) -> None:
         process = self._get_running_process()
         process.send_signal(signal_number)
         wait_until(lambda: process.poll() is not None, f"{self.name} to exit on {signal_number.name}")
         expected_exit_code = {signal.SIGKILL: -signal.SIGKILL, signal.SIGQUIT: 1}.get(signal_number, 0)
-        output = self._output_path.read_text()
+        output = self.read_output()
         # An exception also exits with 1, but without the final statistics.
         is_incomplete = signal_number == signal.SIGQUIT and "balance_digest" not in output
         if process.returncode != expected_exit_code or is_incomplete or "Sanitizer" in output:
             raise self._make_exit_error(process.returncode)
+        if self._monitor:
+            self._monitor.close()
+
+    def _spawn_process(self, arguments: list[str], output_path: Path) -> subprocess.Popen[bytes]:
+        self._output_path = output_path
+        with output_path.open("w") as output:
+            self.process = subprocess.Popen([*self.command, *arguments], stdout=output, stderr=output)
+        return self.process
 
     def _wait_until_ready(self, is_ready: Callable[[], bool]) -> None:
         wait_until(lambda: bool(self._get_running_process()) and is_ready(), f"progress of {self.name}")
@@ -92,7 +117,7 @@ class Node(ABC):
         return self.process
 
     def _make_exit_error(self, exit_code: int) -> ClusterError:
-        return ClusterError(f"{self.name} exited with {exit_code}:\n{self._output_path.read_text()[-8000:]}")
+        return ClusterError(f"{self.name} exited with {exit_code}:\n{self.read_output()[-8000:]}")
 
 
 class Server(Node):
@@ -103,20 +128,17 @@ class Server(Node):
 
     def start_process(self) -> None:
         log_path = self._record_directory / f"{self.name}-{len(self.incarnations)}.executions"
-        self._output_path = log_path.with_suffix(".log")
         self.incarnations.append({"execution_log": log_path.name, "start_ns": time.monotonic_ns()})
-        with self._output_path.open("w") as output:
-            self.process = subprocess.Popen([*self._command, "--execution-log", log_path],
-                                            stdout=output, stderr=output)
-        self._wait_until_ready(lambda: "listening" in self._output_path.read_text())
+        self._spawn_process(["--execution-log", str(log_path)], log_path.with_suffix(".log"))
+        self._wait_until_ready(lambda: "listening" in self.read_output())
 
     def collect_manifest_entry(self) -> dict[str, object]:
         """Ends the relay."""
         return {"name": self.name, "events": f"{self.name}.events", "incarnations": self.incarnations,
-                "is_replicated": "--replicate-to" in self._command, **self.relay.collect_report()}
+                "is_replicated": "--replicate-to" in self.command, **self.relay.collect_report()}
 
 
-class Client(Node):
+class LedgerClient(Node):
     def __init__(self, name: str, command: list[str], record_directory: Path,
                  client_ids: Iterator[int]) -> None:
         super().__init__(name, command, record_directory)
@@ -130,21 +152,10 @@ class Client(Node):
         self.incarnations.append(directory.name)
         # State T is not sampled, because pause_process records the exact interval.
         self.process, self._monitor = start_recorded_client(
-            [*self._command, "--client-id", str(client_id)], directory, blocked_states={"D"})
-        self.wait_for_completions()
+            [*self.command, "--client-id", str(client_id)], directory, blocked_states={"D"})
+        self.wait_for_progress()
 
-    def wait_for_completions(self) -> None:
+    def wait_for_progress(self) -> None:
         history_path = self._output_path.with_name("history.csv")
         expected_bytes = history_path.stat().st_size + 1000
         self._wait_until_ready(lambda: history_path.stat().st_size > expected_bytes)
-
-    def pause_process(self, seconds: float) -> None:
-        start_ns = time.monotonic_ns()
-        super().pause_process(seconds)
-        end_ns = time.monotonic_ns()
-        self._monitor.record_delay(start_ns, end_ns, end_ns - start_ns)
-        self.wait_for_completions()
-
-    def stop_process(self, signal_number: signal.Signals) -> None:
-        super().stop_process(signal_number)
-        self._monitor.close()

@@ -12,7 +12,7 @@ import signal
 import socket
 from pathlib import Path
 
-from cluster import RELAY_MTU, SESSION_LIMITS
+from ledger_cluster import RELAY_MTU, SESSION_LIMITS
 from nodes import Relay, Server
 
 RESTART_SIGNALS: dict[int, signal.Signals] = {signal.SIGUSR1: signal.SIGKILL, signal.SIGUSR2: signal.SIGTERM}

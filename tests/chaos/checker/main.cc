@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "checker/api_check.h"
 #include "checker/cluster_check.h"
 #include "checker/fleet_check.h"
 
@@ -7,7 +8,7 @@ namespace chaos {
 namespace {
 
 int run_command_line(int argc, char** argv) {
-  CLI::App app("Checks the records of crpc-ledger processes against the guarantees of crpc");
+  CLI::App app("Checks the records of processes against the guarantees of crpc");
   app.footer("Prints its findings as JSON. Exit code: 0 without violations, 1 with, 2 for unreadable input.");
   app.require_subcommand(1);
   app.option_defaults()->required();
@@ -21,9 +22,13 @@ int run_command_line(int argc, char** argv) {
   std::string address;
   std::size_t max_bytes = 50'000;
 
-  CLI::App* command = app.add_subcommand("check", "Check a whole record of tests/chaos/run");
+  CLI::App* command = app.add_subcommand("check", "Check the whole record of a ledger cluster");
   command->add_option("directory", directory, "The record")->check(CLI::ExistingDirectory);
   command->callback([&] { findings = check_cluster_record(directory); });
+
+  command = app.add_subcommand("check-api", "Check the record of an API cluster");
+  command->add_option("directory", directory, "The record")->check(CLI::ExistingDirectory);
+  command->callback([&] { findings = check_api_record(directory); });
 
   command =
       app.add_subcommand("summarize-client", "Distributed step 1: check and reduce one client's record");

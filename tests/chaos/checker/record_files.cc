@@ -7,12 +7,13 @@
 
 namespace chaos {
 
-MappedFile::MappedFile(const Path& path) {
+MappedFile::MappedFile(const Path& path, Access access) {
   const std::size_t size = std::filesystem::file_size(path);
   if (size == 0) return;
   const int descriptor = open(path.c_str(), O_RDONLY);
   if (descriptor < 0) throw fmt::system_error(errno, "cannot open '{}'", path.string());
-  const void* data = mmap(nullptr, size, PROT_READ, MAP_PRIVATE | MAP_POPULATE, descriptor, 0);
+  const int flags = MAP_PRIVATE | (access == Access::kWhole ? MAP_POPULATE : 0);
+  const void* data = mmap(nullptr, size, PROT_READ, flags, descriptor, 0);
   close(descriptor);
   if (data == MAP_FAILED) throw fmt::system_error(errno, "cannot map '{}'", path.string());
   text_ = {static_cast<const char*>(data), size};

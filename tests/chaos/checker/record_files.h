@@ -13,8 +13,10 @@ using Path = std::filesystem::path;
 /// A read-only mapping of a whole file.
 class MappedFile {
  public:
+  enum class Access : std::uint8_t { kWhole, kSparse };
+
   /// Throws std::system_error.
-  explicit MappedFile(const Path& path);
+  explicit MappedFile(const Path& path, Access access = Access::kWhole);
   MappedFile(const MappedFile&) = delete;
   MappedFile& operator=(const MappedFile&) = delete;
   ~MappedFile();

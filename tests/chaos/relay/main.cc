@@ -12,22 +12,31 @@ namespace {
 
 constexpr const char* kCommandHelp =
     "Commands on standard input, one at a time: 'partition LINK TO_SERVER TO_CLIENT' (1 drops),\n"
-    "'disconnect LINK' and 'status'. The reply to each is the CLOCK_MONOTONIC time of the latest request\n"
-    "that has a response. At the end of input the relay prints its findings as JSON and exits.";
+    "'disconnect LINK', 'rebind LINK', 'mtu BYTES', 'forward SERVER_IP' and 'status'. The reply to each is "
+    "the\n"
+    "CLOCK_MONOTONIC time of the latest request that has a response. At the end of input the relay prints "
+    "its\n"
+    "findings as JSON and exits.";
 
 /// Returns false at the end of input.
 bool execute_command(Relay& relay, const AuditContext& context) {
   std::string line;
   if (!std::getline(std::cin, line)) return false;
   std::string name;
-  std::size_t link_index = 0;
+  std::string argument;
   bool drops_to_server = false;
   bool drops_to_client = false;
-  std::istringstream(line) >> name >> link_index >> drops_to_server >> drops_to_client;
+  std::istringstream(line) >> name >> argument >> drops_to_server >> drops_to_client;
   if (name == "partition") {
-    relay.set_partition(link_index, drops_to_server, drops_to_client);
+    relay.set_partition(std::stoul(argument), drops_to_server, drops_to_client);
   } else if (name == "disconnect") {
-    relay.disconnect_clients(link_index);
+    relay.disconnect_clients(std::stoul(argument));
+  } else if (name == "rebind") {
+    relay.rebind_clients(std::stoul(argument));
+  } else if (name == "mtu") {
+    relay.set_mtu(std::stoul(argument));
+  } else if (name == "forward") {
+    relay.set_server_ip(argument);
   } else if (name != "status") {
     throw std::runtime_error(fmt::format("unknown command '{}'", line));
   }
@@ -36,7 +45,7 @@ bool execute_command(Relay& relay, const AuditContext& context) {
 }
 
 int run_command_line(int argc, char** argv) {
-  CLI::App app("Forwards and audits the datagrams between one crpc-ledger server and its clients");
+  CLI::App app("Forwards and audits the datagrams between one server and its clients");
   RelayOptions options;
   AuditContext context;
   std::string key_path;
@@ -48,16 +57,19 @@ int run_command_line(int argc, char** argv) {
   app.add_option("--port", options.port, "Port of each link")->required();
   app.add_option("--server-port", options.server_port, "Port of the server; default --port");
   app.add_option("--link-ips", options.link_ips, "One address per client")->required()->check(CLI::ValidIPV4);
-  app.add_option("--key-file", key_path, "The cluster key")->required()->check(CLI::ExistingFile);
+  app.add_option("--key-file", key_path, "The key of a crpc-ledger cluster; without it, nothing is audited")
+      ->check(CLI::ExistingFile);
   app.add_option("--events", events_path, "Output file of requests and responses")->required();
   app.add_option("--slots", context.max_slots, "The clients' slots per session");
   app.add_option("--credits", context.max_credits, "The clients' credits per session");
   app.add_option("--seed", options.seed, "Seed of the late copies");
   CLI11_PARSE(app, argc, argv);
 
+  options.audits_datagrams = !key_path.empty();
   std::string key_text;
   std::ifstream(key_path) >> key_text;
-  context.traffic_secret = derive_traffic_secret(boost::algorithm::unhex(key_text));
+  if (options.audits_datagrams)
+    context.traffic_secret = derive_traffic_secret(boost::algorithm::unhex(key_text));
   std::ofstream events_file(events_path, std::ios::binary);
   Relay relay(options, context);
   bool is_running = true;

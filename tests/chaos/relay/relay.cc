@@ -13,6 +13,7 @@ constexpr double kReplayProbability = 0.002;
 constexpr double kPartitionedReplayProbability = 0.5;
 constexpr std::size_t kMaxHeldBatches = 384;
 constexpr std::uint64_t kMaxReplayDelayMs = 1500;
+constexpr std::size_t kIpAndUdpHeaderBytes = 28;
 
 sockaddr_in make_address(const std::string& ip, std::uint16_t port) {
   return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {inet_addr(ip.c_str())}};
@@ -38,6 +39,7 @@ struct SocketMessage {
 
 Relay::Relay(const RelayOptions& options, AuditContext& context)
     : context_(context),
+      audits_datagrams_(options.audits_datagrams),
       server_address_(
           make_address(options.server_ip, options.server_port != 0 ? options.server_port : options.port)),
       epoll_descriptor_(epoll_create1(0)),
@@ -79,6 +81,16 @@ void Relay::disconnect_clients(std::size_t link_index) {
   for (auto& entry : links_.at(link_index).flows_by_client) entry.second.is_connected = false;
 }
 
+void Relay::rebind_clients(std::size_t link_index) {
+  Link& link = links_.at(link_index);
+  for (auto& entry : link.flows_by_client) {
+    close(entry.second.upstream_socket);
+    open_upstream_socket(link, entry.second);
+  }
+}
+
+void Relay::set_server_ip(const std::string& ip) { server_address_.sin_addr.s_addr = inet_addr(ip.c_str()); }
+
 int Relay::open_socket(const sockaddr_in& address, BatchHandler handler) {
   const int descriptor = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0);
   if (descriptor < 0) throw fmt::system_error(errno, "cannot create a UDP socket");
@@ -105,6 +117,10 @@ void Relay::receive_batches(int socket, const BatchHandler& handler) {
     if (const cmsghdr* control = CMSG_FIRSTHDR(&message.header)) {
       std::memcpy(&segment_bytes, CMSG_DATA(control), sizeof segment_bytes);
     }
+    if (segment_bytes + kIpAndUdpHeaderBytes > mtu_) {
+      ++context_.findings.counts["mtu_drops"];
+      continue;
+    }
     context_.now = std::chrono::steady_clock::now();
     handler(source, {std::string_view(buffer_.data(), size), static_cast<std::uint16_t>(segment_bytes)});
   }
@@ -123,6 +139,7 @@ void Relay::send_batch(int socket, sockaddr_in destination, Batch batch) {
 }
 
 void Relay::audit_batch(Batch batch) {
+  if (!audits_datagrams_) return;
   for (std::size_t offset = 0; offset < batch.bytes.size(); offset += batch.segment_bytes) {
     auditor_.audit_datagram(batch.bytes.substr(offset, batch.segment_bytes));
   }
@@ -151,12 +168,16 @@ Relay::Flow& Relay::find_or_create_flow(Link& link, const sockaddr_in& client_ad
   const std::pair key(client_address.sin_addr.s_addr, client_address.sin_port);
   if (const auto position = flows.find(key); position != flows.end()) return position->second;
   Flow& flow = flows.emplace(key, Flow{client_address, -1}).first->second;
+  open_upstream_socket(link, flow);
+  return flow;
+}
+
+void Relay::open_upstream_socket(Link& link, Flow& flow) {
   flow.upstream_socket =
       open_socket(make_address(link.ip, 0), [this, &link, &flow](const sockaddr_in& /*source*/, Batch batch) {
         forward_batch(batch, link.drops_to_client,
                       [this, &link, &flow](Batch copy) { deliver_to_client(link, flow, copy); });
       });
-  return flow;
 }
 
 void Relay::forward_to_server(Link& link, Flow& flow, Batch batch) {

@@ -19,6 +19,7 @@ struct RelayOptions {
   /// One address per client.
   std::vector<std::string> link_ips;
   std::uint64_t seed = 1;
+  bool audits_datagrams = true;
 };
 
 /// Forwards, audits, drops and replays the datagrams between one server and its clients. Its sockets stay
@@ -34,6 +35,11 @@ class Relay {
   void set_partition(std::size_t link_index, bool drops_to_server, bool drops_to_client);
   /// Stops sending to the link's current client ports, which another process may bind after the client exits.
   void disconnect_clients(std::size_t link_index);
+  /// Gives each client of the link a new source port towards the server, as a NAT does.
+  void rebind_clients(std::size_t link_index);
+  /// Drops larger IP packets in both directions, without ICMP.
+  void set_mtu(std::size_t mtu) { mtu_ = mtu; }
+  void set_server_ip(const std::string& ip);
 
  private:
   /// Datagrams of `segment_bytes` each; the last may be shorter.
@@ -67,6 +73,7 @@ class Relay {
   static void send_batch(int socket, sockaddr_in destination, Batch batch);
   void audit_batch(Batch batch);
 
+  void open_upstream_socket(Link& link, Flow& flow);
   Flow& find_or_create_flow(Link& link, const sockaddr_in& client_address);
   void forward_to_server(Link& link, Flow& flow, Batch batch);
   /// Delivers dropped requests directly after their CANCEL. Any later, the server's packet window or the
@@ -79,7 +86,9 @@ class Relay {
 
   AuditContext& context_;
   DatagramAuditor auditor_{context_};
+  bool audits_datagrams_;
   sockaddr_in server_address_;
+  std::size_t mtu_ = SIZE_MAX;
   std::deque<Link> links_;
   int epoll_descriptor_;
   std::map<int, std::function<void()>> handlers_;

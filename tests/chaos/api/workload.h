@@ -1,0 +1,75 @@
+#pragma once
+
+#include <functional>
+#include <random>
+
+#include "api/process.h"
+
+namespace chaos {
+
+enum class Style : std::uint8_t { kCallback, kPinned, kRetrying, kAwaited, kBlocking, kStream };
+
+struct Profile {
+  Style style;
+  std::uint32_t slot_count;
+  int depth;
+  std::uint32_t max_message_bytes;
+  std::uint32_t max_handler_us;
+  std::vector<Method> methods;
+  /// During an overload it ignores `depth` and has slow callbacks, so the client's thread is the limit.
+  bool floods_client = false;
+};
+
+/// What the workloads of a process share.
+struct ClientContext : ProcessOptions {
+  ApiCall* records = nullptr;
+  ClientProgress* progress = nullptr;
+  std::vector<crpc::MutableServerName> shard_names;
+  std::function<crpc::Session(const crpc::ServerName&, const crpc::SessionOptions&)> open_session;
+  std::atomic<bool>
+      abandons_calls;  ///< Short timeouts, cancellations, closed sessions and superseded streams.
+  std::atomic<bool> overloads;
+  std::atomic<std::int64_t> unresolved_count;
+  std::atomic<std::uint16_t> session_count;
+};
+
+/// Issues and records the calls of one profile to one shard.
+class Workload {
+ public:
+  Workload(ClientContext& context, Profile profile, std::uint8_t shard_index, std::size_t index);
+
+  bool needs_thread() const { return profile_.style == Style::kBlocking || profile_.floods_client; }
+  /// Returns the submit time of the latest successful call.
+  std::int64_t get_success_time() const { return success_time_; }
+  void issue_calls();
+
+ private:
+  void replace_session();
+  /// Returns the id of a new record, whose submit time is now.
+  std::uint64_t record_submission(Method method, std::uint16_t session_id, crpc::TimePoint deadline);
+  void issue_call(Method method);
+  crpc::Task<> await_call(Method method, RequestHeader header, crpc::Buffer request,
+                          crpc::CallOptions options);
+  crpc::Task<> write_stream(crpc::Session session, std::uint64_t seed);
+  void record_result(std::uint64_t call_id, crpc::Status status, crpc::Execution execution,
+                     std::string_view message);
+  void verify_response(const RequestHeader& header, const crpc::CallResult& result);
+  void record_completion(const RequestHeader& header, const crpc::CallResult& result);
+  void record_resolution(const RequestHeader& header, const crpc::CallResult& result);
+  std::uint32_t draw_integer(std::uint64_t limit) { return static_cast<std::uint32_t>(random_() % limit); }
+
+  ClientContext& context_;
+  Profile profile_;
+  std::uint8_t shard_index_;
+  std::uint8_t index_;
+  std::mt19937_64 random_;
+  crpc::Session session_;
+  std::uint16_t session_id_ = 0;
+  crpc::CallId last_call_id_{};
+  std::atomic<int> pending_count_;
+  std::atomic<bool> is_pin_broken_;
+  std::atomic<std::int64_t> success_time_;
+  std::array<std::atomic<int>, 32> error_counts_{};
+};
+
+}  // namespace chaos

@@ -1,0 +1,86 @@
+"""The scenarios of tests/chaos/run. README.md describes them."""
+
+import itertools
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+import api_cluster
+import ledger_cluster
+from api_cluster import ApiCluster
+from cluster import Cluster
+from faults import PARTITION_DIRECTIONS
+from ledger_cluster import LedgerCluster
+
+
+@dataclass
+class Scenario:
+    """The strings are lists of words. The counts are those of chaos-checker."""
+    cluster_class: type[Cluster]
+    combinations: list[tuple[str, str]]
+    options: str
+    allowed_statuses: str
+    required_counts: str  # A run in which one of them is zero did not exercise a check, and fails.
+    forbidden_counts: str = ""
+    concurrency: int = 3
+
+
+def combine(actions: str, targets: Iterable[str]) -> list[tuple[str, str]]:
+    return list(itertools.product(actions.split(), targets))
+
+
+PARTITIONS = " ".join(PARTITION_DIRECTIONS)
+OVERLOAD_STATUSES = ("timeout cancelled closed queue_full server_overloaded unavailable response_too_large "
+                     "outcome_unknown stream_broken")
+FAULT_STATUSES = f"{OVERLOAD_STATUSES} session_reset server_restarted server_draining"
+ROUTING_STATUSES = f"{FAULT_STATUSES} wrong_service"
+NO_UNKNOWN = "outcomes_unknown stream_messages_unknown"
+
+LEDGER_NODES = [*ledger_cluster.CLIENT_FLAGS, *ledger_cluster.SERVER_FLAGS]
+LEDGER_FAULTS = (combine("pause kill terminate", LEDGER_NODES)
+                 + combine(PARTITIONS, ledger_cluster.SERVER_FLAGS))
+REPLICA_FAULTS = combine(f"terminate terminate pause {PARTITIONS}", ["primary", "backup"])
+LEDGER_COUNTS = """
+    status_timeout status_server_restarted outcomes_unknown outcomes_not_executed resolved_executed
+    resolved_not_executed deadlines_reached retransmitted_requests late_copies partition_drops reset_datagrams
+    pending_frames fragmented_responses slot_limit_reached credit_limit_reached bulk_calls_ok clients_killed
+    copies_after_cancel updates_verified_after_restart"""
+
+SERVERS = api_cluster.SERVER_FLAGS
+FIRST_SERVERS = ["first0", "first1"]
+PATH_FAULTS = combine("change_mtu rebind", SERVERS)
+OUTAGES = combine(f"pause {PARTITIONS}", SERVERS) + combine("pause", api_cluster.CLIENT_FLAGS)
+ROUTING_FAULTS = combine("promote reverse", FIRST_SERVERS) + combine("exchange", SERVERS)
+API_FAULTS = (OUTAGES + PATH_FAULTS + ROUTING_FAULTS + combine("kill terminate stall hang", SERVERS)
+              + combine("kill interrupt", api_cluster.CLIENT_FLAGS))
+ROTATION = combine("rotate_key", ["first0"])
+API_COUNTS = "stream_messages_confirmed primary_calls_ok requested_handler_aborted requested_handler_error"
+ABANDON_COUNTS = f"{API_COUNTS} deadlines_reached resolved_executed"
+
+SCENARIOS = {
+    "ledger": Scenario(LedgerCluster, LEDGER_FAULTS, "", FAULT_STATUSES, LEDGER_COUNTS, concurrency=2),
+    "termination": Scenario(LedgerCluster, REPLICA_FAULTS, "unordered", FAULT_STATUSES,
+                            "updates_verified_after_restart"),
+    "mixed": Scenario(LedgerCluster, LEDGER_FAULTS, "mixed", FAULT_STATUSES, LEDGER_COUNTS, concurrency=2),
+    "upgrade": Scenario(LedgerCluster, combine("terminate", LEDGER_NODES), "upgrade",
+                        "server_draining unavailable queue_full", "updates_verified_after_restart",
+                        NO_UNKNOWN, concurrency=1),
+    "api": Scenario(ApiCluster, API_FAULTS, "abandons_calls small_limits", ROUTING_STATUSES,
+                    f"{ABANDON_COUNTS} partition_drops late_copies"),
+    "long-timeouts": Scenario(ApiCluster, API_FAULTS, "", ROUTING_STATUSES, f"{API_COUNTS} outcomes_unknown"),
+    "routing": Scenario(ApiCluster, 3 * ROUTING_FAULTS + combine("partition kill", SERVERS), "abandons_calls",
+                        ROUTING_STATUSES, f"{ABANDON_COUNTS} status_wrong_service requested_redirected"),
+    "overload": Scenario(ApiCluster, combine("stall", SERVERS), "abandons_calls overloads small_limits",
+                         OVERLOAD_STATUSES, f"{ABANDON_COUNTS} status_queue_full", "resolved_unknown"),
+    "overload-faults": Scenario(ApiCluster, API_FAULTS, "abandons_calls overloads small_limits",
+                                ROUTING_STATUSES, f"{ABANDON_COUNTS} status_queue_full"),
+    "hang": Scenario(ApiCluster, combine("hang_until_recovery", FIRST_SERVERS), "abandons_calls",
+                     FAULT_STATUSES, ABANDON_COUNTS, concurrency=1),
+    "network": Scenario(ApiCluster, PATH_FAULTS + combine("stall", SERVERS), "", "",
+                        f"{API_COUNTS} mtu_drops"),
+    "rotation": Scenario(ApiCluster, ROTATION, "", "", API_COUNTS, concurrency=1),
+    "rotation-faults": Scenario(ApiCluster, 2 * ROTATION + OUTAGES + PATH_FAULTS, "abandons_calls",
+                                f"{FAULT_STATUSES} authentication_failed", ABANDON_COUNTS),
+    "drain": Scenario(ApiCluster, combine("terminate", SERVERS), "",
+                      "server_draining unavailable server_restarted stream_broken",
+                      f"{API_COUNTS} status_server_draining", NO_UNKNOWN, concurrency=1),
+}
