@@ -3,6 +3,7 @@
 import secrets
 import signal
 import struct
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -17,9 +18,10 @@ REGION_BYTES = 64 << 27
 SERVER_FLAGS = {"first0": "--threads 3", "second0": "--threads 2 --small-limits",
                 "first1": "--threads 4 --small-limits", "second1": "--threads 1"}
 CLIENT_FLAGS = {"client": "--threads 2", "endpoint": "--threads 0 --small-limits", "python": ""}
-# The flags that a scenario's options can set until the last fault has ended.
+# The flags that a scenario's options set, except while the cluster recovers.
 WORKLOAD_FLAGS = {"abandons_calls", "overloads"}
 RECOVERY_TIMEOUT_SECONDS = 5
+STUCK_MESSAGE = "is stuck: "
 # Beyond the measured delays. The second also covers Python's GIL, and the sanitizers of a short run.
 STRICT_TOLERANCE_NS = 50_000_000
 WIDE_TOLERANCE_NS = 250_000_000
@@ -96,8 +98,7 @@ class ApiCluster(Cluster):
             tolerance_ns = WIDE_TOLERANCE_NS if is_short or name == "python" else STRICT_TOLERANCE_NS
             self._clients.append(self._start_node(name, index, command, tolerance_ns))
         self.wait_for_recovery("startup")
-        for flag in self._options & WORKLOAD_FLAGS:
-            self.toggle_flag(flag)
+        self._toggle_workload_flags()
 
     def stop_node(self, name: str, signal_number: signal.Signals) -> None:
         self.nodes[name].stop_process(signal_number)
@@ -134,17 +135,33 @@ class ApiCluster(Cluster):
                    f"a success of every workload after the {cause} at {start_ns // 10**6} ms",
                    PROGRESS_TIMEOUT_SECONDS if self._settings.short else RECOVERY_TIMEOUT_SECONDS)
         name = f"max_recovery_ms_after_{cause}"
-        self.maxima[name] = max(self.maxima.get(name, 0), (time.monotonic_ns() - start_ns) // 10**6)
+        duration_ms = (time.monotonic_ns() - start_ns) // 10**6
+        self.measurements[name] = max(self.measurements.get(name, 0), duration_ms)
+
+    def check_recovery(self) -> None:
+        self._toggle_workload_flags()
+        self.wait_for_recovery("faults")
+        self._toggle_workload_flags()
+
+    def ping_server(self, name: str) -> str:
+        """Returns the output of `crpc ping`."""
+        return subprocess.run([self._settings.binary_directory / "crpc", "ping", self._format_address(name),
+                               "--key-file", self._key_path, "--count", "1", "--timeout-ms", "5000"],
+                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout
 
     def finish_record(self) -> dict[str, object]:
-        for flag in self._options & WORKLOAD_FLAGS:
-            self.toggle_flag(flag)
-        self.wait_for_recovery("faults")
+        self._toggle_workload_flags()
         with ThreadPoolExecutor(len(SERVER_FLAGS)) as executor:
             list(executor.map(lambda client: self.stop_node(client.name, signal.SIGTERM), self._clients))
             list(executor.map(lambda name: self.stop_node(name, signal.SIGINT), SERVER_FLAGS))
+        self.measurements["stuck_reports"] = sum(path.read_text(errors="replace").count(STUCK_MESSAGE)
+                                                 for path in self._record_directory.glob("*.log"))
         return {"processes": self._processes,
                 "relays": [relay.collect_report() for relay in self.relays.values()]}
+
+    def _toggle_workload_flags(self) -> None:
+        for flag in self._options & WORKLOAD_FLAGS:
+            self.toggle_flag(flag)
 
     def _start_node(self, name: str, index: int, command: list[str], tolerance_ns: int | None) -> ApiNode:
         if "small_limits" not in self._options:

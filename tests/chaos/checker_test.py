@@ -328,7 +328,7 @@ class ApiRecordTest(unittest.TestCase):
     FIELDS = {"process_index": 2, "session_id": 1, "run_process_index": 0, "workload_index": 0,
               "shard_index": 0, "method": 1, "is_pinned": 0, "status": 0, "execution": 0, "finish_count": 1,
               "resolved_execution": 0, "resolution_count": 0, "has_wrong_bytes": 0, "run_count": 1,
-              "run_shard_index": 0, "exceeds_slots": 0, "is_resolved_early": 0, "is_out_of_order": 0}
+              "run_server_index": 0, "exceeds_slots": 0, "is_resolved_early": 0, "is_out_of_order": 0}
     TIMED_OUT = {"status": 1, "execution": 2, "finish_time": 111, "resolution_count": 1}
     FORWARD, ABORT, STREAM = 5, 9, 10
 
@@ -348,7 +348,7 @@ class ApiRecordTest(unittest.TestCase):
     def test_accepts_correct_calls(self) -> None:
         findings = self.check_calls(
             {}, self.TIMED_OUT, self.TIMED_OUT | {"resolved_execution": 1, "run_count": 0},
-            {"method": self.FORWARD, "run_shard_index": 1}, {"deadline": 190, "finish_time": 330},
+            {"method": self.FORWARD, "run_server_index": 2}, {"deadline": 190, "finish_time": 330},
             {"method": self.STREAM, "status": 11, "execution": 2})
         self.assertEqual((findings["violations"], findings["counts"]["calls"]), ({}, 6))
 
@@ -356,7 +356,7 @@ class ApiRecordTest(unittest.TestCase):
         late_run = {"submit_time": 490, "deadline": 590, "finish_time": 510, "run_process_index": 1}
         cases: list[tuple[str, dict[str, int]]] = [
             ("ran_twice", {"run_count": 2}),
-            ("ran_on_other_service", {"run_shard_index": 1}),
+            ("ran_on_other_service", {"run_server_index": 2}),
             ("ran_on_other_service", {"method": self.FORWARD}),
             ("ran_in_later_incarnation", {"run_process_index": 1}),
             ("ran_in_later_incarnation", late_run | {"return_time": 491, "transmit_delay": 1}),

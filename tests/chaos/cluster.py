@@ -36,7 +36,7 @@ class Cluster(ABC):
         """`options` are those of the scenario, which the subclass defines."""
         self.nodes: dict[str, Node] = {}
         self.relays: dict[str, Relay] = {}
-        self.maxima: dict[str, int] = {}
+        self.measurements: dict[str, int] = {}
         self._settings = settings
         self._record_directory = record_directory
         self._options = options
@@ -61,8 +61,12 @@ class Cluster(ABC):
         """Leaves the node down for `seconds`."""
 
     @abstractmethod
+    def check_recovery(self) -> None:
+        """Verifies that every process works while no fault is active."""
+
+    @abstractmethod
     def finish_record(self) -> dict[str, object]:
-        """Verifies that every process works, shuts the cluster down and returns the manifest."""
+        """Shuts the cluster down and returns the manifest."""
 
     def set_partition(self, name: str, link_index: int, drops_to_server: bool, drops_to_client: bool) -> None:
         self.relays[name].send_command(f"partition {link_index} {drops_to_server:d} {drops_to_client:d}")

@@ -11,9 +11,9 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import TextIO
 
-from api_cluster import SERVER_FLAGS, ApiCluster
+from api_cluster import SERVER_FLAGS, STUCK_MESSAGE, ApiCluster
 from cluster import Cluster
-from nodes import wait_until
+from nodes import ClusterError, wait_until
 
 PARTITION_DIRECTIONS = {"partition": (True, True), "drop_to_server": (True, False),
                         "drop_to_client": (False, True)}
@@ -118,10 +118,12 @@ def apply_api_fault(cluster: ApiCluster, fault: Fault) -> None:
                 time.sleep(2 * fault.seconds)
         case "hang_until_recovery":
             node = cluster.nodes[fault.target]
-            report_count = node.read_output().count("is stuck:")
-            with set_flag(cluster, f"hang-{index}"):
-                wait_until(lambda: node.read_output().count("is stuck:") > report_count,
+            report_count = node.read_output().count(STUCK_MESSAGE)
+            with set_flag(cluster, f"hang-{index}"), set_flag(cluster, "accepts_any_server"):
+                wait_until(lambda: node.read_output().count(STUCK_MESSAGE) > report_count,
                            f"{fault.target} to log its stuck thread")
+                if "unavailable" not in (output := cluster.ping_server(fault.target)):
+                    raise ClusterError(f"{fault.target} is stuck, but did not refuse a ping: {output}")
                 cluster.wait_for_recovery("hang")
         case "exchange":
             pair = [fault.target, names[(index + 2) % len(names)]]

@@ -106,11 +106,14 @@ class LedgerCluster(Cluster):
         if name == "backup":
             super().set_partition(REVERSE_RELAY, 0, drops_to_client, drops_to_server)
 
-    def finish_record(self) -> dict[str, object]:
-        for name in SERVER_FLAGS:
+    def check_recovery(self) -> None:
+        for name in CALLED_SERVERS:
             self._wait_for_service(name)
-        for name, client in self._clients.items():
+        for client in self._clients.values():
             client.wait_for_progress()
+
+    def finish_record(self) -> dict[str, object]:
+        for name in CLIENT_FLAGS:
             self.stop_node(name, signal.SIGTERM)
         for name in SERVER_FLAGS:
             # The backup holds the only copy by now, and would outlast SIGTERM.

@@ -1,6 +1,7 @@
 """Records loaded clusters under overlapping faults, and checks each record against the guarantees."""
 
 import argparse
+import itertools
 import json
 import resource
 import shutil
@@ -18,6 +19,9 @@ from cluster import Settings
 from faults import FaultInjector, generate_faults
 from nodes import ClusterError
 from scenarios import SCENARIOS, Scenario
+
+# The cluster must recover after each phase.
+FAULTS_PER_PHASE = 12
 
 
 def parse_settings() -> Settings:
@@ -58,9 +62,12 @@ def record_cluster(settings: Settings, scenario: Scenario, directory: Path) -> d
         combinations = [pair for pair in scenario.combinations if pair[1] in cluster.nodes]
         faults = generate_faults(combinations, cluster.LINK_COUNT, settings.seed, settings.seconds)
         injector = FaultInjector(cluster, log)
-        injector.apply_faults(faults, scenario.concurrency, settings.gap_seconds)
+        for first_fault in faults:
+            phase_faults = itertools.chain([first_fault], itertools.islice(faults, FAULTS_PER_PHASE - 1))
+            injector.apply_faults(phase_faults, scenario.concurrency, settings.gap_seconds)
+            cluster.check_recovery()
         (directory / "manifest.json").write_text(json.dumps(cluster.finish_record()))
-    return {"faults": injector.counts.total(), **cluster.maxima,
+    return {"faults": injector.counts.total(), **cluster.measurements,
             **{f"faults_{action}": count for action, count in injector.counts.items()}}
 
 

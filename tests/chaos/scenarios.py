@@ -33,6 +33,7 @@ OVERLOAD_STATUSES = ("timeout cancelled closed queue_full server_overloaded unav
                      "outcome_unknown stream_broken")
 FAULT_STATUSES = f"{OVERLOAD_STATUSES} session_reset server_restarted server_draining"
 ROUTING_STATUSES = f"{FAULT_STATUSES} wrong_service"
+DRAIN_STATUSES = "server_draining unavailable server_restarted stream_broken"
 NO_UNKNOWN = "outcomes_unknown stream_messages_unknown"
 
 LEDGER_NODES = [*ledger_cluster.CLIENT_FLAGS, *ledger_cluster.SERVER_FLAGS]
@@ -79,8 +80,10 @@ SCENARIOS = {
                         f"{API_COUNTS} mtu_drops"),
     "rotation": Scenario(ApiCluster, ROTATION, "", "", API_COUNTS, concurrency=1),
     "rotation-faults": Scenario(ApiCluster, 2 * ROTATION + OUTAGES + PATH_FAULTS, "abandons_calls",
-                                f"{FAULT_STATUSES} authentication_failed", ABANDON_COUNTS),
-    "drain": Scenario(ApiCluster, combine("terminate", SERVERS), "",
-                      "server_draining unavailable server_restarted stream_broken",
+                                f"{FAULT_STATUSES} authentication_failed", ABANDON_COUNTS, "stuck_reports"),
+    "overload-drain": Scenario(ApiCluster, combine("terminate", SERVERS), "overloads",
+                               f"{DRAIN_STATUSES} queue_full server_overloaded timeout",
+                               f"{API_COUNTS} status_queue_full", "resolved_unknown", concurrency=1),
+    "drain": Scenario(ApiCluster, combine("terminate", SERVERS), "", DRAIN_STATUSES,
                       f"{API_COUNTS} status_server_draining", NO_UNKNOWN, concurrency=1),
 }

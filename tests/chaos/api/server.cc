@@ -111,7 +111,7 @@ class Service {
   RequestHeader record_message(crpc::ByteView request) {
     const RequestHeader header = decode_header(request);
     ApiCall& record = records_[header.call_id];
-    record.run_shard_index = shard_index_;
+    record.run_server_index = static_cast<std::uint8_t>(options_.node_index);
     record.run_process_index = options_.process_index;
     ++record.run_count;
     if (!are_equal(request, encode_request(header))) record.has_wrong_bytes = 1;

@@ -36,10 +36,9 @@ void Workload::issue_calls() {
 
 void Workload::replace_session() {
   session_id_ = ++context_.session_count;
-  // These styles have no other address to fail over to.
-  const bool has_one_address = profile_.style == Style::kPinned || profile_.style == Style::kAwaited;
-  const crpc::ServerName name = has_one_address ? crpc::ServerName(context_.get_address(shard_index_, false))
-                                                : crpc::ServerName(context_.shard_names[shard_index_]);
+  const crpc::ServerName name = has_one_address()
+                                    ? crpc::ServerName(context_.get_address(shard_index_, false))
+                                    : crpc::ServerName(context_.shard_names[shard_index_]);
   session_ = context_.open_session(name, {.slot_count = profile_.slot_count,
                                           .max_queued_calls = 2000,
                                           .pin_incarnation = profile_.style == Style::kPinned,
@@ -141,7 +140,7 @@ crpc::Task<> Workload::write_stream(crpc::Session session, std::uint64_t seed) {
     if (execution != crpc::Execution::kExecuted) continue;
     ApiCall& record = context_.records[call_id];
     if (record.run_count == 0) record.is_out_of_order = 1;
-    success_time_ = record.submit_time;
+    record_success(record);
     co_await crpc::sleep_for(session, 5ms);
   }
   const crpc::StreamProgress progress = co_await writer.close();
@@ -181,13 +180,20 @@ void Workload::verify_response(const RequestHeader& header, const crpc::CallResu
   if (!is_expected) record.has_wrong_bytes = 1;
 }
 
+void Workload::record_success(const ApiCall& record) {
+  const int preferred_index = 2 * shard_index_ + (context_.has_reversed_addresses.at(shard_index_) ? 1 : 0);
+  if (!context_.requires_preferred_server || has_one_address() || record.method == kRedirect ||
+      record.run_server_index == preferred_index)
+    success_time_ = record.submit_time;
+}
+
 void Workload::record_completion(const RequestHeader& header, const crpc::CallResult& result) {
   ApiCall& record = context_.records[header.call_id];
   record.transmit_delay = (result.get_timing().queued + result.get_timing().paced).count();
   record_result(header.call_id, result.status, result.execution,
                 result.is_ok() ? "" : result.get_error_message());
   verify_response(header, result);
-  if (result.is_ok()) success_time_ = record.submit_time;
+  if (result.is_ok()) record_success(record);
   if (record.is_pinned != 0 && result.status == crpc::Status::kServerRestarted) is_pin_broken_ = true;
   --pending_count_;
   if (result.execution != crpc::Execution::kUnknown) --context_.unresolved_count;

@@ -29,6 +29,9 @@ struct ClientContext : ProcessOptions {
   std::atomic<bool>
       abandons_calls;  ///< Short timeouts, cancellations, closed sessions and superseded streams.
   std::atomic<bool> overloads;
+  /// Only a call that ran on the first address of its name counts as a success.
+  std::atomic<bool> requires_preferred_server;
+  std::array<std::atomic<bool>, kShardCount> has_reversed_addresses;
   std::atomic<std::int64_t> unresolved_count;
   std::atomic<std::uint16_t> session_count;
 };
@@ -44,6 +47,9 @@ class Workload {
   void issue_calls();
 
  private:
+  bool has_one_address() const {
+    return profile_.style == Style::kPinned || profile_.style == Style::kAwaited;
+  }
   void replace_session();
   /// Returns the id of a new record, whose submit time is now.
   std::uint64_t record_submission(Method method, std::uint16_t session_id, crpc::TimePoint deadline);
@@ -54,6 +60,7 @@ class Workload {
   void record_result(std::uint64_t call_id, crpc::Status status, crpc::Execution execution,
                      std::string_view message);
   void verify_response(const RequestHeader& header, const crpc::CallResult& result);
+  void record_success(const ApiCall& record);
   void record_completion(const RequestHeader& header, const crpc::CallResult& result);
   void record_resolution(const RequestHeader& header, const crpc::CallResult& result);
   std::uint32_t draw_integer(std::uint64_t limit) { return static_cast<std::uint32_t>(random_() % limit); }

@@ -113,8 +113,8 @@ class ApiChecker {
     report_if(call.run_count > 1, "ran_twice", call);
     report_if(execution == kNotExecuted, "not_executed_but_ran", call);
     report_if(call.exceeds_slots != 0, "slots_exceeded", call);
-    report_if((call.run_shard_index == call.shard_index) == (call.method == kForward), "ran_on_other_service",
-              call);
+    report_if((call.run_server_index / 2 == call.shard_index) == (call.method == kForward),
+              "ran_on_other_service", call);
     if (call.method == kForward) return;
     if (call.is_pinned != 0) {
       const auto first_run =

@@ -51,7 +51,7 @@ struct ApiCall {
   std::atomic<std::uint8_t> resolution_count;
   std::uint8_t has_wrong_bytes;
   std::atomic<std::uint8_t> run_count;
-  std::uint8_t run_shard_index;
+  std::uint8_t run_server_index;
   std::uint8_t exceeds_slots;
   std::uint8_t is_resolved_early;
   std::uint8_t is_out_of_order;
