@@ -50,7 +50,7 @@ void wait_until_idle(const ClientContext& context, auto& owner, auto wait_for_ev
 void apply_flags(ClientContext& context) {
   context.overloads = context.has_flag("overloads");
   context.abandons_calls = context.has_flag("abandons_calls");
-  context.requires_preferred_server = !context.has_flag("accepts_any_server");
+  context.requires_preferred_server = !context.has_flag("must_recover_while_hung");
   for (int index = 0; index < kShardCount; ++index) {
     const bool is_reversed = context.has_flag(fmt::format("reversed-{}", index));
     if (context.has_reversed_addresses.at(index).exchange(is_reversed) != is_reversed)

@@ -40,7 +40,9 @@ class Service {
 
   void read_flags() {
     is_stalling_ = options_.has_flag(fmt::format("stall-{}", options_.node_index));
-    must_hang_ = options_.has_flag(hang_flag_);
+    const bool must_hang = options_.has_flag(hang_flag_);
+    must_recover_while_hung_ = options_.has_flag("must_recover_while_hung");
+    must_hang_ = must_hang;
     is_second_primary_ = options_.has_flag(fmt::format("promoted-{}", shard_index_));
   }
 
@@ -137,7 +139,8 @@ class Service {
       if (call_id % 5003 == 0) return message.reject("requested rejection");
       const std::uint64_t position = record_message(message.get_bytes()).stream_position;
       if (call_id % 5009 == 0) throw std::runtime_error("requested exception");
-      block_thread(call_id);
+      // A hung handler blocks the successors of its stream, so that workload could not recover.
+      if (!must_recover_while_hung_) block_thread(call_id);
       if (position != message.get_position() || position != log.length++ || stream_count != log.stream_count)
         records_[call_id].is_out_of_order = 1;
     };
@@ -180,6 +183,7 @@ class Service {
   crpc::Session peer_;
   std::atomic<bool> is_stalling_;
   std::atomic<bool> must_hang_;
+  std::atomic<bool> must_recover_while_hung_;
   std::atomic<bool> has_hung_thread_;
   std::atomic<bool> is_second_primary_;
   std::mutex mutex_;
