@@ -1,4 +1,4 @@
-// Unit tests of a service in virtual time, with a lost reply and a restart.
+// Unit tests of a service in virtual time, with a lost reply, a restart and a reused address.
 #include <crpc/testing.h>
 #include <gtest/gtest.h>
 
@@ -42,6 +42,25 @@ TEST(DebitServiceTest, RestartBeforeReplyLeavesExecutionUnknown) {
   EXPECT_EQ(result.status, crpc::Status::kServerRestarted);
   EXPECT_EQ(result.execution, crpc::Execution::kUnknown);
   EXPECT_EQ(durable_balance, 90);
+}
+
+TEST(DebitServiceTest, AnotherShardAtTheSameAddressRunsNoDebit) {
+  int balance = 100;
+  crpc::testing::Simulation simulation;
+  const auto register_methods = [&](crpc::Endpoint& endpoint) {
+    endpoint.register_method(kDebit, [&](crpc::ServerCall call) {
+      balance -= 10;
+      call.respond(crpc::as_bytes("done"));
+    });
+  };
+  crpc::testing::Node& server = simulation.add_server(register_methods, {.service_name = "balances/8"});
+  const crpc::Session session = simulation.add_client().open_session(server, {.service_name = "balances/7"});
+
+  const crpc::CallResult result = session.call_blocking(kDebit, crpc::as_bytes("account 7"));
+
+  EXPECT_EQ(result.status, crpc::Status::kWrongService);
+  EXPECT_EQ(result.execution, crpc::Execution::kNotExecuted);
+  EXPECT_EQ(balance, 100);
 }
 
 }  // namespace

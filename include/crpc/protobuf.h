@@ -14,6 +14,8 @@ namespace crpc {
 
 template <std::derived_from<google::protobuf::MessageLite> Message>
 struct Codec<Message> {
+  static constexpr bool kCopiesInput = true;
+
   static std::size_t get_encoded_size(const Message& message) { return message.ByteSizeLong(); }
   static void encode_message(const Message& message, std::span<std::byte> output) {
     std::ignore = message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(output.data()));

@@ -23,7 +23,9 @@ namespace crpc {
 ///     static void encode_message(const Message& message, std::span<std::byte> output);
 ///     static bool decode_message(ByteView input, Message& message);
 ///
-/// encode_message directly follows get_encoded_size, and `output` has that size.
+/// encode_message directly follows get_encoded_size, and `output` has that size. A decoded request may refer
+/// to `input` until its call is answered. If it never does, add `static constexpr bool kCopiesInput = true;`.
+/// A handler that returns a Task then defers its call only if it suspends, which is faster.
 template <class Message>
 struct Codec {
   static_assert(
@@ -39,6 +41,7 @@ struct Codec {
 template <class Message>
 requires std::is_trivially_copyable_v<Message>
 struct BytewiseCodec {
+  static constexpr bool kCopiesInput = true;
   static constexpr std::size_t kSize = std::is_empty_v<Message> ? 0 : sizeof(Message);
 
   static std::size_t get_encoded_size(const Message& /*message*/) { return kSize; }
@@ -58,6 +61,8 @@ struct Codec<Message> : BytewiseCodec<Message> {};
 
 template <>
 struct Codec<std::string> {
+  static constexpr bool kCopiesInput = true;
+
   static std::size_t get_encoded_size(const std::string& message) { return message.size(); }
   static void encode_message(const std::string& message, std::span<std::byte> output) {
     std::memcpy(output.data(), message.data(), output.size());
@@ -402,10 +407,12 @@ struct Method {
   }
 
   /// A coroutine that returns the response shares its callable with the calls that are suspended in it.
+  /// Deferring a call moves its bytes, so that must precede decoding if the request may refer to them.
   template <class Function>
   static auto wrap_handler(Function handler) {
     if constexpr (requires {
                     { handler(std::declval<Request>()) } -> std::same_as<Task<Response>>;
+                    requires Codec<Request>::kCopiesInput;
                   }) {
       return std::make_shared<Function>(std::move(handler));
     } else {

@@ -1,6 +1,23 @@
 #include "core/simulation_fixture.h"
 #include "crpc/crpc.h"
 
+namespace crpc {
+
+/// Decodes without a copy, as a codec for FlatBuffers does.
+template <>
+struct Codec<ByteView> {
+  static std::size_t get_encoded_size(ByteView message) { return message.size(); }
+  static void encode_message(ByteView message, std::span<std::byte> output) {
+    std::ranges::copy(message, output.begin());
+  }
+  static bool decode_message(ByteView input, ByteView& message) {
+    message = input;
+    return true;
+  }
+};
+
+}  // namespace crpc
+
 namespace crpc::test {
 namespace {
 
@@ -122,6 +139,18 @@ TEST_F(CoroutineTest, TypedHandlerIsDeferredOnlyWhileItIsSuspended) {
                 HasError(Status::kHandlerAborted, Execution::kUnknown, "no such account"));
   }
   EXPECT_THAT(deferred_counts, ElementsAre(0, 0, 0, 0, 0, 1, 0, 1));
+}
+
+TEST_F(CoroutineTest, RequestThatRefersToItsBytesOutlivesASuspension) {
+  constexpr Method<ByteView, std::string> kViewMethod{kCustom};
+  kViewMethod.register_handler(server->get_endpoint(), [](ByteView request) -> Task<std::string> {
+    co_await sleep_for(10ms);
+    co_return std::string(as_text(request));
+  });
+  const TrackedCall& call = submit_call(kCustom, "account 1");
+  simulation.run_for(1ms);
+  EXPECT_THAT(run_call(kCustom, "account 2"), HasResponse("account 2"));
+  EXPECT_THAT(call.completions, ElementsAre(HasResponse("account 1")));
 }
 
 TEST_F(CoroutineTest, AwaitedTypedCallHasItsResponseTimingAndResolutionAtEverySize) {

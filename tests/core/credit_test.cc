@@ -138,6 +138,15 @@ TEST_F(DefaultSlotsTest, AtMost32OtherCallsAreInFlight) {
   EXPECT_EQ(get_client_statistics().slots_in_use, 32U);
 }
 
+TEST_F(DefaultSlotsTest, SlotsForDeferredCallsLeaveALowCreditLimitToLargeMessages) {
+  server = &add_server({.limits = {.max_slots_per_session = 256, .max_credits_per_session = 256}});
+  client = &add_client();
+  session = client->open_session(*server);
+  simulation.set_default_link({.latency = 1ms});
+  // With one fragment per round trip, each direction would take 1.4 s.
+  EXPECT_TRUE(run_call(kEcho, make_payload(1'000'000), {.timeout = 500ms}).is_ok());
+}
+
 TEST_F(DefaultSlotsTest, QueueHoldsTheCallsOfAShortPause) {
   start_nodes();
   connect_session();

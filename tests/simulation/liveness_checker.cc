@@ -86,6 +86,8 @@ void LivenessChecker::check_new_calls_succeed() {
     for (const CallPlan& plan : plans) {
       // A small budget has no room beside the unacknowledged responses of the preceding calls.
       if (session.server->has_small_memory()) wait_for_free_server_memory();
+      // A delayed datagram of a client that has ended can start a handler even now.
+      wait_for_zero({{"deferred_calls", &Statistics::deferred_calls}}, kRecoveryTimeout);
       const CallRecord& call = workload_.submit_call(session, plan, {.timeout = kRecoveryTimeout});
       cluster_.run_until([&] { return call.completion.has_value(); }, 2 * kRecoveryTimeout);
       if (&plan != plans.data()) check_call_succeeded(call);

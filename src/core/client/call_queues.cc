@@ -81,8 +81,9 @@ void CallQueues::dequeue_call(DetachedCall& call) {
 }
 
 void CallQueues::set_server_limits(Peer& peer, std::uint32_t max_slots, std::uint32_t max_credits) {
+  if (peer.max_slots == max_slots && peer.max_credits == max_credits) return;
+  peer.max_slots = max_slots;
   peer.max_credits = max_credits;
-  if (std::exchange(peer.max_slots, max_slots) == max_slots) return;
   for (const auto& session : peer.sessions) {
     if (!session) continue;
     session->update_slot_limit();

@@ -28,8 +28,10 @@ struct alignas(64) ClientSession : SessionBackend {
   /// Makes the session number `session_index` of `owner`.
   void attach_session(Peer& owner, std::uint32_t session_index, const SessionOptions& session_options);
 
-  /// Sets `slot_limit` to `base_slot_count` plus `deferred_count`, within the session's and the server's
-  /// limit.
+  /// Returns the most slots that the session and the server allow. Those beyond `base_slot_count` take no
+  /// shared credit from large messages.
+  std::uint32_t get_max_slot_count() const;
+  /// Sets `slot_limit` to `base_slot_count` plus `deferred_count`, up to get_max_slot_count.
   void update_slot_limit();
   std::uint32_t get_free_shared_credits() const;
 
@@ -159,15 +161,20 @@ inline void ClientSession::attach_session(Peer& owner, std::uint32_t session_ind
   update_slot_limit();
 }
 
+inline std::uint32_t ClientSession::get_max_slot_count() const {
+  const std::uint32_t spare_credit_count =
+      peer->max_credits - std::min(peer->max_credits, kDefaultSharedCreditCount);
+  return std::min({options.slot_count, peer->max_slots, std::max(base_slot_count, spare_credit_count)});
+}
+
 inline void ClientSession::update_slot_limit() {
   peer->total_slot_count -= slot_limit;
-  slot_limit = std::min({base_slot_count + deferred_count, options.slot_count, peer->max_slots});
+  slot_limit = std::min(base_slot_count + deferred_count, get_max_slot_count());
   peer->total_slot_count += slot_limit;
 }
 
 inline std::uint32_t ClientSession::get_free_shared_credits() const {
-  const std::uint32_t shared_limit =
-      std::min(options.credit_count, peer->max_credits) - std::min(options.slot_count, peer->max_slots);
+  const std::uint32_t shared_limit = std::min(options.credit_count, peer->max_credits) - get_max_slot_count();
   return shared_limit - std::min(shared_limit, used_shared_credit_count);
 }
 
