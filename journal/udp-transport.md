@@ -32,7 +32,7 @@ without being built:
 is in use, it reads the neighbor table through netlink, at most every 20 ms, and drops trains to the hosts that are
 unresolved. With 4 MB buffers a healthy socket pays one `ioctl` per megabyte.
 
-**Limits.** Hosts behind an unresolved *gateway* are not recognized. A process that may not open a netlink socket
+**Limits.** Hosts behind an unresolved *gateway* were not recognized at first ([since fixed](production-networks.md)). A process that may not open a netlink socket
 behaves as without the guard.
 
 ## Send errors

@@ -30,6 +30,8 @@ void add_endpoint_flags(CLI::App& app, EndpointFlags& flags) {
   add_duration_flag<std::milli>(app, "--idle-timeout-ms", flags.tuning.idle_timeout, 1, 1e9,
                                 "A server forgets a connection after this silence");
   add_number_flag(app, "--mtu", flags.tuning.mtu, 576, 9000, "Largest IP packet");
+  add_number_flag(app, "--dscp", flags.tuning.dscp, 0, 63,
+                  "Differentiated Services code point of sent datagrams");
   add_number_flag(app, "--socket-buffer-bytes", flags.tuning.socket_buffer_bytes, 1, 1 << 30,
                   "Requested size of each socket buffer");
 }

@@ -67,6 +67,10 @@ void crpc_client_options_set_busy_poll(crpc_client_options* options, bool busy_p
   options->value.tuning.busy_poll = busy_poll;
 }
 
+void crpc_client_options_set_dscp(crpc_client_options* options, uint32_t dscp) {
+  options->value.tuning.dscp = dscp;
+}
+
 void crpc_client_options_set_log_callback(crpc_client_options* options, crpc_log_callback callback,
                                           void* user_data) {
   static_assert(CRPC_LOG_INFO == static_cast<int>(crpc::LogLevel::kInfo) &&

@@ -117,6 +117,7 @@ CRPC_NODISCARD crpc_error* crpc_client_options_create(crpc_client_options** opti
 void crpc_client_options_set_thread_count(crpc_client_options* options, size_t thread_count);
 void crpc_client_options_set_max_message_bytes(crpc_client_options* options, size_t max_message_bytes);
 void crpc_client_options_set_busy_poll(crpc_client_options* options, bool busy_poll);
+void crpc_client_options_set_dscp(crpc_client_options* options, uint32_t dscp);
 /* Without a callback, warnings and errors go to standard error. */
 void crpc_client_options_set_log_callback(crpc_client_options* options, crpc_log_callback callback,
                                           void* user_data);

@@ -62,6 +62,8 @@ struct Tuning {
   /// Client: abandons a connection whose probes were unanswered, or whose calls made no progress, for
   /// this long.
   Duration give_up_timeout = std::chrono::seconds(30);
+  /// The Differentiated Services code point of every datagram that this side sends: 0 to 63.
+  std::uint32_t dscp = 0;
 };
 
 struct EndpointOptions {

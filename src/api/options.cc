@@ -75,6 +75,7 @@ void validate_options(const EndpointOptions& options) {
   // A call may leave at half of the idle timeout, and the probe for its loss may wait 32 ms for pacing.
   check_range("idle_timeout", tuning.idle_timeout, 100ms, 24h);
   check_range("give_up_timeout", tuning.give_up_timeout, 10ms, 24h);
+  check_range("dscp", tuning.dscp, 0, 63);
   validate_options(options.faults);
 }
 

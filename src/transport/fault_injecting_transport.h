@@ -30,6 +30,9 @@ class FaultInjectingTransport final : public Transport {
   std::uint32_t read_route_mtu(const Address& destination) override {
     return inner_->read_route_mtu(destination);
   }
+  std::uint32_t read_configured_mtu(const Address& destination) override {
+    return inner_->read_configured_mtu(destination);
+  }
   std::uint16_t open_source_port() override { return inner_->open_source_port(); }
   void close_source_port(std::uint16_t port) override { inner_->close_source_port(port); }
   std::vector<PathError> take_path_errors() override { return inner_->take_path_errors(); }

@@ -6,7 +6,7 @@
 
 namespace crpc::detail {
 
-/// Returns the hosts whose ARP or IPv6 neighbor request is unanswered, with port and scope 0. The result
+/// Returns the hosts whose ARP or IPv6 neighbor request is unanswered, as decode_neighbor does. The result
 /// is empty if the process may not open a netlink socket.
 std::vector<Address> read_unresolved_neighbors();
 

@@ -37,8 +37,13 @@ bool PathErrorQueue::read_socket_errors(const UdpSocket& socket) {
   for (;;) {
     SocketAddress destination{};
     alignas(cmsghdr) std::array<std::byte, kControlBytes> buffer{};
+    // Without a buffer, qemu-user reports success and leaves the error queued.
+    std::byte first_byte{};
+    iovec payload{&first_byte, sizeof(first_byte)};
     msghdr message{.msg_name = &destination,
                    .msg_namelen = sizeof(destination),
+                   .msg_iov = &payload,
+                   .msg_iovlen = 1,
                    .msg_control = buffer.data(),
                    .msg_controllen = buffer.size()};
     if (recvmsg(socket.get_file_descriptor(), &message, MSG_ERRQUEUE) < 0) return has_icmp_error;

@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "transport/route_lookup.h"
+
 namespace crpc::detail {
 namespace {
 
-/// Bounds both the cost of reading the neighbor table and the time that a returned host stays blocked.
+/// Bounds both the cost of reading the kernel's tables and the time that a returned or rerouted host stays
+/// blocked.
 constexpr Duration kRefreshInterval = std::chrono::milliseconds(20);
 /// Approximates the sk_buff and its shared info.
 constexpr std::size_t kBatchOverheadBytes = 1024;
@@ -14,14 +17,13 @@ constexpr std::size_t kBatchOverheadBytes = 1024;
 
 std::span<const OutgoingBatch> SendBufferGuard::filter_batches(std::span<const OutgoingBatch> batches) {
   for (const OutgoingBatch& batch : batches) unchecked_bytes_ += batch.bytes.size() + kBatchOverheadBytes;
-  if (unchecked_bytes_ > socket_.get_send_queue_limit() / 8 || !blocked_hosts_.empty())
-    refresh_blocked_hosts();
-  if (blocked_hosts_.empty()) return batches;
+  if (unchecked_bytes_ > socket_.get_send_queue_limit() / 8 || !unresolved_neighbors_.empty())
+    refresh_neighbors();
+  if (unresolved_neighbors_.empty()) return batches;
 
   permitted_batches_.clear();
   for (const OutgoingBatch& batch : batches) {
-    if (std::binary_search(blocked_hosts_.begin(), blocked_hosts_.end(),
-                           Address{.ip = batch.destination.ip})) {
+    if (has_unresolved_next_hop(batch)) {
       statistics_.send_errors += count_datagrams(batch);
     } else {
       permitted_batches_.push_back(batch);
@@ -30,15 +32,30 @@ std::span<const OutgoingBatch> SendBufferGuard::filter_batches(std::span<const O
   return permitted_batches_;
 }
 
-void SendBufferGuard::refresh_blocked_hosts() {
+bool SendBufferGuard::has_unresolved_next_hop(const OutgoingBatch& batch) {
+  UdpFlow flow{socket_.get_local_address(), batch.destination, socket_.get_traffic_class()};
+  if (batch.source.ip != LocalAddress{}.ip) flow.source.ip = batch.source.ip;
+  const auto [entry, is_new] = is_flow_blocked_.try_emplace({flow.source, flow.destination});
+  if (is_new) {
+    if (!netlink_) netlink_.emplace();
+    const std::optional<Address> next_hop = look_up_next_hop(*netlink_, flow);
+    entry->second =
+        next_hop && std::binary_search(unresolved_neighbors_.begin(), unresolved_neighbors_.end(), *next_hop);
+  }
+  return entry->second;
+}
+
+void SendBufferGuard::refresh_neighbors() {
   const TimePoint now = std::chrono::steady_clock::now();
   if (now < next_refresh_time_) return;
   unchecked_bytes_ = 0;
-  blocked_hosts_.clear();
+  unresolved_neighbors_.clear();
+  is_flow_blocked_.clear();
+  netlink_.reset();
   if (socket_.read_send_queue_bytes() <= socket_.get_send_queue_limit() / 4) return;
   next_refresh_time_ = now + kRefreshInterval;
-  blocked_hosts_ = socket_.list_unresolved_neighbors();
-  std::sort(blocked_hosts_.begin(), blocked_hosts_.end());
+  unresolved_neighbors_ = socket_.list_unresolved_neighbors();
+  std::sort(unresolved_neighbors_.begin(), unresolved_neighbors_.end());
 }
 
 }  // namespace crpc::detail

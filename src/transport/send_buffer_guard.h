@@ -1,20 +1,24 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "crpc/statistics.h"
+#include "transport/netlink_socket.h"
 #include "transport/udp_socket.h"
 #include "wire/gso_batch.h"
 
 namespace crpc::detail {
 
-/// Keeps dead hosts of the local subnet from filling the send buffer that all peers share.
+/// Keeps dead next hops, which are gateways and hosts of the local subnet, from filling the send buffer that
+/// all peers share.
 ///
-/// The kernel holds datagrams for up to 3 s while it waits for a host's link-layer address, and charges
-/// them to the socket. While over a quarter of the buffer is in use, batches to such hosts are dropped
-/// instead. The kernel continues the resolution, so a host that returns is reached again.
+/// The kernel holds datagrams for up to 3 s while it waits for a next hop's link-layer address, and charges
+/// them to the socket. While over a quarter of the buffer is in use, batches through such hops are dropped
+/// instead. The kernel continues the resolution, so a hop that returns is reached again.
 class SendBufferGuard {
  public:
   /// `socket` and `statistics` outlive the guard.
@@ -25,15 +29,19 @@ class SendBufferGuard {
   std::span<const OutgoingBatch> filter_batches(std::span<const OutgoingBatch> batches);
 
  private:
-  void refresh_blocked_hosts();
+  bool has_unresolved_next_hop(const OutgoingBatch& batch);
+  void refresh_neighbors();
 
   const UdpSocket& socket_;
   Statistics& statistics_;
   /// Estimates the buffer space charged since the buffer's use was last read.
   std::size_t unchecked_bytes_ = 0;
   TimePoint next_refresh_time_;
-  /// Sorted, with port and scope 0.
-  std::vector<Address> blocked_hosts_;
+  /// Sorted. It is empty while little of the buffer is in use.
+  std::vector<Address> unresolved_neighbors_;
+  /// By source and destination, since the last refresh.
+  std::map<std::pair<Address, Address>, bool> is_flow_blocked_;
+  std::optional<NetlinkSocket> netlink_;
   std::vector<OutgoingBatch> permitted_batches_;
 };
 

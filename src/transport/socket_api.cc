@@ -29,6 +29,17 @@ int SocketApi::set_option(int descriptor, int level, int name, int value) {
   return encode_result(setsockopt(descriptor, level, name, &value, sizeof(value)));
 }
 
+int SocketApi::get_option(int descriptor, int level, int name) {
+  int value = 0;
+  socklen_t length = sizeof(value);
+  return getsockopt(descriptor, level, name, &value, &length) < 0 ? -errno : value;
+}
+
+int SocketApi::attach_steering_program(int descriptor, const sock_fprog& program) {
+  return encode_result(
+      setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof(program)));
+}
+
 // A single message uses the simplest system call that can carry it (journal/socket-api.md).
 int SocketApi::send_messages(int descriptor, std::span<mmsghdr> messages) {
   const msghdr& header = messages.front().msg_hdr;

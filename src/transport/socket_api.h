@@ -1,5 +1,6 @@
 #pragma once
 
+#include <linux/filter.h>
 #include <sys/socket.h>
 
 #include <atomic>
@@ -21,6 +22,10 @@ class SocketApi {
 
   virtual int open_socket(int family);
   virtual int set_option(int descriptor, int level, int name, int value);
+  /// Returns the value of an option that is never negative.
+  virtual int get_option(int descriptor, int level, int name);
+  /// Sets SO_ATTACH_REUSEPORT_CBPF.
+  virtual int attach_steering_program(int descriptor, const sock_fprog& program);
   /// Returns how many leading messages were sent, or the error of the first. Each has one iovec.
   virtual int send_messages(int descriptor, std::span<mmsghdr> messages);
   /// Returns how many messages were received.

@@ -168,6 +168,16 @@ void UdpSender::retry_unsegmented(const OutgoingBatch& batch, int error) {
 void UdpSender::record_send_error(const OutgoingBatch& batch, int error) {
   statistics_.send_errors += count_datagrams(batch);
   errors_.record_send_error(batch.destination, error);
+  // A server has no call whose error could name the cause.
+  if ((error == EINVAL || error == ENETUNREACH) && batch.source.ip != LocalAddress{}.ip &&
+      !std::exchange(has_logged_source_error_, true)) {
+    log_(LogLevel::kWarning,
+         fmt::format("cannot answer {} from {}, the address that it dialled: {}; further such errors only "
+                     "count in send_errors",
+                     batch.destination.to_string(),
+                     Address{.ip = batch.source.ip, .port = socket_.get_local_address().port}.to_string(),
+                     std::generic_category().message(error)));
+  }
 }
 
 }  // namespace crpc::detail

@@ -36,6 +36,7 @@ class UdpSender {
   std::vector<Address> hosts_without_gso_;
   SendBufferGuard buffer_guard_;
   LogCallback log_;
+  bool has_logged_source_error_ = false;
 };
 
 }  // namespace crpc::detail

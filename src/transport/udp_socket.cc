@@ -15,33 +15,40 @@
 namespace crpc::detail {
 namespace {
 
-[[noreturn]] void throw_socket_error(std::string_view action, const Address& address, int error) {
-  throw Error(
-      fmt::format("cannot {} {}: {}", action, address.to_string(), std::generic_category().message(error)));
-}
-
 /// Estimates what the kernel charges a socket for one packet: a power-of-two allocation that includes
 /// headroom and skb_shared_info, plus the sk_buff.
 std::size_t estimate_packet_charge(std::size_t mtu) { return std::bit_ceil(mtu + 384) + 256; }
 
 }  // namespace
 
+void throw_socket_error(std::string_view action, const Address& address, int error) {
+  throw Error(
+      fmt::format("cannot {} {}: {}", action, address.to_string(), std::generic_category().message(error)));
+}
+
 UdpSocket::UdpSocket(const EndpointOptions& options, SocketApi& api)
     : UdpSocket(options, api, options.listen.empty() ? Address{} : Address::resolve(options.listen),
                 options.listen.empty() ? Role::kClient : Role::kServer) {}
 
 UdpSocket::UdpSocket(const EndpointOptions& options, SocketApi& api, const Address& address, Role role)
-    : api_(api), local_address_(address) {
+    : api_(api),
+      local_address_(address),
+      traffic_class_(static_cast<std::uint8_t>(options.tuning.dscp << 2)) {
   open_descriptor(role);
+  // These modes set DF, but ignore the path MTU that the kernel caches for 600 s, so a larger probe can
+  // leave.
   if (!local_address_.is_ipv4()) {
     set_required_option(IPPROTO_IPV6, IPV6_V6ONLY, "IPV6_V6ONLY", 0);
-    set_required_option(IPPROTO_IPV6, IPV6_MTU_DISCOVER, "IPV6_MTU_DISCOVER", IPV6_PMTUDISC_DO);
+    set_required_option(IPPROTO_IPV6, IPV6_MTU_DISCOVER, "IPV6_MTU_DISCOVER", IPV6_PMTUDISC_PROBE);
+    if (traffic_class_ != 0) set_required_option(IPPROTO_IPV6, IPV6_TCLASS, "IPV6_TCLASS", traffic_class_);
   }
-  set_required_option(IPPROTO_IP, IP_MTU_DISCOVER, "IP_MTU_DISCOVER", IP_PMTUDISC_DO);
+  set_required_option(IPPROTO_IP, IP_MTU_DISCOVER, "IP_MTU_DISCOVER", IP_PMTUDISC_PROBE);
+  if (traffic_class_ != 0) set_required_option(IPPROTO_IP, IP_TOS, "IP_TOS", traffic_class_);
   enable_control_messages(role);
   if (options.tuning.offload) {
-    // A kernel without GSO ignores the control message and would send a batch as one datagram.
-    has_send_offload_ = api_.set_option(descriptor_.get(), SOL_UDP, UDP_SEGMENT, 0) == 0;
+    // A kernel without GSO ignores the control message and would send a batch as one datagram. Setting
+    // the option is no test, because gVisor accepts any.
+    has_send_offload_ = api_.get_option(descriptor_.get(), SOL_UDP, UDP_SEGMENT) >= 0;
     // If this fails, datagrams arrive one per message.
     api_.set_option(descriptor_.get(), SOL_UDP, UDP_GRO, 1);
   }
@@ -62,8 +69,10 @@ void UdpSocket::enable_control_messages(Role role) {
   enable_option(SOL_IP, IP_RECVERR);
   const bool is_ipv4 = local_address_.is_ipv4();
   if (!is_ipv4) enable_option(SOL_IPV6, IPV6_RECVERR);
-  if (role != Role::kClient && is_wildcard_address(local_address_))
-    enable_option(is_ipv4 ? SOL_IP : SOL_IPV6, is_ipv4 ? IP_PKTINFO : IPV6_RECVPKTINFO);
+  if (role == Role::kClient || !is_wildcard_address(local_address_)) return;
+  enable_option(is_ipv4 ? SOL_IP : SOL_IPV6, is_ipv4 ? IP_PKTINFO : IPV6_RECVPKTINFO);
+  // IPv6 otherwise refuses a source address that belongs to a `local` route but to no interface.
+  if (!is_ipv4) enable_option(SOL_IP, IP_FREEBIND);
 }
 
 void UdpSocket::open_descriptor(Role role) {
@@ -85,11 +94,8 @@ void UdpSocket::set_required_option(int level, int name, std::string_view label,
 std::size_t UdpSocket::resize_buffer(int name, std::string_view label, std::size_t requested_bytes) {
   set_required_option(SOL_SOCKET, name, label,
                       static_cast<int>(std::min<std::size_t>(requested_bytes, INT_MAX)));
-  int doubled_bytes = 0;
-  socklen_t length = sizeof(doubled_bytes);
-  if (getsockopt(descriptor_.get(), SOL_SOCKET, name, &doubled_bytes, &length) != 0) {
-    throw_socket_error("read the socket buffer size of", local_address_, errno);
-  }
+  const int doubled_bytes = api_.get_option(descriptor_.get(), SOL_SOCKET, name);
+  if (doubled_bytes < 0) throw_socket_error("read the socket buffer size of", local_address_, -doubled_bytes);
   return static_cast<std::size_t>(doubled_bytes) / 2;
 }
 

@@ -13,6 +13,9 @@
 
 namespace crpc::detail {
 
+/// Throws Error with the text of the errno value `error`.
+[[noreturn]] void throw_socket_error(std::string_view action, const Address& address, int error);
+
 /// A configured, bound, non-blocking UDP socket.
 class UdpSocket {
  public:
@@ -51,6 +54,8 @@ class UdpSocket {
 
   /// Returns the value of read_send_queue_bytes at which a send fails with EAGAIN.
   std::size_t get_send_queue_limit() const { return send_queue_limit_; }
+  /// Returns the TOS or traffic class byte of the datagrams.
+  std::uint8_t get_traffic_class() const { return traffic_class_; }
   bool has_send_offload() const { return has_send_offload_; }
   /// Returns the drops that `drop_count`, a value of SO_RXQ_OVFL, reports for the first time. The value is
   /// cumulative and wraps, and datagrams queued by different cores may report it out of order.
@@ -70,6 +75,7 @@ class UdpSocket {
   SocketApi& api_;
   FileDescriptor descriptor_;
   Address local_address_;
+  std::uint8_t traffic_class_;
   std::size_t receive_capacity_ = 0;
   std::size_t send_queue_limit_ = 0;
   mutable std::uint32_t last_drop_count_ = 0;

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "transport/route_lookup.h"
 #include "transport/socket_group.h"
 #include "transport/source_port_set.h"
 #include "transport/transport.h"
@@ -27,6 +28,9 @@ class UdpTransport final : public Transport {
   void send_batches(std::span<const OutgoingBatch> batches) override;
   std::uint32_t read_route_mtu(const Address& destination) override {
     return socket_->read_route_mtu(destination);
+  }
+  std::uint32_t read_configured_mtu(const Address& destination) override {
+    return look_up_configured_mtu(destination);
   }
   std::uint16_t open_source_port() override { return source_ports_.open_port(); }
   void close_source_port(std::uint16_t port) override { source_ports_.close_port(port); }

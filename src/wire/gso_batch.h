@@ -69,8 +69,11 @@ class DatagramSink {
   virtual ~DatagramSink() = default;
   /// Sends or drops each batch before it returns. The protocol recovers a dropped batch as loss.
   virtual void send_batches(std::span<const OutgoingBatch> batches) = 0;
-  /// Returns the MTU of the local route to `destination`, or zero if it is unknown.
+  /// Returns the MTU of the local route to `destination` as ICMP messages have lowered it, or zero if it is
+  /// unknown.
   virtual std::uint32_t read_route_mtu(const Address& /*destination*/) { return 0; }
+  /// As read_route_mtu, but without the effect of ICMP messages.
+  virtual std::uint32_t read_configured_mtu(const Address& /*destination*/) { return 0; }
   /// Opens a further socket and returns its port, or zero if the host is out of ports or descriptors.
   virtual std::uint16_t open_source_port() { return 0; }
   /// Later batches from `port` are dropped.

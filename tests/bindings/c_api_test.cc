@@ -384,6 +384,9 @@ TEST_F(CApiTest, OptionsReachTheLibrary) {
   crpc_call_options_set_timeout_ns(options.get(), 50'000'000);
   EXPECT_EQ(format_result(call_blocking(kEcho).get()), "timeout/not_executed/");
 
+  crpc_client_options_set_dscp(client_options.get(), 64);
+  EXPECT_THAT(create_client, testing::ThrowsMessage<std::runtime_error>(HasSubstr("dscp is 64")));
+  crpc_client_options_set_dscp(client_options.get(), 46);
   crpc_client_options_set_thread_count(client_options.get(), 0);
   EXPECT_THAT(create_client, testing::ThrowsMessage<std::runtime_error>(HasSubstr("thread_count is 0")));
   for (const auto& [set_option, name] : {std::pair{&crpc_session_options_set_slot_count, "slot_count"},

@@ -25,6 +25,7 @@ TEST_F(OptionsTest, InvalidEndpointOptionIsNamedWithValueAndRange) {
        "max_credits_per_session is 8, but must be from 4096 to 65535"},
       {{.tuning = {.mtu = 575}}, "mtu is 575, but must be from 576 to 9000"},
       {{.tuning = {.mtu = 9001}}, "mtu is 9001"},
+      {{.tuning = {.dscp = 64}}, "dscp is 64, but must be from 0 to 63"},
       {{.tuning = {.socket_buffer_bytes = 1}}, "socket_buffer_bytes is 1, but must be from 16384"},
       {{.tuning = {.max_batch_delay = -1ns}}, "max_batch_delay is -1ns, but must be from 0ns"},
       {{.tuning = {.idle_timeout = 99ms}}, "idle_timeout is 99000000ns, but must be from 100000000ns"},

@@ -203,5 +203,32 @@ TEST_P(KernelAddress, NameResolvesToTheIpVersionWithARoute) {
   EXPECT_EQ(Address::resolve("server.test:7400").to_string(), get_address(3, 2));
 }
 
+TEST_P(KernelAddress, WildcardServerRepliesFromAnAddressOfALocalRoute) {
+  run_on_host(kServerRouter, fmt::format("ip route add {} via {}", get_ip(9, 9), get_ip(3, 2)));
+  run_on_host(kClientRouter, fmt::format("ip route add {} via {}", get_ip(9, 9), get_ip(2, 2)));
+  run_on_host(kServer, fmt::format("ip route add local {} dev lo", get_ip(9, 9)));
+  start_server("[::]:7400");
+  open_session(get_address(9, 9));
+  ASSERT_EQ(run_call().get_error_message(), "");
+  expect_calls_to_succeed();
+}
+
+TEST_P(KernelAddress, EveryDatagramHasTheDscpOfItsSender) {
+  tuning.dscp = 46;
+  start_server("[::]:7400");
+  tuning.dscp = 10;
+  replace_client();
+  set_rules(
+      kClientRouter, "filter", "forward",
+      fmt::format("udp dport 7400 {0} dscp != 10 drop; udp sport 7400 {0} dscp != 46 drop", get_family()));
+  open_session();
+  ASSERT_EQ(run_call().get_error_message(), "");
+  expect_calls_to_succeed();
+  // The client opens a further source port.
+  set_rules(kServerRouter, "filter", "forward",
+            fmt::format("udp sport {} drop", client->get_local_address().port));
+  expect_recovery();
+}
+
 }  // namespace
 }  // namespace crpc::test

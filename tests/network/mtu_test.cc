@@ -1,4 +1,7 @@
+#include <thread>
+
 #include "network/network_fixture.h"
+#include "transport/route_lookup.h"
 
 namespace crpc::test {
 namespace {
@@ -133,6 +136,35 @@ TEST_P(KernelMtu, PathThatDropsGsoBatches) {
   start_nodes();
   for (int round = 0; round < 10; ++round) expect_path_mtu(1500, 1500);
   EXPECT_EQ(client->get_statistics().gso_fallbacks, 2U);
+}
+
+TEST_P(KernelMtu, RisesAgainWhileTheKernelCachesTheLowerValue) {
+  set_mtu(2, 1280);
+  start_nodes();
+  expect_path_mtu(1280, 1280);
+  // This connection starts from the cached value.
+  const auto first_client = replace_client();
+  open_session();
+  expect_path_mtu(1280, 1280);
+  set_mtu(2, 1500);
+  const TimePoint deadline = client->get_time() + 10s;
+  while (client->get_time() < deadline) {
+    ASSERT_TRUE(run_call().is_ok());
+    std::this_thread::sleep_for(50ms);
+  }
+  expect_path_mtu(1500, 1500);
+  EXPECT_THAT(run_script("ip route get " + get_ip(3, 2)), HasSubstr("mtu 1280"));
+
+  set_mtu(2, 1280);
+  expect_path_mtu(1280, 1280);
+}
+
+TEST_P(KernelMtu, ConfiguredMtuIsThatOfTheRouteOrElseOfItsInterface) {
+  const Address server = Address::resolve(get_address(3, 2));
+  set_mtu(1, 1460);
+  EXPECT_EQ(detail::look_up_configured_mtu(server), 1460U);
+  run_script(fmt::format("ip route add {} via {} mtu 1400", get_ip(3, 2), get_ip(1, 2)));
+  EXPECT_EQ(detail::look_up_configured_mtu(server), 1400U);
 }
 
 }  // namespace

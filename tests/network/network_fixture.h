@@ -70,6 +70,8 @@ class NetworkTest : public ::testing::TestWithParam<IpVersion> {
   }
 
   std::string get_namespace_path(Host host) const { return hosts_[host].get_path(); }
+  /// Moves the calling thread to `host`.
+  void enter_host(Host host) const { hosts_[host].enter_namespace(); }
 
   std::string run_on_host(Host host, const std::string& script) const {
     hosts_[host].enter_namespace();
@@ -123,8 +125,8 @@ class NetworkTest : public ::testing::TestWithParam<IpVersion> {
 
   Server& start_server(const std::string& listen = get_address(3, 2), std::size_t thread_count = 2) {
     hosts_[kServer].enter_namespace();
-    Server& server = *servers_.emplace_back(std::make_unique<Server>(
-        ServerOptions{.listen = listen, .thread_count = thread_count, .credentials = key_}));
+    Server& server = *servers_.emplace_back(std::make_unique<Server>(ServerOptions{
+        .listen = listen, .thread_count = thread_count, .credentials = key_, .tuning = tuning}));
     server.register_method(kEcho, [this](ServerCall call) {
       const std::scoped_lock lock(mutex_);
       ++execution_counts_[std::string(as_text(call.request().first(kIdBytes)))];
@@ -186,11 +188,14 @@ class NetworkTest : public ::testing::TestWithParam<IpVersion> {
   }
   /// Replaces `client`, and returns the previous one.
   std::unique_ptr<Endpoint> replace_client() {
-    return std::exchange(client, std::make_unique<Endpoint>(EndpointOptions{.credentials = key_}));
+    return std::exchange(client,
+                         std::make_unique<Endpoint>(EndpointOptions{.credentials = key_, .tuning = tuning}));
   }
 
   std::unique_ptr<Endpoint> client;
   Session session;
+  /// Applies to start_server and replace_client.
+  Tuning tuning;
 
  private:
   static constexpr std::size_t kIdBytes = 8;

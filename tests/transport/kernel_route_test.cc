@@ -33,23 +33,39 @@ TEST(KernelRoute, ClosedPortStartsTheSearchAmongAddressesAtOnce) {
   EXPECT_EQ(client.get_statistics().route_changes, 1U);
 }
 
-TEST(KernelRoute, ThreadSendsNoResetForACoalescedDatagramOfAnotherThread) {
-  Server server({.listen = "127.0.0.1:0", .thread_count = 2, .credentials = ClusterKey::generate()});
+TEST(KernelRoute, DatagramThatIsCoalescedBehindOneForAnotherSocketIsServedWithoutAReset) {
+  const ClusterKey key = ClusterKey::generate();
+  Server server({.listen = "127.0.0.1:0", .thread_count = 2, .credentials = key});
+  server.register_method(1, [](ServerCall call) { call.respond(call.request()); });
   server.start();
-  TestSocket client;
-  const auto send_batch = [&](std::uint8_t second_thread_index) {
-    std::string batch;
-    for (const std::uint8_t thread_index : {std::uint8_t{0}, second_thread_index}) {
-      const DataHeader header{DatagramType::kClientData, thread_index, 0, second_thread_index, 1};
-      batch.append(as_text(get_layout_bytes(header))).append(kMinClientDatagramBytes, 'x');
+  Endpoint client({.credentials = key});
+  TestSocket relay;
+  Session session = client.open_session(relay.get_address());
+  std::optional<std::string> error;
+  session.call(1, as_bytes("a"), {.timeout = 10s},
+               [&](const CallResult& result) { error = result.get_error_message(); });
+
+  Address client_address;
+  while (!error) {
+    client.poll();
+    for (const ReceivedBatch& batch : relay.wait_for_batch(1)) {
+      const bool is_from_server = batch.source == server.get_local_address();
+      if (!is_from_server) client_address = batch.source;
+      Datagrams datagrams;
+      append_datagrams({&batch, 1}, datagrams);
+      for (const std::string& datagram : datagrams) {
+        const auto type = static_cast<DatagramType>(datagram.front());
+        ASSERT_NE(type, DatagramType::kReset);
+        // The kernel steers the batch by its first datagram.
+        std::string prefix = type == DatagramType::kClientData ? datagram : "";
+        if (!prefix.empty()) ++prefix[kThreadIndexOffset];
+        relay.send_batch(is_from_server ? client_address : server.get_local_address(), prefix + datagram,
+                         datagram.size());
+      }
     }
-    client.send_batch(server.get_local_address(), batch, batch.size() / 2);
-  };
-  send_batch(1);
-  send_batch(2);
-  const Datagrams answers = client.receive_datagrams(1);
-  ASSERT_EQ(answers.size(), 1U);
-  EXPECT_EQ(std::uint64_t{read_layout<Reset>(as_bytes(answers[0]))->connection_id}, 2U);
+  }
+  EXPECT_EQ(error, "");
+  EXPECT_EQ(server.get_statistics().handlers_run, 1U);
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include <net/if.h>
 #include <sched.h>
 
 #include <cstdlib>
@@ -35,7 +36,7 @@ TEST(SendBufferGuard, BlocksAHostOnlyWhileItIsUnresolvedAndTheBufferIsInUse) {
     return sender.statistics.send_errors.get_value();
   };
 
-  api.unresolved_neighbors = {Address::resolve("127.0.0.2:0")};
+  api.unresolved_neighbors = {{.ip = unresolved_peer.get_address().ip, .scope_id = if_nametoindex("lo")}};
   EXPECT_EQ(count_blocked_datagrams(), 0U);
   api.queued_bytes = 200000;
   EXPECT_EQ(count_blocked_datagrams(), 60U);
@@ -68,6 +69,7 @@ void send_to_dead_hosts() {
     sender.send_batch(live_peer.get_address(), "a");
     ASSERT_THAT(live_peer.receive_datagrams(1), ElementsAre("a")) << "round " << round;
   }
+  for (Address& host : dead_hosts) host.scope_id = if_nametoindex("v0");
   EXPECT_THAT(read_unresolved_neighbors(), ::testing::UnorderedElementsAreArray(dead_hosts));
 }
 

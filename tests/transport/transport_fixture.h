@@ -37,8 +37,14 @@ inline bool is_segmented(const msghdr& message) {
          static_cast<const cmsghdr*>(message.msg_control)->cmsg_level == IPPROTO_UDP;
 }
 
+inline bool is_bound(int descriptor) {
+  SocketAddress address{};
+  socklen_t length = sizeof(address);
+  return getsockname(descriptor, &address.generic, &length) == 0 && decode_socket_address(address).port != 0;
+}
+
 /// The real system calls, with the failures of other kernels and configurations.
-class ScriptedSocketApi final : public SocketApi {
+class ScriptedSocketApi : public SocketApi {
  public:
   /// A result of `select_send_error`: the send succeeds, but the network drops the message.
   static constexpr int kSilentDrop = -1;
@@ -46,6 +52,9 @@ class ScriptedSocketApi final : public SocketApi {
   bool has_ipv6 = true;
   bool has_offload = true;
   bool has_timestamps = true;
+  bool has_steering = true;
+  /// If false, SO_REUSEPORT has no effect on a bound socket.
+  bool shares_bound_ports = true;
   int max_buffer_bytes = 1 << 30;
   /// Returns the errno value for a message, or 0 to send it.
   std::function<int(const msghdr&)> select_send_error = [](const msghdr&) { return 0; };
@@ -56,12 +65,22 @@ class ScriptedSocketApi final : public SocketApi {
   }
 
   int set_option(int descriptor, int level, int name, int value) override {
-    if (level == IPPROTO_UDP && !has_offload) return -ENOPROTOOPT;
+    if (level == IPPROTO_UDP && !has_offload) return 0;
+    if (level == SOL_SOCKET && name == SO_REUSEPORT && !shares_bound_ports && is_bound(descriptor)) return 0;
     if (level == SOL_SOCKET && (name == SO_TIMESTAMPNS || name == SO_RXQ_OVFL) && !has_timestamps)
       return -ENOPROTOOPT;
     const bool is_buffer_size = level == SOL_SOCKET && (name == SO_RCVBUF || name == SO_SNDBUF);
     return SocketApi::set_option(descriptor, level, name,
                                  is_buffer_size ? std::min(value, max_buffer_bytes) : value);
+  }
+
+  int get_option(int descriptor, int level, int name) override {
+    return level == IPPROTO_UDP && !has_offload ? -ENOPROTOOPT
+                                                : SocketApi::get_option(descriptor, level, name);
+  }
+
+  int attach_steering_program(int descriptor, const sock_fprog& program) override {
+    return has_steering ? SocketApi::attach_steering_program(descriptor, program) : -ENOPROTOOPT;
   }
 
   int send_messages(int descriptor, std::span<mmsghdr> messages) override {

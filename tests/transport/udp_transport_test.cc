@@ -120,6 +120,60 @@ TEST(SocketGroup, SteersByThreadIndexEvenAfterAMemberIsDestroyed) {
               ThrowsErrorWith("Address already in use"));
 }
 
+/// Runs `before_sharing` once, when the port is free between the exclusive bind and the shared ones.
+struct SandboxSocketApi final : ScriptedSocketApi {
+  SandboxSocketApi() { has_steering = shares_bound_ports = false; }
+
+  int open_socket(int family) override {
+    if (++open_count == 3 && before_sharing) before_sharing();
+    return ScriptedSocketApi::open_socket(family);
+  }
+
+  int open_count = 0;
+  std::function<void()> before_sharing;
+};
+
+void open_sandboxed_group(const Address& address) {
+  SandboxSocketApi api;
+  const TestSocket member(address.to_string(), api, {}, std::make_shared<SocketGroup>(2).get());
+}
+
+TEST(SocketGroup, OwnsItsPortOnAKernelThatNeitherSteersNorSharesABoundPort) {
+  SandboxSocketApi api;
+  const auto group = std::make_shared<SocketGroup>(2);
+  TestSocket first("127.0.0.1:0", api, {.socket_buffer_bytes = 200000}, group.get());
+  TestSocket second("127.0.0.1:0", api, {.socket_buffer_bytes = 200000}, group.get());
+  EXPECT_THAT(first.log, ElementsAre(::testing::HasSubstr("SO_ATTACH_REUSEPORT_CBPF failed")));
+  ASSERT_EQ(second.get_address(), first.get_address());
+  TestSocket().send_batch(first.get_address(), "a");
+  Datagrams datagrams;
+  for (int round = 0; round < 5000 && datagrams.empty(); ++round) {
+    for (TestSocket* member : {&first, &second}) append_datagrams(member->wait_for_batch(1), datagrams);
+  }
+  EXPECT_THAT(datagrams, ElementsAre("a"));
+  EXPECT_THAT([&] { open_sandboxed_group(first.get_address()); }, ThrowsErrorWith("Address already in use"));
+}
+
+TEST(SocketGroup, SecondServerCannotJoinWhileTheFirstBindsAgain) {
+  const Address address = TestSocket().get_address();
+  SandboxSocketApi api;
+  api.before_sharing = [&] {
+    EXPECT_THAT([&] { open_sandboxed_group(address); }, ThrowsErrorWith("Address already in use"));
+  };
+  const TestSocket member(address.to_string(), api, {}, std::make_shared<SocketGroup>(2).get());
+  EXPECT_EQ(api.open_count, 4);
+}
+
+TEST(UdpTransport, RefusedSourceAddressIsLoggedOnce) {
+  ScriptedSocketApi api;
+  api.select_send_error = [](const msghdr&) { return EINVAL; };
+  TestSocket server("0.0.0.0:0", api);
+  const TestSocket client;
+  const OutgoingBatch batch{client.get_address(), as_bytes("a"), 1, {Address::resolve("127.0.0.9:0").ip}};
+  server.transport.send_batches({{batch, batch}});
+  EXPECT_THAT(server.log, ElementsAre(::testing::HasSubstr(" from 127.0.0.9:")));
+}
+
 TEST(UdpTransport, WorksOnAKernelWithoutIpv6OffloadOrTimestamps) {
   ScriptedSocketApi api;
   api.has_ipv6 = false;

@@ -32,11 +32,13 @@ void define_credentials(py::module_& module) {
 }
 
 std::shared_ptr<ClientHandle> create_client(const Credentials& credentials, py::handle thread_count,
-                                            py::handle max_message_bytes, bool busy_poll, py::handle faults) {
+                                            py::handle max_message_bytes, bool busy_poll, py::handle faults,
+                                            py::handle dscp) {
   ClientOptions options{.credentials = credentials};
   set_integer_option(options.thread_count, thread_count, "thread_count");
   set_integer_option(options.limits.max_message_bytes, max_message_bytes, "max_message_bytes");
   options.tuning.busy_poll = busy_poll;
+  set_integer_option(options.tuning.dscp, dscp, "dscp");
   if (!faults.is_none()) options.faults = FaultOptions::parse(convert_text(faults, "faults"));
   return ClientHandle::create_client(options);
 }

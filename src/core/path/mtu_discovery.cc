@@ -22,14 +22,13 @@ constexpr Duration kRaiseInterval = std::chrono::seconds(10);
 MtuDiscovery::MtuDiscovery(CoreContext& context, Channel& channel, TimePoint now)
     : context_(context),
       channel_(channel),
-      send_(read_route_bytes()),
+      send_(compute_datagram_bytes(context.sink.read_route_mtu(channel.address))),
       receive_(send_.max_bytes),
       raise_time_(now + kRaiseInterval) {
   apply_state();
 }
 
-std::uint16_t MtuDiscovery::read_route_bytes() const {
-  const std::uint32_t route_mtu = context_.sink.read_route_mtu(channel_.address);
+std::uint16_t MtuDiscovery::compute_datagram_bytes(std::uint32_t route_mtu) const {
   const std::uint32_t mtu = std::min(route_mtu != 0 ? route_mtu : kEthernetMtu, kMaxMtu);
   return std::clamp<std::uint16_t>(get_max_datagram_bytes(mtu, channel_.address), kMinDatagramLimit,
                                    channel_.max_datagram_bytes);
@@ -55,8 +54,8 @@ void MtuDiscovery::start_search(Direction& direction) {
   apply_state();
 }
 
-void MtuDiscovery::follow_route() {
-  const std::uint16_t route_bytes = read_route_bytes();
+void MtuDiscovery::follow_route(std::uint32_t route_mtu) {
+  const std::uint16_t route_bytes = compute_datagram_bytes(route_mtu);
   if (std::exchange(send_.max_bytes, route_bytes) == route_bytes) return;
   // The route is only a first guess for the server's direction, whose search may exceed it.
   receive_.search.start_search(route_bytes);
@@ -75,7 +74,7 @@ void MtuDiscovery::record_loss(Direction& direction, TimePoint now) {
   if (std::exchange(is_quiet_, false)) round_end_number_ = channel_.next_packet_number;
   direction.loss_score = std::min(direction.loss_score, kMaxLossScore) + kLossWeight;
   if (context_.path_errors.find_cause(channel_.address, now) == PathError::Cause::kPacketTooBig)
-    follow_route();
+    follow_route(context_.sink.read_route_mtu(channel_.address));
   if (direction.loss_score > kMaxLossScore && !direction.search.is_running() && now >= direction.holdoff_time)
     start_search(direction);
 }
@@ -84,7 +83,9 @@ void MtuDiscovery::send_probes(const std::function<PacketBuilder()>& begin_batch
   const bool is_raise_due = now >= raise_time_;
   if (is_raise_due) {
     raise_time_ = now + kRaiseInterval;
-    follow_route();
+    // The kernel keeps an MTU from an ICMP message for 600 s, even if the path has recovered.
+    const std::uint32_t configured_mtu = context_.sink.read_configured_mtu(channel_.address);
+    follow_route(configured_mtu != 0 ? configured_mtu : context_.sink.read_route_mtu(channel_.address));
   }
   for (Direction* direction : {&send_, &receive_}) {
     const MtuSearch& search = direction->search;

@@ -68,12 +68,13 @@ class MtuDiscovery {
     TimePoint holdoff_time;
   };
 
-  std::uint16_t read_route_bytes() const;
+  /// `route_mtu` is zero if it is unknown.
+  std::uint16_t compute_datagram_bytes(std::uint32_t route_mtu) const;
   PacketVerdict examine_packet(const PacketReport& packet, PacketVerdict verdict, TimePoint now);
   void record_sent_packet(const PacketReport& packet, TimePoint now);
   void record_loss(Direction& direction, TimePoint now);
-  /// Reads the route's MTU, and searches both directions if it has changed.
-  void follow_route();
+  /// Searches both directions up to `route_mtu`, if that limit has changed.
+  void follow_route(std::uint32_t route_mtu);
   void start_search(Direction& direction);
   void finish_probe(Direction& direction, TimePoint now);
   /// Brings the channel and the members that the inline functions read up to date.

@@ -174,6 +174,8 @@ def test_setup_errors_name_their_cause(client: crpc.Client, server: Server, tmp_
         crpc.Client("cluster.key")  # type: ignore[arg-type]
     with pytest.raises(crpc.Error, match="thread_count is 0"):
         crpc.Client(crpc.Credentials.make_insecure(), thread_count=0)
+    with pytest.raises(crpc.Error, match="dscp is 64"):
+        crpc.Client(crpc.Credentials.make_insecure(), dscp=64)
     with pytest.raises(crpc.Error, match="127.0.0.1"):
         client.open_session("127.0.0.1")
     for name in "slot_count", "credit_count", "max_queued_calls":
