@@ -105,7 +105,8 @@ class BoundMethod(ProcessLocal, Generic[Request, Response]):
              deadline: float | None = None, priority: Priority = Priority.NORMAL,
              metadata: Metadata | None = None, record_timing: bool = False) -> CallCoroutine[Response]:
         return make_call_coroutine(self._native_session, self.method_id, self._encode_request(request),
-                                   timeout, deadline, priority, metadata, record_timing, self._decode_response)
+                                   timeout, deadline, priority, metadata,
+                                   record_timing, self._decode_response)
 
     def start_call(self, request: Request, *, timeout: float | None = None,
                    deadline: float | None = None, priority: Priority = Priority.NORMAL,
