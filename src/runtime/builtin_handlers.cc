@@ -31,8 +31,10 @@ class ConnectionDump {
   ConnectionDump(ServerCall call, std::size_t thread_count)
       : call_(std::move(call)), remaining_thread_count_(thread_count) {}
 
-  void add_connections(const std::vector<ConnectionInfo>& connections) {
+  /// `comment` is appended to the table.
+  void add_connections(const std::vector<ConnectionInfo>& connections, std::string_view comment = {}) {
     const std::lock_guard lock(mutex_);
+    comments_ += comment;
     connections_.insert(connections_.end(), connections.begin(), connections.end());
     if (--remaining_thread_count_ == 0) send_table();
   }
@@ -46,14 +48,29 @@ class ConnectionDump {
     if (row_count < connections_.size()) {
       table += fmt::format("# {} more connections are not listed\n", connections_.size() - row_count);
     }
-    call_.respond(as_bytes(table));
+    call_.respond(as_bytes(table + comments_));
   }
 
   std::mutex mutex_;
   ServerCall call_;
   std::size_t remaining_thread_count_;
   std::vector<ConnectionInfo> connections_;
+  std::string comments_;
 };
+
+void answer_connections(ServerCall call, const ThreadGroup& threads) {
+  const PoolThread* pool_thread = EventLoop::get_current().get_pool_thread();
+  const auto dump = std::make_shared<ConnectionDump>(std::move(call), threads.get_threads().size());
+  for (std::size_t index = 0; index < threads.get_threads().size(); ++index) {
+    if (pool_thread != nullptr && pool_thread->get_pool().get_progress(index).is_stuck()) {
+      dump->add_connections({},
+                            fmt::format("# thread {} is stuck, so its connections are not listed\n", index));
+    } else {
+      threads.get_threads()[index]->post_task(
+          [dump](Endpoint& source) { dump->add_connections(source.list_connections()); });
+    }
+  }
+}
 
 }  // namespace
 
@@ -62,12 +79,8 @@ void register_builtin_methods(Endpoint& endpoint, const ThreadGroup& threads) {
   endpoint.register_method(kStatisticsMethod, [&threads](ServerCall call) {
     call.respond(as_bytes(format_prometheus(threads.get_statistics())));
   });
-  endpoint.register_method(kConnectionsMethod, [&threads](ServerCall call) {
-    const auto dump = std::make_shared<ConnectionDump>(std::move(call), threads.get_threads().size());
-    for (const auto& thread : threads.get_threads()) {
-      thread->post_task([dump](Endpoint& source) { dump->add_connections(source.list_connections()); });
-    }
-  });
+  endpoint.register_method(kConnectionsMethod,
+                           [&threads](ServerCall call) { answer_connections(std::move(call), threads); });
 }
 
 }  // namespace crpc::detail

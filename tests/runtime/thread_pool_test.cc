@@ -90,6 +90,16 @@ TEST_P(ThreadPoolTest, StuckThreadIsFoundWithoutAnyTraffic) {
   EXPECT_TRUE(wait_for_log_message("server thread 0 is stuck"));
 }
 
+TEST_P(ThreadPoolTest, ConnectionDumpDoesNotWaitForAStuckThread) {
+  create_pool(2);
+  start_and_connect();
+  block_first_thread();
+  ASSERT_TRUE(wait_for_log_message("server thread 0 is stuck"));
+  const CallResult result =
+      session.call_blocking(kConnectionsMethod, ByteView(), {.timeout = kTestTimeout / 4});
+  EXPECT_THAT(std::string(as_text(result.response())), HasSubstr("# thread 0 is stuck"));
+}
+
 // The response wakes the thread, so the callback runs before the thread has looked at any of its sockets.
 TEST_P(ThreadPoolTest, ThreadThatIsStuckInACallbackStrandsNoClient) {
   Server backend({.listen = "127.0.0.1:0", .credentials = key});
