@@ -67,3 +67,6 @@ namespace may not set that timeout. With forwarding disabled, 131 of about 1,000
 `KernelRoute.ThreadSendsNoResetForACoalescedDatagramOfAnotherThread` expected silence for a datagram of an unknown connection that was merged into another
 socket's batch. That datagram is now forwarded, and its own socket rightly resets it. The replacement merges every datagram of a live connection behind
 one for another socket, and expects the answer and no reset.
+
+`KernelAddress.EveryThreadServesThroughOnePublishedPort` expected a handler run on each thread, which stealing does not promise: under ASan, with six copies on
+two cores, it failed 34 of 90 runs. It now expects a connection on each home thread, and failed none of 90.

@@ -34,7 +34,8 @@ TEST_P(KernelAddress, EveryThreadServesThroughOnePublishedPort) {
     connected_clients.emplace_back(replace_client(), session);
   }
   server.run_on_endpoints([](Endpoint& endpoint, std::size_t index) {
-    EXPECT_GT(endpoint.get_statistics().handlers_run, 0U) << "thread " << index;
+    // Another thread may have stolen the calls, but this gauge belongs to the home thread.
+    EXPECT_GT(endpoint.get_statistics().server_connections, 0U) << "thread " << index;
   });
 }
 
