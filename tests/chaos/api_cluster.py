@@ -19,7 +19,7 @@ SERVER_FLAGS = {"first0": "--threads 3", "second0": "--threads 2 --small-limits"
                 "first1": "--threads 4 --small-limits", "second1": "--threads 1"}
 CLIENT_FLAGS = {"client": "--threads 2", "endpoint": "--threads 0 --small-limits", "python": ""}
 # The flags that a scenario's options set, except while the cluster recovers.
-WORKLOAD_FLAGS = {"abandons_calls", "overloads"}
+WORKLOAD_FLAGS = {"abandons_calls", "overloads", "must_recover_while_hung"}
 RECOVERY_TIMEOUT_SECONDS = 5
 STUCK_MESSAGE = "is stuck: "
 # Beyond the measured delays. The second also covers Python's GIL, and the sanitizers of a short run.

@@ -119,7 +119,7 @@ def apply_api_fault(cluster: ApiCluster, fault: Fault) -> None:
         case "hang_until_recovery":
             node = cluster.nodes[fault.target]
             report_count = node.read_output().count(STUCK_MESSAGE)
-            with set_flag(cluster, "must_recover_while_hung"), set_flag(cluster, f"hang-{index}"):
+            with set_flag(cluster, f"hang-{index}"):
                 wait_until(lambda: node.read_output().count(STUCK_MESSAGE) > report_count,
                            f"{fault.target} to log its stuck thread")
                 if "unavailable" not in (output := cluster.ping_server(fault.target)):

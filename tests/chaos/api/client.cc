@@ -17,6 +17,7 @@ std::vector<Profile> list_profiles(std::uint32_t max_bytes, bool is_thread_safe)
   std::vector<Profile> profiles{
       {Style::kCallback, 128, 256, 130, 300, {kInline, kInline, kInline, kWithheld}},
       {Style::kCallback, 4, 12, 3000, 20000, {kDeferred}},
+      {Style::kCallback, 0, 100, 130, 20000, {kDeferred, kWithheld}},
       {Style::kCallback, 8, 8, 40000, 3000, all_methods},
       {Style::kCallback, 4, 1, max_bytes, 3000, {kInline, kDeferred, kWorkerPool}},
       {Style::kPinned, 1, 2, 1600, 100, all_methods},
@@ -50,7 +51,7 @@ void wait_until_idle(const ClientContext& context, auto& owner, auto wait_for_ev
 void apply_flags(ClientContext& context) {
   context.overloads = context.has_flag("overloads");
   context.abandons_calls = context.has_flag("abandons_calls");
-  context.requires_preferred_server = !context.has_flag("must_recover_while_hung");
+  context.must_recover_while_hung = context.has_flag("must_recover_while_hung");
   for (int index = 0; index < kShardCount; ++index) {
     const bool is_reversed = context.has_flag(fmt::format("reversed-{}", index));
     if (context.has_reversed_addresses.at(index).exchange(is_reversed) != is_reversed)

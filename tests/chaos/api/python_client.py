@@ -8,6 +8,7 @@ import signal
 import struct
 import threading
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 import crpc
@@ -16,6 +17,7 @@ import crpc
 REGION_BITS = 27
 RECORD_BYTES = 64
 METHODS = range(1, 10)
+METHODS_WITHOUT_TASKS = [1, 3, 6, 7, 8, 9]
 HEADER = struct.Struct("<Q4IQ")
 
 SHORT_TIMEOUTS = [0.0005, 0.005, 0.2, 1, 1]
@@ -31,10 +33,10 @@ def generate_payload(seed: int, size: int) -> bytes:
 
 
 class RecordedCall:
-    def __init__(self, record: memoryview, call_id: int) -> None:
+    def __init__(self, record: memoryview, call_id: int, methods: Sequence[int]) -> None:
         self._record = record
         self.metadata = {"id": str(call_id)} if call_id % 101 == 0 else {}
-        self.method = random.choice(METHODS)
+        self.method = random.choice(methods)
         request_bytes, response_bytes = random.randrange(HEADER.size, 1600), random.randrange(1600)
         # A redirected session has as many slots again.
         self.request = (HEADER.pack(call_id, request_bytes, response_bytes, 0, 2 * SLOT_COUNT, 0)
@@ -116,7 +118,9 @@ class RecordingClient:
             self._progress[0] += 1
             call_id = self._region_id + self._progress[0]
         abandons_calls = (self._arguments.directory / "abandons_calls").exists()
-        record = RecordedCall(self._get_record(call_id), call_id)
+        avoids_tasks = (self._arguments.directory / "must_recover_while_hung").exists()
+        record = RecordedCall(self._get_record(call_id), call_id,
+                              METHODS_WITHOUT_TASKS if avoids_tasks else METHODS)
         deadline = time.monotonic() + (random.choice(SHORT_TIMEOUTS) if abandons_calls else 10)
         record.record_submission(self._arguments.process_index, shard_index,
                                  deadline + (RESOLUTION_TIMEOUT if shard_index == 0 else 0))

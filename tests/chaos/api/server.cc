@@ -33,8 +33,7 @@ class Service {
   Service(const ProcessOptions& options, crpc::Client& client)
       : options_(options),
         shard_index_(static_cast<std::uint8_t>(options.node_index / 2)),
-        peer_(client.open_session(crpc::ServerName(options.list_addresses(1 - shard_index_, false)),
-                                  {.service_name = format_service_name(1 - shard_index_)})) {
+        peer_(open_peer_session(client)) {
     read_flags();
   }
 
@@ -47,6 +46,10 @@ class Service {
   }
 
   void register_methods(crpc::Server& server) {
+    server_ = &server;
+    server.run_on_endpoints([this](crpc::Endpoint& endpoint, std::size_t) {
+      endpoint_peers_[&endpoint] = open_peer_session(endpoint);
+    });
     server.register_method(kInline, [this](crpc::ServerCall call) {
       const RequestHeader header = record_run(call);
       spin_for_microseconds(header.handler_us);
@@ -73,7 +76,9 @@ class Service {
     });
     server.register_method(kForward, [this](crpc::ServerCall call) -> crpc::Task<> {
       const crpc::CallOptions options{.deadline = call.get_deadline(), .metadata = call.get_metadata()};
-      const crpc::CallResult result = co_await peer_.call(kInline, call.request(), options);
+      const bool uses_client = decode_header(call.request()).call_id % 2 == 0;
+      const crpc::Session& peer = uses_client ? peer_ : endpoint_peers_.at(crpc::Endpoint::get_current());
+      const crpc::CallResult result = co_await peer.call(kInline, call.request(), options);
       call.forward_result(result);
     });
     server.register_method(kFail, [this](crpc::ServerCall call) {
@@ -101,6 +106,12 @@ class Service {
     std::atomic<std::uint64_t> length;
     std::atomic<std::uint64_t> stream_count;
   };
+
+  template <class Owner>
+  crpc::Session open_peer_session(Owner& owner) const {
+    return owner.open_session(crpc::ServerName(options_.list_addresses(1 - shard_index_, false)),
+                              {.service_name = format_service_name(1 - shard_index_)});
+  }
 
   /// While the flags are set, one thread hangs, and one call in 200 blocks for 5 to 20 ms.
   void block_thread(std::uint64_t call_id) {
@@ -172,7 +183,10 @@ class Service {
             const std::lock_guard task_lock(mutex_);
             calls.erase(record);
           }
-          send_response(call, header);
+          if (header.call_id % 4 != 0) return send_response(call, header);
+          server_->post_task(
+              header.call_id / 4 % options_.thread_count,
+              [header, call = std::move(call)](crpc::Endpoint&) mutable { send_response(call, header); });
         });
   }
 
@@ -180,7 +194,9 @@ class Service {
   ApiCall* records_ = options_.map_records();
   std::string hang_flag_ = fmt::format("hang-{}", options_.node_index);
   std::uint8_t shard_index_;
+  crpc::Server* server_ = nullptr;
   crpc::Session peer_;
+  std::map<const crpc::Endpoint*, crpc::Session> endpoint_peers_;
   std::atomic<bool> is_stalling_;
   std::atomic<bool> must_hang_;
   std::atomic<bool> must_recover_while_hung_;

@@ -27,7 +27,9 @@ void Workload::issue_calls() {
     return;
   }
   if (context_.abandons_calls && draw_integer(100) == 0) session_.cancel(last_call_id_);
-  const Method method = profile_.methods[draw_integer(profile_.methods.size())];
+  Method method = profile_.methods[draw_integer(profile_.methods.size())];
+  if (context_.must_recover_while_hung && (method == kDeferred || method == kWithheld || method == kForward))
+    method = kWorkerPool;
   const int depth = profile_.depth * (context_.overloads && !needs_thread() ? 16 : 1);
   int count = std::min(depth - pending_count_, profile_.depth / 2 + 1);
   if (profile_.floods_client && context_.overloads) count = 200;
@@ -42,7 +44,8 @@ void Workload::replace_session() {
   session_ = context_.open_session(name, {.slot_count = profile_.slot_count,
                                           .max_queued_calls = 2000,
                                           .pin_incarnation = profile_.style == Style::kPinned,
-                                          .service_name = format_service_name(shard_index_)});
+                                          .service_name = format_service_name(shard_index_),
+                                          .connection_index = index_ % 7 == 0 ? 1U : 0U});
   if (profile_.style == Style::kRetrying)
     session_ = crpc::make_retrying_session(session_, {.resolution_timeout = kResolutionTimeout});
 }
@@ -78,7 +81,8 @@ void Workload::issue_call(Method method) {
   const RequestHeader header{
       call_id, std::uint32_t{sizeof header} + draw_integer(profile_.max_message_bytes - sizeof header),
       draw_integer(profile_.max_message_bytes),
-      draw_integer(is_inline ? max_inline_us : profile_.max_handler_us + 1), profile_.slot_count};
+      draw_integer(is_inline ? max_inline_us : profile_.max_handler_us + 1),
+      profile_.slot_count == 0 ? 1024 : profile_.slot_count};
   const crpc::Buffer request = encode_request(header);
   crpc::Metadata metadata;
   if (call_id % 101 == 0) metadata.set("id", std::to_string(call_id));
@@ -182,7 +186,7 @@ void Workload::verify_response(const RequestHeader& header, const crpc::CallResu
 
 void Workload::record_success(const ApiCall& record) {
   const int preferred_index = 2 * shard_index_ + (context_.has_reversed_addresses.at(shard_index_) ? 1 : 0);
-  if (!context_.requires_preferred_server || has_one_address() || record.method == kRedirect ||
+  if (context_.must_recover_while_hung || has_one_address() || record.method == kRedirect ||
       record.run_server_index == preferred_index)
     success_time_ = record.submit_time;
 }

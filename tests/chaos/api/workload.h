@@ -11,7 +11,7 @@ enum class Style : std::uint8_t { kCallback, kPinned, kRetrying, kAwaited, kBloc
 
 struct Profile {
   Style style;
-  std::uint32_t slot_count;
+  std::uint32_t slot_count;  ///< Zero selects the default, which grows to 1,024.
   int depth;
   std::uint32_t max_message_bytes;
   std::uint32_t max_handler_us;
@@ -29,8 +29,8 @@ struct ClientContext : ProcessOptions {
   std::atomic<bool>
       abandons_calls;  ///< Short timeouts, cancellations, closed sessions and superseded streams.
   std::atomic<bool> overloads;
-  /// Only a call that ran on the first address of its name counts as a success.
-  std::atomic<bool> requires_preferred_server;
+  /// A success on any server of the shard counts, and no call waits for a task of one server thread.
+  std::atomic<bool> must_recover_while_hung;
   std::array<std::atomic<bool>, kShardCount> has_reversed_addresses;
   std::atomic<std::int64_t> unresolved_count;
   std::atomic<std::uint16_t> session_count;
