@@ -29,7 +29,7 @@ void Workload::issue_calls() {
   if (context_.abandons_calls && draw_integer(100) == 0) session_.cancel(last_call_id_);
   Method method = profile_.methods[draw_integer(profile_.methods.size())];
   if (context_.must_recover_while_hung && (method == kDeferred || method == kWithheld || method == kForward))
-    method = kWorkerPool;
+    method = kInline;
   const int depth = profile_.depth * (context_.overloads && !needs_thread() ? 16 : 1);
   int count = std::min(depth - pending_count_, profile_.depth / 2 + 1);
   if (profile_.floods_client && context_.overloads) count = 200;
