@@ -144,13 +144,19 @@ class RecordingClient:
                 record.record_resolution(result.resolve_outcome_blocking())
             time.sleep(0.02 if self._arguments.light else 0)
 
+    async def _resolve_call(self, record: RecordedCall, result: crpc.CallResult[bytes]) -> None:
+        record.record_resolution(await result.resolve_outcome())
+
     async def _issue_awaited_calls(self, shard_index: int) -> None:
+        # A hung server thread delays resolutions, so the next call does not wait for them.
+        resolutions = []
         while not self._is_stopped:
             record, call = self._start_call(shard_index)
             self._finish_call(shard_index, record, result := await call.wait_for_result())
             if result.execution == crpc.Execution.UNKNOWN:
-                record.record_resolution(await result.resolve_outcome())
+                resolutions.append(asyncio.create_task(self._resolve_call(record, result)))
             await asyncio.sleep(0.02 if self._arguments.light else 0.001)
+        await asyncio.gather(*resolutions)
 
 
 if __name__ == "__main__":
