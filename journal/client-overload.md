@@ -49,11 +49,17 @@ Goodput in calls/s. Each row adds to those above it.
 | A mutex that spins before it blocks | one retrying session with 1,024 slots, 600k | 210k | 308k |
 | The table's spare objects follow the number in use, instead of 64 | the same | 308k | 600k |
 | The submitting thread refuses while the session's queue is full | one session with 32 slots, 6M | 242k | 307k |
+| A retried call completes without the session's mutex | one retrying session with 32 slots, 1M | 418k | 950k |
+| | with 1,024 slots, as fast as one thread submits | 623k | 3.0M |
+
+The last two rows are single runs, and the host's placement of the threads moves them by a factor of two. One overloaded retrying session
+with the default slots still falls from about 700k to between 340k and 550k. Without any retries it falls to about 550k, so most of the
+loss is not retries; the likely cause is the two cache lines of the session that both threads write for each call.
 
 A retried call had cost 4 us: three allocations that one thread made and another freed, and four cache misses to erase a hash node.
 
-Wrong guess: the refusals on the endpoint's thread were taken for the cause of the last row's low rate. Most of it was that both
-threads blocked between round trips ([idle-spinning.md](idle-spinning.md)).
+Wrong guess: the refusals on the endpoint's thread were taken for the cause of the low rate with 32 slots. Most of it was that both
+threads blocked between round trips ([idiomatic-calls.md](idiomatic-calls.md)).
 
 ## Tests
 

@@ -4,7 +4,7 @@
 
 A new `Client` that stepped from idle to 3.3M calls/s stalled for 20 to 100 ms and failed thousands of calls. `perf record -e
 page-faults` put 18% of the process's faults in `sysmalloc` on the client's threads, about 3.3 MB each, and 7% in the kernel's copy
-into the receive buffers. The steady state needs under 0.5 MB per thread. The rest is a feedback loop: glibc grows a thread's heap
+into the receive buffers. By estimate the steady state needs under 0.5 MB per thread. The rest is a feedback loop: glibc grows a thread's heap
 with one `mprotect` per few blocks, that takes the address space's write lock, all threads wait for it, and their backlog needs more
 memory.
 
@@ -35,4 +35,19 @@ busy machine, alternating. Every run is listed.
 | The same with warm servers | 107; 101; 108; 105 | 0 in all | 4.0, 4.3, 3.4, 3.6 |
 
 The benchmark's servers are plain endpoints in the client's address space, so their own faults stalled it too; it now warms them
-first. The remaining 17 faults per thread are containers that grow outside the pools.
+first. The remaining 17 faults per thread are probably containers that grow outside the pools.
+
+## The gateway at full size
+
+3.3M calls/s to 400 servers with 1% loss from a new `Client`, with 3 producer, 9 client and 18 server threads. The virtual machine ran
+nothing else, but its vCPUs waited for the host for 1.2 to 2.1% of their time. Three runs each; no call failed, and with loss 2.2 to 2.4% were resent.
+
+| Run | Calls/s | p50, ms | p99, ms | p99.9, ms |
+|---|---|---|---|---|
+| The first second | 3.26M to 3.29M | 0.63, 0.94, 1.2 | 3.2, 4.6, 15 | 6.5, 8.9, 20 |
+| 10 s | 3.30M | 0.89, 0.93, 0.98 | 4.3, 5.7, 20 | 7.5, 12, 46 |
+| The first second without loss | 3.28M | 0.82, 0.91, 1.1 | 2.9, 4.7, 5.4 | 6.8, 7.0, 7.3 |
+
+The rate holds and the SLO does not. Neither the first second nor the loss explains the tail. The host's share alone can exceed 1% of
+the calls, but the median is too high as well. A thread serves 44 connections, and a resent call needs two passes over them, so a p99 of
+1 ms needs under 10 us per exchange. The kernel takes 62% of these threads' time, and on loopback that includes the delivery to the server.

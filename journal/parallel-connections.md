@@ -33,4 +33,7 @@ A greedy client now reaches every thread, as that many greedy processes would.
 | 512 with 1,024 slots | 45.3 (43.8) | 192 (188) | 375 (321) |
 | 512 in 16 sessions | | 191 (187) | |
 
+A later series alternated with f66760e, with default slots and four threads: 150 (140) against 40.8 (40.0) with 32 calls, and 172 (171)
+against 41.2 (40.2) with 512. That is 3.5 and 4.0 times the rate of one thread.
+
 Handlers without work never set the flag, because the client's thread saturates first.
