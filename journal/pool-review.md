@@ -27,10 +27,10 @@ The substitute and the periodic wake-up had no test. Each now has one, which fai
 - `handler_aborted` was accepted after any end of a multi-threaded process. Only an exit explains it.
 - The check of `max_deferred_calls` still allows one further call per method on a multi-threaded server, because its gauges lag by a poll.
 - Of 70,000 new seeds, two failed. In 39894, a delayed datagram started a deferred handler during the liveness check, which now waits
-  for it. In 56655, a call with a timeout of zero completed five polls late. The likely cause is the limit of four connections per poll,
-  for which the guarantees allow 1 ms and the checker does not; that was not confirmed.
+  for it. In 56655, a call with a timeout of zero completed five polls late. More than four connections were due in each of them,
+  for which the guarantees allow 1 ms. The checker cannot see that, and stays as it is.
 - The history checks of routing (3,000 new seeds, 113,000 redirects) and of streams (101 new seeds, 10,900 resumed streams) overlap
-  crashes, pauses, partitions and loss, and passed. The streams' check has redirects and lists of addresses, but no `set_addresses`.
+  crashes, pauses, partitions and loss, and passed. The streams' check lacked `set_addresses`; with it, 183 further seeds passed.
 
 ## A sharded service from the docs
 

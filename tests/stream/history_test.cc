@@ -46,7 +46,7 @@ class StreamScenario {
           },
           {.thread_count = 1 + draw_below(3), .log = discard_log}));
     }
-    const ServerName name(std::vector{nodes_[0]->get_address(), nodes_[1]->get_address()});
+    const ServerName name = name_.emplace(std::vector{nodes_[0]->get_address(), nodes_[1]->get_address()});
     // Two machines may write the same log, as an old and a new primary do.
     for (int index = 0; index < 3; ++index) {
       const Tuning tuning{.give_up_timeout = draw_below(2) == 0 ? Duration(200ms) : Duration(30s)};
@@ -64,6 +64,7 @@ class StreamScenario {
     for (int step = 0; step < 25; ++step) {
       simulation_.run_for(1ms * draw_below(150));
       inject_fault();
+      if (draw_below(5) == 0) replace_addresses();
     }
     simulation_.run_for(2s);  // Every fault ends.
     simulation_.heal_partitions();
@@ -81,6 +82,13 @@ class StreamScenario {
   };
 
   std::size_t draw_below(std::size_t limit) { return random_() % limit; }
+
+  void replace_addresses() {
+    const std::size_t index = draw_below(servers_.size());
+    std::vector addresses{nodes_[index]->get_address()};
+    if (draw_below(2) == 0) addresses.push_back(nodes_[1 - index]->get_address());
+    name_->set_addresses(addresses);
+  }
 
   void inject_fault() {
     const std::size_t index = draw_below(nodes_.size());
@@ -222,6 +230,7 @@ class StreamScenario {
   std::shared_ptr<int> handler_token_ = std::make_shared<int>();
   std::size_t writer_count_ = 0;
   bool is_stopping_ = false;
+  std::optional<MutableServerName> name_;
   std::array<Server*, 2> servers_{};
   /// The servers come first.
   std::vector<testing::Node*> nodes_;
