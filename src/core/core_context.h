@@ -6,7 +6,7 @@
 #include "core/admission/response_memory.h"
 #include "core/batch_writer.h"
 #include "core/congestion/batch_delay_controller.h"
-#include "core/congestion/link_load.h"
+#include "core/congestion/link_meter.h"
 #include "core/path/path_error_log.h"
 #include "core/path/source_port_pool.h"
 #include "crpc/options.h"
@@ -76,8 +76,9 @@ class CoreContext {
   PacketProtector protector;
   BatchWriter writer;
   BlockPool pool;
-  LoadMeter client_load;
-  LoadMeter server_load;
+  /// Of the outgoing and of the incoming connections.
+  LinkMeterPort client_link;
+  LinkMeterPort server_link;
   DatagramSink& sink;
   SourcePortPool source_ports;
   PathErrorLog path_errors;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "core/congestion/link_meter.h"
 #include "crpc/statistics.h"
 #include "transport/socket_group.h"
 #include "transport/transport.h"
@@ -31,6 +32,8 @@ struct Environment {
   /// Set for the threads of a multi-threaded Server. Their own transports carry only outgoing connections.
   std::shared_ptr<SocketPool> pool;
   std::size_t thread_index = 0;
+  /// Set for the threads of a Server or Client, whose outgoing connections share a link.
+  std::shared_ptr<LinkMeter> client_link_meter;
   /// The real sockets of `pool`. They are created in order of index.
   std::shared_ptr<SocketGroup> sockets;
 };

@@ -61,6 +61,7 @@ EventLoop::EventLoop(Endpoint& owner, const EndpointOptions& options, Environmen
                                                    [waker = waker_] { waker->wake_endpoint(); })
                   : nullptr),
       receiver_(*transport_, context_, &client_.get_connections(), server_.get()) {
+  if (environment.client_link_meter) context_.client_link = LinkMeterPort(environment.client_link_meter);
   context_.shares_thread = !wait_until_;
   client_.get_connections().set_wake_callback([waker = waker_] { waker->wake_endpoint(); });
   if (server_) {

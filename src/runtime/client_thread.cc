@@ -71,9 +71,10 @@ struct ClientThread::CallExtension {
   std::size_t metadata_bytes;
 };
 
-ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_bytes)
+ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_bytes,
+                           std::shared_ptr<LinkMeter> link_meter)
     // After a stall, the calls of a full ring arrive at once.
-    : EndpointThread(options, Environment{}, ring_bytes),
+    : EndpointThread(options, Environment{.client_link_meter = std::move(link_meter)}, ring_bytes),
       limits_(options.limits),
       loop_(EventLoop::get_loop(get_endpoint())),
       engine_(loop_.get_client()),

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "core/congestion/link_meter.h"
 #include "endpoint/call_source.h"
 #include "endpoint/retry_budget.h"
 #include "runtime/drain_rate_estimator.h"
@@ -40,7 +41,8 @@ struct SessionTarget : std::enable_shared_from_this<SessionTarget> {
 /// submitting thread refuses those that would wait too long (journal/client-overload.md).
 class ClientThread final : public EndpointThread, private CallSource {
  public:
-  ClientThread(const EndpointOptions& options, std::size_t ring_bytes);
+  ClientThread(const EndpointOptions& options, std::size_t ring_bytes,
+               std::shared_ptr<LinkMeter> link_meter = nullptr);
 
   CallId submit_call(SessionTarget& target, const Submission& submission, const CallOptions& options,
                      CallCallback&& callback);

@@ -89,10 +89,12 @@ Server::Server(const ServerOptions& options) : state_(std::make_unique<State>(op
         make_thread_options(0), options.thread_count, detail::fill_from_system_entropy,
         [&](std::size_t /*socket_index*/) { return detail::Environment{.sockets = sockets}; });
   }
+  const auto client_link_meter = std::make_shared<detail::LinkMeter>();
   for (std::size_t index = 0; index < options.thread_count; ++index) {
     const auto thread = std::make_shared<detail::EndpointThread>(
         make_thread_options(index),
-        detail::Environment{.pool = pool, .thread_index = index, .sockets = sockets},
+        detail::Environment{
+            .pool = pool, .thread_index = index, .client_link_meter = client_link_meter, .sockets = sockets},
         options.limits.max_server_memory_bytes / kReservedMemoryDivisor);
     state_->threads.add_thread(thread);
     detail::register_builtin_methods(thread->get_endpoint(), state_->threads);

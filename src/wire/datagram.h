@@ -147,7 +147,7 @@ struct ClientHeader {
       0;  ///< The client's rate code while it fills its window, and otherwise zero.
 };
 
-/// What an endpoint measures over its backlogged connections, which are taken to share its link.
+/// What a server or client measures over its cwnd-limited flows, which are taken to share its link.
 struct LinkLoad {
   std::uint8_t total_rate;  ///< A rate code.
   std::uint8_t mean_rate;   ///< A rate code. Each connection's rate is weighted by its bytes.

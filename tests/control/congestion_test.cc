@@ -120,6 +120,40 @@ TEST(Uncongested, JitterAndRandomLossDoNotCollapseTheWindow) {
   }
 }
 
+// A policer drops what exceeds its rate without any queue, so only loss shows it.
+TEST(Loss, PolicerDropsFewPackets) {
+  for (const auto& [latency, sender_count] : {std::pair{20us, 1}, {20us, 8}, {500us, 1}}) {
+    constexpr double kBytesPerSecond = 200e6 / 8;
+    constexpr double kBucketBytes = 30000;
+    Workload workload;
+    Simulation& simulation = workload.simulation;
+    simulation.set_default_link({.latency = latency});
+    Node& server = simulation.add_server(register_sized_method);
+    for (int index = 0; index < sender_count; ++index) {
+      workload.add_stream(simulation.add_client().open_session(server), {kChunkBytes, 32})
+          .start_closed_loop(4);
+    }
+    double token_bytes = 0;
+    TimePoint refill_time = simulation.get_time();
+    simulation.set_send_filter([&](const Datagram& datagram) {
+      if (datagram.destination != server.get_address()) return Verdict::kForward;
+      const auto elapsed = simulation.get_time() - std::exchange(refill_time, simulation.get_time());
+      token_bytes = std::min(kBucketBytes,
+                             token_bytes + kBytesPerSecond * std::chrono::duration<double>(elapsed).count());
+      if (token_bytes < static_cast<double>(datagram.bytes.size())) return Verdict::kDrop;
+      token_bytes -= static_cast<double>(datagram.bytes.size());
+      return Verdict::kForward;
+    });
+    workload.measure_interval(500ms, 1s);
+    simulation.set_send_filter({});
+    const double payload_bytes = workload.sum_counts(&CallStream::ok_count) * kChunkBytes;
+    const auto drop_count =
+        static_cast<double>(simulation.get_statistics().link_drops - workload.network_before.link_drops);
+    EXPECT_LT(drop_count / (drop_count + payload_bytes / 1396), 0.31) << sender_count << " senders";
+    EXPECT_GT(payload_bytes, 0.8 * kBytesPerSecond) << sender_count << " senders";
+  }
+}
+
 TEST(Loss, OnePercentKeepsNinetyPercentOfTheRate) {
   for (const LinkOptions& link : {LinkOptions{.latency = 5us}, LinkOptions{.latency = 50us}}) {
     LinkOptions lossy_link = link;

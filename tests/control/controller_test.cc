@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "core/congestion/congestion_controller.h"
+#include "core/congestion/flow_pair.h"
 
 namespace crpc::detail {
 namespace {
@@ -16,22 +16,23 @@ TEST(RateCode, RoundsToWithinSevenPercent) {
   EXPECT_EQ(encode_rate(1e30), kResumedRateCode - 1);
 }
 
-TEST(LoadMeter, WeightsTheRatesOfBackloggedConnectionsByBytes) {
-  LoadMeter meter;
+TEST(LinkMeter, WeightsTheRatesOfCwndLimitedConnectionsByBytes) {
+  LinkMeterPort meter;
   TimePoint now{1h};
   for (int step = 0; step < 1000; ++step) {
     meter.update_load(now += 100us);
-    meter.record_packet(LoadMeter::kReceived, 1000, encode_rate(10));
-    meter.record_packet(LoadMeter::kReceived, 3000, encode_rate(30));
-    meter.record_packet(LoadMeter::kReceived, 9000, 0);
+    meter.record_arrival(now, encode_rate(10));
+    meter.record_packet(LoadReport::kReceived, 1000, encode_rate(10));
+    meter.record_packet(LoadReport::kReceived, 3000, encode_rate(30));
+    meter.record_packet(LoadReport::kReceived, 9000, 0);
   }
-  EXPECT_NEAR(decode_rate(meter.get_load().total_rate), 40, 3);
-  EXPECT_NEAR(decode_rate(meter.get_load().mean_rate), 25, 2);
+  EXPECT_NEAR(decode_rate(meter.get_meter().get_load(now).total_rate), 40, 3);
+  EXPECT_NEAR(decode_rate(meter.get_meter().get_load(now).mean_rate), 25, 2);
 }
 
 /// Returns the total rate after bursts of 100 bytes/us that take a quarter of the time.
 double measure_bursts(int burst_count, int packets_per_burst, std::uint8_t first_rate_code) {
-  LoadMeter meter;
+  LinkMeterPort meter;
   TimePoint now{1h};
   meter.update_load(now);
   for (int index = 0; index < burst_count * packets_per_burst; ++index) {
@@ -39,14 +40,14 @@ double measure_bursts(int burst_count, int packets_per_burst, std::uint8_t first
     now += is_after_pause ? 30us * packets_per_burst : 10us;
     meter.update_load(now);
     meter.record_arrival(now, is_after_pause ? first_rate_code : encode_rate(1));
-    meter.record_packet(LoadMeter::kReceived, 1000, encode_rate(1));
+    meter.record_packet(LoadReport::kReceived, 1000, encode_rate(1));
   }
-  return decode_rate(meter.get_load().total_rate);
+  return decode_rate(meter.get_meter().get_load(now).total_rate);
 }
 
-TEST(LoadMeter, ReportsItsFirstPackets) { EXPECT_NEAR(measure_bursts(1, 30, encode_rate(1)), 100, 10); }
+TEST(LinkMeter, ReportsItsFirstPackets) { EXPECT_NEAR(measure_bursts(1, 30, encode_rate(1)), 100, 10); }
 
-TEST(LoadMeter, LeavesOutOnlyThePausesOfIdleConnections) {
+TEST(LinkMeter, LeavesOutOnlyThePausesOfIdleConnections) {
   EXPECT_GT(measure_bursts(40, 100, kResumedRateCode), 70);
   EXPECT_LT(measure_bursts(40, 100, encode_rate(1)), 35);
 }
@@ -74,16 +75,16 @@ class IncastSender {
   }
 
  private:
-  CongestionController controller_{1};
+  CongestionController controller_{TrafficClass::kSmall, 1};
   AckSample sample_;
 };
 
-TEST(QueueBudget, InitialWindowShrinksWithTheNumberOfSenders) {
+TEST(QueueTarget, InitialWindowShrinksWithTheNumberOfSenders) {
   EXPECT_GE(IncastSender(1).run_round(0us).window_bytes, 8 * 1400U);
   EXPECT_LE(IncastSender(300).run_round(0us).window_bytes, 1400U);
 }
 
-TEST(QueueBudget, WindowBelowOneDatagramAdmitsOnlyOneEvenIfItIsNotFull) {
+TEST(QueueTarget, WindowBelowOneDatagramAdmitsOnlyOneEvenIfItIsNotFull) {
   IncastSender sender(300);
   for (int round = 0; round < 30; ++round) sender.run_round(500us);
   const SendLimits& limits = sender.run_round(500us);
@@ -91,14 +92,7 @@ TEST(QueueBudget, WindowBelowOneDatagramAdmitsOnlyOneEvenIfItIsNotFull) {
   EXPECT_LT(limits.window_bytes, 1000U);
 }
 
-TEST(QueueBudget, FullQueueOutweighsTheMoveTowardTheMeanAmongThousandsOfSenders) {
-  constexpr int kSenderCount = 4000;
-  IncastSender sender(kSenderCount);
-  for (int round = 0; round < 200; ++round) sender.run_round(500us);
-  EXPECT_GT(sender.run_round(500us).ack_gap_ns_per_byte, 1.25 * 8 * kSenderCount);
-}
-
-TEST(QueueBudget, AckGapOutlastsTheDiscoveryOfAShorterBaseRtt) {
+TEST(QueueTarget, AckGapOutlastsTheDiscoveryOfAShorterBaseRtt) {
   IncastSender sender(300);
   sender.set_base_rtt(1ms);
   for (int round = 0; round < 100; ++round) sender.run_round(140us);
@@ -127,11 +121,11 @@ struct ScriptedSender {
     return controller.get_limits();
   }
 
-  CongestionController controller{1};
+  CongestionController controller{TrafficClass::kSmall, 1};
   AckSample sample{.now = TimePoint{1h}, .base_rtt = 20us, .client_count = 1};
 };
 
-TEST(QueueBudget, OneStallCostsLessThanHalfOfTheWindow) {
+TEST(QueueTarget, OneStallCostsLessThanHalfOfTheWindow) {
   ScriptedSender sender(1);
   sender.sample.base_rtt = 1ms;
   std::size_t window = 11200;
@@ -139,18 +133,19 @@ TEST(QueueBudget, OneStallCostsLessThanHalfOfTheWindow) {
   EXPECT_GT(sender.run_rounds(1, window, 50ms).window_bytes, window * 3 / 4);
 }
 
-TEST(QueueBudget, SenderAboveTheMeanRateDoesNotGrowBesideAQueue) {
+TEST(QueueTarget, SenderAboveTheMeanRateDoesNotGrowBesideAQueue) {
   ScriptedSender sender(2);
+  sender.run_rounds(1, 5000, 0us);  // A flow that has sent less takes the next delay for its floor.
   EXPECT_LT(sender.run_rounds(8, 6000, 50us).window_bytes, 9000U);
 }
 
-TEST(QueueBudget, TimeoutsDoNotRaiseTheWindowOfAnIncastSender) {
+TEST(QueueTarget, TimeoutsDoNotRaiseTheWindowOfAnIncastSender) {
   ScriptedSender sender(32);
   const std::size_t window = sender.run_rounds(1, 11200, 300us, 10ms).window_bytes;
   EXPECT_LT(sender.run_rounds(8, 11200, 300us, 10ms).window_bytes, window + 2800);
 }
 
-TEST(QueueBudget, LossDoesNotCollapseAWindowThatWaitsInAHost) {
+TEST(QueueTarget, LossDoesNotCollapseAWindowThatWaitsInAHost) {
   for (Duration AckSample::*host_delay : {&AckSample::ack_delay, &AckSample::client_delay}) {
     ScriptedSender sender(32);
     sender.sample.*host_delay = 3ms;
@@ -160,60 +155,51 @@ TEST(QueueBudget, LossDoesNotCollapseAWindowThatWaitsInAHost) {
   }
 }
 
-TEST(QueueBudget, SenderAboveItsShareIsBackloggedWithoutAFullWindow) {
+TEST(QueueTarget, SenderAboveItsShareIsCwndLimitedWithoutAFullWindow) {
   ScriptedSender sender(300);
   sender.sample.client_delay = 1ms;
-  EXPECT_NE(sender.run_rounds(1, 1400, 200us).backlogged_rate, 0);
+  sender.run_rounds(1, 1400, 200us);
+  EXPECT_NE(sender.controller.get_rate_code(), 0);
 }
 
-TEST(QueueBudget, ShortCallsBesideAnIncastAreNotDelayed) {
+TEST(QueueTarget, ShortCallsBesideAnIncastAreNotDelayed) {
   EXPECT_EQ(ScriptedSender(300).run_rounds(500, 120, 500us).ack_gap_ns_per_byte, 0);
 }
 
-/// A floor estimator that gets one sample per 10 ms.
-struct DrainedPath {
-  /// Returns the floor after a drain whose samples have `delay`, or `other_delay` before it.
-  double run_drain(Duration delay, Duration other_delay) {
-    for (bool has_started = false; !has_started || estimator.is_draining();) {
+/// An RttProber that gets one sample per 10 ms.
+struct ProbedPath {
+  /// Returns the floor after an RTT probe whose samples have `delay`, or `other_delay` before it.
+  double run_probe(Duration delay, Duration other_delay) {
+    for (bool has_started = false; !has_started || prober.is_probing();) {
       sample.send_time = sample.now + 10ms;
       sample.network_rtt = sample.base_rtt + (has_started ? delay : other_delay);
       sample.now = sample.send_time + sample.network_rtt;
       sample.load.clock = static_cast<std::uint16_t>(sample.now.time_since_epoch() / kLoadClockTick);
-      if (estimator.start_due_drain(sample, 10000)) {
+      if (prober.start_due_probe(sample, 10000)) {
         has_started = true;
-        estimator.join_drain();
+        prober.join_probe();
       }
-      estimator.record_ack(sample, 1e6);
+      prober.record_ack(sample, 1e6);
     }
-    return estimator.get_floor();
+    return prober.get_floor();
   }
 
-  /// Returns the budget of an only sender at 100 bytes/us after 200 rounds behind 500 us of jitter.
-  double settle_budget(double delay, double loss_rate) {
-    for (int index = 0; index < 5; ++index) run_drain(500us, 0us);
-    QueueBudget budget;
+  /// Returns the target of an only sender at 100 bytes/us after 200 rounds behind 500 us of jitter.
+  double settle_target(double delay, double loss_rate) {
+    for (int index = 0; index < 5; ++index) run_probe(500us, 0us);
+    QueueTarget target;
     for (int round = 0; round < 200; ++round)
-      budget.record_round({{.rate = 100}, 1e6, delay, delay, loss_rate}, estimator);
-    return budget.get_bytes();
+      target.update_for_small_calls({.rate = 100}, delay, loss_rate, prober);
+    return target.get_bytes();
   }
 
-  DelayFloorEstimator estimator;
+  RttProber prober;
   AckSample sample{.now = TimePoint{}, .base_rtt = 20us};
 };
 
-TEST(DelayFloor, StallDuringADrainWithFewSamplesRaisesItLittle) {
-  DrainedPath path;
-  for (int index = 0; index < 5; ++index) path.run_drain(50us, 50us);
-  EXPECT_NEAR(path.estimator.get_floor(), 50, 5);
-  EXPECT_LT(path.run_drain(3ms, 3ms), 160);
-}
-
-TEST(DelayFloor, BudgetCoversJitterWithAMargin) { EXPECT_GT(DrainedPath().settle_budget(500, 0.01), 90000); }
-TEST(DelayFloor, BudgetGrowsLikeATcpWindowWithoutLoss) {
-  EXPECT_GT(DrainedPath().settle_budget(500, 0), 1.3 * DrainedPath().settle_budget(500, 0.01));
-}
-TEST(DelayFloor, BudgetFallsBelowAQueueThatOverflows) {
-  EXPECT_LT(DrainedPath().settle_budget(700, 0.1), 70000);
+TEST(DelayFloor, TargetCoversJitterWithAMargin) { EXPECT_GT(ProbedPath().settle_target(500, 0.01), 90000); }
+TEST(DelayFloor, TargetFallsBelowAQueueThatOverflows) {
+  EXPECT_LT(ProbedPath().settle_target(700, 0.1), 70000);
 }
 
 }  // namespace

@@ -1,32 +1,11 @@
 // The goals of control for a server whose processor is the limit, before, during and after an overload.
 
-#include <gtest/gtest.h>
-
-#include "control/simulator/named_scenarios.h"
-#include "control/simulator/score.h"
-#include "control/simulator/shapes.h"
+#include "control/goal_expectations.h"
 
 namespace crpc::testing {
 namespace {
 
 using namespace std::chrono_literals;
-
-/// Runs `scenario` with the test's seed, and expects it to meet every target that it has.
-void expect_goals_to_be_met(Scenario scenario) {
-  scenario.seed = get_test_seed();
-  const Score score = score_scenario(scenario);
-  int judged_count = 0;
-  for (const Goal goal : kGoals) {
-    const std::optional<bool> is_met = meets_goal(scenario, score, goal);
-    judged_count += is_met ? 1 : 0;
-    EXPECT_NE(is_met, false) << get_goal_name(goal) << " is " << get_goal_value(score, goal);
-  }
-  EXPECT_GT(judged_count, 0);
-}
-
-void expect_goals_to_be_met(std::string_view name) {
-  expect_goals_to_be_met(get_named_scenario(name, get_test_seed()));
-}
 
 TEST(OverloadScenario, NoCallFailsAfterALoadSpike) { expect_goals_to_be_met("load-spike"); }
 

@@ -258,9 +258,9 @@ TEST_F(BusyClientTest, ScatterGatherRoundsAreNotDelayed) {
 TEST(ProbeTest, FirstProbeOnALossyPathCopiesCallsThatWaitedForALongBatchDelay) {
   for (const unsigned batch_delay_us : {0U, 700U}) {
     Statistics statistics;
-    LoadMeter load;
-    CongestionController congestion(1);
-    LossRecovery recovery(20us, congestion, statistics, load);
+    LinkMeterPort link;
+    FlowPair flows(link, 1);
+    LossRecovery recovery(20us, flows, statistics);
     recovery.record_missing_reply();
     EXPECT_TRUE(recovery.record_probe(TimePoint(1s)));
     recovery.record_packet(detail::TrafficClass::kSmall, 0, TimePoint(1s));

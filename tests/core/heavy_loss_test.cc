@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 // A queue of two datagrams: the ack of a batch's first datagram ends a round before the other losses show.
 TEST(HeavyLossTest, RoundsWithoutLossDoNotUndoTheDecrease) {
-  CongestionController controller(1);
+  CongestionController controller(TrafficClass::kSmall, 1);
   TimePoint now{1h};
   for (int round = 0; round < 100; ++round) {
     const std::size_t window_bytes = controller.get_limits().window_bytes;

@@ -20,6 +20,8 @@ class BacklogLimiter {
   }
 
   double get_throughput() const { return throughput_; }
+  /// True if the latest sample far exceeded the earlier ones, as while congestion windows grow.
+  bool is_throughput_growing() const { return is_growing_; }
   bool is_overloaded(TimePoint now) const { return detector_.is_overloaded(now); }
 
   bool admit_work(double demand, TimePoint now) {
@@ -59,6 +61,7 @@ class BacklogLimiter {
   void end_sample(TimePoint now) {
     const double sample =
         compute_rate(std::exchange(sample_amount_, 0), now - std::exchange(sample_start_time_, now));
+    is_growing_ = sample > 2 * throughput_;
     // It falls slowly, because refusals cause a dip while the remaining congestion windows grow.
     throughput_ = throughput_ == kUnknownThroughput
                       ? sample
@@ -70,6 +73,7 @@ class BacklogLimiter {
 
   OverloadDetector detector_;
   bool has_refusal_ = false;
+  bool is_growing_ = false;
   /// Of the previous sample, and its maximum during the overload.
   double throughput_ = kUnknownThroughput;
   double max_throughput_ = 0;

@@ -26,7 +26,8 @@ bool TransferBacklog::is_too_long(double timeout_fraction, TimePoint now) {
 void TransferBacklog::record_progress(std::size_t byte_count, Duration timeout, TimePoint now) {
   const std::lock_guard lock(mutex_);
   if (limiter_.record_progress(static_cast<double>(byte_count), timeout, now))
-    limiter_.record_lateness(static_cast<double>(demand_) > limiter_.get_throughput(), now);
+    limiter_.record_lateness(
+        static_cast<double>(demand_) > limiter_.get_throughput() && !limiter_.is_throughput_growing(), now);
 }
 
 TrackedTransfer::TrackedTransfer(const Parameters& parameters, TransferBacklog& backlog,

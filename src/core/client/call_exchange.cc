@@ -76,7 +76,7 @@ void CallExchange::set_state(DetachedCall& call, CallState state) {
 void CallExchange::release_resources(DetachedCall& call) {
   erase_call(deadlines_, call);
   if (call.transfer) transfers_.release_credits(call);
-  call.transfer.reset();
+  transfers_.destroy_transfer(call);
   if (call.request_bytes > kMaxSmallMessageBytes) --call.session->large_request_count;
 }
 

@@ -10,7 +10,6 @@ namespace crpc::detail {
 namespace {
 
 constexpr int kProbesPerValidityPeriod = 4;
-constexpr Duration kMaxQueueBackoff = std::chrono::seconds(1);
 /// A destructor cannot wait for the ack of CLOSE, and a lost one delays the server's drain.
 constexpr int kFinalCloseCount = 2;
 constexpr CallError kConnectionForgotten{Status::kSessionReset, {"the server no longer has the connection"}};
@@ -40,10 +39,11 @@ ClientConnection::Link::Link(CoreContext& context, CallQueues& queues, const Pee
                              const Channel& opened_channel, const Welcome& welcome, Duration initial_rtt)
     : channel(opened_channel),
       exchange(context, queues, channel, peer.statistics),
-      congestion(static_cast<std::uint32_t>(welcome.handshake.client_connection_id ^ welcome.connection_id)),
-      recovery(initial_rtt, congestion, context.statistics, context.client_load),
+      flows(context.client_link,
+            static_cast<std::uint32_t>(welcome.handshake.client_connection_id ^ welcome.connection_id)),
+      recovery(initial_rtt, flows, context.statistics),
       mtu(context, channel, context.clock->get_time()),
-      scheduler(context, peer, channel, exchange, congestion, recovery, mtu),
+      scheduler(context, peer, channel, exchange, flows, recovery, mtu),
       incarnation(welcome.incarnation),
       thread_count((welcome.features & kThreadPoolFeature) != 0 ? std::uint16_t{welcome.thread_count} : 0),
       is_translated(welcome.owns_address == 0),
@@ -96,7 +96,7 @@ void ClientConnection::handle_welcome(const Welcome& welcome, const Address& sou
   select_peer_statistics();  // The server may have stated its service name.
   link_.emplace(context_, queues_, peer_, *channel, welcome, handshake_.estimate_rtt(arrival_time));
   welcome_source_ = source;
-  peer_.answer_delay = arrival_time - handshake_.get_first_hello_time();
+  peer_.answer_delay.record_answer(arrival_time - handshake_.get_first_hello_time(), arrival_time);
   silent_peer_entry_.set_silent(false);
   CallQueues::set_server_limits(peer_, welcome.max_slots, welcome.max_credits);
   set_state(State::kEstablished);
@@ -130,7 +130,7 @@ void ClientConnection::handle_reset(const Reset& reset, const Address& source, T
     ++context_.statistics.datagrams_stale;
     return;
   }
-  peer_.answer_delay = now - link_->recovery.get_send_time(reset.packet_number);
+  peer_.answer_delay.record_answer(now - link_->recovery.get_send_time(reset.packet_number), now);
   if (is_same_incarnation && peer_.connection == this &&
       link_->recovery.get_acked_send_time() == TimePoint{}) {
     peer_.eviction_count = handshake_.get_min_backoff_exponent() + 1;
@@ -172,36 +172,40 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   link_->scheduler.handle_ack(*ack, arrival_time);
   const TimePoint previous_send_time = link_->recovery.get_acked_send_time();
   link_->recovery.handle_ack(*ack, arrival_time, now);
-  if (const TimePoint send_time = link_->recovery.get_acked_send_time(); send_time != previous_send_time)
-    peer_.answer_delay = arrival_time - send_time;
+  const TimePoint send_time = link_->recovery.get_acked_send_time();
+  const bool has_ack_delay = (ack->flags & AckHeader::kDelayFlag) != 0;
+  const Duration ack_delay = kTick * std::int64_t{ack->ack_delay_ticks};
+  if (send_time != previous_send_time) {
+    peer_.answer_delay.record_answer(has_ack_delay ? ack_delay : arrival_time - send_time, arrival_time);
+    // A probe would now find the server's socket full.
+    if (peer_.answer_delay.is_long()) link_->recovery.postpone_probe(now + compute_min_backoff({}, now));
+  }
   silent_peer_entry_.set_silent(is_silent());
   DelayRecorder& delays = link_->exchange.get_delays();
   delays.begin_datagram(arrival_time, now, has_gap);
-  if ((ack->flags & AckHeader::kDelayFlag) != 0 && !is_reordered)
-    delays.record_network_rtt(peer_.answer_delay - kTick * std::int64_t{ack->ack_delay_ticks});
+  if (has_ack_delay && !is_reordered) delays.record_network_rtt(arrival_time - send_time - ack_delay);
   const ByteView frames = plaintext->subspan(sizeof(AckHeader));
   if (starts_with_path_frame(frames)) [[unlikely]]
     handle_path_frames(frames);
   const bool has_concurrent_calls = get_call_count() > 1;
   link_->exchange.handle_frames(*ack, frames, now);
   const bool has_small_call = link_->exchange.take_small_call_flag();
-  if (has_small_call) link_->congestion.get_pacer().record_small_call();
+  if (has_small_call) link_->flows.record_small_call();
   // Neither transfers nor calls that are made one at a time gain from a parallel connection.
   if (has_small_call && has_concurrent_calls && (ack->flags & AckHeader::kSaturationFlag) != 0) [[unlikely]]
     record_saturation(arrival_time);
-  if (!peer_.parallel_connections.empty() && peer_.connection == this &&
-      (ack->flags & AckHeader::kDelayFlag) != 0)
-    peer_.connection_count.record_ack_delay(kTick * std::uint32_t{ack->ack_delay_ticks}, arrival_time);
+  if (!peer_.parallel_connections.empty() && peer_.connection == this && has_ack_delay)
+    peer_.connection_count.record_ack_delay(ack_delay, arrival_time);
   detect_losses(arrival_time);
   delays.end_datagram();
-  if (get_call_count() + peer_.queued_count == 0) link_->congestion.record_idle_state();
+  link_->scheduler.detect_idle_flows();
 
   if ((ack->flags & AckHeader::kRetireFlag) != 0) {
     if (!awaits_inspection_ || get_call_count() + peer_.queued_count == 0) start_retirement();
   } else if (peer_.routes.is_searching()) {
     report_route_progress();
   }
-  if (is_comparing_ports_ || link_->congestion.get_loss_rate() > PortComparison::kMinLossRate) [[unlikely]]
+  if (is_comparing_ports_ || link_->flows.get_path_loss_rate() > PortComparison::kMinLossRate) [[unlikely]]
     compare_source_ports(now);
   give_up_hung_calls(now);
   if (state_ == State::kClosing && link_->recovery.get_probe_time() == TimePoint::max())
@@ -233,16 +237,19 @@ void ClientConnection::detect_losses(TimePoint receive_horizon) {
       });
 }
 
-// Probes and HELLOs are outside the congestion window. If the clients sent several per queueing delay of the
-// server, its queue would feed itself. The PTO follows that delay too slowly, and a new connection has none.
-Duration ClientConnection::compute_min_backoff(Duration silence_duration) const {
-  Duration queue_backoff = std::min(peer_.answer_delay, kMaxQueueBackoff);
-  if (link_) queue_backoff = std::min(queue_backoff, link_->validity_period / kProbesPerValidityPeriod);
-  return std::max(queue_backoff, silent_peer_entry_.compute_min_backoff(silence_duration));
+Duration ClientConnection::compute_min_backoff(Duration silence_duration, TimePoint now) const {
+  Duration queue_backoff = peer_.answer_delay.compute_backoff(now);
+  Duration fleet_backoff = silent_peer_entry_.compute_min_backoff(silence_duration);
+  if (link_) {
+    queue_backoff = std::min(queue_backoff, link_->validity_period / kProbesPerValidityPeriod);
+    fleet_backoff = std::min(fleet_backoff, link_->recovery.get_max_probe_interval());
+  }
+  return std::max(queue_backoff, fleet_backoff);
 }
 
 CallError ClientConnection::record_timeout(const Call& call) {
   if (!link_) return handshake_.explain_timeout(call.get_timeout_us());
+  link_->recovery.record_call_timeout(call.deadline - call.submit_time);
   // The calls that expire while the server is silent say nothing of its capacity.
   if (!call.is_transmitted && !is_silent()) link_->exchange.get_shedder().record_failure(call, call.deadline);
   const char* format = "the call was not answered within its timeout of {value} us";
@@ -377,10 +384,6 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
   if (state_ > State::kRetiring) return;
 
   admit_queued_calls(now);
-  if (get_call_count() > 0 &&
-      link_->congestion.resume_sending(now - link_->recovery.get_acked_send_time(),
-                                       link_->recovery.get_rtt().get_smoothed_rtt(), now))
-    context_.client_load.record_arrival(now, kResumedRateCode);
   if (state_ == State::kRetiring && get_call_count() == 0) {
     set_state(State::kClosing);
     send_close(now);
@@ -452,7 +455,8 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
   silent_peer_entry_.set_silent(is_silent());
   if (is_silent() && recovery.get_silence_duration() >= kYieldSilence)
     link_->exchange.get_transfers().yield_response_memory();
-  const bool copies_frames = recovery.record_probe(now, compute_min_backoff(recovery.get_silence_duration()));
+  const bool copies_frames =
+      recovery.record_probe(now, compute_min_backoff(recovery.get_silence_duration(), now));
   ++context_.statistics.probes_sent;
   if (state_ == State::kClosing) {
     send_close(now);
@@ -486,12 +490,11 @@ Bottleneck ClientConnection::find_bottleneck(TimePoint now) const {
   if (!link_) return Bottleneck::kHandshake;
   if (is_silent()) return Bottleneck::kPeerSilent;
   if (state_ != State::kEstablished) return Bottleneck::kDraining;
-  const Pacer& pacer = link_->congestion.get_pacer();
+  const Pacer& pacer = link_->flows.get_pacer(TrafficClass::kSmall);
   const bool is_paced = now < pacer.get_departure_time();
   if (has_queued_calls() || link_->exchange.get_unsent_count() > 0) {
     if (!is_validated(now)) return Bottleneck::kHandshake;
-    return is_paced || pacer.get_free_window(TrafficClass::kSmall) == 0 ? Bottleneck::kCongestionWindow
-                                                                        : Bottleneck::kBatchDelay;
+    return is_paced || pacer.get_free_window() == 0 ? Bottleneck::kCongestionWindow : Bottleneck::kBatchDelay;
   }
   const Bottleneck bottleneck = link_->exchange.find_bottleneck();
   const bool is_transferring =
@@ -512,8 +515,8 @@ ConnectionInfo ClientConnection::describe_connection(TimePoint now) const {
     info.send_mtu = link_->mtu.get_send_mtu();
     info.receive_mtu = link_->mtu.get_receive_mtu();
     info.server_incarnation = link_->incarnation;
-    info.window_bytes = link_->congestion.get_window_bytes();
-    info.bytes_in_flight = link_->congestion.get_pacer().get_bytes_in_flight();
+    info.window_bytes = link_->flows.get_window_bytes();
+    info.bytes_in_flight = link_->flows.get_bytes_in_flight();
     info.batch_delay = link_->scheduler.get_batch_delay();
     info.smoothed_rtt = link_->recovery.get_rtt().get_smoothed_rtt();
   }

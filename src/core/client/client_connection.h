@@ -152,7 +152,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
 
     Channel channel;
     CallExchange exchange;
-    CongestionController congestion;
+    FlowPair flows;
     LossRecovery recovery;
     MtuDiscovery mtu;
     SendScheduler scheduler;
@@ -172,7 +172,7 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
   bool is_validated(TimePoint now) const;
   bool is_silent() const { return link_->recovery.is_silent(); }
   /// Returns the minimum time from a probe or HELLO to the next.
-  Duration compute_min_backoff(Duration silence_duration) const;
+  Duration compute_min_backoff(Duration silence_duration, TimePoint now) const;
   std::size_t get_call_count() const { return link_ ? link_->exchange.get_call_count() : 0; }
   bool can_admit_queued_call(TimePoint now) const;
   void admit_queued_calls(TimePoint now);

@@ -46,8 +46,8 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
   const Duration silence_duration = handshake_.get_silence_duration();
   silent_peer_entry_.set_silent(true);
   handshake_.send_hello(awaits_inspection_ ? HelloPurpose::kInspect : HelloPurpose::kConnect,
-                        peer_.verifier.get_service_name(), predecessor, compute_min_backoff(silence_duration),
-                        now);
+                        peer_.verifier.get_service_name(), predecessor,
+                        compute_min_backoff(silence_duration, now), now);
 }
 
 void ClientConnection::handle_wrong_service(bool fails_calls, TimePoint now) {

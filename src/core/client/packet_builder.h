@@ -57,6 +57,7 @@ class PacketBuilder {
     return true;
   }
 
+  void record_call_timeout(Duration timeout) const { recovery_.record_call_timeout(timeout); }
   /// Records frames of the current packet whose effect must be checked when it is acked or declared lost.
   void record_item(SentItem::Kind kind, std::uint64_t sequence, Range range) {
     items_.push_back({writer_.get_packet_number(), sequence, range, kind});
@@ -73,7 +74,7 @@ class PacketBuilder {
   std::size_t get_free_pull_bytes() const {
     const std::size_t burst_bytes =
         initial_window_bytes_ - std::min(initial_window_bytes_, batch_answer_bytes_);
-    const std::size_t unused_bytes = pacer_.get_unused_window(traffic_class_);
+    const std::size_t unused_bytes = pacer_.get_unused_window();
     const std::size_t free_bytes =
         std::min(burst_bytes, unused_bytes - std::min(unused_bytes, answer_bytes_));
     return std::min(std::max(free_bytes, get_free_answer_bytes()), kMaxPulledBytesPerPacket - answer_bytes_);

@@ -9,6 +9,7 @@
 #include "core/path/name_state.h"
 #include "core/path/route_selector.h"
 #include "core/path/server_verifier.h"
+#include "core/recovery/answer_delay.h"
 #include "crpc/detail/session_backend.h"
 #include "crpc/peer_statistics.h"
 
@@ -142,8 +143,7 @@ struct Peer {
   std::vector<ClientConnection*> connections;
   /// Consecutive connections that the server dropped before their first ack. The next handshake takes it.
   std::uint32_t eviction_count = 0;
-  /// How long the latest answered packet or HELLO waited for its ack, RESET or WELCOME.
-  Duration answer_delay{};
+  AnswerDelay answer_delay;
   /// Of the server of the latest connection. It is set before any call is queued.
   std::shared_ptr<PeerStatistics> statistics;
 };

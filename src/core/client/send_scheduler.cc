@@ -10,7 +10,6 @@ constexpr Duration kMinCollectionDuration = std::chrono::microseconds(20);
 /// The client's batch delay lasts while about one batch in five collects separate calls.
 constexpr int kCollectionReward = 4;
 constexpr int kMaxCollectionScore = 16;
-constexpr std::uint32_t kMaxPacedSmallBatches = 3;
 /// While the window allows it, bulk waits for room for this much, so that GSO batches stay efficient.
 constexpr std::size_t kMinBulkBatchBytes = 44000;
 /// Below this, a second batch costs more than its overlap saves (journal/client-runtime.md).
@@ -28,7 +27,7 @@ void SendScheduler::handle_ack(const AckHeader& ack, TimePoint arrival_time) {
                                        std::int64_t{1} << (ack.flags >> AckHeader::kPeerOrderShift));
   }
   exchange_.set_max_unsent_bytes(
-      std::clamp(congestion_.get_window_bytes(), kFullBatchBytes, kMaxUnsentBytes));
+      std::clamp(get_small_pacer().limits.window_bytes, kFullBatchBytes, kMaxUnsentBytes));
 }
 
 // The batch delay counts from the oldest queued call, because the time before that call delays nobody. A
@@ -69,7 +68,7 @@ bool SendScheduler::is_batch_complete() const {
   // Sending into every sliver of window that an ack frees would give an overloaded server the
   // shortest, and so the most expensive, batches.
   return is_batch_full(exchange_, peer_) &&
-         congestion_.get_pacer().get_unused_window(TrafficClass::kSmall) >=
+         get_small_pacer().get_unused_window() >=
              std::min(exchange_.get_requests().get_unsent_bytes(), kFullBatchBytes);
 }
 
@@ -78,7 +77,7 @@ bool SendScheduler::is_batch_complete() const {
 std::size_t SendScheduler::compute_batch_call_limit() const {
   if (batch_delay_ > Duration::zero() || exchange_.get_requests().get_unsent_bytes() < kMinSplitBytes)
     return std::size_t{1} << kMaxWindowOrder;
-  return (context_.statistics.queued_calls + context_.statistics.slots_in_use + 1) / 2;
+  return (context_.statistics.slots_in_use + 1) / 2;
 }
 
 TimePoint SendScheduler::get_backoff_end_time() const {
@@ -96,13 +95,13 @@ TimePoint SendScheduler::compute_small_batch_time(bool is_validated) const {
     time = std::min(time, std::max(is_batch_complete() ? last_batch_time_ : get_batch_end_time(),
                                    get_backoff_end_time()));
   }
-  if (time == TimePoint::max() || recovery_.is_silent() ||
-      congestion_.get_pacer().get_free_window(TrafficClass::kSmall) == 0)
+  if (time == TimePoint::max() || recovery_.is_silent() || get_small_pacer().get_free_window() == 0)
     return TimePoint::max();
-  return std::max(time, congestion_.get_pacer().get_departure_time());
+  return std::max(time, get_small_pacer().get_departure_time());
 }
 
 bool SendScheduler::send_due_small_batch(bool is_validated, TimePoint now) {
+  if (exchange_.get_unsent_count() > 0) flows_.record_busy_state(TrafficClass::kSmall, now);
   const TimePoint due_time = compute_small_batch_time(is_validated);
   if (now < due_time) return false;
   if (exchange_.get_unsent_count() > 0) update_client_batch_delay(due_time, now);
@@ -111,24 +110,19 @@ bool SendScheduler::send_due_small_batch(bool is_validated, TimePoint now) {
 }
 
 void SendScheduler::send_small_batch(bool is_validated, TimePoint now) {
-  if (congestion_.is_pacing() && is_validated && get_bulk_demand(now).byte_count > 0 &&
-      ++paced_small_batch_count_ > kMaxPacedSmallBatches) {
-    send_bulk_batch(channel_.get_reply_datagram_bytes(), now);
-    return;
-  }
   if (exchange_.get_requests().get_first_unsent_time() < exchange_.get_backoff().get_end_time()) {
     exchange_.shed_oldest_calls(recovery_.get_rtt().get_smoothed_rtt(), now);
     if (now < compute_small_batch_time(is_validated)) return;
   }
-  PacketBuilder builder =
-      begin_batch(TrafficClass::kSmall, congestion_.get_pacer().get_free_window(TrafficClass::kSmall), now);
+  PacketBuilder builder = begin_batch(TrafficClass::kSmall, get_small_pacer().get_free_window(), now);
   const bool has_new_calls =
       exchange_.get_unsent_count() > 0 && is_validated && now >= get_backoff_end_time();
   if (has_new_calls) {
     const Call& call = exchange_.get_requests().find_oldest_unsent_call();
     exchange_.get_backoff().record_batch(call.deadline - call.submit_time, now);
+    recovery_.record_call_timeout(call.deadline - call.submit_time);
   }
-  builder.set_paced_time(std::max(get_batch_end_time(), congestion_.get_pacer().get_departure_time()));
+  builder.set_paced_time(std::max(get_batch_end_time(), get_small_pacer().get_departure_time()));
   exchange_.write_small_frames(builder, has_new_calls ? compute_batch_call_limit() : 0);
   builder.send_frames();
   if (now >= last_batch_time_ + batch_delay_) truncated_batch_count_ = 0;
@@ -136,39 +130,52 @@ void SendScheduler::send_small_batch(bool is_validated, TimePoint now) {
   last_batch_time_ = now;
 }
 
-// A server that asks for batching has little spare time, and back-to-back bulk batches would queue ahead
-// of the small calls of every other client. The same holds for the client's own thread.
 TimePoint SendScheduler::get_bulk_time() const {
-  return std::max(congestion_.get_pacer().get_departure_time(),
-                  last_bulk_time_ + std::max(batch_delay_, client_bulk_delay_));
+  if (!flows_.has_bulk_flow()) return TimePoint{};
+  return std::max(flows_.get_pacer(TrafficClass::kBulk).get_departure_time(), next_bulk_time_);
 }
 
 TransferSet::Demand SendScheduler::get_bulk_demand(TimePoint now) const {
-  const TransferSet& transfers = exchange_.get_transfers();
-  if (transfers.empty() || now < get_bulk_time() || recovery_.is_silent()) return {};
-  const std::size_t free_bytes = congestion_.get_pacer().get_free_window(TrafficClass::kBulk);
+  if (now < get_bulk_time() || recovery_.is_silent()) return {};
+  if (!flows_.has_bulk_flow()) return exchange_.get_transfers().get_demand();
+  const Pacer& pacer = flows_.get_pacer(TrafficClass::kBulk);
+  const std::size_t free_bytes = pacer.get_free_window();
   if (free_bytes == 0) return {};
-  const TransferSet::Demand demand = transfers.get_demand();
-  const std::size_t min_bytes =
-      std::min({demand.byte_count, kMinBulkBatchBytes, congestion_.get_pacer().get_bulk_window() / 4,
-                congestion_.get_limits().burst_bytes});
+  const TransferSet::Demand demand = exchange_.get_transfers().get_demand();
+  const std::size_t min_bytes = std::min(
+      {demand.byte_count, kMinBulkBatchBytes, pacer.limits.window_bytes / 4, pacer.limits.burst_bytes});
   return free_bytes >= min_bytes ? demand : TransferSet::Demand{};
 }
 
 void SendScheduler::send_bulk_batch(std::size_t max_pull_bytes, TimePoint now) {
-  paced_small_batch_count_ = 0;
-  last_bulk_time_ = now;
-  client_bulk_delay_ = std::min(context_.get_client_delay_controller().get_current_delay(now),
-                                context_.options.tuning.max_batch_delay);
+  flows_.start_bulk_flow();
+  flows_.record_busy_state(TrafficClass::kBulk, now);
+  if (now < get_bulk_time()) return;
+  const Pacer& pacer = flows_.get_pacer(TrafficClass::kBulk);
+  const std::size_t previous_bytes = pacer.get_bytes_in_flight();
   // At least two batches fit the window, so that sender and receiver work at the same time.
-  PacketBuilder builder = begin_batch(TrafficClass::kBulk,
-                                      std::min(congestion_.get_pacer().get_free_window(TrafficClass::kBulk),
-                                               congestion_.get_pacer().get_bulk_window() / 2),
-                                      now);
-  // A busy server sends at most one packet's pulls per batch delay.
+  PacketBuilder builder =
+      begin_batch(TrafficClass::kBulk, std::min(pacer.get_free_window(), pacer.limits.window_bytes / 2), now);
   if (batch_delay_ > Duration::zero()) max_pull_bytes = std::min(max_pull_bytes, kMaxPulledBytesPerPacket);
   exchange_.write_bulk_frames(builder, max_pull_bytes);
   builder.send_frames();
+
+  // A server that asks for batching has little spare time, and back-to-back bulk batches would queue ahead of
+  // the small calls of every other client. The same holds for the client's own thread. Transfers therefore
+  // move the bytes of one full GSO batch per batch delay.
+  const Duration client_delay = std::min(context_.get_client_delay_controller().get_current_delay(now),
+                                         context_.options.tuning.max_batch_delay);
+  const auto byte_count = static_cast<std::int64_t>(pacer.get_bytes_in_flight() - previous_bytes);
+  next_bulk_time_ = now + std::max(batch_delay_, client_delay) * byte_count / std::int64_t{kMaxBatchBytes};
+}
+
+// The class of a queued call is not known yet. Beside a transfer it is taken to be another one.
+void SendScheduler::detect_idle_flows() {
+  const std::size_t transfer_count = exchange_.get_transfers().count_calls();
+  if (exchange_.get_call_count() == transfer_count && (transfer_count > 0 || peer_.queued_count == 0))
+    flows_[TrafficClass::kSmall].record_idle_state();
+  if (flows_.has_bulk_flow() && transfer_count + peer_.queued_count == 0)
+    flows_[TrafficClass::kBulk].record_idle_state();
 }
 
 PacketBuilder SendScheduler::begin_batch(TrafficClass traffic_class, std::size_t window_bytes,
@@ -184,7 +191,7 @@ PacketBuilder SendScheduler::make_builder(TrafficClass traffic_class, std::size_
       peer_.total_slot_count - std::min(peer_.total_slot_count, exchange_.get_call_count());
   return {context_.writer,
           channel_,
-          congestion_,
+          flows_[traffic_class],
           recovery_,
           exchange_.get_sent_items(),
           exchange_.make_header(std::min(peer_.queued_count, free_slot_count)),

@@ -6,23 +6,26 @@
 namespace crpc::detail {
 
 /// Decides what one connection sends next, and when. Small frames leave when their batch is due, and byte
-/// ranges fill the time between. Both need room in the congestion window and the consent of the pacer.
+/// ranges fill the time between. Each needs room in the window of its own flow, and waits for that flow's
+/// pacer.
 ///
 /// `is_validated` is false while the server may have forgotten the connection. No new call leaves then.
 class SendScheduler {
  public:
   /// All of them outlive the scheduler.
   SendScheduler(CoreContext& context, const Peer& peer, Channel& channel, CallExchange& exchange,
-                CongestionController& congestion, LossRecovery& recovery, MtuDiscovery& mtu)
+                FlowPair& flows, LossRecovery& recovery, MtuDiscovery& mtu)
       : context_(context),
         peer_(peer),
         channel_(channel),
         exchange_(exchange),
-        congestion_(congestion),
+        flows_(flows),
         recovery_(recovery),
         mtu_(mtu) {}
 
   void handle_ack(const AckHeader& ack, TimePoint arrival_time);
+  /// Tells the flows that they have no calls, if that is so. Call it after the frames of an ack.
+  void detect_idle_flows();
 
   /// True if waiting longer could add little to the unsent calls.
   static bool is_batch_full(const CallExchange& exchange, const Peer& peer) {
@@ -48,6 +51,7 @@ class SendScheduler {
   TimePoint get_last_batch_time() const { return last_batch_time_; }
 
  private:
+  const Pacer& get_small_pacer() const { return flows_.get_pacer(TrafficClass::kSmall); }
   TimePoint get_batch_end_time() const;
   /// Returns when the CallBackoff lets the unsent calls leave. Requires one.
   TimePoint get_backoff_end_time() const;
@@ -64,7 +68,7 @@ class SendScheduler {
   const Peer& peer_;
   Channel& channel_;
   CallExchange& exchange_;
-  CongestionController& congestion_;
+  FlowPair& flows_;
   LossRecovery& recovery_;
   MtuDiscovery& mtu_;
 
@@ -77,11 +81,8 @@ class SendScheduler {
   std::uint32_t truncated_batch_count_ = 0;
   /// Positive while recent batches collected separate calls.
   int collection_score_ = 0;
-  /// Small batches since the last bulk batch, while both compete for paced departures.
-  std::uint32_t paced_small_batch_count_ = 0;
-  TimePoint last_bulk_time_;
-  /// The batch delay of the client's thread at `last_bulk_time_`.
-  Duration client_bulk_delay_{};
+  /// A busy server or client thread lets no bulk batch leave before this time.
+  TimePoint next_bulk_time_;
 };
 
 }  // namespace crpc::detail

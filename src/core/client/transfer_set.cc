@@ -7,8 +7,6 @@
 namespace crpc::detail {
 namespace {
 
-/// A transfer of at most this size overtakes longer ones of its priority.
-constexpr std::size_t kShortTransferBytes = std::size_t{24} << 10;
 /// Every n-th bulk batch serves the oldest transfer first, so that no priority starves.
 constexpr std::uint32_t kOldestTransferPeriod = 8;
 constexpr Duration kAllocationRetryInterval = std::chrono::milliseconds(1);
@@ -42,14 +40,17 @@ void TransferSet::start_pull(DetachedCall& call, const DataFrame& frame, TimePoi
 }
 
 void TransferSet::start_transfer(DetachedCall& call, const RangeScheduler& scheduler) {
-  if (!call.transfer) call.transfer = std::make_unique<Transfer>();
+  if (!call.transfer) {
+    call.transfer = std::make_unique<Transfer>();
+    ++transfer_count_;
+  }
   call.transfer->scheduler = scheduler;
   call.transfer->awaits_admission = false;
   // A request counts with its allowance, or new calls would starve the pulls of earlier ones.
   const std::size_t byte_count =
       scheduler.get_unsent_bytes() +
       (call.state == CallState::kPushing ? predictor_.predict_transfer_bytes(call.method) : 0);
-  call.transfer->rank = 2 * static_cast<int>(call.priority) + (byte_count <= kShortTransferBytes ? 1 : 0);
+  call.transfer->rank = 2 * static_cast<int>(call.priority) + (byte_count <= kMaxShortTransferBytes ? 1 : 0);
   schedule_transfer(call);
 }
 
@@ -270,6 +271,7 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
   // A transfer takes its sequence only now, so that it does not hold the watermark back while it waits.
   if (!call.has_sequence()) {
     calls_.assign_sequence(call);
+    builder.record_call_timeout(call.deadline - call.submit_time);
     if (call.is_timed()) call.record_transmission(builder.get_paced_time(), builder.get_time());
     call.is_transmitted = true;
     ++context_.statistics.calls_transmitted;

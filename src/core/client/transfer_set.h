@@ -29,6 +29,10 @@ class TransferSet {
   /// `call` leaves its state. Its byte ranges in flight keep their credits.
   void stop_transfer(DetachedCall& call);
   void release_credits(DetachedCall& call) { set_shared_credits(call, 0); }
+  /// Frees the Transfer of `call`, whose credits are released.
+  void destroy_transfer(DetachedCall& call) {
+    if (std::exchange(call.transfer, nullptr)) --transfer_count_;
+  }
   /// Passes each transfer that has sent nothing to `visitor`, which may stop it.
   void visit_unsent_calls(const std::function<void(DetachedCall&)>& visitor);
 
@@ -65,6 +69,8 @@ class TransferSet {
   /// Resumes transfers that waited for memory or a backoff.
   void run_timers(TimePoint receive_horizon);
 
+  /// Includes the calls that are between their request and their response.
+  std::size_t count_calls() const { return transfer_count_; }
   bool empty() const { return transfers_.empty(); }
   /// Returns the response bytes that were pulled and are expected to arrive.
   std::size_t get_pulled_bytes() const { return pulled_bytes_; }
@@ -93,6 +99,7 @@ class TransferSet {
   /// Together, the calls in kPushing and kPulling. One that has pushed nothing has no sequence yet.
   CallList transfers_;
   CallList pulls_awaiting_memory_;
+  std::size_t transfer_count_ = 0;
   std::size_t pulled_bytes_ = 0;
   TimePoint allocation_retry_time_ = TimePoint::max();
   std::uint32_t batch_count_ = 0;

@@ -10,16 +10,20 @@ namespace crpc::detail {
 inline constexpr double kDatagramBytes = 1400;
 /// A time without calls counts as an idle period from this many round trips on.
 inline constexpr int kIdleRounds = 4;
-/// A congested connection keeps its rate over an idle period of up to this length.
-inline constexpr Duration kMaxWaveInterval = std::chrono::seconds(1);
+/// A congested flow keeps its rate over an idle period of up to this length.
+inline constexpr Duration kMaxBurstInterval = std::chrono::seconds(1);
 
-/// What one ack shows.
+enum class TrafficClass : std::uint8_t { kSmall, kBulk };
+
+/// What one ack shows of one flow.
 struct AckSample {
   TimePoint send_time;
   TimePoint now;
   /// The round-trip time less `ack_delay`, and the minimum of that.
   Duration network_rtt;
   Duration base_rtt;
+  /// Of the whole round trip.
+  Duration smoothed_rtt;
   /// The time that the packet spent in the server.
   Duration ack_delay;
   /// The time that the ack waited in the client's socket, after `now`.
@@ -27,12 +31,12 @@ struct AckSample {
   /// These two cover the time since the previous sample. Lost packets count too.
   std::size_t acked_bytes;
   std::size_t max_bytes_in_flight;
-  /// Of the endpoint with more backlogged connections.
+  /// No pacing gap may be longer. See LossRecovery::record_call_timeout.
+  Duration max_wait = Duration::max();
+  /// Of the endpoint with more cwnd-limited flows.
   LinkLoad load;
   /// An upper estimate of the server's active connections.
   int client_count;
-  /// The acknowledged packet belongs to a transfer.
-  bool is_bulk = false;
 };
 
 enum class PathDirection : std::uint8_t { kToServer, kToClient };

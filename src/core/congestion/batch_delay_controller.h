@@ -94,6 +94,10 @@ class BatchDelayController {
   /// Returns the number of connections per thread, less one, that sent something in the last tenth of a
   /// second.
   std::int64_t count_other_connections() const { return count_others(active_connections_); }
+  /// As count_other_connections, for the whole server.
+  std::int64_t count_other_clients() const {
+    return std::max<std::int64_t>(active_connections_.count_connections() - 1, 0);
+  }
 
  private:
   // journal/pacing-policy.md compares these values with others.

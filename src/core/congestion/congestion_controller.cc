@@ -7,39 +7,40 @@ namespace crpc::detail {
 namespace {
 
 // Times are in microseconds, windows in bytes, and rates in bytes per microsecond. docs/architecture.md
-// explains the law, and journal/queue-budget.md has the measurements.
+// explains the law, and journal/ranked-control.md has the measurements.
 
-/// The part of the difference between a budget and the queued bytes that one round corrects.
+/// The part of the difference between a target and the queued bytes that one round corrects.
 constexpr double kGain = 0.5;
-/// Below this share, a round is much longer than the queue, so the steps need not shrink any further.
-constexpr double kMinGainShare = 0.005;
-/// A connection far below the mean rate may have a bottleneck of its own.
+/// A flow far below the mean rate may have a bottleneck of its own.
 constexpr double kMaxMeanRateRatio = 3;
 /// A round's delay counts as at most this multiple of the previous one, because a stall is no queue.
 constexpr double kMaxDelayIncrease = 2.5;
 
-/// A connection moves toward the mean rate by up to this part of its window per round.
+/// A flow moves toward the mean rate by up to this part of its window per round.
 constexpr double kFairnessGain = 0.4;
 constexpr double kMaxFairnessStep = 2000;
-/// Within this ratio, the rounding of the mean rate would move all connections in one direction.
+/// Within this ratio, the rounding of the mean rate would move all flows in one direction.
 constexpr double kFairnessTolerance = 1.12;
-/// While the queue is below this part of the budget, each round adds kAcceleration to the relative growth.
+/// While the queue is below this part of the target, each round adds kAcceleration to the relative growth.
 constexpr double kShortQueueFraction = 0.4;
 constexpr double kAcceleration = 0.03;
 constexpr double kAccelerationDelayRounds = 3;
 
 /// Above this rate, loss counts as congestion even if no queue shows.
 constexpr double kMaxRandomLossRate = 0.2;
-/// Below this many bytes in the network, a connection has too few rounds to end an overflow in small steps.
+/// Growth slows in proportion to a loss rate above this one. Otherwise each round without a loss would double
+/// the rate into a policer.
+constexpr double kMaxFullGrowthLossRate = kMaxRandomLossRate / 2;
+/// Below this many bytes in the network, a flow has too few rounds to end an overflow in small steps.
 constexpr double kSparseBytes = 3 * kDatagramBytes;
 
-constexpr double kDrainRateFactor = 0.66;
+constexpr double kProbeRateFactor = 0.66;
 
-/// The parts of the window that a connection must use to count as backlogged, and for the window to grow.
-constexpr double kBackloggedFraction = 0.8;
+/// The parts of the window that a flow must use to count as cwnd-limited, and for the window to grow.
+constexpr double kLimitedFraction = 0.8;
 constexpr double kGrowthFraction = 0.5;
-constexpr double kBackloggedRounds = 8;
-/// The loss of one wave says less about the next.
+constexpr double kLimitedRounds = 8;
+/// The loss of one synchronized burst says less about the next.
 constexpr double kIdleLossFactor = 0.5;
 constexpr double kMaxSmoothingWeight = 0.5;
 constexpr double kSmoothingBytes = 11200;
@@ -50,74 +51,80 @@ constexpr double kSharedInitialWindow = 44800;
 constexpr double kMaxWindow = 64e6;
 /// All senders together keep about 11 Mbit/s under any loss.
 constexpr double kMaxAckGapPerSender = 1000;
-constexpr double kMaxAckGap = 250000;
 constexpr double kPacingGain = 1.15;
-/// A burst is this much pacing time plus a part of the connection's budget, or else a part of the link's.
-constexpr double kBurstTime = 3;
-constexpr double kBurstBudgetFraction = 0.25;
+/// A burst is some pacing time plus a part of the flow's target, or else a part of the link's.
+constexpr double kSmallBurstTime = 3;
+constexpr double kBurstTargetFraction = 0.25;
 constexpr double kBurstLinkFraction = 0.125;
 /// A limit that one datagram exhausts, even if it is not full.
 constexpr double kSingleDatagramBytes = 700;
 constexpr double kGsoBatchBytes = 65536;
 
-constexpr double kServerDelayBudget = 3000;
+constexpr double kServerDelayTarget = 3000;
 /// Shorter batches would cost a busy server more per call.
 constexpr double kMinServerWindow = 11200;
 /// The sum of many such windows would hold a queue at which the server refuses every call.
 constexpr double kSharedMinServerWindow = 840000;
-constexpr double kPerDatagramCostWindow = 44800;
-constexpr double kBulkReserve = 90000;
+/// A full GSO batch of bulk costs a busy server little.
+constexpr double kMinBulkServerWindow = 90000;
+/// The rate at which the limit of the socket's queue counts the path.
+constexpr double kFastLinkRate = 4000;
 
-/// A connection with a transfer counts as up to kMaxBulkWeight connections, while that gives it at most
-/// kMaxWeightedShare of the link (journal/fleet.md).
-constexpr double kMaxBulkWeight = 8;
-constexpr double kMaxWeightedShare = 0.25;
-
-/// Returns one over the effective number of backlogged connections.
+/// Returns one over the effective number of cwnd-limited flows.
 double compute_unit_share(const LinkLoad& load) {
   return std::min(1.0, decode_rate(load.mean_rate) / decode_rate(load.total_rate));
 }
 
-double count_senders(const AckSample& sample) {
-  return std::max<double>(sample.client_count, 1 / compute_unit_share(sample.load));
-}
-
 }  // namespace
 
-CongestionController::CongestionController(std::uint32_t jitter_seed)
-    : pacer_(limits_, jitter_seed),
+CongestionController::CongestionController(TrafficClass traffic_class, std::uint32_t jitter_seed)
+    : pacer_(jitter_seed),
+      traffic_class_(traffic_class),
+      initial_window_(kInitialWindow),
       window_(kInitialWindow),
       server_window_(kMaxWindow),
-      // A new connection doubles its window each round.
+      socket_queue_limit_(kMaxWindow),
+      used_bytes_(kInitialWindow),
+      // A new flow doubles its window each round.
       short_queue_rounds_(kAccelerationDelayRounds + 1 / kAcceleration) {
-  limits_.window_bytes = static_cast<std::size_t>(window_);
+  publish_window();
 }
 
-bool CongestionController::resume_sending(Duration idle_duration, Duration smoothed_rtt, TimePoint now) {
-  if (!std::exchange(is_idle_while_backlogged_, false) || idle_duration < kIdleRounds * smoothed_rtt ||
-      idle_duration > kMaxWaveInterval)
-    return false;
+CongestionController CongestionController::make_bulk_flow(std::uint32_t jitter_seed) const {
+  CongestionController flow(TrafficClass::kBulk, jitter_seed);
+  flow.window_ = initial_window_;
+  flow.publish_window();
+  return flow;
+}
+
+bool CongestionController::continue_incast(TimePoint now) {
+  is_idle_while_limited_ = false;
+  const Duration idle_duration = now - ack_time_;
+  if (idle_duration < kIdleRounds * smoothed_rtt_ || idle_duration > kMaxBurstInterval) return false;
   has_resumed_ = true;
   pacer_.apply_restart_gap(now);
   return true;
 }
 
-void CongestionController::record_ack(const AckSample& sample) {
+void CongestionController::record_ack(AckSample sample) {
+  sample.base_rtt = prober_.update_base_rtt(sample);
   if (round_.start_time == TimePoint{}) [[unlikely]] {
     round_.start_time = sample.send_time;
     round_time_ = to_microseconds(sample.network_rtt);
-    window_ = std::clamp(kSharedInitialWindow / count_senders(sample), kDatagramBytes, kInitialWindow);
+    const double share = std::min(1.0 / sample.client_count, compute_unit_share(sample.load));
+    window_ = initial_window_ = std::clamp(share * kSharedInitialWindow, kDatagramBytes, kInitialWindow);
   }
+  ack_time_ = sample.now;
+  smoothed_rtt_ = sample.smoothed_rtt;
   round_.network_rtt_sum += sample.network_rtt;
   round_.ack_delay_sum += sample.ack_delay;
   ++round_.sample_count;
-  if (sample.is_bulk) bulk_rounds_ = kBackloggedRounds;
   round_.acked_bytes += sample.acked_bytes;
   round_.max_bytes_in_flight = std::max(round_.max_bytes_in_flight, sample.max_bytes_in_flight);
 
   if (sample.send_time >= round_.start_time) complete_round(sample);
-  if (floor_.start_due_drain(sample, round_time_)) join_drain();
-  floor_.record_ack(sample, get_max_delay());
+  if (prober_.start_due_probe(sample, round_time_)) join_probe();
+  prober_.record_ack(sample, get_max_delay());
   pacer_.apply_ack_gap(sample.acked_bytes, sample.now);
 }
 
@@ -126,39 +133,40 @@ void CongestionController::complete_round(const AckSample& sample) {
   const double used_bytes =
       ack_gap_ > 0 && !has_been_idle_ ? window_ : static_cast<double>(round_.max_bytes_in_flight);
   update_share(sample);
-  update_backlog(was_idle, used_bytes);
-  budget_.record_round({share_, window_, delay_, smoothed_delay_, losses_.get_current_rate()}, floor_);
-  target_delay_ = budget_.get_bytes() / share_.rate;
-  scale_rate(compute_rate_factor(used_bytes >= kGrowthFraction * window_),
-             backlogged_rounds_ > 0 ? std::min(kMaxAckGap, kMaxAckGapPerSender * count_senders(sample)) : 0);
-  update_server_window(to_microseconds(round_.ack_delay_sum) / round_.sample_count);
-  publish_limits(sample.client_count);
+  update_cwnd_limited_state(was_idle, used_bytes);
+  update_target(used_bytes);
+  scale_rate(compute_rate_factor(used_bytes >= kGrowthFraction * window_), compute_max_ack_gap(sample));
+  update_server_window(sample.client_count);
+  publish_limits();
   round_ = {.start_time = sample.now};
   has_been_idle_ = false;
 }
 
+double CongestionController::compute_round_delay() const {
+  // The lower bound avoids slow subnormal arithmetic in the averages.
+  return std::max(1e-3, to_microseconds(round_.network_rtt_sum) / round_.sample_count - base_rtt_);
+}
+
 bool CongestionController::measure_round(const AckSample& sample) {
   base_rtt_ = std::max(1.0, to_microseconds(sample.base_rtt));
-  // The lower bounds avoid slow subnormal arithmetic in the averages.
-  delay_ = std::clamp(to_microseconds(round_.network_rtt_sum) / round_.sample_count - base_rtt_, 1e-3,
-                      get_max_delay());
+  delay_ = std::min(compute_round_delay(), get_max_delay());
   host_delay_ = std::max(1e-3, to_microseconds(sample.ack_delay + sample.client_delay));
 
   const Duration elapsed = sample.now - round_.start_time;
   const double cycle_time = std::max(1.0, to_microseconds(sample.now - sample.send_time) + ack_gap_);
   double duration = std::max(1.0, to_microseconds(elapsed));
   bool was_idle = has_been_idle_ && duration > kIdleRounds * cycle_time;
-  if (was_idle) losses_.scale_rates(elapsed < kMaxWaveInterval ? kIdleLossFactor : 0);
+  if (was_idle) losses_.scale_rates(elapsed < kMaxBurstInterval ? kIdleLossFactor : 0);
   losses_.record_round(deliveries_);
   if (was_idle) {
-    has_paused_since_drain_ = true;
-    if (elapsed < kMaxWaveInterval && (backlogged_rounds_ > 0 || is_lossy())) {
-      // The next wave meets the same senders, so it continues the previous one.
+    has_paused_since_probe_ = true;
+    if (elapsed < kMaxBurstInterval && (limited_rounds_ > 0 || is_lossy())) {
+      // The next burst meets the same senders, so it continues the previous one.
       was_idle = has_been_idle_ = !is_lossy();
       duration = cycle_time;
     } else {
       ack_gap_ = 0;
-      backlogged_rounds_ = 0;
+      limited_rounds_ = 0;
     }
   }
 
@@ -177,34 +185,47 @@ bool CongestionController::measure_round(const AckSample& sample) {
 }
 
 void CongestionController::update_share(const AckSample& sample) {
-  // A transfer is useless until it is complete, and one share among dozens would make it miss its deadline.
-  const double unit_share = compute_unit_share(sample.load);
-  share_.weight = bulk_rounds_ > 0 ? std::clamp(kMaxWeightedShare / unit_share, 1.0, kMaxBulkWeight) : 1;
-  bulk_rounds_ = std::max(0.0, bulk_rounds_ - 1);
-  share_.fraction = share_.weight * unit_share;
+  share_.fraction = compute_unit_share(sample.load);
 
-  // The load lags behind a connection that has just started, and lacks one that is not backlogged.
+  // The load lags behind a flow that has just started, and lacks one that is not cwnd-limited.
   const double rate =
       share_.fraction * std::max({decode_rate(sample.load.total_rate), rate_, delivery_rate_});
   share_.rate = std::min(rate, kMaxMeanRateRatio * delivery_rate_);
-  if (floor_.is_draining()) return;
+  if (prober_.is_probing()) return;
   const double packet_interval = sample.load.mean_rate == 0 ? 0 : kDatagramBytes / rate;
   round_time_ +=
       (std::min(std::max(base_rtt_ + delay_, packet_interval), 8 * round_time_ + 1) - round_time_) / 4;
 }
 
-void CongestionController::update_backlog(bool was_idle, double used_bytes) {
+void CongestionController::update_cwnd_limited_state(bool was_idle, double used_bytes) {
   // One short call fills no datagram, but a thousand such senders overflow a queue.
-  const bool is_window_full = used_bytes >= kBackloggedFraction * std::min(window_, server_window_) ||
+  const bool is_window_full = used_bytes >= kLimitedFraction * std::min(window_, server_window_) ||
                               (window_ <= kDatagramBytes && is_lossy());
   // A sender whose processor is the limit can overflow a queue without ever filling its window.
-  const double limit = share_.fraction < kIncastShare ? share_.fraction * kBaseBudget : budget_.get_bytes();
+  const double limit =
+      share_.fraction < kIncastShare ? share_.fraction * kBaseTargetBytes : target_.get_bytes();
   const bool exceeds_share = !has_been_idle_ && used_bytes >= kSingleDatagramBytes && rate_ * delay_ > limit;
   if (!was_idle && (is_window_full || exceeds_share)) {
-    backlogged_rounds_ = kBackloggedRounds;
-  } else if (backlogged_rounds_ > 0 && !floor_.is_draining()) {
-    --backlogged_rounds_;
+    limited_rounds_ = kLimitedRounds;
+  } else if (limited_rounds_ > 0 && !prober_.is_probing()) {
+    --limited_rounds_;
   }
+}
+
+void CongestionController::update_target(double used_bytes) {
+  const double previous_used_bytes = std::exchange(used_bytes_, used_bytes);
+  if (traffic_class_ == TrafficClass::kBulk) {
+    target_.update_for_transfers(share_, base_rtt_, delivery_rate_, prober_);
+  } else {
+    // A flow that used less than half of its target has not caused the delay, unless it is one of an incast.
+    if (share_.fraction < kIncastShare || is_lossy()) {
+      prober_.discard_provisional_floor();
+    } else if (previous_used_bytes <= share_.fraction * kBaseTargetBytes / 2) {
+      prober_.set_provisional_floor(compute_round_delay());
+    }
+    target_.update_for_small_calls(share_, delay_, losses_.get_current_rate(), prober_);
+  }
+  target_delay_ = target_.get_bytes() / share_.rate;
 }
 
 double CongestionController::get_max_delay() const {
@@ -212,11 +233,14 @@ double CongestionController::get_max_delay() const {
 }
 
 double CongestionController::compute_rate_factor(bool is_window_used) {
-  const double growth = floor_.is_draining() ? 0 : compute_growth(is_window_used);
-  const bool has_queue = get_own_queue_bytes() > share_.fraction * kBaseBudget;
+  const double growth = prober_.is_probing() ? 0 : compute_growth(is_window_used);
+  const bool has_queue = get_own_queue_bytes() > share_.fraction * kBaseTargetBytes;
   const double loss_rate = losses_.get_current_rate();
-  if (loss_rate <= (has_queue ? kOverflowLossRate : kMaxRandomLossRate))
-    return 1 + std::clamp(growth, -0.5, is_window_used ? 1.0 : 0.0);
+  if (loss_rate <= (has_queue ? kOverflowLossRate : kMaxRandomLossRate)) {
+    const double max_growth =
+        kMaxFullGrowthLossRate / std::max(kMaxFullGrowthLossRate, losses_.get_mean_rate());
+    return 1 + std::clamp(growth, -0.5, is_window_used ? max_growth : 0.0);
+  }
 
   short_queue_rounds_ = 0;
   const double factor = std::max(0.5, 1 + std::min(growth, -loss_rate));
@@ -230,7 +254,7 @@ double CongestionController::compute_rate_factor(bool is_window_used) {
 double CongestionController::compute_growth(bool is_window_used) {
   const bool is_queue_short =
       get_own_queue_bytes() <
-      kShortQueueFraction * (budget_.get_needed_bytes() - share_.rate * floor_.get_floor());
+      kShortQueueFraction * (target_.get_needed_bytes() - share_.rate * prober_.get_floor());
   short_queue_rounds_ = is_queue_short ? short_queue_rounds_ + (is_window_used ? 1 : 0) : 0;
 
   // The delivery rate lags by several rounds and includes PTOs, so moving up by it would overshoot.
@@ -238,18 +262,25 @@ double CongestionController::compute_growth(bool is_window_used) {
   const double allowed_ratio =
       compute_allowed_rate(smoothed_delay_ + std::min(host_delay_, smoothed_host_delay_)) / share_.rate;
   const double deficit = std::max(0.0, 1 - allowed_ratio * kFairnessTolerance);
-  // Without a queue, the slower connections have other limits, and would not use what this one gave up.
+  // Without a queue, the slower flows have other limits, and would not use what this one gave up.
   const double surplus =
       is_queue_short ? 0 : std::max(0.0, 1 - kFairnessTolerance / std::min(allowed_ratio, delivery_ratio));
-  // Each connection measures its own budget, so a larger one does not entitle it to more than the mean
+  // Each flow measures its own target, so a larger one does not entitle it to more than the mean
   // rate.
-  double free_bytes = budget_.get_bytes() - rate_ * delay_;
+  double free_bytes = target_.get_bytes() - rate_ * delay_;
   if (surplus > 0) free_bytes = std::min(free_bytes, 0.0);
-  const double gain = kGain * (ack_gap_ > 0 ? std::max(1.0, kMinGainShare / share_.fraction) : 1);
   const double fairness_step = std::min(kFairnessGain * window_, kMaxFairnessStep) * (deficit - surplus);
-  return (gain * free_bytes + fairness_step) / window_ +
+  return (kGain * free_bytes + fairness_step) / window_ +
          kAcceleration * std::max(0.0, short_queue_rounds_ - kAccelerationDelayRounds) /
              std::max(0.5, delivery_ratio);
+}
+
+double CongestionController::compute_max_ack_gap(const AckSample& sample) const {
+  if (limited_rounds_ == 0) return 0;
+  // The link's total rate includes bytes that were lost later, and its mean rate does not.
+  const double sender_count =
+      std::max<double>(sample.client_count, (1 - losses_.get_mean_rate()) / share_.fraction);
+  return std::min(to_microseconds(sample.max_wait), kMaxAckGapPerSender * sender_count);
 }
 
 // Below one datagram per round trip, the window stays and a gap follows each ack.
@@ -262,48 +293,48 @@ void CongestionController::scale_rate(double factor, double max_ack_gap) {
       mean_bytes > kDatagramBytes - 1 ? 0 : std::min(rtt * (kDatagramBytes / mean_bytes - 1), max_ack_gap);
 }
 
-void CongestionController::update_server_window(double server_delay) {
-  const double free_budget = share_.rate * std::max(kServerDelayBudget, base_rtt_) - rate_ * server_delay;
-  const double min_window =
-      std::clamp(share_.fraction * kSharedMinServerWindow, 2 * kDatagramBytes, kMinServerWindow);
-  if (free_budget < 0) server_window_ = std::min(server_window_, window_);
-  server_window_ =
-      std::clamp(server_window_ + kGain * std::max(free_budget, -server_window_), min_window, kMaxWindow);
+void CongestionController::update_server_window(int client_count) {
+  const double server_delay = to_microseconds(round_.ack_delay_sum) / round_.sample_count;
+  const double free_bytes = share_.rate * std::max(kServerDelayTarget, base_rtt_) - rate_ * server_delay;
+  // If the link has more senders than the server has clients, the replies of many servers share it.
+  const double min_window = traffic_class_ == TrafficClass::kBulk
+                                ? kMinBulkServerWindow * std::min(1.0, share_.fraction * client_count)
+                                : std::min(share_.fraction * kSharedMinServerWindow, kMinServerWindow);
+  if (free_bytes < 0) server_window_ = std::min(server_window_, window_);
+  server_window_ = std::clamp(server_window_ + kGain * std::max(free_bytes, -server_window_),
+                              std::max(min_window, 2 * kDatagramBytes), kMaxWindow);
 }
 
-// A connection that pauses keeps up with its load, so it gains nothing from a drain.
-void CongestionController::join_drain() {
-  if (std::exchange(has_paused_since_drain_, false) || backlogged_rounds_ == 0) return;
-  limits_.drain_gap_ns_per_byte = 1000 / (kDrainRateFactor * delivery_rate_);
-  limits_.drain_end_time = floor_.join_drain();
+// A flow that pauses keeps up with its load, so it gains nothing from an RTT probe.
+void CongestionController::join_probe() {
+  if (std::exchange(has_paused_since_probe_, false) || limited_rounds_ == 0) return;
+  pacer_.limits.probe_gap_ns_per_byte = 1000 / (kProbeRateFactor * delivery_rate_);
+  pacer_.limits.probe_end_time = prober_.join_probe();
 }
 
-void CongestionController::publish_limits(int client_count) {
-  // Whole datagrams round a window up. Without dither, equal senders would all add one at the same moment.
-  dither_ = backlogged_rounds_ > 0 ? static_cast<std::uint8_t>(dither_ + 159) : 0;
+void CongestionController::publish_window() {
   const double dithered_window = ack_gap_ > 0 ? 0 : window_ - dither_ * (kDatagramBytes / 256);
-  limits_.window_bytes =
-      static_cast<std::size_t>(std::clamp(dithered_window, kSingleDatagramBytes, server_window_));
+  const double socket_limit = socket_queue_limit_ + kFastLinkRate * (base_rtt_ + prober_.get_floor() / 4);
+  pacer_.limits.window_bytes = static_cast<std::size_t>(
+      std::clamp(dithered_window, kSingleDatagramBytes, std::min(server_window_, socket_limit)));
+}
 
-  const double budget = budget_.get_bytes();
+void CongestionController::publish_limits() {
+  // Whole datagrams round a window up. Without dither, equal senders would all add one at the same moment.
+  dither_ = limited_rounds_ > 0 ? static_cast<std::uint8_t>(dither_ + 159) : 0;
+  publish_window();
+
+  const double target_bytes = target_.get_bytes();
   const double pacing_rate = kPacingGain * window_ / base_rtt_;
-  limits_.burst_bytes =
-      static_cast<std::size_t>(std::max({backlogged_rounds_ > 0 ? kSingleDatagramBytes : kGsoBatchBytes,
-                                         kBurstBudgetFraction * budget + kBurstTime * pacing_rate,
-                                         kBurstLinkFraction * (budget / share_.fraction - kBaseBudget)}));
-  limits_.send_gap_ns_per_byte = 1000 / pacing_rate;
-  limits_.ack_gap_ns_per_byte = ack_gap_ * (1000 / kDatagramBytes);
-  limits_.path_rtt = from_microseconds(base_rtt_ + floor_.get_floor() / 4);
-  // The link's mean rate is that of one share.
-  limits_.backlogged_rate = backlogged_rounds_ > 0 ? encode_rate(delivery_rate_ / share_.weight) : 0;
-
-  // A busy server pays per datagram, however short, and little for a full GSO batch of bulk. If the link
-  // has more senders than the server has clients, the replies of many servers share it, and so the reserve.
-  limits_.min_cost_bytes =
-      static_cast<std::size_t>(server_window_ < kPerDatagramCostWindow ? kDatagramBytes : 0);
-  const double reserve = kBulkReserve * std::min(1.0, share_.fraction * client_count);
-  limits_.bulk_reserve_bytes =
-      static_cast<std::size_t>(server_window_ < window_ ? std::min(window_, reserve) : 0);
+  const double burst_time = traffic_class_ == TrafficClass::kBulk ? kBulkBurstTime : kSmallBurstTime;
+  SendLimits& limits = pacer_.limits;
+  limits.burst_bytes = static_cast<std::size_t>(
+      std::max({limited_rounds_ > 0 ? kSingleDatagramBytes : kGsoBatchBytes,
+                kBurstTargetFraction * target_bytes + burst_time * pacing_rate,
+                kBurstLinkFraction * (target_bytes / share_.fraction - kBaseTargetBytes)}));
+  limits.send_gap_ns_per_byte = 1000 / pacing_rate;
+  limits.ack_gap_ns_per_byte = ack_gap_ * (1000 / kDatagramBytes);
+  rate_code_ = limited_rounds_ > 0 ? encode_rate(delivery_rate_) : 0;
 }
 
 }  // namespace crpc::detail

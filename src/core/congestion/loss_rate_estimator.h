@@ -29,6 +29,7 @@ class LossRateEstimator {
     for (Average& average : averages_) average.rate = average.rate < 1e-4 ? 0 : factor * average.rate;
   }
 
+  bool has_full_sample() const { return averages_[0].sample_count == kMaxSampleCount; }
   double get_mean_rate() const { return std::max(averages_[0].rate, averages_[1].rate); }
   /// As get_mean_rate, among the directions that lost a datagram in the latest round, or zero.
   double get_current_rate() const { return current_rate_; }

@@ -9,8 +9,8 @@ namespace {
 
 /// Short enough that calls succeed within 100 ms of a server's return.
 constexpr Duration kMaxProbeBackoff = std::chrono::milliseconds(32);
-/// From the second probe on, per client of the server and per further probe. All clients together then send a
-/// stalled server fewer probes than it can discard in the same time.
+/// From the second probe on, per client of the server, times the square of the probes so far. All clients
+/// together then send a stalled server fewer probes than it can discard in the same time.
 constexpr Duration kProbeSpacing = std::chrono::microseconds(2);
 /// A server asks for a batch delay because batches queue, and its queue varies more than one client's few
 /// samples show. The first probe waits for this part of that delay too, since a needless one costs as much as
@@ -18,47 +18,48 @@ constexpr Duration kProbeSpacing = std::chrono::microseconds(2);
 constexpr int kProbeMarginDivisor = 6;
 /// A longer delay comes from a pause or a clock jump. As a first sample it would stall every timer.
 constexpr Duration kMaxDelaySample = std::chrono::milliseconds(250);
+/// Even heavy congestion rarely drops this many probes in a row.
+constexpr std::uint32_t kOutageProbeCount = 8;
 constexpr int kMaxPeerOrder = 13;
-/// Eight rate codes are a factor of two.
-constexpr int kLoadHysteresisCodes = 6;
 
 }  // namespace
 
-LossRecovery::LossRecovery(Duration initial_rtt, CongestionController& congestion, Statistics& statistics,
-                           LoadMeter& client_load)
-    : statistics_(statistics), client_load_(client_load), congestion_(congestion), rtt_(initial_rtt) {}
-
 void LossRecovery::record_packet(TrafficClass traffic_class, std::size_t cost_bytes, TimePoint now) {
-  cost_bytes = congestion_.get_pacer().charge_packet(traffic_class, cost_bytes, now);
+  cost_bytes = flows_[traffic_class].get_pacer().charge_packet(cost_bytes, now);
   packets_.push_back(
       {now, TimePoint::max(), 0, static_cast<std::uint32_t>(cost_bytes), traffic_class, false});
   // The server does not answer an empty probe that its reply has overtaken.
   if (cost_bytes > 0) last_awaited_packet_number_ = first_packet_number_ + packets_.size() - 1;
   if (probe_time_ == TimePoint::max())
-    probe_time_ = now + get_probe_timeout() + batch_delay_ / kProbeMarginDivisor;
+    probe_time_ = now + get_probe_interval() + batch_delay_ / kProbeMarginDivisor;
+}
+
+Duration LossRecovery::get_max_probe_interval() const {
+  return std::max({kMaxProbeBackoff, max_wait_, 2 * rtt_.get_base_rtt()});
 }
 
 bool LossRecovery::record_probe(TimePoint now, Duration min_backoff) {
   ++probe_count_;
   // The intervals grow by an eighth each. With doubling, a burst of ten lost probes would cost a thousand
   // probe timeouts.
-  const Duration backoff = silence_duration_ / 8 + (client_count_ - 1) * kProbeSpacing * (probe_count_ - 1);
-  const Duration interval = std::max(
-      get_probe_timeout(),
-      congestion_.get_pacer().add_jitter(std::max(min_backoff, std::min(backoff, kMaxProbeBackoff))));
+  const std::int64_t step = std::min(probe_count_ - 1, 1000U);
+  const Duration backoff = silence_duration_ / 8 + (client_count_ - 1) * kProbeSpacing * step * step;
+  const Duration interval =
+      std::max(get_probe_interval(), flows_[TrafficClass::kSmall].get_pacer().add_jitter(
+                                         std::max(min_backoff, std::min(backoff, kMaxProbeBackoff))));
   probe_time_ = now + interval;
   silence_duration_ += interval;
   // A copy saves a round trip after a loss, and only adds load during a stall. On a lossy path, a call that
   // has waited for a long batch delay cannot spare that round trip.
   const bool has_new_loss = std::exchange(has_loss_since_probe_, false);
   has_had_loss_ |= has_new_loss;
-  return probe_count_ == 1 && (has_new_loss || (has_had_loss_ && batch_delay_ > get_probe_timeout()));
+  return probe_count_ == 1 && get_probe_interval() == get_probe_timeout() &&
+         (has_new_loss || (has_had_loss_ && batch_delay_ > get_probe_timeout()));
 }
 
 void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, TimePoint now) {
   client_count_ = 1 << std::min(ack.flags >> AckHeader::kPeerOrderShift, kMaxPeerOrder);
   batch_delay_ = std::chrono::microseconds(std::uint16_t{ack.batch_delay_us});
-  congestion_.get_pacer().set_only_client(client_count_ == 1);
   const std::uint64_t acked = ack.largest_acked;
   if (acked < largest_acked_) {
     // A reordered ack can still cover packets that have left the mask of the later one.
@@ -82,9 +83,11 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, Time
   for (std::uint64_t number = std::max(largest_acked_ + 1, first_packet_number_); number <= acked; ++number) {
     SentPacket& packet = get_packet(number);
     packet.loss_time = arrival_time + reorder_window_;
-    unsampled_bytes_ += packet.cost_bytes;
+    UnsampledPackets& unsampled = unsampled_[static_cast<std::size_t>(packet.traffic_class)];
+    unsampled = {unsampled.byte_count + packet.cost_bytes, packet.send_time};
   }
   largest_acked_ = acked;
+  if (probe_count_ >= kOutageProbeCount) outage_end_time_ = arrival_time;
   probe_count_ = 0;
   silence_duration_ = {};
   if (acked >= first_packet_number_) {
@@ -93,7 +96,7 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, Time
     if ((ack.flags & AckHeader::kDelayFlag) != 0) record_rtt_sample(packet, ack, arrival_time, now);
   }
   const bool has_unacked_packets = acked < last_awaited_packet_number_;
-  probe_time_ = has_unacked_packets ? arrival_time + get_probe_timeout() : TimePoint::max();
+  probe_time_ = has_unacked_packets ? arrival_time + get_probe_interval() : TimePoint::max();
 }
 
 void LossRecovery::record_rtt_sample(const SentPacket& packet, const AckHeader& ack, TimePoint arrival_time,
@@ -105,37 +108,28 @@ void LossRecovery::record_rtt_sample(const SentPacket& packet, const AckHeader& 
   const Duration network_rtt = std::min(rtt - ack_delay, kMaxDelaySample);
   ack_delay = std::min(ack_delay, kMaxDelaySample);
   rtt_.record_sample(network_rtt + ack_delay, network_rtt, arrival_time);
-  const std::size_t acked_bytes = std::exchange(unsampled_bytes_, 0);
-  client_load_.record_arrival(arrival_time, congestion_.get_limits().backlogged_rate);
-  client_load_.record_packet(LoadMeter::kSent, acked_bytes, congestion_.get_limits().backlogged_rate);
-  pending_sample_ = AckSample({.send_time = packet.send_time,
-                               .now = arrival_time,
+  pending_sample_ = AckSample({.now = arrival_time,
                                .network_rtt = network_rtt,
                                .base_rtt = rtt_.get_base_rtt(),
+                               .smoothed_rtt = rtt_.get_smoothed_rtt(),
                                .ack_delay = ack_delay,
                                .client_delay = std::max(Duration::zero(), now - arrival_time),
-                               .acked_bytes = acked_bytes,
-                               .max_bytes_in_flight = congestion_.get_pacer().take_max_bytes_in_flight(),
-                               .load = select_load(ack.load, arrival_time),
-                               .client_count = client_count_,
-                               .is_bulk = packet.traffic_class == TrafficClass::kBulk});
+                               .max_wait = max_wait_,
+                               .load = ack.load,
+                               .client_count = client_count_});
 }
 
 void LossRecovery::apply_sample() {
-  congestion_.record_ack(*pending_sample_);
+  AckSample& sample = *pending_sample_;
+  for (const TrafficClass traffic_class : {TrafficClass::kSmall, TrafficClass::kBulk}) {
+    const UnsampledPackets unsampled = std::exchange(unsampled_[static_cast<std::size_t>(traffic_class)], {});
+    if (unsampled.send_time == TimePoint{}) continue;
+    sample.send_time = unsampled.send_time;
+    sample.acked_bytes = unsampled.byte_count;
+    sample.max_bytes_in_flight = flows_[traffic_class].get_pacer().take_max_bytes_in_flight();
+    flows_.record_ack(traffic_class, sample);
+  }
   pending_sample_.reset();
-}
-
-// The bottleneck is taken to be at the endpoint with more backlogged connections.
-LinkLoad LossRecovery::select_load(const LinkLoad& server_load, TimePoint now) {
-  client_load_.update_load(now);
-  // The load of a single connection looks like that of several while its rate grows.
-  if (statistics_.client_connections == 1) return server_load;
-  const LinkLoad& load = client_load_.get_load();
-  const int difference = std::max(0, load.total_rate - load.mean_rate) -
-                         std::max(0, server_load.total_rate - server_load.mean_rate);
-  if (std::abs(difference) > kLoadHysteresisCodes) uses_client_load_ = difference > 0;
-  return uses_client_load_ ? load : server_load;
 }
 
 void LossRecovery::record_reordering() {
@@ -145,8 +139,10 @@ void LossRecovery::record_reordering() {
 
 void LossRecovery::retire_packet(const PacketVerdict& verdict) {
   const SentPacket& packet = packets_.front();
-  if (!verdict.is_mtu_probe) record_delivery(packet, verdict.lost_fraction);
-  if (!packet.is_received) congestion_.get_pacer().release_packet(packet.traffic_class, packet.cost_bytes);
+  // The losses of an outage say nothing about the path after it.
+  if (!verdict.is_mtu_probe && packet.send_time >= outage_end_time_)
+    record_delivery(packet, verdict.lost_fraction);
+  if (!packet.is_received) flows_[packet.traffic_class].get_pacer().release_packet(packet.cost_bytes);
   packets_.pop_front();
   ++first_packet_number_;
 }
@@ -156,15 +152,16 @@ void LossRecovery::retire_bulk_run(std::size_t packet_count) {
     CRPC_ASSERT(packets_.front().traffic_class == TrafficClass::kBulk && packets_.front().is_received);
   }
   for (const PathDirection direction : {PathDirection::kToServer, PathDirection::kToClient})
-    congestion_.record_delivery(direction, static_cast<double>(packet_count), 0);
+    flows_[TrafficClass::kBulk].record_delivery(direction, static_cast<double>(packet_count), 0);
   first_packet_number_ += packet_count;
 }
 
 void LossRecovery::record_delivery(const SentPacket& packet, double lost_fraction) {
-  congestion_.record_delivery(PathDirection::kToServer, 1, packet.is_received ? 0 : 1);
+  flows_[packet.traffic_class].record_delivery(PathDirection::kToServer, 1, packet.is_received ? 0 : 1);
   if (packet.is_received) {
     const double datagram_count = std::max(1.0, packet.cost_bytes * (1 / kDatagramBytes));
-    congestion_.record_delivery(PathDirection::kToClient, datagram_count, datagram_count * lost_fraction);
+    flows_[packet.traffic_class].record_delivery(PathDirection::kToClient, datagram_count,
+                                                 datagram_count * lost_fraction);
   }
   if (!packet.is_received || lost_fraction > 0) {
     has_loss_since_probe_ = true;

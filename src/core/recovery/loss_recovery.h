@@ -4,7 +4,7 @@
 #include <optional>
 #include <utility>
 
-#include "core/congestion/congestion_controller.h"
+#include "core/congestion/flow_pair.h"
 #include "core/recovery/rtt_estimator.h"
 #include "crpc/statistics.h"
 #include "util/ring_queue.h"
@@ -33,9 +33,8 @@ struct PacketShape {
 /// that for loss.
 class LossRecovery {
  public:
-  /// `client_load` is shared by the outgoing connections of the endpoint.
-  LossRecovery(Duration initial_rtt, CongestionController& congestion, Statistics& statistics,
-               LoadMeter& client_load);
+  LossRecovery(Duration initial_rtt, FlowPair& flows, Statistics& statistics)
+      : statistics_(statistics), flows_(flows), rtt_(initial_rtt) {}
 
   /// `cost_bytes` is the larger of the packet's size and the expected size of its answers.
   void record_packet(TrafficClass traffic_class, std::size_t cost_bytes, TimePoint now);
@@ -94,13 +93,22 @@ class LossRecovery {
   /// Returns the number of probes since the last ack of a new packet.
   std::uint32_t get_probe_count() const { return probe_count_; }
   /// While this is true, new calls stay queued, where they remain safe to issue again.
-  bool is_silent() const { return probe_count_ >= kSilentProbeCount; }
+  bool is_silent() const {
+    return probe_count_ >= kSilentProbeCount && silence_duration_ >= kSilentProbeCount * get_probe_timeout();
+  }
   /// Returns the sum of the timeouts of those probes. A pause of the client does not add to it.
   Duration get_silence_duration() const { return silence_duration_; }
   /// Returns when the latest acked packet was sent, or TimePoint{}.
   TimePoint get_acked_send_time() const { return acked_send_time_; }
 
   Duration get_probe_timeout() const { return std::min(rtt_.get_probe_timeout(), max_probe_timeout_); }
+  /// Returns the longest interval between probes that the calls' timeouts allow.
+  Duration get_max_probe_interval() const;
+  /// A call with `timeout` has left or expired. No probe interval or pacing gap then exceeds a quarter of it,
+  /// so none fails calls after its cause has ended.
+  void record_call_timeout(Duration timeout) { max_wait_ = timeout / 4; }
+  /// The next probe, if one is due, leaves no earlier than `time`.
+  void postpone_probe(TimePoint time) { probe_time_ = std::max(probe_time_, time); }
   void set_max_probe_timeout(Duration timeout) { max_probe_timeout_ = timeout; }
   const RttEstimator& get_rtt() const { return rtt_; }
 
@@ -118,28 +126,33 @@ class LossRecovery {
     PacketShape shape{};
   };
 
+  /// The packets of one flow that acks have passed since its latest AckSample.
+  struct UnsampledPackets {
+    std::size_t byte_count = 0;
+    /// Of the latest one, or TimePoint{}.
+    TimePoint send_time;
+  };
+
   SentPacket& get_packet(std::uint64_t packet_number) const {
     return packets_[packet_number - first_packet_number_];
   }
   /// Frees the window at once, because the packet may wait behind a missing one for the reordering window.
   void mark_received(SentPacket& packet) {
     if (!std::exchange(packet.is_received, true))
-      congestion_.get_pacer().release_packet(packet.traffic_class, packet.cost_bytes);
+      flows_[packet.traffic_class].get_pacer().release_packet(packet.cost_bytes);
   }
   void record_rtt_sample(const SentPacket& packet, const AckHeader& ack, TimePoint arrival_time,
                          TimePoint now);
   void apply_sample();
-  LinkLoad select_load(const LinkLoad& server_load, TimePoint now);
+  Duration get_probe_interval() const { return std::min(get_probe_timeout(), get_max_probe_interval()); }
   void retire_packet(const PacketVerdict& verdict);
   void retire_bulk_run(std::size_t packet_count);
   void record_delivery(const SentPacket& packet, double lost_fraction);
 
   Statistics& statistics_;
-  LoadMeter& client_load_;
-  CongestionController& congestion_;
+  FlowPair& flows_;
   bool has_loss_since_probe_ = false;
   bool has_had_loss_ = false;
-  bool uses_client_load_ = false;
   Duration batch_delay_{};
   Duration max_probe_timeout_ = Duration::max();
   int client_count_ = 1;
@@ -150,11 +163,15 @@ class LossRecovery {
   std::uint64_t last_awaited_packet_number_ = 0;
   std::uint64_t largest_acked_ = 0;
   std::uint64_t ack_mask_ = 1;
-  std::size_t unsampled_bytes_ = 0;
+  /// By TrafficClass.
+  std::array<UnsampledPackets, 2> unsampled_;
   /// Waits for settle_packets, so that the controller also sees the losses that its ack reveals.
   std::optional<AckSample> pending_sample_;
 
   Duration reorder_window_{};
+  Duration max_wait_ = Duration::max();
+  /// The packets before this time were sent to a paused or unreachable server.
+  TimePoint outage_end_time_;
   TimePoint acked_send_time_;
   TimePoint probe_time_ = TimePoint::max();
   std::uint32_t probe_count_ = 0;

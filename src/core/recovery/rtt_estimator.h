@@ -40,8 +40,8 @@ class RttEstimator {
   Duration get_probe_timeout() const { return smoothed_ + smoothed_ / 4 + 4 * variation_ + kTimerMargin; }
 
  private:
-  /// The base round-trip time follows a route change within two periods.
-  static constexpr Duration kMinimumPeriod = std::chrono::seconds(30);
+  /// The base round-trip time follows any route change within two periods.
+  static constexpr Duration kMinimumPeriod = std::chrono::seconds(5);
   static constexpr Duration kMinStallDuration = std::chrono::milliseconds(10);
   static constexpr Duration kTimerMargin = std::chrono::microseconds(3);
 

@@ -43,7 +43,7 @@ void ReplyWriter::send_reply() {
   }
   end_run();
   const TimePoint now = context_.clock->get_time();
-  context_.server_load.update_load(now);
+  link_load_ = context_.server_link.update_load(now);
   if (const TimePoint arrival_time = std::exchange(connection_->arrival_time, {});
       arrival_time != TimePoint{}) {
     context_.thread->statistics.server_delay.record_duration(now - arrival_time);
@@ -91,9 +91,9 @@ void ReplyWriter::reserve_bytes(std::size_t byte_count) {
 void ReplyWriter::write_ack_header(std::uint8_t flags, Duration ack_delay) {
   if (connections_.is_retiring(*connection_)) flags |= AckHeader::kRetireFlag;
   if (saturation_.is_saturating(connection_->id)) flags |= AckHeader::kSaturationFlag;
-  context_.server_load.record_packet(LoadMeter::kSent, writer_.get_used_bytes() + kPacketHeaderBytes,
+  context_.server_link.record_packet(LoadReport::kSent, writer_.get_used_bytes() + kPacketHeaderBytes,
                                      connection_->backlogged_rate);
-  flags |= std::bit_width(static_cast<std::uint32_t>(batch_delay_.count_other_connections()))
+  flags |= std::bit_width(static_cast<std::uint32_t>(batch_delay_.count_other_clients()))
            << AckHeader::kPeerOrderShift;
   const PacketWindow packets = connection_->side_table.unreported_entries.empty()
                                    ? connection_->channel.received_packets
@@ -106,7 +106,7 @@ void ReplyWriter::write_ack_header(std::uint8_t flags, Duration ack_delay) {
                                                encode_ticks<3>(ack_delay),
                                                batch_delay_us,
                                                static_cast<std::uint8_t>(connection_->window.get_order()),
-                                               context_.server_load.get_load()};
+                                               link_load_};
 }
 
 void ReplyWriter::begin_run(RunType type, std::uint64_t sequence, std::size_t entry_bytes) {

@@ -121,6 +121,8 @@ class ReplyWriter {
   ServerMemory& memory_;
   const ConnectionTable& connections_;
   const BatchDelayController& batch_delay_;
+  /// Of the whole server, as of the latest reply.
+  LinkLoad link_load_{};
   ServerConnection* connection_ = nullptr;
   /// The open run, or null. OutcomesFrame has the same layout.
   AnswersFrame* run_ = nullptr;

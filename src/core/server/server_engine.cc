@@ -28,6 +28,7 @@ ServerEngine::ServerEngine(CoreContext& context, const std::shared_ptr<ServerGro
                           group ? wake_endpoint : nullptr),
       dispatcher_(context, memory_, connections_, replies_, withheld_responses_, admission_, mailbox_) {
   if (!group) return;
+  context.server_link = LinkMeterPort({group, &group->get_link_meter()});
   get_inbox().set_wake_callback(wake_endpoint);
   ServerGroup::QuotaTotals& totals = group->get_quota_totals(socket_index);
   memory_.share_limit(totals.memory_bytes, group->count_home_sockets());
@@ -144,8 +145,8 @@ inline void ServerEngine::handle_packet(const PacketStage::Packet& packet, TimeP
   }
 
   if (header.backlogged_rate != kResumedRateCode) connection->backlogged_rate = header.backlogged_rate;
-  context_.server_load.record_arrival(arrival_time, header.backlogged_rate);
-  context_.server_load.record_packet(LoadMeter::kReceived, plaintext.size() + kPacketHeaderBytes,
+  context_.server_link.record_arrival(arrival_time, header.backlogged_rate);
+  context_.server_link.record_packet(LoadReport::kReceived, plaintext.size() + kPacketHeaderBytes,
                                      connection->backlogged_rate);
   prepare_reply(*connection, header, packet.packet_number, queue_delay, now);
   const bool is_open = dispatcher_.handle_frames(frames, arrival_time, now);

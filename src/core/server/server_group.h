@@ -8,6 +8,7 @@
 
 #include "core/admission/shared_admission_state.h"
 #include "core/congestion/batch_delay_controller.h"
+#include "core/congestion/link_meter.h"
 #include "core/server/deferring_methods.h"
 #include "core/server/socket_balancer.h"
 #include "core/server/socket_inbox.h"
@@ -52,6 +53,7 @@ class ServerGroup {
     return quota_totals_[get_home_thread(socket_index)];
   }
   SharedAdmissionState& get_admission_state() { return admission_state_; }
+  LinkMeter& get_link_meter() { return link_meter_; }
   DeferringMethods& get_deferring_methods() { return deferring_methods_; }
 
   /// Returns the socket that gets the connection.
@@ -73,6 +75,7 @@ class ServerGroup {
   std::vector<QuotaTotals> quota_totals_;
   DeferringMethods deferring_methods_;
   alignas(64) SharedAdmissionState admission_state_;
+  LinkMeter link_meter_;
   alignas(64) std::mutex batch_delay_mutex_;
   BatchDelayController batch_delay_{Duration::max()};
 };

@@ -1,38 +1,34 @@
-#include "core/congestion/delay_floor_estimator.h"
-
-#include <utility>
+#include "core/congestion/rtt_prober.h"
 
 namespace crpc::detail {
 namespace {
 
-// A period is a power of two of clock ticks, so that drains coincide even if the periods differ.
+// A period is a power of two of clock ticks, so that probes coincide even if the periods differ.
 constexpr double kMinRoundsPerPeriod = 64;
 constexpr double kMinPeriodTicks = 32;
 constexpr double kMaxPeriodTicks = 32768;
-constexpr double kDrainFraction = 0.0625;
-/// The queue needs this part of a drain to empty.
+constexpr double kProbeFraction = 0.0625;
+/// The queue needs this part of a probe to empty.
 constexpr double kSettlingFraction = 0.6;
-/// The weight of the old floor, in samples.
-constexpr double kFloorWeight = 1;
-/// A drain with few samples counts as at most kMaxIncrease times the previous one, because a stall may have
-/// hit all of them.
-constexpr double kMinTrustedSampleCount = 5;
-constexpr double kMaxIncrease = 3;
+/// A delay that lasts for a whole period and its probe is taken for a longer path from this length on. A
+/// shorter one may be the queue of senders that follow another server's clock, which would then grow in every
+/// period.
+constexpr double kMinPathChange = 1000;
 
 }  // namespace
 
-bool DelayFloorEstimator::start_due_drain(const AckSample& sample, double round_time) {
+bool RttProber::start_due_probe(const AckSample& sample, double round_time) {
   max_round_time_ = std::max(max_round_time_, round_time);
   const std::uint16_t clock = sample.load.clock;
   const unsigned changed_bits = clock ^ std::exchange(clock_, clock).value_or(clock);
-  if (changed_bits < kMinPeriodTicks || is_draining()) return false;
+  if (changed_bits < kMinPeriodTicks || is_probing()) return false;
   const double min_ticks = kMinRoundsPerPeriod * max_round_time_ / to_microseconds(kLoadClockTick);
   const unsigned period_ticks =
       std::bit_ceil(static_cast<unsigned>(std::clamp(min_ticks, kMinPeriodTicks, kMaxPeriodTicks)));
   if (changed_bits < period_ticks) return false;
 
   const TimePoint start_time = sample.now - (clock & (period_ticks - 1)) * kLoadClockTick;
-  const double duration = kDrainFraction * std::clamp<double>(min_ticks, period_ticks, 4.0 * period_ticks) *
+  const double duration = kProbeFraction * std::clamp<double>(min_ticks, period_ticks, 4.0 * period_ticks) *
                           to_microseconds(kLoadClockTick);
   sample_start_time_ = start_time + from_microseconds(kSettlingFraction * duration);
   end_time_ = start_time + from_microseconds(duration);
@@ -43,7 +39,7 @@ bool DelayFloorEstimator::start_due_drain(const AckSample& sample, double round_
   return true;
 }
 
-void DelayFloorEstimator::record_drain_sample(const AckSample& sample, double max_delay) {
+void RttProber::record_probe_sample(const AckSample& sample, double max_delay) {
   if (sample.send_time <= sample_start_time_) return;
   if (sample.send_time <= end_time_) {
     delay_sum_ += std::clamp(to_microseconds(sample.network_rtt - sample.base_rtt), 1e-3, max_delay);
@@ -53,14 +49,15 @@ void DelayFloorEstimator::record_drain_sample(const AckSample& sample, double ma
   end_time_ = {};
   standing_delay_ =
       std::max(0.0, to_microseconds(std::exchange(min_rtt_, Duration::max()) - sample.base_rtt));
-  if (sample_count_ == 0) return;
-  const double mean_delay = delay_sum_ / sample_count_;
-  double estimate = mean_delay;
-  if (sample_count_ < kMinTrustedSampleCount && previous_mean_delay_)
-    estimate = std::min(estimate, kMaxIncrease * *previous_mean_delay_);
-  if (!has_joined_) estimate = std::min(estimate, floor_);
-  floor_ += (estimate - floor_) * sample_count_ / (sample_count_ + kFloorWeight);
-  previous_mean_delay_ = mean_delay;
+  if (has_joined_ && standing_delay_ > kMinPathChange) {
+    path_rtt_ = sample.base_rtt + from_microseconds(standing_delay_);
+    floor_ = get_jitter();
+    standing_delay_ = 0;
+  } else if (sample_count_ > 0) {
+    const double mean_delay = delay_sum_ / sample_count_;
+    const double estimate = has_joined_ ? mean_delay : std::min(mean_delay, floor_);
+    floor_ += (estimate - floor_) * sample_count_ / (sample_count_ + 1);
+  }
 }
 
 }  // namespace crpc::detail

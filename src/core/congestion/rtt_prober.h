@@ -1,0 +1,73 @@
+#pragma once
+
+#include <optional>
+#include <utility>
+
+#include "core/congestion/ack_sample.h"
+
+namespace crpc::detail {
+
+/// Schedules the RTT probes of one flow, in which the senders on a link slow down to empty its queue. They do
+/// so together, because the probes follow LinkLoad::clock.
+///
+/// The *floor* is the delay above the base round-trip time that remains. It comes from jitter and from other
+/// protocols' queues, so a lower rate would not remove it. Times are in microseconds.
+class RttProber {
+ public:
+  /// Returns the base round-trip time of `sample`, or that of a longer path which a probe has found since.
+  Duration update_base_rtt(const AckSample& sample) {
+    path_rtt_ = std::min(path_rtt_, sample.network_rtt);
+    return std::max(path_rtt_, sample.base_rtt);
+  }
+  /// `round_time` is how long the senders take to respond to a change. Returns true if a probe starts.
+  bool start_due_probe(const AckSample& sample, double round_time);
+  /// The flow slows down until the returned end of the probe that has just started. Otherwise the delay may
+  /// be its own queue, so the probe can only lower the floor.
+  TimePoint join_probe() {
+    has_joined_ = true;
+    is_floor_provisional_ = false;
+    return end_time_;
+  }
+  /// `sample` counts for the floor with a delay of at most `max_delay`.
+  void record_ack(const AckSample& sample, double max_delay) {
+    min_rtt_ = std::min(min_rtt_, sample.network_rtt);
+    if (is_probing()) record_probe_sample(sample, max_delay);
+  }
+  /// The flow sent too little to cause `delay`, which therefore is the floor until a probe has measured it.
+  void set_provisional_floor(double delay) {
+    floor_ = delay;
+    is_floor_provisional_ = true;
+  }
+  void discard_provisional_floor() {
+    if (std::exchange(is_floor_provisional_, false)) floor_ = 0;
+  }
+
+  double get_floor() const { return floor_; }
+  /// Returns the floor without the delay that every sample of the latest period had.
+  double get_jitter() const { return std::max(0.0, floor_ - standing_delay_); }
+  /// True until an ack arrives for a packet that was sent after the probe.
+  bool is_probing() const { return end_time_ != TimePoint{}; }
+
+ private:
+  void record_probe_sample(const AckSample& sample, double max_delay);
+
+  double floor_ = 0;
+  double standing_delay_ = 0;
+  Duration path_rtt_{};
+  /// Since the previous probe.
+  Duration min_rtt_ = Duration::max();
+  /// Since the previous probe. The current value would start probes whenever a foreign queue happens to be
+  /// short.
+  double max_round_time_ = 0;
+  std::optional<std::uint16_t> clock_;
+  bool is_floor_provisional_ = false;
+
+  // Of the current probe.
+  bool has_joined_ = false;
+  TimePoint sample_start_time_;
+  TimePoint end_time_;
+  double delay_sum_ = 0;
+  double sample_count_ = 0;
+};
+
+}  // namespace crpc::detail

@@ -1,0 +1,61 @@
+// The goals of control where the network is the limit, or changes.
+
+#include "control/goal_expectations.h"
+
+namespace crpc::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(LinkScenario, TransfersAddLittleLatencyBehindADeepQueue) {
+  for (const std::string_view name : {"deep-queue-push", "deep-queue-pull", "deep-queue-32-senders"}) {
+    SCOPED_TRACE(name);
+    expect_goals_to_be_met(name);
+  }
+}
+
+TEST(LinkScenario, SmallCallsDoNotWaitForTheTransfersOfTheirOwnConnection) {
+  expect_goals_to_be_met(make_isolation_scenario({.sender_count = 32, .shares_connection = true}));
+}
+
+TEST(LinkScenario, TransfersUseTheSpareRateOfAServerThatAsksForBatching) {
+  expect_goals_to_be_met("transfers-beside-small-calls");
+}
+
+TEST(LinkScenario, ThreadsOfOneServerShareItsLink) { expect_goals_to_be_met("incast-server-threads"); }
+
+TEST(LinkScenario, ThreadsOfOneClientShareItsLink) {
+  const Score score = score_scenario(get_named_scenario("incast-client-threads", get_test_seed()));
+  EXPECT_LT(score.drop_fraction, 0.02);
+  EXPECT_GT(score.goodput_fraction, 0.9);
+}
+
+TEST(LinkScenario, SmallCallsFollowALongerPathAtOnce) {
+  expect_goals_to_be_met("longer-path-2ms");
+  expect_goals_to_be_met("longer-path-10ms");
+}
+
+TEST(LinkScenario, TransfersFindALongerPath) {
+  expect_goals_to_be_met(
+      make_transfer_recovery_scenario({.queue_bytes = 200'000, .sender_count = 12}, 0.4,
+                                      {.kind = IncidentKind::kLongerPath, .duration = 3s, .added_rtt = 3ms}));
+}
+
+TEST(LinkScenario, FewCallsFailAfterALinkSlowdown) {
+  CpuLoadShape shape{.peer_count = 400, .call_time = 300ns};
+  shape.load_factor = 10000 / compute_capacity(shape);
+  Scenario scenario = make_recovery_scenario(
+      shape, {.kind = IncidentKind::kLinkSlowdown, .duration = 2s, .bits_per_second = 5e6});
+  scenario.seed = get_test_seed();
+  EXPECT_LT(score_scenario(scenario).late_failure_fraction, 0.01);
+}
+
+// The simulated socket keeps the 37,000 probes of the pause, and the server needs 200 ms for them.
+TEST(LinkScenario, CallsSucceedSoonAfterALongPauseOfTheServer) {
+  Scenario scenario = get_named_scenario("server-pause", get_test_seed());
+  scenario.incident->backlog_time = 200ms;
+  EXPECT_LT(score_scenario(scenario).late_failure_fraction, 0.001);
+}
+
+}  // namespace
+}  // namespace crpc::testing
