@@ -72,15 +72,36 @@ class UnreadResponses : public ControlTest {
 
 TEST_F(UnreadResponses, TakeASixteenthOfTheLimitAfterTheirDeadlines) {
   abandon_calls(30);
+  simulation.run_for(1s);
   EXPECT_LT(get_server_statistics().server_memory_bytes, 5 * kMiB);
   EXPECT_EQ(resolve_calls_and_count_responses(), 4);
   EXPECT_EQ(resolutions.size(), 30U);
+}
+
+TEST_F(UnreadResponses, StayForTheirResolutionAfterAShortPartition) {
+  abandon_calls(30);
+  simulation.run_for(500ms);
+  EXPECT_EQ(resolve_calls_and_count_responses(), 30);
 }
 
 TEST_F(UnreadResponses, StayForTheirResolutionIfTheyAreFew) {
   abandon_calls(3);
   simulation.run_for(5s);
   EXPECT_EQ(resolve_calls_and_count_responses(), 3);
+}
+
+TEST_F(MemoryOverload, LateResponsesReachTheResolutionsOfALiveClient) {
+  client_options.hardware.ingress_bits_per_second = 200e6;
+  server = &simulation.add_server([](Endpoint& endpoint) {
+    endpoint.register_method(
+        kSizedMethod, [&endpoint](ServerCall call) { respond_after(endpoint, 200ms, std::move(call)); });
+  });
+  std::vector<Status> statuses;
+  const auto record_status = [&](const CallResult& result) { statuses.push_back(result.status); };
+  CallStream& stream = add_client({4, 4 * kMiB, {.timeout = 100ms, .on_resolution = record_status}});
+  for (int count = 0; count < 16; ++count) stream.issue_call();
+  simulation.run_for(10s);
+  EXPECT_EQ(statuses, std::vector(16, Status::kOk));
 }
 
 TEST_F(MemoryOverload, IncompleteRequestsOfPausedClientAreRefusedAfterTheirDeadlines) {

@@ -31,6 +31,8 @@ struct ConnectionTransfers {
   /// One took over half of its timeout, and none has finished in a quarter since. Otherwise the connection
   /// does not share the bottleneck of the late transfers, and is not refused for them.
   bool is_slow = false;
+  /// When a transfer last started, or the client last pushed or pulled a byte range.
+  TimePoint activity_time;
 };
 
 class TransferExpiryQueue;
@@ -44,6 +46,7 @@ class TrackedTransfer : public boost::intrusive::set_base_hook<> {
     std::size_t message_bytes;
     TimePoint start_time;
     TimePoint deadline;
+    bool is_response;
   };
 
   /// `backlog` and `connection` outlive the transfer.
@@ -55,8 +58,14 @@ class TrackedTransfer : public boost::intrusive::set_base_hook<> {
   const Parameters& get_parameters() const { return parameters_; }
   /// True while it counts in its backlog: it is long, incomplete and has not expired.
   bool is_active() const { return demand_ > 0; }
-  /// The server's copy of the deadline is rounded, and a live client ends the transfer itself.
-  TimePoint get_expiry_time() const { return parameters_.deadline + get_timeout() / 8; }
+  TimePoint get_expiry_time() const { return expiry_time_; }
+  /// A live client may still pull an expired response, for the resolution of its call. Returns false for a
+  /// request, or if the connection has moved no transfer for `max_idle_duration`. Requires that the transfer
+  /// is in no TransferExpiryQueue.
+  bool postpone_expiry(Duration max_idle_duration, TimePoint now) {
+    expiry_time_ = connection_.activity_time + max_idle_duration;
+    return parameters_.is_response && now < expiry_time_;
+  }
 
   /// The client has pushed or pulled a byte range that ends at `end_offset`. Returns true if that has
   /// counted as progress.
@@ -72,6 +81,8 @@ class TrackedTransfer : public boost::intrusive::set_base_hook<> {
   Duration get_timeout() const { return parameters_.deadline - parameters_.start_time; }
 
   Parameters parameters_;
+  /// The server's copy of the deadline is rounded, and a live client ends the transfer itself.
+  TimePoint expiry_time_ = parameters_.deadline + get_timeout() / 8;
   TransferBacklog& backlog_;
   ConnectionTransfers& connection_;
   TransferExpiryQueue* queue_ = nullptr;

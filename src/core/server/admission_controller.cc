@@ -22,7 +22,8 @@ AdmissionController::AdmissionController(CoreContext& context, const ServerMemor
       deferred_calls_(context.options.limits.max_deferred_calls, context.statistics.deferred_calls),
       scheduler_(clock_, divide_bytes(context.options.tuning.socket_buffer_bytes, group)),
       shared_state_(group != nullptr ? group->get_admission_state() : own_state_),
-      max_expired_bytes_(divide_bytes(context.options.limits.max_server_memory_bytes / 16, group)) {}
+      max_expired_bytes_(divide_bytes(context.options.limits.max_server_memory_bytes / 16, group)),
+      max_idle_duration_(context.options.tuning.idle_timeout / 64) {}
 
 bool AdmissionController::offer_batch(const ReceivedBatch& batch, TimePoint now) {
   const auto* header = read_layout<DataHeader>(batch.bytes);
@@ -90,9 +91,10 @@ RefusalReason AdmissionController::check_pull(const ServerConnection& connection
 void AdmissionController::track_transfer(ServerConnection& connection, SideEntry& entry, TimePoint deadline) {
   const std::size_t message_bytes =
       entry.request ? entry.request->get_message().size() : entry.response.size();
+  const TimePoint now = connection.transfers.activity_time = clock_.get_recent_time();
   entry.transfer = std::make_unique<TrackedTransfer>(
-      TrackedTransfer::Parameters{connection.id, entry.sequence, message_bytes,
-                                  std::min(clock_.get_recent_time(), deadline), deadline},
+      TrackedTransfer::Parameters{connection.id, entry.sequence, message_bytes, std::min(now, deadline),
+                                  deadline, !entry.request},
       entry.request ? shared_state_.pushes : shared_state_.pulls, connection.transfers);
   transfers_.add_transfer(*entry.transfer);
 }
@@ -103,7 +105,12 @@ const TrackedTransfer* AdmissionController::take_expired_transfer(TimePoint now)
     transfer.leave_backlog();
     expired_transfers_.add_transfer(transfer);
   }
-  return get_transfer_expiry_time() <= now ? &expired_transfers_.take_first_transfer() : nullptr;
+  while (expired_transfers_.get_byte_count() > max_expired_bytes_) {
+    TrackedTransfer& transfer = expired_transfers_.take_first_transfer();
+    if (!transfer.postpone_expiry(max_idle_duration_, now)) return &transfer;
+    transfers_.add_transfer(transfer);
+  }
+  return nullptr;
 }
 
 }  // namespace crpc::detail

@@ -111,7 +111,8 @@ class AdmissionController {
   void track_transfer(ServerConnection& connection, SideEntry& entry, TimePoint deadline);
   /// The client has pushed or pulled a byte range of `entry`. Returns false if that is a request that must be
   /// refused, so that others finish. A response cannot be.
-  bool record_range(const SideEntry& entry, std::size_t end_offset) {
+  bool record_range(ServerConnection& connection, const SideEntry& entry, std::size_t end_offset) {
+    connection.transfers.activity_time = now_;
     if (!entry.transfer || !entry.transfer->is_active()) return true;
     has_transfer_range_ = true;
     return !(entry.transfer->record_range(end_offset, now_) && entry.request &&
@@ -164,6 +165,8 @@ class AdmissionController {
   /// Kept for the clients that resolve their calls later, up to `max_expired_bytes_`.
   TransferExpiryQueue expired_transfers_;
   std::size_t max_expired_bytes_;
+  /// See TrackedTransfer::postpone_expiry. By default, about twice the longest interval between POLLs.
+  Duration max_idle_duration_;
 };
 
 }  // namespace crpc::detail
