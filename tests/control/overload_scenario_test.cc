@@ -9,6 +9,12 @@ using namespace std::chrono_literals;
 
 TEST(OverloadScenario, NoCallFailsAfterALoadSpike) { expect_goals_to_be_met("load-spike"); }
 
+TEST(OverloadScenario, QueuedCallsCostNoThroughput) { expect_goals_to_be_met("queued-calls-96"); }
+
+TEST(OverloadScenario, OneSessionWorksOffTheBacklogOfAPause) {
+  expect_goals_to_be_met("backlog-after-pause");
+}
+
 TEST(OverloadScenario, ShortTimeoutsKeepGoodput) { expect_goals_to_be_met("short-timeouts"); }
 
 TEST(OverloadScenario, LateCallsAndTheirCancellationsDoNotSustainTheQueue) {
