@@ -51,3 +51,55 @@ Real figures are single runs of the `short` cases and `incast/gather` of `bench/
 - **A restart** fails the first call of each idle connection, however late that comes. At-most-once execution requires it, so the
   recovery goal does not count `server_restarted`.
 - This kernel has no netem, so the longer path of `bench/run recovery` is a relay in the runner.
+
+## Independent check of the new control rules
+
+A model that wrote none of the rules checked commit 7a7bf78, in the form that it had just before its last rebase. Nobody had tuned on these
+seeds. Cells are scenarios that meet the target, of seeds 70001 to 70040, with the worst value.
+
+| Family | Goal | f66760e | 7a7bf78 |
+|---|---|---|---|
+| `isolation` | p99 up by at most 500 us | 22 (100 ms) | 33 (3.0 ms) |
+| | 70% of the spare rate | 33 (23%) | 33 (31%) |
+| `capacity` | No failure | 39 (0.28%) | 40 |
+| `recovery` | No failure from 100 ms after the end | 37 (16%) | 38 (6.8%) |
+| `incast` | Drops under 2% | 15 (27%) | 39 (2.02%) |
+| | No timeout | 37 (0.36%) | 39 (0.07%) |
+| `overload` | Goodput of 80% | 38 (31%) | 40 (89%) |
+| | Under 1% unknown | 29 (49%) | 35 (17%) |
+| `link` | Goodput of 80% | 40 (94%) | 39 (69%) |
+| All eight | Every target, of 320 | 259 | 301 |
+
+Real sockets, on ten cores of a busy machine: the median of three alternating runs of 1 to 7 s, and in parentheses the worst.
+
+| Case of `bench/run` | Metric | 7a7bf78 | f66760e | 1249c1d |
+|---|---|---|---|---|
+| `isolation/short`: one sender, 1 Gbit/s | p99; 74 us alone | 274 (274) us | 2.6 (2.8) ms | 260 (266) us |
+| The same, eight senders, own connections | p99 | 541 (582) us | 1.4 (1.4) ms | 7.3 (7.4) ms |
+| The same, eight readers | p99 | 283 (295) us | 1.5 (1.5) ms | 7.0 (7.3) ms |
+| `isolation/requests-10g`: eight senders | p99; 65 us alone | 133 (135) us | 356 (373) us | 373 (373) us |
+| `isolation/responses-loopback`: eight readers | p99; 53 us alone | **549 (606) us** | 266 (291) us | 344 (1,010) us |
+| `incast/short`: 1 and 12 threads | Drops | 1.0%, 1.4% | 1.3%, 25% | 1.8%, 3.1% |
+| `incast/gather`: 12 threads, 1 Gbit/s | Drops | 1.8% | 23% | |
+| `recovery/short`: pause of 3 s | Last failure | 31 ms | 3.0 s | None |
+| The same, spike of 0.4 s | Last failure | 8 ms | 2.5 s | 45 ms |
+| The same, path 10 ms longer | Failed | 0 | 14% | 28% |
+| `recovery/slowdown` for 0.4 s | More failures after | **0.02% (0.02%)** | 4.5% (4.5%) | 0.02% (0.22%) |
+| `overload/short`: 0.72x, 400 clients | Failed | 0 | 2.5% | 0 |
+| The same, 2.3x, timeouts of 3 ms | Calls/s; unknown | 70k (69k); 0.4% | 52k (44k); 18% | 11k (7k); 70% |
+| The same, 2.3x, timeouts of 100 ms | Calls/s; unknown | 80k (80k); 0.03% | 88k (87k); 0.18% | 84k (83k); 15% |
+| `coexistence/small-cubic`: four flows, 1 MB queue | Failed | **5.5%** | 0, with a p99 of 512 ms | |
+| `loss/switched`: five shapes | Rate kept in the worst run | 89% | | |
+
+Bold figures miss their targets. The check also found:
+
+- **Transfers that saturate one thread** fill its socket, and small calls wait behind them: `isolation` seed 70035 adds 3.0 ms, where
+  f66760e added 0.5. The loopback row above has the same shape.
+- **`longer-path-10ms`** missed on 6 of 16 seeds, on three with 10% failures, although its test passed with the default seed.
+- **`transfers-beside-saturation`** moves 28 MB/s instead of 8, and still misses its target of 210.
+- **A deleted test hid a collapse.** Of 50 simultaneous transfers on a link that carries 14 in time, none finished; at least ten had. The
+  test is back for requests, where it expects eight. It is not for responses, which cannot be refused after their first bytes.
+
+The other deleted or loosened tests restated a deleted rule or enforced a retired target. Two show a price. An overloaded server whose
+batches cost as much as a handler serves 5,300 calls/s instead of over 6,300, and a 4 MB transfer on a link saturated by small calls is
+allowed 19 s instead of 5.
