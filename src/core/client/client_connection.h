@@ -12,12 +12,16 @@
 namespace crpc::detail {
 
 struct BulkTag;
+struct DeadlineTag;
+using DeadlineHook =
+    boost::intrusive::set_base_hook<boost::intrusive::tag<DeadlineTag>,
+                                    boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 using TimerHook = boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
 /// The lifetime of one outgoing connection: its handshake, its probes and its end.
 /// client_connection_route.cc has the handshake's timer and the changes of route, and
 /// client_connection_parallel.cc what concerns a peer's parallel connections.
-class ClientConnection : public TimerHook, public ListHook<BulkTag> {
+class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<BulkTag> {
  public:
   enum class State : std::uint8_t {
     kConnecting,
@@ -104,13 +108,17 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
     return link_ && !is_silent() && (has_queued_calls() || link_->exchange.get_unsent_count() > 0);
   }
   bool has_queued_calls() const { return state_ == State::kEstablished && !peer_.ready_sessions.empty(); }
-  /// True if submitting `call` may have made get_next_timeout earlier than `wake_time`.
+  /// True if submitting `call` may have made get_next_timeout earlier than `wake_time`, or
+  /// get_min_deadline earlier than `indexed_deadline`.
   bool needs_scheduling(const Call& call) const {
+    if (call.deadline < indexed_deadline) return true;
     return wake_time > call.submit_time &&
            (link_->exchange.get_unsent_count() == 1 || call.deadline < wake_time ||
             call.priority == Priority::kHigh || SendScheduler::is_batch_full(link_->exchange, peer_));
   }
 
+  /// Returns a time that is not after the deadline of any call that holds a slot.
+  TimePoint get_min_deadline() const { return link_ ? link_->exchange.get_min_deadline() : TimePoint::max(); }
   /// Completes the calls whose deadline has passed. Returns false if there can be none. Call it before
   /// poll_transmit.
   bool expire_calls(TimePoint now);
@@ -141,6 +149,8 @@ class ClientConnection : public TimerHook, public ListHook<BulkTag> {
 
   // ConnectionScheduler maintains these.
   TimePoint wake_time = TimePoint::max();
+  /// Not after get_min_deadline.
+  TimePoint indexed_deadline = TimePoint::max();
   bool is_in_backlog_set = false;
   std::size_t accounted_pull_bytes = 0;
 

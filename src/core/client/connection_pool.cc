@@ -13,8 +13,6 @@ namespace {
 constexpr Duration kLingerDuration = std::chrono::seconds(1);
 /// A send takes several microseconds, during which answers and new calls wait.
 constexpr std::size_t kMaxConnectionsPerPoll = 4;
-/// Bounds both the cost of scanning the connections that await a poll, and the lateness of their timeouts.
-constexpr Duration kExpiryScanInterval = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -334,17 +332,6 @@ bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now,
     due_connections.push_back(connection);
   }
   if (ClientConnection* connection = scheduler_.take_due_backlog(now)) due_connections.push_back(connection);
-  // A deadline must not wait behind the transmissions of other connections.
-  if (now >= expiry_scan_time_ && scheduler_.has_due_connection(now)) {
-    expiry_scan_time_ = now + kExpiryScanInterval;
-    for (const std::uint64_t id : scheduler_.list_due_connections(now)) {
-      ClientConnection* connection = connections_.find_object(id);
-      if (connection == nullptr || !connection->expire_calls(now)) continue;
-      update_connection(*connection, now);
-      finish_callbacks();
-      now = context_.clock->get_time();
-    }
-  }
   for (ClientConnection* connection : due_connections) {
     if (connection != due_connections.front()) now = context_.clock->get_time();
     if (connection->expire_calls(now)) finish_callbacks();
@@ -352,6 +339,17 @@ bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now,
     const bool is_closed = connection->get_state() == ClientConnection::State::kClosed;
     update_connection(*connection, now);
     if (is_closed) finish_callbacks();
+  }
+
+  // A deadline must not wait for its connection's turn.
+  for (const std::uint64_t id : scheduler_.take_expired_connections(now)) {
+    ClientConnection* connection = connections_.find_object(id);
+    if (connection == nullptr) continue;
+    const bool has_expired_calls = connection->expire_calls(now);
+    update_connection(*connection, now);
+    if (!has_expired_calls) continue;
+    finish_callbacks();
+    now = context_.clock->get_time();
   }
 
   for (std::size_t count = 0; count < kMaxConnectionsPerPoll; ++count) {

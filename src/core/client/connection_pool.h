@@ -94,7 +94,6 @@ class ConnectionPool {
   std::uint64_t last_peer_id_ = 0;
   ConnectionScheduler scheduler_;
   PeerTimers peer_timers_;
-  TimePoint expiry_scan_time_;
   IdTable<ClientConnection> connections_;
   /// From the id that the server issued to the local one, for RESET.
   std::unordered_map<std::uint64_t, std::uint64_t> local_ids_;

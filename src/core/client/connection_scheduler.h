@@ -26,6 +26,13 @@ class ConnectionScheduler {
         (connection.is_in_backlog_set ? backlogs_ : timers_).insert(connection);
     }
 
+    // A later deadline stays unnoticed until the indexed one has passed, so most calls change nothing.
+    if (!is_closed && connection.get_min_deadline() < connection.indexed_deadline) {
+      connection.DeadlineHook::unlink();
+      connection.indexed_deadline = connection.get_min_deadline();
+      deadlines_.insert(connection);
+    }
+
     pulled_bytes_ -= connection.accounted_pull_bytes;
     connection.accounted_pull_bytes = connection.get_pulled_bytes();
     pulled_bytes_ += connection.accounted_pull_bytes;
@@ -42,14 +49,16 @@ class ConnectionScheduler {
   /// `now`: of those without queued calls, and of those with them.
   ClientConnection* take_due_connection(TimePoint now) { return take_earliest(timers_, now); }
   ClientConnection* take_due_backlog(TimePoint now) { return take_earliest(backlogs_, now); }
-  bool has_due_connection(TimePoint now) const { return get_earliest_time() <= now; }
 
-  /// Returns the ids of the connections whose wake time is not after `now`.
-  std::vector<std::uint64_t> list_due_connections(TimePoint now) const {
+  /// Returns the ids of the connections that may have a call whose deadline is not after `now`. The caller
+  /// schedules each of them again.
+  std::vector<std::uint64_t> take_expired_connections(TimePoint now) {
     std::vector<std::uint64_t> ids;
-    for (const TimerSet* timers : {&timers_, &backlogs_}) {
-      for (auto next = timers->begin(); next != timers->end() && next->wake_time <= now; ++next)
-        ids.push_back(next->get_id());
+    while (!deadlines_.empty() && deadlines_.begin()->indexed_deadline <= now) {
+      ClientConnection& connection = *deadlines_.begin();
+      deadlines_.erase(deadlines_.begin());
+      connection.indexed_deadline = TimePoint::max();
+      ids.push_back(connection.get_id());
     }
     return ids;
   }
@@ -62,7 +71,7 @@ class ConnectionScheduler {
 
   TimePoint get_next_wake_time() const {
     if (!pushing_.empty() || (!pulling_.empty() && can_pull())) return TimePoint{};
-    return get_earliest_time();
+    return std::min(get_first_time(timers_), get_first_time(backlogs_));
   }
 
  private:
@@ -74,13 +83,18 @@ class ConnectionScheduler {
     }
   };
 
+  struct CompareDeadline {
+    bool operator()(const ClientConnection& left, const ClientConnection& right) const {
+      return left.indexed_deadline < right.indexed_deadline;
+    }
+  };
+
   using TimerSet = boost::intrusive::multiset<ClientConnection, boost::intrusive::compare<CompareWakeTime>,
                                               boost::intrusive::constant_time_size<false>>;
 
   static TimePoint get_first_time(const TimerSet& timers) {
     return timers.empty() ? TimePoint::max() : timers.begin()->wake_time;
   }
-  TimePoint get_earliest_time() const { return std::min(get_first_time(timers_), get_first_time(backlogs_)); }
   static ClientConnection* take_earliest(TimerSet& timers, TimePoint now) {
     if (get_first_time(timers) > now) return nullptr;
     ClientConnection& connection = *timers.begin();
@@ -100,6 +114,10 @@ class ConnectionScheduler {
 
   TimerSet timers_;
   TimerSet backlogs_;
+  boost::intrusive::multiset<ClientConnection, boost::intrusive::base_hook<DeadlineHook>,
+                             boost::intrusive::compare<CompareDeadline>,
+                             boost::intrusive::constant_time_size<false>>
+      deadlines_;
   BulkList pushing_;
   BulkList pulling_;
   std::size_t max_pulled_bytes_;
