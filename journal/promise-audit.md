@@ -284,7 +284,7 @@ Parts of the last three runs added 2% duplication and 2% reordering.
 ## Audit of protocol 2
 
 Earlier records had at most two faults at a time, no NAT or MTU change, and only the ledger's clients. A model that wrote
-none of protocol 2 therefore wrote [tests/audit](../tests/audit/README.md) on the public C++ and Python APIs. It also made the
+none of protocol 2 therefore wrote `tests/audit` (now part of [the chaos harness](chaos-harness.md)) on the public C++ and Python APIs. It also made the
 three fixes below, which [another model reviewed](#repeat-after-the-last-fixes). All verdicts are model-labelled.
 
 ### Records

@@ -1,0 +1,97 @@
+# One harness for all promises
+
+`tests/audit` and `tests/chaos` each had a runner, process handling, a fault list and a checker. The audit used the public APIs,
+but needed namespaces, `nft` and `conntrack`, so CI never ran it, and it allowed 250 ms of lateness because it measured no delays.
+Neither covered service names, redirects, streams, aborted handlers, pooled threads or an earlier release. A model that wrote none
+of the library merged and extended them. All verdicts are model-labelled.
+
+## Options
+
+Only the chosen options were built.
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| Partitions, MTUs and NAT without privileges | The audit's router in user namespaces, which many CI hosts forbid | Three more commands of the relay. It sends no ICMP and uses no conntrack; `tests/network` has those. |
+| One record format | `crpc-ledger`'s files have no methods or streams, and lose rows at SIGKILL. The shared file cannot span machines. | Both formats, in one checker that shares the delay record and the findings |
+| The ledger in the API cluster | It repeated the balance check with a weaker model. | Removed; its `termination` scenario moved to the ledger cluster |
+| Streams | A record and checks of their own | A message is a call without a deadline, so the checks of executions apply unchanged |
+| Recovery | A fixed 5 s without faults, checked afterwards | The harness waits until each workload succeeds, after every twelve faults. This usually takes 0.1 to 0.5 s, so a run checks more states. |
+| Mixed versions | Building the API programs against the old headers needs conditional code. | The old `crpc-ledger`, behind the auditing relays |
+
+The goal of less code was **missed**: 5,132 lines before, and about 5,680 after. The shared parts saved less than the new workloads,
+faults and 90 lines of altered records added. The relay's auditor and the checks for separate machines, 2,300 lines, had no duplicate.
+
+## Promises
+
+[The earlier list](promise-audit.md#verdicts) still applies. "Elsewhere" means that only the existing tests and simulations check it.
+
+| Promise | Source | Scenarios | Verdict |
+|---|---|---|---|
+| A handler runs at most once, and never in a later incarnation | guarantees | All | Held |
+| One completion, with its own intact response, by the deadline | guarantees | All | Held |
+| `executed`, `not_executed` and resolutions are true, and each status has its documented execution | guarantees, operations | All | Held |
+| Slots, also the growing default; credits | guarantees | API; ledger | Held |
+| Overload is queued or refused, and each unknown outcome resolves | guarantees | `overload`, `overload-drain` | Held |
+| An overloaded `Client` keeps its deadlines, with plain and retrying sessions | user guide | `overload`, `overload-faults` | Held |
+| A retrying session runs a handler at most once, and ends within `resolution_timeout` of the deadline | call layer | API | Held |
+| A handler that throws or drops its call gives `handler_aborted` and `unknown` | user guide | API | Held |
+| No call runs on another service, also after an exchange of addresses or a redirect | operations, failover | `routing`, `api` | Held |
+| A redirected call did not run, and a retrying session reaches the new primary | failover | `routing`, `api` | Held |
+| Sessions follow `set_addresses`, and return to the preferred address; a pinned one never moves | failover | API | Held; the stated 1 s was checked as 5 s |
+| A stream applies messages in order, once and without gaps; its three ranges are true; a newer stream ends the older | streams | API | Held |
+| A hung thread is logged, fails the ping, and its clients continue; a paused process has no stuck thread | threads | `hang`, `rotation-faults` | Held |
+| Blocked handlers, changing MTUs, NAT rebinding and key rotation fail no call | threads, operations, security | `network`, `rotation` | Held |
+| A drained restart leaves no unknown outcome, of a call or a stream message | operations | `drain` | Held |
+| No confirmed replicated update is lost or repeated, with SIGTERM in any order | ledger | ledger | Held |
+| This version and f66760e interoperate, and an upgrade or rollback of one process at a time has no unknown outcome | changelog | `mixed`, `upgrade` | Held |
+| Memory and deferred calls stay within their limits, and return | configuration | `api`, `overload` | Held |
+| 1% loss keeps 80% of the throughput | guarantees | `bench/run loss/switched` | LOSS_VERDICT |
+| Host names, ECMP, ICMP, forgery, fork, the C API, metrics, the times in the failover table, other speed figures | | Elsewhere | Not checked here |
+
+## Records
+
+On loopback of a shared 32-vCPU virtual machine. At a load average of 50 to 110 the delay monitor excuses much, so those runs say little
+about small lateness.
+
+| Commit | Run | Calls | Faults | Result |
+|---|---|---|---|---|
+| a06a18f | The old audit, `faults`, `network` and `overload-faults` | 61M | | No violation |
+| a06a18f | The old audit, `faults` and `drain`, with the servers of f66760e, and then with its C++ clients | 66M | | No violation |
+| 1853e22 | `--seed 4 --seconds 30 --jobs 5`, all scenarios and two more runs of `hang` | 278M | 1,027 | Passed; at most 6.6 ms late beyond measured delays; recovery within 1.4 s, or 2.8 s beside a hung thread |
+| e412df9 | `ledger api --short` on two cores as `nobody`: release, ASan and TSan | 4.5M | 264 | Passed in 15 to 47 s each |
+FINAL_ROW
+
+## Failures
+
+None was a defect of the library. In each, the new harness expected more than the manual promises. The record showed the cause.
+
+| Scenario | Cause | Change |
+|---|---|---|
+| `drain` | A stream whose session moved to the standby ended with `session_reset`, and its remaining messages were `not_executed`. | Broken streams are counted apart from calls. Unknown messages stay forbidden. |
+| `hang` | The thread hung inside a stream's handler, for which the next stream of that name waits. | In this scenario only call handlers hang. `api` still hangs both. |
+| `hang` | Handlers posted their answers to the hung thread. Tasks never move, so those calls filled a session's two slots. | This scenario uses no tasks. |
+| `hang` | All five Python workers waited for resolutions from the hung thread, and issued no further call. | Awaited resolutions run in the background. |
+
+The third is a limit worth knowing: a service that gives its accounts to threads blocks whole sessions while one thread hangs, until
+`give_up_timeout`.
+
+## The checks can fail
+
+`checker_test.py` produces each violation from an altered record. Some checks run inside the processes, so bugs were also seeded into
+a copy of the library, for one round of faults each.
+
+| Seeded bug | Reported as |
+|---|---|
+| No duplicate check | No recovery |
+| A refusal is not remembered | `not_executed_but_ran` (460), `ran_twice` (7) |
+| The earliest deadline is not tracked | `missed_deadline` (934) |
+| A call gets its neighbour's response | `wrong_bytes` |
+| No slot limit | `slots_exceeded` |
+| Neither side compares service names | `ran_on_other_service` |
+| A new stream does not end its predecessor | `stream_out_of_order` |
+| A stream confirms a buffered message | `executed_but_never_ran` |
+| No return to the preferred address | No recovery |
+| A stuck server answers the ping | The run fails |
+| The client forgets a service name that it has learned | **Not detected**: every session here states its name. `crpc-simulate --routing` covers it. |
+
+The limits on memory and deferred calls, and the idle checks, were taken over from the audit, and were not seeded again.
