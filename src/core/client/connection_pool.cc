@@ -345,6 +345,8 @@ bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now,
   for (const std::uint64_t id : scheduler_.take_expired_connections(now)) {
     ClientConnection* connection = connections_.find_object(id);
     if (connection == nullptr) continue;
+    // A request in a sealed batch must not leave after its call has completed.
+    context_.writer.flush_batches();
     const bool has_expired_calls = connection->expire_calls(now);
     update_connection(*connection, now);
     if (!has_expired_calls) continue;
