@@ -39,7 +39,8 @@ of an equal share instead of 1.6.
 - **Capping the answer delay at a quarter of the timeout** removed the failures after a pause, but with timeouts of 200 ms the probes of
   600 clients kept a slow server at zero goodput. So did a cap per client. Confirming a queue over two or three round trips came too late.
   The chosen ramp is also slower than f66760e to end that storm with such timeouts.
-- **Deleting the TCP window for small calls** changed nothing on 16 seeds, but a later seed with a round trip of 12 ms failed 73% of its calls.
+- **Deleting the TCP window for small calls** changed nothing on 16 seeds, but a later seed with a round trip of 12 ms failed 26% of its calls
+  instead of 10% (f66760e: 3.5%). Taking TCP's standing queue for a longer path failed 69%, so only transfers do that.
 - **Stopping all growth above 20% loss** left a policer's rate half unused. A cap of 5% per round gave 18% drops, but halved the rate at 20% random loss.
 - **A minimum charge per bulk batch** did not protect a saturated thread, and lost the gain of the byte rate.
 - Removing the dither missed two of 16 incasts, and removing the cut of sparse senders failed the simultaneous start. Both stay.

@@ -189,15 +189,18 @@ struct ProbedPath {
     for (int index = 0; index < 5; ++index) run_probe(500us, 0us);
     QueueTarget target;
     for (int round = 0; round < 200; ++round)
-      target.update_for_small_calls({.rate = 100}, delay, loss_rate, prober);
+      target.update_for_small_calls({.rate = 100}, 1e6, delay, loss_rate, prober);
     return target.get_bytes();
   }
 
-  RttProber prober;
+  RttProber prober{TrafficClass::kSmall};
   AckSample sample{.now = TimePoint{}, .base_rtt = 20us};
 };
 
 TEST(DelayFloor, TargetCoversJitterWithAMargin) { EXPECT_GT(ProbedPath().settle_target(500, 0.01), 90000); }
+TEST(DelayFloor, TargetGrowsLikeATcpWindowWithoutLoss) {
+  EXPECT_GT(ProbedPath().settle_target(500, 0), 1.3 * ProbedPath().settle_target(500, 0.01));
+}
 TEST(DelayFloor, TargetFallsBelowAQueueThatOverflows) {
   EXPECT_LT(ProbedPath().settle_target(700, 0.1), 70000);
 }

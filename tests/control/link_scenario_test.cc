@@ -22,6 +22,16 @@ TEST(LinkScenario, TransfersUseTheSpareRateOfAServerThatAsksForBatching) {
   expect_goals_to_be_met("transfers-beside-small-calls");
 }
 
+// Jitter keeps GRO from merging datagrams, so the server's thread is slower than its link.
+TEST(LinkScenario, TransfersDoNotFillTheSocketOfASaturatedThread) {
+  Scenario scenario =
+      make_isolation_scenario({.bits_per_second = 8e9, .queue_bytes = 76'000, .sender_count = 6});
+  scenario.seed = get_test_seed();
+  scenario.rtt = 90us;
+  scenario.link.faults.jitter = 9us;
+  EXPECT_LT(score_scenario(scenario).added_p99, 2ms);
+}
+
 TEST(LinkScenario, ThreadsOfOneServerShareItsLink) { expect_goals_to_be_met("incast-server-threads"); }
 
 TEST(LinkScenario, ThreadsOfOneClientShareItsLink) {

@@ -61,6 +61,8 @@ constexpr double kSingleDatagramBytes = 700;
 constexpr double kGsoBatchBytes = 65536;
 
 constexpr double kServerDelayTarget = 3000;
+/// Small calls wait behind bulk data in the socket of either host.
+constexpr double kBulkHostDelayTarget = 200;
 /// Shorter batches would cost a busy server more per call.
 constexpr double kMinServerWindow = 11200;
 /// The sum of many such windows would hold a queue at which the server refuses every call.
@@ -86,7 +88,8 @@ CongestionController::CongestionController(TrafficClass traffic_class, std::uint
       socket_queue_limit_(kMaxWindow),
       used_bytes_(kInitialWindow),
       // A new flow doubles its window each round.
-      short_queue_rounds_(kAccelerationDelayRounds + 1 / kAcceleration) {
+      short_queue_rounds_(kAccelerationDelayRounds + 1 / kAcceleration),
+      prober_(traffic_class) {
   publish_window();
 }
 
@@ -136,7 +139,7 @@ void CongestionController::complete_round(const AckSample& sample) {
   update_cwnd_limited_state(was_idle, used_bytes);
   update_target(used_bytes);
   scale_rate(compute_rate_factor(used_bytes >= kGrowthFraction * window_), compute_max_ack_gap(sample));
-  update_server_window(sample.client_count);
+  update_server_window(sample);
   publish_limits();
   round_ = {.start_time = sample.now};
   has_been_idle_ = false;
@@ -223,7 +226,7 @@ void CongestionController::update_target(double used_bytes) {
     } else if (previous_used_bytes <= share_.fraction * kBaseTargetBytes / 2) {
       prober_.set_provisional_floor(compute_round_delay());
     }
-    target_.update_for_small_calls(share_, delay_, losses_.get_current_rate(), prober_);
+    target_.update_for_small_calls(share_, window_, delay_, losses_.get_current_rate(), prober_);
   }
   target_delay_ = target_.get_bytes() / share_.rate;
 }
@@ -293,13 +296,20 @@ void CongestionController::scale_rate(double factor, double max_ack_gap) {
       mean_bytes > kDatagramBytes - 1 ? 0 : std::min(rtt * (kDatagramBytes / mean_bytes - 1), max_ack_gap);
 }
 
-void CongestionController::update_server_window(int client_count) {
-  const double server_delay = to_microseconds(round_.ack_delay_sum) / round_.sample_count;
-  const double free_bytes = share_.rate * std::max(kServerDelayTarget, base_rtt_) - rate_ * server_delay;
-  // If the link has more senders than the server has clients, the replies of many servers share it.
-  const double min_window = traffic_class_ == TrafficClass::kBulk
-                                ? kMinBulkServerWindow * std::min(1.0, share_.fraction * client_count)
-                                : std::min(share_.fraction * kSharedMinServerWindow, kMinServerWindow);
+void CongestionController::update_server_window(const AckSample& sample) {
+  double delay = to_microseconds(round_.ack_delay_sum) / round_.sample_count;
+  double target_delay = kServerDelayTarget;
+  double min_window = std::min(share_.fraction * kSharedMinServerWindow, kMinServerWindow);
+  if (traffic_class_ == TrafficClass::kBulk) {
+    delay += to_microseconds(sample.client_delay);
+    target_delay = kBulkHostDelayTarget;
+    // Transfers do not hold a queue near kServerDelayTarget, so that one is of small calls, and must not
+    // starve them. If the link has more senders than the server has clients, the replies of many servers
+    // share it.
+    const int flow_count = smoothed_host_delay_ > kServerDelayTarget / 2 ? sample.client_count : 1;
+    min_window = kMinBulkServerWindow * std::min(1.0, share_.fraction * flow_count);
+  }
+  const double free_bytes = share_.rate * std::max(target_delay, base_rtt_) - rate_ * delay;
   if (free_bytes < 0) server_window_ = std::min(server_window_, window_);
   server_window_ = std::clamp(server_window_ + kGain * std::max(free_bytes, -server_window_),
                               std::max(min_window, 2 * kDatagramBytes), kMaxWindow);

@@ -70,7 +70,7 @@ class CongestionController {
   double compute_growth(bool is_window_used);
   double compute_max_ack_gap(const AckSample& sample) const;
   void scale_rate(double factor, double max_ack_gap);
-  void update_server_window(int client_count);
+  void update_server_window(const AckSample& sample);
   void join_probe();
   void publish_window();
   void publish_limits();

@@ -39,11 +39,15 @@ class QueueTarget {
 
   /// Small calls must be served beside TCP, so they allow for all delay that a lower rate would not remove.
   /// `loss_rate` is zero if the round lost nothing.
-  void update_for_small_calls(const LinkShare& share, double delay, double loss_rate,
+  void update_for_small_calls(const LinkShare& share, double window, double delay, double loss_rate,
                               const RttProber& prober) {
     const double base_bytes = share.fraction * kBaseTargetBytes;
     const double floor_bytes = share.rate * prober.get_floor();
-    const double needed_bytes = base_bytes + kFloorFactor * floor_bytes;
+    tcp_window_ =
+        loss_rate > 0 ? kTcpDecreaseFactor * tcp_window_ : std::min(tcp_window_ + kTcpIncrease, 2 * window);
+    const double tcp_bytes =
+        share.fraction < kIncastShare ? 0 : std::min(tcp_window_, kMaxTcpFloorFactor * floor_bytes);
+    const double needed_bytes = std::max(base_bytes + kFloorFactor * floor_bytes, tcp_bytes);
     const double max_bytes = std::max(needed_bytes, update_buffer_bytes(share, delay));
 
     // Stalls and the senders' own bursts can inflate both beyond the buffer. An overflow far beyond the
@@ -71,6 +75,12 @@ class QueueTarget {
   /// The multiple of the delay floor that the target covers.
   static constexpr double kFloorFactor = 1.7;
 
+  /// TCP keeps the queue full, so up to this multiple of the floor the target follows its window.
+  static constexpr double kMaxTcpFloorFactor = 6;
+  // The Reno-friendly region of CUBIC (RFC 9438, section 4.3).
+  static constexpr double kTcpIncrease = 700;
+  static constexpr double kTcpDecreaseFactor = 0.7;
+
   /// The part of the buffer beyond kShortBuffer that the flows may fill, with up to kMaxBufferBytes each.
   static constexpr double kBufferFraction = 0.7;
   static constexpr double kShortBuffer = 130000;
@@ -93,6 +103,8 @@ class QueueTarget {
 
   double bytes_ = kBaseTargetBytes;
   double needed_bytes_ = kBaseTargetBytes;
+  /// The window that a TCP flow would have after the same losses.
+  double tcp_window_ = 8 * kDatagramBytes;
   double peak_delay_ = 0;
   double usable_fraction_ = 1;
 };

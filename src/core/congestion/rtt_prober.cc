@@ -49,7 +49,7 @@ void RttProber::record_probe_sample(const AckSample& sample, double max_delay) {
   end_time_ = {};
   standing_delay_ =
       std::max(0.0, to_microseconds(std::exchange(min_rtt_, Duration::max()) - sample.base_rtt));
-  if (has_joined_ && standing_delay_ > kMinPathChange) {
+  if (follows_path_ && has_joined_ && standing_delay_ > kMinPathChange) {
     path_rtt_ = sample.base_rtt + from_microseconds(standing_delay_);
     floor_ = get_jitter();
     standing_delay_ = 0;

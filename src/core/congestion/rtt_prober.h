@@ -14,6 +14,9 @@ namespace crpc::detail {
 /// protocols' queues, so a lower rate would not remove it. Times are in microseconds.
 class RttProber {
  public:
+  /// Small calls need no longer base round-trip time, because their target covers a standing delay.
+  explicit RttProber(TrafficClass traffic_class) : follows_path_(traffic_class == TrafficClass::kBulk) {}
+
   /// Returns the base round-trip time of `sample`, or that of a longer path which a probe has found since.
   Duration update_base_rtt(const AckSample& sample) {
     path_rtt_ = std::min(path_rtt_, sample.network_rtt);
@@ -60,6 +63,7 @@ class RttProber {
   /// short.
   double max_round_time_ = 0;
   std::optional<std::uint16_t> clock_;
+  bool follows_path_;
   bool is_floor_provisional_ = false;
 
   // Of the current probe.
