@@ -40,7 +40,7 @@ Goodput below is a share of the rate without any batch cost, with a 40 us handle
 | Capped at 1 s, 250 ms, **150 ms** | 10, 5 and 1 of about 14 seeds miss the limit of `RetryStorm.EndsAfterPause`. The price is goodput with thousands of clients per thread. |
 | Any refusal starts shedding in the client, as before | 1,823 failures after a spike at T = 1 s, instead of none |
 
-A success does not shorten a retry time, because that would undo the spacing. The next call after it meets no backoff at all.
+A success does not shorten a retry time, because that would undo the spacing. Nothing of the refusal remains after it.
 
 The collection interval first followed the latest ack alone. All clients then held and released together (0.72 at 1.1x, 400 clients, 10 us);
 smoothed by a quarter per ack it gives 0.96. Counted from the ack instead of the latest batch, single calls left during each round trip (0.68).
@@ -90,15 +90,32 @@ overload. **A burst of pulls still finishes none,** because a response cannot be
 `ClientsBeyondMemoryLimitKeepLinkUseful/Push` failed on seed 10, and unequal congestion windows were the guess. With the new backoff it failed
 on every seed, which showed the cause: the first fragments of refused requests took a tenth of the link. With 64 bytes each, 16 seeds give 13.9 to 14.2.
 
+With 200 clients and memory for 60 of their 8 MB responses, real goodput was 0.25 of the link in the first 5 s: each client that had only been
+refused for memory was admitted once more. Such a refusal now marks the connection as slow. The result is 0.88, in a run of 8 s that also has a
+later congestion controller.
+
 A flag for bulk packets was not needed. The server knows which connections have an incomplete transfer, and no longer guesses from recent packets.
 
 Expired responses are the one case in which the server changes an outcome, from a response to a failure that is still `executed`. Freeing all
 of them at their deadlines would lose the response of any resolution after a short partition, so a sixteenth of the limit stays.
 
+## Seeds that were not used for tuning
+
+`crpc-simulate-control capacity recovery overload --first-seed 801 --seed-count 60`, with the earlier congestion controller:
+
+| Scenarios of 60 that meet | Before | After |
+|---|---|---|
+| No failure below the capacity | 55 | 59 |
+| No failure after an incident | 49 | 53 |
+| 80% goodput | 52 (worst: 0%) | 60 (85%) |
+| Under 1% unknown | 43 (worst: 77%) | 56 (4.3%) |
+
 ## What it costs, and what it misses
 
-- Goodput under overload at timeouts of 20 ms and more is 5 to 12% lower than before, because refused clients return sooner. With 2,000 clients
-  it is, real, 17,000 to 20,000 of a peak of 22,300 calls/s (before: 16,300 to 20,700), and 15,000 while the machine is contended.
+- Goodput under overload at timeouts of 20 ms and more is up to 13% lower than before, because refused clients return sooner. On an idle machine
+  (`overload/inline`, three alternating runs), 200 clients keep 87 to 93% of the peak (before: 96 to 100%), and 2,000 keep 81 to 87% (85 to 92%).
+  Their unknown outcomes fall from up to 1.4% to 0.75%. On a contended machine 2,000 clients kept only 68%.
+- A connection takes 16 bytes more in the server.
 - At T = 3 ms a batch holds two calls, so 200 clients reach 0.69 of the peak, and calls fail from 0.7 of it.
 - On a host with 100 us per batch, 200 clients get 5,300 calls/s (before: over 6,300). The collection interval assumes 64 us per client.
 - A client thread that its own callbacks overload still ends up to 19% of its calls `unknown`, as before.

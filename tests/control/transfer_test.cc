@@ -43,6 +43,13 @@ TEST_P(TransferOverload, ClientsBeyondMemoryLimitKeepLinkUseful) {
   EXPECT_EQ(get_server_statistics().handlers_failed, 0U);
 }
 
+// The memory holds three times what the link carries within the timeout.
+TEST_P(TransferOverload, ClientsThatFoundNoMemoryDoNotRepeatTheOverload) {
+  share_link(200, {.max_server_memory_bytes = 50 * std::size_t{kMessageBytes}});
+  start_closed_loops();
+  EXPECT_GT(measure_goodput(1500ms, 2s), 0.7 * kCapacity);
+}
+
 TEST_P(TransferOverload, FourServerThreadsKeepLinkUseful) {
   share_link(50, {}, 4);
   start_closed_loops();

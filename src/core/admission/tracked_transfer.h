@@ -28,8 +28,9 @@ class TransferBacklog {
 struct ConnectionTransfers {
   /// Long transfers that are incomplete.
   std::uint16_t active_count = 0;
-  /// One took over half of its timeout, and none has finished in a quarter since. Otherwise the connection
-  /// does not share the bottleneck of the late transfers, and is not refused for them.
+  /// One took over half of its timeout or found the memory full, and none has finished in a quarter since.
+  /// Otherwise the connection does not share the bottleneck of the late transfers, and is not refused for
+  /// them.
   bool is_slow = false;
   /// When a transfer last started, or the client last pushed or pulled a byte range.
   TimePoint activity_time;

@@ -73,16 +73,19 @@ RefusalReason AdmissionController::check_backlog(const ServerConnection& connect
              : RefusalReason::kTransferBacklog;
 }
 
-RefusalReason AdmissionController::check_push(const ServerConnection& connection, std::size_t message_bytes) {
-  if (!has_memory_share(connection, SideTable::kCallReserveBytes + message_bytes))
+RefusalReason AdmissionController::check_push(ServerConnection& connection, std::size_t message_bytes) {
+  if (!has_memory_share(connection, SideTable::kCallReserveBytes + message_bytes)) {
+    connection.transfers.is_slow = true;
     return RefusalReason::kMemoryLimit;
+  }
   return check_backlog(connection, shared_state_.pushes, message_bytes);
 }
 
-RefusalReason AdmissionController::check_pull(const ServerConnection& connection, RegisteredMethod& method) {
+RefusalReason AdmissionController::check_pull(ServerConnection& connection, RegisteredMethod& method) {
   // No later call would find more memory than one on an empty server.
   if (!memory_.is_nearly_empty() && !has_memory_share(connection, method.large_response_bytes)) {
     method.record_memory_refusal(now_);
+    connection.transfers.is_slow = true;
     return RefusalReason::kTransferBacklog;
   }
   return check_backlog(connection, shared_state_.pulls, method.large_response_bytes);

@@ -103,7 +103,7 @@ class AdmissionController {
     if (!method.admit_deferred_call(time_remaining, now_)) return RefusalReason::kHandlerBacklog;
     return method.large_response_bytes == 0 ? RefusalReason::kNone : check_pull(connection, method);
   }
-  RefusalReason check_push(const ServerConnection& connection, std::size_t message_bytes);
+  RefusalReason check_push(ServerConnection& connection, std::size_t message_bytes);
 
   // Transfers.
 
@@ -135,7 +135,7 @@ class AdmissionController {
   void charge_packet(ServerConnection& connection);
   /// Returns whether a call that has waited too long is refused. If so, `connection` has a retry time.
   bool refuse_for_overload(ServerConnection& connection, const RegisteredMethod& method);
-  RefusalReason check_pull(const ServerConnection& connection, RegisteredMethod& method);
+  RefusalReason check_pull(ServerConnection& connection, RegisteredMethod& method);
   RefusalReason check_backlog(const ServerConnection& connection, TransferBacklog& backlog,
                               std::size_t message_bytes) const;
   bool has_memory_share(const ServerConnection& connection, std::size_t message_bytes) const;
