@@ -19,6 +19,13 @@ sockaddr_in make_address(const std::string& ip, std::uint16_t port) {
   return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {inet_addr(ip.c_str())}};
 }
 
+bool is_address_free(const sockaddr_in& address) {
+  const int descriptor = socket(AF_INET, SOCK_DGRAM, 0);
+  const bool is_free = bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+  close(descriptor);
+  return is_free;
+}
+
 /// The arguments of sendmsg and recvmsg, with room for one segment size.
 struct SocketMessage {
   SocketMessage(sockaddr_in& address, const char* data, std::size_t size)
@@ -78,7 +85,9 @@ void Relay::set_partition(std::size_t link_index, bool drops_to_server, bool dro
 }
 
 void Relay::disconnect_clients(std::size_t link_index) {
-  for (auto& entry : links_.at(link_index).flows_by_client) entry.second.is_connected = false;
+  for (auto& [key, flow] : links_.at(link_index).flows_by_client) {
+    if (flow.is_connected && is_address_free(flow.client_address)) flow.is_connected = false;
+  }
 }
 
 void Relay::rebind_clients(std::size_t link_index) {

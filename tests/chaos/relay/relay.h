@@ -33,7 +33,7 @@ class Relay {
   void run_once();
 
   void set_partition(std::size_t link_index, bool drops_to_server, bool drops_to_client);
-  /// Stops sending to the link's current client ports, which another process may bind after the client exits.
+  /// Stops sending to the ports of the link's exited clients, which another process may bind.
   void disconnect_clients(std::size_t link_index);
   /// Gives each client of the link a new source port towards the server, as a NAT does.
   void rebind_clients(std::size_t link_index);
