@@ -221,7 +221,7 @@ void CongestionController::update_target(double used_bytes) {
     target_.update_for_transfers(share_, base_rtt_, delivery_rate_, prober_);
   } else {
     // A flow that used less than half of its target has not caused the delay, unless it is one of an incast.
-    if (share_.fraction < kIncastShare || is_lossy()) {
+    if (share_.fraction < kIncastShare || losses_.get_mean_rate() > kMaxRandomLossRate) {
       prober_.discard_provisional_floor();
     } else if (previous_used_bytes <= share_.fraction * kBaseTargetBytes / 2) {
       prober_.set_provisional_floor(compute_round_delay());
