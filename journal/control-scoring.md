@@ -103,3 +103,17 @@ Bold figures miss their targets. The check also found:
 The other deleted or loosened tests restated a deleted rule or enforced a retired target. Two show a price. An overloaded server whose
 batches cost as much as a handler serves 5,300 calls/s instead of over 6,300, and a 4 MB transfer on a link saturated by small calls is
 allowed 19 s instead of 5.
+
+### After commit c4883b5
+
+That commit gave transfers a target for the delay in the hosts. The families were not run again. On loopback, eight readers still give a
+p99 of 655 (827) us, against 295 (492) for f66760e. In runs of 1 s beside four CUBIC flows and a queue of 1 MB, both fail 23% of the
+small calls.
+
+The whole test suite ran on 7a7bf78 with `CRPC_TEST_SEED` 1 to 20. Three tests failed, and they fail with the same seeds on c4883b5:
+
+| Test | Seeds | Failure |
+|---|---|---|
+| `SmallCallsFollowALongerPathAtOnce` | 3, 4, 6, 8, 9, 15, 16, 18, 19 | After a step of 10 ms the window can fall to 16 KB for 0.6 s, and up to 11% of the calls fail |
+| `RepeatedWavesDoNotSlowDown` | 16 | Three calls of one burst of 2,400 are late |
+| `BurstsOfOtherClientsFailNoCallWithAShortTimeout` | 17 | 0.03% of the light client's calls fail |
