@@ -46,3 +46,30 @@ of an equal share instead of 1.6.
 - Removing the dither missed two of 16 incasts, and removing the cut of sparse senders failed the simultaneous start. Both stay.
 - One transfer beside 75 saturating clients of one thread moves 28 MB/s (f66760e: 26; 1249c1d: 24). Ten times the bytes per batch delay and a
   larger window gave 170 MB/s, at the small calls' expense, and was not kept.
+
+## Size
+
+`git grep -E '^\s*(inline |static )?constexpr .* k[A-Z]'` over `src/core/{congestion,recovery}` and the connection, exchange, scheduler, transfer,
+poller, release and predictor files of `src/core/client` finds 123 constants. In f66760e it finds 136, of which 8 are Timely's. Nine rules were
+deleted and ten added, so control is no smaller.
+
+## Result
+
+Real sockets, single runs of 2 s on a busy machine, unless stated.
+
+| Case | This version | f66760e | 1249c1d |
+|---|---|---|---|
+| p99 beside one transfer, 1 Gbit/s, 4 MB queue | 0.26 ms | 2.9 ms | 0.27 ms |
+| Beside 8 senders, on their connections | 0.54 ms | 1.4 ms | 7.6 ms |
+| Beside 8 pulls | 0.31 ms | 1.5 ms | 7.1 ms |
+| Queue drops, 300 clients into 12 threads at 1 Gbit/s | 1.4% | 24% | 2.5% |
+| The same into one thread | 1.6%; 149 timeouts in one of two runs | 1.6% | 1.5% |
+| Goodput and drops, 64 KB at 10 Gbit/s, limited by the clients' cores | 26%, 3.8% | 10%, 22% | |
+| Small calls served beside 8 CUBIC flows, 1 MB queue: median and worst of four, and one earlier run | 100%, 74%; 46% | 88%, 75%; 100% | |
+| Rate kept at 1% loss, five shapes | 93% or more | | |
+| `dense`, `bulk` and `latency` over f66760e, medians of three | 0.94 to 0.96; 0.93 to 1.11; 1.00 | | |
+| Timeouts around a restart under 57,000 connections | 0 and 5,967; 59,089 beside a test run | 0 and 6,750 | 4,666 |
+
+The restart depends on the machine's load more than on the build, and no rule was aimed at it. Of the unseen simulator seeds 9,001 to 9,020,
+all meet the isolation targets, 19 the incast's, 19 those of recovery with transfers, and 17 those of recovery. The worst is a link that
+slows to 3 Mbit/s under 332 clients: their gaps take over a second to shrink again, and 15% of the later calls fail.
