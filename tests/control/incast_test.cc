@@ -36,6 +36,19 @@ TEST_F(IncastTransient, SendersWithOneShortCallEachSlowDownToo) {
   EXPECT_LT(compute_drop_ratio(1), 0.02);
 }
 
+TEST_F(IncastTransient, ShortTimeoutsOfSmallCallsDoNotShortenTheGapsOfTransfers) {
+  start_server({.faults = kStandardLoss}, {.ingress_bits_per_second = 500e6});
+  for (int index = 0; index < kPeerCount; ++index) add_client({1 << 20, 32, {.timeout = 60s}}).issue_call();
+  for (Node* client : clients) {
+    workload.add_stream(client->open_session(*server), {.options = {.timeout = 10ms}})
+        .start_open_loop(*client, 10, workload.random);
+  }
+  workload.measure_interval(1s, 1s);
+  constexpr double kDatagramsPerSecond = 500e6 / 8 / 1500;
+  EXPECT_LT(record_value("drop_ratio", count_queue_drops() / kDatagramsPerSecond), 0.02);
+  EXPECT_LT(count_failures(), 3);
+}
+
 TEST_F(IncastTransient, LaterWavesDropLittle) {
   constexpr int kCallsPerWave = 16;
   add_clients(1e9);

@@ -249,7 +249,9 @@ Duration ClientConnection::compute_min_backoff(Duration silence_duration, TimePo
 
 CallError ClientConnection::record_timeout(const Call& call) {
   if (!link_) return handshake_.explain_timeout(call.get_timeout_us());
-  link_->recovery.record_call_timeout(call.deadline - call.submit_time);
+  const bool is_small = link_->exchange.is_small_call(call.method, call.request_bytes, call.metadata_bytes);
+  link_->recovery.record_call_timeout(is_small ? TrafficClass::kSmall : TrafficClass::kBulk,
+                                      call.deadline - call.submit_time);
   // The calls that expire while the server is silent say nothing of its capacity.
   if (!call.is_transmitted && !is_silent()) link_->exchange.get_shedder().record_failure(call, call.deadline);
   const char* format = "the call was not answered within its timeout of {value} us";

@@ -57,7 +57,7 @@ class PacketBuilder {
     return true;
   }
 
-  void record_call_timeout(Duration timeout) const { recovery_.record_call_timeout(timeout); }
+  void record_call_timeout(Duration timeout) const { recovery_.record_call_timeout(traffic_class_, timeout); }
   /// Records frames of the current packet whose effect must be checked when it is acked or declared lost.
   void record_item(SentItem::Kind kind, std::uint64_t sequence, Range range) {
     items_.push_back({writer_.get_packet_number(), sequence, range, kind});

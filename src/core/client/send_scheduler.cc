@@ -120,7 +120,7 @@ void SendScheduler::send_small_batch(bool is_validated, TimePoint now) {
   if (has_new_calls) {
     const Call& call = exchange_.get_requests().find_oldest_unsent_call();
     exchange_.get_backoff().record_batch(call.deadline - call.submit_time, now);
-    recovery_.record_call_timeout(call.deadline - call.submit_time);
+    builder.record_call_timeout(call.deadline - call.submit_time);
   }
   builder.set_paced_time(std::max(get_batch_end_time(), get_small_pacer().get_departure_time()));
   exchange_.write_small_frames(builder, has_new_calls ? compute_batch_call_limit() : 0);

@@ -227,6 +227,7 @@ void TransferSet::write_frames(PacketBuilder& builder, std::size_t max_pull_byte
 
 bool TransferSet::write_transfer(PacketBuilder& builder, DetachedCall& call, std::size_t& pull_budget) {
   for (std::size_t byte_count = 0; (byte_count = count_sendable_bytes(call)) > 0; update_credits(call)) {
+    builder.record_call_timeout(call.deadline - call.submit_time);
     if (call.state == CallState::kPushing) {
       if (byte_count == call.transfer->scheduler.get_unsent_bytes())
         builder.reserve_pull_bytes(std::min(pull_budget, predictor_.predict_transfer_bytes(call.method)));
@@ -271,7 +272,6 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
   // A transfer takes its sequence only now, so that it does not hold the watermark back while it waits.
   if (!call.has_sequence()) {
     calls_.assign_sequence(call);
-    builder.record_call_timeout(call.deadline - call.submit_time);
     if (call.is_timed()) call.record_transmission(builder.get_paced_time(), builder.get_time());
     call.is_transmitted = true;
     ++context_.statistics.calls_transmitted;

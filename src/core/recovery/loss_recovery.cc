@@ -1,5 +1,6 @@
 #include "core/recovery/loss_recovery.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "util/assert.h"
@@ -35,7 +36,7 @@ void LossRecovery::record_packet(TrafficClass traffic_class, std::size_t cost_by
 }
 
 Duration LossRecovery::get_max_probe_interval() const {
-  return std::max({kMaxProbeBackoff, max_wait_, 2 * rtt_.get_base_rtt()});
+  return std::max({kMaxProbeBackoff, std::ranges::min(max_waits_), 2 * rtt_.get_base_rtt()});
 }
 
 bool LossRecovery::record_probe(TimePoint now, Duration min_backoff) {
@@ -114,7 +115,6 @@ void LossRecovery::record_rtt_sample(const SentPacket& packet, const AckHeader& 
                                .smoothed_rtt = rtt_.get_smoothed_rtt(),
                                .ack_delay = ack_delay,
                                .client_delay = std::max(Duration::zero(), now - arrival_time),
-                               .max_wait = max_wait_,
                                .load = ack.load,
                                .client_count = client_count_});
 }
@@ -126,6 +126,7 @@ void LossRecovery::apply_sample() {
     if (unsampled.send_time == TimePoint{}) continue;
     sample.send_time = unsampled.send_time;
     sample.acked_bytes = unsampled.byte_count;
+    sample.max_wait = max_waits_[static_cast<std::size_t>(traffic_class)];
     sample.max_bytes_in_flight = flows_[traffic_class].get_pacer().take_max_bytes_in_flight();
     flows_.record_ack(traffic_class, sample);
   }

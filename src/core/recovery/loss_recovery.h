@@ -104,9 +104,11 @@ class LossRecovery {
   Duration get_probe_timeout() const { return std::min(rtt_.get_probe_timeout(), max_probe_timeout_); }
   /// Returns the longest interval between probes that the calls' timeouts allow.
   Duration get_max_probe_interval() const;
-  /// A call with `timeout` has left or expired. No probe interval or pacing gap then exceeds a quarter of it,
-  /// so none fails calls after its cause has ended.
-  void record_call_timeout(Duration timeout) { max_wait_ = timeout / 4; }
+  /// A call with `timeout` has left or expired. No probe interval, and no pacing gap of its own flow, then
+  /// exceeds a quarter of it, so none fails calls after its cause has ended.
+  void record_call_timeout(TrafficClass traffic_class, Duration timeout) {
+    max_waits_[static_cast<std::size_t>(traffic_class)] = timeout / 4;
+  }
   /// The next probe, if one is due, leaves no earlier than `time`.
   void postpone_probe(TimePoint time) { probe_time_ = std::max(probe_time_, time); }
   void set_max_probe_timeout(Duration timeout) { max_probe_timeout_ = timeout; }
@@ -169,7 +171,8 @@ class LossRecovery {
   std::optional<AckSample> pending_sample_;
 
   Duration reorder_window_{};
-  Duration max_wait_ = Duration::max();
+  /// By TrafficClass.
+  std::array<Duration, 2> max_waits_{Duration::max(), Duration::max()};
   /// The packets before this time were sent to a paused or unreachable server.
   TimePoint outage_end_time_;
   TimePoint acked_send_time_;
