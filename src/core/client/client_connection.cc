@@ -175,8 +175,9 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   const TimePoint send_time = link_->recovery.get_acked_send_time();
   const bool has_ack_delay = (ack->flags & AckHeader::kDelayFlag) != 0;
   const Duration ack_delay = kTick * std::int64_t{ack->ack_delay_ticks};
+  const Duration answer_delay = has_ack_delay ? ack_delay : arrival_time - send_time;
   if (send_time != previous_send_time) {
-    peer_.answer_delay.record_answer(has_ack_delay ? ack_delay : arrival_time - send_time, arrival_time);
+    peer_.answer_delay.record_answer(answer_delay, arrival_time);
     // A probe would now find the server's socket full.
     if (peer_.answer_delay.is_long()) link_->recovery.postpone_probe(now + compute_min_backoff({}, now));
   }
