@@ -17,4 +17,4 @@ a *life* is an incarnation, and the *hint* is the batch delay.
 | API | [Making misuse fail](api-safety.md), [misleading outcomes and callbacks](silent-misuse.md), [message padding](message-padding.md), [the call layer](call-layer.md), [ordered streams](ordered-streams.md), [C and Python bindings](bindings.md) |
 | Ledger and examples | [Replication](replication.md), [the load generator](load-generator.md), [the payments example](payments-example.md) |
 | Measurement | [Attributing latency](diagnosis.md), [baseline](baseline.md), [benchmark method](benchmark-method.md), [scoring control](control-scoring.md), [figures of protocol 1](protocol-1-figures.md) |
-| Verification | [Simulation](simulation.md), [fault checks on real processes](fault-checks.md), [promise audits](promise-audit.md), [one harness for all promises](chaos-harness.md), [review of protocol 2](protocol-2-review.md), [review of the API](api-review.md), [review of the thread pool, routing and streams](pool-review.md) |
+| Verification | [Simulation](simulation.md), [fault checks on real processes](fault-checks.md), [promise audits](promise-audit.md), [one harness for all promises](chaos-harness.md), [review of protocol 2](protocol-2-review.md), [review of the API](api-review.md), [review of the thread pool, routing and streams](pool-review.md), [review of control](control-review.md) |
