@@ -39,13 +39,14 @@ faults and 90 lines of altered records added. The relay's auditor and the checks
 | A redirected call did not run, and a retrying session reaches the new primary | failover | `routing`, `api` | Held |
 | Sessions follow `set_addresses`, and return to the preferred address; a pinned one never moves | failover | API | Held; the stated 1 s was checked as 5 s |
 | A stream applies messages in order, once and without gaps; its three ranges are true; a newer stream ends the older | streams | API | Held |
-| A hung thread is logged, fails the ping, and its clients continue; a paused process has no stuck thread | threads | `hang`, `rotation-faults` | Held |
+| A hung thread is logged, fails the ping, and its clients continue; a paused process has no stuck thread | threads | `hang`, `rotation-faults` | Held, except for those large messages that starve without a hang too |
 | Blocked handlers, changing MTUs, NAT rebinding and key rotation fail no call | threads, operations, security | `network`, `rotation` | Held |
 | A drained restart leaves no unknown outcome, of a call or a stream message | operations | `drain` | Held |
 | No confirmed replicated update is lost or repeated, with SIGTERM in any order | ledger | ledger | Held |
 | This version and f66760e interoperate, and an upgrade or rollback of one process at a time has no unknown outcome | changelog | `mixed`, `upgrade` | Held |
+| Every workload succeeds again after the faults | guarantees | API | **Missed by large messages on a loaded host**; see below |
 | Memory and deferred calls stay within their limits, and return | configuration | `api`, `overload` | Held |
-| 1% loss keeps 80% of the throughput | guarantees | `bench/run loss/switched` | LOSS_VERDICT |
+| 1% loss keeps 80% of the throughput | guarantees | `bench/run loss/switched` | Held at 1853e22, before the change of control: 87% to 99% in the worst of three runs of five workloads |
 | Host names, ECMP, ICMP, forgery, fork, the C API, metrics, the times in the failover table, other speed figures | | Elsewhere | Not checked here |
 
 ## Records
@@ -59,11 +60,27 @@ about small lateness.
 | a06a18f | The old audit, `faults` and `drain`, with the servers of f66760e, and then with its C++ clients | 66M | | No violation |
 | 1853e22 | `--seed 4 --seconds 30 --jobs 5`, all scenarios and two more runs of `hang` | 278M | 1,027 | Passed; at most 6.6 ms late beyond measured delays; recovery within 1.4 s, or 2.8 s beside a hung thread |
 | e412df9 | `ledger api --short` on two cores as `nobody`: release, ASan and TSan | 4.5M | 264 | Passed in 15 to 47 s each |
-FINAL_ROW
+| 5337d9a | `--seed 5 --seconds 35 --jobs 4`, all scenarios | 253M | 1,108 | No violation; `drain` failed through a bug of the relay |
+| 29cdc01 | The same, at a load average of up to 165 | 188M | 841 | No violation; **`long-timeouts` and `hang` did not recover within 5 s** |
+| 762b758 | The same with `--seconds 10`, at a load average of 90 | 59M | 412 | No violation; **`hang` and `overload-drain` did not recover within 5 s** |
+
+A scenario that does not recover ends before its record is checked, and its calls are not counted.
 
 ## Failures
 
-None was a defect of the library. In each, the new harness expected more than the manual promises. The record showed the cause.
+### Large messages starve on a loaded host
+
+In all four runs that did not recover, only the workloads with messages of up to 4 MB had no success; the small calls continued. This began
+with the separate flows for transfers (7a7bf78). Without any fault, the longest wait for a success of every workload was 0.5 s before that change,
+1.5 s after it, and 3.2 s after c4883b5, at different loads. In two alternating pairs of runs it was 50 to 118 ms before and 180 to 501 ms after;
+the later build also had one more workload of small calls.
+
+The likely cause, by reading: a transfer shrinks its window whenever the hosts' delay exceeds 200 us, whatever causes that delay, and its
+minimum is scaled by its share of the link, down to two datagrams per round trip. It was **open at 762b758**. The limit of 5 s was not changed.
+
+### Errors of the harness
+
+In the first four, the new harness expected more than the manual promises. The record showed the cause.
 
 | Scenario | Cause | Change |
 |---|---|---|
@@ -71,6 +88,7 @@ None was a defect of the library. In each, the new harness expected more than th
 | `hang` | The thread hung inside a stream's handler, for which the next stream of that name waits. | In this scenario only call handlers hang. `api` still hangs both. |
 | `hang` | Handlers posted their answers to the hung thread. Tasks never move, so those calls filled a session's two slots. | This scenario uses no tasks. |
 | `hang` | All five Python workers waited for resolutions from the hung thread, and issued no further call. | Awaited resolutions run in the background. |
+| `drain` | Two nested calls ended `unknown`. When any process exited, the relay stopped sending to all clients of the link until they sent again, so an idle one missed the drain's notices. | It disconnects only unbound ports. A directed run gave `unknown` in 8 of 8 restarts before, and in none after. |
 
 The third is a limit worth knowing: a service that gives its accounts to threads blocks whole sessions while one thread hangs, until
 `give_up_timeout`.
