@@ -20,7 +20,7 @@ simulation's coverage test: no seed then reached an expired response.
 | Case | Result |
 |---|---|
 | A server's pause of 3 s; a spike of 0.4 s | The last failure was issued 14 to 37 ms, and at most 2 ms, after the end |
-| 64 and 96 awaited calls on 32 slots | 75 to 106% of the rate with 32, median 89% |
+| 64 and 96 awaited calls on 32 slots | 75 to 106% of the rate with 32, median 90% |
 | 2.3 times the capacity, timeouts of 3 and 5 ms | GCC: 58,000 to 70,000 calls/s, under 0.8% unknown. Clang, `portable` preset: 51,000 to 73,000, and 3.9 to 7.5% unknown in three of six runs |
 | 400 light clients at 0.72 of the capacity; bursts beside a hanging method | No failure |
 | A paused reader of 4 MB responses, after 3 s | 32 of 476 MB remain; f66760e keeps all |
@@ -30,6 +30,9 @@ WAITING from an earlier server was checked by reading only, and no test sends it
 
 ## Not changed
 
+- `control_test` passes whole on seeds 1 to 8. Of seeds 9 to 20, only the tests that had failed before were run again, and three still fail:
+  `SmallCallsFollowALongerPathAtOnce` on seed 9 (5.2% of the calls fail), `RepeatedWavesDoNotSlowDown` on 16 (3 of 12,000 calls are late), and
+  `BurstsOfOtherClientsFailNoCallWithAShortTimeout` on 17 (0.03% fail).
 - `QueueTarget::peak_delay_` never decays, as in f66760e. It allows small calls up to four datagrams each for the connection's life.
 - The collection interval's limit of 64 us per client now counts the clients of all server threads.
 - A client's heap per server grew from 6.1 to 7.2 KB (`crpc-simulate-fleet --servers 50 --clients 2000`).
