@@ -19,7 +19,10 @@ void ResponseGroups::queue_group(ResponseGroupId group_id) {
   const auto node = groups_.extract(group_id);
   if (!node) return;
   recent_runs_ = nullptr;
-  for (WithheldRuns& runs : node.mapped()) runs.owner->queue_runs(std::move(runs));
+  for (WithheldRuns& runs : node.mapped()) {
+    auto* const owner = runs.owner;
+    owner->queue_runs(std::move(runs));
+  }
 }
 
 }  // namespace crpc::detail
