@@ -52,14 +52,56 @@ Goodput in calls/s. Each row adds to those above it.
 | A retried call completes without the session's mutex | one retrying session with 32 slots, 1M | 418k | 950k |
 | | with 1,024 slots, as fast as one thread submits | 623k | 3.0M |
 
-The last two rows are single runs, and the host's placement of the threads moves them by a factor of two. One overloaded retrying session
-with the default slots still falls from about 700k to between 340k and 550k. Without any retries it falls to about 550k, so most of the
-loss is not retries; the likely cause is the two cache lines of the session that both threads write for each call.
+The last two rows are single runs, and the host's placement of the threads moves them by a factor of two.
 
 A retried call had cost 4 us: three allocations that one thread made and another freed, and four cache misses to erase a hash node.
 
 Wrong guess: the refusals on the endpoint's thread were taken for the cause of the low rate with 32 slots. Most of it was that both
 threads blocked between round trips ([idiomatic-calls.md](idiomatic-calls.md)).
+
+## One overloaded retrying session
+
+With the default 32 slots, such a session still fell from about 700k calls/s to between 170k and 550k at 2M offered, and to 50k in the worst
+runs. The first guess, two cache lines of the session that both threads write, was only part of it. `perf` showed three causes:
+
+1. **Retries grew with the offered load.** Refused calls refill the server's budget, so it allowed 200k retries/s at 2M offered. The
+   thread's budget charged only a call's first retry: the full queue refused that retry on the endpoint's thread, where further ones
+   were free. Each takes a continuation, a timer, a `getrandom` call and the session's mutex.
+2. **The submitting thread was saturated,** at 0.8M to 1.4M calls/s. Before a refusal it took the session's mutex three times, read the clock
+   twice and copied the request into an object from the endpoint's thread. That contended with the completions.
+3. **With 32 slots, goodput is 32 calls per round trip,** and a round trip includes the cache misses of all 32 completions, one after another.
+
+The thread's budget now also charges retries on the endpoint's thread while the session's queue is full. If it is used up, `OverloadGate` lets
+the retrying session refuse a call first, with no copy and without its mutex. Calls with `record_timing`, and refusals by the ring, keep the longer path.
+
+Goodput in thousands of calls/s: median (range) of five alternating runs of 1 s, with a timeout of 100 ms, at a load average near 80.
+
+| Change | Offered | Before | After |
+|---|---|---|---|
+| The budget and `OverloadGate`, not measured separately | 2M | 355 (168 to 435) | 483 (464 to 594) |
+| Prefetches: the `RetriedCall` at completion, a queued call two entries ahead, its `CallExtras` | 2M | 483 (464 to 594) | 642 (487 to 713) |
+| All, in a later series | 700k | 590 (409 to 655) | 675 (502 to 695) |
+| | 900k | 343 (250 to 819) | 639 (541 to 799) |
+| | 2M | 414 (177 to 534) | 536 (487 to 589) |
+| | 5M | 349 (311 to 491) | 480 (459 to 597) |
+
+The prefetches' gain is within the variation between series. The submitting thread's time per call, at its highest rate, fell from 930 ns to 440 ns;
+a quarter of those calls are admitted, and a plain session takes 170 ns. With 400 sessions the differences were within the noise: 1,255k before and 1,217k after
+for retrying sessions, and 2,990k and 3,255k for plain ones.
+
+The target of 80% of the peak is missed: 2M offered keeps 79% of the best median and 5M keeps 71%, and against the best single run, 896k, they keep
+60% and 54%. The third cause remains. Variants at 2M offered, four runs each:
+
+| Variant | Goodput |
+|---|---|
+| Defaults | 464 to 569 |
+| `max_queued_calls` 1,024, so that the queue fits the cache | 480 to 533 |
+| No retries (`budget_burst` 0) | 486 to 711 |
+| `slot_count` 256 | 1,024 to 1,228 |
+| A plain session | 836 to 1,005 |
+
+Giving each thread its own completion counter in the measuring program changed nothing either. A completion still misses on the `RetriedCall`, which the submitting
+thread wrote, and on the session's reference count. Not built: prefetching the `RetriedCall` at transmission, which needs the engine to know a callback's state.
 
 ## Tests
 

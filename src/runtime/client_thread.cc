@@ -125,23 +125,28 @@ std::uint64_t ClientThread::count_refusal(MethodId method, Status status) {
 }
 
 CallId ClientThread::refuse_call(MethodId method, Status status, const ErrorText& error,
-                                 CallCallback& callback) {
+                                 CallCallback& callback, bool is_retry_exhausted) {
   const CallId id = make_call_id(CallOrigin::kRefusal, count_refusal(method, status));
-  deliver_refusal(std::move(callback),
-                  {.status = status, .execution = Execution::kNotExecuted, .error = error});
+  Completion completion{.status = status, .execution = Execution::kNotExecuted, .error = error};
+  completion.is_retry_exhausted = is_retry_exhausted;
+  deliver_refusal(std::move(callback), completion);
   return id;
+}
+
+CallId ClientThread::refuse_for_full_queue(const SessionTarget& target, MethodId method,
+                                           CallCallback& callback, bool is_retry_exhausted) {
+  return refuse_call(
+      method, Status::kQueueFull,
+      {"the client's queue is full: max_queued_calls is {value} for the session and {limit} for "
+       "the endpoint",
+       target.options.max_queued_calls, limits_.max_queued_calls},
+      callback, is_retry_exhausted);
 }
 
 CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submission,
                                   const CallOptions& options, CallCallback& callback) {
-  if (full_queue_count_.load(std::memory_order_relaxed) > 0 && target.is_queue_full.load()) [[unlikely]] {
-    return refuse_call(
-        submission.method, Status::kQueueFull,
-        {"the client's queue is full: max_queued_calls is {value} for the session and {limit} for "
-         "the endpoint",
-         target.options.max_queued_calls, limits_.max_queued_calls},
-        callback);
-  }
+  if (is_queue_full(target)) [[unlikely]]
+    return refuse_for_full_queue(target, submission.method, callback, /*is_retry_exhausted=*/false);
   static constinit thread_local RecentTimeCache clock;
   const TimePoint submit_time = clock.get_time();
   ByteView inline_request = submission.request;
@@ -267,11 +272,17 @@ void ClientThread::set_queue_full(SessionTarget& target, bool is_full) {
 }
 
 // A retry bypasses the ring. Without a limit over all sessions, an overloaded thread would do little else.
-bool ClientThread::admit_retry() {
-  if (is_current()) return true;
-  if (retry_debt_.load(std::memory_order_relaxed) >= kRetryBurst * kCallsPerRetry) return false;
+// A full queue refuses a retry on this thread. The RetryBudget does not bound these further attempts, because
+// refused calls refill it too.
+bool ClientThread::admit_retry(const SessionTarget& target) {
+  if (is_current() && !is_queue_full(target)) return true;
+  if (is_retry_limit_reached()) return false;
   retry_debt_.fetch_add(kCallsPerRetry, std::memory_order_relaxed);
   return true;
+}
+
+bool ClientThread::must_refuse_without_retry(const SessionTarget& target) const {
+  return is_queue_full(target) && is_retry_limit_reached() && !is_current();
 }
 
 bool ClientThread::post_after_calls(std::function<void()> task) {

@@ -47,13 +47,19 @@ class ClientThread final : public EndpointThread, private CallSource {
   CallId submit_call(SessionTarget& target, const Submission& submission, const CallOptions& options,
                      CallCallback&& callback);
   /// Completes a call on the calling thread as not executed.
-  CallId refuse_call(MethodId method, Status status, const ErrorText& error, CallCallback& callback);
+  CallId refuse_call(MethodId method, Status status, const ErrorText& error, CallCallback& callback,
+                     bool is_retry_exhausted = false);
 
   void cancel_call(SessionTarget& target, CallId id);
   void notify_on_capacity(SessionTarget& target, std::size_t request_bytes,
                           const std::function<void()>& callback);
   /// See SessionBackend::admit_retry.
-  bool admit_retry();
+  bool admit_retry(const SessionTarget& target);
+  /// See OverloadGate.
+  bool must_refuse_without_retry(const SessionTarget& target) const;
+  /// Refuses a call because SessionTarget::is_queue_full is set.
+  CallId refuse_for_full_queue(const SessionTarget& target, MethodId method, CallCallback& callback,
+                               bool is_retry_exhausted);
   /// See SessionBackend::post_continuation.
   bool post_continuation(std::function<void()> continuation);
   /// Frees `target` once no call in the ring and no task refers to it.
@@ -71,7 +77,8 @@ class ClientThread final : public EndpointThread, private CallSource {
     std::function<void()> task;
   };
 
-  /// The retries of calls that were refused at submission: a burst, and one per so many forwarded calls.
+  /// The retries of calls that were refused at submission, or whose session's queue is full: a burst, and one
+  /// per so many forwarded calls.
   static constexpr std::int64_t kRetryBurst = 1024;
   static constexpr std::int64_t kCallsPerRetry = 16;
 
@@ -97,6 +104,12 @@ class ClientThread final : public EndpointThread, private CallSource {
   /// Sets SessionTarget::is_queue_full until the queue has room again, if it has none.
   void check_queue_limit(SessionTarget& target);
   void set_queue_full(SessionTarget& target, bool is_full);
+  bool is_queue_full(const SessionTarget& target) const {
+    return full_queue_count_.load(std::memory_order_relaxed) > 0 && target.is_queue_full.load();
+  }
+  bool is_retry_limit_reached() const {
+    return retry_debt_.load(std::memory_order_relaxed) >= kRetryBurst * kCallsPerRetry;
+  }
   void expire_calls(TimePoint now);
   /// Completes a call that is still in the ring, whose record forward_call will then skip.
   void fail_call(CallRecord& record, Status status, const ErrorText& error);

@@ -8,7 +8,7 @@
 namespace crpc::detail {
 namespace {
 
-class ProxySession final : public SessionBackend {
+class ProxySession final : public SessionBackend, public OverloadGate {
  public:
   ProxySession(std::shared_ptr<ClientThread> thread, std::shared_ptr<SessionTarget> target)
       : thread_(std::move(thread)), target_(std::move(target)) {}
@@ -56,7 +56,15 @@ class ProxySession final : public SessionBackend {
     });
   }
 
-  bool admit_retry() override { return thread_->admit_retry(); }
+  bool admit_retry() override { return thread_->admit_retry(*target_); }
+
+  bool must_refuse_without_retry() const override {
+    return thread_->must_refuse_without_retry(*target_) && !is_closed_.load(std::memory_order_relaxed);
+  }
+
+  CallId refuse_without_retry(MethodId method, CallCallback& callback) override {
+    return thread_->refuse_for_full_queue(*target_, method, callback, /*is_retry_exhausted=*/true);
+  }
 
   std::shared_ptr<RetryBudget> share_retry_budget(double ratio, std::uint32_t burst) override {
     if (thread_->is_inherited()) return nullptr;

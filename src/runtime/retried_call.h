@@ -9,6 +9,7 @@
 
 #include "crpc/detail/session_backend.h"
 #include "endpoint/task_queue.h"
+#include "util/prefetch.h"
 
 namespace crpc::detail {
 
@@ -68,6 +69,12 @@ struct alignas(64) RetriedCall {
     return {method, ByteView(bytes).subspan(options.metadata.get_bytes().size())};
   }
 
+  /// Overlaps the cache misses of a completion, on the lines that the submitting thread wrote.
+  [[gnu::always_inline]] void prefetch_completion_state() const {
+    prefetch_for_write(
+        this, reinterpret_cast<const std::byte*>(&result) - reinterpret_cast<const std::byte*>(this));
+  }
+
   /// Prepares the object for another call.
   void reset_state() {
     callback.reset();
@@ -121,7 +128,7 @@ struct alignas(64) RetriedCall {
 
 /// Finds the calls of a session by id, and reuses their memory: it is usually allocated and freed by
 /// different threads, which would contend for the allocator's lock. The session's mutex guards all members
-/// but return_call.
+/// but return_call and make_unlisted_id.
 class RetriedCallTable {
  public:
   RetriedCallPointer create_call() {
@@ -132,6 +139,9 @@ class RetriedCallTable {
     call->id.store(++call_count_ << kIndexBits | call->table_index, std::memory_order_relaxed);
     return call;
   }
+
+  /// Returns an id for a call that never enters the table. Its index is one that no call has.
+  static CallId make_unlisted_id(CallId number) { return number << kIndexBits | kIndexMask; }
 
   /// Takes a call without references, after reset_state. It needs no lock, so the submitting threads cannot
   /// delay the endpoint's. Returns true if collect_returned_calls is due.
@@ -157,7 +167,7 @@ class RetriedCallTable {
 
   /// Returns null if the call has completed.
   RetriedCallPointer find_call(CallId id) const {
-    const std::size_t index = id & ((CallId{1} << kIndexBits) - 1);
+    const std::size_t index = id & kIndexMask;
     return index < calls_.size() && calls_[index] && calls_[index]->id == id ? share_call(*calls_[index])
                                                                              : nullptr;
   }
@@ -176,6 +186,7 @@ class RetriedCallTable {
  private:
   /// More calls than this would take over 100 GB. An id repeats after 2^36 calls.
   static constexpr int kIndexBits = 28;
+  static constexpr CallId kIndexMask = (CallId{1} << kIndexBits) - 1;
   /// Bounds the memory of an idle session.
   static constexpr std::size_t kMaxReturnedCount = 128;
   /// Calls complete in bursts, so the number of spare objects follows the number in use.

@@ -20,6 +20,7 @@ class RetryPolicy {
   /// True if the handler did not run and another attempt may succeed.
   static bool is_retryable(const CallResult& result);
 
+  /// Thread-safe, unlike the members below.
   void record_call() { budget_->record_call(); }
   /// False if the call must end.
   bool can_retry(std::uint32_t attempt_count, Duration remaining_time) const;

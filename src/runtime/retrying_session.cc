@@ -2,6 +2,7 @@
 
 #include "endpoint/event_loop.h"
 #include "runtime/endpoint_thread.h"
+#include "runtime/proxy_session.h"
 #include "runtime/refusal_delivery.h"
 #include "runtime/result_waiter.h"
 #include "runtime/retried_call.h"
@@ -23,11 +24,14 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
                      CallCallback&& callback) override {
     if (!callback || fork_detector_.is_inherited())
       return backend_.submit_call(submission, options, std::move(callback));
+    policy_.record_call();
+    OverloadGate* const gate = current_gate_;
+    if (gate != nullptr && gate->must_refuse_without_retry() && !options.record_timing)
+      return RetriedCallTable::make_unlisted_id(gate->refuse_without_retry(submission.method, callback));
     std::unique_lock lock(mutex_);
     const CallPointer call = calls_.create_call();
     call->session = shared_from_this();
     const CallId id = call->id;
-    policy_.record_call();
     lock.unlock();
     try {
       call->store_arguments(submission, options, get_time());
@@ -75,7 +79,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
   bool post_continuation(std::function<void()> continuation) override {
     return backend_.post_continuation(std::move(continuation));
   }
-  bool admit_retry() override { return backend_.admit_retry(); }
+  bool admit_retry() override { return current_backend_.load()->admit_retry(); }
   void dispatch_task(const std::function<void()>& task) override { backend_.dispatch_task(task); }
   bool has_own_thread() const override { return backend_.has_own_thread(); }
   void run_loop_until(const std::function<bool()>& condition, Duration timeout) override {
@@ -105,6 +109,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
       handle_resolution(std::exchange(state.attempt_reference, nullptr), resolution);
     };
     const auto callback = [&state = *call, this](const CallResult& result) {
+      state.prefetch_completion_state();
       const bool is_final = result.execution != Execution::kUnknown;
       handle_result(is_final ? std::exchange(state.attempt_reference, nullptr) : state.attempt_reference,
                     result);
@@ -130,8 +135,10 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     const std::optional<Address> address = result.get_redirect_address();
     if (!address) return;
     post_continuation([self = shared_from_this(), address] {
-      if (const auto backend = self->backend_.follow_redirect(*address))
+      if (const auto backend = self->backend_.follow_redirect(*address)) {
         self->current_backend_ = backend.get();
+        self->current_gate_ = dynamic_cast<OverloadGate*>(backend.get());
+      }
     });
   }
 
@@ -184,7 +191,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
   bool begin_backoff(RetriedCall& call) {
     const Duration remaining_time = call.options.deadline - get_time();
     const std::lock_guard lock(mutex_);
-    call.is_in_backoff = policy_.can_retry(call.attempt_count, remaining_time) && backend_.admit_retry();
+    call.is_in_backoff = policy_.can_retry(call.attempt_count, remaining_time) && admit_retry();
     if (call.is_in_backoff) policy_.begin_backoff();
     return call.is_in_backoff;
   }
@@ -291,11 +298,14 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
   SessionBackend& backend_;
   /// Gets new attempts: `backend_`, or after a redirect the second session that it owns.
   std::atomic<SessionBackend*> current_backend_{&backend_};
+  /// `current_backend_` if that is a proxy session, or else null.
+  std::atomic<OverloadGate*> current_gate_{dynamic_cast<OverloadGate*>(&backend_)};
   const Duration resolution_timeout_;
   const ForkDetector fork_detector_;
 
-  alignas(64) AdaptiveMutex mutex_;
   RetryPolicy policy_;
+
+  alignas(64) AdaptiveMutex mutex_;
   RetriedCallTable calls_;
 };
 

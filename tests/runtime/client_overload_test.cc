@@ -1,4 +1,5 @@
 #include <numeric>
+#include <set>
 
 #include "crpc/retry.h"
 #include "runtime/loopback_fixture.h"
@@ -143,6 +144,39 @@ TEST_F(ClientOverloadTest, SessionsShareOneBudgetForRetriesOfRefusedSubmissions)
   EXPECT_THAT(kCallCount - refusals.size(), AllOf(::testing::Gt(1000U), ::testing::Lt(1200U)));
   blocker.release_thread();
   EXPECT_THAT(results.take_values(kCallCount - refusals.size()), Each(HasResponse("a")));
+}
+
+TEST_F(ClientOverloadTest, FullQueueBoundsRetriesWhateverTheBudget) {
+  constexpr std::size_t kQueuedCount = 16;
+  constexpr std::size_t kCallCount = 3000;
+  start_and_connect();
+  const Session inner_session =
+      client->open_session(server->get_local_address(), {.slot_count = 1, .max_queued_calls = kQueuedCount});
+  session = make_retrying_session(
+      inner_session,
+      {.initial_backoff = 1ns, .max_backoff = 1ns, .budget_ratio = 100, .budget_burst = 1'000'000});
+  submit_text(kDefer, "");
+  ServerCall deferred_call = deferred_calls.take_value();
+  for (std::size_t index = 0; index < kQueuedCount; ++index) submit_text(kEcho, "a");
+  // The first refusal precedes the endpoint's notice to the submitting threads, and the second follows it.
+  for (int index = 0; index < 2; ++index)
+    EXPECT_THAT(inner_session.call_blocking(kEcho, ByteView{}, kCallOptions), IsRefusal(Status::kQueueFull));
+
+  std::set<CallId> ids;
+  for (std::size_t index = 0; index < kCallCount; ++index)
+    ids.insert(session.call(kEcho, ByteView{}, kCallOptions, results.make_callback()));
+  EXPECT_EQ(ids.size(), kCallCount);
+  for (const CallResult& result : results.take_values(kCallCount)) {
+    ASSERT_THAT(result, AllOf(IsRefusal(Status::kQueueFull), HasErrorText("max_queued_calls is 16")));
+    ASSERT_TRUE(result.get_completion().is_retry_exhausted);
+  }
+  EXPECT_LT(client->get_statistics().calls_retried, 1100U);
+
+  // The id of a refused call refers to none of the queued calls.
+  for (const CallId id : ids) session.cancel(id);
+  deferred_call.respond(as_bytes("a"));
+  EXPECT_THAT(results.take_values(kQueuedCount + 1), Each(HasResponse("a")));
+  EXPECT_THAT(call_text(kEcho, "b"), HasResponse("b"));
 }
 
 TEST_F(ClientOverloadTest, OnePollTakesBoundedRequestBytes) {

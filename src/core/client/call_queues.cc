@@ -68,8 +68,10 @@ void CallQueues::dequeue_call(DetachedCall& call) {
   ClientSession& session = *call.session;
   CRPC_ASSERT(call.state == CallState::kQueued && session.queued_count > 0);
   unlink_element<QueueTag>(call);
-  if (!session.queue.empty())
-    prefetch_for_write(&session.queue.front(), sizeof(DetachedCall) + call.trailing_bytes);
+  // A long queue is cold. This function reads the next call, so it prefetches the one after that.
+  if (auto next = session.queue.begin(); next != session.queue.end() && ++next != session.queue.end())
+    prefetch_for_write(&*next, sizeof(DetachedCall) + call.trailing_bytes);
+  if (call.extras != nullptr) prefetch_for_write(call.extras, sizeof(CallExtras));
   unlink_element<DeadlineTag>(call);
   erase_call(other_deadlines_, call);
   if (--session.queued_count == 0) session.overload_detector.record_short_queue();
