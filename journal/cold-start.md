@@ -37,6 +37,21 @@ busy machine, alternating. Every run is listed.
 The benchmark's servers are plain endpoints in the client's address space, so their own faults stalled it too; it now warms them
 first. The remaining 17 faults per thread are probably containers that grow outside the pools.
 
+## After a trim
+
+`LoadStepAfterATrimTakesFewPageFaults` failed in 2 of 150 runs on a loaded machine, with over 100 faults on the client's thread. All were in
+`_int_malloc`, and they vanished with `malloc_trim` stubbed out. A refill in 64 KiB chunks skipped the smaller free ranges, the trim returned
+their pages, and glibc, which takes the smallest range that fits, used them before the reserve. The first guess, that the number of queued calls
+varies with timing, was wrong: forcing the calls through the queue raised the count to 220.
+
+| Chunk | Runs | Faults of the client's thread | Faults of the server's thread |
+|---|---|---|---|
+| 64 KiB | 600 | 20 to 280, over 100 in most | 20 to 60 |
+| 4 KiB (chosen) | 400 | Under 10 | Under 20 |
+
+The test was also wrong: only its server trimmed, so it never checked the client's refill. Now both trim, and the limit is 50 instead of 100.
+`malloc_trim` acts on the whole process, so a thread that has had no peak still loses the free pages outside its reserve when another one trims.
+
 ## The gateway at full size
 
 3.3M calls/s to 400 servers with 1% loss from a new `Client`, with 3 producer, 9 client and 18 server threads. The virtual machine ran

@@ -9,8 +9,11 @@
 namespace crpc::detail {
 namespace {
 
-/// Below the size from which glibc maps each block separately.
-constexpr std::size_t kChunkBytes = std::size_t{64} << 10;
+/// One page, so that a refill occupies every free range whose pages a trim would return. The allocator serves
+/// later blocks from the smallest free ranges first.
+constexpr std::size_t kChunkBytes = std::size_t{4} << 10;
+/// Freed ahead of the pools, for the containers that grow along.
+constexpr std::size_t kHeadroomBytes = std::size_t{64} << 10;
 /// Bounds the time to start a thread.
 constexpr std::size_t kMaxReservedBytes = std::size_t{64} << 20;
 /// Covers the allocator's header, and the growth of the containers that refer to a block.
@@ -28,7 +31,7 @@ HeapReserve::HeapReserve(std::size_t byte_count)
 void* HeapReserve::allocate_bytes(std::size_t byte_count) {
   if (HeapReserve* const reserve = current_reserve) {
     const std::size_t needed_bytes = byte_count + kOverheadBytes;
-    for (; reserve->free_bytes_ < needed_bytes + kChunkBytes && !reserve->chunks_.empty();
+    for (; reserve->free_bytes_ < needed_bytes + kHeadroomBytes && !reserve->chunks_.empty();
          reserve->chunks_.pop_back())
       reserve->free_bytes_ += kChunkBytes;
     reserve->free_bytes_ -= std::min(reserve->free_bytes_, needed_bytes);

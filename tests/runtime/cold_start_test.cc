@@ -47,13 +47,25 @@ class ColdStartTest : public LoopbackTest {
     EXPECT_TRUE(wait_until([&] { return success_count == call_count; }));
   }
 
+  /// Makes the client queue `call_count` calls at once, and then refuse them.
+  void queue_calls(std::size_t call_count, std::size_t request_bytes) {
+    const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = key});
+    const Session silent_session = client->open_session(silent_server.get_local_address());
+    const std::string request(request_bytes, 'x');
+    for (std::size_t index = 0; index < call_count; ++index)
+      silent_session.call(kCustom, as_bytes(request), kCallOptions, results.make_callback());
+    EXPECT_TRUE(wait_until([&] { return client->get_statistics().queued_calls == call_count; }));
+    silent_session.close();
+    EXPECT_THAT(results.take_values(call_count), Each(IsRefusal(Status::kClosed)));
+  }
+
   /// Without a reserve, each side takes about 500 page faults.
   void expect_few_page_faults() {
     const std::int64_t client_count = count_page_faults(*client);
     const std::int64_t server_count = count_page_faults(*server);
     hold_calls(kMaxHeldCalls, 800);
-    EXPECT_LT(count_page_faults(*client) - client_count, 100);
-    EXPECT_LT(count_page_faults(*server) - server_count, 100);
+    EXPECT_LT(count_page_faults(*client) - client_count, 50);
+    EXPECT_LT(count_page_faults(*server) - server_count, 50);
   }
 
  private:
@@ -67,7 +79,8 @@ TEST_F(ColdStartTest, FirstLoadStepTakesFewPageFaults) { expect_few_page_faults(
 TEST_F(ColdStartTest, LoadStepAfterATrimTakesFewPageFaults) {
   hold_calls(2000, 800);
   hold_calls(5, 8 << 20);
-  // The server trims its memory one second after such a peak.
+  queue_calls(5, 8 << 20);
+  // Each side trims its memory one second after such a peak.
   std::this_thread::sleep_for(1500ms);
   expect_few_page_faults();
 }
