@@ -101,6 +101,24 @@ TEST(QueueTarget, AckGapOutlastsTheDiscoveryOfAShorterBaseRtt) {
   EXPECT_GT(sender.run_round(140us).ack_gap_ns_per_byte, 0.9 * gap);
 }
 
+TEST(QueueTarget, TransferToABusyServerKeepsSendingLongBatches) {
+  // One of 30 transfers among 600 clients. The hosts cause both delays, so a smaller window shortens neither.
+  CongestionController controller{TrafficClass::kBulk, 1};
+  AckSample sample{.now = TimePoint{1h},
+                   .base_rtt = 10us,
+                   .load = {encode_rate(400), encode_rate(400.0 / 30), 0},
+                   .client_count = 600};
+  sample.ack_delay = 600us;
+  sample.network_rtt = 110us;
+  for (int round = 0; round < 40; ++round) {
+    sample.send_time = sample.now;
+    sample.now += sample.network_rtt + sample.ack_delay;
+    sample.acked_bytes = sample.max_bytes_in_flight = controller.get_limits().window_bytes;
+    controller.record_ack(sample);
+  }
+  EXPECT_GT(controller.get_limits().window_bytes, 8 * 1400U);
+}
+
 /// One of `sender_count` connections on a link of 1 Gbit/s. A test sets what its rounds show.
 struct ScriptedSender {
   explicit ScriptedSender(int sender_count) {

@@ -69,6 +69,8 @@ constexpr double kMinServerWindow = 11200;
 constexpr double kSharedMinServerWindow = 840000;
 /// A full GSO batch of bulk costs a busy server little.
 constexpr double kMinBulkServerWindow = 90000;
+/// The share is of the whole link, but a server with many clients queues their data in many sockets.
+constexpr double kClientsPerSocket = 16;
 /// The rate at which the limit of the socket's queue counts the path.
 constexpr double kFastLinkRate = 4000;
 
@@ -218,7 +220,7 @@ void CongestionController::update_cwnd_limited_state(bool was_idle, double used_
 void CongestionController::update_target(double used_bytes) {
   const double previous_used_bytes = std::exchange(used_bytes_, used_bytes);
   if (traffic_class_ == TrafficClass::kBulk) {
-    target_.update_for_transfers(share_, base_rtt_, delivery_rate_, prober_);
+    target_.update_for_transfers(share_, base_rtt_, delivery_rate_, smoothed_host_delay_, prober_);
   } else {
     // A flow that used less than half of its target has not caused the delay, unless it is one of an incast.
     if (share_.fraction < kIncastShare || losses_.get_mean_rate() > kMaxRandomLossRate) {
@@ -306,7 +308,9 @@ void CongestionController::update_server_window(const AckSample& sample) {
     // Transfers do not hold a queue near kServerDelayTarget, so that one is of small calls, and must not
     // starve them. If the link has more senders than the server has clients, the replies of many servers
     // share it.
-    const int flow_count = smoothed_host_delay_ > kServerDelayTarget / 2 ? sample.client_count : 1;
+    const double flow_count = smoothed_host_delay_ > kServerDelayTarget / 2
+                                  ? sample.client_count
+                                  : std::max(1.0, sample.client_count / kClientsPerSocket);
     min_window = kMinBulkServerWindow * std::min(1.0, share_.fraction * flow_count);
   }
   const double free_bytes = share_.rate * std::max(target_delay, base_rtt_) - rate_ * delay;

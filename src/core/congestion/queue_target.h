@@ -28,12 +28,14 @@ class QueueTarget {
  public:
   /// Small calls wait behind whatever transfers queue. So no term has a gain above one on a measured delay,
   /// and none follows a standing queue: either would let the transfers' own queue enlarge itself.
-  void update_for_transfers(const LinkShare& share, double base_rtt, double delivery_rate,
+  /// A busy host also adds delay that its timestamps miss. Shorter batches would only load it further, so the
+  /// target covers `host_delay`.
+  void update_for_transfers(const LinkShare& share, double base_rtt, double delivery_rate, double host_delay,
                             const RttProber& prober) {
     const double base_bytes =
         std::min(share.fraction * kBaseTargetBytes,
                  share.fraction * kMinBulkBytes + share.rate * kBulkRttFraction * base_rtt);
-    const double own_delay = prober.get_jitter() + share.fraction * kBulkBurstTime;
+    const double own_delay = prober.get_jitter() + host_delay + share.fraction * kBulkBurstTime;
     bytes_ = needed_bytes_ = base_bytes + std::min(share.rate, delivery_rate) * own_delay;
   }
 
