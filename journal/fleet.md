@@ -357,3 +357,19 @@ Loopback reproduces it with 120 servers on one vCPU, and a client with three end
 The checker ran on six of these runs for each of two builds. It found up to 18 to 23 ms of lateness at e874062, with one failed run, and
 9 to 18 ms with the fix. The fix was not repeated on separate machines, and whether the 19 late calls without a pause had the same cause
 was not tested.
+
+Every poll now takes the overdue calls from an index of the connections by deadline (feae3d8), which replaces that scan.
+
+## Ranked control on 16 machines
+
+Three alternating trials at MTU 1,500. ac73084 precedes the 200 us that transfers may queue in the hosts.
+
+| Case | ac73084 | f66760e | 1249c1d |
+|---|---|---|---|
+| p99 of a light client beside 4 MB requests, 100 Mbit/s; 2.8 ms without them | 4.8 ms | 27 ms | 10 ms |
+| Beside 4 MB responses | 5.8 ms | 30 ms | 16 ms |
+| Rate of the transfers | 9.3 MB/s | 11.2 MB/s | 10.3 MB/s |
+| Without a cap, beside the sender's own 1,000 calls/s: rate of the transfers | 11 MB/s | 54 MB/s | 25 MB/s |
+| p99 of those calls | 11 ms | 39 ms | 12 ms |
+
+An incast of 300 into 50 Mbit/s had equal goodput, with 66 timeouts in one trial.

@@ -8,6 +8,9 @@ Unless stated, runs are from idle 32-vCPU AMD EPYC virtual machines (family 25):
 the median (worst) of three. Each table is from one machine. The *control* is a minimal pooled program with the same packet
 protection and handler, a fixed batch delay of 700 us, and no deadlines, congestion control or chunks.
 
+**The tables up to "At MTU 1,500" were measured on a loopback device with an MTU of 65,536,** by mistake. The library therefore sent datagrams of
+up to 9,000 bytes. They compare its variants with each other, but are no figures for the target, and flatter it beside the control.
+
 ## The design
 
 **What moves is a socket with its own `ServerEngine`.** The alternative was one engine per thread, to which a socket lends its connections.
@@ -115,3 +118,25 @@ The control holds the SLO on 9 or 10 threads of these machines, and the library 
 - **The tail is loss.** On 12 threads, two thirds of the calls over 950 us were sent twice. Most batches have one or two datagrams, so most losses need a PTO.
 - **A light load costs more.** Without busy polling, four threads use 5 to 15% more CPU time at 1,000 to 50,000 calls/s, presumably because each wait registers with four
   sockets. One call at a time takes 1 to 3 us longer, because a round polls before it reads. A server with one thread is unchanged.
+- **Failover at full size.** With two servers of four threads and 2.4M calls/s, the p99 of the healthy server's calls is 16 to 39 ms. The clients' heaps
+  grow with the queued calls, and their threads wait for the process's `mmap_lock`. With a padded heap of huge pages, p99 is 1.0 ms.
+- **`sparse` has 0.68 to 0.73 of the rate of f66760e,** and `fleet/server-core` 0.93 (`bench/run`, runs of 1 s). The server's part, about 0.86, comes from copying the postponed
+  requests of 5,000 light connections. Clients also send more probes.
+
+## At MTU 1,500
+
+Whole runs of `bench/run server` showed what the large datagrams had hidden. At 279e69d, p99 was 344 ms on 12 threads. On 8 it was 470 ms, where
+f66760e had 1.62. A busy host adds delay that its timestamps miss, and the transfers took it for a queue. Their windows fell to a few datagrams, which cost
+more per byte, and the chunks piled up until the hosts were saturated. Single runs of 2.5 to 3 s at MTU 1,500, as p99 and the chunks' rate:
+
+| Variant | 10 threads | 8 threads |
+|---|---|---|
+| 279e69d | 315 and 365 ms; 87 to 103 MB/s | |
+| The full minimum window for every transfer | 302 ms; 135 MB/s | 191 ms; 267 MB/s |
+| The queue target of small calls, and 3 ms in the server | | 218 ms |
+| The hosts' delay in the transfers' queue target | 1.06 ms | 373 ms |
+| That and the full minimum window, which fills the socket of one saturated thread | 0.95 ms twice | 1.23 ms |
+| That and one minimum window per 16 clients (fe3775c, chosen) | 0.83 ms | 1.11, 1.16 and 1.20 ms |
+
+The 16 stands in for the clients per socket, which acks do not report. It was not tuned. [Performance](../docs/performance.md) has the whole runs of
+fe3775c, from a contended host on which f66760e had 68 (70) ms on 8 threads.
