@@ -78,6 +78,9 @@ the later build also had one more workload of small calls.
 The likely cause, by reading: a transfer shrinks its window whenever the hosts' delay exceeds 200 us, whatever causes that delay, and its
 minimum is scaled by its share of the link, down to two datagrams per round trip. It was **open at 762b758**. The limit of 5 s was not changed.
 
+At fe3775c, which [enlarges those windows](thread-pool.md#at-mtu-1500), 13 of the 15 scenarios passed at a load average of 70: 152M calls under 897 faults, without the Python
+client. `overload-drain` missed the limit, and passed on an idle machine. **`hang` missed it on the idle machine too** (`--seed 5`); the cause is unknown.
+
 ### Errors of the harness
 
 In the first four, the new harness expected more than the manual promises. The record showed the cause.

@@ -139,4 +139,9 @@ more per byte, and the chunks piled up until the hosts were saturated. Single ru
 | That and one minimum window per 16 clients (fe3775c, chosen) | 0.83 ms | 1.11, 1.16 and 1.20 ms |
 
 The 16 stands in for the clients per socket, which acks do not report. It was not tuned. [Performance](../docs/performance.md) has the whole runs of
-fe3775c, from a contended host on which f66760e had 68 (70) ms on 8 threads.
+fe3775c, from a contended host on which f66760e had 68 (70) ms on 8 threads. On a quiet host, alternating with f66760e, it had 1.10 (1.11) against 1.57 (1.62) ms
+on 12 threads, and 1.64 (2.2) against 2.46 (6.55) on 8.
+
+That commit raised p99 beside one transfer through a 1 Gbit/s link from 0.30 to 1.3 ms, because a lone transfer causes the hosts' delay itself. So the
+term now needs more than 16 clients, and leaves out the flow's own share. That restores 0.30 ms. On 8 threads, three alternating pairs gave 1.23 to 1.39 ms
+against 1.33 to 1.38 for fe3775c. Three runs just before them, without a control, gave 3.6, 41 and 570 ms: 8 threads have no reserve.

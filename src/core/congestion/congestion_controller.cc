@@ -139,7 +139,7 @@ void CongestionController::complete_round(const AckSample& sample) {
       ack_gap_ > 0 && !has_been_idle_ ? window_ : static_cast<double>(round_.max_bytes_in_flight);
   update_share(sample);
   update_cwnd_limited_state(was_idle, used_bytes);
-  update_target(used_bytes);
+  update_target(used_bytes, sample.client_count);
   scale_rate(compute_rate_factor(used_bytes >= kGrowthFraction * window_), compute_max_ack_gap(sample));
   update_server_window(sample);
   publish_limits();
@@ -217,10 +217,13 @@ void CongestionController::update_cwnd_limited_state(bool was_idle, double used_
   }
 }
 
-void CongestionController::update_target(double used_bytes) {
+void CongestionController::update_target(double used_bytes, int client_count) {
   const double previous_used_bytes = std::exchange(used_bytes_, used_bytes);
   if (traffic_class_ == TrafficClass::kBulk) {
-    target_.update_for_transfers(share_, base_rtt_, delivery_rate_, smoothed_host_delay_, prober_);
+    // A lone transfer, or one of few clients, causes the hosts' delay itself.
+    const double host_delay =
+        client_count > kClientsPerSocket ? (1 - share_.fraction) * smoothed_host_delay_ : 0;
+    target_.update_for_transfers(share_, base_rtt_, delivery_rate_, host_delay, prober_);
   } else {
     // A flow that used less than half of its target has not caused the delay, unless it is one of an incast.
     if (share_.fraction < kIncastShare || losses_.get_mean_rate() > kMaxRandomLossRate) {

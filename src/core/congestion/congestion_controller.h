@@ -64,7 +64,7 @@ class CongestionController {
   bool measure_round(const AckSample& sample);
   void update_share(const AckSample& sample);
   void update_cwnd_limited_state(bool was_idle, double used_bytes);
-  void update_target(double used_bytes);
+  void update_target(double used_bytes, int client_count);
   double compute_rate_factor(bool is_window_used);
   /// Returns the relative change of the rate that the delay and fairness call for.
   double compute_growth(bool is_window_used);
