@@ -79,7 +79,9 @@ The likely cause, by reading: a transfer shrinks its window whenever the hosts' 
 minimum is scaled by its share of the link, down to two datagrams per round trip. It was **open at 762b758**. The limit of 5 s was not changed.
 
 At fe3775c, which [enlarges those windows](thread-pool.md#at-mtu-1500), 13 of the 15 scenarios passed at a load average of 70: 152M calls under 897 faults, without the Python
-client. `overload-drain` missed the limit, and passed on an idle machine. **`hang` missed it on the idle machine too** (`--seed 5`); the cause is unknown.
+client. `overload-drain` missed the limit, and passed on an idle machine. **`hang` missed it on the idle machine too** (`--seed 5`), and again at 8f77ca1.
+Beside that run, a build with a host delay target of 3 ms for transfers, and a minimum window that always counts the clients, passed once. That minimum fails
+`TransfersDoNotFillTheSocketOfASaturatedThread`, so it is no fix.
 
 ### Errors of the harness
 
