@@ -19,8 +19,10 @@ inline constexpr std::uint8_t kProtocolVersion = 2;
 inline constexpr std::uint8_t kServiceNameFeature = 0x01;
 /// WELCOME has the server's thread count, and acks have AckHeader::kSaturationFlag.
 inline constexpr std::uint8_t kThreadPoolFeature = 0x08;
+/// Requests have CallParameters::kDiscardFlag.
+inline constexpr std::uint8_t kDiscardFeature = 0x20;
 /// One bit per optional feature. A connection uses those that both peers set.
-inline constexpr std::uint8_t kSupportedFeatures = kServiceNameFeature | kThreadPoolFeature;
+inline constexpr std::uint8_t kSupportedFeatures = kServiceNameFeature | kThreadPoolFeature | kDiscardFeature;
 
 enum class DatagramType : std::uint8_t {
   kHello = 0x01,

@@ -26,6 +26,9 @@ inline constexpr std::size_t kMaxEncodedMetadataBytes = 1024;
 struct CallParameters {
   static constexpr std::uint16_t kTimingFlag = 0x8000;
   static constexpr std::uint16_t kMetadataFlag = 0x4000;
+  /// The client will not read a large response after the deadline. This is also the mantissa's lowest bit, so
+  /// a server without kDiscardFeature needs no other encoding.
+  static constexpr std::uint16_t kDiscardFlag = 0x0001;
   static constexpr unsigned kMantissaBits = 9;
 
   WireInteger<2> method;
@@ -40,11 +43,18 @@ struct CallParameters {
     const auto exponent = static_cast<std::uint64_t>(std::bit_width(value >> kMantissaBits));
     return static_cast<std::uint16_t>((exponent << kMantissaBits) | (value >> exponent));
   }
+  /// Rounds down further to match kDiscardFlag in `flags`. Without any time remaining, that flag is not set.
+  static std::uint16_t encode_budget(Duration remaining_time, std::uint16_t flags) {
+    const unsigned code = encode_budget(remaining_time);
+    return static_cast<std::uint16_t>((code - std::min(code, (code ^ flags) & kDiscardFlag)) |
+                                      (flags & (kTimingFlag | kMetadataFlag)));
+  }
   Duration get_remaining_time() const {
     const std::int64_t mantissa = budget & ((1U << kMantissaBits) - 1);
     return std::chrono::microseconds(mantissa << ((budget >> kMantissaBits) & 0x1f));
   }
   bool is_timed() const { return (budget & kTimingFlag) != 0; }
+  bool has_discard_flag() const { return (budget & kDiscardFlag) != 0; }
   bool has_metadata() const { return (budget & kMetadataFlag) != 0; }
 };
 

@@ -44,50 +44,48 @@ TEST_F(MemoryOverload, DeferredResponsesOfPausedClientLeaveRoomForOthers) {
 /// A client issues calls for responses of 1 MiB, and is cut off for longer than their timeout.
 class UnreadResponses : public ControlTest {
  public:
-  void abandon_calls(int call_count) {
+  static constexpr int kCallCount = 14;
+
+  void SetUp() override {
     const auto register_method = [](Endpoint& endpoint) {
       endpoint.register_method(
           kSizedMethod, [&endpoint](ServerCall call) { respond_after(endpoint, 10ms, std::move(call)); });
     };
     server = &simulation.add_server(register_method, {.limits = {.max_server_memory_bytes = 64 * kMiB}});
+  }
+  /// Issues kCallCount calls without `on_resolution`, and as many with it, on one connection.
+  void abandon_calls() {
     const auto record_resolution = [this](const CallResult& result) { resolutions.push_back(result); };
     CallStream& stream = add_client({4, kMiB, {.timeout = 100ms, .on_resolution = record_resolution}});
-    for (int count = 0; count < call_count; ++count) stream.issue_call();
+    other_stream.emplace(simulation, last_client->open_session(*server),
+                         CallShape{4, kMiB, {.timeout = 100ms}});
+    for (int count = 0; count < kCallCount; ++count) {
+      stream.issue_call();
+      other_stream->issue_call();
+    }
     simulation.run_for(5ms);
     simulation.partition_nodes(*last_client, *server);
     simulation.run_for(90ms);
-    ASSERT_GT(get_server_statistics().server_memory_bytes, call_count * kMiB);
+    ASSERT_EQ(get_server_statistics().server_memory_bytes / kMiB, 2U * kCallCount);
     simulation.run_for(30ms);
   }
-  std::ptrdiff_t resolve_calls_and_count_responses() {
-    simulation.heal_partitions();
-    simulation.run_for(2s);
-    EXPECT_THAT(resolutions, ::testing::Each(::testing::Field(&CallResult::execution, Execution::kExecuted)));
-    EXPECT_EQ(get_server_statistics().server_memory_bytes, 0U);
-    return std::ranges::count_if(resolutions, &CallResult::is_ok);
-  }
 
+  std::optional<CallStream> other_stream;
   std::vector<CallResult> resolutions;
 };
 
-TEST_F(UnreadResponses, TakeASixteenthOfTheLimitAfterTheirDeadlines) {
-  abandon_calls(30);
-  simulation.run_for(1s);
-  EXPECT_LT(get_server_statistics().server_memory_bytes, 5 * kMiB);
-  EXPECT_EQ(resolve_calls_and_count_responses(), 4);
-  EXPECT_EQ(resolutions.size(), 30U);
+TEST_F(UnreadResponses, AreFreedAfterTheirDeadlinesUnlessTheClientAwaitsTheirResolution) {
+  abandon_calls();
+  EXPECT_EQ(get_server_statistics().server_memory_bytes / kMiB, 1U * kCallCount);
 }
 
-TEST_F(UnreadResponses, StayForTheirResolutionAfterAShortPartition) {
-  abandon_calls(30);
-  simulation.run_for(500ms);
-  EXPECT_EQ(resolve_calls_and_count_responses(), 30);
-}
-
-TEST_F(UnreadResponses, StayForTheirResolutionIfTheyAreFew) {
-  abandon_calls(3);
+TEST_F(UnreadResponses, ReachTheirResolutionAfterALongPartition) {
+  abandon_calls();
+  simulation.run_for(20s);
+  simulation.heal_partitions();
   simulation.run_for(5s);
-  EXPECT_EQ(resolve_calls_and_count_responses(), 3);
+  EXPECT_EQ(std::ranges::count_if(resolutions, &CallResult::is_ok), kCallCount);
+  EXPECT_EQ(get_server_statistics().server_memory_bytes, 0U);
 }
 
 TEST_F(MemoryOverload, LateResponsesReachTheResolutionsOfALiveClient) {

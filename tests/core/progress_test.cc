@@ -130,6 +130,17 @@ TEST_F(ProgressTest, FramesOfManySessionsStayWithinServerMemoryLimit) {
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }
 
+TEST_F(ProgressTest, ExpiredResponseStaysForAClientWithoutTheDiscardFeature) {
+  start_nodes();
+  register_fixed_response(make_payload(100'000));
+  FrameClient frame_client(*this);
+  ASSERT_TRUE(make_parameters(kCustom, 501us).has_discard_flag());
+  frame_client.exchange_frames(make_request(0, kCustom, "a", 501us));
+  simulation.run_for(10s);
+  EXPECT_THAT(frame_client.exchange_frames(make_frame<detail::PullFrame>("", 0U, 0U, 50'000U, 100U)),
+              ElementsAre("data 50000-50100"));
+}
+
 TEST_F(ProgressTest, ResponsesBeyondClientMemoryLimitWaitInServer) {
   start_nodes({}, {.limits = {.max_response_memory_bytes = 300'000}});
   const std::string response = make_payload(100'000);

@@ -181,7 +181,11 @@ void CallHistory::check_completion_time(const CallRecord& call, const CallResult
   cluster_.require(lateness <= tolerance, "deadline", "call {} completed {} ns after its deadline",
                    call.index, lateness.count());
   // Either side may refuse a call that has too little time left, but never abandons one early.
-  if (result.status == Status::kTimeout && result.execution != Execution::kNotExecuted) {
+  // After a jump, the server's clock can be past the deadline when the client's is not.
+  const bool has_expired_in_server = result.execution == Execution::kExecuted && may_response_expire(call) &&
+                                     call.session->server->clock_offset > Duration::zero();
+  if (result.status == Status::kTimeout && result.execution != Execution::kNotExecuted &&
+      !has_expired_in_server) {
     cluster_.require(call.deadline - now <= tolerance, "deadline", "call {} timed out {} ns early",
                      call.index, (call.deadline - now).count());
   }
@@ -232,7 +236,7 @@ bool CallHistory::is_overtaken_by_key_rotation(const CallRecord& call) const {
 
 // The clocks of all machines start together, and only jump forward.
 bool CallHistory::may_response_expire(const CallRecord& call) const {
-  return call.plan.response_bytes > kMaxAlwaysSmallBytes && call.session->server->has_small_memory() &&
+  return call.plan.response_bytes > kMaxAlwaysSmallBytes && !call.plan.expects_resolution &&
          cluster_.get_local_time(*call.session->server) + call.session->client.machine->clock_offset >=
              call.deadline;
 }

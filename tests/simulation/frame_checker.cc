@@ -193,7 +193,7 @@ void FrameChecker::check_answer(std::uint64_t sequence, AnswerKind kind, ByteVie
       kind == AnswerKind::kFailure ? payload.size() : std::size_t{kind == AnswerKind::kRefusal};
   std::pair answer(kind, std::string(as_text(payload.first(compared_bytes))));
   if (call->outcome && call->outcome->first == AnswerKind::kResponse && kind == AnswerKind::kFailure &&
-      read_layout<detail::FailureHeader>(payload)->status == Status::kResponseTooLarge &&
+      read_layout<detail::FailureHeader>(payload)->status == Status::kTimeout &&
       history_.may_response_expire(*call->record)) {
     cluster_.count_event("wire", "expired_response");
     call->outcome = answer;

@@ -51,7 +51,7 @@ end
 
 local FLAG_MASKS = {
   flags = {retire = 1, delay_valid = 2, saturation = 4},
-  budget = {has_metadata = 0x4000, is_timed = 0x8000},
+  budget = {may_discard = 1, has_metadata = 0x4000, is_timed = 0x8000},
   datagram_limit = {no_gso = 0x8000},
 }
 for field_name, masks in pairs(FLAG_MASKS) do

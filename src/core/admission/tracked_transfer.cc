@@ -43,11 +43,6 @@ TrackedTransfer::TrackedTransfer(const Parameters& parameters, TransferBacklog& 
   ++connection_.active_count;
 }
 
-TrackedTransfer::~TrackedTransfer() {
-  leave_backlog();
-  if (queue_ != nullptr) queue_->remove_transfer(*this);
-}
-
 bool TrackedTransfer::record_range(std::size_t end_offset, TimePoint now) {
   if (!is_active()) return false;
   end_offset = std::clamp(end_offset, reported_offset_, parameters_.message_bytes);
@@ -77,18 +72,6 @@ void TrackedTransfer::leave_backlog() {
   if (!is_active()) return;
   backlog_.add_demand(-std::exchange(demand_, 0));
   --connection_.active_count;
-}
-
-void TransferExpiryQueue::add_transfer(TrackedTransfer& transfer) {
-  transfers_.insert(transfer);
-  byte_count_ += transfer.parameters_.message_bytes;
-  transfer.queue_ = this;
-}
-
-void TransferExpiryQueue::remove_transfer(TrackedTransfer& transfer) {
-  transfers_.erase(transfers_.iterator_to(transfer));
-  byte_count_ -= transfer.parameters_.message_bytes;
-  transfer.queue_ = nullptr;
 }
 
 }  // namespace crpc::detail

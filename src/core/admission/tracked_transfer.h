@@ -32,21 +32,29 @@ struct ConnectionTransfers {
   /// Otherwise the connection does not share the bottleneck of the late transfers, and is not refused for
   /// them.
   bool is_slow = false;
-  /// When a transfer last started, or the client last pushed or pulled a byte range.
-  TimePoint activity_time;
 };
 
-class TransferExpiryQueue;
+/// For how long the client needs the large messages of a call.
+struct CallLifetime {
+  /// `deadline` is rounded down, and a live client ends the transfer itself.
+  TimePoint get_expiry_time() const { return deadline + (deadline - arrival_time) / 8; }
+
+  TimePoint arrival_time;
+  TimePoint deadline;
+  /// The client will not read the response after `deadline`.
+  bool is_response_discardable = false;
+};
 
 /// A large request or response that the server holds.
-class TrackedTransfer : public boost::intrusive::set_base_hook<> {
+class TrackedTransfer
+    : public boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
   struct Parameters {
     std::uint64_t connection_id;
     std::uint64_t sequence;
     std::size_t message_bytes;
     TimePoint start_time;
-    TimePoint deadline;
+    CallLifetime lifetime;
     bool is_response;
   };
 
@@ -54,19 +62,16 @@ class TrackedTransfer : public boost::intrusive::set_base_hook<> {
   TrackedTransfer(const Parameters& parameters, TransferBacklog& backlog, ConnectionTransfers& connection);
   TrackedTransfer(const TrackedTransfer&) = delete;
   TrackedTransfer& operator=(const TrackedTransfer&) = delete;
-  ~TrackedTransfer();
+  ~TrackedTransfer() { leave_backlog(); }
 
   const Parameters& get_parameters() const { return parameters_; }
+  /// True if the server may free it once it has expired.
+  bool is_discardable() const {
+    return !parameters_.is_response || parameters_.lifetime.is_response_discardable;
+  }
   /// True while it counts in its backlog: it is long, incomplete and has not expired.
   bool is_active() const { return demand_ > 0; }
-  TimePoint get_expiry_time() const { return expiry_time_; }
-  /// A live client may still pull an expired response, for the resolution of its call. Returns false for a
-  /// request, or if the connection has moved no transfer for `max_idle_duration`. Requires that the transfer
-  /// is in no TransferExpiryQueue.
-  bool postpone_expiry(Duration max_idle_duration, TimePoint now) {
-    expiry_time_ = connection_.activity_time + max_idle_duration;
-    return parameters_.is_response && now < expiry_time_;
-  }
+  TimePoint get_expiry_time() const { return parameters_.lifetime.get_expiry_time(); }
 
   /// The client has pushed or pulled a byte range that ends at `end_offset`. Returns true if that has
   /// counted as progress.
@@ -77,16 +82,11 @@ class TrackedTransfer : public boost::intrusive::set_base_hook<> {
   void leave_backlog();
 
  private:
-  friend class TransferExpiryQueue;
-
-  Duration get_timeout() const { return parameters_.deadline - parameters_.start_time; }
+  Duration get_timeout() const { return parameters_.lifetime.deadline - parameters_.start_time; }
 
   Parameters parameters_;
-  /// The server's copy of the deadline is rounded, and a live client ends the transfer itself.
-  TimePoint expiry_time_ = parameters_.deadline + get_timeout() / 8;
   TransferBacklog& backlog_;
   ConnectionTransfers& connection_;
-  TransferExpiryQueue* queue_ = nullptr;
   std::int64_t demand_ = 0;
   /// The bytes up to here count as progress of the backlog.
   std::size_t reported_offset_ = 0;
@@ -95,16 +95,14 @@ class TrackedTransfer : public boost::intrusive::set_base_hook<> {
 /// Orders the transfers of one endpoint by expiry time. A transfer leaves it when it is destroyed.
 class TransferExpiryQueue {
  public:
-  void add_transfer(TrackedTransfer& transfer);
-  void remove_transfer(TrackedTransfer& transfer);
-  std::size_t get_byte_count() const { return byte_count_; }
+  void add_transfer(TrackedTransfer& transfer) { transfers_.insert(transfer); }
   TimePoint get_expiry_time() const {
     return transfers_.empty() ? TimePoint::max() : transfers_.begin()->get_expiry_time();
   }
   /// Requires a transfer.
   TrackedTransfer& take_first_transfer() {
     TrackedTransfer& transfer = *transfers_.begin();
-    remove_transfer(transfer);
+    transfers_.erase(transfers_.begin());
     return transfer;
   }
 
@@ -117,7 +115,6 @@ class TransferExpiryQueue {
   boost::intrusive::multiset<TrackedTransfer, boost::intrusive::key_of_value<ExpiryKey>,
                              boost::intrusive::constant_time_size<false>>
       transfers_;
-  std::size_t byte_count_ = 0;
 };
 
 }  // namespace crpc::detail

@@ -73,7 +73,8 @@ struct Call {
         metadata_bytes(static_cast<std::uint16_t>(call.options.metadata.get_bytes().size())),
         method(call.submission.method),
         parameter_flags((call.options.record_timing ? CallParameters::kTimingFlag : 0) |
-                        (metadata_bytes > 0 ? CallParameters::kMetadataFlag : 0)),
+                        (metadata_bytes > 0 ? CallParameters::kMetadataFlag : 0) |
+                        (call.options.on_resolution ? 0 : CallParameters::kDiscardFlag)),
         priority(call.options.priority),
         extras(call_extras),
         callback(std::move(call.callback)) {}
@@ -84,7 +85,7 @@ struct Call {
     return sizeof(RequestEntry) + RequestEntry::count_payload_bytes(request_bytes, metadata_bytes);
   }
   CallParameters make_parameters(TimePoint now) const {
-    return {method, std::uint64_t{parameter_flags} | CallParameters::encode_budget(deadline - now)};
+    return {method, CallParameters::encode_budget(deadline - now, parameter_flags)};
   }
   std::uint64_t get_timeout_us() const {
     return static_cast<std::uint64_t>((deadline - submit_time) / std::chrono::microseconds(1));

@@ -5,11 +5,6 @@ namespace {
 /// What a packet costs in system calls, outside the time that is measured for it.
 constexpr Duration kPacketOverhead = std::chrono::microseconds(2);
 
-/// Returns one socket's part of the `byte_count` of its thread.
-std::size_t divide_bytes(std::size_t byte_count, const ServerGroup* group) {
-  return group != nullptr ? byte_count / group->count_home_sockets() : byte_count;
-}
-
 }  // namespace
 
 AdmissionController::AdmissionController(CoreContext& context, const ServerMemory& memory,
@@ -20,10 +15,9 @@ AdmissionController::AdmissionController(CoreContext& context, const ServerMemor
       connections_(connections),
       batch_delay_(batch_delay),
       deferred_calls_(context.options.limits.max_deferred_calls, context.statistics.deferred_calls),
-      scheduler_(clock_, divide_bytes(context.options.tuning.socket_buffer_bytes, group)),
-      shared_state_(group != nullptr ? group->get_admission_state() : own_state_),
-      max_expired_bytes_(divide_bytes(context.options.limits.max_server_memory_bytes / 16, group)),
-      max_idle_duration_(context.options.tuning.idle_timeout / 64) {}
+      scheduler_(clock_, context.options.tuning.socket_buffer_bytes /
+                             (group != nullptr ? group->count_home_sockets() : 1)),
+      shared_state_(group != nullptr ? group->get_admission_state() : own_state_) {}
 
 bool AdmissionController::offer_batch(const ReceivedBatch& batch, TimePoint now) {
   const auto* header = read_layout<DataHeader>(batch.bytes);
@@ -91,13 +85,14 @@ RefusalReason AdmissionController::check_pull(ServerConnection& connection, Regi
   return check_backlog(connection, shared_state_.pulls, method.large_response_bytes);
 }
 
-void AdmissionController::track_transfer(ServerConnection& connection, SideEntry& entry, TimePoint deadline) {
+void AdmissionController::track_transfer(ServerConnection& connection, SideEntry& entry,
+                                         const CallLifetime& lifetime) {
   const std::size_t message_bytes =
       entry.request ? entry.request->get_message().size() : entry.response.size();
-  const TimePoint now = connection.transfers.activity_time = clock_.get_recent_time();
+  const TimePoint now = clock_.get_recent_time();
   entry.transfer = std::make_unique<TrackedTransfer>(
-      TrackedTransfer::Parameters{connection.id, entry.sequence, message_bytes, std::min(now, deadline),
-                                  deadline, !entry.request},
+      TrackedTransfer::Parameters{connection.id, entry.sequence, message_bytes,
+                                  std::min(now, lifetime.deadline), lifetime, !entry.request},
       entry.request ? shared_state_.pushes : shared_state_.pulls, connection.transfers);
   transfers_.add_transfer(*entry.transfer);
 }
@@ -106,12 +101,7 @@ const TrackedTransfer* AdmissionController::take_expired_transfer(TimePoint now)
   while (transfers_.get_expiry_time() <= now) {
     TrackedTransfer& transfer = transfers_.take_first_transfer();
     transfer.leave_backlog();
-    expired_transfers_.add_transfer(transfer);
-  }
-  while (expired_transfers_.get_byte_count() > max_expired_bytes_) {
-    TrackedTransfer& transfer = expired_transfers_.take_first_transfer();
-    if (!transfer.postpone_expiry(max_idle_duration_, now)) return &transfer;
-    transfers_.add_transfer(transfer);
+    if (transfer.is_discardable()) return &transfer;
   }
   return nullptr;
 }

@@ -108,23 +108,17 @@ class AdmissionController {
   // Transfers.
 
   /// Starts to track the large request or response that `entry` now holds.
-  void track_transfer(ServerConnection& connection, SideEntry& entry, TimePoint deadline);
+  void track_transfer(ServerConnection& connection, SideEntry& entry, const CallLifetime& lifetime);
   /// The client has pushed or pulled a byte range of `entry`. Returns false if that is a request that must be
   /// refused, so that others finish. A response cannot be.
-  bool record_range(ServerConnection& connection, const SideEntry& entry, std::size_t end_offset) {
-    connection.transfers.activity_time = now_;
+  bool record_range(const SideEntry& entry, std::size_t end_offset) {
     if (!entry.transfer || !entry.transfer->is_active()) return true;
     has_transfer_range_ = true;
     return !(entry.transfer->record_range(end_offset, now_) && entry.request &&
              entry.transfer->check_infeasibility(now_));
   }
-  /// Returns when take_expired_transfer next has a result.
-  TimePoint get_transfer_expiry_time() const {
-    return std::min(transfers_.get_expiry_time(), expired_transfers_.get_byte_count() > max_expired_bytes_
-                                                      ? TimePoint{}
-                                                      : TimePoint::max());
-  }
-  /// Returns a transfer whose memory is to be freed, or null.
+  TimePoint get_transfer_expiry_time() const { return transfers_.get_expiry_time(); }
+  /// Takes expired transfers out of their backlogs, until it finds a discardable one. Returns that, or null.
   const TrackedTransfer* take_expired_transfer(TimePoint now);
 
  private:
@@ -162,11 +156,6 @@ class AdmissionController {
   SharedAdmissionState& shared_state_;
   BatchCostEstimator batch_cost_;
   TransferExpiryQueue transfers_;
-  /// Kept for the clients that resolve their calls later, up to `max_expired_bytes_`.
-  TransferExpiryQueue expired_transfers_;
-  std::size_t max_expired_bytes_;
-  /// See TrackedTransfer::postpone_expiry. By default, about twice the longest interval between POLLs.
-  Duration max_idle_duration_;
 };
 
 }  // namespace crpc::detail

@@ -175,8 +175,9 @@ SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame&
   state = SequenceState::kAdmitted;
   SideEntry& entry = get_connection().side_table.create_entry(frame.sequence, memory_);
   get_connection().side_table.start_request(entry, frame, memory_);
+  const TimePoint arrival_time = admission_.get_arrival_time();
   admission_.track_transfer(get_connection(), entry,
-                            admission_.get_arrival_time() + frame.parameters.get_remaining_time());
+                            {arrival_time, arrival_time + frame.parameters.get_remaining_time()});
   return &entry;
 }
 
@@ -195,7 +196,7 @@ void CallDispatcher::handle_frame(const PushFrame& frame) {
     ++statistics_.datagrams_malformed;
     return;
   }
-  if (!admission_.record_range(get_connection(), *entry, std::size_t{frame.offset} + frame.payload_bytes)) {
+  if (!admission_.record_range(*entry, std::size_t{frame.offset} + frame.payload_bytes)) {
     count_refusal(frame.parameters.method, RefusalReason::kTransferBacklog);
     return refuse_transfer(*entry, RefusalReason::kTransferBacklog);
   }
@@ -251,7 +252,7 @@ void CallDispatcher::handle_frame(const PullFrame& frame) {
   const std::uint64_t offset = frame.offset;
   const Range range{offset, offset + take_pull_budget(frame.byte_count)};
   replies_.write_range(frame.sequence, response, range, entry == nullptr);
-  if (entry != nullptr) admission_.record_range(get_connection(), *entry, range.end);
+  if (entry != nullptr) admission_.record_range(*entry, range.end);
 }
 
 void CallDispatcher::expire_transfers(TimePoint now) {
@@ -302,7 +303,7 @@ void CallDispatcher::send_deferred_replies(TimePoint now) {
       if (replies_.get_connection() != connection) replies_.begin_reply(*connection);
       status = outcomes_.record_reply(call->sequence, call->entry,
                                       reply != nullptr ? *reply : make_missing_reply(call->exception_message),
-                                      call->start_time, call->deadline);
+                                      call->start_time, call->lifetime);
     }
     count_deferred_reply(*call, status, now);
     admission_.get_deferred_calls().refund_amount(1);

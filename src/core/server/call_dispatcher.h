@@ -32,7 +32,7 @@ class CallDispatcher {
   bool handle_frames(ByteView frames, TimePoint arrival_time, TimePoint now);
   /// Sends the replies in the mailbox, coalesced per connection.
   void send_deferred_replies(TimePoint now);
-  /// Frees the large messages that a silent client has left beyond their deadlines.
+  /// Frees the discardable large messages that a silent client has left beyond their deadlines.
   void expire_transfers(TimePoint now);
   void share_deferring_methods(DeferringMethods& methods) { call_.share_deferring_methods(methods); }
   /// Makes the next call pass the full admission check, even within the current datagram.

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "core/admission/tracked_transfer.h"
 #include "crpc/server_call.h"
 #include "util/block_pool.h"
 #include "util/clock.h"
@@ -97,6 +98,7 @@ class DeferredCall final : public CallContext {
   TimePoint start_time;
   /// The start of the handler if the call is a sample of handler time, or else TimePoint{}.
   TimePoint sample_time;
+  CallLifetime lifetime;
   /// Set if the handler threw after it moved the call.
   std::string exception_message;
 

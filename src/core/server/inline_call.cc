@@ -13,7 +13,7 @@ void InlineCall::send_reply(const Reply& reply) {
     replies_.write_new_answer(sequence_, AnswerKind::kResponse, reply.payload);
   } else {
     progress_ = Progress::kAnswered;
-    const Status status = outcomes_.record_reply(sequence_, entry_, reply, start_time_, deadline);
+    const Status status = outcomes_.record_reply(sequence_, entry_, reply, start_time_, get_lifetime());
     target_->statistics->count_calls(status);
     if (reply.status == Status::kOk) target_->record_response(reply.payload.size());
   }
@@ -29,6 +29,7 @@ CallContext* InlineCall::defer_call() {
   call.sequence = sequence_;
   call.entry = entry_;
   call.start_time = start_time_;
+  call.lifetime = get_lifetime();
   connection.side_table.store_running_call(*entry_, call, memory_);
   memory_.charge_bytes(call.get_memory_bytes());
   deferred_calls_.charge_amount(1);

@@ -36,6 +36,7 @@ class InlineCall final : public CallContext {
     request_storage = nullptr;
     arrival_time_ = arrival_time;
     start_time_ = parameters.is_timed() ? get_time() : TimePoint{};
+    has_discard_flag_ = parameters.has_discard_flag();
     entry_ = nullptr;
     window_response_limit_ = small_message_limit_ + 1;
   }
@@ -100,10 +101,14 @@ class InlineCall final : public CallContext {
  private:
   enum class Progress : std::uint8_t { kRunning, kRespondedInWindow, kAnswered, kDeferred };
 
+  CallLifetime get_lifetime() const {
+    return {arrival_time_, deadline, has_discard_flag_ && replies_.get_connection()->has_discard_feature};
+  }
   void handle_exception();
 
   std::uint64_t sequence_ = 0;
   Progress progress_ = Progress::kRunning;
+  bool has_discard_flag_ = false;
   std::size_t small_message_limit_ = 0;
   /// A shorter response goes to the window.
   std::size_t window_response_limit_ = 0;

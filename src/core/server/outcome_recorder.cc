@@ -11,13 +11,13 @@ Reply make_missing_reply(std::string_view exception_message) {
 }
 
 Status OutcomeRecorder::record_reply(std::uint64_t sequence, SideEntry* entry, const Reply& reply,
-                                     TimePoint start_time, TimePoint deadline) {
+                                     TimePoint start_time, const CallLifetime& lifetime) {
   if (entry != nullptr && start_time != TimePoint{})
     entry->handler_ticks = encode_ticks<4>(std::max(kTick, context_.clock->get_time() - start_time));
   if (reply.status != Status::kOk) {
     record_failure(sequence, entry, reply);
   } else if (reply.payload.size() > replies_.get_connection()->channel.get_small_message_limit()) {
-    return record_large_response(sequence, entry, reply, deadline);
+    return record_large_response(sequence, entry, reply, lifetime);
   } else {
     record_answer(sequence, entry, AnswerKind::kResponse, reply.payload);
   }
@@ -54,12 +54,11 @@ void OutcomeRecorder::discard_expired_response(SideEntry& entry) {
       fmt::format("the server discarded a response of {} bytes that the client had not read by its deadline",
                   entry.response.size());
   replies_.get_connection()->side_table.clear_entry(entry, memory_);
-  record_failure(entry.sequence, &entry,
-                 {Status::kResponseTooLarge, Execution::kExecuted, as_bytes(message)});
+  record_failure(entry.sequence, &entry, {Status::kTimeout, Execution::kExecuted, as_bytes(message)});
 }
 
 Status OutcomeRecorder::record_large_response(std::uint64_t sequence, SideEntry* entry, const Reply& reply,
-                                              TimePoint deadline) {
+                                              const CallLifetime& lifetime) {
   ServerConnection& connection = *replies_.get_connection();
   const std::size_t response_bytes = reply.payload.size();
   // Not kServerOverloaded, which invites the caller to repeat a call that has run.
@@ -79,7 +78,7 @@ Status OutcomeRecorder::record_large_response(std::uint64_t sequence, SideEntry*
     return discard_response("max_server_memory_bytes", context_.options.limits.max_server_memory_bytes);
   connection.side_table.store_response(
       *entry, reply.storage != nullptr ? *reply.storage : Buffer::copy_from(reply.payload), memory_);
-  admission_.track_transfer(connection, *entry, deadline);
+  admission_.track_transfer(connection, *entry, lifetime);
   replies_.write_side_entry(*entry);
   return Status::kOk;
 }

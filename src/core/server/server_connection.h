@@ -25,7 +25,8 @@ struct ServerConnection : ListHook<ExpiryTag> {
   bool is_confirmed = false;
   /// A HELLO has named it as its predecessor, so it no longer counts against max_connections.
   bool is_replaced = false;
-  bool has_thread_pool_feature = false;
+  bool has_thread_pool_feature : 1 = false;
+  bool has_discard_feature : 1 = false;
   /// Packets that were received since the latest reply left.
   std::uint16_t unacked_packet_count = 0;
   /// CallParameters::budget of its latest call. A batch is ordered by it before it is decrypted.
