@@ -43,6 +43,9 @@ void BatchReceiver::dispatch_batch(const ReceivedBatch& batch, Duration queue_de
       byte_count = std::min(batch.bytes.size() - offset, batch.segment_size);
       ++context_.statistics.datagrams_received;
       context_.statistics.bytes_received += byte_count;
+      // A postponed batch has left the cache.
+      const ByteView following = batch.bytes.subspan(offset + byte_count);
+      prefetch_for_read(following.data(), std::min(following.size(), batch.segment_size));
       dispatch_datagram(batch.bytes.subspan(offset, byte_count), batch, queue_delay, now);
     }
     offset += byte_count;

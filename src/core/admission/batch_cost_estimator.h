@@ -12,7 +12,10 @@ namespace crpc::detail {
 class BatchCostEstimator {
  public:
   Duration get_cost() const { return cost_; }
+  /// Returns the part of get_cost for each packet of a batch.
+  Duration get_packet_cost() const { return packet_cost_; }
 
+  void record_packets(std::int64_t packet_count) { packet_count_ += packet_count; }
   void record_batch() { ++batch_count_; }
   void record_handler_time(Duration duration) { overhead_ -= duration; }
   /// The endpoint has worked for `duration`, handlers included.
@@ -23,9 +26,10 @@ class BatchCostEstimator {
     // The bounds keep out stalls, and errors of the handler time, which is an estimate.
     const Duration sample = std::max(overhead_ / batch_count_, kMinCost);
     cost_ = has_sample_ ? (cost_ + std::min(sample, 3 * cost_)) / 2 : sample;
+    packet_cost_ = cost_ * batch_count_ / std::max(packet_count_, batch_count_);
     has_sample_ = true;
     overhead_ = {};
-    batch_count_ = 0;
+    batch_count_ = packet_count_ = 0;
   }
 
  private:
@@ -34,9 +38,11 @@ class BatchCostEstimator {
   static constexpr Duration kMinCost = std::chrono::microseconds(3);
 
   Duration cost_ = kMinCost;
+  Duration packet_cost_ = kMinCost;
   bool has_sample_ = false;
   Duration overhead_{};
   std::int64_t batch_count_ = 0;
+  std::int64_t packet_count_ = 0;
 };
 
 }  // namespace crpc::detail

@@ -21,18 +21,18 @@ bool BatchScheduler::postpone_batch(const ReceivedBatch& batch, const Sender& se
     heavy_byte_balance_ = std::clamp(heavy_byte_balance_ + (sender.is_sparse ? -byte_count : byte_count),
                                      -kMaxByteBalance, kMaxByteBalance);
   }
-  const bool is_sparse_or_bulk = sender.is_sparse || sender.has_transfer;
   // After a stall every connection is sparse, and none would overtake. During overload the batch that gains
   // may be the next one of a sparse flow, which would be refused after a wait in the socket.
-  if ((is_sparse_or_bulk && heavy_byte_balance_ > 0) || short_timeout_ < urgent_timeout || is_overloaded)
+  if ((sender.is_sparse && heavy_byte_balance_ > 0) || short_timeout_ < urgent_timeout || is_overloaded)
     active_end_time_ = now + kActiveDuration;
   if (queue_.empty() && now >= active_end_time_) return false;
 
   // A transfer needs many round trips within its timeout, so it counts as nearly urgent.
   const Duration timeout = sender.has_transfer ? urgent_timeout : sender.timeout;
-  const TimePoint due_time =
-      is_sparse_or_bulk || timeout < urgent_timeout ? batch.arrival_time + timeout : TimePoint::max();
-  queue_.add_batch(sender.connection_id, batch, due_time);
+  const TimePoint due_time = sender.is_sparse || sender.has_transfer || timeout < urgent_timeout
+                                 ? batch.arrival_time + timeout
+                                 : TimePoint::max();
+  sender.batch_serial = queue_.add_batch(sender.connection_id, sender.batch_serial, batch, due_time);
   is_socket_behind_ = now - batch.arrival_time > kMinQueueDelay;
   return true;
 }
@@ -47,8 +47,8 @@ void BatchScheduler::serve_batches(TimePoint read_time, const BatchHandler& hand
     return;
   read_time = std::exchange(first_read_time_, TimePoint::max());
 
-  const auto serve_batch = [&](const PostponedQueue::Entry& entry) {
-    handle_batch(entry.batch, now);
+  const auto serve_batch = [&](const PostponedQueue::StoredBatch& stored) {
+    handle_batch(stored.get_batch(), now);
     now = clock_.get_time();
   };
   for (const TimePoint end_time = now + kSliceDuration; now < end_time && queue_.has_priority_batch();)

@@ -23,14 +23,17 @@ class BatchScheduler {
   /// The connection of a batch, which is not decrypted yet.
   struct Sender {
     std::uint64_t connection_id;
+    /// Of its latest postponed batch. postpone_batch updates it.
+    PostponedQueue::Serial& batch_serial;
     /// Of its latest call.
     Duration timeout;
     bool is_sparse;
     bool has_transfer;
   };
 
-  /// `clock` outlives the scheduler, which holds about `max_bytes` at most.
-  BatchScheduler(const Clock& clock, std::size_t max_bytes) : clock_(clock), max_bytes_(max_bytes) {}
+  /// `clock` and `pool` outlive the scheduler, which holds about `max_bytes` at most.
+  BatchScheduler(const Clock& clock, BlockPool& pool, std::size_t max_bytes)
+      : clock_(clock), max_bytes_(max_bytes), queue_(pool) {}
 
   bool empty() const { return queue_.empty(); }
   /// Returns TimePoint::max() if it is empty.

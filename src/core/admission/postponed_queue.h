@@ -1,12 +1,14 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <cstring>
 #include <deque>
-#include <map>
 #include <queue>
 #include <utility>
 #include <vector>
 
+#include "util/block_pool.h"
 #include "wire/gso_batch.h"
 
 namespace crpc::detail {
@@ -15,53 +17,106 @@ namespace crpc::detail {
 /// batches of one connection keep their order, or its client would declare the overtaken packets lost.
 class PostponedQueue {
  public:
-  struct Entry {
-    ReceivedBatch batch;
-    std::vector<std::byte> storage;
+  /// Numbers the batches in order of arrival, and wraps around.
+  using Serial = std::uint32_t;
+
+  /// Owns the bytes of its batch.
+  class StoredBatch {
+   public:
+    StoredBatch(const ReceivedBatch& batch, BlockPool& pool) : batch_(batch), pool_(&pool) {
+      void* block = pool.allocate_block(batch.bytes.size());
+      batch_.bytes = {static_cast<std::byte*>(std::memcpy(block, batch.bytes.data(), batch.bytes.size())),
+                      batch.bytes.size()};
+    }
+    StoredBatch(StoredBatch&& other) noexcept
+        : batch_(other.batch_), pool_(std::exchange(other.pool_, nullptr)) {}
+    ~StoredBatch() {
+      if (!is_moved_from())
+        pool_->free_block(const_cast<std::byte*>(batch_.bytes.data()), batch_.bytes.size());
+    }
+
+    bool is_moved_from() const { return pool_ == nullptr; }
+    const ReceivedBatch& get_batch() const { return batch_; }
+
+   private:
+    ReceivedBatch batch_;
+    BlockPool* pool_;
   };
+
+  /// `pool` outlives the queue and its batches.
+  explicit PostponedQueue(BlockPool& pool) : pool_(pool) {}
 
   bool empty() const { return entries_.empty(); }
   std::size_t get_byte_count() const { return byte_count_; }
   /// Returns TimePoint::max() if the queue is empty.
-  TimePoint get_oldest_arrival_time() const { return empty() ? TimePoint::max() : arrivals_.front().first; }
+  TimePoint get_oldest_arrival_time() const {
+    return empty() ? TimePoint::max() : entries_.front().stored.get_batch().arrival_time;
+  }
   bool has_priority_batch() const { return !priorities_.empty(); }
 
   /// `due_time` orders the batches that have priority, and is TimePoint::max() for the others.
-  void add_batch(std::uint64_t connection_id, const ReceivedBatch& batch, TimePoint due_time) {
-    const Key key{connection_id, ++batch_count_};
-    Entry& entry = entries_[key] = {batch, {batch.bytes.begin(), batch.bytes.end()}};
-    entry.batch.bytes = entry.storage;
-    byte_count_ += kOverheadBytes + batch.bytes.size();
-    arrivals_.emplace_back(batch.arrival_time, key);
-    if (due_time != TimePoint::max()) priorities_.emplace(due_time, key);
+  /// `previous_serial` is the latest result for the connection, or any value if there was none.
+  Serial add_batch(std::uint64_t connection_id, Serial previous_serial, const ReceivedBatch& batch,
+                   TimePoint due_time) {
+    const std::uint64_t number = first_number_ + entries_.size();
+    const std::uint64_t previous_number =
+        first_number_ + static_cast<Serial>(previous_serial - first_number_);
+    const Entry* previous = find_entry(previous_number);
+    const bool has_previous = previous != nullptr && previous->connection_id == connection_id;
+    entries_.push_back({{batch, pool_}, connection_id, has_previous ? previous_number : 0});
+    byte_count_ += sizeof(Entry) + batch.bytes.size();
+    if (due_time != TimePoint::max()) give_priority(number, due_time);
+    return static_cast<Serial>(number);
   }
 
   /// Requires has_priority_batch.
-  Entry take_priority_batch() { return take_batch(priorities_.top().second); }
-  Entry take_oldest_batch() { return take_batch(arrivals_.front().second); }
+  StoredBatch take_priority_batch() { return take_batch(*find_entry(priorities_.top().second)); }
+  StoredBatch take_oldest_batch() { return take_batch(entries_.front()); }
 
  private:
-  /// The connection id and a serial number.
-  using Key = std::pair<std::uint64_t, std::uint64_t>;
-  using TimedKey = std::pair<TimePoint, Key>;
+  struct Entry {
+    StoredBatch stored;
+    std::uint64_t connection_id;
+    /// Of the connection's previous batch, or zero.
+    std::uint64_t previous_number;
+    TimePoint due_time = TimePoint::max();
+  };
+  /// A due time and the number of its entry.
+  using Priority = std::pair<TimePoint, std::uint64_t>;
 
-  static constexpr std::size_t kOverheadBytes = sizeof(Entry) + 3 * sizeof(TimedKey);
-
-  /// Takes the oldest batch of the connection of `key`.
-  Entry take_batch(Key key) {
-    Entry entry = std::move(entries_.extract(entries_.lower_bound({key.first, 0})).mapped());
-    byte_count_ -= kOverheadBytes + entry.storage.size();
-    while (!arrivals_.empty() && !entries_.contains(arrivals_.front().second)) arrivals_.pop_front();
-    while (!priorities_.empty() && !entries_.contains(priorities_.top().second)) priorities_.pop();
-    return entry;
+  /// Returns null if the batch has left.
+  Entry* find_entry(std::uint64_t number) {
+    Entry* entry = number - first_number_ < entries_.size() ? &entries_[number - first_number_] : nullptr;
+    return entry != nullptr && !entry->stored.is_moved_from() ? entry : nullptr;
   }
 
-  std::map<Key, Entry> entries_;
-  /// Both may still name batches that have left, but not in their first element.
-  std::deque<TimedKey> arrivals_;
-  std::priority_queue<TimedKey, std::vector<TimedKey>, std::greater<>> priorities_;
+  /// Also gives it to the connection's earlier batches. No batch is due before an earlier one.
+  void give_priority(std::uint64_t last_number, TimePoint due_time) {
+    const Entry* earlier = find_entry(last_number);
+    while (earlier != nullptr && earlier->due_time == TimePoint::max())
+      earlier = find_entry(earlier->previous_number);
+    if (earlier != nullptr) due_time = std::max(due_time, earlier->due_time);
+    for (std::uint64_t number = last_number; find_entry(number) != earlier;) {
+      Entry& entry = *find_entry(number);
+      entry.due_time = due_time;
+      priorities_.emplace(due_time, std::exchange(number, entry.previous_number));
+    }
+  }
+
+  StoredBatch take_batch(Entry& entry) {
+    StoredBatch stored = std::move(entry.stored);
+    byte_count_ -= sizeof(Entry) + stored.get_batch().bytes.size();
+    for (; !empty() && entries_.front().stored.is_moved_from(); ++first_number_) entries_.pop_front();
+    while (has_priority_batch() && find_entry(priorities_.top().second) == nullptr) priorities_.pop();
+    return stored;
+  }
+
+  BlockPool& pool_;
+  /// Both may still have batches that have left, but not as their first element.
+  std::deque<Entry> entries_;
+  std::priority_queue<Priority, std::vector<Priority>, std::greater<>> priorities_;
+  std::uint64_t first_number_ = 1;
   std::size_t byte_count_ = 0;
-  std::uint64_t batch_count_ = 0;
 };
 
 }  // namespace crpc::detail

@@ -1,11 +1,5 @@
 #include "core/server/admission_controller.h"
 namespace crpc::detail {
-namespace {
-
-/// What a packet costs in system calls, outside the time that is measured for it.
-constexpr Duration kPacketOverhead = std::chrono::microseconds(2);
-
-}  // namespace
 
 AdmissionController::AdmissionController(CoreContext& context, const ServerMemory& memory,
                                          const ConnectionTable& connections,
@@ -15,19 +9,21 @@ AdmissionController::AdmissionController(CoreContext& context, const ServerMemor
       connections_(connections),
       batch_delay_(batch_delay),
       deferred_calls_(context.options.limits.max_deferred_calls, context.statistics.deferred_calls),
-      scheduler_(clock_, context.options.tuning.socket_buffer_bytes /
-                             (group != nullptr ? group->count_home_sockets() : 1)),
+      scheduler_(
+          clock_, context.pool,
+          context.options.tuning.socket_buffer_bytes / (group != nullptr ? group->count_home_sockets() : 1)),
       shared_state_(group != nullptr ? group->get_admission_state() : own_state_) {}
 
 bool AdmissionController::offer_batch(const ReceivedBatch& batch, TimePoint now) {
   const auto* header = read_layout<DataHeader>(batch.bytes);
   if (header == nullptr || header->type != DatagramType::kClientData) return false;
-  const ServerConnection* connection = connections_.find_connection(header->connection_id);
+  ServerConnection* connection = connections_.find_connection(header->connection_id);
   if (connection == nullptr) return false;
   const Duration median_timeout = socket_limiter_.get_median_timeout();
   const CallParameters parameters{.budget = connection->time_remaining_code};
   const BatchScheduler::Sender sender{
       .connection_id = connection->id,
+      .batch_serial = connection->postponed_serial,
       .timeout = connection->time_remaining_code == 0 ? median_timeout : parameters.get_remaining_time(),
       .is_sparse = connection->time_share.is_sparse(now),
       .has_transfer = connection->transfers.active_count > 0};
@@ -35,11 +31,12 @@ bool AdmissionController::offer_batch(const ReceivedBatch& batch, TimePoint now)
 }
 
 // Transfers are free, or the first batch of a connection's next one would wait behind all small calls.
-void AdmissionController::charge_packet(ServerConnection& connection) {
+void AdmissionController::charge_batch(ServerConnection& connection, TimePoint start_time) {
+  if (has_transfer_range_ || packet_count_ == 0) return;
   now_ = clock_.get_time();
-  const Duration duration = now_ - std::exchange(charged_time_, now_) + kPacketOverhead;
-  if (!has_transfer_range_)
-    connection.time_share.charge_time(duration, batch_delay_.count_other_connections() + 1, now_);
+  // The system calls are outside the measured time.
+  const Duration duration = now_ - start_time + packet_count_ * batch_cost_.get_packet_cost();
+  connection.time_share.charge_time(duration, batch_delay_.count_other_connections() + 1, now_);
 }
 
 bool AdmissionController::refuse_for_overload(ServerConnection& connection, const RegisteredMethod& method) {

@@ -42,18 +42,20 @@ class AdmissionController {
   TimePoint get_time() const { return now_; }
   TimePoint get_arrival_time() const { return arrival_time_; }
 
-  /// These two enclose the frames of one packet.
+  /// Precedes the frames of one packet.
   void begin_packet(const ServerConnection& connection, TimePoint arrival_time, TimePoint now) {
     now_ = std::max(now_, now);
     arrival_time_ = arrival_time;
     if (connection.unacked_packet_count == 0) reply_start_time_ = now_;
     oldest_arrival_time_ = std::min(arrival_time, scheduler_.get_oldest_arrival_time());
-    charged_time_ = std::max(charged_time_, now);
-    has_transfer_range_ = false;
+    ++packet_count_;
   }
-  void end_packet(ServerConnection& connection) {
-    if (now_ - oldest_arrival_time_ >= kMinQueueDelay) [[unlikely]]
-      charge_packet(connection);
+  /// Follows the packets of a batch that was begun at `start_time`. `connection` is their sender, or null.
+  void end_batch(ServerConnection* connection, TimePoint start_time) {
+    if (now_ - oldest_arrival_time_ >= kMinQueueDelay && connection != nullptr) [[unlikely]]
+      charge_batch(*connection, start_time);
+    batch_cost_.record_packets(std::exchange(packet_count_, 0));
+    has_transfer_range_ = false;
   }
 
   /// `call_count` handlers of `method` have run.
@@ -125,8 +127,8 @@ class AdmissionController {
   static constexpr Duration kMaxReplyDelay = std::chrono::milliseconds(1);
 
   bool offer_batch(const ReceivedBatch& batch, TimePoint now);
-  /// Charges the current packet to the time share of `connection`.
-  void charge_packet(ServerConnection& connection);
+  /// Charges the current batch to the time share of `connection`.
+  void charge_batch(ServerConnection& connection, TimePoint start_time);
   /// Returns whether a call that has waited too long is refused. If so, `connection` has a retry time.
   bool refuse_for_overload(ServerConnection& connection, const RegisteredMethod& method);
   RefusalReason check_pull(ServerConnection& connection, RegisteredMethod& method);
@@ -141,8 +143,8 @@ class AdmissionController {
   TimePoint reply_start_time_;
   /// The estimated handler time since `now_`.
   Duration clock_lag_{};
-  /// The start of the current batch, or the end of its latest charged packet.
-  TimePoint charged_time_;
+  /// Of the current batch.
+  std::int64_t packet_count_ = 0;
   bool has_transfer_range_ = false;
   QueueDelayLimiter socket_limiter_;
   const Clock& clock_;

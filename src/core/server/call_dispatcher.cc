@@ -65,7 +65,6 @@ bool CallDispatcher::handle_frames(ByteView frames, TimePoint arrival_time, Time
   is_closed_ = false;
   call_.set_connection(get_connection());
   decode_client_frames(frames, [this](const auto& frame) { handle_frame(frame); });
-  admission_.end_packet(get_connection());
   return !is_closed_;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/admission/postponed_queue.h"
 #include "core/admission/time_share.h"
 #include "core/channel.h"
 #include "core/path/path_validator.h"
@@ -37,6 +38,7 @@ struct ServerConnection : ListHook<ExpiryTag> {
   SideTable side_table;
   TimeShare time_share;
   ConnectionTransfers transfers;
+  PostponedQueue::Serial postponed_serial = 0;
   TimePoint expiry_time;
   TimePoint last_reply_time;
   /// After a refusal for overload, the client is asked to send no new call before this time.

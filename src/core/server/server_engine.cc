@@ -104,12 +104,17 @@ void ServerEngine::handle_data(ByteView datagram, const ReceivedBatch& batch, Du
   if (is_new_path) [[unlikely]]
     challenge_path(*connection, datagram, batch);
   // The packet may validate its path for the next one.
-  if (is_new_path || stage.is_ready()) finish_batch(batch, queue_delay, now);
+  if (is_new_path || stage.is_ready()) handle_staged_packets(batch, queue_delay, now);
+}
+
+void ServerEngine::handle_staged_packets(const ReceivedBatch& batch, Duration queue_delay, TimePoint now) {
+  for (const PacketStage::Packet& packet : context_.thread->stage.take_packets())
+    handle_packet(packet, batch.arrival_time, queue_delay, now);
 }
 
 void ServerEngine::finish_batch(const ReceivedBatch& batch, Duration queue_delay, TimePoint now) {
-  for (const PacketStage::Packet& packet : context_.thread->stage.take_packets())
-    handle_packet(packet, batch.arrival_time, queue_delay, now);
+  handle_staged_packets(batch, queue_delay, now);
+  admission_.end_batch(replies_.get_connection(), now);
   if (group_) replies_.record_work(now);
 }
 

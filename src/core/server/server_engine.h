@@ -81,6 +81,7 @@ class ServerEngine {
                : header->thread_index % group_->get_socket_count();
   }
   std::size_t forward_run(const ReceivedBatch& batch, std::size_t offset, TimePoint now);
+  void handle_staged_packets(const ReceivedBatch& batch, Duration queue_delay, TimePoint now);
   void handle_packet(const PacketStage::Packet& packet, TimePoint arrival_time, Duration queue_delay,
                      TimePoint now);
   /// Opens the reply to `connection`, whose packet `packet_number` has `header`.
