@@ -65,7 +65,7 @@ class Dispatcher:
         self._queue.remove_tokens(len(tokens))
 
     def _spin_for_result(self, pending: _native.PendingResult, token: int, submit_time: float) -> None:
-        """Keeps an idle loop from blocking while its only call is about to finish (journal/bindings.md)."""
+        """Keeps an idle loop from blocking while its only call is about to finish."""
         is_idle = len(self._futures) == 1 and time.monotonic() - submit_time < _MAX_IDLE_LOOP_DELAY
         if is_idle and not self._is_inherited and token in self._futures and pending.spin_until_ready():
             self._complete_futures([token])

@@ -2,7 +2,7 @@
 
 // Finds the bits of a type that are not padding. A constant std::bit_cast from a pattern of set bits keeps
 // only the members' values, and the padding of a static object is zero. __builtin_clear_padding is not used,
-// because in GCC 12 it clears members too (journal/message-padding.md).
+// because in GCC 12 it clears members too.
 
 #include <algorithm>
 #include <array>
