@@ -9,7 +9,8 @@ namespace crpc::detail {
 
 /// Decides whether an idle thread spins or blocks. It is a token bucket of CPU time: spinning spends it, and
 /// each wait that spinning ends earns what blocking would have cost. Over any period, spinning therefore
-/// costs about as much as the blocking that it replaces, plus a microsecond for each call in a batch, or less.
+/// costs about as much as the blocking that it replaces, plus a microsecond for each call in a batch, or
+/// less.
 class SpinBudget {
  public:
   /// Returns how long the current wait may spin.
