@@ -35,8 +35,25 @@ class BlockPool {
     spare_bytes_ = max_cached_bytes_;
   }
 
+  struct SizeClass {
+    std::size_t index;
+    std::size_t bytes;
+  };
+
+  static constexpr SizeClass get_size_class(std::size_t size) {
+    const std::size_t last_offset = std::max<std::size_t>(size, 32) - 1;
+    const auto shift = static_cast<std::size_t>(std::bit_width(last_offset)) - 3;
+    const std::size_t step_count = last_offset >> shift;
+    return {4 * shift + step_count - 15, (step_count + 1) << shift};
+  }
+
   /// Returns the size of the block that a request for `size` bytes occupies.
   static std::size_t get_block_bytes(std::size_t size) { return get_size_class(size).bytes; }
+
+  /// True if neither a cached block nor the thread's HeapReserve can serve a request for `size` bytes.
+  bool needs_growth(std::size_t size) const {
+    return free_lists_[get_size_class(size).index].empty() && !HeapReserve::has_remaining_chunks();
+  }
 
   void* allocate_block(std::size_t size) {
     const SizeClass size_class = get_size_class(size);
@@ -59,11 +76,6 @@ class BlockPool {
     free_lists_[size_class.index].push_back(block);
   }
 
-  template <class Object, class... Arguments>
-  Object* create_object(Arguments&&... arguments) {
-    return new (allocate_block(sizeof(Object))) Object{std::forward<Arguments>(arguments)...};
-  }
-
   /// `trailing_bytes` were allocated after the object.
   template <class Object>
   void destroy_object(Object* object, std::size_t trailing_bytes = 0) {
@@ -81,18 +93,6 @@ class BlockPool {
 #endif
 
  private:
-  struct SizeClass {
-    std::size_t index;
-    std::size_t bytes;
-  };
-
-  static SizeClass get_size_class(std::size_t size) {
-    const std::size_t last_offset = std::max<std::size_t>(size, 32) - 1;
-    const auto shift = static_cast<std::size_t>(std::bit_width(last_offset)) - 3;
-    const std::size_t step_count = last_offset >> shift;
-    return {4 * shift + step_count - 15, (step_count + 1) << shift};
-  }
-
   std::size_t spare_bytes_;
   std::size_t max_cached_bytes_;
   /// Not linked through the blocks, which have often left the cache by the time they are freed or reused.

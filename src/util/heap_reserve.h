@@ -20,6 +20,7 @@ class HeapReserve {
   ~HeapReserve() { current_reserve = nullptr; }
 
   static bool has_current() { return current_reserve != nullptr; }
+  static bool has_remaining_chunks() { return has_current() && !current_reserve->chunks_.empty(); }
   /// Calls operator new, after freeing as much of the calling thread's reserve, if it has any.
   static void* allocate_bytes(std::size_t byte_count);
   /// Restores the calling thread's reserve, if it has one.

@@ -1,4 +1,8 @@
+#include <malloc.h>
 #include <sys/resource.h>
+#include <unistd.h>
+
+#include <fstream>
 
 #include "runtime/loopback_fixture.h"
 #include "util/block_pool.h"
@@ -17,6 +21,13 @@ std::int64_t count_page_faults(Owner& owner) {
   rusage usage{};
   owner.run_on_endpoints([&](Endpoint&, std::size_t) { getrusage(RUSAGE_THREAD, &usage); });
   return usage.ru_minflt;
+}
+
+std::size_t read_resident_bytes() {
+  std::size_t mapped_page_count = 0;
+  std::size_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> mapped_page_count >> resident_page_count;
+  return resident_page_count * static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
 }
 
 class ColdStartTest : public LoopbackTest {
@@ -83,6 +94,27 @@ TEST_F(ColdStartTest, LoadStepAfterATrimTakesFewPageFaults) {
   // Each side trims its memory one second after such a peak.
   std::this_thread::sleep_for(1500ms);
   expect_few_page_faults();
+}
+
+// Each page by which glibc extends a thread's heap takes a system call that stalls the other threads.
+TEST_F(ColdStartTest, BacklogDoesNotExtendTheHeapAndAnIdleClientReturnsItsPages) {
+  constexpr std::size_t kCallCount = 16'000;
+  constexpr std::size_t kToleranceBytes = std::size_t{2} << 20;
+  const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = key});
+  const Session silent_session = client->open_session(silent_server.get_local_address());
+  const std::string request(1400, 'x');
+  const std::size_t heap_bytes = mallinfo2().arena;
+  const std::size_t resident_bytes = read_resident_bytes();
+  client->run_on_endpoints([&](Endpoint&, std::size_t) {
+    for (std::size_t index = 0; index < kCallCount; ++index)
+      silent_session.call(kCustom, as_bytes(request), kCallOptions, [](const CallResult&) {});
+  });
+  ASSERT_EQ(client->get_statistics().queued_calls, kCallCount);
+  EXPECT_LT(mallinfo2().arena, heap_bytes + kToleranceBytes);
+  EXPECT_GT(read_resident_bytes(), resident_bytes + 4 * kToleranceBytes);
+
+  silent_session.close();
+  EXPECT_TRUE(wait_until([&] { return read_resident_bytes() < resident_bytes + 2 * kToleranceBytes; }));
 }
 
 }  // namespace

@@ -242,7 +242,7 @@ class CallExchange {
   CoreContext& context_;
   DelayRecorder delays_;
   ResponseSizePredictor predictor_;
-  CallTable calls_;
+  CallTable calls_{queues_.get_slabs()};
   RequestWriter requests_{calls_.window, context_.statistics, delays_};
 
   /// In order of packet number.

@@ -8,14 +8,15 @@
 namespace crpc::detail {
 
 CallExtras* CallQueues::create_extras(const CallOptions& options) {
-  return context_.pool.create_object<CallExtras>(options.on_resolution);
+  CallExtras extras{options.on_resolution};  // The copy may throw.
+  return new (slabs_.allocate_block(context_.pool, sizeof(CallExtras))) CallExtras(std::move(extras));
 }
 
 DetachedCall& CallQueues::detach_request(Call&& call, const Buffer* storage, ByteView metadata) {
   const ByteView request = call.get_request();
   const bool is_small = request.size() <= kMaxSmallMessageBytes;
   const std::uint32_t trailing_bytes = is_small ? call.request_bytes : 0;
-  auto& detached = *new (context_.pool.allocate_block(sizeof(DetachedCall) + trailing_bytes))
+  auto& detached = *new (slabs_.allocate_block(context_.pool, sizeof(DetachedCall) + trailing_bytes))
                        DetachedCall(std::move(call));
   detached.trailing_bytes = trailing_bytes;
   if (is_small) {
@@ -106,7 +107,8 @@ void CallQueues::report_with_extras(Call& call, Completion completion, bool is_f
   }
   if (!is_final) return;
   if (extras.on_resolution) context_.run_callback([&] { extras.on_resolution(CallResult(completion)); });
-  context_.pool.destroy_object(std::exchange(call.extras, nullptr));
+  extras.~CallExtras();
+  slabs_.free_block(context_.pool, std::exchange(call.extras, nullptr), sizeof(CallExtras));
 }
 
 void CallQueues::fail_queued_calls(Peer& peer, const CallError& error) {

@@ -7,6 +7,7 @@
 #include "core/client/peer.h"
 #include "core/core_context.h"
 #include "crpc/detail/session_backend.h"
+#include "util/slab_pool.h"
 
 namespace crpc::detail {
 
@@ -26,12 +27,19 @@ class CallQueues {
   }
   /// Moves `call` to the heap, without its request.
   DetachedCall& detach_call(Call&& call) {
-    return *context_.pool.create_object<DetachedCall>(std::move(call));
+    return *new (slabs_.allocate_block(context_.pool, sizeof(DetachedCall))) DetachedCall(std::move(call));
   }
   /// Moves `call` to the heap with its request and `metadata`. `storage` is null or holds exactly the
   /// request.
   DetachedCall& detach_request(Call&& call, const Buffer* storage, ByteView metadata);
-  void destroy_call(DetachedCall& call) { context_.pool.destroy_object(&call, call.trailing_bytes); }
+  void destroy_call(DetachedCall& call) {
+    const std::size_t byte_count = sizeof(DetachedCall) + call.trailing_bytes;
+    call.~DetachedCall();
+    slabs_.free_block(context_.pool, &call, byte_count);
+  }
+  /// Returns the allocator of the endpoint's call records and requests.
+  SlabPool& get_slabs() { return slabs_; }
+  const SlabPool& get_slabs() const { return slabs_; }
 
   /// Adds a call that holds no slot to its session's queue: at the back, or at the front if `is_returned`.
   void enqueue_call(DetachedCall& call, bool is_returned);
@@ -140,6 +148,8 @@ class CallQueues {
 
   CoreContext& context_;
   Statistics& statistics_;
+  SlabPool slabs_;
+  static_assert(sizeof(DetachedCall) + kMaxSmallMessageBytes <= SlabPool::kMaxBlockBytes);
   /// A queued call is in one of these two. Most calls come in order of deadline, and so need no tree.
   IntrusiveList<DetachedCall, DeadlineTag> ordered_deadlines_;
   CallsByDeadline other_deadlines_;

@@ -9,6 +9,8 @@ namespace crpc::detail {
 
 /// Assigns the sequences of one connection, and finds a call by its sequence.
 struct CallTable {
+  explicit CallTable(SlabPool& slabs) : window(slabs) {}
+
   /// Returns how many more sequences the server accepts now.
   std::size_t count_free_sequences() const { return sequence_limit - window.size(); }
   void raise_sequence_limit(unsigned window_order) {

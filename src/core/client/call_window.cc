@@ -11,7 +11,7 @@ namespace {
 class SharedBlockPool {
  public:
   ~SharedBlockPool() { scratch_.release_storage(); }
-  BlockPool* operator->() { return &scratch_.acquire_storage().pool; }
+  BlockPool& operator*() { return scratch_.acquire_storage().pool; }
 
  private:
   struct Storage {
@@ -24,13 +24,13 @@ class SharedBlockPool {
 }  // namespace
 
 void CallWindow::add_page() {
-  pages_.push_back(
-      {static_cast<Call*>(SharedBlockPool()->allocate_block(kPageCalls * sizeof(Call))), TimePoint::max()});
+  pages_.push_back({static_cast<Call*>(slabs_.allocate_block(*SharedBlockPool(), kPageCalls * sizeof(Call))),
+                    TimePoint::max()});
   if (pages_.size() > 1) prefetch_for_write(pages_.back().calls, kPageCalls * sizeof(Call));
 }
 
 void CallWindow::add_block() {
-  block_cursor_ = static_cast<std::byte*>(SharedBlockPool()->allocate_block(kBlockBytes));
+  block_cursor_ = static_cast<std::byte*>(slabs_.allocate_block(*SharedBlockPool(), kBlockBytes));
   block_end_ = block_cursor_ + kBlockBytes;
   blocks_.push_back({block_cursor_, end_ - 1});
   if (blocks_.size() > 1) prefetch_for_write(block_cursor_, kBlockBytes);
@@ -65,12 +65,12 @@ void CallWindow::advance_watermark() {
     while (sequence < page_end && calls[sequence % kPageCalls].state == CallState::kDone) ++sequence;
     watermark_ = sequence;
     if (sequence < page_end) break;
-    SharedBlockPool()->free_block(calls, kPageCalls * sizeof(Call));
+    slabs_.free_block(*SharedBlockPool(), calls, kPageCalls * sizeof(Call));
     pages_.pop_front();
   }
   for (; !blocks_.empty() && (blocks_.size() > 1 ? blocks_[1].first_sequence : end_) <= watermark_;
        blocks_.pop_front())
-    SharedBlockPool()->free_block(blocks_.front().bytes, kBlockBytes);
+    slabs_.free_block(*SharedBlockPool(), blocks_.front().bytes, kBlockBytes);
   if (size() > 0) return;
   block_cursor_ = nullptr;
   block_end_ = nullptr;

@@ -5,6 +5,7 @@
 #include "core/client/call.h"
 #include "util/prefetch.h"
 #include "util/ring_queue.h"
+#include "util/slab_pool.h"
 
 namespace crpc::detail {
 
@@ -13,7 +14,7 @@ namespace crpc::detail {
 /// use.
 class CallWindow {
  public:
-  CallWindow() = default;
+  explicit CallWindow(SlabPool& slabs) : slabs_(slabs) {}
   CallWindow(const CallWindow&) = delete;
   CallWindow& operator=(const CallWindow&) = delete;
   ~CallWindow() { CRPC_ASSERT(size() == 0 && pages_.empty() && blocks_.empty()); }
@@ -74,6 +75,7 @@ class CallWindow {
   static constexpr std::uint64_t kTargetDistance = 24;
   static constexpr std::uint64_t kRecordDistance = 2 * kTargetDistance;
   static_assert(kBlockBytes >= sizeof(RequestEntry) + kMaxSmallMessageBytes);
+  static_assert(std::max(kBlockBytes, kPageCalls * sizeof(Call)) <= SlabPool::kMaxBlockBytes);
 
   struct Page {
     Call* calls;
@@ -97,6 +99,7 @@ class CallWindow {
   RingQueue<Block> blocks_;
   std::uint64_t prefetched_record_end_ = 0;
   std::uint64_t prefetched_target_end_ = 0;
+  SlabPool& slabs_;
 };
 
 }  // namespace crpc::detail

@@ -224,12 +224,15 @@ bool ClientEngine::run_pending_work(TimePoint receive_horizon, TimePoint now) {
     finish_callbacks();
     now = context_.clock->get_time();
   }
-  return connections_.run_connections(receive_horizon, now, finish_callbacks) || has_work;
+  const bool has_connection_work = connections_.run_connections(receive_horizon, now, finish_callbacks);
+  queues_.get_slabs().trim_slabs(now);
+  return has_work || has_connection_work;
 }
 
 TimePoint ClientEngine::get_next_deadline() const {
   if (has_commands()) return TimePoint{};
-  return std::min(connections_.get_next_wake_time(), queues_.get_next_deadline());
+  return std::min(
+      {connections_.get_next_wake_time(), queues_.get_next_deadline(), queues_.get_slabs().get_trim_time()});
 }
 
 void ClientEngine::shut_down() {
