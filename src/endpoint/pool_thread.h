@@ -86,6 +86,9 @@ class PoolThread {
   /// Those of `round_`, until remove_idle_sockets.
   std::vector<pollfd> descriptors_;
   TimePoint round_time_;
+  /// The home socket that last had work, and how often in a row before that, up to kMinRepeatCount.
+  PooledSocket* latest_socket_ = nullptr;
+  int repeat_count_ = 0;
   /// The thread that the latest round looked at.
   std::size_t victim_index_;
   /// The socket whose handlers may be running.
