@@ -11,14 +11,18 @@ class TransferShare : public ControlTest, public ::testing::WithParamInterface<b
   static constexpr MethodId kTransferMethod = kSizedMethod + 1;
   static constexpr double kCapacity = 1s / 205us;
 
-  /// The small calls keep a queue of about 100 ms.
-  void overload_server(Duration transfer_handler_time = {}) {
+  void start_server_with_transfer_method(Duration transfer_handler_time) {
     simulation.set_default_link({.faults = kStandardLoss});
     start_inline_server(200us);
     server->get_endpoint().register_method(kTransferMethod, [=, this](ServerCall call) {
       server->consume_cpu_time(transfer_handler_time, 0);
       respond_with_requested_size(call);
     });
+  }
+
+  /// The small calls keep a queue of about 100 ms.
+  void overload_server(Duration transfer_handler_time = {}) {
+    start_server_with_transfer_method(transfer_handler_time);
     add_open_loop_clients(200, 3 * kCapacity, {272, 272, {}});
     simulation.run_for(4s);
   }
@@ -50,6 +54,14 @@ TEST_P(TransferShare, OnConnectionOfTheirOwn) {
 
 TEST_P(TransferShare, OnConnectionOfOverloadingClient) {
   overload_server();
+  expect_transfers_to_succeed(*last_client);
+}
+
+TEST_P(TransferShare, OnConnectionOfSaturatingClient) {
+  start_server_with_transfer_method({});
+  // A queue of 100 ms, in which no call is late.
+  for (int index = 0; index < 60; ++index) add_client({272, 272, {}}).start_closed_loop(8);
+  simulation.run_for(4s);
   expect_transfers_to_succeed(*last_client);
 }
 

@@ -8,6 +8,8 @@ namespace {
 
 /// A timeout below this part of the median gives priority.
 constexpr int kUrgentTimeoutDivisor = 4;
+/// A busy server gets one batch of a transfer per batch delay. A queue of up to twice that slows it little.
+constexpr Duration kMinTransferQueueDelay = std::chrono::milliseconds(4);
 constexpr Duration kSliceDuration = std::chrono::microseconds(200);
 constexpr std::int64_t kMaxByteBalance = 4 * std::int64_t{kMaxBatchBytes};
 
@@ -21,9 +23,11 @@ bool BatchScheduler::postpone_batch(const ReceivedBatch& batch, const Sender& se
     heavy_byte_balance_ = std::clamp(heavy_byte_balance_ + (sender.is_sparse ? -byte_count : byte_count),
                                      -kMaxByteBalance, kMaxByteBalance);
   }
+  const Duration queue_delay = now - std::min(batch.arrival_time, queue_.get_oldest_arrival_time());
+  const bool would_gain = sender.is_sparse || (sender.has_transfer && queue_delay >= kMinTransferQueueDelay);
   // After a stall every connection is sparse, and none would overtake. During overload the batch that gains
   // may be the next one of a sparse flow, which would be refused after a wait in the socket.
-  if ((sender.is_sparse && heavy_byte_balance_ > 0) || short_timeout_ < urgent_timeout || is_overloaded)
+  if ((would_gain && heavy_byte_balance_ > 0) || short_timeout_ < urgent_timeout || is_overloaded)
     active_end_time_ = now + kActiveDuration;
   if (queue_.empty() && now >= active_end_time_) return false;
 
