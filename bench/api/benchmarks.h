@@ -27,6 +27,9 @@ struct Settings {
   std::size_t sessions_per_server = 16;
   std::size_t max_request_bytes = 512;
   double calls_per_second = 100'000;
+  crpc::Duration timeout = std::chrono::seconds(1);
+  bool uses_retrying_sessions = false;
+  bool producers_busy_poll = false;
   /// Per datagram, in each direction.
   double loss = 0;
   std::size_t producer_thread_count = 1;

@@ -16,7 +16,8 @@ namespace api_bench {
 namespace {
 
 constexpr crpc::MethodId kEchoMethod = 1;
-/// Producers sleep between batches of due calls, so that their CPU time is that of submission.
+/// Unless they busy-poll, producers sleep between batches of due calls, so that their CPU time is that of
+/// submission.
 constexpr crpc::Duration kProducerSleep = std::chrono::microseconds(50);
 
 crpc::FaultOptions make_faults(double loss) { return {.loss = loss, .seed = std::random_device{}()}; }
@@ -89,10 +90,14 @@ crpc::LatencyHistogram& get_thread_latency() {
   return latency;
 }
 
+/// The callbacks that ran on this thread. Statistics would count each attempt of a retrying session.
+thread_local std::uint64_t thread_completion_count = 0;
+
 std::atomic<bool> has_wrong_response = false;
 
 struct ProducerTotals {
   std::atomic<std::uint64_t> call_count{0};
+  std::atomic<std::uint64_t> refused_count{0};
   std::atomic<double> cpu_seconds{0};
 };
 
@@ -102,13 +107,13 @@ void produce_calls(const Settings& settings, const std::vector<crpc::Session>& s
   std::mt19937_64 generator(std::random_device{}());
   std::exponential_distribution<double> interval_ns(settings.calls_per_second /
                                                     settings.producer_thread_count / 1e9);
-  const crpc::CallOptions options;
+  const crpc::CallOptions options{.timeout = settings.timeout};
   const std::size_t size_count = settings.max_request_bytes - kMinRequestBytes + 1;
   std::uint64_t call_count = 0;
   crpc::TimePoint arrival_time = get_time();
   const crpc::TimePoint end_time = arrival_time + settings.duration;
   while (arrival_time < end_time) {
-    std::this_thread::sleep_for(kProducerSleep);
+    if (!settings.producers_busy_poll) std::this_thread::sleep_for(kProducerSleep);
     for (const crpc::TimePoint now = std::min(get_time(), end_time); arrival_time < now; ++call_count) {
       const std::uint64_t random = generator();
       const std::string_view request =
@@ -116,6 +121,7 @@ void produce_calls(const Settings& settings, const std::vector<crpc::Session>& s
       sessions[(random >> 32) % sessions.size()].call(
           kEchoMethod, crpc::as_bytes(request), options,
           [request, arrival_time](const crpc::CallResult& result) {
+            ++thread_completion_count;
             if (!result.is_ok()) return;
             if (crpc::as_text(result.response()) != request) has_wrong_response = true;
             get_thread_latency().record_duration(get_time() - arrival_time);
@@ -124,6 +130,7 @@ void produce_calls(const Settings& settings, const std::vector<crpc::Session>& s
     }
   }
   totals.call_count += call_count;
+  totals.refused_count += thread_completion_count;
   totals.cpu_seconds += ledger::get_cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
 }
 
@@ -144,11 +151,12 @@ std::int64_t count_endpoint_page_faults(crpc::Client& client) {
   return fault_count;
 }
 
-void wait_for_completions(const crpc::Client& client, std::uint64_t call_count) {
-  for (;;) {
-    const crpc::Statistics statistics = client.get_statistics();
-    if (statistics.calls_succeeded + statistics.calls_failed >= call_count) return;
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+void wait_for_completions(crpc::Client& client, std::uint64_t call_count) {
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
+    std::uint64_t completion_count = 0;
+    client.run_on_endpoints(
+        [&](crpc::Endpoint&, std::size_t) { completion_count += thread_completion_count; });
+    if (completion_count >= call_count) return;
   }
 }
 
@@ -179,6 +187,7 @@ bool run_fan_out_benchmark(const Settings& settings) {
     for (const crpc::Endpoint& server : server_thread.get_endpoints()) {
       for (std::size_t index = 0; index < settings.sessions_per_server; ++index) {
         sessions.push_back(client.open_session(server.get_local_address()));
+        if (settings.uses_retrying_sessions) sessions.back() = crpc::make_retrying_session(sessions.back());
         const crpc::CallResult result = sessions.back().call_blocking(kEchoMethod, crpc::ByteView{});
         if (!result.is_ok()) throw crpc::Error("a warm-up call failed: " + result.get_error_message());
       }
@@ -198,7 +207,7 @@ bool run_fan_out_benchmark(const Settings& settings) {
     });
   }
   producers.clear();
-  wait_for_completions(client, sessions.size() + totals.call_count);
+  wait_for_completions(client, totals.call_count - totals.refused_count);
   const double seconds = to_seconds(get_time() - start_time);
   const double endpoint_cpu_seconds = get_endpoint_cpu_seconds(client) - initial_cpu_seconds;
 
@@ -210,7 +219,7 @@ bool run_fan_out_benchmark(const Settings& settings) {
   fmt::print(
       "calls_per_second={:.0f} errors={} p50_us={:.0f} p99_us={:.0f} p999_us={:.0f} "
       "calls_per_datagram={:.2f} "
-      "retransmit_fraction={:.3f} page_faults={} "
+      "retransmit_fraction={:.3f} page_faults={} endpoint_errors={} retries={} "
       "producer_cores={:.2f} endpoint_cores={:.2f} calls_per_core_second={:.0f}\n",
       verified_count / seconds, totals.call_count - latency.get_count(),
       to_microseconds(latency.get_quantile(0.5)), to_microseconds(latency.get_quantile(0.99)),
@@ -219,8 +228,10 @@ bool run_fan_out_benchmark(const Settings& settings) {
           static_cast<double>(statistics.call_datagrams_sent - initial.call_datagrams_sent),
       static_cast<double>(statistics.retransmissions - initial.retransmissions) /
           static_cast<double>(totals.call_count),
-      count_endpoint_page_faults(client) - initial_fault_count, totals.cpu_seconds / seconds,
-      endpoint_cpu_seconds / seconds, verified_count / (totals.cpu_seconds + endpoint_cpu_seconds));
+      count_endpoint_page_faults(client) - initial_fault_count,
+      totals.call_count - latency.get_count() - totals.refused_count, statistics.calls_retried,
+      totals.cpu_seconds / seconds, endpoint_cpu_seconds / seconds,
+      verified_count / (totals.cpu_seconds + endpoint_cpu_seconds));
   return totals.call_count == latency.get_count();
 }
 

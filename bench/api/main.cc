@@ -23,6 +23,11 @@ int main(int argc, char** argv) try {
   ledger::add_number_flag(fan_out, "--rate", settings.calls_per_second, 1, 1e8, "Calls per second in total");
   ledger::add_number_flag(fan_out, "--loss", settings.loss, 0, 0.5,
                           "Share of lost datagrams in each direction");
+  ledger::add_duration_flag<std::milli>(fan_out, "--timeout-ms", settings.timeout, 0.1, 1e6,
+                                        "Timeout of a call");
+  fan_out.add_flag("--retrying", settings.uses_retrying_sessions, "Call through retrying sessions");
+  fan_out.add_flag("--busy-poll-producers", settings.producers_busy_poll,
+                   "Submit each call at its arrival time, instead of sleeping between batches");
   ledger::add_number_flag(fan_out, "--producer-threads", settings.producer_thread_count, 1, 256,
                           "Threads that submit calls");
   ledger::add_number_flag(fan_out, "--client-threads", settings.client_thread_count, 1, 256,

@@ -58,7 +58,10 @@ def measure_slo(benchmark: Benchmark) -> Table:
     producer_threads = max(1, core_count // 4)
     client_threads = core_count - producer_threads
     rate = TARGET_RATE * core_count / CLIENT_CORE_COUNT
-    load = make_load(benchmark, rate, producer_threads, client_threads).with_flags(loss=STANDARD_LOSS)
+    # The producers have cores of their own. Their sleeping would add 200 us to the mean latency.
+    load = make_load(benchmark, rate, producer_threads, client_threads).with_flags(
+        loss=STANDARD_LOSS, busy_poll_producers=True
+    )
     table = Table(
         f"{format_number(rate)} calls/s from {producer_threads} producer threads "
         f"through {client_threads} endpoint threads of a new Client, with 1% loss",

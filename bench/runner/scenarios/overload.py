@@ -6,7 +6,7 @@ from dataclasses import replace
 from functools import partial
 
 from ..benchmark import Benchmark
-from ..configuration import Configuration
+from ..configuration import Configuration, Flags
 from ..network import Bottleneck
 from ..processes import BenchmarkError
 from ..report import LATENCY_COLUMNS, Table, format_number
@@ -46,6 +46,14 @@ SHORT_LOADS: Sequence[Load] = ((0.72, 400, 100), (2.3, 200, 3), (2.3, 200, 100),
 FAST_HANDLER = replace(BASE, seconds=10).with_flags(handler_us=10)
 SHORT_FAST_HANDLER = replace(FAST_HANDLER, seconds=SHORT_SECONDS, idle_seconds=0)
 CLIENT_RATES = (250e3, 500e3, 1e6, 2e6, 4e6)
+RETRYING_RATES = (500e3, 700e3, 900e3, 1.2e6, 2e6, 5e6)
+ONE_RETRYING_SESSION: Flags = {
+    "servers": 1,
+    "sessions": 1,
+    "server_threads": 1,
+    "retrying": True,
+    "timeout_ms": 100,
+}
 # The load of a server that is not overloaded, as a share of its capacity.
 NORMAL_LOAD = 0.3
 # The default of Limits::max_server_memory_bytes, and what may stay resident after the load.
@@ -92,10 +100,15 @@ def measure_goodput(
     return table
 
 
-def measure_client_thread(benchmark: Benchmark) -> Table:
-    loads = {f"{format_number(rate)}/s": gateway.make_load(benchmark, rate, 2, 1) for rate in CLIENT_RATES}
+def measure_client_thread(
+    description: str, rates: Sequence[float], flags: Flags, benchmark: Benchmark
+) -> Table:
+    loads = {
+        f"{format_number(rate)}/s": gateway.make_load(benchmark, rate, 2, 1).with_flags(**flags)
+        for rate in rates
+    }
     table = Table(
-        "two producer threads into the one endpoint thread of a Client, 400 servers",
+        f"two producer threads into the one endpoint thread of a Client, {description}",
         gateway.METRICS,
         benchmark.measure_rows(loads, partial(gateway.run_fan_out, benchmark)),
     )
@@ -186,7 +199,10 @@ CASES = {
     **{name: partial(measure_goodput, *handler, LOADS) for name, handler in HANDLERS.items()},
     "timeouts": partial(measure_goodput, "a 10 us inline handler", FAST_HANDLER, TIMEOUT_LOADS),
     "short": partial(measure_goodput, "a 10 us inline handler", SHORT_FAST_HANDLER, SHORT_LOADS),
-    "client": partial(measure_client_thread),
+    "client": partial(measure_client_thread, "400 servers", CLIENT_RATES, {}),
+    "retrying": partial(
+        measure_client_thread, "one retrying session, 100 ms timeout", RETRYING_RATES, ONE_RETRYING_SESSION
+    ),
     **{f"large-{direction}s": partial(measure_transfers, direction) for direction in DIRECTIONS},
     "greedy": partial(measure_greedy_client),
     "hot-shard": partial(measure_hot_shard),
