@@ -11,6 +11,12 @@
 #include "crpc/callback.h"
 
 namespace crpc {
+namespace detail {
+
+/// The base of a callable that has `void prefetch_state() const`. See CallCallback::prefetch_state.
+struct PrefetchingCallable {};
+
+}  // namespace detail
 
 /// A move-only holder for any callable that takes a CallResult and is not a coroutine. A callable of up
 /// to kInlineBytes is stored without allocation.
@@ -26,13 +32,13 @@ class CallCallback {
     if (detail::is_empty_callable(function)) return;
     if constexpr (sizeof(Function) <= kInlineBytes && alignof(Function) <= alignof(void*)) {
       store_object(std::move(function));
-      invoke_ = [](void* object, const detail::Completion& completion) {
-        (*static_cast<Function*>(object))(CallResult(completion));
+      invoke_ = [](void* object, const detail::Completion* completion) {
+        run_function(*static_cast<Function*>(object), completion);
       };
     } else {
       store_object(std::make_unique<Function>(std::move(function)));
-      invoke_ = [](void* object, const detail::Completion& completion) {
-        (**static_cast<std::unique_ptr<Function>*>(object))(CallResult(completion));
+      invoke_ = [](void* object, const detail::Completion* completion) {
+        run_function(**static_cast<std::unique_ptr<Function>*>(object), completion);
       };
     }
   }
@@ -48,7 +54,9 @@ class CallCallback {
   ~CallCallback() { reset(); }
 
   explicit operator bool() const { return invoke_ != nullptr; }
-  void invoke(const detail::Completion& completion) { invoke_(storage_, completion); }
+  void invoke(const detail::Completion& completion) { invoke_(storage_, &completion); }
+  /// Lets one of the library's own callables start to load what it will read. It has no effect on others.
+  void prefetch_state() { invoke_(storage_, nullptr); }
 
   /// Returns the start of the callable's captures, which is usually a pointer to what it will read. Only for
   /// prefetching.
@@ -64,6 +72,15 @@ class CallCallback {
   }
 
  private:
+  template <class Function>
+  static void run_function(Function& function, const detail::Completion* completion) {
+    if (completion != nullptr) [[likely]] {
+      function(CallResult(*completion));
+    } else if constexpr (std::is_base_of_v<detail::PrefetchingCallable, Function>) {
+      function.prefetch_state();
+    }
+  }
+
   template <class Object>
   void store_object(Object object) {
     new (storage_) Object(std::move(object));
@@ -85,7 +102,7 @@ class CallCallback {
     }
   }
 
-  void (*invoke_)(void* object, const detail::Completion& completion) = nullptr;
+  void (*invoke_)(void* object, const detail::Completion* completion) = nullptr;
   /// Moves the object to `destination`, if that is set, and destroys `source`. Null for trivial objects.
   void (*relocate_)(void* source, void* destination) = nullptr;
   alignas(void*) std::byte storage_[kInlineBytes];

@@ -117,11 +117,14 @@ void ClientThread::fail_submission(CallCallback& callback, std::string message) 
 }
 
 std::uint64_t ClientThread::count_refusal(MethodId method, Status status) {
+  static constinit std::atomic<std::size_t> thread_count{0};
+  thread_local const std::size_t index = thread_count++ % refusal_counts_.size();
+  RefusalCounts& counts = refusal_counts_[index];
   if (!is_inherited()) {
-    const std::lock_guard lock(refused_methods_mutex_);
-    refused_methods_.find_or_add_row(method).count_calls(status);
+    const std::lock_guard lock(counts.mutex);
+    counts.methods.find_or_add_row(method).count_calls(status);
   }
-  return refused_call_count_.fetch_add(1, std::memory_order_relaxed);
+  return counts.call_count.fetch_add(1, std::memory_order_relaxed) * refusal_counts_.size() + index;
 }
 
 CallId ClientThread::refuse_call(MethodId method, Status status, const ErrorText& error,
@@ -316,10 +319,12 @@ void ClientThread::release_target(std::shared_ptr<SessionTarget> target) {
 
 void ClientThread::add_statistics(Statistics& total) const {
   EndpointThread::add_statistics(total);
-  const std::uint64_t refused_call_count = refused_call_count_.load(std::memory_order_relaxed);
-  total.calls_submitted += refused_call_count;
-  total.calls_failed += refused_call_count;
-  total.client_methods += refused_methods_;
+  for (const RefusalCounts& counts : refusal_counts_) {
+    const std::uint64_t call_count = counts.call_count.load(std::memory_order_relaxed);
+    total.calls_submitted += call_count;
+    total.calls_failed += call_count;
+    total.client_methods += counts.methods;
+  }
 }
 
 bool ClientThread::enable_wake() {

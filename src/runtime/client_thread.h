@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <deque>
 #include <memory>
@@ -72,6 +73,12 @@ class ClientThread final : public EndpointThread, private CallSource {
  private:
   struct CallRecord;
   struct CallExtension;
+  /// Submitting threads are spread over several of these, or under overload they would contend for each call.
+  struct alignas(128) RefusalCounts {
+    std::atomic<std::uint64_t> call_count{0};
+    std::mutex mutex;
+    StatisticsTable<MethodStatistics> methods;
+  };
   struct OrderedTask {
     std::uint64_t ring_position;
     std::function<void()> task;
@@ -87,7 +94,7 @@ class ClientThread final : public EndpointThread, private CallSource {
   /// Completes the call with Status::kResourceExhausted if the endpoint throws.
   void submit_to_endpoint(SessionTarget& target, const Submission& submission, const CallOptions& options,
                           CallCallback& callback);
-  /// Returns the number of earlier refusals.
+  /// Returns a number that no other refusal has.
   std::uint64_t count_refusal(MethodId method, Status status);
   void fail_submission(CallCallback& callback, std::string message);
   /// Runs `task` on the endpoint thread after every call submitted so far has left the ring. It needs no
@@ -132,11 +139,9 @@ class ClientThread final : public EndpointThread, private CallSource {
 
   /// Bytes of the requests in the ring that are held by a Buffer.
   alignas(128) std::atomic<std::size_t> buffered_request_bytes_{0};
-  std::atomic<std::uint64_t> refused_call_count_{0};
   /// What the retries have spent and the forwarded calls have not yet repaid, in calls.
   std::atomic<std::int64_t> retry_debt_{0};
-  std::mutex refused_methods_mutex_;
-  StatisticsTable<MethodStatistics> refused_methods_;
+  std::array<RefusalCounts, 8> refusal_counts_;
   std::mutex retired_targets_mutex_;
   /// Targets released after request_stop, when the endpoint may still be using their sessions.
   std::vector<std::shared_ptr<SessionTarget>> retired_targets_;

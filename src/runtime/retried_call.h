@@ -78,7 +78,7 @@ struct alignas(64) RetriedCall {
   /// Prepares the object for another call.
   void reset_state() {
     callback.reset();
-    attempt_id = 0;
+    attempt_id.store(0, std::memory_order_relaxed);
     attempt_count = 0;
     abort_status = Status::kOk;
     if (!std::exchange(needs_reset, false)) return;
@@ -92,8 +92,8 @@ struct alignas(64) RetriedCall {
   std::shared_ptr<RetryingSession> session;
   /// Zero once the call has completed.
   std::atomic<CallId> id{0};
-  /// The id of the latest attempt in `attempt_backend`. The session's mutex guards both.
-  CallId attempt_id = 0;
+  /// The id of the latest attempt in `attempt_backend`, or zero until the first is submitted.
+  std::atomic<CallId> attempt_id{0};
   SessionBackend* attempt_backend = nullptr;
   std::atomic<std::uint32_t> reference_count{0};
   std::uint32_t table_index = 0;
@@ -128,16 +128,25 @@ struct alignas(64) RetriedCall {
 
 /// Finds the calls of a session by id, and reuses their memory: it is usually allocated and freed by
 /// different threads, which would contend for the allocator's lock. The session's mutex guards all members
-/// but return_call and make_unlisted_id.
+/// but return_call and the static ones.
 class RetriedCallTable {
  public:
-  RetriedCallPointer create_call() {
+  /// Returns an unused object and a serial number for activate_call. It does not touch the object, which is
+  /// rarely in the cache, because other threads wait for the mutex meanwhile.
+  std::pair<RetriedCall*, CallId> take_spare_call() {
     if (spare_calls_.empty()) collect_returned_calls();
     if (spare_calls_.empty()) add_spare_call();
     RetriedCall* const call = spare_calls_.back();
     spare_calls_.pop_back();
-    call->id.store(++call_count_ << kIndexBits | call->table_index, std::memory_order_relaxed);
-    return call;
+    return {call, ++call_count_};
+  }
+
+  /// Gives `call` its id, and returns its first reference.
+  static RetriedCallPointer activate_call(RetriedCall& call, CallId serial_number) {
+    prefetch_for_write(&call, sizeof(call));
+    call.reference_count.store(1, std::memory_order_release);
+    call.id.store(serial_number << kIndexBits | call.table_index, std::memory_order_release);
+    return {&call, false};
   }
 
   /// Returns an id for a call that never enters the table. Its index is one that no call has.

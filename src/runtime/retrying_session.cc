@@ -29,10 +29,11 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     if (gate != nullptr && gate->must_refuse_without_retry() && !options.record_timing)
       return RetriedCallTable::make_unlisted_id(gate->refuse_without_retry(submission.method, callback));
     std::unique_lock lock(mutex_);
-    const CallPointer call = calls_.create_call();
+    const auto [spare_call, serial_number] = calls_.take_spare_call();
+    lock.unlock();
+    const CallPointer call = RetriedCallTable::activate_call(*spare_call, serial_number);
     call->session = shared_from_this();
     const CallId id = call->id;
-    lock.unlock();
     try {
       call->store_arguments(submission, options, get_time());
       call->callback = std::move(callback);
@@ -97,6 +98,19 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
  private:
   using CallPointer = RetriedCallPointer;
 
+  struct AttemptCallback : PrefetchingCallable {
+    void operator()(const CallResult& result) const {
+      prefetch_state();
+      const bool is_final = result.execution != Execution::kUnknown;
+      session->handle_result(
+          is_final ? std::exchange(call->attempt_reference, nullptr) : call->attempt_reference, result);
+    }
+    void prefetch_state() const { call->prefetch_completion_state(); }
+
+    RetriedCall* call;
+    RetryingSession* session;
+  };
+
   void start_attempt(const CallPointer& call) {
     if (call->is_timed && call->result) [[unlikely]]
       call->earlier_timing = call->sum_timings(call->result->get_completion().timing, get_time());
@@ -108,26 +122,23 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     options.on_resolution = [this, &state = *call](const CallResult& resolution) {
       handle_resolution(std::exchange(state.attempt_reference, nullptr), resolution);
     };
-    const auto callback = [&state = *call, this](const CallResult& result) {
-      state.prefetch_completion_state();
-      const bool is_final = result.execution != Execution::kUnknown;
-      handle_result(is_final ? std::exchange(state.attempt_reference, nullptr) : state.attempt_reference,
-                    result);
-    };
-    SessionBackend* const backend = current_backend_;
+    SessionBackend* const backend = call->attempt_backend = current_backend_;
     CallId attempt_id = 0;
     call->attempt_reference = call;
     try {
-      attempt_id = backend->submit_call(call->make_submission(), options, callback);
+      attempt_id =
+          backend->submit_call(call->make_submission(), options, AttemptCallback{{}, call.get(), this});
     } catch (...) {
       call->attempt_reference.reset();
       throw;
     }
-    const std::lock_guard lock(mutex_);
     // The endpoint's thread may have started the second attempt already.
-    if (is_first && call->attempt_id != 0) return;
-    call->attempt_id = attempt_id;
-    call->attempt_backend = backend;
+    CallId no_id = 0;
+    if (is_first) {
+      call->attempt_id.compare_exchange_strong(no_id, attempt_id);
+    } else {
+      call->attempt_id = attempt_id;
+    }
   }
 
   /// Later calls follow the redirect too, even if this one has no attempt left.
@@ -247,17 +258,15 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
   }
 
   void abort_call(const CallPointer& call, Status status) {
-    std::unique_lock lock(mutex_);
-    // Without an id, the submitting thread still uses the call.
-    if (call->id == 0 || call->attempt_id == 0) return;
+    // Without an id, the submitting thread still uses the call. If it has completed the call, it did so
+    // first.
     const CallId attempt_id = call->attempt_id;
-    SessionBackend* const backend = call->attempt_backend;
-    lock.unlock();
+    if (attempt_id == 0 || call->id == 0) return;
     call->abort_status = status;
     if (call->timer) {
       end_wait(call);
     } else if (status == Status::kCancelled) {
-      backend->cancel_call(attempt_id);
+      call->attempt_backend->cancel_call(attempt_id);
     }
   }
 

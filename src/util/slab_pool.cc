@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "util/assert.h"
+#include "util/prefetch.h"
 
 namespace crpc::detail {
 namespace {
@@ -36,6 +37,7 @@ void* SlabPool::allocate_in_slab(std::size_t size) {
   void* block = slab.free_blocks;
   if (block != nullptr) {
     slab.free_blocks = slab.free_blocks->next;
+    if (slab.free_blocks != nullptr) prefetch_for_write(slab.free_blocks, size);
   } else {
     block = reinterpret_cast<std::byte*>(&slab) + slab.unused_offset;
     slab.unused_offset += size_class.bytes;
