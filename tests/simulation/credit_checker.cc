@@ -19,6 +19,23 @@ void RangesInFlight::settle_ranges(std::uint64_t largest_acked) {
     byte_count_ -= ranges_.begin()->second;
 }
 
+bool expect_completions(Cluster& cluster, std::string_view check, std::span<const CreditHolder* const> calls,
+                        std::size_t count) {
+  std::vector<const CallRecord*> records;
+  for (const CreditHolder* call : calls) {
+    if (call->has_small_response && !call->has_outcome()) records.push_back(call->record);
+  }
+  if (records.size() < count) return false;
+  cluster.simulation.schedule_task(Duration::zero(), [&cluster, check, records, count] {
+    const auto finished_count =
+        static_cast<std::size_t>(std::ranges::count_if(records, &CallRecord::is_finished));
+    cluster.require(finished_count >= count, check,
+                    "the client treated {} calls from call {} on as answered, but only {} have finished",
+                    count, records.front()->index, finished_count);
+  });
+  return true;
+}
+
 void CreditChecker::check_session(CreditHolder& latest) {
   const SessionRecord& session = *latest.record->session;
   std::vector<CreditHolder*>& calls = active_calls_[session.index];
@@ -41,11 +58,13 @@ void CreditChecker::check_session(CreditHolder& latest) {
   const std::size_t slot_limit = std::min(slot_count, limits.max_slots_per_session);
   const std::size_t credit_limit = std::min(
       options.credit_count != 0 ? options.credit_count : slot_count + 1024, limits.max_credits_per_session);
-  cluster_.require(calls.size() <= slot_limit, "slots", "session {} has {} calls in flight but {} slots",
-                   session.index, calls.size(), slot_limit);
-  cluster_.require(credit_count <= credit_limit, "credits",
-                   "session {} has {} fragments in flight but {} credits", session.index, credit_count,
-                   credit_limit);
+  cluster_.require(
+      calls.size() <= slot_limit || expect_completions(cluster_, "slots", calls, calls.size() - slot_limit),
+      "slots", "session {} has {} calls in flight but {} slots", session.index, calls.size(), slot_limit);
+  cluster_.require(credit_count <= credit_limit ||
+                       expect_completions(cluster_, "credits", calls, credit_count - credit_limit),
+                   "credits", "session {} has {} fragments in flight but {} credits", session.index,
+                   credit_count, credit_limit);
 }
 
 }  // namespace crpc::simulation

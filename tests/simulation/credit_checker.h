@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "simulation/call_history.h"
 
@@ -39,6 +40,8 @@ struct CreditHolder {
   std::size_t connection_index = 0;
   /// Set once the outcome, or any byte range of it, has reached the client.
   bool is_answered = false;
+  /// Set once a response that fits one datagram has reached the client.
+  bool has_small_response = false;
   RangesInFlight pushed_ranges;
   /// An allowance counts as pulled.
   RangesInFlight pulled_ranges;
@@ -46,6 +49,11 @@ struct CreditHolder {
   /// True if the client has all that it needs of the outcome.
   bool has_outcome() const { return is_answered && record->is_finished(); }
 };
+
+/// A client may send before it runs the callbacks of the small responses that it has just read. Returns false
+/// unless `count` of `calls` have such a response. `check` fails if fewer finish within the current poll.
+bool expect_completions(Cluster& cluster, std::string_view check, std::span<const CreditHolder* const> calls,
+                        std::size_t count);
 
 /// Checks that no session exceeds its slots or credits, over all of its connections.
 class CreditChecker {

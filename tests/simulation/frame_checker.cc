@@ -61,9 +61,11 @@ void FrameChecker::check_watermark(std::uint64_t watermark) {
   for (auto entry = calls_.lower_bound(watermark_); entry != calls_.end() && entry->first < watermark;
        ++entry) {
     const auto& [sequence, call] = *entry;
-    cluster_.require(call.is_in_side_table || call.has_outcome(), "watermark",
-                     "watermark {} passes sequence {} of call {}, whose answer the client lacks", watermark,
-                     sequence, call.record->index);
+    const CreditHolder* const holder = &call;
+    cluster_.require(call.is_in_side_table || call.has_outcome() ||
+                         expect_completions(cluster_, "watermark", {&holder, 1}, 1),
+                     "watermark", "watermark {} passes sequence {} of call {}, whose answer the client lacks",
+                     watermark, sequence, call.record->index);
   }
   watermark_ = watermark;
 }
@@ -263,6 +265,7 @@ void FrameChecker::record_delivered_answer(std::uint64_t sequence, AnswerKind ki
   TransmittedCall* call = find_call(sequence);
   if (call == nullptr) return;
   call->is_answered |= is_final(kind);
+  call->has_small_response |= kind == AnswerKind::kResponse;
   call->is_in_side_table |= !is_final(kind);
   // PENDING shows that the whole request has arrived and that the server has dropped the allowance.
   if (kind == AnswerKind::kPending && !call->has_pulled) {

@@ -35,9 +35,11 @@ class ResultAwaiter {
   enum class Repetition : bool { kForbidden, kAllowed };
 
   /// Passes a callback to `start`. Returns false if it ran inside `start`. Otherwise it resumes
-  /// `coroutine`, which on another thread may destroy this object before this function returns.
+  /// `coroutine`, which on another thread may destroy this object before this function returns. `request`
+  /// is only prefetched.
   template <class Function>
-  bool start_operation(std::coroutine_handle<> coroutine, Repetition repetition, Function start);
+  bool start_operation(std::coroutine_handle<> coroutine, Repetition repetition, Function start,
+                       ByteView request = {});
   /// Resumes the coroutine in a later poll. Returns false if `backend` has no event loop any more.
   bool resume_later(SessionBackend& backend);
   CallResult take_result() { return std::move(*result_); }
@@ -51,6 +53,8 @@ class ResultAwaiter {
  private:
   /// Points to the awaiter until that is destroyed. The pending callback owns it.
   using Link = std::atomic<ResultAwaiter*>;
+
+  struct Resumer;
 
   /// Frees `link`, and returns its awaiter or null.
   static ResultAwaiter* consume_link(Link* link);

@@ -224,7 +224,13 @@ void CallExchange::handle_frame(const AnswersFrame& frame, TimePoint now) {
     }
     has_small_call_ = true;
     success.payload = answer.get_payload();
-    end_call(calls_.window[sequence], success, now);
+    Call& call = calls_.window[sequence];
+    if (!queues_.must_postpone_callback(call)) [[likely]]
+      return end_call(call, success, now);
+    call.state = CallState::kDone;
+    release_slot(call);
+    delays_.record_outcome(call, success, now);
+    queues_.postpone_callback(std::move(call), success.payload);
   });
   predictor_.record_answers(answer_count, frame.payload_bytes);
 }

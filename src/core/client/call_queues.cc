@@ -111,6 +111,28 @@ void CallQueues::report_with_extras(Call& call, Completion completion, bool is_f
   slabs_.free_block(context_.pool, std::exchange(call.extras, nullptr), sizeof(CallExtras));
 }
 
+void CallQueues::postpone_callback(Call&& call, ByteView response) {
+  const std::size_t offset = responses_.size();
+  responses_.insert(responses_.end(), response.begin(), response.end());
+  answered_calls_.push_back({std::move(call), offset, response.size()});
+}
+
+void CallQueues::run_postponed_callbacks(TimePoint now) {
+  // Behind a long queue, what a callback reads has left the cache.
+  constexpr std::size_t kPrefetchDistance = 2;
+  Completion success;
+  for (std::size_t index = 0; index < answered_calls_.size(); ++index) {
+    if (index + kPrefetchDistance < answered_calls_.size())
+      answered_calls_[index + kPrefetchDistance].call.callback.prefetch_state();
+    auto& [call, response_offset, response_bytes] = answered_calls_[index];
+    success.payload = ByteView(responses_).subspan(response_offset, response_bytes);
+    report_outcome(call, success, true, now);
+    release_session(*call.session);
+  }
+  answered_calls_.clear();
+  responses_.clear();
+}
+
 void CallQueues::fail_queued_calls(Peer& peer, const CallError& error) {
   for (const auto& session : peer.sessions) {
     if (!session) continue;

@@ -88,6 +88,19 @@ class CallQueues {
       return report_with_extras(call, completion, is_final, now);
     run_callback(call, completion, now);
   }
+  /// True if the callback of `call`, which has a small response, is to run after the next transmissions. The
+  /// slots limit such a session to one batch per round trip, so the thread would otherwise run the callbacks
+  /// while the server is idle, and then be idle itself (journal/slot-refill.md).
+  bool must_postpone_callback(const Call& call) const {
+    const ClientSession& session = *call.session;
+    return session.queued_count >= session.slot_limit && session.slot_limit > 1 &&
+           statistics_.slots_in_use <= kMaxSlotsForPostponing && !call.is_timed();
+  }
+  /// Takes a call that holds no slot, and copies `response`, until run_postponed_callbacks.
+  void postpone_callback(Call&& call, ByteView response);
+  void run_postponed_callbacks(TimePoint now);
+  bool has_postponed_callbacks() const { return !answered_calls_.empty(); }
+
   [[gnu::always_inline]] void count_call(MethodId method, Status status) {
     CachedMethod& entry = method_cache_[method % method_cache_.size()];
     if (entry.method != method) [[unlikely]]
@@ -116,9 +129,19 @@ class CallQueues {
   bool has_unreferenced_sessions() const { return !unreferenced_sessions_.empty(); }
 
  private:
+  /// With more calls in flight the thread is rarely idle, so copying their responses would gain nothing.
+  static constexpr std::uint64_t kMaxSlotsForPostponing = 128;
+
   struct CachedMethod {
     int method = -1;
     MethodStatistics* statistics = nullptr;
+  };
+
+  struct AnsweredCall {
+    Call call;
+    /// In `responses_`.
+    std::size_t response_offset;
+    std::size_t response_bytes;
   };
 
   struct Failure {
@@ -154,6 +177,8 @@ class CallQueues {
   IntrusiveList<DetachedCall, DeadlineTag> ordered_deadlines_;
   CallsByDeadline other_deadlines_;
   std::vector<Failure> failures_;
+  std::vector<AnsweredCall> answered_calls_;
+  std::vector<std::byte> responses_;
   std::vector<ClientSession*> unreferenced_sessions_;
   std::uint64_t dequeue_count_ = 0;
   /// A direct-mapped cache of Statistics::client_methods.

@@ -84,10 +84,12 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
     queues_.count_call(submission.method, error->status);
     return refuse_call(std::move(call.callback), *error);
   }
+  // A small call behind another one changes nothing for the connection.
+  const bool is_behind = !call.session.queue.empty() && submission.request.size() <= kMaxSmallMessageBytes;
   queues_.enqueue_call(
       queues_.detach_request(queues_.make_call(call), submission.storage, call.options.metadata.get_bytes()),
       false);
-  if (!is_due) connections_.schedule_peer(*call.session.peer, now);
+  if (!is_due && !is_behind) connections_.schedule_peer(*call.session.peer, now);
 }
 
 // A callback that answers a refusal with another call would recurse without bound, so a nested refusal
@@ -225,6 +227,10 @@ bool ClientEngine::run_pending_work(TimePoint receive_horizon, TimePoint now) {
     now = context_.clock->get_time();
   }
   const bool has_connection_work = connections_.run_connections(receive_horizon, now, finish_callbacks);
+  if (queues_.has_postponed_callbacks()) {
+    context_.writer.flush_batches();
+    queues_.run_postponed_callbacks(context_.clock->get_time());
+  }
   queues_.get_slabs().trim_slabs(now);
   return has_work || has_connection_work;
 }
@@ -239,6 +245,7 @@ void ClientEngine::shut_down() {
   const TimePoint now = context_.clock->get_time();
   is_shut_down_ = true;
   checked_dequeue_count_.reset();
+  queues_.run_postponed_callbacks(now);
   connections_.close_connections(kEndpointDestroyed, now);
   while (has_commands()) run_commands(now);
 }
