@@ -22,6 +22,22 @@ TEST_F(Overtaking, SparesEqualClientsWhoseCostIsInSystemCalls) {
   EXPECT_LT(record_value("probes", sum_counter(&Statistics::probes_sent) - first_probe_count), 400);
 }
 
+// Refused clients must not return faster than the server can refuse them again.
+TEST_F(Overtaking, DoesNotProlongAStallDuringOverload) {
+  simulation.set_default_link({.faults = kStandardLoss});
+  start_inline_server(10us, {.hardware = {.cpu_per_batch = 2us, .cpu_per_sent_batch = 12us}});
+  add_open_loop_clients(200, 190'000, {272, 272, {.timeout = 3ms}});
+  simulation.run_for(300ms);
+  server->pause();
+  simulation.run_for(20ms);
+  server->resume();
+  const TimePoint resume_time = simulation.get_time();
+  const std::uint64_t handler_count = get_server_statistics().handlers_run;
+  ASSERT_TRUE(
+      simulation.run_until([&] { return get_server_statistics().handlers_run > handler_count + 100; }));
+  EXPECT_LT(record_value("outage_ms", (simulation.get_time() - resume_time) / 1.0ms), 60);
+}
+
 TEST(PostponedQueue, KeepsTheOrderAndBytesOfEachConnection) {
   std::mt19937_64 random(get_test_seed());
   detail::BlockPool pool(1 << 20);

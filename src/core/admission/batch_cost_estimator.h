@@ -15,8 +15,11 @@ class BatchCostEstimator {
   /// Returns the part of get_cost for each packet of a batch.
   Duration get_packet_cost() const { return packet_cost_; }
 
-  void record_packets(std::int64_t packet_count) { packet_count_ += packet_count; }
-  void record_batch() { ++batch_count_; }
+  /// A batch has been served. Counting it when it is read would hide most of the cost of a postponed one.
+  void record_batch(std::int64_t packet_count) {
+    ++batch_count_;
+    packet_count_ += packet_count;
+  }
   void record_handler_time(Duration duration) { overhead_ -= duration; }
   /// The endpoint has worked for `duration`, handlers included.
   void record_busy_time(Duration duration) {

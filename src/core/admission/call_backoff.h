@@ -11,11 +11,17 @@ namespace crpc::detail {
 /// each batch, whether it runs one call, runs many or refuses them all.
 ///
 /// - As the server's queue grows, the *collection interval* spaces the batches. It fails no call.
-/// - After a refusal, no call leaves before the retry time that the server has stated.
+/// - After a refusal, no call leaves before the retry time that the server has stated. The next batch is then
+///   the only one until an ack comes. Otherwise a queue that is longer than the retry delay would sustain
+///   itself.
 class CallBackoff {
  public:
   /// The latest answered packet spent `server_delay` in a server that has `client_count` active clients.
   void record_ack(Duration server_delay, std::int64_t client_count) {
+    if (state_ == State::kAwaitingAck) {
+      state_ = State::kOpen;
+      retry_time_ = batch_time_;
+    }
     max_interval_ = client_count * kMaxIntervalPerClient;
     const Duration excess_delay = server_delay - std::min(server_delay, timeout_ / kHarmlessDelayDivisor);
     // Without smoothing, all clients would hold and release their calls together.
@@ -23,6 +29,7 @@ class CallBackoff {
   }
   /// `retry_delay` is zero if the server states none.
   void record_refusal(Duration retry_delay, TimePoint now) {
+    state_ = State::kRefused;
     retry_time_ = now + std::min(retry_delay > Duration::zero() ? retry_delay : max_interval_,
                                  RetrySchedule::kMaxDelay);
   }
@@ -30,6 +37,9 @@ class CallBackoff {
   void record_batch(Duration timeout, TimePoint now) {
     timeout_ = timeout;
     batch_time_ = now;
+    if (state_ != State::kRefused) return;
+    state_ = State::kAwaitingAck;
+    retry_time_ = now + RetrySchedule::kMaxDelay;
   }
 
   /// No call that is submitted from this time on is delayed.
@@ -43,12 +53,15 @@ class CallBackoff {
   }
 
  private:
+  enum class State : std::uint8_t { kOpen, kRefused, kAwaitingAck };
+
   /// At this interval, batches take about a tenth of a server's time. A longer one would save little.
   static constexpr Duration kMaxIntervalPerClient = std::chrono::microseconds(64);
   /// The interval is kIntervalGain times the server's delay beyond this part of the timeout.
   static constexpr int kHarmlessDelayDivisor = 64;
   static constexpr int kIntervalGain = 8;
 
+  State state_ = State::kOpen;
   TimePoint retry_time_;
   TimePoint batch_time_;
   Duration interval_{};

@@ -22,7 +22,6 @@ class AdmissionController {
 
   /// Call it for each received batch. Returns true if it has queued a copy for serve_postponed_batches.
   bool postpone_batch(const ReceivedBatch& batch, TimePoint now) {
-    batch_cost_.record_batch();
     return (!scheduler_.empty() || now - batch.arrival_time >= kMinQueueDelay) && offer_batch(batch, now);
   }
   /// Passes postponed batches to `handle_batch` until the socket, last read at `read_time`, is due again.
@@ -54,7 +53,7 @@ class AdmissionController {
   void end_batch(ServerConnection* connection, TimePoint start_time) {
     if (now_ - oldest_arrival_time_ >= kMinQueueDelay && connection != nullptr) [[unlikely]]
       charge_batch(*connection, start_time);
-    batch_cost_.record_packets(std::exchange(packet_count_, 0));
+    batch_cost_.record_batch(std::exchange(packet_count_, 0));
     has_transfer_range_ = false;
   }
 
