@@ -24,6 +24,8 @@ constexpr std::size_t kMaxRequestBytesPerPoll = std::size_t{192} << 10;
 
 constexpr ErrorText kClientDestroyed{"the session's Client was destroyed"};
 
+constinit thread_local RecentTimeCache submission_clock;
+
 /// Each origin numbers its calls independently, so that no counter is shared between threads.
 enum class CallOrigin : std::uint8_t { kRing = 1, kEndpointThread = 2, kRefusal = 3 };
 
@@ -146,12 +148,31 @@ CallId ClientThread::refuse_for_full_queue(const SessionTarget& target, MethodId
       callback, is_retry_exhausted);
 }
 
+std::size_t ClientThread::compute_max_backlog(Duration timeout) const {
+  return drain_rate_.predict_bytes(timeout / kRingWaitDivisor, ring_.get_capacity_bytes());
+}
+
+CallId ClientThread::refuse_for_ring(MethodId method, Duration timeout, std::size_t max_backlog_bytes,
+                                     CallCallback& callback, bool is_retry_exhausted) {
+  if (ring_.is_closed()) return refuse_call(method, Status::kClosed, kClientDestroyed, callback);
+  if (max_backlog_bytes < ring_.get_capacity_bytes()) {
+    return refuse_call(method, Status::kQueueFull,
+                       {"the client's thread is overloaded: the call would wait in the submission ring for "
+                        "more than a quarter of its timeout of {value} us",
+                        count_microseconds(timeout)},
+                       callback, is_retry_exhausted);
+  }
+  return refuse_call(
+      method, Status::kQueueFull,
+      {"the client's submission ring is full: ring_bytes is {limit}", 0, ring_.get_capacity_bytes()},
+      callback, is_retry_exhausted);
+}
+
 CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submission,
                                   const CallOptions& options, CallCallback& callback) {
   if (is_queue_full(target)) [[unlikely]]
     return refuse_for_full_queue(target, submission.method, callback, /*is_retry_exhausted=*/false);
-  static constinit thread_local RecentTimeCache clock;
-  const TimePoint submit_time = clock.get_time();
+  const TimePoint submit_time = submission_clock.get_time();
   ByteView inline_request = submission.request;
   // Everything that can throw precedes the reservation, because an uncommitted record blocks the ring.
   const ByteView metadata = options.metadata.get_bytes();
@@ -179,23 +200,12 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
   const std::size_t request_offset = sizeof(CallRecord) + (has_extension ? sizeof(CallExtension) : 0);
 
   const TimePoint deadline = compute_deadline(options, submit_time);
-  const std::size_t max_backlog_bytes =
-      drain_rate_.predict_bytes((deadline - submit_time) / kRingWaitDivisor, ring_.get_capacity_bytes());
+  const std::size_t max_backlog_bytes = compute_max_backlog(deadline - submit_time);
   const RecordRing::Reservation reservation =
       ring_.reserve_record(request_offset + inline_request.size() + metadata.size(), max_backlog_bytes);
   if (reservation.record == nullptr) {
-    if (ring_.is_closed()) return refuse_call(submission.method, Status::kClosed, kClientDestroyed, callback);
-    if (max_backlog_bytes < ring_.get_capacity_bytes()) {
-      return refuse_call(submission.method, Status::kQueueFull,
-                         {"the client's thread is overloaded: the call would wait in the submission ring for "
-                          "more than a quarter of its timeout of {value} us",
-                          count_microseconds(deadline - submit_time)},
-                         callback);
-    }
-    return refuse_call(
-        submission.method, Status::kQueueFull,
-        {"the client's submission ring is full: ring_bytes is {limit}", 0, ring_.get_capacity_bytes()},
-        callback);
+    return refuse_for_ring(submission.method, deadline - submit_time, max_backlog_bytes, callback,
+                           /*is_retry_exhausted=*/false);
   }
   // Either this load sees the flag or enable_wake sees the reservation. After the commit the callback
   // may release the last reference to this object, so the wake-up needs a reference of its own.
@@ -284,8 +294,16 @@ bool ClientThread::admit_retry(const SessionTarget& target) {
   return true;
 }
 
-bool ClientThread::must_refuse_without_retry(const SessionTarget& target) const {
-  return is_queue_full(target) && is_retry_limit_reached() && !is_current();
+CallId ClientThread::try_refuse_without_retry(const SessionTarget& target, MethodId method,
+                                              const CallOptions& options, CallCallback& callback) {
+  if (!is_retry_limit_reached() || is_current()) return 0;
+  if (is_queue_full(target))
+    return refuse_for_full_queue(target, method, callback, /*is_retry_exhausted=*/true);
+  const TimePoint now = submission_clock.get_time();
+  const Duration timeout = compute_deadline(options, now) - now;
+  const std::size_t max_backlog_bytes = compute_max_backlog(timeout);
+  if (ring_.has_room(RecordRing::kMaxRecordBytes, max_backlog_bytes)) return 0;
+  return refuse_for_ring(method, timeout, max_backlog_bytes, callback, /*is_retry_exhausted=*/true);
 }
 
 bool ClientThread::post_after_calls(std::function<void()> task) {

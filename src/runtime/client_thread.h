@@ -57,10 +57,8 @@ class ClientThread final : public EndpointThread, private CallSource {
   /// See SessionBackend::admit_retry.
   bool admit_retry(const SessionTarget& target);
   /// See OverloadGate.
-  bool must_refuse_without_retry(const SessionTarget& target) const;
-  /// Refuses a call because SessionTarget::is_queue_full is set.
-  CallId refuse_for_full_queue(const SessionTarget& target, MethodId method, CallCallback& callback,
-                               bool is_retry_exhausted);
+  CallId try_refuse_without_retry(const SessionTarget& target, MethodId method, const CallOptions& options,
+                                  CallCallback& callback);
   /// See SessionBackend::post_continuation.
   bool post_continuation(std::function<void()> continuation);
   /// Frees `target` once no call in the ring and no task refers to it.
@@ -91,6 +89,14 @@ class ClientThread final : public EndpointThread, private CallSource {
 
   CallId enqueue_call(SessionTarget& target, const Submission& submission, const CallOptions& options,
                       CallCallback& callback);
+  /// Refuses a call because SessionTarget::is_queue_full is set.
+  CallId refuse_for_full_queue(const SessionTarget& target, MethodId method, CallCallback& callback,
+                               bool is_retry_exhausted);
+  /// Returns how many bytes may precede a call with `timeout` in the ring.
+  std::size_t compute_max_backlog(Duration timeout) const;
+  /// Refuses a call because the ring is closed, or holds more than `max_backlog_bytes`.
+  CallId refuse_for_ring(MethodId method, Duration timeout, std::size_t max_backlog_bytes,
+                         CallCallback& callback, bool is_retry_exhausted);
   /// Completes the call with Status::kResourceExhausted if the endpoint throws.
   void submit_to_endpoint(SessionTarget& target, const Submission& submission, const CallOptions& options,
                           CallCallback& callback);

@@ -58,12 +58,10 @@ class ProxySession final : public SessionBackend, public OverloadGate {
 
   bool admit_retry() override { return thread_->admit_retry(*target_); }
 
-  bool must_refuse_without_retry() const override {
-    return thread_->must_refuse_without_retry(*target_) && !is_closed_.load(std::memory_order_relaxed);
-  }
-
-  CallId refuse_without_retry(MethodId method, CallCallback& callback) override {
-    return thread_->refuse_for_full_queue(*target_, method, callback, /*is_retry_exhausted=*/true);
+  CallId try_refuse_without_retry(MethodId method, const CallOptions& options,
+                                  CallCallback& callback) override {
+    if (is_closed_.load(std::memory_order_relaxed)) return 0;
+    return thread_->try_refuse_without_retry(*target_, method, options, callback);
   }
 
   std::shared_ptr<RetryBudget> share_retry_budget(double ratio, std::uint32_t burst) override {

@@ -10,12 +10,11 @@ namespace crpc::detail {
 /// the call's arguments or writes to memory that the endpoint's thread uses (journal/client-overload.md).
 class OverloadGate {
  public:
-  /// True if the calling thread would refuse a call for a full queue, and admit_retry would then return
-  /// false.
-  virtual bool must_refuse_without_retry() const = 0;
-  /// Completes the call with that refusal, which may destroy this object. Returns an id that is unique per
-  /// endpoint.
-  virtual CallId refuse_without_retry(MethodId method, CallCallback& callback) = 0;
+  /// Completes the call if the calling thread would refuse it for a full queue or ring, and admit_retry would
+  /// then return false. That may destroy this object. Returns an id that is unique per endpoint, or else
+  /// zero.
+  virtual CallId try_refuse_without_retry(MethodId method, const CallOptions& options,
+                                          CallCallback& callback) = 0;
 
  protected:
   ~OverloadGate() = default;

@@ -62,6 +62,13 @@ class RecordRing {
     return {get_record(position), position, reserved_bytes};
   }
 
+  /// False if reserve_record would fail now. It writes nothing that other threads read.
+  bool has_room(std::size_t record_bytes, std::size_t max_backlog_bytes) const {
+    return write_position_.load(std::memory_order_relaxed) <=
+           read_position_.load(std::memory_order_relaxed) +
+               std::min(max_backlog_bytes, capacity_bytes_ - record_bytes);
+  }
+
   void commit_record(const Reservation& reservation) {
     cell_counts_[get_cell_index(reservation.position)].store(
         static_cast<std::uint8_t>(reservation.reserved_bytes / kCellBytes), std::memory_order_release);

@@ -25,9 +25,10 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     if (!callback || fork_detector_.is_inherited())
       return backend_.submit_call(submission, options, std::move(callback));
     policy_.record_call();
-    OverloadGate* const gate = current_gate_;
-    if (gate != nullptr && gate->must_refuse_without_retry() && !options.record_timing)
-      return RetriedCallTable::make_unlisted_id(gate->refuse_without_retry(submission.method, callback));
+    if (OverloadGate* const gate = current_gate_; gate != nullptr && !options.record_timing) {
+      if (const CallId id = gate->try_refuse_without_retry(submission.method, options, callback))
+        return RetriedCallTable::make_unlisted_id(id);
+    }
     std::unique_lock lock(mutex_);
     const auto [spare_call, serial_number] = calls_.take_spare_call();
     lock.unlock();
