@@ -50,6 +50,23 @@ TEST_P(TransferOverload, ClientsThatFoundNoMemoryDoNotRepeatTheOverload) {
   EXPECT_GT(measure_goodput(1500ms, 2s), 0.7 * kCapacity);
 }
 
+using DeferredPullOverload = ControlTest;
+
+TEST_F(DeferredPullOverload, FiftyClientsKeepLinkUseful) {
+  server = &simulation.add_server([](Endpoint& endpoint) {
+    endpoint.register_method(
+        kSizedMethod, [&endpoint](ServerCall call) { respond_after(endpoint, 20ms, std::move(call)); });
+  });
+  last_client = &simulation.add_client({.thread_count = 50, .hardware = kBottleneck});
+  for (std::size_t index = 0; index < 50; ++index) {
+    workload
+        .add_stream(last_client->get_endpoint(index).open_session(server->get_address()),
+                    {32, kMessageBytes, {}})
+        .start_closed_loop(1);
+  }
+  EXPECT_GT(measure_goodput(2s, 6s), 0.8 * kCapacity);
+}
+
 TEST_P(TransferOverload, FourServerThreadsKeepLinkUseful) {
   share_link(50, {}, 4);
   start_closed_loops();

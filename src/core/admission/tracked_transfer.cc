@@ -11,9 +11,9 @@ void TransferBacklog::add_demand(std::int64_t demand) {
   demand_ += demand;
 }
 
-bool TransferBacklog::admit_transfer(TimePoint now) {
+bool TransferBacklog::admit_transfer(double expected_demand, TimePoint now) {
   const std::lock_guard lock(mutex_);
-  return limiter_.admit_work(static_cast<double>(demand_), now);
+  return limiter_.admit_work(static_cast<double>(demand_) + expected_demand, now);
 }
 
 bool TransferBacklog::is_too_long(double timeout_fraction, TimePoint now) {

@@ -13,7 +13,8 @@ class TransferBacklog {
  public:
   /// Demands are in bytes per second.
   void add_demand(std::int64_t demand);
-  bool admit_transfer(TimePoint now);
+  /// `expected_demand` is that of admitted transfers that have not started yet.
+  bool admit_transfer(double expected_demand, TimePoint now);
   /// True if it is overloaded, and needs more than `timeout_fraction` of its transfers' timeouts.
   bool is_too_long(double timeout_fraction, TimePoint now);
   void record_progress(std::size_t byte_count, Duration timeout, TimePoint now);

@@ -57,9 +57,9 @@ bool AdmissionController::has_memory_share(const ServerConnection& connection,
 }
 
 RefusalReason AdmissionController::check_backlog(const ServerConnection& connection, TransferBacklog& backlog,
-                                                 std::size_t message_bytes) const {
+                                                 std::size_t message_bytes, double expected_demand) const {
   return message_bytes <= kMaxShortTransferBytes || !connection.transfers.is_slow ||
-                 backlog.admit_transfer(now_)
+                 backlog.admit_transfer(expected_demand, now_)
              ? RefusalReason::kNone
              : RefusalReason::kTransferBacklog;
 }
@@ -79,7 +79,10 @@ RefusalReason AdmissionController::check_pull(ServerConnection& connection, Regi
     connection.transfers.is_slow = true;
     return RefusalReason::kTransferBacklog;
   }
-  return check_backlog(connection, shared_state_.pulls, method.large_response_bytes);
+  // The responses of deferred calls are not in the backlog yet.
+  const auto expected_bytes = static_cast<double>(method.deferred_call_count * method.large_response_bytes);
+  return check_backlog(connection, shared_state_.pulls, method.large_response_bytes,
+                       BacklogLimiter::compute_rate(expected_bytes, method.latest_time_remaining));
 }
 
 void AdmissionController::track_transfer(ServerConnection& connection, SideEntry& entry,

@@ -132,7 +132,7 @@ class AdmissionController {
   bool refuse_for_overload(ServerConnection& connection, const RegisteredMethod& method);
   RefusalReason check_pull(ServerConnection& connection, RegisteredMethod& method);
   RefusalReason check_backlog(const ServerConnection& connection, TransferBacklog& backlog,
-                              std::size_t message_bytes) const;
+                              std::size_t message_bytes, double expected_demand = 0) const;
   bool has_memory_share(const ServerConnection& connection, std::size_t message_bytes) const;
 
   TimePoint now_;
