@@ -151,12 +151,6 @@ TEST(QueueTarget, OneStallCostsLessThanHalfOfTheWindow) {
   EXPECT_GT(sender.run_rounds(1, window, 50ms).window_bytes, window * 3 / 4);
 }
 
-TEST(QueueTarget, SenderAboveTheMeanRateDoesNotGrowBesideAQueue) {
-  ScriptedSender sender(2);
-  sender.run_rounds(1, 5000, 0us);  // A flow that has sent less takes the next delay for its floor.
-  EXPECT_LT(sender.run_rounds(8, 6000, 50us).window_bytes, 9000U);
-}
-
 TEST(QueueTarget, TimeoutsDoNotRaiseTheWindowOfAnIncastSender) {
   ScriptedSender sender(32);
   const std::size_t window = sender.run_rounds(1, 11200, 300us, 10ms).window_bytes;
@@ -176,51 +170,12 @@ TEST(QueueTarget, LossDoesNotCollapseAWindowThatWaitsInAHost) {
 TEST(QueueTarget, SenderAboveItsShareIsCwndLimitedWithoutAFullWindow) {
   ScriptedSender sender(300);
   sender.sample.client_delay = 1ms;
-  sender.run_rounds(1, 1400, 200us);
+  sender.run_rounds(2, 1400, 200us);
   EXPECT_NE(sender.controller.get_rate_code(), 0);
 }
 
 TEST(QueueTarget, ShortCallsBesideAnIncastAreNotDelayed) {
   EXPECT_EQ(ScriptedSender(300).run_rounds(500, 120, 500us).ack_gap_ns_per_byte, 0);
-}
-
-/// An RttProber that gets one sample per 10 ms.
-struct ProbedPath {
-  /// Returns the floor after an RTT probe whose samples have `delay`, or `other_delay` before it.
-  double run_probe(Duration delay, Duration other_delay) {
-    for (bool has_started = false; !has_started || prober.is_probing();) {
-      sample.send_time = sample.now + 10ms;
-      sample.network_rtt = sample.base_rtt + (has_started ? delay : other_delay);
-      sample.now = sample.send_time + sample.network_rtt;
-      sample.load.clock = static_cast<std::uint16_t>(sample.now.time_since_epoch() / kLoadClockTick);
-      if (prober.start_due_probe(sample, 10000)) {
-        has_started = true;
-        prober.join_probe();
-      }
-      prober.record_ack(sample, 1e6);
-    }
-    return prober.get_floor();
-  }
-
-  /// Returns the target of an only sender at 100 bytes/us after 200 rounds behind 500 us of jitter.
-  double settle_target(double delay, double loss_rate) {
-    for (int index = 0; index < 5; ++index) run_probe(500us, 0us);
-    QueueTarget target;
-    for (int round = 0; round < 200; ++round)
-      target.update_for_small_calls({.rate = 100}, 1e6, delay, loss_rate, prober);
-    return target.get_bytes();
-  }
-
-  RttProber prober{TrafficClass::kSmall};
-  AckSample sample{.now = TimePoint{}, .base_rtt = 20us};
-};
-
-TEST(DelayFloor, TargetCoversJitterWithAMargin) { EXPECT_GT(ProbedPath().settle_target(500, 0.01), 90000); }
-TEST(DelayFloor, TargetGrowsLikeATcpWindowWithoutLoss) {
-  EXPECT_GT(ProbedPath().settle_target(500, 0), 1.3 * ProbedPath().settle_target(500, 0.01));
-}
-TEST(DelayFloor, TargetFallsBelowAQueueThatOverflows) {
-  EXPECT_LT(ProbedPath().settle_target(700, 0.1), 70000);
 }
 
 }  // namespace

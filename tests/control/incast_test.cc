@@ -36,6 +36,18 @@ TEST_F(IncastTransient, SendersWithOneShortCallEachSlowDownToo) {
   EXPECT_LT(compute_drop_ratio(1), 0.02);
 }
 
+TEST_F(IncastTransient, DelayThatHasEndedDoesNotPassForADeepBuffer) {
+  add_clients(1e9);
+  for (CallStream& stream : workload.streams) stream.start_closed_loop(16);
+  simulation.run_for(300ms);
+  const LinkOptions link{.latency = 10us, .faults = kStandardLoss};
+  simulation.set_default_link({.latency = 3ms, .faults = kStandardLoss});
+  simulation.run_for(100ms);
+  simulation.set_default_link(link);
+  workload.measure_interval(400ms, 200ms);
+  EXPECT_LT(compute_drop_ratio(0.25), 0.02);
+}
+
 TEST_F(IncastTransient, ShortTimeoutsOfSmallCallsDoNotShortenTheGapsOfTransfers) {
   start_server({.faults = kStandardLoss}, {.ingress_bits_per_second = 500e6});
   for (int index = 0; index < kPeerCount; ++index) add_client({1 << 20, 32, {.timeout = 60s}}).issue_call();

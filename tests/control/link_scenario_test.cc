@@ -46,6 +46,8 @@ TEST(LinkScenario, SmallCallsFollowALongerPathAtOnce) {
   EXPECT_EQ(score_scenario(get_named_scenario("longer-path-10ms", get_test_seed())).failure_fraction, 0);
 }
 
+TEST(LinkScenario, SmallCallsAreServedWhenTcpFlowsStart) { expect_goals_to_be_met("late-tcp-flows"); }
+
 TEST(LinkScenario, TransfersFindALongerPath) {
   expect_goals_to_be_met(
       make_transfer_recovery_scenario({.queue_bytes = 200'000, .sender_count = 12}, 0.4,
@@ -53,12 +55,14 @@ TEST(LinkScenario, TransfersFindALongerPath) {
 }
 
 TEST(LinkScenario, FewCallsFailAfterALinkSlowdown) {
-  CpuLoadShape shape{.peer_count = 400, .call_time = 300ns};
-  shape.load_factor = 10000 / compute_capacity(shape);
-  Scenario scenario = make_recovery_scenario(
-      shape, {.kind = IncidentKind::kLinkSlowdown, .duration = 2s, .bits_per_second = 5e6});
-  scenario.seed = get_test_seed();
-  EXPECT_LT(score_scenario(scenario).late_failure_fraction, 0.01);
+  for (const auto& [timeout, bits_per_second] : {std::pair{10ms, 5e6}, {100ms, 5e6}, {500ms, 1e6}}) {
+    CpuLoadShape shape{.peer_count = 400, .call_time = 300ns, .timeout = timeout};
+    shape.load_factor = 10000 / compute_capacity(shape);
+    Scenario scenario = make_recovery_scenario(
+        shape, {.kind = IncidentKind::kLinkSlowdown, .duration = 2s, .bits_per_second = bits_per_second});
+    scenario.seed = get_test_seed();
+    EXPECT_LT(score_scenario(scenario).late_failure_fraction, 0.01) << "timeout " << timeout.count() << " ms";
+  }
 }
 
 // The simulated socket keeps the 37,000 probes of the pause, and the server needs 200 ms for them.

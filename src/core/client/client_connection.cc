@@ -13,16 +13,10 @@ constexpr int kProbesPerValidityPeriod = 4;
 /// A destructor cannot wait for the ack of CLOSE, and a lost one delays the server's drain.
 constexpr int kFinalCloseCount = 2;
 constexpr CallError kConnectionForgotten{Status::kSessionReset, {"the server no longer has the connection"}};
-constexpr std::uint32_t kMaxCloseProbeCount = 12;
-/// After this much silence probes also ask the server for its incarnation.
-constexpr Duration kInquirySilence = std::chrono::milliseconds(10);
 /// After this much silence a connection yields its response memory. A shorter one is usually a stall.
 constexpr Duration kYieldSilence = std::chrono::milliseconds(100);
 /// A connection that has never been acked holds no call, so it is cheap to replace.
 constexpr Duration kUnconfirmedGiveUpTimeout = std::chrono::seconds(2);
-/// Queued calls are cold, so moving the backlog of an outage at once would delay the thread's other
-/// connections.
-constexpr std::size_t kMaxAdmittedBytesPerPoll = std::size_t{16} << 10;
 /// Calls that one session moves out of its queue before the next ready session has its turn.
 constexpr std::uint32_t kCallsPerSessionTurn = 32;
 /// Leaves enough sequences and packet numbers to finish the calls of the connection.
@@ -310,7 +304,8 @@ bool ClientConnection::can_admit_queued_call(TimePoint now) const {
 }
 
 void ClientConnection::admit_queued_calls(TimePoint now) {
-  const std::size_t max_bytes = link_->exchange.get_requests().get_unsent_bytes() + kMaxAdmittedBytesPerPoll;
+  // Queued calls are cold, so moving more than a batch at once would delay the thread's other connections.
+  const std::size_t max_bytes = link_->exchange.get_requests().get_unsent_bytes() + kFullBatchBytes;
   const auto has_room = [&] {
     return can_admit_queued_call(now) && link_->exchange.get_requests().get_unsent_bytes() < max_bytes;
   };
@@ -441,7 +436,7 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
     abort_connection(*reset_error_, now);
     return;
   }
-  if (state_ == State::kClosing && recovery.get_probe_count() >= kMaxCloseProbeCount) {
+  if (state_ == State::kClosing && recovery.has_outage()) {
     set_state(State::kClosed);
     return;
   }
@@ -467,7 +462,8 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
   }
   send_probe(copies_frames, now);
   // A restart shows as RESET, unless the connection's key was retired with it.
-  if (is_silent() && recovery.get_silence_duration() >= kInquirySilence + 8 * recovery.get_probe_timeout() &&
+  if (is_silent() &&
+      recovery.get_silence_duration() >= RttEstimator::compute_stall_duration(recovery.get_probe_timeout()) &&
       recovery.get_probe_count() % 8 == 0) {
     handshake_.ask_incarnation();
   }

@@ -62,14 +62,9 @@ void SendScheduler::update_client_batch_delay(TimePoint due_time, TimePoint now)
 }
 
 bool SendScheduler::is_batch_complete() const {
-  if (exchange_.get_requests().has_urgent_call()) return true;
   // Calls that did not fit the window have already waited for one batch delay.
-  if (truncated_batch_count_ == 1) return true;
-  // Sending into every sliver of window that an ack frees would give an overloaded server the
-  // shortest, and so the most expensive, batches.
-  return is_batch_full(exchange_, peer_) &&
-         get_small_pacer().get_unused_window() >=
-             std::min(exchange_.get_requests().get_unsent_bytes(), kFullBatchBytes);
+  return exchange_.get_requests().has_urgent_call() || truncated_batch_count_ == 1 ||
+         is_batch_full(exchange_, peer_);
 }
 
 // If one batch carried all of the endpoint's calls to a server with spare time, the two would take turns

@@ -13,6 +13,9 @@ inline constexpr int kIdleRounds = 4;
 /// A congested flow keeps its rate over an idle period of up to this length.
 inline constexpr Duration kMaxBurstInterval = std::chrono::seconds(1);
 
+/// Shorter times need no timer.
+inline constexpr Duration kTimerGranularity = std::chrono::microseconds(5);
+
 enum class TrafficClass : std::uint8_t { kSmall, kBulk };
 
 /// What one ack shows of one flow.
@@ -31,12 +34,14 @@ struct AckSample {
   /// These two cover the time since the previous sample. Lost packets count too.
   std::size_t acked_bytes;
   std::size_t max_bytes_in_flight;
-  /// No pacing gap may be longer. See LossRecovery::record_call_timeout.
+  /// Bounds every gap of the flow. See LossRecovery::record_call_timeout.
   Duration max_wait = Duration::max();
   /// Of the endpoint with more cwnd-limited flows.
   LinkLoad load;
   /// An upper estimate of the server's active connections.
   int client_count;
+  /// See RttEstimator::record_sample.
+  bool has_rtt_collapsed = false;
 };
 
 enum class PathDirection : std::uint8_t { kToServer, kToClient };

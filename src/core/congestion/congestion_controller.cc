@@ -18,7 +18,6 @@ constexpr double kMaxDelayIncrease = 2.5;
 
 /// A flow moves toward the mean rate by up to this part of its window per round.
 constexpr double kFairnessGain = 0.4;
-constexpr double kMaxFairnessStep = 2000;
 /// Within this ratio, the rounding of the mean rate would move all flows in one direction.
 constexpr double kFairnessTolerance = 1.12;
 /// While the queue is below this part of the target, each round adds kAcceleration to the relative growth.
@@ -36,12 +35,10 @@ constexpr double kSparseBytes = 3 * kDatagramBytes;
 
 constexpr double kProbeRateFactor = 0.66;
 
-/// The parts of the window that a flow must use to count as cwnd-limited, and for the window to grow.
-constexpr double kLimitedFraction = 0.8;
-constexpr double kGrowthFraction = 0.5;
+/// A flow that uses this part of its window counts as cwnd-limited for kLimitedRounds, and its window may
+/// grow.
+constexpr double kLimitedFraction = 0.5;
 constexpr double kLimitedRounds = 8;
-/// The loss of one synchronized burst says less about the next.
-constexpr double kIdleLossFactor = 0.5;
 constexpr double kMaxSmoothingWeight = 0.5;
 constexpr double kSmoothingBytes = 11200;
 
@@ -52,27 +49,24 @@ constexpr double kMaxWindow = 64e6;
 /// All senders together keep about 11 Mbit/s under any loss.
 constexpr double kMaxAckGapPerSender = 1000;
 constexpr double kPacingGain = 1.15;
-/// A burst is some pacing time plus a part of the flow's target, or else a part of the link's.
-constexpr double kSmallBurstTime = 3;
+/// A burst is kBurstTime plus a part of the flow's target, or else a part of the link's.
 constexpr double kBurstTargetFraction = 0.25;
 constexpr double kBurstLinkFraction = 0.125;
 /// A limit that one datagram exhausts, even if it is not full.
 constexpr double kSingleDatagramBytes = 700;
-constexpr double kGsoBatchBytes = 65536;
 
 constexpr double kServerDelayTarget = 3000;
 /// Small calls wait behind bulk data in the socket of either host.
 constexpr double kBulkHostDelayTarget = 200;
-/// Shorter batches would cost a busy server more per call.
-constexpr double kMinServerWindow = 11200;
-/// The sum of many such windows would hold a queue at which the server refuses every call.
-constexpr double kSharedMinServerWindow = 840000;
 /// A full GSO batch of bulk costs a busy server little.
 constexpr double kMinBulkServerWindow = 90000;
 /// The share is of the whole link, but a server with many clients queues their data in many sockets.
 constexpr double kClientsPerSocket = 16;
 /// The rate at which the limit of the socket's queue counts the path.
 constexpr double kFastLinkRate = 4000;
+
+/// Returns the rounds with a short queue after which a window doubles in each.
+constexpr double count_doubling_rounds() { return kAccelerationDelayRounds + 1 / kAcceleration; }
 
 /// Returns one over the effective number of cwnd-limited flows.
 double compute_unit_share(const LinkLoad& load) {
@@ -88,9 +82,7 @@ CongestionController::CongestionController(TrafficClass traffic_class, std::uint
       window_(kInitialWindow),
       server_window_(kMaxWindow),
       socket_queue_limit_(kMaxWindow),
-      used_bytes_(kInitialWindow),
-      // A new flow doubles its window each round.
-      short_queue_rounds_(kAccelerationDelayRounds + 1 / kAcceleration),
+      short_queue_rounds_(count_doubling_rounds()),
       prober_(traffic_class) {
   publish_window();
 }
@@ -111,6 +103,15 @@ bool CongestionController::continue_incast(TimePoint now) {
   return true;
 }
 
+void CongestionController::restart_flow(const AckSample& sample) {
+  ack_gap_ = 0;
+  short_queue_rounds_ = count_doubling_rounds();
+  round_time_ = to_microseconds(sample.network_rtt);
+  losses_.clear_rates();
+  prober_.discard_measurements();
+  pacer_.limits.probe_end_time = {};
+}
+
 void CongestionController::record_ack(AckSample sample) {
   sample.base_rtt = prober_.update_base_rtt(sample);
   if (round_.start_time == TimePoint{}) [[unlikely]] {
@@ -119,6 +120,9 @@ void CongestionController::record_ack(AckSample sample) {
     const double share = std::min(1.0 / sample.client_count, compute_unit_share(sample.load));
     window_ = initial_window_ = std::clamp(share * kSharedInitialWindow, kDatagramBytes, kInitialWindow);
   }
+  if (sample.has_rtt_collapsed) [[unlikely]]
+    restart_flow(sample);
+  pacer_.limits.max_gap = sample.max_wait;
   ack_time_ = sample.now;
   smoothed_rtt_ = sample.smoothed_rtt;
   round_.network_rtt_sum += sample.network_rtt;
@@ -128,7 +132,7 @@ void CongestionController::record_ack(AckSample sample) {
   round_.max_bytes_in_flight = std::max(round_.max_bytes_in_flight, sample.max_bytes_in_flight);
 
   if (sample.send_time >= round_.start_time) complete_round(sample);
-  if (prober_.start_due_probe(sample, round_time_)) join_probe();
+  if (prober_.start_due_probe(sample, round_time_, is_incast())) join_probe();
   prober_.record_ack(sample, get_max_delay());
   pacer_.apply_ack_gap(sample.acked_bytes, sample.now);
 }
@@ -139,8 +143,8 @@ void CongestionController::complete_round(const AckSample& sample) {
       ack_gap_ > 0 && !has_been_idle_ ? window_ : static_cast<double>(round_.max_bytes_in_flight);
   update_share(sample);
   update_cwnd_limited_state(was_idle, used_bytes);
-  update_target(used_bytes, sample.client_count);
-  scale_rate(compute_rate_factor(used_bytes >= kGrowthFraction * window_), compute_max_ack_gap(sample));
+  update_target(sample.client_count);
+  scale_rate(compute_rate_factor(used_bytes >= kLimitedFraction * window_), compute_max_ack_gap(sample));
   update_server_window(sample);
   publish_limits();
   round_ = {.start_time = sample.now};
@@ -161,10 +165,10 @@ bool CongestionController::measure_round(const AckSample& sample) {
   const double cycle_time = std::max(1.0, to_microseconds(sample.now - sample.send_time) + ack_gap_);
   double duration = std::max(1.0, to_microseconds(elapsed));
   bool was_idle = has_been_idle_ && duration > kIdleRounds * cycle_time;
-  if (was_idle) losses_.scale_rates(elapsed < kMaxBurstInterval ? kIdleLossFactor : 0);
+  if (was_idle) losses_.clear_rates();
+  busy_round_count_ = was_idle ? 0 : busy_round_count_ + 1;
   losses_.record_round(deliveries_);
   if (was_idle) {
-    has_paused_since_probe_ = true;
     if (elapsed < kMaxBurstInterval && (limited_rounds_ > 0 || is_lossy())) {
       // The next burst meets the same senders, so it continues the previous one.
       was_idle = has_been_idle_ = !is_lossy();
@@ -207,31 +211,31 @@ void CongestionController::update_cwnd_limited_state(bool was_idle, double used_
   const bool is_window_full = used_bytes >= kLimitedFraction * std::min(window_, server_window_) ||
                               (window_ <= kDatagramBytes && is_lossy());
   // A sender whose processor is the limit can overflow a queue without ever filling its window.
-  const double limit =
-      share_.fraction < kIncastShare ? share_.fraction * kBaseTargetBytes : target_.get_bytes();
-  const bool exceeds_share = !has_been_idle_ && used_bytes >= kSingleDatagramBytes && rate_ * delay_ > limit;
-  if (!was_idle && (is_window_full || exceeds_share)) {
+  const bool exceeds_target =
+      !has_been_idle_ && used_bytes >= kSingleDatagramBytes && rate_ * delay_ > target_.get_needed_bytes();
+  limited_round_count_ = limited_rounds_ > 0 ? limited_round_count_ + 1 : 0;
+  if (!was_idle && (is_window_full || exceeds_target)) {
     limited_rounds_ = kLimitedRounds;
   } else if (limited_rounds_ > 0 && !prober_.is_probing()) {
     --limited_rounds_;
   }
 }
 
-void CongestionController::update_target(double used_bytes, int client_count) {
-  const double previous_used_bytes = std::exchange(used_bytes_, used_bytes);
+void CongestionController::update_target(int client_count) {
   if (traffic_class_ == TrafficClass::kBulk) {
     // A lone transfer, or one of few clients, causes the hosts' delay itself.
     const double host_delay =
         client_count > kClientsPerSocket ? (1 - share_.fraction) * smoothed_host_delay_ : 0;
     target_.update_for_transfers(share_, base_rtt_, delivery_rate_, host_delay, prober_);
   } else {
-    // A flow that used less than half of its target has not caused the delay, unless it is one of an incast.
-    if (share_.fraction < kIncastShare || losses_.get_mean_rate() > kMaxRandomLossRate) {
+    // A flow that kept up with its load has not caused the delay, unless it is one of an incast. A step in
+    // the delay fills the window at once, and only the next round shows all of it.
+    if (is_incast() || losses_.get_mean_rate() > kMaxRandomLossRate) {
       prober_.discard_provisional_floor();
-    } else if (previous_used_bytes <= share_.fraction * kBaseTargetBytes / 2) {
+    } else if (limited_round_count_ <= 1) {
       prober_.set_provisional_floor(compute_round_delay());
     }
-    target_.update_for_small_calls(share_, window_, delay_, losses_.get_current_rate(), prober_);
+    target_.update_for_small_calls(share_, delay_, losses_.get_current_rate() > kOverflowLossRate, prober_);
   }
   target_delay_ = target_.get_bytes() / share_.rate;
 }
@@ -240,8 +244,10 @@ double CongestionController::get_max_delay() const {
   return kMaxDelayIncrease * std::max({target_delay_, delay_, 1.0});
 }
 
+bool CongestionController::is_accelerating() const { return short_queue_rounds_ > kAccelerationDelayRounds; }
+
 double CongestionController::compute_rate_factor(bool is_window_used) {
-  const double growth = prober_.is_probing() ? 0 : compute_growth(is_window_used);
+  const double growth = prober_.is_probing() && !is_accelerating() ? 0 : compute_growth(is_window_used);
   const bool has_queue = get_own_queue_bytes() > share_.fraction * kBaseTargetBytes;
   const double loss_rate = losses_.get_current_rate();
   if (loss_rate <= (has_queue ? kOverflowLossRate : kMaxRandomLossRate)) {
@@ -273,12 +279,8 @@ double CongestionController::compute_growth(bool is_window_used) {
   // Without a queue, the slower flows have other limits, and would not use what this one gave up.
   const double surplus =
       is_queue_short ? 0 : std::max(0.0, 1 - kFairnessTolerance / std::min(allowed_ratio, delivery_ratio));
-  // Each flow measures its own target, so a larger one does not entitle it to more than the mean
-  // rate.
-  double free_bytes = target_.get_bytes() - rate_ * delay_;
-  if (surplus > 0) free_bytes = std::min(free_bytes, 0.0);
-  const double fairness_step = std::min(kFairnessGain * window_, kMaxFairnessStep) * (deficit - surplus);
-  return (kGain * free_bytes + fairness_step) / window_ +
+  const double free_bytes = target_.get_bytes() - rate_ * delay_;
+  return kGain * free_bytes / window_ + kFairnessGain * (deficit - surplus) +
          kAcceleration * std::max(0.0, short_queue_rounds_ - kAccelerationDelayRounds) /
              std::max(0.5, delivery_ratio);
 }
@@ -288,7 +290,7 @@ double CongestionController::compute_max_ack_gap(const AckSample& sample) const 
   // The link's total rate includes bytes that were lost later, and its mean rate does not.
   const double sender_count =
       std::max<double>(sample.client_count, (1 - losses_.get_mean_rate()) / share_.fraction);
-  return std::min(to_microseconds(sample.max_wait), kMaxAckGapPerSender * sender_count);
+  return kMaxAckGapPerSender * sender_count;
 }
 
 // Below one datagram per round trip, the window stays and a gap follows each ack.
@@ -304,7 +306,7 @@ void CongestionController::scale_rate(double factor, double max_ack_gap) {
 void CongestionController::update_server_window(const AckSample& sample) {
   double delay = to_microseconds(round_.ack_delay_sum) / round_.sample_count;
   double target_delay = kServerDelayTarget;
-  double min_window = std::min(share_.fraction * kSharedMinServerWindow, kMinServerWindow);
+  double min_window = 0;
   if (traffic_class_ == TrafficClass::kBulk) {
     delay += to_microseconds(sample.client_delay);
     target_delay = kBulkHostDelayTarget;
@@ -322,9 +324,9 @@ void CongestionController::update_server_window(const AckSample& sample) {
                               std::max(min_window, 2 * kDatagramBytes), kMaxWindow);
 }
 
-// A flow that pauses keeps up with its load, so it gains nothing from an RTT probe.
+// A flow that pauses or accelerates has no standing queue, so it gains nothing from an RTT probe.
 void CongestionController::join_probe() {
-  if (std::exchange(has_paused_since_probe_, false) || limited_rounds_ == 0) return;
+  if (limited_rounds_ == 0 || busy_round_count_ < kLimitedRounds || is_accelerating()) return;
   pacer_.limits.probe_gap_ns_per_byte = 1000 / (kProbeRateFactor * delivery_rate_);
   pacer_.limits.probe_end_time = prober_.join_probe();
 }
@@ -343,11 +345,10 @@ void CongestionController::publish_limits() {
 
   const double target_bytes = target_.get_bytes();
   const double pacing_rate = kPacingGain * window_ / base_rtt_;
-  const double burst_time = traffic_class_ == TrafficClass::kBulk ? kBulkBurstTime : kSmallBurstTime;
   SendLimits& limits = pacer_.limits;
   limits.burst_bytes = static_cast<std::size_t>(
-      std::max({limited_rounds_ > 0 ? kSingleDatagramBytes : kGsoBatchBytes,
-                kBurstTargetFraction * target_bytes + burst_time * pacing_rate,
+      std::max({limited_rounds_ > 0 ? kSingleDatagramBytes : kMaxWindow,
+                kBurstTargetFraction * target_bytes + kBurstTime * pacing_rate,
                 kBurstLinkFraction * (target_bytes / share_.fraction - kBaseTargetBytes)}));
   limits.send_gap_ns_per_byte = 1000 / pacing_rate;
   limits.ack_gap_ns_per_byte = ack_gap_ * (1000 / kDatagramBytes);

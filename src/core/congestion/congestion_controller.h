@@ -40,7 +40,7 @@ class CongestionController {
   std::uint8_t take_rate_code() { return std::exchange(has_resumed_, false) ? kResumedRateCode : rate_code_; }
   /// Returns the loss rate, or zero if it may be that of an incast or has too few samples.
   double get_path_loss_rate() const {
-    return losses_.has_full_sample() && share_.fraction >= kIncastShare ? losses_.get_mean_rate() : 0;
+    return losses_.has_full_sample() && !is_incast() ? losses_.get_mean_rate() : 0;
   }
   Pacer& get_pacer() { return pacer_; }
   const Pacer& get_pacer() const { return pacer_; }
@@ -58,13 +58,15 @@ class CongestionController {
   };
 
   bool continue_incast(TimePoint now);
+  /// Discards the state that describes a congestion which has ended.
+  void restart_flow(const AckSample& sample);
   void complete_round(const AckSample& sample);
   /// Returns true if the flow was idle for most of the round, except between synchronized bursts that
   /// overflow a queue.
   bool measure_round(const AckSample& sample);
   void update_share(const AckSample& sample);
   void update_cwnd_limited_state(bool was_idle, double used_bytes);
-  void update_target(double used_bytes, int client_count);
+  void update_target(int client_count);
   double compute_rate_factor(bool is_window_used);
   /// Returns the relative change of the rate that the delay and fairness call for.
   double compute_growth(bool is_window_used);
@@ -75,6 +77,8 @@ class CongestionController {
   void publish_window();
   void publish_limits();
 
+  bool is_incast() const { return share_.fraction < kIncastShare; }
+  bool is_accelerating() const;
   bool is_lossy() const { return losses_.get_mean_rate() > kOverflowLossRate; }
   /// Returns the mean network round-trip time of the round, less `base_rtt_`.
   double compute_round_delay() const;
@@ -90,7 +94,6 @@ class CongestionController {
   bool has_been_idle_ = false;
   bool is_idle_while_limited_ = false;
   bool has_resumed_ = false;
-  bool has_paused_since_probe_ = false;
   TimePoint ack_time_;
   Duration smoothed_rtt_{};
   Round round_;
@@ -113,8 +116,6 @@ class CongestionController {
   double host_delay_ = 0;
   /// Includes lost bytes.
   double rate_ = 0;
-  /// The part of the window that was in use.
-  double used_bytes_;
   LinkShare share_;
   /// The delay at which a flow at the rate of `share_` reaches its target.
   double target_delay_ = 1000;
@@ -129,6 +130,10 @@ class CongestionController {
   double short_queue_rounds_;
   /// The flow counts as cwnd-limited for this many more rounds.
   double limited_rounds_ = 0;
+  /// The numbers of consecutive rounds before the latest in which the flow was cwnd-limited, and since it was
+  /// idle.
+  double limited_round_count_ = 0;
+  double busy_round_count_ = 0;
   LossRateEstimator losses_;
   RttProber prober_;
   QueueTarget target_;

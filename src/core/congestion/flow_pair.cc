@@ -3,8 +3,6 @@
 namespace crpc::detail {
 namespace {
 
-/// Eight rate codes are a factor of two.
-constexpr int kLoadHysteresisCodes = 6;
 /// Bulk data in flight beyond the bandwidth-delay product waits in the receiver's socket, ahead of small
 /// calls. Three full batches keep both processors busy.
 constexpr double kBulkQueueBytes = 3 * 62000;
@@ -23,7 +21,7 @@ void FlowPair::record_ack(TrafficClass traffic_class, AckSample sample) {
   const LinkLoad load = client_link_.update_load(sample.now);
   const int difference = std::max(0, load.total_rate - load.mean_rate) -
                          std::max(0, sample.load.total_rate - sample.load.mean_rate);
-  if (std::abs(difference) > kLoadHysteresisCodes) uses_client_load_ = difference > 0;
+  if (difference != 0) uses_client_load_ = difference > 0;
   if (uses_client_load_) sample.load = load;
 
   if (bulk_) {

@@ -25,8 +25,8 @@ class LossRateEstimator {
       current_rate_ = std::max(current_rate_, rate);
     }
   }
-  void scale_rates(double factor) {
-    for (Average& average : averages_) average.rate = average.rate < 1e-4 ? 0 : factor * average.rate;
+  void clear_rates() {
+    for (Average& average : averages_) average.rate = 0;
   }
 
   bool has_full_sample() const { return averages_[0].sample_count == kMaxSampleCount; }

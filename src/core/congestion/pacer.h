@@ -18,6 +18,8 @@ struct SendLimits {
   /// Until `probe_end_time`, this gap follows each byte that is sent.
   double probe_gap_ns_per_byte = 0;
   TimePoint probe_end_time;
+  /// Bounds each gap after an ack or during an RTT probe.
+  Duration max_gap = Duration::max();
 };
 
 /// Applies the SendLimits of one flow: counts its bytes in flight, and spaces its departures.
@@ -31,11 +33,11 @@ class Pacer {
     const std::size_t cost_bytes = byte_count + kPacketHeaderBytes;
     bytes_in_flight_ += cost_bytes;
     max_bytes_in_flight_ = std::max(max_bytes_in_flight_, bytes_in_flight_);
-    const TimePoint start_time = std::max(departure_time_, now - kPacingCredit);
+    const TimePoint start_time = std::max(departure_time_, now - kTimerGranularity);
     departure_time_ = start_time + compute_gap(limits.send_gap_ns_per_byte, cost_bytes);
     if (now < limits.probe_end_time) [[unlikely]] {
       // A limit at the end of the RTT probe itself would release all senders at once.
-      const TimePoint probe_time = start_time + compute_gap(limits.probe_gap_ns_per_byte, cost_bytes);
+      const TimePoint probe_time = start_time + compute_bounded_gap(limits.probe_gap_ns_per_byte, cost_bytes);
       departure_time_ =
           std::max(departure_time_, std::min(probe_time, now + 2 * (limits.probe_end_time - now)));
     }
@@ -46,13 +48,14 @@ class Pacer {
   void apply_ack_gap(std::size_t acked_bytes, TimePoint now) {
     if (limits.ack_gap_ns_per_byte == 0) return;
     const Duration gap =
-        compute_gap(limits.ack_gap_ns_per_byte, std::min(acked_bytes, 2 * limits.window_bytes));
+        compute_bounded_gap(limits.ack_gap_ns_per_byte, std::min(acked_bytes, 2 * limits.window_bytes));
     departure_time_ = std::max(departure_time_, now + gap / 2 + add_jitter(gap / 2));
   }
   /// After an idle period the flow waits for a random part of its ack gap, because the senders of an incast
   /// often resume together.
   void apply_restart_gap(TimePoint now) {
-    const Duration gap = compute_gap(limits.ack_gap_ns_per_byte, static_cast<std::size_t>(kDatagramBytes));
+    const Duration gap =
+        compute_bounded_gap(limits.ack_gap_ns_per_byte, static_cast<std::size_t>(kDatagramBytes));
     departure_time_ = std::max(departure_time_, now + add_jitter(gap) - gap / 2);
   }
   std::size_t take_max_bytes_in_flight() { return std::exchange(max_bytes_in_flight_, 0); }
@@ -73,11 +76,11 @@ class Pacer {
   SendLimits limits;
 
  private:
-  /// Shorter gaps need no timer.
-  static constexpr Duration kPacingCredit = std::chrono::microseconds(5);
-
   static Duration compute_gap(double ns_per_byte, std::size_t byte_count) {
     return Duration(static_cast<Duration::rep>(ns_per_byte * static_cast<std::uint32_t>(byte_count)));
+  }
+  Duration compute_bounded_gap(double ns_per_byte, std::size_t byte_count) const {
+    return std::min(compute_gap(ns_per_byte, byte_count), limits.max_gap);
   }
 
   std::minstd_rand jitter_source_;

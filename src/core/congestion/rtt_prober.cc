@@ -17,18 +17,22 @@ constexpr double kMinPathChange = 1000;
 
 }  // namespace
 
-bool RttProber::start_due_probe(const AckSample& sample, double round_time) {
+bool RttProber::start_due_probe(const AckSample& sample, double round_time, bool is_incast) {
   max_round_time_ = std::max(max_round_time_, round_time);
   const std::uint16_t clock = sample.load.clock;
   const unsigned changed_bits = clock ^ std::exchange(clock_, clock).value_or(clock);
   if (changed_bits < kMinPeriodTicks || is_probing()) return false;
   const double min_ticks = kMinRoundsPerPeriod * max_round_time_ / to_microseconds(kLoadClockTick);
-  const unsigned period_ticks =
+  const unsigned full_ticks =
       std::bit_ceil(static_cast<unsigned>(std::clamp(min_ticks, kMinPeriodTicks, kMaxPeriodTicks)));
+  const unsigned period_ticks = is_incast || follows_path_
+                                    ? full_ticks
+                                    : std::clamp<unsigned>(2 * period_ticks_, kMinPeriodTicks, full_ticks);
   if (changed_bits < period_ticks) return false;
+  period_ticks_ = period_ticks;
 
   const TimePoint start_time = sample.now - (clock & (period_ticks - 1)) * kLoadClockTick;
-  const double duration = kProbeFraction * std::clamp<double>(min_ticks, period_ticks, 4.0 * period_ticks) *
+  const double duration = kProbeFraction * std::clamp<double>(min_ticks, full_ticks, 4.0 * full_ticks) *
                           to_microseconds(kLoadClockTick);
   sample_start_time_ = start_time + from_microseconds(kSettlingFraction * duration);
   end_time_ = start_time + from_microseconds(duration);

@@ -23,7 +23,10 @@ class RttProber {
     return std::max(path_rtt_, sample.base_rtt);
   }
   /// `round_time` is how long the senders take to respond to a change. Returns true if a probe starts.
-  bool start_due_probe(const AckSample& sample, double round_time);
+  ///
+  /// For small calls the period at most doubles from one probe to the next, so a new delay is measured soon.
+  /// In an incast the periods would then differ, and each sender would take the others' queue for its floor.
+  bool start_due_probe(const AckSample& sample, double round_time, bool is_incast);
   /// The flow slows down until the returned end of the probe that has just started. Otherwise the delay may
   /// be its own queue, so the probe can only lower the floor.
   TimePoint join_probe() {
@@ -36,10 +39,15 @@ class RttProber {
     min_rtt_ = std::min(min_rtt_, sample.network_rtt);
     if (is_probing()) record_probe_sample(sample, max_delay);
   }
-  /// The flow sent too little to cause `delay`, which therefore is the floor until a probe has measured it.
+  /// The flow kept up with its load before `delay` arose, so that is the floor until a probe has measured it.
   void set_provisional_floor(double delay) {
     floor_ = delay;
     is_floor_provisional_ = true;
+  }
+  /// Ends the current probe, and discards what earlier ones measured.
+  void discard_measurements() {
+    floor_ = standing_delay_ = max_round_time_ = 0;
+    end_time_ = {};
   }
   void discard_provisional_floor() {
     if (std::exchange(is_floor_provisional_, false)) floor_ = 0;
@@ -63,6 +71,8 @@ class RttProber {
   /// short.
   double max_round_time_ = 0;
   std::optional<std::uint16_t> clock_;
+  /// Of the latest probe.
+  unsigned period_ticks_ = 0;
   bool follows_path_;
   bool is_floor_provisional_ = false;
 

@@ -19,8 +19,6 @@ constexpr Duration kProbeSpacing = std::chrono::microseconds(2);
 constexpr int kProbeMarginDivisor = 6;
 /// A longer delay comes from a pause or a clock jump. As a first sample it would stall every timer.
 constexpr Duration kMaxDelaySample = std::chrono::milliseconds(250);
-/// Even heavy congestion rarely drops this many probes in a row.
-constexpr std::uint32_t kOutageProbeCount = 8;
 constexpr int kMaxPeerOrder = 13;
 
 }  // namespace
@@ -88,7 +86,7 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, Time
     unsampled = {unsampled.byte_count + packet.cost_bytes, packet.send_time};
   }
   largest_acked_ = acked;
-  if (probe_count_ >= kOutageProbeCount) outage_end_time_ = arrival_time;
+  if (has_outage()) outage_end_time_ = arrival_time;
   probe_count_ = 0;
   silence_duration_ = {};
   if (acked >= first_packet_number_) {
@@ -108,7 +106,7 @@ void LossRecovery::record_rtt_sample(const SentPacket& packet, const AckHeader& 
   statistics_.round_trip_time.record_duration(rtt);
   const Duration network_rtt = std::min(rtt - ack_delay, kMaxDelaySample);
   ack_delay = std::min(ack_delay, kMaxDelaySample);
-  rtt_.record_sample(network_rtt + ack_delay, network_rtt, arrival_time);
+  const bool has_collapsed = rtt_.record_sample(network_rtt + ack_delay, network_rtt, arrival_time);
   pending_sample_ = AckSample({.now = arrival_time,
                                .network_rtt = network_rtt,
                                .base_rtt = rtt_.get_base_rtt(),
@@ -116,7 +114,8 @@ void LossRecovery::record_rtt_sample(const SentPacket& packet, const AckHeader& 
                                .ack_delay = ack_delay,
                                .client_delay = std::max(Duration::zero(), now - arrival_time),
                                .load = ack.load,
-                               .client_count = client_count_});
+                               .client_count = client_count_,
+                               .has_rtt_collapsed = has_collapsed});
 }
 
 void LossRecovery::apply_sample() {

@@ -96,6 +96,8 @@ class LossRecovery {
   bool is_silent() const {
     return probe_count_ >= kSilentProbeCount && silence_duration_ >= kSilentProbeCount * get_probe_timeout();
   }
+  /// Even heavy congestion rarely drops this many probes in a row.
+  bool has_outage() const { return probe_count_ >= kOutageProbeCount; }
   /// Returns the sum of the timeouts of those probes. A pause of the client does not add to it.
   Duration get_silence_duration() const { return silence_duration_; }
   /// Returns when the latest acked packet was sent, or TimePoint{}.
@@ -116,6 +118,7 @@ class LossRecovery {
 
  private:
   static constexpr std::uint32_t kSilentProbeCount = 3;
+  static constexpr std::uint32_t kOutageProbeCount = 12;
 
   struct SentPacket {
     TimePoint send_time;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "crpc/types.h"
+#include "core/congestion/ack_sample.h"
 
 namespace crpc::detail {
 
@@ -12,10 +12,15 @@ class RttEstimator {
   /// `initial_rtt` applies until the first sample.
   explicit RttEstimator(Duration initial_rtt) : smoothed_(initial_rtt), variation_(initial_rtt / 2) {}
 
-  /// `network_rtt` is `rtt` less the time spent in the server.
-  void record_sample(Duration rtt, Duration network_rtt, TimePoint now) {
-    // The estimate also restarts if it began with a stall, which smoothing would take 50 samples to forget.
-    if (current_minimum_ == Duration::max() || smoothed_ > kMinStallDuration + 8 * rtt) {
+  /// Returns the shortest delay that counts as a stall on a path with `rtt`.
+  static Duration compute_stall_duration(Duration rtt) { return kMinStallDuration + 8 * rtt; }
+
+  /// `network_rtt` is `rtt` less the time spent in the server. Returns true if the round-trip time has
+  /// collapsed, because a stall or a slowdown has ended. Smoothing would take 50 samples to forget that.
+  bool record_sample(Duration rtt, Duration network_rtt, TimePoint now) {
+    const bool is_first = current_minimum_ == Duration::max();
+    const bool has_collapsed = !is_first && smoothed_ > compute_stall_duration(rtt);
+    if (is_first || has_collapsed) {
       smoothed_ = rtt;
       variation_ = rtt / 2;
     }
@@ -33,17 +38,19 @@ class RttEstimator {
       period_end_time_ = now + kMinimumPeriod;
     }
     current_minimum_ = std::min(current_minimum_, network_rtt);
+    return has_collapsed;
   }
 
   Duration get_smoothed_rtt() const { return smoothed_; }
   Duration get_base_rtt() const { return std::min({current_minimum_, previous_minimum_, smoothed_}); }
-  Duration get_probe_timeout() const { return smoothed_ + smoothed_ / 4 + 4 * variation_ + kTimerMargin; }
+  Duration get_probe_timeout() const {
+    return smoothed_ + smoothed_ / 4 + 4 * variation_ + kTimerGranularity;
+  }
 
  private:
   /// The base round-trip time follows any route change within two periods.
   static constexpr Duration kMinimumPeriod = std::chrono::seconds(5);
   static constexpr Duration kMinStallDuration = std::chrono::milliseconds(10);
-  static constexpr Duration kTimerMargin = std::chrono::microseconds(3);
 
   Duration smoothed_;
   Duration variation_;

@@ -100,6 +100,24 @@ Scenario make_longer_path(Duration added_rtt) {
   return scenario;
 }
 
+/// Eight flows fill a queue of 8 ms, beside calls that need four fifths of an equal share of the link.
+Scenario make_late_tcp_flows() {
+  Scenario scenario = make_empty_scenario();
+  scenario.link = {};
+  scenario.hub_hardware.ingress_bits_per_second = 1e9;
+  scenario.hub_hardware.ingress_queue_bytes = 1'000'000;
+  scenario.tcp_flow_count = 8;
+  scenario.tcp_start_time = 300ms;
+  scenario.groups = {{.role = Role::kBystander,
+                      .shape = {272, 272, {.timeout = 200ms}},
+                      .call_rate = 31000,
+                      .sessions_per_peer = 64}};
+  scenario.warmup = 200ms;
+  scenario.duration = 2s;
+  scenario.targets = {.is_below_capacity = true};
+  return scenario;
+}
+
 }  // namespace
 
 std::vector<Scenario> list_named_scenarios(std::uint64_t seed) {
@@ -136,6 +154,7 @@ std::vector<Scenario> list_named_scenarios(std::uint64_t seed) {
                                                                         .background_fraction = 0.25}));
   add_scenario("longer-path-2ms", make_longer_path(2ms));
   add_scenario("longer-path-10ms", make_longer_path(10ms));
+  add_scenario("late-tcp-flows", make_late_tcp_flows());
   return scenarios;
 }
 

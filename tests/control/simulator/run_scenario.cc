@@ -14,8 +14,8 @@ class ScenarioRun {
  public:
   ScenarioRun(const Scenario& scenario, const Tracer& tracer) : scenario_(scenario), tracer_(tracer) {
     record_.calls.resize(scenario.groups.size());
-    for (int index = 0; index < scenario.tcp_flow_count; ++index)
-      tcp_flows_.emplace_back(simulation_, hub_, scenario.rtt, scenario.link.faults.loss, workload_.random);
+    if (scenario.tcp_flow_count > 0)
+      simulation_.schedule_task(scenario.tcp_start_time, [this] { start_tcp_flows(); });
     for (std::size_t index = 0; index < scenario.groups.size(); ++index)
       add_group(scenario.groups[index], record_.calls[index]);
     set_links(0s);
@@ -41,6 +41,11 @@ class ScenarioRun {
     Node* node = nullptr;
     Duration rtt{};
   };
+
+  void start_tcp_flows() {
+    for (int index = 0; index < scenario_.tcp_flow_count; ++index)
+      tcp_flows_.emplace_back(simulation_, hub_, scenario_.rtt, scenario_.link.faults.loss, workload_.random);
+  }
 
   void start_stream(CallStream& stream, Endpoint& client, const CallGroup& group) {
     const double call_rate = group.call_rate / group.peer_count / group.sessions_per_peer;

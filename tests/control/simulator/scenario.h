@@ -101,6 +101,7 @@ struct Scenario {
   LinkOptions link{};
   /// CUBIC flows into the hub's ingress port.
   int tcp_flow_count = 0;
+  Duration tcp_start_time{};
   std::vector<CallGroup> groups{};
   std::optional<Stalls> stalls{};
   std::optional<Incident> incident{};
