@@ -44,8 +44,10 @@ struct CallParameters {
     return static_cast<std::uint16_t>((exponent << kMantissaBits) | (value >> exponent));
   }
   /// Rounds down further to match kDiscardFlag in `flags`. Without any time remaining, that flag is not set.
+  /// Neither is it beyond the longest time that the code can state, where the server's deadline is too early.
   static std::uint16_t encode_budget(Duration remaining_time, std::uint16_t flags) {
     const unsigned code = encode_budget(remaining_time);
+    if (code == encode_budget(Duration::max())) flags &= static_cast<std::uint16_t>(~kDiscardFlag);
     return static_cast<std::uint16_t>((code - std::min(code, (code ^ flags) & kDiscardFlag)) |
                                       (flags & (kTimingFlag | kMetadataFlag)));
   }
