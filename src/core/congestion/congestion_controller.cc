@@ -235,7 +235,10 @@ void CongestionController::update_target(int client_count) {
     } else if (limited_round_count_ <= 1) {
       prober_.set_provisional_floor(compute_round_delay());
     }
-    target_.update_for_small_calls(share_, delay_, losses_.get_current_rate() > kOverflowLossRate, prober_);
+    // A probe that did not empty the queue of an incast has measured that queue.
+    const bool has_overflow = losses_.get_current_rate() > kOverflowLossRate;
+    if (is_incast() && has_overflow) prober_.set_provisional_floor(0);
+    target_.update_for_small_calls(share_, delay_, has_overflow, prober_);
   }
   target_delay_ = target_.get_bytes() / share_.rate;
 }

@@ -41,11 +41,12 @@ class QueueTarget {
 
   /// Small calls must be served beside TCP, so they allow for all delay that a lower rate would not remove.
   /// Single datagrams cost hosts the most per byte, and each loss needs a PTO, so behind a deep buffer they
-  /// allow for a few more. The longest queue shows the buffer's size, and so does one that overflows.
+  /// allow for a few more. The longest queue shows the buffer's size, until a short one overflows.
   void update_for_small_calls(const LinkShare& share, double delay, bool has_overflow,
                               const RttProber& prober) {
     const double link_queue_bytes = share.rate * delay / share.fraction;
-    buffer_bytes_ = has_overflow ? link_queue_bytes : std::max(buffer_bytes_, link_queue_bytes);
+    buffer_bytes_ =
+        has_overflow && link_queue_bytes < kShortBuffer ? 0 : std::max(buffer_bytes_, link_queue_bytes);
     const double base_bytes = share.fraction * kBaseTargetBytes;
     const double spare_bytes = share.fraction * kBufferFraction * (buffer_bytes_ - kShortBuffer);
     needed_bytes_ = base_bytes + kFloorFactor * share.rate * prober.get_floor();
@@ -63,10 +64,10 @@ class QueueTarget {
   static constexpr double kBulkRttFraction = 0.1;
 
   /// The multiple of the delay floor that the target covers.
-  static constexpr double kFloorFactor = 2;
+  static constexpr double kFloorFactor = 1.7;
 
   /// The part of the buffer beyond kShortBuffer that the flows may fill, with up to kMaxBufferBytes each.
-  static constexpr double kBufferFraction = 0.7;
+  static constexpr double kBufferFraction = 0.6;
   static constexpr double kShortBuffer = 130000;
   static constexpr double kMaxBufferBytes = 4 * kDatagramBytes;
 
