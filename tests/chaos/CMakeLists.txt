@@ -5,7 +5,7 @@ endif()
 
 add_library(chaos_common INTERFACE)
 target_include_directories(chaos_common INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(chaos_common INTERFACE CLI11::CLI11 fmt::fmt nlohmann_json::nlohmann_json)
+target_link_libraries(chaos_common INTERFACE Boost::headers CLI11::CLI11 fmt::fmt nlohmann_json::nlohmann_json)
 
 add_library(chaos_auditor STATIC relay/connection_auditor.cc relay/decryptor.cc relay/datagram_auditor.cc)
 target_link_libraries(chaos_auditor PUBLIC chaos_common OpenSSL::Crypto ISAL::ISAL)

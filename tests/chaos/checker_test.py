@@ -238,6 +238,12 @@ class DeadlineTest(RecordTestCase):
         self.delays_ms.append((130, 200, 2))
         self.assert_violations()
 
+    def test_counts_delay_within_pause_once(self) -> None:
+        self.delays_ms += [(100, 170, 70), (140, 165, 25), (130, 150, 9), (150, 170, 9)]
+        self.assert_violations("missed_deadline")
+        self.delays_ms.append((160, 190, 11))
+        self.assert_violations()
+
     def test_accepts_pause_during_submission(self) -> None:
         self.delays_ms.append((30, 100, 70))
         self.assert_violations("missed_deadline")
