@@ -103,6 +103,29 @@ The target of 80% of the peak is missed: 2M offered keeps 79% of the best median
 Giving each thread its own completion counter in the measuring program changed nothing either. A completion still misses on the `RetriedCall`, which the submitting
 thread wrote, and on the session's reference count. Not built: prefetching the `RetriedCall` at transmission, which needs the engine to know a callback's state.
 
+## Two producers
+
+`bench/run overload/retrying` now measures that session, with two submitting threads. They were saturated before the endpoint's thread, and fell hundreds of milliseconds
+behind their schedule. Goodput in thousands of calls/s and p50 from the scheduled arrival, as medians of five to seven runs of 0.4 to 0.6 s on a busy machine. Each row is a series of its own.
+
+| Change, by itself | Offered | Goodput | p50, ms |
+|---|---|---|---|
+| [Callbacks after the refill](slot-refill.md), with the `RetriedCall` prefetched | 2M | 561 to 615 | 42 to 39 |
+| No cache miss under the session's mutex, and no second lock; refusals counted in eight stripes | 2M | 655 to 593 | 157 to 74 |
+| | 4M | 580 to 594 | 315 to 89 |
+| `OverloadGate` also covers a full ring | 2M | 434 to 455 | 61 to 42 |
+| | 5M | 444 to 472 | 149 to 46 |
+| All three, twelve runs | 700k | 553 to 675 | 19 to 2.7 |
+| | 2M | 457 to 464 | 171 to 44 |
+| | 5M | 416 to 516 | 472 to 60 |
+| Dropped: a full queue grants the producers 1,024 calls at a time | 2M; 5M | 354 to 379; 363 to 343 | |
+| Dropped: the same, keeping that queue at 512 calls | 2M; 5M | 354 to 329; 363 to 366 | |
+
+The wrong guess behind the last two was that the backlog is in the session's queue. In the slow runs it is in the ring, because the thread itself is the limit.
+
+With the machine to itself, seven runs of 1 s: the peak is 698 (worst 533) at 700k offered, and 900k to 5M offered keep 566 to 648 (worst 424), or 81 to 93%. That is at the edge of the target.
+Single runs sustain 900k, and the medians are 63 to 72% of that. On a host at half of this speed, both builds had about 270 at 2M and 5M offered, against 290 to 500 at 500k.
+
 ## Tests
 
 `IntakeLimitTest` went with its class. `client_overload_test.cc` checks the order of events rather than times; to make the client's

@@ -66,3 +66,28 @@ nothing else, but its vCPUs waited for the host for 1.2 to 2.1% of their time. T
 The rate holds and the SLO does not. Neither the first second nor the loss explains the tail. The host's share alone can exceed 1% of
 the calls, but the median is too high as well. A thread serves 44 connections, and a resent call needs two passes over them, so a p99 of
 1 ms needs under 10 us per exchange. The kernel takes 62% of these threads' time, and on loopback that includes the delivery to the server.
+
+## Where the gateway's tail came from
+
+One call in 50 recorded its timing, at full size with the machine to itself. Means in us:
+
+| Calls, by latency | Total | Before submission | Batch delay | Ring and late polls | Network, with losses | Server | Client's socket | Resent |
+|---|---|---|---|---|---|---|---|---|
+| The faster half | 425 | 186 | 129 | 41 | 18 | 21 | 28 | 1% |
+| 97th to 99th percentile | 982 | 317 | 481 | 78 | 30 | 32 | 39 | 7% |
+| 99th to 99.5th | 1,063 | 351 | 475 | 105 | 42 | 45 | 42 | 13% |
+
+Losses were the expected cause, and explain little. A third of the tail passed before the library had the call: the benchmark's producers slept for 50 us plus
+the timer slack, and then needed as long again for the calls that were due. They have cores of their own, so in `gateway/slo` they now busy-poll. **That is a gain of the harness,**
+and the library's part is unchanged. p99 in ms, median (range) of three runs of 1 s:
+
+| Variant | p99 |
+|---|---|
+| Sleeping producers | 1.20 (1.02 to 1.48) |
+| Busy-polling producers (chosen) | 0.78 (0.77 to 1.10); 0.86 (0.84 to 0.93) in the series of the last two rows |
+| Two producers and ten endpoint threads | 0.91 (0.75 to 4.1) |
+| No batch delay in the client | 0.99 (0.94 to 1.23) |
+| A batch delay of at most 250 us | 0.86 (0.80 to 1.11) |
+
+Three runs of 10 s gave a p99 of 0.72 (0.73) ms and a p99.9 of 0.96 ms, without a failure. Twelve cores have no reserve for this rate. On a host at half of this speed,
+and while a test suite shared the client's cores, the rings overflowed, p99 was 8 to 590 ms or more, and calls were refused.

@@ -119,7 +119,7 @@ The control holds the SLO on 9 or 10 threads of these machines, and the library 
 - **A light load costs more.** Without busy polling, four threads use 5 to 15% more CPU time at 1,000 to 50,000 calls/s, presumably because each wait registers with four
   sockets. One call at a time takes 1 to 3 us longer, because a round polls before it reads. A server with one thread is unchanged.
 - **Failover at full size.** With two servers of four threads and 2.4M calls/s, the p99 of the healthy server's calls is 16 to 39 ms. The clients' heaps
-  grow with the queued calls, and their threads wait for the process's `mmap_lock`. With a padded heap of huge pages, p99 is 1.0 ms.
+  grow with the queued calls, and their threads wait for the process's `mmap_lock`. With a padded heap of huge pages, p99 is 1.0 ms. [Slabs](backlog-memory.md) later fixed this.
 - **`sparse` has 0.68 to 0.73 of the rate of f66760e,** and `fleet/server-core` 0.93 (`bench/run`, runs of 1 s). The server's part, about 0.86, comes from copying the postponed
   requests of 5,000 light connections. Clients also send more probes.
 
