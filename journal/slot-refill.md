@@ -46,10 +46,12 @@ A session with one slot keeps the old order. So do timed calls, and endpoints wi
 | 256 B | 1,170; 0.92 | 993; 0.77 | 1,100; 0.84 | 956; 0.74 | 781; 0.64 | 751; 0.63 |
 
 On a host at half of this speed, in four alternating pairs, 16 B calls from 4,096 outstanding on rose from 0.39 to 0.68 of the raw rate to 0.58 to 0.78, and 32 calls had 0.52 to 0.77 in both builds.
-There, 96 and 512 calls of 256 B were 10 to 20% slower than before. 25 pairs on the first machine did not confirm that: 0.98 to 1.06.
+There, 96 and 512 calls of 256 B were 10 to 20% slower than before. 25 pairs on the first machine did not confirm that: 1.02 and 1.06 for stubs.
+With 32 calls nothing is postponed. In 31 pairs on the busy machine, stubs of 16 B had 0.96 of their earlier rate, which is 0.66 of the raw one, and those of 256 B 1.03.
 
 Still missed:
 
+- **32 calls of 16 B** are at the edge: 0.66 to 0.72 on this machine.
 - **Thousands of calls of 256 B** stay under 0.70, and thousands of calls are a fifth to a third slower than 64. The client's thread is now the limit. Each coroutine has a frame of over 1 KB
   and its own request message, which have left the cache when it resumes. The raw callers share one request.
 - **4 MB responses** are unchanged, at 0.51 to 0.69 in three series. `memmove` is 2.6 times as long per call on the server, and the client copies once more to parse. The
