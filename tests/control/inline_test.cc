@@ -30,6 +30,15 @@ TEST_F(InlineOverload, RefusalsAloneWouldSaturateServer) {
   EXPECT_LT(compute_unknown_ratio(), 0.1);
 }
 
+// A datagram for each freed slot and for each CANCEL would keep the queue beyond the timeout.
+TEST_F(InlineOverload, OnsetOnASlowHostEndsSoon) {
+  simulation.set_default_link({.faults = kStandardLoss});
+  start_inline_server(0s, {.hardware = {.cpu_per_batch = 80us, .cpu_per_datagram = 20us}});
+  add_open_loop_clients(16, 290'000, {272, 272, {.timeout = 10ms}});
+  EXPECT_GT(measure_goodput(100ms, 400ms), 65'000);
+  EXPECT_LT(compute_unknown_ratio(), 0.08);
+}
+
 TEST_F(InlineOverload, BackoffOfFewClientsDoesNotLeaveServerIdle) {
   simulation.set_default_link({.faults = kStandardLoss});
   start_inline_server(40us, {.hardware = {.cpu_per_batch = 12us}});

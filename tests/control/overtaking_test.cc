@@ -35,7 +35,7 @@ TEST_F(Overtaking, DoesNotProlongAStallDuringOverload) {
   const std::uint64_t handler_count = get_server_statistics().handlers_run;
   ASSERT_TRUE(
       simulation.run_until([&] { return get_server_statistics().handlers_run > handler_count + 100; }));
-  EXPECT_LT(record_value("outage_ms", (simulation.get_time() - resume_time) / 1.0ms), 60);
+  EXPECT_LT(record_value("outage_ms", (simulation.get_time() - resume_time) / 1.0ms), 40);
 }
 
 TEST(PostponedQueue, KeepsTheOrderAndBytesOfEachConnection) {

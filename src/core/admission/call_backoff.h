@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "core/admission/retry_schedule.h"
 
@@ -12,16 +13,13 @@ namespace crpc::detail {
 ///
 /// - As the server's queue grows, the *collection interval* spaces the batches. It fails no call.
 /// - After a refusal, no call leaves before the retry time that the server has stated. The next batch is then
-///   the only one until an ack comes. Otherwise a queue that is longer than the retry delay would sustain
-///   itself.
+///   the only one until it is acknowledged. Otherwise a queue that is longer than the retry delay would
+///   sustain itself.
 class CallBackoff {
  public:
-  /// The latest answered packet spent `server_delay` in a server that has `client_count` active clients.
-  void record_ack(Duration server_delay, std::int64_t client_count) {
-    if (state_ == State::kAwaitingAck) {
-      state_ = State::kOpen;
-      retry_time_ = batch_time_;
-    }
+  /// Packet `packet_number` spent `server_delay` in a server that has `client_count` active clients.
+  void record_ack(std::uint64_t packet_number, Duration server_delay, std::int64_t client_count) {
+    if (packet_number >= awaited_packet_number_) ack_wait_end_time_ = {};
     max_interval_ = client_count * kMaxIntervalPerClient;
     const Duration excess_delay = server_delay - std::min(server_delay, timeout_ / kHarmlessDelayDivisor);
     // Without smoothing, all clients would hold and release their calls together.
@@ -29,39 +27,40 @@ class CallBackoff {
   }
   /// `retry_delay` is zero if the server states none.
   void record_refusal(Duration retry_delay, TimePoint now) {
-    state_ = State::kRefused;
+    has_refusal_ = true;
     retry_time_ = now + std::min(retry_delay > Duration::zero() ? retry_delay : max_interval_,
                                  RetrySchedule::kMaxDelay);
   }
-  /// New calls leave. `timeout` is that of the oldest.
-  void record_batch(Duration timeout, TimePoint now) {
+  /// New calls leave, from packet `packet_number` on. `timeout` is that of the oldest.
+  void record_batch(std::uint64_t packet_number, Duration timeout, TimePoint now) {
     timeout_ = timeout;
     batch_time_ = now;
-    if (state_ != State::kRefused) return;
-    state_ = State::kAwaitingAck;
-    retry_time_ = now + RetrySchedule::kMaxDelay;
+    if (!std::exchange(has_refusal_, false)) return;
+    awaited_packet_number_ = packet_number;
+    ack_wait_end_time_ = now + RetrySchedule::kMaxDelay;
   }
 
   /// No call that is submitted from this time on is delayed.
-  TimePoint get_end_time() const { return std::max(retry_time_, batch_time_ + interval_); }
-  TimePoint get_retry_time() const { return retry_time_; }
+  TimePoint get_end_time() const { return std::max(get_retry_time(), batch_time_ + interval_); }
+  TimePoint get_retry_time() const { return std::max(retry_time_, ack_wait_end_time_); }
   /// Returns when a batch leaves that further calls could join, given the times of its oldest call. That call
   /// keeps enough of its timeout to pass the server's queue and to recover from a loss.
   TimePoint compute_batch_time(TimePoint submit_time, TimePoint deadline) const {
-    return std::max(retry_time_,
+    return std::max(get_retry_time(),
                     std::min(batch_time_ + interval_, submit_time + (deadline - submit_time) / 8 * 3));
   }
 
  private:
-  enum class State : std::uint8_t { kOpen, kRefused, kAwaitingAck };
-
   /// At this interval, batches take about a tenth of a server's time. A longer one would save little.
   static constexpr Duration kMaxIntervalPerClient = std::chrono::microseconds(64);
   /// The interval is kIntervalGain times the server's delay beyond this part of the timeout.
   static constexpr int kHarmlessDelayDivisor = 64;
   static constexpr int kIntervalGain = 8;
 
-  State state_ = State::kOpen;
+  /// A refusal has come since the latest batch.
+  bool has_refusal_ = false;
+  std::uint64_t awaited_packet_number_ = 0;
+  TimePoint ack_wait_end_time_;
   TimePoint retry_time_;
   TimePoint batch_time_;
   Duration interval_{};

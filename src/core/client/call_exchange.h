@@ -123,8 +123,10 @@ class CallExchange {
   void write_probe_frames(PacketBuilder& builder);
   /// Returns when a frame other than a new request must leave.
   TimePoint get_flush_time() const {
-    if (!lost_requests_.empty() || !queries_.empty()) return TimePoint{};
-    return std::min(poller_.get_flush_time(), releases_.get_flush_time());
+    if (!lost_requests_.empty()) return TimePoint{};
+    // A CANCEL for each expired call would double the batches of an overloaded server.
+    const TimePoint query_time = queries_.empty() ? TimePoint::max() : backoff_.get_retry_time();
+    return std::min({query_time, poller_.get_flush_time(), releases_.get_flush_time()});
   }
 
   /// Returns when run_timers next has work.

@@ -23,7 +23,7 @@ void SendScheduler::handle_ack(const AckHeader& ack, TimePoint arrival_time) {
                                     context_.options.tuning.max_batch_delay);
   ack_arrival_time_ = arrival_time;
   if ((ack.flags & AckHeader::kDelayFlag) != 0) {
-    exchange_.get_backoff().record_ack(kTick * std::int64_t{ack.ack_delay_ticks},
+    exchange_.get_backoff().record_ack(ack.largest_acked, kTick * std::int64_t{ack.ack_delay_ticks},
                                        std::int64_t{1} << (ack.flags >> AckHeader::kPeerOrderShift));
   }
   exchange_.set_max_unsent_bytes(
@@ -114,7 +114,7 @@ void SendScheduler::send_small_batch(bool is_validated, TimePoint now) {
       exchange_.get_unsent_count() > 0 && is_validated && now >= get_backoff_end_time();
   if (has_new_calls) {
     const Call& call = exchange_.get_requests().find_oldest_unsent_call();
-    exchange_.get_backoff().record_batch(call.deadline - call.submit_time, now);
+    exchange_.get_backoff().record_batch(channel_.next_packet_number, call.deadline - call.submit_time, now);
     builder.record_call_timeout(call.deadline - call.submit_time);
   }
   builder.set_paced_time(std::max(get_batch_end_time(), get_small_pacer().get_departure_time()));
