@@ -25,11 +25,12 @@ class CallBackoff {
     // Without smoothing, all clients would hold and release their calls together.
     interval_ = (3 * interval_ + std::min(kIntervalGain * excess_delay, max_interval_)) / 4;
   }
-  /// `retry_delay` is zero if the server states none.
-  void record_refusal(Duration retry_delay, TimePoint now) {
+  /// `retry_delay` is zero if the server states none. Returns the retry time.
+  TimePoint record_refusal(Duration retry_delay, TimePoint now) {
     has_refusal_ = true;
     retry_time_ = now + std::min(retry_delay > Duration::zero() ? retry_delay : max_interval_,
                                  RetrySchedule::kMaxDelay);
+    return retry_time_;
   }
   /// New calls leave, from packet `packet_number` on. `timeout` is that of the oldest.
   void record_batch(std::uint64_t packet_number, Duration timeout, TimePoint now) {

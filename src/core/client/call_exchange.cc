@@ -290,8 +290,10 @@ void CallExchange::record_refusal(const Call& call, const AnswerEntry& answer, T
   // Waiting does not help a request that an idle server may refuse too.
   if (reason == RefusalReason::kMemoryLimit && call.request_bytes > limit / 2) return;
   const bool is_large_request = call.request_bytes > kMaxSmallMessageBytes;
-  if (reason == RefusalReason::kOverloaded)
-    backoff_.record_refusal(std::chrono::microseconds(std::uint64_t{limit}), now);
+  if (reason == RefusalReason::kOverloaded) {
+    shedder_.record_refusal(backoff_.record_refusal(std::chrono::microseconds(std::uint64_t{limit}), now),
+                            now);
+  }
   if ((reason == RefusalReason::kTransferBacklog || is_large_request)) {
     transfers_.get_backoff().record_refusal(call.deadline - call.submit_time, now);
     transfers_.visit_unsent_calls([this](DetachedCall& unsent_call) {

@@ -14,7 +14,15 @@ class LoadShedder {
            (call.deadline - now < smoothed_rtt * 3 / 2 || is_overloaded(call, now));
   }
   bool is_overloaded(const Call& call, TimePoint now) const {
-    return (awaits_slot(call) ? call.session->overload_detector : detector_).is_overloaded(now);
+    return (awaits_slot(call) ? call.session->overload_detector : detector_).is_overloaded(now) ||
+           retry_time_ - std::max(call.submit_time, refusal_time_) > (call.deadline - call.submit_time) / 2;
+  }
+
+  /// A refusal holds new calls back until `retry_time`. Those that lose half of their timeout to that are
+  /// shed.
+  void record_refusal(TimePoint retry_time, TimePoint now) {
+    refusal_time_ = now;
+    retry_time_ = retry_time;
   }
 
   /// `call` has expired in the client, was too late to be sent, or was refused because of an overload. The
@@ -37,6 +45,8 @@ class LoadShedder {
 
   /// Of the calls that wait for the connection.
   OverloadDetector detector_;
+  TimePoint refusal_time_;
+  TimePoint retry_time_;
 };
 
 }  // namespace crpc::detail
