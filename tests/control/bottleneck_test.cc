@@ -60,8 +60,10 @@ TEST(ShortQueue, ThreeHundredSendersAt10Gigabits) {
                     0.9);
 }
 
-TEST(ShortQueue, ThousandSenders) {
-  expect_controlled({.sender_count = 1000, .link = kLossyLink, .duration_scale = 0.6}, 0.9);
+TEST(ShortQueue, ThousandSendersKeepTheirGoodput) {
+  const Score result = run_with_test_seed({.sender_count = 1000, .link = kLossyLink, .duration_scale = 0.6});
+  EXPECT_GT(result.goodput_fraction, 0.9);
+  EXPECT_EQ(result.failure_fraction, 0);
 }
 
 TEST(ShortQueue, SendersThatStartBehindItFindTheBaseRtt) {

@@ -65,6 +65,16 @@ TEST(LinkScenario, FewCallsFailAfterALinkSlowdown) {
   }
 }
 
+// The queue of 0.5 s ends at once, and the gaps that it caused must not outlast it.
+TEST(LinkScenario, FlowsRestartWhenALongQueueEnds) {
+  CpuLoadShape shape{.peer_count = 200, .call_time = 300ns, .timeout = 500ms};
+  shape.load_factor = 10000 / compute_capacity(shape);
+  Scenario scenario = make_recovery_scenario(
+      shape, {.kind = IncidentKind::kLinkSlowdown, .duration = 2s, .bits_per_second = 1e6});
+  scenario.seed = get_test_seed();
+  EXPECT_LT(score_scenario(scenario).late_failure_fraction, 0.035);
+}
+
 // The simulated socket keeps the 37,000 probes of the pause, and the server needs 200 ms for them.
 TEST(LinkScenario, CallsSucceedSoonAfterALongPauseOfTheServer) {
   Scenario scenario = get_named_scenario("server-pause", get_test_seed());
