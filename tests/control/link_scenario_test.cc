@@ -72,7 +72,7 @@ TEST(LinkScenario, FlowsRestartWhenALongQueueEnds) {
   Scenario scenario = make_recovery_scenario(
       shape, {.kind = IncidentKind::kLinkSlowdown, .duration = 2s, .bits_per_second = 1e6});
   scenario.seed = get_test_seed();
-  EXPECT_LT(score_scenario(scenario).late_failure_fraction, 0.035);
+  EXPECT_LT(score_scenario(scenario).late_failure_fraction, 0.01);
 }
 
 // The simulated socket keeps the 37,000 probes of the pause, and the server needs 200 ms for them.

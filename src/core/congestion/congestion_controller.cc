@@ -104,7 +104,9 @@ bool CongestionController::continue_incast(TimePoint now) {
 }
 
 void CongestionController::restart_flow(const AckSample& sample) {
-  ack_gap_ = 0;
+  round_ = {.start_time = sample.send_time};
+  deliveries_ = {};
+  ack_gap_ = delay_ = smoothed_delay_ = 0;
   short_queue_rounds_ = count_doubling_rounds();
   round_time_ = to_microseconds(sample.network_rtt);
   losses_.clear_rates();
