@@ -13,6 +13,7 @@ constexpr int kProbesPerValidityPeriod = 4;
 /// A destructor cannot wait for the ack of CLOSE, and a lost one delays the server's drain.
 constexpr int kFinalCloseCount = 2;
 constexpr CallError kConnectionForgotten{Status::kSessionReset, {"the server no longer has the connection"}};
+constexpr std::uint32_t kMaxCloseProbeCount = 12;
 /// After this much silence a connection yields its response memory. A shorter one is usually a stall.
 constexpr Duration kYieldSilence = std::chrono::milliseconds(100);
 /// A connection that has never been acked holds no call, so it is cheap to replace.
@@ -436,7 +437,7 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
     abort_connection(*reset_error_, now);
     return;
   }
-  if (state_ == State::kClosing && recovery.has_outage()) {
+  if (state_ == State::kClosing && recovery.get_probe_count() >= kMaxCloseProbeCount) {
     set_state(State::kClosed);
     return;
   }

@@ -122,7 +122,8 @@ void CongestionController::record_ack(AckSample sample) {
     const double share = std::min(1.0 / sample.client_count, compute_unit_share(sample.load));
     window_ = initial_window_ = std::clamp(share * kSharedInitialWindow, kDatagramBytes, kInitialWindow);
   }
-  if (sample.has_rtt_collapsed) [[unlikely]]
+  // Without loss, the cause may be an RTT probe that has emptied a deep queue.
+  if (sample.has_rtt_collapsed && is_lossy()) [[unlikely]]
     restart_flow(sample);
   pacer_.limits.max_gap = sample.max_wait;
   ack_time_ = sample.now;

@@ -86,7 +86,6 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, Time
     unsampled = {unsampled.byte_count + packet.cost_bytes, packet.send_time};
   }
   largest_acked_ = acked;
-  if (has_outage()) outage_end_time_ = arrival_time;
   probe_count_ = 0;
   silence_duration_ = {};
   if (acked >= first_packet_number_) {
@@ -139,9 +138,7 @@ void LossRecovery::record_reordering() {
 
 void LossRecovery::retire_packet(const PacketVerdict& verdict) {
   const SentPacket& packet = packets_.front();
-  // The losses of an outage say nothing about the path after it.
-  if (!verdict.is_mtu_probe && packet.send_time >= outage_end_time_)
-    record_delivery(packet, verdict.lost_fraction);
+  if (!verdict.is_mtu_probe) record_delivery(packet, verdict.lost_fraction);
   if (!packet.is_received) flows_[packet.traffic_class].get_pacer().release_packet(packet.cost_bytes);
   packets_.pop_front();
   ++first_packet_number_;

@@ -96,8 +96,6 @@ class LossRecovery {
   bool is_silent() const {
     return probe_count_ >= kSilentProbeCount && silence_duration_ >= kSilentProbeCount * get_probe_timeout();
   }
-  /// Even heavy congestion rarely drops this many probes in a row.
-  bool has_outage() const { return probe_count_ >= kOutageProbeCount; }
   /// Returns the sum of the timeouts of those probes. A pause of the client does not add to it.
   Duration get_silence_duration() const { return silence_duration_; }
   /// Returns when the latest acked packet was sent, or TimePoint{}.
@@ -118,7 +116,6 @@ class LossRecovery {
 
  private:
   static constexpr std::uint32_t kSilentProbeCount = 3;
-  static constexpr std::uint32_t kOutageProbeCount = 12;
 
   struct SentPacket {
     TimePoint send_time;
@@ -176,8 +173,6 @@ class LossRecovery {
   Duration reorder_window_{};
   /// By TrafficClass.
   std::array<Duration, 2> max_waits_{Duration::max(), Duration::max()};
-  /// The packets before this time were sent to a paused or unreachable server.
-  TimePoint outage_end_time_;
   TimePoint acked_send_time_;
   TimePoint probe_time_ = TimePoint::max();
   std::uint32_t probe_count_ = 0;
