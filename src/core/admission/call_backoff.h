@@ -17,9 +17,11 @@ namespace crpc::detail {
 ///   sustain itself.
 class CallBackoff {
  public:
-  /// Packet `packet_number` spent `server_delay` in a server that has `client_count` active clients.
-  void record_ack(std::uint64_t packet_number, Duration server_delay, std::int64_t client_count) {
-    if (packet_number >= awaited_packet_number_) ack_wait_end_time_ = {};
+  void record_ack(std::uint64_t largest_acked) {
+    if (largest_acked >= awaited_packet_number_) ack_wait_end_time_ = {};
+  }
+  /// The latest acked packet spent `server_delay` in a server that has `client_count` active clients.
+  void record_server_delay(Duration server_delay, std::int64_t client_count) {
     max_interval_ = client_count * kMaxIntervalPerClient;
     const Duration excess_delay = server_delay - std::min(server_delay, timeout_ / kHarmlessDelayDivisor);
     // Without smoothing, all clients would hold and release their calls together.
@@ -32,7 +34,7 @@ class CallBackoff {
                                  RetrySchedule::kMaxDelay);
     return retry_time_;
   }
-  /// New calls leave, from packet `packet_number` on. `timeout` is that of the oldest.
+  /// New calls have left, from packet `packet_number` on. `timeout` is that of the oldest.
   void record_batch(std::uint64_t packet_number, Duration timeout, TimePoint now) {
     timeout_ = timeout;
     batch_time_ = now;

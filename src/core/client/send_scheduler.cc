@@ -22,9 +22,10 @@ void SendScheduler::handle_ack(const AckHeader& ack, TimePoint arrival_time) {
   batch_delay_ = std::min<Duration>(std::chrono::microseconds(std::uint16_t{ack.batch_delay_us}),
                                     context_.options.tuning.max_batch_delay);
   ack_arrival_time_ = arrival_time;
+  exchange_.get_backoff().record_ack(ack.largest_acked);
   if ((ack.flags & AckHeader::kDelayFlag) != 0) {
-    exchange_.get_backoff().record_ack(ack.largest_acked, kTick * std::int64_t{ack.ack_delay_ticks},
-                                       std::int64_t{1} << (ack.flags >> AckHeader::kPeerOrderShift));
+    exchange_.get_backoff().record_server_delay(kTick * std::int64_t{ack.ack_delay_ticks},
+                                                std::int64_t{1} << (ack.flags >> AckHeader::kPeerOrderShift));
   }
   exchange_.set_max_unsent_bytes(
       std::clamp(get_small_pacer().limits.window_bytes, kFullBatchBytes, kMaxUnsentBytes));
@@ -112,14 +113,19 @@ void SendScheduler::send_small_batch(bool is_validated, TimePoint now) {
   PacketBuilder builder = begin_batch(TrafficClass::kSmall, get_small_pacer().get_free_window(), now);
   const bool has_new_calls =
       exchange_.get_unsent_count() > 0 && is_validated && now >= get_backoff_end_time();
+  const std::uint64_t first_packet_number = channel_.next_packet_number;
+  Duration timeout{};
   if (has_new_calls) {
     const Call& call = exchange_.get_requests().find_oldest_unsent_call();
-    exchange_.get_backoff().record_batch(channel_.next_packet_number, call.deadline - call.submit_time, now);
-    builder.record_call_timeout(call.deadline - call.submit_time);
+    timeout = call.deadline - call.submit_time;
+    builder.record_call_timeout(timeout);
   }
   builder.set_paced_time(std::max(get_batch_end_time(), get_small_pacer().get_departure_time()));
   exchange_.write_small_frames(builder, has_new_calls ? compute_batch_call_limit() : 0);
   builder.send_frames();
+  // If every call was shed, no packet has left, and no ack will come.
+  if (has_new_calls && channel_.next_packet_number > first_packet_number)
+    exchange_.get_backoff().record_batch(first_packet_number, timeout, now);
   if (now >= last_batch_time_ + batch_delay_) truncated_batch_count_ = 0;
   truncated_batch_count_ = exchange_.get_unsent_count() > 0 ? truncated_batch_count_ + 1 : 0;
   last_batch_time_ = now;
