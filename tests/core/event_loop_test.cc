@@ -1,17 +1,23 @@
 #include <poll.h>
+#include <future>
 #include <thread>
 #include "core/simulation_fixture.h"
+#include "crpc/client.h"
 #include "util/block_pool.h"
+#include "util/large_block_pool.h"
 
 namespace crpc::test {
 
 thread_local std::size_t allocation_count = 0;
+/// A larger allocation throws std::bad_alloc.
+thread_local std::size_t max_allocation_bytes = SIZE_MAX;
 
 // The linker's --wrap option routes operator new(std::size_t) through these symbols.
 void* allocate_uncounted(std::size_t size) asm("__real__Znwm");
 void* allocate_counted(std::size_t size) asm("__wrap__Znwm");
 [[gnu::used]] void* allocate_counted(std::size_t size) {
   ++allocation_count;
+  if (size > max_allocation_bytes) throw std::bad_alloc();
   return allocate_uncounted(size);
 }
 
@@ -48,6 +54,21 @@ TEST_F(EventLoopTest, SmallCallsDoNotAllocateInSteadyState) {
   // A queue or pool may still reach a new maximum size.
   EXPECT_LT(count_allocations(), 20U);
   EXPECT_EQ(success_count, 20'000U);
+}
+
+TEST_F(EventLoopTest, CallCompletesIfItsLargeRequestCannotBeCopied) {
+  const std::string request(std::size_t{4} << 20, 'x');
+  std::promise<CallResult> result;
+  Client client({.credentials = ClusterKey::generate()});
+  const Session client_session = client.open_session(endpoint.get_local_address());
+  detail::get_buffer_pool().free_cached_blocks();
+  client.run_on_endpoints([&](Endpoint&, std::size_t) {
+    max_allocation_bytes = request.size();
+    client_session.call(kEcho, as_bytes(request), {},
+                        [&](const CallResult& value) { result.set_value(value); });
+    max_allocation_bytes = SIZE_MAX;
+  });
+  EXPECT_THAT(result.get_future().get(), match_refusal(Status::kResourceExhausted, "bad_alloc"));
 }
 
 TEST_F(EventLoopTest, TasksRunInOrderOfTime) {

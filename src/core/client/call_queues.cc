@@ -24,7 +24,7 @@ DetachedCall& CallQueues::detach_request(Call&& call, const Buffer* storage, Byt
     copy_bytes(trailing, request);
     detached.request = trailing;
   } else {
-    detached.message.body = storage != nullptr ? *storage : Buffer::copy_from(request);
+    detached.message.body = *storage;
     detached.request = detached.message.body.data();
   }
   if (!metadata.empty()) detached.message.metadata = Buffer::copy_from(metadata);

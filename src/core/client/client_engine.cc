@@ -84,10 +84,15 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
     queues_.count_call(submission.method, error->status);
     return refuse_call(std::move(call.callback), *error);
   }
+  const bool is_small = submission.request.size() <= kMaxSmallMessageBytes;
+  // The copy may throw, so it precedes make_call, which takes the callback.
+  const bool needs_copy = !is_small && submission.storage == nullptr;
+  const Buffer request_copy = needs_copy ? Buffer::copy_from(submission.request) : Buffer();
   // A small call behind another one changes nothing for the connection.
-  const bool is_behind = !call.session.queue.empty() && submission.request.size() <= kMaxSmallMessageBytes;
+  const bool is_behind = is_small && !call.session.queue.empty();
   queues_.enqueue_call(
-      queues_.detach_request(queues_.make_call(call), submission.storage, call.options.metadata.get_bytes()),
+      queues_.detach_request(queues_.make_call(call), needs_copy ? &request_copy : submission.storage,
+                             call.options.metadata.get_bytes()),
       false);
   if (!is_due && !is_behind) connections_.schedule_peer(*call.session.peer, now);
 }
