@@ -6,6 +6,7 @@
 #include "core/admission/response_memory.h"
 #include "core/batch_writer.h"
 #include "core/congestion/batch_delay_controller.h"
+#include "core/congestion/bulk_delay_controller.h"
 #include "core/congestion/link_meter.h"
 #include "core/path/path_error_log.h"
 #include "core/path/source_port_pool.h"
@@ -79,6 +80,9 @@ class CoreContext {
   /// Of the outgoing and of the incoming connections.
   LinkMeterPort client_link;
   LinkMeterPort server_link;
+  /// Of the responses that the endpoint pulls, and of the transfers that it serves.
+  BulkDelayController client_bulk_delay;
+  BulkDelayController server_bulk_delay;
   DatagramSink& sink;
   SourcePortPool source_ports;
   PathErrorLog path_errors;

@@ -64,7 +64,7 @@ void BatchReceiver::dispatch_datagram(ByteView datagram, const ReceivedBatch& ba
   if (type == DatagramType::kClientData && is_for_server) {
     server_->handle_data(datagram, batch, queue_delay, now);
   } else if (type == DatagramType::kServerData && is_for_client) {
-    client_->handle_data(datagram, batch.source, batch.arrival_time, now);
+    client_->handle_data(datagram, batch.source, batch.arrival_time, queue_delay, now);
   } else if (type == DatagramType::kHello && is_for_server) {
     server_->handle_hello(datagram, batch, now);
   } else if (type == DatagramType::kWelcome && is_for_client) {

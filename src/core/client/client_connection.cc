@@ -138,7 +138,7 @@ void ClientConnection::handle_reset(const Reset& reset, const Address& source, T
 }
 
 void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, const Address& source,
-                                   TimePoint arrival_time, TimePoint now) {
+                                   TimePoint arrival_time, Duration queue_delay, TimePoint now) {
   if (!link_ || (link_->is_translated && !has_same_ip_and_port(source, link_->channel.address))) {
     ++context_.statistics.datagrams_stale;
     return;
@@ -164,14 +164,16 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   }
   packets.mark_received(header.packet_number);
   reset_error_ = nullptr;
-  link_->scheduler.handle_ack(*ack, arrival_time);
   const TimePoint previous_send_time = link_->recovery.get_acked_send_time();
   link_->recovery.handle_ack(*ack, arrival_time, now);
+  link_->scheduler.handle_ack(*ack, arrival_time);
   const TimePoint send_time = link_->recovery.get_acked_send_time();
   const bool has_ack_delay = (ack->flags & AckHeader::kDelayFlag) != 0;
   const Duration ack_delay = kTick * std::int64_t{ack->ack_delay_ticks};
   const Duration answer_delay = has_ack_delay ? ack_delay : arrival_time - send_time;
   if (send_time != previous_send_time) {
+    if (link_->recovery.get_acked_class() == TrafficClass::kBulk)
+      context_.client_bulk_delay.record_batch(get_id(), queue_delay, now);
     peer_.answer_delay.record_answer(answer_delay, arrival_time);
     // A probe would now find the server's socket full.
     if (peer_.answer_delay.is_long()) link_->recovery.postpone_probe(now + compute_min_backoff({}, now));

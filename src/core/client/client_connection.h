@@ -67,7 +67,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   void handle_notice(const Notice& notice, const Address& source, TimePoint now);
   void handle_reset(const Reset& reset, const Address& source, TimePoint now);
   void handle_data(const DataHeader& header, ByteView datagram, const Address& source, TimePoint arrival_time,
-                   TimePoint now);
+                   Duration queue_delay, TimePoint now);
 
   /// Writes a small call straight into the open block. Returns null if the call must wait in its session's
   /// queue.

@@ -146,7 +146,7 @@ const Body* ConnectionPool::open_authenticated(ByteView datagram) {
 }
 
 void ConnectionPool::handle_data(ByteView datagram, const Address& source, TimePoint arrival_time,
-                                 TimePoint now) {
+                                 Duration queue_delay, TimePoint now) {
   const auto* header = read_layout<DataHeader>(datagram);
   if (header == nullptr) {
     ++context_.statistics.datagrams_malformed;
@@ -156,7 +156,7 @@ void ConnectionPool::handle_data(ByteView datagram, const Address& source, TimeP
       update_receiving_connection(now);
     }
     receiving_connection_ = connection;
-    connection->handle_data(*header, datagram, source, arrival_time, now);
+    connection->handle_data(*header, datagram, source, arrival_time, queue_delay, now);
   }
 }
 

@@ -32,7 +32,8 @@ class ConnectionPool {
   /// True if `connection` is handling datagrams, after which it is scheduled anyway.
   bool is_receiving(const ClientConnection& connection) const { return &connection == receiving_connection_; }
 
-  void handle_data(ByteView datagram, const Address& source, TimePoint arrival_time, TimePoint now);
+  void handle_data(ByteView datagram, const Address& source, TimePoint arrival_time, Duration queue_delay,
+                   TimePoint now);
   void handle_welcome(ByteView datagram, const Address& source, TimePoint arrival_time, TimePoint now);
   void handle_notice(ByteView datagram, const Address& source, TimePoint now);
   void handle_reset(ByteView datagram, const Address& source, TimePoint now);

@@ -19,8 +19,8 @@ constexpr std::size_t kMaxUnsentBytes = std::size_t{256} << 10;
 }  // namespace
 
 void SendScheduler::handle_ack(const AckHeader& ack, TimePoint arrival_time) {
-  batch_delay_ = std::min<Duration>(std::chrono::microseconds(std::uint16_t{ack.batch_delay_us}),
-                                    context_.options.tuning.max_batch_delay);
+  batch_delay_ =
+      std::min(recovery_.get_batch_delay(TrafficClass::kSmall), context_.options.tuning.max_batch_delay);
   ack_arrival_time_ = arrival_time;
   exchange_.get_backoff().record_ack(ack.largest_acked);
   if ((ack.flags & AckHeader::kDelayFlag) != 0) {
@@ -157,17 +157,17 @@ void SendScheduler::send_bulk_batch(std::size_t max_pull_bytes, TimePoint now) {
   // At least two batches fit the window, so that sender and receiver work at the same time.
   PacketBuilder builder =
       begin_batch(TrafficClass::kBulk, std::min(pacer.get_free_window(), pacer.limits.window_bytes / 2), now);
-  if (batch_delay_ > Duration::zero()) max_pull_bytes = std::min(max_pull_bytes, kMaxPulledBytesPerPacket);
+  const Duration server_delay = recovery_.get_batch_delay(TrafficClass::kBulk);
+  if (server_delay > Duration::zero()) max_pull_bytes = std::min(max_pull_bytes, kMaxPulledBytesPerPacket);
   exchange_.write_bulk_frames(builder, max_pull_bytes);
   builder.send_frames();
 
-  // A server that asks for batching has little spare time, and back-to-back bulk batches would queue ahead of
-  // the small calls of every other client. The same holds for the client's own thread. Transfers therefore
-  // move the bytes of one full GSO batch per batch delay.
-  const Duration client_delay = std::min(context_.get_client_delay_controller().get_current_delay(now),
-                                         context_.options.tuning.max_batch_delay);
+  // Back-to-back batches would queue ahead of small calls, in the socket of either host.
+  const Duration client_delay = context_.client_bulk_delay.get_next_interval(
+      std::min(context_.get_client_delay_controller().get_current_delay(now),
+               context_.options.tuning.max_batch_delay));
   const auto byte_count = static_cast<std::int64_t>(pacer.get_bytes_in_flight() - previous_bytes);
-  next_bulk_time_ = now + std::max(batch_delay_, client_delay) * byte_count / std::int64_t{kMaxBatchBytes};
+  next_bulk_time_ = now + std::max(server_delay, client_delay) * byte_count / std::int64_t{kMaxBatchBytes};
 }
 
 // The class of a queued call is not known yet. Beside a transfer it is taken to be another one.

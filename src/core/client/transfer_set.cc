@@ -137,6 +137,7 @@ void TransferSet::set_shared_credits(DetachedCall& call, std::size_t credit_coun
 std::optional<Buffer> TransferSet::store_fragment(DetachedCall& call, const DataFrame& frame) {
   Transfer& transfer = *call.transfer;
   if (!transfer.response) return std::nullopt;
+  context_.client_bulk_delay.record_bytes(frame.payload_bytes);
   if (frame.response_bytes != transfer.response_bytes ||
       !transfer.response->store_range(frame.offset, get_payload(frame))) {
     ++context_.statistics.datagrams_malformed;

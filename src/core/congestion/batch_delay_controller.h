@@ -59,11 +59,15 @@ class BatchDelayController {
  public:
   explicit BatchDelayController(Duration max_delay) : max_delay_(max_delay) {}
 
+  /// Records a batch that has no small calls.
+  void record_activity(TimePoint previous_time, TimePoint now) {
+    active_connections_.record_activity(previous_time, now);
+  }
   /// Records one batch. `previous_time` is when its connection was last served.
   void record_batch(TimePoint previous_time, Duration queue_delay, TimePoint now) {
     busy_connections_.record_activity(previous_time, now);
     last_batch_time_ = now;
-    active_connections_.record_activity(previous_time, now);
+    record_activity(previous_time, now);
     const Duration target = std::max(kMinTargetQueueDelay, delay_ / kTargetDivisor);
     const Duration change = std::min(queue_delay - target, kMaxError) / kGainDivisor;
     unmerged_change_ += change;

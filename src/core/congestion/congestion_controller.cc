@@ -46,6 +46,9 @@ constexpr double kInitialWindow = 11200;
 /// The clients of a server share this for their initial windows.
 constexpr double kSharedInitialWindow = 44800;
 constexpr double kMaxWindow = 64e6;
+/// The network may hold this multiple of what it holds now, and at most what a link of this rate would.
+constexpr double kPathWindowGain = 2;
+constexpr double kFastLinkRate = 4000;
 /// All senders together keep about 11 Mbit/s under any loss.
 constexpr double kMaxAckGapPerSender = 1000;
 constexpr double kPacingGain = 1.15;
@@ -56,14 +59,8 @@ constexpr double kBurstLinkFraction = 0.125;
 constexpr double kSingleDatagramBytes = 700;
 
 constexpr double kServerDelayTarget = 3000;
-/// Small calls wait behind bulk data in the socket of either host.
-constexpr double kBulkHostDelayTarget = 200;
 /// A full GSO batch of bulk costs a busy server little.
 constexpr double kMinBulkServerWindow = 90000;
-/// The share is of the whole link, but a server with many clients queues their data in many sockets.
-constexpr double kClientsPerSocket = 16;
-/// The rate at which the limit of the socket's queue counts the path.
-constexpr double kFastLinkRate = 4000;
 
 /// Returns the rounds with a short queue after which a window doubles in each.
 constexpr double count_doubling_rounds() { return kAccelerationDelayRounds + 1 / kAcceleration; }
@@ -114,6 +111,12 @@ void CongestionController::restart_flow(const AckSample& sample) {
   pacer_.limits.probe_end_time = {};
 }
 
+void CongestionController::set_socket_queue_limit(double byte_count) {
+  if (std::exchange(socket_queue_limit_, byte_count) == byte_count) return;
+  window_ = std::min(window_, byte_count + path_bytes_);
+  publish_window();
+}
+
 void CongestionController::record_ack(AckSample sample) {
   sample.base_rtt = prober_.update_base_rtt(sample);
   if (round_.start_time == TimePoint{}) [[unlikely]] {
@@ -146,9 +149,10 @@ void CongestionController::complete_round(const AckSample& sample) {
       ack_gap_ > 0 && !has_been_idle_ ? window_ : static_cast<double>(round_.max_bytes_in_flight);
   update_share(sample);
   update_cwnd_limited_state(was_idle, used_bytes);
-  update_target(sample.client_count);
+  update_target();
+  path_bytes_ = compute_path_bytes();
   scale_rate(compute_rate_factor(used_bytes >= kLimitedFraction * window_), compute_max_ack_gap(sample));
-  update_server_window(sample);
+  update_server_window();
   publish_limits();
   round_ = {.start_time = sample.now};
   has_been_idle_ = false;
@@ -224,11 +228,10 @@ void CongestionController::update_cwnd_limited_state(bool was_idle, double used_
   }
 }
 
-void CongestionController::update_target(int client_count) {
+void CongestionController::update_target() {
   if (traffic_class_ == TrafficClass::kBulk) {
-    // A lone transfer, or one of few clients, causes the hosts' delay itself.
-    const double host_delay =
-        client_count > kClientsPerSocket ? (1 - share_.fraction) * smoothed_host_delay_ : 0;
+    // A lone transfer causes the hosts' delay itself.
+    const double host_delay = (1 - share_.fraction) * smoothed_host_delay_;
     target_.update_for_transfers(share_, base_rtt_, delivery_rate_, host_delay, prober_);
   } else {
     // A flow that kept up with its load has not caused the delay, unless it is one of an incast. A step in
@@ -299,35 +302,29 @@ double CongestionController::compute_max_ack_gap(const AckSample& sample) const 
   return kMaxAckGapPerSender * sender_count;
 }
 
+// A transfer's own burst also lengthens the measured round trip, so the base one bounds the result.
+double CongestionController::compute_path_bytes() const {
+  return std::min(kPathWindowGain * std::max(rate_, delivery_rate_) * (base_rtt_ + compute_round_delay()),
+                  kFastLinkRate * (base_rtt_ + prober_.get_floor() / 4));
+}
+
 // Below one datagram per round trip, the window stays and a gap follows each ack.
 void CongestionController::scale_rate(double factor, double max_ack_gap) {
   const double rtt = base_rtt_ + delay_;
   const double mean_bytes = factor * window_ * rtt / (rtt + ack_gap_);
-  window_ = std::clamp(mean_bytes, kDatagramBytes, kMaxWindow);
+  window_ = std::clamp(mean_bytes, kDatagramBytes, socket_queue_limit_ + path_bytes_);
   // The margin absorbs the rounding error of a factor of 1.
   ack_gap_ =
       mean_bytes > kDatagramBytes - 1 ? 0 : std::min(rtt * (kDatagramBytes / mean_bytes - 1), max_ack_gap);
 }
 
-void CongestionController::update_server_window(const AckSample& sample) {
-  double delay = to_microseconds(round_.ack_delay_sum) / round_.sample_count;
-  double target_delay = kServerDelayTarget;
-  double min_window = 0;
-  if (traffic_class_ == TrafficClass::kBulk) {
-    delay += to_microseconds(sample.client_delay);
-    target_delay = kBulkHostDelayTarget;
-    // Transfers do not hold a queue near kServerDelayTarget, so that one is of small calls, and must not
-    // starve them. If the link has more senders than the server has clients, the replies of many servers
-    // share it.
-    const double flow_count = smoothed_host_delay_ > kServerDelayTarget / 2
-                                  ? sample.client_count
-                                  : std::max(1.0, sample.client_count / kClientsPerSocket);
-    min_window = kMinBulkServerWindow * std::min(1.0, share_.fraction * flow_count);
-  }
-  const double free_bytes = share_.rate * std::max(target_delay, base_rtt_) - rate_ * delay;
+void CongestionController::update_server_window() {
+  const double delay = to_microseconds(round_.ack_delay_sum) / round_.sample_count;
+  const double min_window = traffic_class_ == TrafficClass::kBulk ? kMinBulkServerWindow : 2 * kDatagramBytes;
+  const double free_bytes = share_.rate * std::max(kServerDelayTarget, base_rtt_) - rate_ * delay;
   if (free_bytes < 0) server_window_ = std::min(server_window_, window_);
-  server_window_ = std::clamp(server_window_ + kGain * std::max(free_bytes, -server_window_),
-                              std::max(min_window, 2 * kDatagramBytes), kMaxWindow);
+  server_window_ =
+      std::clamp(server_window_ + kGain * std::max(free_bytes, -server_window_), min_window, kMaxWindow);
 }
 
 // A flow that pauses or accelerates has no standing queue, so it gains nothing from an RTT probe.
@@ -339,9 +336,8 @@ void CongestionController::join_probe() {
 
 void CongestionController::publish_window() {
   const double dithered_window = ack_gap_ > 0 ? 0 : window_ - dither_ * (kDatagramBytes / 256);
-  const double socket_limit = socket_queue_limit_ + kFastLinkRate * (base_rtt_ + prober_.get_floor() / 4);
-  pacer_.limits.window_bytes = static_cast<std::size_t>(
-      std::clamp(dithered_window, kSingleDatagramBytes, std::min(server_window_, socket_limit)));
+  pacer_.limits.window_bytes =
+      static_cast<std::size_t>(std::clamp(dithered_window, kSingleDatagramBytes, server_window_));
 }
 
 void CongestionController::publish_limits() {
@@ -351,10 +347,12 @@ void CongestionController::publish_limits() {
 
   const double target_bytes = target_.get_bytes();
   const double pacing_rate = kPacingGain * window_ / base_rtt_;
+  // Transfers take turns at the link's rate. Short batches of each would saturate the receiving thread.
+  const double burst_rate = pacing_rate / (traffic_class_ == TrafficClass::kBulk ? share_.fraction : 1);
   SendLimits& limits = pacer_.limits;
   limits.burst_bytes = static_cast<std::size_t>(
       std::max({limited_rounds_ > 0 ? kSingleDatagramBytes : kMaxWindow,
-                kBurstTargetFraction * target_bytes + kBurstTime * pacing_rate,
+                kBurstTargetFraction * target_bytes + kBurstTime * burst_rate,
                 kBurstLinkFraction * (target_bytes / share_.fraction - kBaseTargetBytes)}));
   limits.send_gap_ns_per_byte = 1000 / pacing_rate;
   limits.ack_gap_ns_per_byte = ack_gap_ * (1000 / kDatagramBytes);

@@ -29,10 +29,8 @@ class CongestionController {
   }
   /// The flow has calls. Returns true if they continue an incast after an idle period.
   bool resume_sending(TimePoint now) { return is_idle_while_limited_ && continue_incast(now); }
-  /// Limits the window to the bandwidth-delay product of a fast link plus `byte_count`.
-  void set_socket_queue_limit(double byte_count) {
-    if (std::exchange(socket_queue_limit_, byte_count) != byte_count) publish_window();
-  }
+  /// The window exceeds what the network holds by at most `byte_count`.
+  void set_socket_queue_limit(double byte_count);
 
   /// Returns the code of the flow's rate while it is cwnd-limited, and otherwise zero.
   std::uint8_t get_rate_code() const { return rate_code_; }
@@ -66,13 +64,15 @@ class CongestionController {
   bool measure_round(const AckSample& sample);
   void update_share(const AckSample& sample);
   void update_cwnd_limited_state(bool was_idle, double used_bytes);
-  void update_target(int client_count);
+  void update_target();
   double compute_rate_factor(bool is_window_used);
   /// Returns the relative change of the rate that the delay and fairness call for.
   double compute_growth(bool is_window_used);
   double compute_max_ack_gap(const AckSample& sample) const;
+  /// Returns the part of the window that is for the network.
+  double compute_path_bytes() const;
   void scale_rate(double factor, double max_ack_gap);
-  void update_server_window(const AckSample& sample);
+  void update_server_window();
   void join_probe();
   void publish_window();
   void publish_limits();
@@ -112,6 +112,8 @@ class CongestionController {
   double base_rtt_ = 1;
   /// compute_round_delay, up to get_max_delay.
   double delay_ = 0;
+  /// See compute_path_bytes.
+  double path_bytes_ = 0;
   /// The time in the server and in the client's socket.
   double host_delay_ = 0;
   /// Includes lost bytes.

@@ -1,5 +1,7 @@
 #include "core/congestion/flow_pair.h"
 
+#include "core/congestion/bulk_delay_controller.h"
+
 namespace crpc::detail {
 namespace {
 
@@ -28,7 +30,10 @@ void FlowPair::record_ack(TrafficClass traffic_class, AckSample sample) {
     if (traffic_class == TrafficClass::kBulk)
       shared_bulk_bytes_ -= std::min(shared_bulk_bytes_, sample.acked_bytes);
     const double queue_bytes = sample.client_count == 1 ? kBulkQueueBytesOfOnlyClient : kBulkQueueBytes;
-    bulk_->set_socket_queue_limit(shared_bulk_bytes_ > 0 ? kBulkQueueBytesBesideSmallCalls : queue_bytes);
+    const double shared_queue_bytes =
+        std::clamp(static_cast<double>(sample.smoothed_rtt / kMaxBulkTimePerByte),
+                   kBulkQueueBytesBesideSmallCalls, kBulkQueueBytes);
+    bulk_->set_socket_queue_limit(shared_bulk_bytes_ > 0 ? shared_queue_bytes : queue_bytes);
   }
   flow.record_ack(sample);
 }

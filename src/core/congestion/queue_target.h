@@ -28,14 +28,14 @@ class QueueTarget {
  public:
   /// Small calls wait behind whatever transfers queue. So no term has a gain above one on a measured delay,
   /// and none follows a standing queue: either would let the transfers' own queue enlarge itself.
-  /// A busy host also adds delay that its timestamps miss. Shorter batches would only load it further, so the
-  /// target covers `host_delay`.
+  /// A busy host adds delay that its timestamps miss. Shorter batches would only load it further, so the
+  /// target covers a burst, and `host_delay` up to a bound.
   void update_for_transfers(const LinkShare& share, double base_rtt, double delivery_rate, double host_delay,
                             const RttProber& prober) {
     const double base_bytes =
         std::min(share.fraction * kBaseTargetBytes,
                  share.fraction * kMinBulkBytes + share.rate * kBulkRttFraction * base_rtt);
-    const double own_delay = prober.get_jitter() + host_delay + share.fraction * kBurstTime;
+    const double own_delay = prober.get_jitter() + kBurstTime + std::min(host_delay, kMaxHostDelay);
     bytes_ = needed_bytes_ = base_bytes + std::min(share.rate, delivery_rate) * own_delay;
   }
 
@@ -62,6 +62,7 @@ class QueueTarget {
   /// small call that loses a datagram then waits under 500 us longer.
   static constexpr double kMinBulkBytes = 6000;
   static constexpr double kBulkRttFraction = 0.1;
+  static constexpr double kMaxHostDelay = 200;
 
   /// The multiple of the delay floor that the target covers.
   static constexpr double kFloorFactor = 1.7;

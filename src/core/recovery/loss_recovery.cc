@@ -30,7 +30,7 @@ void LossRecovery::record_packet(TrafficClass traffic_class, std::size_t cost_by
   // The server does not answer an empty probe that its reply has overtaken.
   if (cost_bytes > 0) last_awaited_packet_number_ = first_packet_number_ + packets_.size() - 1;
   if (probe_time_ == TimePoint::max())
-    probe_time_ = now + get_probe_interval() + batch_delay_ / kProbeMarginDivisor;
+    probe_time_ = now + get_probe_interval() + get_batch_delay(TrafficClass::kSmall) / kProbeMarginDivisor;
 }
 
 Duration LossRecovery::get_max_probe_interval() const {
@@ -53,12 +53,11 @@ bool LossRecovery::record_probe(TimePoint now, Duration min_backoff) {
   const bool has_new_loss = std::exchange(has_loss_since_probe_, false);
   has_had_loss_ |= has_new_loss;
   return probe_count_ == 1 && get_probe_interval() == get_probe_timeout() &&
-         (has_new_loss || (has_had_loss_ && batch_delay_ > get_probe_timeout()));
+         (has_new_loss || (has_had_loss_ && get_batch_delay(TrafficClass::kSmall) > get_probe_timeout()));
 }
 
 void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, TimePoint now) {
   client_count_ = 1 << std::min(ack.flags >> AckHeader::kPeerOrderShift, kMaxPeerOrder);
-  batch_delay_ = std::chrono::microseconds(std::uint16_t{ack.batch_delay_us});
   const std::uint64_t acked = ack.largest_acked;
   if (acked < largest_acked_) {
     // A reordered ack can still cover packets that have left the mask of the later one.
@@ -91,6 +90,9 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, Time
   if (acked >= first_packet_number_) {
     const SentPacket& packet = get_packet(acked);
     acked_send_time_ = packet.send_time;
+    acked_class_ = packet.traffic_class;
+    batch_delays_[static_cast<std::size_t>(acked_class_)] =
+        std::chrono::microseconds(std::uint16_t{ack.batch_delay_us});
     if ((ack.flags & AckHeader::kDelayFlag) != 0) record_rtt_sample(packet, ack, arrival_time, now);
   }
   const bool has_unacked_packets = acked < last_awaited_packet_number_;

@@ -101,6 +101,13 @@ class LossRecovery {
   /// Returns when the latest acked packet was sent, or TimePoint{}.
   TimePoint get_acked_send_time() const { return acked_send_time_; }
 
+  /// Returns the class of that packet.
+  TrafficClass get_acked_class() const { return acked_class_; }
+  /// Returns the latest batch delay that the server has asked of the class.
+  Duration get_batch_delay(TrafficClass traffic_class) const {
+    return batch_delays_[static_cast<std::size_t>(traffic_class)];
+  }
+
   Duration get_probe_timeout() const { return std::min(rtt_.get_probe_timeout(), max_probe_timeout_); }
   /// Returns the longest interval between probes that the calls' timeouts allow.
   Duration get_max_probe_interval() const;
@@ -155,7 +162,9 @@ class LossRecovery {
   FlowPair& flows_;
   bool has_loss_since_probe_ = false;
   bool has_had_loss_ = false;
-  Duration batch_delay_{};
+  /// By TrafficClass.
+  std::array<Duration, 2> batch_delays_{};
+  TrafficClass acked_class_ = TrafficClass::kSmall;
   Duration max_probe_timeout_ = Duration::max();
   int client_count_ = 1;
   RttEstimator rtt_;

@@ -181,6 +181,7 @@ SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame&
 }
 
 void CallDispatcher::handle_frame(const PushFrame& frame) {
+  context_.server_bulk_delay.record_bytes(frame.payload_bytes);
   SideEntry* entry = get_connection().side_table.find_entry(frame.sequence);
   SequenceState* state = get_connection().window.find_state(frame.sequence);
   if (entry == nullptr && state != nullptr && *state == SequenceState::kUnseen) {
@@ -250,6 +251,7 @@ void CallDispatcher::handle_frame(const PullFrame& frame) {
   if (entry != nullptr && entry->run == nullptr) unlink_element<SideEntry>(*entry);
   const std::uint64_t offset = frame.offset;
   const Range range{offset, offset + take_pull_budget(frame.byte_count)};
+  context_.server_bulk_delay.record_bytes(range.size());
   replies_.write_range(frame.sequence, response, range, entry == nullptr);
   if (entry != nullptr) admission_.record_range(*entry, range.end);
 }

@@ -98,8 +98,10 @@ void ReplyWriter::write_ack_header(std::uint8_t flags, Duration ack_delay) {
   const PacketWindow packets = connection_->side_table.unreported_entries.empty()
                                    ? connection_->channel.received_packets
                                    : PacketWindow();
-  const auto batch_delay_us =
-      static_cast<std::uint64_t>(batch_delay_.get_next_interval() / std::chrono::microseconds(1));
+  const Duration interval = connection_->is_highest_packet_bulk
+                                ? context_.server_bulk_delay.get_next_interval(batch_delay_.get_delay())
+                                : batch_delay_.get_next_interval();
+  const auto batch_delay_us = std::min<std::uint64_t>(interval / std::chrono::microseconds(1), UINT16_MAX);
   new (writer_.get_datagram_start()) AckHeader{flags,
                                                packets.get_highest(),
                                                packets.get_recent_mask(),

@@ -28,6 +28,8 @@ struct ServerConnection : ListHook<ExpiryTag> {
   bool is_replaced = false;
   bool has_thread_pool_feature : 1 = false;
   bool has_discard_feature : 1 = false;
+  /// That packet pushed or pulled a byte range.
+  bool is_highest_packet_bulk = false;
   /// Packets that were received since the latest reply left.
   std::uint16_t unacked_packet_count = 0;
   /// CallParameters::budget of its latest call. A batch is ordered by it before it is decrypted.

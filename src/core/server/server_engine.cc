@@ -153,10 +153,26 @@ inline void ServerEngine::handle_packet(const PacketStage::Packet& packet, TimeP
   context_.server_link.record_arrival(arrival_time, header.backlogged_rate);
   context_.server_link.record_packet(LoadReport::kReceived, plaintext.size() + kPacketHeaderBytes,
                                      connection->backlogged_rate);
-  prepare_reply(*connection, header, packet.packet_number, queue_delay, now);
+  const TimePoint previous_time = connection->last_reply_time;
+  const bool is_new_batch = replies_.get_connection() != connection;
+  const std::size_t previous_bulk_bytes = context_.server_bulk_delay.get_byte_count();
+  prepare_reply(*connection, header, packet.packet_number, now);
   const bool is_open = dispatcher_.handle_frames(frames, arrival_time, now);
   packets.mark_received(packet.packet_number);
-  if (packets.get_highest() == packet.packet_number) connection->arrival_time = arrival_time;
+  const bool is_bulk = context_.server_bulk_delay.get_byte_count() != previous_bulk_bytes;
+  if (is_new_batch) {
+    if (is_bulk) {
+      batch_delay_.record_activity(previous_time, now);
+      context_.server_bulk_delay.record_batch(connection->id, queue_delay, now);
+    } else {
+      batch_delay_.record_batch(previous_time, queue_delay, now);
+    }
+    if (group_ && batch_delay_.is_merge_due(now)) group_->merge_batch_delay(batch_delay_, now);
+  }
+  if (packets.get_highest() == packet.packet_number) {
+    connection->arrival_time = arrival_time;
+    connection->is_highest_packet_bulk = is_bulk;
+  }
   ++connection->unacked_packet_count;
   if (!is_open) {
     replies_.send_reply();
@@ -165,7 +181,7 @@ inline void ServerEngine::handle_packet(const PacketStage::Packet& packet, TimeP
 }
 
 inline void ServerEngine::prepare_reply(ServerConnection& connection, const ClientHeader& header,
-                                        std::uint64_t packet_number, Duration queue_delay, TimePoint now) {
+                                        std::uint64_t packet_number, TimePoint now) {
   Channel& channel = connection.channel;
   const bool has_new_limit = header.datagram_limit != channel.reply_datagram_limit &&
                              packet_number > channel.received_packets.get_highest();
@@ -185,8 +201,6 @@ inline void ServerEngine::prepare_reply(ServerConnection& connection, const Clie
     }
     replies_.begin_reply(connection);
     connections_.record_activity(connection, now);
-    batch_delay_.record_batch(connection.last_reply_time, queue_delay, now);
-    if (group_ && batch_delay_.is_merge_due(now)) group_->merge_batch_delay(batch_delay_, now);
   }
   if (header.window_order > connection.window.get_order()) [[unlikely]] {
     replies_.end_run();

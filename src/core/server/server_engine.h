@@ -86,7 +86,7 @@ class ServerEngine {
                      TimePoint now);
   /// Opens the reply to `connection`, whose packet `packet_number` has `header`.
   void prepare_reply(ServerConnection& connection, const ClientHeader& header, std::uint64_t packet_number,
-                     Duration queue_delay, TimePoint now);
+                     TimePoint now);
   /// Challenges the source of `batch`, from which the authentic `datagram` came, if that is the newest.
   void challenge_path(ServerConnection& connection, ByteView datagram, const ReceivedBatch& batch);
   void schedule_retirement_notices();

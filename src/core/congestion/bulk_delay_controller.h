@@ -1,0 +1,54 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <utility>
+
+#include "crpc/types.h"
+
+namespace crpc::detail {
+
+/// Transfers yield to a host's queue down to 250 MB/s, about a tenth of a thread. A queue that outlasts that
+/// has another cause.
+inline constexpr Duration kMaxBulkTimePerByte{4};
+
+/// Selects the interval that each transfer leaves per full GSO batch, so that transfers do not queue in one
+/// socket, ahead of small calls. Smaller windows would do that too, but with short batches, which cost a host
+/// several times as much per byte.
+class BulkDelayController {
+ public:
+  /// The socket's owner has handled `byte_count` bytes of a transfer.
+  void record_bytes(std::size_t byte_count) { byte_count_ += byte_count; }
+  /// Returns the bytes since the latest record_batch.
+  std::size_t get_byte_count() const { return byte_count_; }
+
+  /// Records a batch of a transfer that has waited `queue_delay` behind other work.
+  void record_batch(std::uint64_t connection_id, Duration queue_delay, TimePoint now) {
+    // A transfer that waits behind itself keeps both hosts busy.
+    if (std::exchange(connection_id_, connection_id) == connection_id) queue_delay = {};
+    // Negative below the minimum rate, so an idle period also ends the delay.
+    const Duration lead = kMaxBulkTimePerByte * static_cast<std::int64_t>(std::exchange(byte_count_, 0)) -
+                          (now - std::exchange(batch_time_, now));
+    const Duration error = std::min(queue_delay - kTargetQueueDelay, lead);
+    delay_ = std::max(delay_ + error / kGainDivisor, Duration::zero());
+    next_interval_ = delay_ + std::clamp(queue_delay, Duration::zero(), delay_);
+  }
+
+  /// Returns the interval for the sender of the latest batch. It includes that batch's wait, which moves the
+  /// sender's next batch behind those of the others. `small_delay` is the batch delay of the host's small
+  /// calls: a host that needs one has little spare time, even for a lone transfer.
+  Duration get_next_interval(Duration small_delay) const { return std::max(next_interval_, small_delay); }
+
+ private:
+  /// About the time to handle a full batch.
+  static constexpr Duration kTargetQueueDelay = std::chrono::microseconds(30);
+  static constexpr std::int64_t kGainDivisor = 16;
+
+  std::size_t byte_count_ = 0;
+  std::uint64_t connection_id_ = 0;
+  TimePoint batch_time_;
+  Duration delay_{};
+  Duration next_interval_{};
+};
+
+}  // namespace crpc::detail
