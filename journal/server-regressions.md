@@ -43,8 +43,18 @@ This build over f66760e on an idle machine; three sets of three runs of 0.5 s, b
 | `latency/1x1`; `latency/64k` (lower is better) | 1.00, 1.01, 0.97; 1.01, 0.84, 1.04 |
 | `bulk`, 4 MB requests; responses | 0.89, 0.92, 0.86; 0.94, 0.93, 1.04 |
 
-`sparse` still has a slow mode, in about one run of four, with 4 to 24% of the calls resent. Runs of 3 s gave 1.10 at the median, and had it too. Its cause is
-not confirmed; a lasting mix of sparse and other flows would fit. The sender's thread bounds `bulk`, and its profile shows no difference from the release.
+`sparse` still has a slow mode, in one to three runs of ten, with up to 24% of the calls resent. Runs of 3 s gave 1.10 at the median, and had it too.
+Its cause is overtaking, which new connections trigger because they start as sparse flows. Ten runs of 0.5 s each:
+
+| Batches are copied | Calls/s, median | Worst share resent |
+|---|---|---|
+| While heavy connections send most of the bytes (kept) | 107,000 | 21% |
+| While they send over eight ninths | 122,000 | 10% |
+| Never | 128,000 | 5% |
+
+The second variant would stop protecting light clients that together send over a ninth of the bytes, and their latency ranks higher.
+
+The sender's thread bounds `bulk`, and its profile shows no difference from the release.
 
 ## What did not help
 
