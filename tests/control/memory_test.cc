@@ -53,15 +53,18 @@ class UnreadResponses : public ControlTest {
     };
     server = &simulation.add_server(register_method, {.limits = {.max_server_memory_bytes = 64 * kMiB}});
   }
+  /// The remaining calls resolve while `resolutions` exists.
+  void TearDown() override { last_client->crash(); }
+
   /// Issues kCallCount calls without `on_resolution`, and as many with it, on one connection.
   void abandon_calls() {
     const auto record_resolution = [this](const CallResult& result) { resolutions.push_back(result); };
     CallStream& stream = add_client({4, kMiB, {.timeout = 100ms, .on_resolution = record_resolution}});
-    other_stream.emplace(simulation, last_client->open_session(*server),
-                         CallShape{4, kMiB, {.timeout = 100ms}});
+    CallStream& other_stream =
+        workload.add_stream(last_client->open_session(*server), {4, kMiB, {.timeout = 100ms}});
     for (int count = 0; count < kCallCount; ++count) {
       stream.issue_call();
-      other_stream->issue_call();
+      other_stream.issue_call();
     }
     simulation.run_for(5ms);
     simulation.partition_nodes(*last_client, *server);
@@ -70,7 +73,6 @@ class UnreadResponses : public ControlTest {
     simulation.run_for(30ms);
   }
 
-  std::optional<CallStream> other_stream;
   std::vector<CallResult> resolutions;
 };
 
