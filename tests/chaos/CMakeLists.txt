@@ -34,13 +34,13 @@ target_link_libraries(chaos_auditor_test PRIVATE chaos_auditor GTest::gmock GTes
 add_test(NAME chaos_auditor COMMAND chaos_auditor_test)
 
 set(binary_directory ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
-foreach(scenario ledger api)
+foreach(scenario ledger api backlog)
   add_test(NAME chaos_${scenario} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run ${scenario} --short
                                           --binary-directory ${binary_directory})
 endforeach()
 add_test(NAME chaos_checker COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/checker_test.py)
 add_test(NAME chaos_delay_monitor COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/delay_monitor_test.py)
 add_test(NAME wireshark_dissector COMMAND python3 ${PROJECT_SOURCE_DIR}/tools/wireshark/dissector_test.py)
-set_tests_properties(chaos_ledger chaos_api PROPERTIES PROCESSORS 2)
+set_tests_properties(chaos_ledger chaos_api chaos_backlog PROPERTIES PROCESSORS 2)
 set_tests_properties(chaos_checker wireshark_dissector PROPERTIES
                      ENVIRONMENT CRPC_BINARY_DIRECTORY=${binary_directory})

@@ -1,5 +1,6 @@
 """A cluster of programs that use the public C++ and Python APIs, and share one record of their calls."""
 
+import re
 import secrets
 import signal
 import struct
@@ -7,11 +8,12 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 from cluster import DATAGRAM_FAULTS, Cluster, Settings
 from delay_monitor import DelayMonitor
-from nodes import PROGRESS_TIMEOUT_SECONDS, Node, wait_until
+from nodes import PROGRESS_TIMEOUT_SECONDS, ClusterError, Node, wait_until
 
 # The size of a client's part of the record, as in common/api_record.h.
 REGION_BYTES = 64 << 27
@@ -21,6 +23,10 @@ CLIENT_FLAGS = {"client": "--threads 2", "endpoint": "--threads 0 --small-limits
 # The flags that a scenario's options set, except while the cluster recovers.
 WORKLOAD_FLAGS = {"abandons_calls", "overloads", "must_recover_while_hung"}
 RECOVERY_TIMEOUT_SECONDS = 5
+# A message expires after 9/8 of its timeout, which is at most 10 s.
+EXPIRY_TIMEOUT_SECONDS = 15
+# Covers the sequence windows, and the tracked responses of the backlog workloads.
+MAX_RETAINED_BYTES = 1 << 20
 STUCK_MESSAGE = "is stuck: "
 # Beyond the measured delays. The second also covers Python's GIL, and the sanitizers of a short run.
 STRICT_TOLERANCE_NS = 50_000_000
@@ -65,7 +71,7 @@ class ApiNode(Node):
 
 
 class ApiCluster(Cluster):
-    """Two shards of two servers, and three clients. Its options are WORKLOAD_FLAGS and small_limits.
+    """Two shards of two servers, and three clients. Its options are WORKLOAD_FLAGS, small_limits and backlog.
 
     The Python client runs only if the build has the Python package.
     """
@@ -95,6 +101,8 @@ class ApiCluster(Cluster):
                 print("no Python client: the build lacks CRPC_BUILD_PYTHON", flush=True)
                 continue
             command = [str(program), *flags.split(), *(["--light"] if is_short else [])]
+            if "backlog" in self._options and name != "python":
+                command.append("--backlog")
             tolerance_ns = WIDE_TOLERANCE_NS if is_short or name == "python" else STRICT_TOLERANCE_NS
             self._clients.append(self._start_node(name, index, command, tolerance_ns))
         self.wait_for_recovery("startup")
@@ -143,10 +151,20 @@ class ApiCluster(Cluster):
         self.wait_for_recovery("faults")
         self._toggle_workload_flags()
 
-    def ping_server(self, name: str) -> str:
-        """Returns the output of `crpc ping`."""
-        return subprocess.run([self._settings.binary_directory / "crpc", "ping", self._format_address(name),
-                               "--key-file", self._key_path, "--count", "1", "--timeout-ms", "5000"],
+    def check_expiry(self, name: str) -> None:
+        """Pauses all clients until server `name` has freed the large messages of their untracked calls."""
+        with ExitStack() as stack:
+            for client in self._clients:
+                stack.enter_context(client.pause_process())
+            excess_bytes = max(0, self._read_memory_bytes(name) - MAX_RETAINED_BYTES)
+            wait_until(lambda: self._read_memory_bytes(name) <= MAX_RETAINED_BYTES,
+                       f"{name} to free the expired messages of paused clients", EXPIRY_TIMEOUT_SECONDS)
+        self.measurements["expired_bytes"] = self.measurements.get("expired_bytes", 0) + excess_bytes
+
+    def run_tool(self, command: str, name: str, *flags: str) -> str:
+        """Returns the output of `crpc` with `command` for server `name`."""
+        return subprocess.run([self._settings.binary_directory / "crpc", command, self._format_address(name),
+                               "--key-file", self._key_path, "--timeout-ms", "5000", *flags],
                               stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout
 
     def finish_record(self) -> dict[str, object]:
@@ -158,6 +176,12 @@ class ApiCluster(Cluster):
                                                  for path in self._record_directory.glob("*.log"))
         return {"processes": self._processes,
                 "relays": [relay.collect_report() for relay in self.relays.values()]}
+
+    def _read_memory_bytes(self, name: str) -> int:
+        output = self.run_tool("stats", name)
+        if not (match := re.search(r"^crpc_server_memory_bytes (\d+)$", output, re.MULTILINE)):
+            raise ClusterError(f"the metrics of {name} lack server_memory_bytes: {output[:1000]}")
+        return int(match[1])
 
     def _toggle_workload_flags(self) -> None:
         for flag in self._options & WORKLOAD_FLAGS:

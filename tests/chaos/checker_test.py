@@ -334,7 +334,8 @@ class ApiRecordTest(unittest.TestCase):
     FIELDS = {"process_index": 2, "session_id": 1, "run_process_index": 0, "workload_index": 0,
               "shard_index": 0, "method": 1, "is_pinned": 0, "status": 0, "execution": 0, "finish_count": 1,
               "resolved_execution": 0, "resolution_count": 0, "has_wrong_bytes": 0, "run_count": 1,
-              "run_server_index": 0, "exceeds_slots": 0, "is_resolved_early": 0, "is_out_of_order": 0}
+              "run_server_index": 0, "exceeds_slots": 0, "is_resolved_early": 0, "is_out_of_order": 0,
+              "resolved_status": 0, "is_untracked": 0, "resolution_timeout_ms": 0}
     TIMED_OUT = {"status": 1, "execution": 2, "finish_time": 111, "resolution_count": 1}
     FORWARD, ABORT, STREAM = 5, 9, 10
 
@@ -342,7 +343,7 @@ class ApiRecordTest(unittest.TestCase):
         directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         calls = [self.TIMES | self.FIELDS | change for change in changes]
         (directory / "calls").write_bytes(struct.pack("<Q56x", len(calls)) + b"".join(
-            struct.pack("<5q3H15B3x", *(call[name] * MILLISECOND for name in self.TIMES),
+            struct.pack("<5q3H18B", *(call[name] * MILLISECOND for name in self.TIMES),
                         *(call[name] for name in self.FIELDS)) for call in calls))
         (directory / "delays").write_text(f"start_ns,end_ns,delay_ns\n{200 * MILLISECOND},"
                                           f"{1000 * MILLISECOND},{100 * MILLISECOND}\n")
@@ -355,8 +356,11 @@ class ApiRecordTest(unittest.TestCase):
         findings = self.check_calls(
             {}, self.TIMED_OUT, self.TIMED_OUT | {"resolved_execution": 1, "run_count": 0},
             {"method": self.FORWARD, "run_server_index": 2}, {"deadline": 190, "finish_time": 330},
-            {"method": self.STREAM, "status": 11, "execution": 2})
-        self.assertEqual((findings["violations"], findings["counts"]["calls"]), ({}, 6))
+            {"method": self.STREAM, "status": 11, "execution": 2},
+            self.TIMED_OUT | {"is_untracked": 1, "resolution_count": 0},
+            self.TIMED_OUT | {"deadline": 310, "resolution_timeout_ms": 200},
+            {"status": 1, "execution": 1, "run_count": 0})
+        self.assertEqual((findings["violations"], findings["counts"]["calls"]), ({}, 9))
 
     def test_reports_each_violation(self) -> None:
         late_run = {"submit_time": 490, "deadline": 590, "finish_time": 510, "run_process_index": 1}
@@ -379,6 +383,10 @@ class ApiRecordTest(unittest.TestCase):
             ("never_finished", {"finish_count": 0, "deadline": 2000}),
             ("missed_deadline", {"finish_time": 165}),
             ("missed_deadline", {"finish_time": 365}),
+            ("timed_out_early", self.TIMED_OUT | {"finish_time": 109}),
+            ("timed_out_early", {"status": 1}),
+            ("response_discarded", self.TIMED_OUT | {"resolved_status": 1}),
+            ("unexpected_resolution", self.TIMED_OUT | {"is_untracked": 1}),
             ("missing_resolution", self.TIMED_OUT | {"resolution_count": 0}),
             ("unexpected_resolution", {"resolution_count": 1}),
             ("unexpected_resolution", self.TIMED_OUT | {"is_resolved_early": 1}),

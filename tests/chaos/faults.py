@@ -94,7 +94,8 @@ class FaultInjector:
             elif fault.action in STOP_SIGNALS:
                 cluster.restart_node(fault.target, STOP_SIGNALS[fault.action], fault.seconds)
             elif fault.action == "pause":
-                cluster.nodes[fault.target].pause_process(fault.seconds)
+                with cluster.nodes[fault.target].pause_process():
+                    time.sleep(fault.seconds)
             else:
                 assert isinstance(cluster, ApiCluster)
                 apply_api_fault(cluster, fault)
@@ -122,9 +123,11 @@ def apply_api_fault(cluster: ApiCluster, fault: Fault) -> None:
             with set_flag(cluster, f"hang-{index}"):
                 wait_until(lambda: node.read_output().count(STUCK_MESSAGE) > report_count,
                            f"{fault.target} to log its stuck thread")
-                if "unavailable" not in (output := cluster.ping_server(fault.target)):
+                if "unavailable" not in (output := cluster.run_tool("ping", fault.target, "--count", "1")):
                     raise ClusterError(f"{fault.target} is stuck, but did not refuse a ping: {output}")
                 cluster.wait_for_recovery("hang")
+        case "pause_until_expiry":
+            cluster.check_expiry(fault.target)
         case "exchange":
             pair = [fault.target, names[(index + 2) % len(names)]]
             for server_names, seconds in (pair[::-1], fault.seconds), (pair, 0):

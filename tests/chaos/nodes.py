@@ -7,6 +7,7 @@ import threading
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -78,10 +79,11 @@ class Node(ABC):
     def send_signal(self, signal_number: signal.Signals) -> None:
         self._get_running_process().send_signal(signal_number)
 
-    def pause_process(self, seconds: float) -> None:
+    @contextmanager
+    def pause_process(self) -> Iterator[None]:
         start_ns = time.monotonic_ns()
         self.send_signal(signal.SIGSTOP)
-        time.sleep(seconds)
+        yield
         self.send_signal(signal.SIGCONT)
         if self._monitor:
             end_ns = time.monotonic_ns()

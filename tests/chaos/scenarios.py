@@ -56,6 +56,7 @@ API_FAULTS = (OUTAGES + PATH_FAULTS + ROUTING_FAULTS + combine("kill terminate s
 ROTATION = combine("rotate_key", ["first0"])
 API_COUNTS = "stream_messages_confirmed primary_calls_ok requested_handler_aborted requested_handler_error"
 ABANDON_COUNTS = f"{API_COUNTS} deadlines_reached resolved_executed"
+BACKLOG_COUNTS = "deadlines_reached resolved_executed untracked_unknown status_queue_full"
 
 SCENARIOS = {
     "ledger": Scenario(LedgerCluster, LEDGER_FAULTS, "", FAULT_STATUSES, LEDGER_COUNTS, concurrency=2),
@@ -74,6 +75,10 @@ SCENARIOS = {
                          OVERLOAD_STATUSES, f"{ABANDON_COUNTS} status_queue_full", "resolved_unknown"),
     "overload-faults": Scenario(ApiCluster, API_FAULTS, "abandons_calls overloads small_limits",
                                 ROUTING_STATUSES, f"{ABANDON_COUNTS} status_queue_full"),
+    "backlog": Scenario(ApiCluster, API_FAULTS, "abandons_calls backlog small_limits", ROUTING_STATUSES,
+                        BACKLOG_COUNTS),
+    "expiry": Scenario(ApiCluster, 6 * combine("pause_until_expiry", FIRST_SERVERS), "abandons_calls backlog",
+                       FAULT_STATUSES, f"{BACKLOG_COUNTS} expired_bytes", concurrency=1),
     "hang": Scenario(ApiCluster, combine("hang_until_recovery", FIRST_SERVERS),
                      "abandons_calls must_recover_while_hung", FAULT_STATUSES, ABANDON_COUNTS, concurrency=1),
     "network": Scenario(ApiCluster, PATH_FAULTS + combine("stall", SERVERS), "", "",

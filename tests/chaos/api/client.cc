@@ -32,6 +32,21 @@ std::vector<Profile> list_profiles(std::uint32_t max_bytes, bool is_thread_safe)
   return profiles;
 }
 
+/// Few slots and long queues. The client then refills slots before it runs callbacks, and allocates its
+/// backlog from slabs.
+std::vector<Profile> list_backlog_profiles(std::uint32_t max_bytes) {
+  const std::vector methods{kInline, kInline, kDeferred, kWithheld};
+  std::vector<Profile> profiles{{Style::kCallback, 8, 2100, 1000, 100, methods},
+                                {Style::kCallback, 4, 64, 130, 300, methods},
+                                {Style::kAwaited, 8, 64, 1600, 100, methods},
+                                {Style::kRetrying, 4, 64, 130, 100, methods},
+                                {Style::kCallback, 4, 8, 40000, 3000, {kInline, kDeferred}},
+                                {Style::kCallback, 4, 2, max_bytes, 3000, {kInline, kDeferred, kWorkerPool}}};
+  for (const int index : {0, 1, 2, 3}) profiles[index].is_reentrant = true;
+  for (const int index : {0, 2, 3, 5}) profiles[index].is_untracked = true;
+  return profiles;
+}
+
 /// After SIGTERM, throws unless `owner` resolves its calls and releases its resources.
 void wait_until_idle(const ClientContext& context, auto& owner, auto wait_for_events) {
   for (const auto deadline = std::chrono::steady_clock::now() + 30s; stop_signal == SIGTERM;
@@ -77,7 +92,9 @@ void run_client(ClientContext& context, std::uint32_t max_bytes, OwnerOptions ow
   };
   for (std::uint8_t shard_index = 0; shard_index < kShardCount; ++shard_index) {
     context.shard_names.emplace_back(context.list_addresses(shard_index, false));
-    for (const Profile& profile : list_profiles(max_bytes, context.thread_count > 0))
+    for (const Profile& profile : context.has_backlog_profiles
+                                      ? list_backlog_profiles(max_bytes)
+                                      : list_profiles(max_bytes, context.thread_count > 0))
       workloads.emplace_back(context, profile, shard_index, workloads.size());
   }
   std::vector<std::jthread> threads;
@@ -115,6 +132,7 @@ int main(int argc, char** argv) try {
   bool is_light = false;
   context.add_flags(app);
   app.add_flag("--light", is_light, "Fewer calls and smaller messages, for sanitizers and small machines");
+  app.add_flag("--backlog", context.has_backlog_profiles, "Workloads with few slots and long queues");
   CLI11_PARSE(app, argc, argv);
   context.records = context.map_records();
   context.progress = reinterpret_cast<chaos::ClientProgress*>(

@@ -44,10 +44,12 @@ class RecordedCall:
         self._expected = generate_payload(call_id, response_bytes)
         self.submit_time = time.monotonic_ns()
 
-    def record_submission(self, process_index: int, shard_index: int, deadline: float) -> None:
+    def record_submission(self, process_index: int, shard_index: int, deadline: float,
+                          resolution_timeout: float) -> None:
         struct.pack_into("<3H3B", self._record, 40, process_index, shard_index, 0, shard_index, shard_index,
                          self.method)
-        self._record[8:16] = struct.pack("<q", int(deadline * 1e9))
+        self._record[8:16] = struct.pack("<q", int((deadline + resolution_timeout) * 1e9))
+        self._record[63] = round(resolution_timeout * 1000)
         self._record[:8] = struct.pack("<q", self.submit_time)
 
     def record_completion(self, result: crpc.CallResult[bytes]) -> None:
@@ -56,6 +58,7 @@ class RecordedCall:
         self._record_result(result, 51)
 
     def record_resolution(self, result: crpc.CallResult[bytes]) -> None:
+        self._record[61] = STATUSES.index(result.status)
         self._record_result(result, 53)
 
     def _record_result(self, result: crpc.CallResult[bytes], execution_offset: int) -> None:
@@ -122,8 +125,8 @@ class RecordingClient:
         record = RecordedCall(self._get_record(call_id), call_id,
                               METHODS_WITHOUT_TASKS if avoids_tasks else METHODS)
         deadline = time.monotonic() + (random.choice(SHORT_TIMEOUTS) if abandons_calls else 10)
-        record.record_submission(self._arguments.process_index, shard_index,
-                                 deadline + (RESOLUTION_TIMEOUT if shard_index == 0 else 0))
+        record.record_submission(self._arguments.process_index, shard_index, deadline,
+                                 RESOLUTION_TIMEOUT if shard_index == 0 else 0)
         call = self._sessions[shard_index].start_call(record.method, record.request, deadline=deadline,
                                                       metadata=record.metadata)
         if abandons_calls and random.random() < 0.02:

@@ -159,12 +159,12 @@ class Service {
   }
 
   /// A client frees the slot of an unanswered call only when the connection ends, which ends the call's
-  /// resolution.
+  /// resolution. An untracked call does not show when that happens.
   static bool is_holding_slot(const ApiCall& call) {
     const crpc::Status status{call.status};
     return call.resolution_count == 0 &&
-           (call.finish_count == 0 ||
-            (status != crpc::Status::kSessionReset && status != crpc::Status::kServerRestarted));
+           (call.finish_count == 0 || (call.is_untracked == 0 && status != crpc::Status::kSessionReset &&
+                                       status != crpc::Status::kServerRestarted));
   }
 
   /// Also checks that the unanswered calls of a session do not exceed its slots.

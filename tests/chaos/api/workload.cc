@@ -16,6 +16,19 @@ Workload::Workload(ClientContext& context, Profile profile, std::uint8_t shard_i
 }
 
 void Workload::issue_calls() {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(is_issuing_, true)) return;
+  if (!profile_.is_reentrant || !await_capacity()) issue_batch();
+  is_issuing_ = false;
+}
+
+bool Workload::await_capacity() {
+  if (was_queue_full_.exchange(false) && !is_awaiting_capacity_.exchange(true))
+    session_.notify_on_capacity(profile_.max_message_bytes, [this] { is_awaiting_capacity_ = false; });
+  return is_awaiting_capacity_;
+}
+
+void Workload::issue_batch() {
   if (is_pin_broken_.exchange(false)) replace_session();
   if (context_.abandons_calls && draw_integer(2000) == 0) {
     if (draw_integer(2) == 0) session_.close();
@@ -62,6 +75,8 @@ std::uint64_t Workload::record_submission(Method method, std::uint16_t session_i
   record.shard_index = shard_index_;
   record.method = method;
   record.is_pinned = profile_.style == Style::kPinned ? 1 : 0;
+  record.is_untracked = profile_.is_untracked ? 1 : 0;
+  record.resolution_timeout_ms = profile_.style == Style::kRetrying ? kResolutionTimeout / 1ms : 0;
   std::atomic_signal_fence(std::memory_order_seq_cst);
   record.submit_time = get_time_ns();
   return call_id;
@@ -101,7 +116,7 @@ void Workload::issue_call(Method method) {
       result.get_resolution().notify_on_result(on_resolution);
     return;
   }
-  options.on_resolution = on_resolution;
+  if (!profile_.is_untracked) options.on_resolution = on_resolution;
   if (profile_.style == Style::kAwaited)
     return crpc::spawn_task(await_call(method, header, request, options));
   const auto callback = [this, header](const crpc::CallResult& result) {
@@ -199,14 +214,17 @@ void Workload::record_completion(const RequestHeader& header, const crpc::CallRe
   verify_response(header, result);
   if (result.is_ok()) record_success(record);
   if (record.is_pinned != 0 && result.status == crpc::Status::kServerRestarted) is_pin_broken_ = true;
+  if (result.status == crpc::Status::kQueueFull) was_queue_full_ = true;
   --pending_count_;
-  if (result.execution != crpc::Execution::kUnknown) --context_.unresolved_count;
+  if (profile_.is_reentrant && result.is_ok() && stop_signal == 0) issue_calls();
+  if (result.execution != crpc::Execution::kUnknown || profile_.is_untracked) --context_.unresolved_count;
 }
 
 void Workload::record_resolution(const RequestHeader& header, const crpc::CallResult& result) {
   ApiCall& record = context_.records[header.call_id];
   if (record.finish_count == 0) record.is_resolved_early = 1;
   record.resolved_execution = static_cast<std::uint8_t>(result.execution);
+  record.resolved_status = static_cast<std::uint8_t>(result.status);
   ++record.resolution_count;
   verify_response(header, result);
   --context_.unresolved_count;

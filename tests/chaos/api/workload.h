@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
 #include <random>
 
 #include "api/process.h"
@@ -18,10 +19,16 @@ struct Profile {
   std::vector<Method> methods;
   /// During an overload it ignores `depth` and has slow callbacks, so the client's thread is the limit.
   bool floods_client = false;
+  /// It asks for no resolutions, so a server may discard its large responses after their deadlines.
+  bool is_untracked = false;
+  /// A success issues further calls, and may cancel one or replace the session, on the endpoint's thread.
+  /// After `queue_full`, the workload waits for notify_on_capacity.
+  bool is_reentrant = false;
 };
 
 /// What the workloads of a process share.
 struct ClientContext : ProcessOptions {
+  bool has_backlog_profiles = false;
   ApiCall* records = nullptr;
   ClientProgress* progress = nullptr;
   std::vector<crpc::MutableServerName> shard_names;
@@ -51,8 +58,11 @@ class Workload {
     return profile_.style == Style::kPinned || profile_.style == Style::kAwaited;
   }
   void replace_session();
+  /// Returns true until the session has reported capacity after a `queue_full`.
+  bool await_capacity();
   /// Returns the id of a new record, whose submit time is now.
   std::uint64_t record_submission(Method method, std::uint16_t session_id, crpc::TimePoint deadline);
+  void issue_batch();
   void issue_call(Method method);
   crpc::Task<> await_call(Method method, RequestHeader header, crpc::Buffer request,
                           crpc::CallOptions options);
@@ -69,12 +79,17 @@ class Workload {
   Profile profile_;
   std::uint8_t shard_index_;
   std::uint8_t index_;
+  /// Serializes issue_calls, and guards the members up to `last_call_id_`. Session::call may run a callback.
+  std::recursive_mutex mutex_;
+  bool is_issuing_ = false;
   std::mt19937_64 random_;
   crpc::Session session_;
   std::uint16_t session_id_ = 0;
   crpc::CallId last_call_id_{};
   std::atomic<int> pending_count_;
   std::atomic<bool> is_pin_broken_;
+  std::atomic<bool> was_queue_full_;
+  std::atomic<bool> is_awaiting_capacity_;
   std::atomic<std::int64_t> success_time_;
   std::array<std::atomic<int>, 32> error_counts_{};
 };

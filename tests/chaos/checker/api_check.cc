@@ -142,6 +142,19 @@ class ApiChecker {
     max_lateness_us_ = std::max(max_lateness_us_, lateness_ns / 1000);
   }
 
+  /// Only a call that did not run may time out early, and a server keeps a response for its resolution.
+  void check_timeout(const ApiCall& call) {
+    // Covers the rounding of Python's deadlines.
+    constexpr std::int64_t kToleranceNs = 1000;
+    const std::int64_t deadline = call.deadline - call.resolution_timeout_ms * std::int64_t{1'000'000};
+    report_if(kStatusRules.at(call.status).name == "timeout" && call.execution != kNotExecuted &&
+                  call.finish_time < deadline - kToleranceNs,
+              "timed_out_early", call);
+    report_if(call.resolution_count > 0 && kStatusRules.at(call.resolved_status).name == "timeout" &&
+                  call.resolved_execution == kExecuted,
+              "response_discarded", call);
+  }
+
   void check_result(const ApiCall& call) {
     const StatusRule& rule = kStatusRules.at(call.status);
     const bool is_unknown = call.execution == kUnknown;
@@ -150,14 +163,16 @@ class ApiChecker {
         rule.executions | (call.is_pinned != 0 && rule.name == "server_restarted" ? kRefused : 0);
     const bool is_false_success = call.status == 0 && call.method >= kFail;
     report_if(call.finish_count > 1, "finished_twice", call);
-    report_if(call.resolution_count > (is_unknown ? 1 : 0) || call.is_resolved_early != 0,
+    const bool expects_resolution = is_call && is_unknown && call.is_untracked == 0;
+    report_if(call.resolution_count > (expects_resolution ? 1 : 0) || call.is_resolved_early != 0,
               "unexpected_resolution", call);
-    report_if(
-        is_call && is_unknown && call.resolution_count == 0 && !processes_[call.process_index].is_killed,
-        "missing_resolution", call);
+    report_if(expects_resolution && call.resolution_count == 0 && !processes_[call.process_index].is_killed,
+              "missing_resolution", call);
     report_if(is_call && ((executions >> call.execution & 1) == 0 || is_false_success ||
                           (call.method == kAbort && get_final_execution(call) == kExecuted)),
               "undocumented_result", call);
+    // A gateway passes on the timeout of its nested call, whose deadline is earlier.
+    if (is_call && call.method != kForward) check_timeout(call);
 
     if (call.status == 0) {
       ++ok_count_;
@@ -170,6 +185,7 @@ class ApiChecker {
     ++findings_.counts[fmt::format("{}_{}", is_requested ? "requested" : "status", name)];
     if (!is_unknown || is_requested) return;
     ++findings_.counts[is_call ? "outcomes_unknown" : "stream_messages_unknown"];
+    if (call.is_untracked != 0) ++findings_.counts["untracked_unknown"];
     // A gateway's timeout and an aborted handler leave the outcome unknown for good.
     if (call.resolution_count > 0 && call.method != kForward && call.method != kAbort)
       ++findings_.counts[fmt::format("resolved_{}", kExecutionNames.at(call.resolved_execution))];

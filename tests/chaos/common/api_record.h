@@ -55,6 +55,9 @@ struct ApiCall {
   std::uint8_t exceeds_slots;
   std::uint8_t is_resolved_early;
   std::uint8_t is_out_of_order;
+  std::uint8_t resolved_status;
+  std::uint8_t is_untracked;           ///< The caller did not ask for a resolution.
+  std::uint8_t resolution_timeout_ms;  ///< Of a retrying session; `deadline` includes it.
 };
 static_assert(sizeof(ApiCall) == 64);
 
