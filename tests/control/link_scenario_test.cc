@@ -22,6 +22,30 @@ TEST(LinkScenario, TransfersUseTheSpareRateOfAServerThatAsksForBatching) {
   expect_goals_to_be_met("transfers-beside-small-calls");
 }
 
+TEST(LinkScenario, TransferKeepsATenthOfAThreadThatSmallCallsSaturate) {
+  expect_goals_to_be_met("transfers-beside-saturation");
+}
+
+TEST(LinkScenario, TransfersOfManyClientsKeepATenthOfThatThreadTogether) {
+  Scenario scenario = get_named_scenario("transfers-beside-saturation", get_test_seed());
+  scenario.groups[0].peer_count = 8;
+  scenario.groups[0].shape.response_bytes = 500'000;
+  expect_goals_to_be_met(scenario);
+}
+
+TEST(LinkScenario, TransfersThatSaturateAThreadKeepTheirRateWithoutAQueue) {
+  for (const Direction direction : {Direction::kPush, Direction::kPull, Direction::kFanOut}) {
+    SCOPED_TRACE(static_cast<int>(direction));
+    Scenario scenario =
+        make_isolation_scenario({.direction = direction, .bits_per_second = 10e9, .sender_count = 32});
+    scenario.hub_hardware.ingress_bits_per_second = scenario.hub_hardware.egress_bits_per_second = 0;
+    scenario.groups[1].shape.request_bytes = std::min(scenario.groups[1].shape.request_bytes, 500'000U);
+    scenario.groups[1].shape.response_bytes = std::min(scenario.groups[1].shape.response_bytes, 500'000U);
+    scenario.targets.min_goodput_fraction = 1;
+    expect_goals_to_be_met(scenario);
+  }
+}
+
 // Jitter keeps GRO from merging datagrams, so the server's thread is slower than its link.
 TEST(LinkScenario, TransfersDoNotFillTheSocketOfASaturatedThread) {
   Scenario scenario =

@@ -86,6 +86,12 @@ void ReplyWriter::reserve_bytes(std::size_t byte_count) {
   }
 }
 
+Duration ReplyWriter::get_next_interval() const {
+  if (!connection_->is_highest_packet_bulk) return batch_delay_.get_next_interval();
+  return context_.server_bulk_delay.get_next_interval(
+      std::min(batch_delay_.get_delay(), kMaxBulkTimePerByte * std::int64_t{kMaxBatchBytes}));
+}
+
 // The header is written when its datagram is complete, so it acknowledges only packets whose answers are in
 // this datagram or an earlier one. The client's loss detection depends on that.
 void ReplyWriter::write_ack_header(std::uint8_t flags, Duration ack_delay) {
@@ -98,10 +104,8 @@ void ReplyWriter::write_ack_header(std::uint8_t flags, Duration ack_delay) {
   const PacketWindow packets = connection_->side_table.unreported_entries.empty()
                                    ? connection_->channel.received_packets
                                    : PacketWindow();
-  const Duration interval = connection_->is_highest_packet_bulk
-                                ? context_.server_bulk_delay.get_next_interval(batch_delay_.get_delay())
-                                : batch_delay_.get_next_interval();
-  const auto batch_delay_us = std::min<std::uint64_t>(interval / std::chrono::microseconds(1), UINT16_MAX);
+  const auto batch_delay_us =
+      std::min<std::uint64_t>(get_next_interval() / std::chrono::microseconds(1), UINT16_MAX);
   new (writer_.get_datagram_start()) AckHeader{flags,
                                                packets.get_highest(),
                                                packets.get_recent_mask(),

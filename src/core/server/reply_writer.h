@@ -114,6 +114,8 @@ class ReplyWriter {
   void begin_batch();
   /// Ends the open run, and makes room for `byte_count` bytes, if need be in a new datagram.
   void reserve_bytes(std::size_t byte_count);
+  /// Returns the batch delay for the class of the packet that the ack header names.
+  Duration get_next_interval() const;
   void write_ack_header(std::uint8_t flags, Duration ack_delay);
 
   CoreContext& context_;
