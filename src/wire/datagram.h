@@ -17,12 +17,15 @@ namespace crpc::detail {
 inline constexpr std::uint8_t kProtocolVersion = 2;
 /// HELLO and its answers can end with a service name.
 inline constexpr std::uint8_t kServiceNameFeature = 0x01;
+/// In the ack of a packet with byte ranges, AckHeader::batch_delay_us is the interval of transfers.
+inline constexpr std::uint8_t kBulkDelayFeature = 0x04;
 /// WELCOME has the server's thread count, and acks have AckHeader::kSaturationFlag.
 inline constexpr std::uint8_t kThreadPoolFeature = 0x08;
 /// Requests have CallParameters::kDiscardFlag.
 inline constexpr std::uint8_t kDiscardFeature = 0x20;
 /// One bit per optional feature. A connection uses those that both peers set.
-inline constexpr std::uint8_t kSupportedFeatures = kServiceNameFeature | kThreadPoolFeature | kDiscardFeature;
+inline constexpr std::uint8_t kSupportedFeatures =
+    kServiceNameFeature | kBulkDelayFeature | kThreadPoolFeature | kDiscardFeature;
 
 enum class DatagramType : std::uint8_t {
   kHello = 0x01,

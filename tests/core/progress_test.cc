@@ -141,6 +141,29 @@ TEST_F(ProgressTest, ExpiredResponseStaysForAClientWithoutTheDiscardFeature) {
               ElementsAre("data 50000-50100"));
 }
 
+// Such a client limits the interval to its max_batch_delay, so a longer one would not shorten the queue.
+TEST_F(ProgressTest, TransfersOfClientsWithoutTheBulkDelayFeatureDoNotPaceOthers) {
+  start_nodes({.hardware = {.cpu_per_batch = 26us}});
+  register_fixed_response(make_payload(100'000));
+  connect_session();
+  std::deque<FrameClient> frame_clients;
+  for (int index = 0; index < 2; ++index) {
+    client = &add_client();
+    frame_clients.emplace_back(*this).exchange_frames(make_request(0, kCustom, "a", 10s));
+    simulation.run_for(1ms);
+  }
+  const auto pull_ranges = [&] {
+    datagrams.clear();
+    for (FrameClient& frame_client : frame_clients)
+      frame_client.exchange_frames(make_frame<detail::PullFrame>("", 0U, 0U, 0U, 50'000U));
+  };
+  for (int round = 0; round < 400; ++round) pull_ranges();
+  const std::string request = make_payload(1'000'000);
+  const TrackedCall& call = submit_call(kEcho, request, {.timeout = 100ms});
+  while (call.completions.empty()) pull_ranges();
+  EXPECT_EQ(call.completions.front().status, Status::kOk);
+}
+
 TEST_F(ProgressTest, ResponsesBeyondClientMemoryLimitWaitInServer) {
   start_nodes({}, {.limits = {.max_response_memory_bytes = 300'000}});
   const std::string response = make_payload(100'000);

@@ -180,8 +180,14 @@ SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame&
   return &entry;
 }
 
+// A client without the feature limits the interval to its max_batch_delay, so its queue would raise the
+// interval of the others without bound. Its batches count as those of small calls.
+void CallDispatcher::record_transfer_bytes(std::size_t byte_count) {
+  if (get_connection().has_bulk_delay_feature) context_.server_bulk_delay.record_bytes(byte_count);
+}
+
 void CallDispatcher::handle_frame(const PushFrame& frame) {
-  context_.server_bulk_delay.record_bytes(frame.payload_bytes);
+  record_transfer_bytes(frame.payload_bytes);
   SideEntry* entry = get_connection().side_table.find_entry(frame.sequence);
   SequenceState* state = get_connection().window.find_state(frame.sequence);
   if (entry == nullptr && state != nullptr && *state == SequenceState::kUnseen) {
@@ -251,7 +257,7 @@ void CallDispatcher::handle_frame(const PullFrame& frame) {
   if (entry != nullptr && entry->run == nullptr) unlink_element<SideEntry>(*entry);
   const std::uint64_t offset = frame.offset;
   const Range range{offset, offset + take_pull_budget(frame.byte_count)};
-  context_.server_bulk_delay.record_bytes(range.size());
+  record_transfer_bytes(range.size());
   replies_.write_range(frame.sequence, response, range, entry == nullptr);
   if (entry != nullptr) admission_.record_range(*entry, range.end);
 }

@@ -78,6 +78,7 @@ class CallDispatcher {
   void count_deferred_reply(const DeferredCall& call, Status status, TimePoint now);
   /// Returns the part of `byte_count` that the current packet may still ask for.
   std::uint32_t take_pull_budget(std::uint32_t byte_count);
+  void record_transfer_bytes(std::size_t byte_count);
 
   CoreContext& context_;
   Statistics& statistics_;
