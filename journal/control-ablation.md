@@ -17,7 +17,7 @@ probes ran the overload tests, `overload` and `capacity` (10 each) and `recovery
 
 | Rule | Without it | Constants |
 |---|---|---|
-| The target follows a TCP window | One `coexistence` seed fails 13%, which early probes repair | 3 |
+| The target follows a TCP window | One `coexistence` seed fails 13%, which early probes repair. But see the real runs below | 3 |
 | An overflow scales the target by 0.7 | No change; two resets replace it, see below | 3 |
 | An idle period halves the loss rate | No change, whether it is cleared or kept. It is now cleared | 1 |
 | No growth above the mean rate | No change | |
@@ -84,12 +84,16 @@ These stay although no test fails without them on the default seed:
 | The buffer's size is kept in bytes, and an overflow of a short queue resets it | `DelayThatHasEndedDoesNotPassForADeepBuffer` | Fails | Passes |
 | An overflow resets the floor of an incast | Seeds of 20 over 2% drops, 300 staggered senders into 50 Mbit/s | 1 | 0 |
 
-Real figures are single runs of 3 s, and include the other changes.
+Real figures are single runs of 3 s, and include the other changes. Repeated runs beside eight flows were worse; see below.
 
 ## Wrong guesses and failures
 
 - **Early probes in an incast** made each sender probe alone and take the others' queue for its floor: 13 to 20% drops. So 40 light
   clients beside TCP flows that start later still fail 9 to 22% of their calls over 3 s (before: 3 to 14%). Early probes for transfers slowed their start.
+- **One run beside eight CUBIC flows was too few.** On commit 38732db, two sets of five runs served a median of 70% and 99.7%, and at worst 55%
+  and 67%. Commit 3441b46 served 88% (71%) in the second set, with a p99 of 428 ms against 9 ms. A trace showed the cause: real flows leave the
+  queue short for a moment, a probe then measures a floor of 0.7 ms instead of 5, and that holds for a second. Simulated flows do not. Letting a
+  probe at most halve the floor still served 64% in one run. The deleted TCP window allowed six floors, but 3441b46 has it and misses too.
 - **Letting the buffer's size decay** by 0.5 to 2% per round removed the larger target that it exists for: probes exceeded 1.5% of the calls.
 - **The first restart was undone by its own round,** whose delay and losses were those of the old queue. It also followed each probe that
   emptied a deep queue, which dropped 1.5%. Much tuning of the buffer's fraction went into that symptom, until the restart's own switch showed the cause.
@@ -109,6 +113,11 @@ the restart needed loss and the outage rule went. In single real runs of 2 s, `i
 
 A server with four threads restarted under 100,000 sessions with a connection each, of which about 80,000 had made a call, and 50,000 calls/s with timeouts of 200 ms. It was down for 0.2 s. Two
 alternating runs had 2,525 and 3,617 timeouts, against 7,522 and 6,861 for f66760e, and 44,784 and 47,378 for 1249c1d.
+
+On commit 38732db, `control_test` passes whole on 17 of seeds 1 to 20. `PullsFromSlowAndFastServersDropLittle` drops 1.9% and 1.1% on seeds 10 and
+11, against a limit of 1%. It passed before transfers were paced, and reverting four of the changes above does not help. Seed 7 fails one call beside
+bursts, and `SlowCallsThatDoNotQueueAreNotLimited` serves 925 calls/s instead of 950, as on one seed in 40. A single real run of `incast/short`
+there dropped 1.4% and 1.3%, and the last failure after a real slowdown of 0.4 s came after 58 ms.
 
 No controller is off in virtual time. A real thread's endpoints share one controller of the client's batch delay. A simulated endpoint is a
 thread of its own, so it has its own, and `BusyClientTest` fails without it.
