@@ -22,6 +22,10 @@ void SendScheduler::handle_ack(const AckHeader& ack, TimePoint arrival_time) {
   batch_delay_ =
       std::min(recovery_.get_batch_delay(TrafficClass::kSmall), context_.options.tuning.max_batch_delay);
   ack_arrival_time_ = arrival_time;
+  // The latest batch may have followed an interval from before an idle period. Otherwise an interval is at
+  // least half of the previous one.
+  if (next_bulk_time_ > arrival_time)
+    next_bulk_time_ = std::min(next_bulk_time_, arrival_time + 2 * get_bulk_interval(arrival_time));
   exchange_.get_backoff().record_ack(ack.largest_acked);
   if ((ack.flags & AckHeader::kDelayFlag) != 0) {
     exchange_.get_backoff().record_server_delay(kTick * std::int64_t{ack.ack_delay_ticks},
@@ -131,6 +135,14 @@ void SendScheduler::send_small_batch(bool is_validated, TimePoint now) {
   last_batch_time_ = now;
 }
 
+// Back-to-back batches would queue ahead of small calls, in the socket of either host.
+Duration SendScheduler::get_bulk_interval(TimePoint now) const {
+  const Duration client_delay = context_.client_bulk_delay.get_next_interval(
+      std::min(context_.get_client_delay_controller().get_current_delay(now),
+               context_.options.tuning.max_batch_delay));
+  return std::max(recovery_.get_batch_delay(TrafficClass::kBulk), client_delay);
+}
+
 TimePoint SendScheduler::get_bulk_time() const {
   if (!flows_.has_bulk_flow()) return TimePoint{};
   return std::max(flows_.get_pacer(TrafficClass::kBulk).get_departure_time(), next_bulk_time_);
@@ -157,17 +169,13 @@ void SendScheduler::send_bulk_batch(std::size_t max_pull_bytes, TimePoint now) {
   // At least two batches fit the window, so that sender and receiver work at the same time.
   PacketBuilder builder =
       begin_batch(TrafficClass::kBulk, std::min(pacer.get_free_window(), pacer.limits.window_bytes / 2), now);
-  const Duration server_delay = recovery_.get_batch_delay(TrafficClass::kBulk);
-  if (server_delay > Duration::zero()) max_pull_bytes = std::min(max_pull_bytes, kMaxPulledBytesPerPacket);
+  if (recovery_.get_batch_delay(TrafficClass::kBulk) > Duration::zero())
+    max_pull_bytes = std::min(max_pull_bytes, kMaxPulledBytesPerPacket);
   exchange_.write_bulk_frames(builder, max_pull_bytes);
   builder.send_frames();
 
-  // Back-to-back batches would queue ahead of small calls, in the socket of either host.
-  const Duration client_delay = context_.client_bulk_delay.get_next_interval(
-      std::min(context_.get_client_delay_controller().get_current_delay(now),
-               context_.options.tuning.max_batch_delay));
   const auto byte_count = static_cast<std::int64_t>(pacer.get_bytes_in_flight() - previous_bytes);
-  next_bulk_time_ = now + std::max(server_delay, client_delay) * byte_count / std::int64_t{kMaxBatchBytes};
+  next_bulk_time_ = now + get_bulk_interval(now) * byte_count / std::int64_t{kMaxBatchBytes};
 }
 
 // The class of a queued call is not known yet. Beside a transfer it is taken to be another one.

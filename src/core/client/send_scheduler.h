@@ -55,6 +55,8 @@ class SendScheduler {
   TimePoint get_batch_end_time() const;
   /// Returns when the CallBackoff lets the unsent calls leave. Requires one.
   TimePoint get_backoff_end_time() const;
+  /// Returns the interval that transfers leave per full GSO batch.
+  Duration get_bulk_interval(TimePoint now) const;
   void update_client_batch_delay(TimePoint due_time, TimePoint now);
   /// True if the unsent calls should leave without waiting for the batch delay.
   bool is_batch_complete() const;

@@ -30,14 +30,6 @@ class ActivityCounter {
     unmerged_counts_ = {};
   }
 
-  std::int64_t count_connections() const { return std::max(counts_.current, counts_.previous); }
-
- private:
-  struct Counts {
-    std::int64_t current = 0;
-    std::int64_t previous = 0;
-  };
-
   /// Periods start at multiples of their length, so that all counters agree on them.
   void advance_period(TimePoint now) {
     if (now < start_time_ + period_) return;
@@ -45,6 +37,14 @@ class ActivityCounter {
       *counts = {.previous = now < start_time_ + 2 * period_ ? counts->current : 0};
     start_time_ = now - now.time_since_epoch() % period_;
   }
+
+  std::int64_t count_connections() const { return std::max(counts_.current, counts_.previous); }
+
+ private:
+  struct Counts {
+    std::int64_t current = 0;
+    std::int64_t previous = 0;
+  };
 
   Duration period_;
   TimePoint start_time_;
@@ -59,15 +59,18 @@ class BatchDelayController {
  public:
   explicit BatchDelayController(Duration max_delay) : max_delay_(max_delay) {}
 
-  /// Records a batch that has no small calls.
+  /// Records a batch that has no small calls. Transfers follow the delay too, so it must end with the small
+  /// calls.
   void record_activity(TimePoint previous_time, TimePoint now) {
     active_connections_.record_activity(previous_time, now);
+    busy_connections_.advance_period(now);
+    set_delay(delay_, next_interval_ - delay_);
   }
   /// Records one batch. `previous_time` is when its connection was last served.
   void record_batch(TimePoint previous_time, Duration queue_delay, TimePoint now) {
     busy_connections_.record_activity(previous_time, now);
     last_batch_time_ = now;
-    record_activity(previous_time, now);
+    active_connections_.record_activity(previous_time, now);
     const Duration target = std::max(kMinTargetQueueDelay, delay_ / kTargetDivisor);
     const Duration change = std::min(queue_delay - target, kMaxError) / kGainDivisor;
     unmerged_change_ += change;

@@ -30,7 +30,9 @@ class BulkDelayController {
     const Duration lead = kMaxBulkTimePerByte * static_cast<std::int64_t>(std::exchange(byte_count_, 0)) -
                           (now - std::exchange(batch_time_, now));
     const Duration error = std::min(queue_delay - kTargetQueueDelay, lead);
-    delay_ = std::max(delay_ + error / kGainDivisor, Duration::zero());
+    // After half an interval without a batch, at most two transfers remain, and so few samples follow.
+    const bool was_idle = lead + queue_delay < -std::max(delay_ / 2, kMinIdleDuration);
+    delay_ = std::max(delay_ + (was_idle ? error : error / kGainDivisor), Duration::zero());
     next_interval_ = delay_ + std::clamp(queue_delay, Duration::zero(), delay_);
   }
 
@@ -43,6 +45,8 @@ class BulkDelayController {
   /// About the time to handle a full batch.
   static constexpr Duration kTargetQueueDelay = std::chrono::microseconds(30);
   static constexpr std::int64_t kGainDivisor = 16;
+  /// Shorter gaps also occur on a saturated thread, and a shorter delay decays soon enough.
+  static constexpr Duration kMinIdleDuration = std::chrono::milliseconds(2);
 
   std::size_t byte_count_ = 0;
   std::uint64_t connection_id_ = 0;
