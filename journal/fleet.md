@@ -373,3 +373,88 @@ Three alternating trials at MTU 1,500. ac73084 precedes the 200 us that transfer
 | p99 of those calls | 11 ms | 39 ms | 12 ms |
 
 An incast of 300 into 50 Mbit/s had equal goodput, with 66 timeouts in one trial.
+
+## Rehearsals for the second protocol 2 release
+
+Each had 8 servers and 12 clients, with 50 endpoints per client for 600 connections per server. Builds alternated on the same
+machines. Hosts differ between rehearsals, so only the cells of one row compare.
+
+| Case | Build | Machines | Result | f66760e |
+|---|---|---|---|---|
+| Peak, calls/s | 3441b46 | 3 server threads, 2-core clients | 2.64M, 2.56M | 2.75M, 2.77M |
+| At 1% loss | | | 2.60M, 2.57M | 2.68M, 2.65M |
+| CPU of a server process at that peak | | | 114-121% | 88-93% |
+| Transfers beside small calls, MB/s | | | 201, 299 | 409, 466 |
+| p99 of a light client beside 4 MiB requests, 50 Mbit/s | | | 9.4, 9.3 ms | 34, 22 ms |
+| p50 under 10 ms after a restart of all servers | | | 0.9, 0.9 s | 0.4, 0.5 s |
+| Peak, calls/s | 204e8fc | 3 server threads, 1-core clients | 963k, 976k | 1,023k, 1,009k |
+| At 1% loss | | | 867k, 916k | 959k, 1,061k |
+| 300 connections into 50 Mbit/s, calls/s; resent | | | 20,600-20,800; 0-2.8% | 20,500; 0-0.5% |
+| Peak, calls/s | 67dcc37 | 1 core each | 601k, 562k, 513k | 616k, 600k, 607k |
+| At 1% loss | | | 582k, 531k, 550k | 634k, 649k, 633k |
+
+The pool's extra CPU also shows on loopback: 5.0 against 4.3 to 4.5 CPU seconds for 80,000 calls/s on three threads. The slower
+restart was attributed to the lookup that precedes the use of a new incarnation, but no trial used addresses to confirm that.
+
+The lower peak on one core is the client's. Three interleaved trials at 1% loss, in thousands of calls/s:
+
+| Client | Server | Rate |
+|---|---|---|
+| f66760e | f66760e | 593, 586, 580 |
+| f66760e | 67dcc37 | 597, 620, 541 |
+| 67dcc37 | f66760e | 548, 530, 542 |
+| 3441b46 | 3441b46 | 580, 531, 565 |
+| 67dcc37 | 67dcc37 | 567, 528, 538 |
+| The same with the earlier minimum server window and rule for full batches | 67dcc37 | 561, 586, 575 |
+
+The library and the load generator, which now scans its 50 sockets, were not separated.
+
+### What limits a transfer in the tunnel
+
+A trace of one sender at 3441b46 showed a network round trip of 1.15 ms at least, 1.9 ms in the median and 3.7 ms at p99. One-core
+machines also stall for 30 ms. The network window was the limit in 92 to 100% of the rounds. The median delay was about 0.75 ms at
+18 and at 40 MB/s, and the measured jitter only 0.26 to 0.45 ms.
+
+The guess was that this delay does not depend on the rate, so that a slightly larger target would fill the tunnel. It was wrong. With
+`k` base round trips added to the target delay of 38732db, two trials each of requests and of responses gave:
+
+| `k` | 1 core: MB/s | Small calls' p50, ms | 2 and 4 cores: MB/s | p50, ms |
+|---|---|---|---|---|
+| 0 (kept) | 15-36 | 2.0-2.7 | 23-48 | 1.3-1.9 |
+| 0.25 | 19-29 | 2.1-3.1 | 34-69 | 1.4-2.8 |
+| 0.5 | 21-40 | 2.3-3.1 | 34-82 | 1.7-2.8 |
+| 1 | 48-52 | 3.0-5.0 | 115-126 | 2.8-4.8 |
+| f66760e | 65-69 | 5.8-7.0 | 115-143 | 4.2-5.4 |
+
+The delay rises with the rate, without a knee. Small calls rank above transfers, so the target stayed.
+
+### Deadlines, and two errors of their check
+
+| Clients under faults at peak load | Worst lateness | Calls over 20 ms late |
+|---|---|---|
+| 50 endpoints on one thread; 3441b46 | 44 ms | 4,800 |
+| The same; f66760e | 38 ms | 5,067 |
+| One endpoint with 400 connections; 5efe421, not paused | 0 | 0 |
+| The same, paused for 4 s | 7-23 ms | 2,171, in 2 of 6 clients |
+| The same, with the pause recorded exactly; 204e8fc | 0, which was false | 0 |
+| The same with the corrected checker; 67dcc37, paused | 3.5-4.9 ms | 0 |
+
+**An endpoint expires calls only when it is polled.** A thread with 50 saturated endpoints polled each every 30 to 50 ms. That is the
+application's loop, so the user guide now states it, and the later trials use one endpoint, as the large fleet does.
+
+**A paused client** completes its 6,400 overdue calls in its first poll. That took 17 to 24 ms, about a third of it for the heap growth
+of their records, which ca0e704 then moved to slabs.
+
+Sampling the process state misses the last 10 ms or less of a pause, so the trials changed to the exact interval, as on one machine.
+The lateness then fell to zero, which 6,400 callbacks cannot reach. The monitor keeps sampling during a pause, and the checker added
+those delays to the pause itself: a long pause excused any lateness, on one machine too. 67dcc37 counts them once. The last row thus
+includes both the slabs and the exact interval, whose gains were not separated.
+
+### Upgrade from f66760e
+
+20 processes changed to 3441b46 one at a time, 1.5 s apart, with SIGTERM, under a closed loop at 1% loss. Of 38,080,027 calls,
+30,229 were refused as `server_draining`. None had another error or an unknown outcome, and the executions matched.
+
+The examples, the manual's samples and the C example of f66760e compile with GCC 12 and Clang 14, and the programs among them run.
+The only change is `get_response()`, on eight lines. Its 46 Python tests pass unchanged. Key files from `crpc keygen` of 1249c1d and of
+f66760e, with and without names, authenticate a new client to a server of f66760e.
