@@ -43,6 +43,45 @@ TEST_F(StarvationTest, SmallCallGetsOnlySlotBesideLargeRequests) {
   expect_call_precedes_large_requests("small", Priority::kNormal);
 }
 
+// An ordered stream with a full window is such a load.
+TEST_F(StarvationTest, LongTransferGetsHalfOfConnectionBesideSaturatingShortOnes) {
+  start_nodes();
+  const Session short_session = client->open_session(*server, {.slot_count = 128});
+  simulation.set_default_link({.latency = 200us});
+  const std::string short_payload = make_payload(32'000);
+  const std::string long_payload = make_payload(4'000'000);
+  std::size_t short_bytes = 0;
+  std::function<void()> submit_short_call = [&] {
+    short_session.call(kEcho, as_bytes(short_payload), {}, [&](const CallResult& result) {
+      if (!result.is_ok()) return;
+      short_bytes += short_payload.size();
+      submit_short_call();
+    });
+  };
+  for (int index = 0; index < 128; ++index) submit_short_call();
+  wait_until([&] { return short_bytes > long_payload.size(); });
+  short_bytes = 0;
+  EXPECT_TRUE(run_call(kEcho, long_payload).is_ok());
+  EXPECT_GT(short_bytes, long_payload.size() * 2 / 3);
+  EXPECT_LT(short_bytes, long_payload.size() * 3 / 2);
+  short_session.close();
+  simulation.run_for(10ms);
+}
+
+TEST_F(StarvationTest, OccasionalShortTransfersOvertakeLongOne) {
+  start_nodes();
+  simulation.set_default_link({.latency = 200us});
+  const TrackedCall& long_call = submit_call(kEcho, make_payload(16'000'000));
+  simulation.run_for(5ms);
+  session = client->open_session(*server);
+  for (int index = 0; index < 20; ++index) {
+    const TimePoint start_time = simulation.get_time();
+    EXPECT_TRUE(run_call(kEcho, make_payload(32'000)).is_ok());
+    EXPECT_LT(simulation.get_time() - start_time, 1500us);
+  }
+  EXPECT_TRUE(long_call.completions.empty());
+}
+
 TEST_F(StarvationTest, LargeResponseGetsClientMemoryBesideSmallerOnes) {
   start_nodes({}, {.limits = {.max_response_memory_bytes = 500'000}});
   server->get_endpoint().register_method(

@@ -9,6 +9,9 @@ namespace {
 
 /// Every n-th bulk batch serves the oldest transfer first, so that no priority starves.
 constexpr std::uint32_t kOldestTransferPeriod = 8;
+/// Short transfers go first until they have moved this much more than the long ones of their priority. Beyond
+/// it the two kinds take turns, so a saturating stream leaves a long transfer half of the connection.
+constexpr std::size_t kMaxOvertakingBytes = 4 * kMaxShortTransferBytes;
 constexpr Duration kAllocationRetryInterval = std::chrono::milliseconds(1);
 
 /// Makes room for a PUSH with the start of `byte_count` bytes.
@@ -221,12 +224,33 @@ void TransferSet::write_frames(PacketBuilder& builder, std::size_t max_pull_byte
     };
     write_transfer(builder, *std::min_element(transfers_.begin(), transfers_.end(), is_older), pull_budget);
   }
+  const int long_rank = transfers_.front().transfer->rank & ~1;
+  if (overtaking_bytes_ > kMaxOvertakingBytes && transfers_.back().transfer->rank <= long_rank) {
+    for (DetachedCall& call : transfers_) {
+      if (call.transfer->rank == long_rank && !write_transfer(builder, call, pull_budget)) break;
+    }
+  }
   for (DetachedCall& call : transfers_) {
     if (!write_transfer(builder, call, pull_budget)) break;
   }
 }
 
 bool TransferSet::write_transfer(PacketBuilder& builder, DetachedCall& call, std::size_t& pull_budget) {
+  const Transfer& transfer = *call.transfer;
+  const auto count_bytes = [&] {
+    return pulled_bytes_ +
+           (call.state == CallState::kPushing ? transfer.scheduler.get_outstanding_bytes() : 0);
+  };
+  const std::size_t previous_bytes = count_bytes();
+  const bool has_room = write_ranges(builder, call, pull_budget);
+  const std::size_t byte_count = count_bytes() - previous_bytes;
+  overtaking_bytes_ = transfer.rank % 2 != 0
+                          ? std::min(overtaking_bytes_ + byte_count, 2 * kMaxOvertakingBytes)
+                          : overtaking_bytes_ - std::min(overtaking_bytes_, byte_count);
+  return has_room;
+}
+
+bool TransferSet::write_ranges(PacketBuilder& builder, DetachedCall& call, std::size_t& pull_budget) {
   for (std::size_t byte_count = 0; (byte_count = count_sendable_bytes(call)) > 0; update_credits(call)) {
     builder.record_call_timeout(call.deadline - call.submit_time);
     if (call.state == CallState::kPushing) {

@@ -88,6 +88,8 @@ class TransferSet {
   std::size_t count_sendable_bytes(const DetachedCall& call) const;
   /// Returns false once the batch is full.
   bool write_transfer(PacketBuilder& builder, DetachedCall& call, std::size_t& pull_budget);
+  /// The same, without updating `overtaking_bytes_`.
+  bool write_ranges(PacketBuilder& builder, DetachedCall& call, std::size_t& pull_budget);
   /// Writes up to `max_bytes` as consecutive frames. The datagram has room for the first.
   void write_push(PacketBuilder& builder, DetachedCall& call, std::size_t max_bytes,
                   std::size_t& pull_budget);
@@ -101,6 +103,8 @@ class TransferSet {
   CallList pulls_awaiting_memory_;
   std::size_t transfer_count_ = 0;
   std::size_t pulled_bytes_ = 0;
+  /// How much more the short transfers have moved lately than the long ones.
+  std::size_t overtaking_bytes_ = 0;
   TimePoint allocation_retry_time_ = TimePoint::max();
   std::uint32_t batch_count_ = 0;
   TransferBackoff backoff_;
