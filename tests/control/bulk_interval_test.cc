@@ -1,4 +1,5 @@
 #include "control/control_fixture.h"
+#include "core/congestion/bulk_delay_controller.h"
 
 namespace crpc::testing {
 namespace {
@@ -45,6 +46,23 @@ TEST_P(BulkInterval, DoesNotDelayALaterTransfer) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Directions, BulkInterval, ::testing::Bool());
+
+// At the longest interval that an ack can state, 1,000 transfers still send 1 GB/s, so their queue persists.
+TEST(BulkDelayController, LoneTransferRecoversAfterAMinuteOfIncast) {
+  constexpr Duration kMaxStatedInterval = 65'535us;
+  detail::BulkDelayController controller;
+  TimePoint now{1h};
+  const auto record_batch = [&](std::uint64_t connection_id, Duration gap, Duration queue_delay) {
+    controller.record_bytes(64'000);
+    controller.record_batch(connection_id, queue_delay, now += gap);
+  };
+  for (std::uint64_t index = 0; now < TimePoint{1h + 1min}; ++index)
+    record_batch(index % 1000, kMaxStatedInterval / 1000, 1ms);
+  const TimePoint start_time = now;
+  for (int index = 0; index < 64; ++index)
+    record_batch(0, std::min(controller.get_next_interval({}), kMaxStatedInterval), {});
+  EXPECT_LT((now - start_time) / 1.0ms, 100);
+}
 
 using LoneTransfer = ControlTest;
 

@@ -32,7 +32,7 @@ class BulkDelayController {
     const Duration error = std::min(queue_delay - kTargetQueueDelay, lead);
     // After half an interval without a batch, at most two transfers remain, and so few samples follow.
     const bool was_idle = lead + queue_delay < -std::max(delay_ / 2, kMinIdleDuration);
-    delay_ = std::max(delay_ + (was_idle ? error : error / kGainDivisor), Duration::zero());
+    delay_ = std::clamp(delay_ + (was_idle ? error : error / kGainDivisor), Duration::zero(), kMaxDelay);
     next_interval_ = delay_ + std::clamp(queue_delay, Duration::zero(), delay_);
   }
 
@@ -45,6 +45,8 @@ class BulkDelayController {
   /// About the time to handle a full batch.
   static constexpr Duration kTargetQueueDelay = std::chrono::microseconds(30);
   static constexpr std::int64_t kGainDivisor = 16;
+  /// The most that AckHeader::batch_delay_us can state. A longer delay would not shorten the queue.
+  static constexpr Duration kMaxDelay = std::chrono::microseconds(UINT16_MAX);
   /// Shorter gaps also occur on a saturated thread, and a shorter delay decays soon enough.
   static constexpr Duration kMinIdleDuration = std::chrono::milliseconds(2);
 
