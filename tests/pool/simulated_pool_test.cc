@@ -195,6 +195,20 @@ TEST_F(SimulatedPoolTest, NewClientsAvoidTheSocketOfAStuckThread) {
   }
 }
 
+TEST_F(SimulatedPoolTest, ExpiredTransferOfABlockedSocketCausesNoRefusalOnAnother) {
+  start_pool({}, {.ingress_bits_per_second = 100'000'000});
+  wait_for_completion(submit_from(0, kGetThreadIndex));
+  submit_call(kGetThreadIndex, make_payload(4'000'000), {.timeout = 20ms});
+  simulation.run_for(2ms);
+  block_first_thread("10000");
+  simulation.run_for(100ms);
+  wait_for_completion(submit_from(1, kGetThreadIndex));
+  // Each call needs over half of its timeout, so its connection is subject to the server's backlog.
+  for (int index = 0; index < 20; ++index)
+    ASSERT_THAT(run_call(kGetThreadIndex, make_payload(1'000'000), {.timeout = 140ms}), HasResponse("1"))
+        << index;
+}
+
 TEST_F(SimulatedPoolTest, DrainReachesASocketThatAnotherThreadRuns) {
   start_pool();
   block_first_thread("50");

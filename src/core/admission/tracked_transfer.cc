@@ -6,20 +6,31 @@
 
 namespace crpc::detail {
 
-void TransferBacklog::add_demand(std::int64_t demand) {
+void TransferBacklog::add_demand(Key key, std::int64_t demand) {
   const std::lock_guard lock(mutex_);
-  demand_ += demand;
+  demands_.emplace(key, demand);
+  total_demand_ += demand;
+}
+
+void TransferBacklog::remove_demand(Key key) {
+  const std::lock_guard lock(mutex_);
+  if (const auto node = demands_.extract(key)) total_demand_ -= node.mapped();
+}
+
+double TransferBacklog::update_demand(TimePoint now) {
+  while (!demands_.empty() && demands_.begin()->first.first <= now)
+    total_demand_ -= demands_.extract(demands_.begin()).mapped();
+  return static_cast<double>(total_demand_);
 }
 
 bool TransferBacklog::admit_transfer(double expected_demand, TimePoint now) {
   const std::lock_guard lock(mutex_);
-  return limiter_.admit_work(static_cast<double>(demand_) + expected_demand, now);
+  return limiter_.admit_work(update_demand(now) + expected_demand, now);
 }
 
 bool TransferBacklog::is_too_long(double timeout_fraction, TimePoint now) {
   const std::lock_guard lock(mutex_);
-  return limiter_.is_overloaded(now) &&
-         static_cast<double>(demand_) > timeout_fraction * limiter_.get_throughput();
+  return limiter_.is_overloaded(now) && update_demand(now) > timeout_fraction * limiter_.get_throughput();
 }
 
 // Equal shares of a link make all transfers late together, so that is predicted instead of awaited.
@@ -27,7 +38,7 @@ void TransferBacklog::record_progress(std::size_t byte_count, Duration timeout, 
   const std::lock_guard lock(mutex_);
   if (limiter_.record_progress(static_cast<double>(byte_count), timeout, now))
     limiter_.record_lateness(
-        static_cast<double>(demand_) > limiter_.get_throughput() && !limiter_.is_throughput_growing(), now);
+        update_demand(now) > limiter_.get_throughput() && !limiter_.is_throughput_growing(), now);
 }
 
 TrackedTransfer::TrackedTransfer(const Parameters& parameters, TransferBacklog& backlog,
@@ -37,9 +48,10 @@ TrackedTransfer::TrackedTransfer(const Parameters& parameters, TransferBacklog& 
   if (parameters.message_bytes <= kMaxShortTransferBytes || get_timeout() < std::chrono::milliseconds(1) ||
       connection.active_count == UINT16_MAX)
     return;
-  demand_ = std::llround(
-      std::ceil(BacklogLimiter::compute_rate(static_cast<double>(parameters.message_bytes), get_timeout())));
-  backlog_.add_demand(demand_);
+  const double demand =
+      BacklogLimiter::compute_rate(static_cast<double>(parameters.message_bytes), get_timeout());
+  backlog_.add_demand({get_expiry_time(), this}, std::llround(std::ceil(demand)));
+  is_active_ = true;
   ++connection_.active_count;
 }
 
@@ -69,8 +81,8 @@ bool TrackedTransfer::check_infeasibility(TimePoint now) {
 }
 
 void TrackedTransfer::leave_backlog() {
-  if (!is_active()) return;
-  backlog_.add_demand(-std::exchange(demand_, 0));
+  if (!std::exchange(is_active_, false)) return;
+  backlog_.remove_demand({get_expiry_time(), this});
   --connection_.active_count;
 }
 

@@ -2,6 +2,7 @@
 
 #include <boost/intrusive/set.hpp>
 #include <cstdint>
+#include <map>
 #include <mutex>
 
 #include "core/admission/backlog_limiter.h"
@@ -11,8 +12,12 @@ namespace crpc::detail {
 /// The transfers of one direction of a whole server, which share its link. Thread-safe.
 class TransferBacklog {
  public:
-  /// Demands are in bytes per second.
-  void add_demand(std::int64_t demand);
+  /// A transfer's expiry time and address.
+  using Key = std::pair<TimePoint, const void*>;
+
+  /// Demands are in bytes per second. One ends at its expiry time, even if a handler blocks its socket.
+  void add_demand(Key key, std::int64_t demand);
+  void remove_demand(Key key);
   /// `expected_demand` is that of admitted transfers that have not started yet.
   bool admit_transfer(double expected_demand, TimePoint now);
   /// True if it is overloaded, and needs more than `timeout_fraction` of its transfers' timeouts.
@@ -20,8 +25,12 @@ class TransferBacklog {
   void record_progress(std::size_t byte_count, Duration timeout, TimePoint now);
 
  private:
+  /// Returns the sum of the demands that have not expired. Requires the lock.
+  double update_demand(TimePoint now);
+
   std::mutex mutex_;
-  std::int64_t demand_ = 0;
+  std::map<Key, std::int64_t> demands_;
+  std::int64_t total_demand_ = 0;
   BacklogLimiter limiter_;
 };
 
@@ -71,7 +80,7 @@ class TrackedTransfer
     return !parameters_.is_response || parameters_.lifetime.is_response_discardable;
   }
   /// True while it counts in its backlog: it is long, incomplete and has not expired.
-  bool is_active() const { return demand_ > 0; }
+  bool is_active() const { return is_active_; }
   TimePoint get_expiry_time() const { return parameters_.lifetime.get_expiry_time(); }
 
   /// The client has pushed or pulled a byte range that ends at `end_offset`. Returns true if that has
@@ -88,7 +97,7 @@ class TrackedTransfer
   Parameters parameters_;
   TransferBacklog& backlog_;
   ConnectionTransfers& connection_;
-  std::int64_t demand_ = 0;
+  bool is_active_ = false;
   /// The bytes up to here count as progress of the backlog.
   std::size_t reported_offset_ = 0;
 };
