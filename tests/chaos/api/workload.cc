@@ -30,7 +30,9 @@ bool Workload::await_capacity() {
 
 void Workload::issue_batch() {
   if (is_pin_broken_.exchange(false)) replace_session();
-  if (context_.abandons_calls && draw_integer(2000) == 0) {
+  // While the harness waits for a success, random cancellations would decide whether a long call has one.
+  const bool cancels_calls = context_.abandons_calls && !context_.must_recover_while_hung;
+  if (cancels_calls && draw_integer(2000) == 0) {
     if (draw_integer(2) == 0) session_.close();
     replace_session();
   }
@@ -39,7 +41,7 @@ void Workload::issue_batch() {
       crpc::spawn_task(write_stream(session_, random_()));
     return;
   }
-  if (context_.abandons_calls && draw_integer(100) == 0) session_.cancel(last_call_id_);
+  if (cancels_calls && draw_integer(100) == 0) session_.cancel(last_call_id_);
   Method method = profile_.methods[draw_integer(profile_.methods.size())];
   if (context_.must_recover_while_hung && (method == kDeferred || method == kWithheld || method == kForward))
     method = kInline;
