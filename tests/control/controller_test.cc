@@ -109,6 +109,7 @@ TEST(QueueTarget, TransferToABusyServerKeepsSendingLongBatches) {
                    .load = {encode_rate(400), encode_rate(400.0 / 30), 0},
                    .client_count = 600};
   sample.ack_delay = 600us;
+  sample.batch_delay = 260us;
   sample.network_rtt = 110us;
   for (int round = 0; round < 40; ++round) {
     sample.send_time = sample.now;

@@ -31,6 +31,8 @@ struct AckSample {
   Duration ack_delay;
   /// The time that the ack waited in the client's socket, after `now`.
   Duration client_delay;
+  /// What the server asks of the flow's class.
+  Duration batch_delay{};
   /// These two cover the time since the previous sample. Lost packets count too.
   std::size_t acked_bytes;
   std::size_t max_bytes_in_flight;

@@ -26,9 +26,12 @@ class BulkDelayController {
   void record_batch(std::uint64_t connection_id, Duration queue_delay, TimePoint now) {
     // A transfer that waits behind itself keeps both hosts busy.
     if (std::exchange(connection_id_, connection_id) == connection_id) queue_delay = {};
-    // Negative below the minimum rate, so an idle period also ends the delay.
-    const Duration lead = kMaxBulkTimePerByte * static_cast<std::int64_t>(std::exchange(byte_count_, 0)) -
-                          (now - std::exchange(batch_time_, now));
+    // Negative below the minimum rate, so an idle period also ends the delay. Without GRO, the minimum rate
+    // could saturate the thread, so short batches count as longer.
+    const Duration lead =
+        std::max(kMaxBulkTimePerByte * static_cast<std::int64_t>(std::exchange(byte_count_, 0)),
+                 kTargetQueueDelay) -
+        (now - std::exchange(batch_time_, now));
     const Duration error = std::min(queue_delay - kTargetQueueDelay, lead);
     // After half an interval without a batch, at most two transfers remain, and so few samples follow.
     const bool was_idle = lead + queue_delay < -std::max(delay_ / 2, kMinIdleDuration);

@@ -149,10 +149,10 @@ void CongestionController::complete_round(const AckSample& sample) {
       ack_gap_ > 0 && !has_been_idle_ ? window_ : static_cast<double>(round_.max_bytes_in_flight);
   update_share(sample);
   update_cwnd_limited_state(was_idle, used_bytes);
-  update_target();
+  update_target(sample);
   path_bytes_ = compute_path_bytes();
   scale_rate(compute_rate_factor(used_bytes >= kLimitedFraction * window_), compute_max_ack_gap(sample));
-  update_server_window();
+  update_server_window(sample.client_count);
   publish_limits();
   round_ = {.start_time = sample.now};
   has_been_idle_ = false;
@@ -228,10 +228,11 @@ void CongestionController::update_cwnd_limited_state(bool was_idle, double used_
   }
 }
 
-void CongestionController::update_target() {
+void CongestionController::update_target(const AckSample& sample) {
   if (traffic_class_ == TrafficClass::kBulk) {
-    // A lone transfer causes the hosts' delay itself.
-    const double host_delay = (1 - share_.fraction) * smoothed_host_delay_;
+    // A lone transfer causes the hosts' delay itself, and a server that asks for no interval is not busy.
+    const double host_delay =
+        (1 - share_.fraction) * std::min(smoothed_host_delay_, to_microseconds(sample.batch_delay));
     target_.update_for_transfers(share_, base_rtt_, delivery_rate_, host_delay, prober_);
   } else {
     // A flow that kept up with its load has not caused the delay, unless it is one of an incast. A step in
@@ -318,9 +319,12 @@ void CongestionController::scale_rate(double factor, double max_ack_gap) {
       mean_bytes > kDatagramBytes - 1 ? 0 : std::min(rtt * (kDatagramBytes / mean_bytes - 1), max_ack_gap);
 }
 
-void CongestionController::update_server_window() {
+void CongestionController::update_server_window(int client_count) {
   const double delay = to_microseconds(round_.ack_delay_sum) / round_.sample_count;
-  const double min_window = traffic_class_ == TrafficClass::kBulk ? kMinBulkServerWindow : 2 * kDatagramBytes;
+  // If the link has more senders than the server has clients, the replies of many servers share it.
+  const double bulk_window = kMinBulkServerWindow * std::min(1.0, share_.fraction * client_count);
+  const double min_window =
+      std::max(2 * kDatagramBytes, traffic_class_ == TrafficClass::kBulk ? bulk_window : 0);
   const double free_bytes = share_.rate * std::max(kServerDelayTarget, base_rtt_) - rate_ * delay;
   if (free_bytes < 0) server_window_ = std::min(server_window_, window_);
   server_window_ =
@@ -348,7 +352,8 @@ void CongestionController::publish_limits() {
   const double target_bytes = target_.get_bytes();
   const double pacing_rate = kPacingGain * window_ / base_rtt_;
   // Transfers take turns at the link's rate. Short batches of each would saturate the receiving thread.
-  const double burst_rate = pacing_rate / (traffic_class_ == TrafficClass::kBulk ? share_.fraction : 1);
+  const double burst_rate =
+      std::max(pacing_rate, traffic_class_ == TrafficClass::kBulk ? share_.rate / share_.fraction : 0);
   SendLimits& limits = pacer_.limits;
   limits.burst_bytes = static_cast<std::size_t>(
       std::max({limited_rounds_ > 0 ? kSingleDatagramBytes : kMaxWindow,

@@ -64,7 +64,7 @@ class CongestionController {
   bool measure_round(const AckSample& sample);
   void update_share(const AckSample& sample);
   void update_cwnd_limited_state(bool was_idle, double used_bytes);
-  void update_target();
+  void update_target(const AckSample& sample);
   double compute_rate_factor(bool is_window_used);
   /// Returns the relative change of the rate that the delay and fairness call for.
   double compute_growth(bool is_window_used);
@@ -72,7 +72,7 @@ class CongestionController {
   /// Returns the part of the window that is for the network.
   double compute_path_bytes() const;
   void scale_rate(double factor, double max_ack_gap);
-  void update_server_window();
+  void update_server_window(int client_count);
   void join_probe();
   void publish_window();
   void publish_limits();

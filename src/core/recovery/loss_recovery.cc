@@ -125,6 +125,7 @@ void LossRecovery::apply_sample() {
     const UnsampledPackets unsampled = std::exchange(unsampled_[static_cast<std::size_t>(traffic_class)], {});
     if (unsampled.send_time == TimePoint{}) continue;
     sample.send_time = unsampled.send_time;
+    sample.batch_delay = get_batch_delay(traffic_class);
     sample.acked_bytes = unsampled.byte_count;
     sample.max_wait = max_waits_[static_cast<std::size_t>(traffic_class)];
     sample.max_bytes_in_flight = flows_[traffic_class].get_pacer().take_max_bytes_in_flight();
