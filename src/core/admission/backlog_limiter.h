@@ -67,8 +67,8 @@ class BacklogLimiter {
                       ? sample
                       : std::max(sample, throughput_ + (sample - throughput_) / 4);
     max_throughput_ = is_overloaded(now) ? std::max(max_throughput_, throughput_) : throughput_;
-    // If refusals halve the throughput, the calls are slow and not queued.
-    if (throughput_ < max_throughput_ / 2) detector_ = {};
+    // If refusals cost the throughput this much, the calls are slow and not queued.
+    if (5 * throughput_ < 3 * max_throughput_) detector_ = {};
   }
 
   OverloadDetector detector_;
