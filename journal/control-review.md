@@ -58,3 +58,57 @@ the gain for thousands of senders, a probe's sample count, the cost per datagram
 transfers' queue target, their host delay and its minimum window, the provisional floor, the longer path, the discarded losses of an outage, waits
 bounded by the timeout, the answer delay's ramp and slower growth under loss. Admission has the rules that [its entry](overload-model.md#counts)
 lists, and two later ones. So only admission became simpler.
+
+## Second review: from 279e69d to c813640
+
+Another model, which had written none of them, read the changes to the library and its tests. All findings are model-labelled. Real figures are from
+loopback at MTU 1,500, **without loss**, on a busy machine.
+
+### Defects
+
+Each has a test that fails without its fix. None ran a handler twice or gave a wrong response.
+
+| Defect | Before | After |
+|---|---|---|
+| The [transfers' interval](transfer-pacing.md) was not negotiated. A client of f66760e limits it to 2 ms, so its queue raised the interval of newer clients. Feature `0x04` now selects it. | Beside 48 such senders, a new one finished 2 real transfers of 4 MB in 4 s | 23 and 30; 37 with a server of f66760e |
+| Transfers follow the small calls' batch delay, which only batches of small calls lowered. On a server with one thread it outlasted those calls for ever. | A lone transfer kept 12% of its rate | Over 80% |
+| The transfers' delay had no bound, although an ack can state only 65 ms. | 4 MB took 4.2 s after a minute of 1,000 senders, in a model of the controller alone | Under 100 ms |
+| That delay needed 16 intervals to decay. | 1 MB took 205 and 249 ms after 100 senders had ended | 36 and 32 ms |
+| A client applied its last interval to the first batch after any idle period. | 1 MB took 21 and 26 ms, 10 s later | 3.5 and 2.4 ms |
+| After a refusal, a connection waits for the ack of one batch. It kept waiting if all calls of that batch were shed, or if the only ack with a delay was lost. | An idle server got no call for 150 ms | No wait |
+| If the copy of a large request could not be allocated, the callback never ran, and the call's record stayed in its slab. | An exception | `resource_exhausted` |
+
+The fixes add two rules and two constants. The first attempt at the decay let any gap of half an interval count in full. That raised the added p99 of
+`TransfersDoNotFillTheSocketOfASaturatedThread` to 7 to 12 ms, so the gap must also exceed 2 ms.
+
+### Checked
+
+A program on the public API verified each response, and compared each outcome with the server's count of executions. One run makes 770,000 calls to three threads:
+small calls beside 4 MB, 60,000 queued calls during a pause of the server with a `fork` in between, `cancel` and `close` in callbacks, a blocked handler, expiring
+responses with and without `on_resolution`, an overload of either side, and the destruction of a `Client` in a callback behind a backlog. It found no violation with GCC, Clang,
+AddressSanitizer and ThreadSanitizer, nor with f66760e as the client or as the server. AddressSanitizer bypasses the slabs.
+
+- **Callbacks after the slot refill** break no documented promise: calls are unordered, and `cancel` and `close` were always asynchronous.
+- **The discard flag** is the only case in which an outcome changes, and no response that a resolution awaited was lost.
+- **The slab pool** belongs to one endpoint, takes no lock, and outlives that endpoint's connections. A child process never touches it.
+
+### Tests that were changed or deleted
+
+| Test | Verdict |
+|---|---|
+| `expect_completions` in the simulator | Justified. It newly accepts only a small response that was delivered before the transmission, and whose callback runs in the same poll. It catches the six seeded bugs of slots, credits and the watermark, and three more: one extra slot, callbacks one poll late, and the wrong postponed response. |
+| An early `timeout` with `executed` in the simulator | Justified: only after a jump of the server's clock, and without `on_resolution` |
+| `UnreadResponses`, `ColdStartTest`, the chaos checker's delays | Stricter than before |
+| `DelayFloor.*`, `SenderAboveTheMeanRateDoesNotGrowBesideAQueue` | Justified: three tested deleted rules, and one restated a constant |
+| `SenderAboveItsShareIsCwndLimitedWithoutAFullWindow`, `TransferToABusyServerKeepsSendingLongBatches` | Justified: the inputs follow changed rules, and the expectations are unchanged |
+| `ThousandSenders` | Justified: the drop rate and fairness at that size are retired targets |
+| `TransfersThatSaturateAThreadKeepTheirRateWithoutAQueue`, from 1.0 to 0.8 of the goodput | Too loose. 1.0 fails on 7 of 20 seeds, and the worst has 0.93. It is now 0.9. |
+| `hang`: no tasks, no hung stream handler, resolutions in the background, no cancellations | Justified. The manual promises neither that tasks move nor that a stream passes its predecessor's handler, and cancellations made the verdict random. `api` still checks the promises with all of these, but nothing checks the recovery of deferred calls during a hang. |
+| `drain`: broken streams count apart | Justified by the manual, and unknown messages stay forbidden. It is wider than needed: it accepts any status of a stream, `timeout` too. |
+
+### Not changed
+
+- After 300 senders of responses had ended, a simulated transfer of 1 MB still took about 100 ms.
+- Requests of 16 KB from 48 clients to one thread reached 0.9 GB/s, against 1.6 with f66760e (medians of five alternating runs; 0.7 to 2.3 and 1.6 to 2.6). They are paced as transfers.
+- After `server_overloaded` for large responses, a client of f66760e failed about 50 small calls of the same method, in both runs. By reading, that is its own backoff; a server of f66760e refused nothing in that case.
+- Other failed allocations in the middle of a submission, of a few hundred bytes, can still lose its callback.

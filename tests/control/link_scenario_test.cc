@@ -41,7 +41,7 @@ TEST(LinkScenario, TransfersThatSaturateAThreadKeepTheirRateWithoutAQueue) {
     scenario.hub_hardware.ingress_bits_per_second = scenario.hub_hardware.egress_bits_per_second = 0;
     scenario.groups[1].shape.request_bytes = std::min(scenario.groups[1].shape.request_bytes, 500'000U);
     scenario.groups[1].shape.response_bytes = std::min(scenario.groups[1].shape.response_bytes, 500'000U);
-    scenario.targets.min_goodput_fraction = 0.8;
+    scenario.targets.min_goodput_fraction = 0.9;
     if (direction == Direction::kFanOut) {
       // The client could receive 1.2 GB/s. Its servers do not answer in turn, so a short queue costs it more.
       scenario.hub_hardware.cpu_per_datagram = 1us;
