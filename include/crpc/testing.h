@@ -132,6 +132,9 @@ struct Datagram {
   Address source;
   Address destination;
   ByteView bytes;
+  /// In a send filter: when it leaves. That is in the future if its sender's poll has consumed processor
+  /// time.
+  TimePoint departure_time{};
 };
 
 enum class Verdict : std::uint8_t { kForward, kDrop };

@@ -124,7 +124,7 @@ void VirtualNetwork::send_batch(const Address& source, const OutgoingBatch& batc
     if (is_muted) return;
     ++statistics.datagrams_sent;
     statistics.bytes_sent += bytes.size();
-    const testing::Datagram datagram{source, batch.destination, bytes};
+    const testing::Datagram datagram{source, batch.destination, bytes, departure_time};
     bool is_dropped = false;
     if (const auto filter = send_filter) {
       const ScopedFlag inside(is_inside_filter_);

@@ -52,14 +52,15 @@ testing::Verdict FaultInjector::filter_datagram(const testing::Datagram& datagra
     return testing::Verdict::kDrop;
   if (is_ended_) return testing::Verdict::kForward;
   if (recording_.size() < kMaxRecordedDatagrams) {
-    recording_.push_back(
-        {datagram.source, datagram.destination, {datagram.bytes.begin(), datagram.bytes.end()}});
+    recording_.push_back({datagram.source,
+                          datagram.destination,
+                          {datagram.bytes.begin(), datagram.bytes.end()},
+                          datagram.departure_time});
   }
   const bool is_dropped = (std::exchange(drop_mask_, drop_mask_ >> 1) & 1) != 0;
   const bool is_delayed = (std::exchange(delay_mask_, delay_mask_ >> 1) & 1) != 0;
   if (is_delayed) {
-    cluster_.simulation.inject_datagram(datagram,
-                                        random_.draw_duration(cluster_.latency * 2, cluster_.latency * 500));
+    inject_copy(datagram, random_.draw_duration(cluster_.latency * 2, cluster_.latency * 500));
   }
   return is_dropped || is_delayed ? testing::Verdict::kDrop : testing::Verdict::kForward;
 }
@@ -175,19 +176,24 @@ const FaultInjector::RecordedDatagram& FaultInjector::draw_recent_datagram() {
   return recording_[recording_.size() - random_.draw_log_uniform(1, recording_.size())];
 }
 
+void FaultInjector::inject_copy(const testing::Datagram& datagram, Duration delay) {
+  cluster_.simulation.inject_datagram(
+      datagram, std::max(delay, datagram.departure_time - cluster_.simulation.get_time()));
+}
+
 void FaultInjector::inject_misrouted_duplicate(Machine& machine) {
   if (recording_.empty()) return;
   has_misrouted_ = true;
   const RecordedDatagram& datagram = draw_recent_datagram();
   has_misrouted_control_ |= has_type(datagram.bytes, detail::DatagramType::kHello);
-  cluster_.simulation.inject_datagram({datagram.source, machine.node->get_address(), datagram.bytes});
+  inject_copy({datagram.source, machine.node->get_address(), datagram.bytes, datagram.departure_time});
 }
 
 void FaultInjector::inject_late_duplicates(Machine& /*machine*/) {
   for (std::size_t count = random_.draw_log_uniform(1, 20); count > 0 && !recording_.empty(); --count) {
     const RecordedDatagram& datagram = draw_recent_datagram();
-    cluster_.simulation.inject_datagram({datagram.source, datagram.destination, datagram.bytes},
-                                        random_.draw_duration(1ns, cluster_.latency * 100));
+    inject_copy({datagram.source, datagram.destination, datagram.bytes, datagram.departure_time},
+                random_.draw_duration(1ns, cluster_.latency * 100));
   }
 }
 
@@ -212,7 +218,7 @@ void FaultInjector::inject_altered_duplicate(Machine& machine) {
       datagram.bytes.resize(random_.draw_index(datagram.bytes.size() + 8));
   }
   has_changed_reply_source_ |= datagram.source != original_source && is_control_reply(datagram.bytes);
-  cluster_.simulation.inject_datagram({datagram.source, datagram.destination, datagram.bytes});
+  inject_copy({datagram.source, datagram.destination, datagram.bytes, datagram.departure_time});
 }
 
 void FaultInjector::replay_datagrams(const std::function<bool(const RecordedDatagram&)>& is_selected) {
@@ -220,8 +226,8 @@ void FaultInjector::replay_datagrams(const std::function<bool(const RecordedData
   Duration delay{};
   for (const RecordedDatagram& datagram : recording_) {
     if (!is_selected(datagram)) continue;
-    cluster_.simulation.inject_datagram({datagram.source, datagram.destination, datagram.bytes},
-                                        delay += interval);
+    inject_copy({datagram.source, datagram.destination, datagram.bytes, datagram.departure_time},
+                delay += interval);
   }
 }
 

@@ -30,6 +30,7 @@ class FaultInjector {
     Address source;
     Address destination;
     std::vector<std::byte> bytes;
+    TimePoint departure_time;
   };
   static const std::vector<FaultType> kFaultTypes;
 
@@ -39,6 +40,8 @@ class FaultInjector {
   void set_link_faults(Machine& machine, const testing::LinkOptions& options);
   testing::LinkOptions draw_faulty_link(double max_loss);
   const RecordedDatagram& draw_recent_datagram();
+  /// Delivers a copy after `delay`, but not before the original has left its sender.
+  void inject_copy(const testing::Datagram& datagram, Duration delay = {});
   void replay_datagrams(const std::function<bool(const RecordedDatagram&)>& is_selected);
   void restart_process(Machine& machine, bool is_crash);
   void restart_after_drain(Machine& server);
