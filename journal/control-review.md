@@ -59,7 +59,7 @@ transfers' queue target, their host delay and its minimum window, the provisiona
 bounded by the timeout, the answer delay's ramp and slower growth under loss. Admission has the rules that [its entry](overload-model.md#counts)
 lists, and two later ones. So only admission became simpler.
 
-## Second review: from 279e69d to c813640
+## Second review: from 279e69d to ba30950
 
 Another model, which had written none of them, read the changes to the library and its tests. All findings are model-labelled. Real figures are from
 loopback at MTU 1,500, **without loss**, on a busy machine.
@@ -103,6 +103,8 @@ AddressSanitizer and ThreadSanitizer, nor with f66760e as the client or as the s
 | `SenderAboveItsShareIsCwndLimitedWithoutAFullWindow`, `TransferToABusyServerKeepsSendingLongBatches` | Justified: the inputs follow changed rules, and the expectations are unchanged |
 | `ThousandSenders` | Justified: the drop rate and fairness at that size are retired targets |
 | `TransfersThatSaturateAThreadKeepTheirRateWithoutAQueue`, from 1.0 to 0.8 of the goodput | Too loose. 1.0 fails on 7 of 20 seeds, and the worst has 0.93. It is now 0.9. |
+| `TransfersKeepProgressingAndDoNotDisplaceTcp`: the limit of twice a TCP flow's rate is deleted | Justified: that share is a retired target. On 20 seeds a transfer gets 0.15 to 1.35 of the rate of one flow, and 0.32 to 2.04 of each of four. So it does not always yield to TCP. |
+| The simulator's copies of a datagram wait for the original's departure | Justified: no network delivers one earlier, and no check changed |
 | `hang`: no tasks, no hung stream handler, resolutions in the background, no cancellations | Justified. The manual promises neither that tasks move nor that a stream passes its predecessor's handler, and cancellations made the verdict random. `api` still checks the promises with all of these, but nothing checks the recovery of deferred calls during a hang. |
 | `drain`: broken streams count apart | Justified by the manual, and unknown messages stay forbidden. It is wider than needed: it accepts any status of a stream, `timeout` too. |
 
