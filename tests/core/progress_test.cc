@@ -74,6 +74,20 @@ TEST_F(ProgressTest, SlowCallOfAnotherSessionDoesNotProlongTheBlockOfAHungHandle
   EXPECT_THAT(run_call(kEcho, "a", {.timeout = 5s}), HasResponse("a"));
 }
 
+TEST_F(ProgressTest, ConnectionThatGivesUpIgnoresTheRestOfItsReceivedBatch) {
+  // Each poll of the slow client reads several datagrams.
+  start_nodes({}, {.tuning = {.give_up_timeout = 100ms}, .hardware = {.cpu_per_poll = 1ms}},
+              {.slot_count = 1});
+  server->get_endpoint().register_method(
+      kCustom, [](ServerCall call) { call.respond(as_bytes(make_payload(4'000'000))); });
+  start_deferred_call("", {.timeout = 10ms});
+  const TrackedCall& blocked_call = submit_call(kEcho, "a", {.timeout = 5s});
+  session = client->open_session(*server);
+  for (int count = 0; count < 30; ++count) submit_call(kCustom, "", {.timeout = 5s});
+  EXPECT_THAT(wait_for_completion(blocked_call), HasResponse("a"));
+  EXPECT_EQ(wait_for_completion(calls.back()).status, Status::kSessionReset);
+}
+
 TEST_F(ProgressTest, LostProbesOnLongPathDoNotLetTheConnectionExpire) {
   simulation.set_default_link({.latency = 25ms});
   start_nodes({.tuning = {.idle_timeout = 200ms}});
