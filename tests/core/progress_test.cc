@@ -88,6 +88,23 @@ TEST_F(ProgressTest, ConnectionThatGivesUpIgnoresTheRestOfItsReceivedBatch) {
   EXPECT_EQ(wait_for_completion(calls.back()).status, Status::kSessionReset);
 }
 
+TEST_F(ProgressTest, GatewayThatGivesUpOnAHungHandlerKeepsItsOpenReply) {
+  start_nodes();
+  testing::Node& gateway =
+      add_server({.tuning = {.give_up_timeout = 100ms}, .hardware = {.cpu_per_poll = 1ms}});
+  session = gateway.open_session(*server);
+  const TrackedCall& hung_call = start_deferred_call("", {.timeout = 10ms});
+  session = client->open_session(gateway, {.slot_count = 1024});
+  // Each poll of the gateway reads requests before and after its server's datagram.
+  for (int count = 0; count < 2000; ++count) {
+    submit_call(kEcho, "a", {.priority = Priority::kHigh});
+    simulation.run_for(200us);
+  }
+  EXPECT_THAT(hung_call.resolutions, ElementsAre(HasError(Status::kSessionReset, Execution::kUnknown, "")));
+  for (std::size_t index = 1; index < calls.size(); ++index)
+    ASSERT_THAT(wait_for_completion(calls[index]), HasResponse("a"));
+}
+
 TEST_F(ProgressTest, LostProbesOnLongPathDoNotLetTheConnectionExpire) {
   simulation.set_default_link({.latency = 25ms});
   start_nodes({.tuning = {.idle_timeout = 200ms}});

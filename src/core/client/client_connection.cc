@@ -205,7 +205,8 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   }
   if (is_comparing_ports_ || link_->flows.get_path_loss_rate() > PortComparison::kMinLossRate) [[unlikely]]
     compare_source_ports(now);
-  give_up_hung_calls(now);
+  // Only poll_transmit may end the connection: a server's reply may be open now, and further acks may follow.
+  has_hung_call_ = link_->exchange.measure_hang_duration() > Duration::zero();
   if (state_ == State::kClosing && link_->recovery.get_probe_time() == TimePoint::max())
     set_state(State::kClosed);
 }
@@ -344,7 +345,8 @@ TimePoint ClientConnection::get_next_timeout(TimePoint now) const {
   const SendScheduler& scheduler = link_->scheduler;
   if (link_->challenge_token) return TimePoint{};
   if (state_ == State::kClosing) return recovery.get_probe_time();
-  if (needs_validation(now) || (state_ == State::kRetiring && get_call_count() == 0) || exchange.is_stalled())
+  if (needs_validation(now) || (state_ == State::kRetiring && get_call_count() == 0) ||
+      exchange.is_stalled() || has_hung_call_)
     return TimePoint{};
   if (can_admit_queued_call(now)) return scheduler.get_last_batch_time();
   TimePoint time = std::min({recovery.get_probe_time(), recovery.get_loss_time(), exchange.get_min_deadline(),
@@ -377,6 +379,7 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
   } else if (receive_horizon >= link_->recovery.get_probe_time()) {
     handle_probe_timeout(now);
   }
+  if (std::exchange(has_hung_call_, false)) give_up_hung_calls(now);
   if (now >= peer_.close_time || exchange.get_next_sequence() >= kRetirementSequence ||
       std::max(link_->channel.next_packet_number, link_->channel.received_packets.get_highest()) >=
           kRetirementPacketNumber) {

@@ -236,6 +236,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   bool requests_parallel_connection_ = false;
   /// The connection was opened with HelloPurpose::kInspect, and has transmitted no call yet.
   bool awaits_inspection_ = false;
+  bool has_hung_call_ = false;
   bool is_comparing_ports_ = false;
   /// Consecutive probe timeouts although the server answers route probes.
   std::uint8_t stuck_probe_count_ = 0;

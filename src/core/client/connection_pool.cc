@@ -157,9 +157,6 @@ void ConnectionPool::handle_data(ByteView datagram, const Address& source, TimeP
     }
     receiving_connection_ = connection;
     connection->handle_data(*header, datagram, source, arrival_time, queue_delay, now);
-    // Its calls have ended, so it must not see the acks of their packets in the rest of this poll.
-    if (connection->get_state() == ClientConnection::State::kClosed) [[unlikely]]
-      update_connection(*connection, now);
   }
 }
 
