@@ -118,3 +118,85 @@ a copy of the library, for one round of faults each.
 | The client forgets a service name that it has learned | **Not detected**: every session here states its name. `crpc-simulate --routing` covers it. |
 
 The limits on memory and deferred calls, and the idle checks, were taken over from the audit, and were not seeded again.
+
+## Check of ee69695 to 8367394
+
+Another model listed the promises again and compared them with the harness. It had written none of the library, but it wrote the
+four fixes below, so their checks are not independent. All verdicts are model-labelled.
+
+### What the harness lacked
+
+Every call of the API cluster asked for a resolution, so none had the discard flag. No callback issued or cancelled a call, and nothing waited
+for capacity. The scenarios `backlog` and `expiry` now do, with C++ clients; the Python package always asks for a resolution. Each check was
+tried with a bug seeded into a copy of the library.
+
+| Promise or mechanism | Seeded bug | Reported as |
+|---|---|---|
+| A server keeps a response for its resolution | It discards every expired response | `response_discarded` (87) |
+| Only a call that did not run fails before its deadline | Responses expire after an eighth of their time | `timed_out_early` (345) |
+| A paused client holds no expired message | No response expires | `expiry` times out |
+| `notify_on_capacity` calls back | It never does | No recovery |
+| Callbacks that follow the refill of the slots get their own bytes | Each gets the first response | `wrong_bytes`, also in `api` |
+| Slabs hold a backlog | Blocks overlap | The client crashes |
+
+Still checked only elsewhere: the last row of the [promises](#promises), 1% loss, `give_up_timeout` for a handler that never answers,
+interceptors, `allowed_identities`, and the return of memory to the system.
+
+67dcc37 made the checker count a delay within a pause once. It is at least as strict: the union of the pauses is at most their sum, and
+each other interval counts for no more than before. `DeadlineTest` has a record that only the new version rejects.
+
+### Records
+
+All runs had the Python client and the binaries of f66760e, on a shared machine at a load average of 20 to 100. Unless a row says otherwise, the command was:
+
+    TMPDIR=/dev/shm tests/chaos/run --jobs 3 --seconds 25 --seed SEED --old-binary-directory OLD
+
+Three clusters on 8 vCPUs get a third of the cores that they can use. **No record had a violation.** Every failure was a missed recovery limit
+of a workload with messages of over 66 KiB, and such a run is neither checked nor counted. About 35% of the calls ended as `queue_full`.
+
+| Commit | vCPUs | Seed | Scenarios | Calls | Faults | Result |
+|---|---|---|---|---|---|---|
+| ee69695 | 8 | 5 | All 15 | 31M | 372 | **7 failed**, two of them before the first fault |
+| 43a7f6f, which paces transfers | 8 | 5 | All 17 | 97M | 744 | **`hang`, `long-timeouts` and `overload-drain` failed** |
+| A draft of 490df72 | 8 | 5 | 8 | 50M | 337 | **`hang` and `overload-drain` failed** |
+| 490df72 | 8 | 5 | Those three | 25M | 85 | **`hang` failed** |
+| decc00b | 8 | 5 | Three of `hang`, 40 s | 22M | 64 | Passed |
+| ba30950 | 16 | 5 | All 17 | 192M | 897 | Passed; recovery within 4.6 s |
+| ba30950 | 16 | 8344 | All 17 | 214M | 936 | Passed; 2.4 s |
+| 62c8fc0 | 16 | 5 | All 17 | 228M | 915 | Passed; 4.2 s |
+| 62c8fc0 | 16 | 1928 | 9 | 102M | 583 | Passed; 1.6 s |
+| 8367394 | 12 | 13202 | `ledger api backlog hang --jobs 2 --seconds 20` | 9.5M | 121 | **`api` failed**; see below |
+
+In the four runs on 16 vCPUs, 34M calls reached their deadlines, and finished at most 25 ms late beyond the measured delays.
+
+| Commit | `crpc-simulate`, with assertions | Result |
+|---|---|---|
+| decc00b | 150,000 seeds from 82000001; 5,000 with `--routing` | Seed 82106814 failed through the simulator |
+| ba30950 | From 83000001; 10,000 with `--routing` | **Seed 83082746 crashed** |
+| 62c8fc0 | The same; 100,000 from 84000001; 10,000 with `--routing` | **Seed 83188931 crashed** |
+| 8367394 | 120,000 from 85000001; 5,000 with `--routing` | Seed 85100261 failed through the checker |
+
+`tests/mutation/run` caught all 25 seeded bugs at decc00b, ba30950 and 62c8fc0.
+
+### Defects
+
+Each has a test that failed before its fix.
+
+| Defect | Evidence | Fix |
+|---|---|---|
+| Short transfers had strict precedence, so a stream with a full window left a 4 MB call an eighth of the batches. | The connections moved 22 to 26 MB/s, and those calls about 2 MB/s. | 490df72: beyond a lead of 264 KiB the two kinds take turns. In the test, short transfers move 1.3 bytes per byte of the long one instead of 3.9. |
+| The transfers of a socket that a handler blocked never left the server's backlog. | For the whole hang, the other sockets refused nearly every long transfer as `server_overloaded`. | e5c9523: a demand expires in the backlog itself. |
+| A client that gave up on a hung handler handled that poll's later acks, for calls that had ended. | A null pointer, if a transfer was in flight | 8367394: it gives up when it transmits. |
+| Its CLOSE overwrote the open reply of the same endpoint's server. | A gateway crashed. | The same |
+
+The first guess for the starvation was again the window, which a trace refuted. The first draft of its fix did not count a short
+response that arrives with its request's allowance, and so left the long transfer a third. The first fix of the null pointer (62c8fc0) destroyed
+the closed connection at once. That treated the symptom: the receive path must end no connection, as the second crash showed.
+Each crash appeared once in several hundred thousand seeds, and in no run of real processes.
+
+### Changed checks
+
+| Check | Error | Change |
+|---|---|---|
+| `hang` | While it waited for a success, the client itself cancelled 58% of a workload's 4 MB calls, after about 100 ms each, and 28% had timeouts that expired. About 5% succeeded, so chance decided a wait of 5 s, also for the shard without a hung thread. | decc00b: the C++ clients cancel no call and replace no session during that wait. The limit, the timeouts and the load are unchanged. Its first run found the second defect. |
+| Replayed datagrams in the simulation | A poll that consumes processor time sends in the simulation's future, and a copy could overtake it. A request arrived 92 us before its submission. | ba30950: a copy waits for the original's departure. |
