@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <filesystem>
@@ -19,6 +20,14 @@ using namespace std::chrono_literals;
 
 /// Long enough that only a defect reaches it, also under sanitizers on a loaded machine.
 inline constexpr crpc::Duration kTestTimeout = 60s;
+
+/// Returns an address that stays free while its server restarts: the IP address is of this process alone, and
+/// the port is below those that the kernel gives to other tests.
+inline std::string make_listen_address() {
+  static int port = 7400;
+  const pid_t pid = getpid();
+  return fmt::format("127.{}.{}.{}:{}", 128 + (pid >> 16), (pid >> 8) % 256, pid % 256, port++);
+}
 
 /// A `serve` process that keeps its address across restarts.
 class ServerProcess {
@@ -74,7 +83,8 @@ class LedgerFixture : public testing::Test {
   }
   ~LedgerFixture() override { std::filesystem::remove_all(directory); }
 
-  ServerProcess start_server(const Arguments& arguments = {}, const std::string& address = "127.0.0.1:0") {
+  ServerProcess start_server(const Arguments& arguments = {},
+                             const std::string& address = make_listen_address()) {
     return ServerProcess(join_arguments({"--key-file", directory / "key", "--workers=4"}, arguments),
                          address);
   }

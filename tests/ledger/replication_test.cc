@@ -57,15 +57,11 @@ class Replication : public LedgerFixture {
  protected:
   void SetUp() override { ASSERT_EQ(run_initialize(primary), 0); }
 
-  ServerProcess start_replica(const Arguments& arguments, const std::string& address = "127.0.0.1:0") {
+  ServerProcess start_replica(const Arguments& arguments,
+                              const std::string& address = make_listen_address()) {
     return start_server(
         join_arguments({"--threads=2", "--faults=loss=0.01,duplicate=0.01,reorder=0.01"}, arguments),
         address);
-  }
-  ServerProcess start_primary() {
-    const std::string address = primary_port_reservation->get_local_address().to_string();
-    primary_port_reservation.reset();
-    return start_replica({"--replicate-to", backup.get_address()}, address);
   }
 
   /// Returns the exit code.
@@ -104,11 +100,9 @@ class Replication : public LedgerFixture {
     return execution;
   }
 
-  std::unique_ptr<crpc::Endpoint> primary_port_reservation =
-      std::make_unique<crpc::Endpoint>(crpc::EndpointOptions{.listen = "127.0.0.1:0", .credentials = key});
-  ServerProcess backup =
-      start_replica({"--backup-of", primary_port_reservation->get_local_address().to_string()});
-  ServerProcess primary = start_primary();
+  const std::string primary_address = make_listen_address();
+  ServerProcess backup = start_replica({"--backup-of", primary_address});
+  ServerProcess primary = start_replica({"--replicate-to", backup.get_address()}, primary_address);
 };
 
 TEST_F(Replication, KillingEitherReplicaUnderLoadLosesAndRepeatsNothing) {
