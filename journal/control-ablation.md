@@ -146,6 +146,14 @@ the incast's limit and the burst time. The four new ones are early probes, their
 after an overflow. Transfers lost their host delay target and its minimum window. They gained an interval per batch, bursts at the link's rate
 and a measured path in their window. So control has 9% fewer constants than f66760e, but about as many mechanisms.
 
+Fixes after that commit added four mechanisms: the transfers' interval ends after an idle period and has a bound, short transfers leave half of a
+connection to long ones, and the minimum window of pulls is shared again. **Commit 8367394 thus has 172 constants and about 76 mechanisms,**
+against 186 and 73. At c813640, `control_test` passed on 17 of seeds 1 to 20. Seed 14 failed a retired bound, which is now deleted. Two remain:
+
+- Seed 7 loses one call of 3,000 in `BurstsOfOtherClientsFailNoCallWithAShortTimeout`, as described above. The PTO is not bounded by a short timeout.
+- Seed 11 fails `ClientsBehindUnequalLinksFillThemWithFewDrops`, as do 3 of 100 seeds, and none at 3441b46. The fast client's transfers have no delay floor
+  for 0.8 s, so jitter holds them near the slow clients' rate. The likely cause is that an accelerating flow skips its RTT probe.
+
 ## Tests that changed
 
 | Test | Change |

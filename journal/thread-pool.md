@@ -145,3 +145,29 @@ on 12 threads, and 1.64 (2.2) against 2.46 (6.55) on 8.
 That commit raised p99 beside one transfer through a 1 Gbit/s link from 0.30 to 1.3 ms, because a lone transfer causes the hosts' delay itself. So the
 term now needs more than 16 clients, and leaves out the flow's own share. That restores 0.30 ms. On 8 threads, three alternating pairs gave 1.23 to 1.39 ms
 against 1.33 to 1.38 for fe3775c. Three runs just before them, without a control, gave 3.6, 41 and 570 ms: 8 threads have no reserve.
+
+## After the transfers were paced
+
+[Pacing](transfer-pacing.md) replaced the rules of the previous section. These runs are from separate virtual machines (family 25) at MTU 1,500, with the
+builds alternating. Cells are p99 in ms, as the median (worst) of three.
+
+| Threads | 17fb9af | f66760e | 29c0f63 |
+|---|---|---|---|
+| 12, runs of 5 s | 1.34 (1.51) | 1.98 (2.49) | 48 (336) |
+| 8, runs of 3 s | 2.16 (2.49) | 5.5 (18.4) | |
+
+The control had 0.96 to 1.8 ms on 12 threads of that machine. One saturated server core made 0.96 of the calls of f66760e and 1.21 of those of 29c0f63,
+and a client core 0.97 and 1.19. Transfers had 0.76 to 1.29 of the rate of f66760e, and `sparse` 0.93 and, with loss, 0.77.
+
+A sweep of the constants at 6e0b0ee, in runs of 1.2 s, found nothing beyond the drift between its three rounds. None of its 48 runs collapsed.
+
+| Variant | 8 threads | 10 threads |
+|---|---|---|
+| Unchanged | 2.33 (3.41) | 1.61 (1.62) |
+| A queue target of a sixth of the batch delay; a sixteenth | 2.39 (2.95); 1.98 (2.10) | 1.47 (1.79); 1.44 (1.85) |
+| A quarter of the gain | 3.24 (9.31) | 1.51 (1.57) |
+| No margin on the first PTO; that and three deviations instead of four | 2.33 (2.65); 2.46 (14.7) | 1.52 (1.61); 1.64 (2.08) |
+| Two sockets per thread; three | 2.02 (2.16); 2.00 (2.29) | 1.33 (1.64); 1.41 (1.84) |
+| The control | 2.35 (2.42) | 1.20 (1.32) |
+
+Two sockets are the likeliest gain, of about 15%, but a blocked handler would then delay 1% of the calls of `server/stall`, which is its whole allowance.

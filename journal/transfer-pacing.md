@@ -38,8 +38,10 @@ One run of the 32 pushes had a p99 of 1.9 ms.
 | The client's side: p50 beside pulls from 8 servers, and their rate; medians of six | 165 us; 1,800 MB/s | 90 us; 1,410 MB/s |
 | Bursts at the link's rate instead of the flow's: added p99 of `isolation` seeds 3 and 36 | 986 and 573 us | 293 and 254 us |
 | The network's part of the window is at most twice what it holds: seed 1 | 1,773 us; 8.9% drops | 315 us; none |
+| A batch counts as at least 30 us toward the minimum rate: seed 37, where jitter defeats GRO | 1,806 us | 370 us |
+| Pulls from many servers share the minimum window: failed seeds of `PullsFromSlowAndFastServersDropLittle` | 3 of 40 | 0 of 60 |
 
-The last row was measured with a factor of 1.5. Of `isolation` seeds 1 to 40, which were used for tuning, 38 meet the target for p99 instead of 32.
+The row of seed 1 was measured with a factor of 1.5. Of `isolation` seeds 1 to 40, which were used for tuning, 38 meet the target for p99 instead of 32.
 
 **The price.** 75 transfers beside saturating small calls now get 250 MB/s together instead of 1,300, and the small calls get twice their former rate.
 A simulated client that pulls from 32 servers keeps only half of its rate. Two simulated incasts at over 20 Gbit/s into queues under 60 KB drop 5 and 10%
@@ -49,7 +51,7 @@ instead of under 1.5%, because the target now covers a burst of 20 us for any nu
 
 - **Removing the hosts' delay from the transfers' network target.** At 5M calls/s a cold start leaves hundreds of flows cwnd-limited. Each then has a target of
   under 200 bytes, which is less than the timestamps' noise, so windows stay at a few datagrams and saturate the hosts: p99 was 40 to 300 ms. A flat 20 us
-  recovered in most runs but not in all. The term stays, bounded at 200 us, and no longer depends on the number of clients.
+  recovered in most runs but not in all. The term stays, bounded at 200 us and by the server's interval, and no longer depends on the number of clients.
 - **Reporting the number of transfers** in spare bits of the ack, and dividing a byte budget by it, was dropped on paper: it shrinks batches too.
 - **A second `BatchDelayController`** worked, but needed a count of the active transfers for its limit. The minimum rate needs none.
 - **Deleting the smaller window beside a connection's own small calls** raised their p99 from under 130 to 200 us in the simulator. It stays, and grows with the
@@ -58,3 +60,18 @@ instead of under 1.5%, because the target now covers a burst of 20 us for any nu
 - **An interval per connection on the client,** so that its servers would fall into turns too, changed nothing.
 - **A faster estimate of jitter** from consecutive samples found only a quarter of the delay of a tunnel between virtual machines. That delay rises with the rate,
   so transfers there still get a quarter to a half of the rate of f66760e, and small calls about a third of its latency. See [the fleet](fleet.md).
+
+## Against earlier commits
+
+Commit 17fb9af, alternating with the others on an idle virtual machine (family 25); `bench/run CASE --against DIR`. Medians (worst) of three.
+
+| Case | 17fb9af | f66760e | 1249c1d |
+|---|---|---|---|
+| `isolation/short`, p99 beside one sender; alone it is 0.09 ms | 0.27 (0.27) ms | 2.03 (2.36) | 0.27 (0.27) |
+| Beside 8 senders, on their connections | 0.64 (0.74) ms | 1.36 (1.43) | 7.3 (7.7) |
+| Beside 8 pulls | 0.37 (0.41) ms | 1.44 (1.52) | 7.1 (7.3) |
+| `incast/short` at 8367394, 12 threads: goodput and drops, in two sets | 92%, 2.1%; 93%, 1.6% | 88%, 12%; 89%, 14% | 89%, 2.5%; 88%, 2.3% |
+| The same at 17fb9af, while the host withheld the vCPUs for 43 s of 776 | 57%, 16% | 76%, 16% | 77%, 4.4% |
+| `recovery/short`, one run: the last failure after a pause, and after a spike | 39 and 23 ms | 3.0 and 2.4 s | None, and 47 ms |
+
+The contended incast is worse than in both earlier commits, and its cause was not found.
