@@ -299,7 +299,7 @@ Two defects of the measurement showed too late to repeat the run:
 
 ### 300 machines
 
-One run of 12 minutes at e874062, with 120 servers, 180 clients and two capped servers. [The manual](../docs/fleet.md) has the figures.
+One run of 12 minutes at e874062, with 120 servers, 180 clients and two capped servers. `docs/fleet.md` of commit f66760e has the figures.
 Three or four endpoints per client gave each server the 600 connections of the larger fleet. These machines were faster: 1249c1d ran
 42,000 calls/s per server against 27,800, so only ratios compare between the two runs.
 
@@ -458,3 +458,52 @@ includes both the slabs and the exact interval, whose gains were not separated.
 The examples, the manual's samples and the C example of f66760e compile with GCC 12 and Clang 14, and the programs among them run.
 The only change is `get_response()`, on eight lines. Its 46 Python tests pass unchanged. Key files from `crpc keygen` of 1249c1d and of
 f66760e, with and without names, authenticate a new client to a server of f66760e.
+
+## 1,000 machines at 17fb9af
+
+[The manual](../docs/fleet.md) has the method. Starting the machines took 11 minutes and more than half of the run's allotted processor
+time, so each case had one or two trials instead of three. Cells list the trials in order. Rates of calls come from all servers, and the rest
+from 573 clients.
+
+| Case | 17fb9af | f66760e |
+|---|---|---|
+| Peak, calls/s | 13.7M, 14.9M | 16.0M, 16.4M |
+| Its p99; probes | 856, 554 ms; 1.5, 0.9% | 570, 537 ms; 0.4, 0.6% |
+| Its failed calls | 223,313, 0 | 20,409, 33,763 |
+| Peak at 1% loss, calls/s | **11.2M, 12.1M** | 15.2M, 15.2M |
+| Its p99; probes | 864, 814 ms; 3.4, 2.5% | 671, 671 ms; 0.6, 0.6% |
+| Its failed calls | 517, 3,206 | 19,094, 50,321 |
+| Light load: p99; probes | 56 ms; 11% | 122 ms; 17% |
+| Transfers beside it, GB/s | 1.65, 1.68 | 1.85, 1.72 |
+| Transfers refused; timed out | 85, 114; 9, 6 | 15, 5; 11, 21 |
+| Small calls' p99 beside them | 69, 57 ms | 59, 61 ms |
+| Restart of all servers: timeouts; 99% succeed after | 3,723; 3.8 s | 12,778; 4.4 s |
+| Faults: calls; timeouts; `server_overloaded` | 374M; 3.17M; 78k | 416M; 2.01M; 419k |
+| Worst lateness; violations in the collected records | 5.2 ms; 0 | 11.5 ms; 0 |
+
+**The rate under loss is a regression, and is open.** Each trial with loss kept 82% of the loss-free trial beside it, but the first of those was
+disturbed. Against the clean one they kept 75 and 82%, where f66760e keeps 93%. The servers' cores were saturated in both builds, with the same calls
+per datagram and nearly the same resent share. The extra probes are too few to explain it by their number. A guess is that smaller windows split
+a connection's 16 calls into more sends, for each of which the tunnel pays. On 20 machines, loss cost 1 to 8%, and the client caused the smaller
+deficit there. A connection here carries at most half as many calls per second; start with that shape.
+
+These parts of the measurement failed:
+
+- The launch reached 47 machines too late for the warm-up. The first peak trial, of 17fb9af, therefore met tunnels that were being set up.
+- The clients' records were copied about 10 s after the last fault trial. 27 had no summary yet, all of them among the 30 paused clients, and
+  no time remained for a second copy. The checker reports them as `missing_summary` for 10,800 pairs, in both builds. Summarizing a paused client takes
+  two to four times as long on 20 machines, which would explain it, but their state was not seen. The servers' check for repeated runs covers their calls too.
+- The cap of 50 Mbit/s took about a minute to apply, so only the last of four incast trials had it, and its clients' records were not copied.
+  That server, of 17fb9af, ran 19,200 to 21,200 calls/s from 300 machines.
+
+The small cluster then repeated the missing cases at the same commit:
+
+| Case | 17fb9af | f66760e |
+|---|---|---|
+| Incast, calls/s | 20,706, 20,746, 20,825 | 20,466, 20,538, 20,365 |
+| Light client's p99 beside 4 MiB requests at 50 Mbit/s | 4.8, 5.6, 5.4 ms | 12, 23, 24 ms |
+| Beside 4 MiB responses | 5.5, 5.5, 5.6 ms | 77, 19, 23 ms |
+| Median time of those transfers | 0.79-0.83 s | 0.77-0.78 s |
+| Worst lateness of six paused clients with 6,400 overdue calls | 12.5 ms | |
+
+The compatibility checks above also passed at 17fb9af, as did `tests/chaos/run upgrade mixed` against f66760e.
