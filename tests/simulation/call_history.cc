@@ -182,7 +182,8 @@ void CallHistory::check_completion_time(const CallRecord& call, const CallResult
                    call.index, lateness.count());
   // Either side may refuse a call that has too little time left, but never abandons one early.
   // After a jump, the server's clock can be past the deadline when the client's is not.
-  const bool has_expired_in_server = result.execution == Execution::kExecuted && may_response_expire(call) &&
+  const bool has_expired_in_server = result.execution == Execution::kExecuted &&
+                                     may_response_expire(call, cluster_.simulation.get_time()) &&
                                      call.session->server->clock_offset > Duration::zero();
   if (result.status == Status::kTimeout && result.execution != Execution::kNotExecuted &&
       !has_expired_in_server) {
@@ -235,9 +236,9 @@ bool CallHistory::is_overtaken_by_key_rotation(const CallRecord& call) const {
 }
 
 // The clocks of all machines start together, and only jump forward.
-bool CallHistory::may_response_expire(const CallRecord& call) const {
+bool CallHistory::may_response_expire(const CallRecord& call, TimePoint time) const {
   return call.plan.response_bytes > kMaxAlwaysSmallBytes && !call.plan.expects_resolution &&
-         cluster_.get_local_time(*call.session->server) + call.session->client.machine->clock_offset >=
+         time + call.session->server->clock_offset + call.session->client.machine->clock_offset >=
              call.deadline;
 }
 

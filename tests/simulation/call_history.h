@@ -131,8 +131,8 @@ class CallHistory {
   void record_completion(CallRecord& call, const CallResult& result);
   void record_resolution(CallRecord& call, const CallResult& result);
   /// True if the server may replace the large response to `call` by a failure, because its deadline has
-  /// passed.
-  bool may_response_expire(const CallRecord& call) const;
+  /// passed at the simulation's `time`.
+  bool may_response_expire(const CallRecord& call, TimePoint time) const;
 
  private:
   void check_completion_time(const CallRecord& call, const CallResult& result);

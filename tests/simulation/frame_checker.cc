@@ -171,7 +171,8 @@ void FrameChecker::check_frame(const detail::ReleaseFrame& frame) {
   }
 }
 
-void FrameChecker::check_server_packet(ByteView plaintext) {
+void FrameChecker::check_server_packet(ByteView plaintext, TimePoint departure_time) {
+  departure_time_ = departure_time;
   visit_answers(
       plaintext,
       [this](std::uint64_t sequence, const AnswerEntry& entry) {
@@ -196,7 +197,7 @@ void FrameChecker::check_answer(std::uint64_t sequence, AnswerKind kind, ByteVie
   std::pair answer(kind, std::string(as_text(payload.first(compared_bytes))));
   if (call->outcome && call->outcome->first == AnswerKind::kResponse && kind == AnswerKind::kFailure &&
       read_layout<detail::FailureHeader>(payload)->status == Status::kTimeout &&
-      history_.may_response_expire(*call->record)) {
+      history_.may_response_expire(*call->record, departure_time_)) {
     cluster_.count_event("wire", "expired_response");
     call->outcome = answer;
   }

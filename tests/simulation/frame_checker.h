@@ -23,7 +23,7 @@ class FrameChecker {
 
   // Each `plaintext` is well-formed.
   void check_client_packet(std::uint64_t packet_number, ByteView plaintext);
-  void check_server_packet(ByteView plaintext);
+  void check_server_packet(ByteView plaintext, TimePoint departure_time);
   /// A packet of the server has reached the client.
   void record_delivered_packet(ByteView plaintext);
 
@@ -92,6 +92,8 @@ class FrameChecker {
   // Of the latest client packet.
   std::uint64_t packet_number_ = 0;
   std::uint64_t watermark_ = 0;
+  /// Of the server's latest packet.
+  TimePoint departure_time_;
   std::size_t pull_fragment_bytes_ = 0;
 
   std::size_t max_pull_fragment_bytes_ = 0;

@@ -135,7 +135,7 @@ void WireChecker::check_data(const testing::Datagram& datagram) {
     connection.frames.check_client_packet(packet_number, plaintext);
   } else {
     detail::decode_server_frames(plaintext.subspan(sizeof(detail::AckHeader)), check_frame);
-    connection.frames.check_server_packet(plaintext);
+    connection.frames.check_server_packet(plaintext, datagram.departure_time);
   }
 }
 
