@@ -200,3 +200,13 @@ Each crash appeared once in several hundred thousand seeds, and in no run of rea
 |---|---|---|
 | `hang` | While it waited for a success, the client itself cancelled 58% of a workload's 4 MB calls, after about 100 ms each, and 28% had timeouts that expired. About 5% succeeded, so chance decided a wait of 5 s, also for the shard without a hung thread. | decc00b: the C++ clients cancel no call and replace no session during that wait. The limit, the timeouts and the load are unchanged. Its first run found the second defect. |
 | Replayed datagrams in the simulation | A poll that consumes processor time sends in the simulation's future, and a copy could overtake it. A request arrived 92 us before its submission. | ba30950: a copy waits for the original's departure. |
+| An expired response in the simulation | The check compared the deadline with the start of the server's poll, although the deadline could pass within it. | It uses the departure time of the failure. Seed 85100261 and seeds 1 to 5,000 then passed. |
+
+No second model had reviewed these three changes when this was written.
+
+### Open
+
+The failure of `api` at 8367394 is **not explained**, and the run was not repeated. The `Endpoint` client, which has 3 MiB of response memory, had a call of up to 4 MB to each
+shard. Both ran, and neither finished within the remaining 4.7 s and 3.2 s, while its other transfers fell to between a third and a tenth of their usual rates.
+One path had an MTU of 576, and the host was loaded. The client with default limits finished five such calls on that path meanwhile. The
+likely cause, by reading, is that the responses wait for that memory one after another. A stall in that queue was not excluded.
