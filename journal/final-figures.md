@@ -8,7 +8,7 @@ parent commit. A sample of the process list every 5 to 10 s showed no other load
 
 The first series of `server/full`, at 62c8fc0, overlapped with 12 simulation jobs and a fault test during its second and third run. Its first run held
 the SLO, its second had a p99 of 89 ms, and its third built a backlog in which calls timed out. It was repeated once the machine was idle. So 28 busy-polling threads
-have no slack for neighbors on 32 vCPUs. Every other case ran once at this commit, and all of its runs are below.
+have no slack for neighbors on 32 vCPUs. Every other case ran once on the idle machine, and all of its runs are below.
 
 A longer warm-up was considered, because the host backs memory lazily. The timelines showed no backlog at the start, so it stays at 0.3 s.
 
@@ -17,10 +17,18 @@ A longer warm-up was considered, because the host backs memory lazily. The timel
 - **1% loss.** In `loss/switched`, the three runs of 75 x 64 kept 95%, 96% and 74%. A run of 2 s has only four periods of each kind, and the loss-free rates of the
   runs were 2.3M, 3.2M and 2.5M calls/s, so a change of the host's speed can explain it. That was not confirmed. `sparse/saturated` kept 73% under constant
   loss, with 13% resent and 6,900 socket buffer overflows, where the switched runs kept 99.6% with 1% resent. The cause was not isolated.
-- **Eight CUBIC flows with a 1 MB queue.** Only 59 to 60% of the small calls were served in the median and worst run, in the 3 s after a warm-up of 1 s. Whether a longer run recovers was not measured.
+- **Eight CUBIC flows with a 1 MB queue.** Only 59 to 60% of the small calls were served in the median and worst run, in the 3 s after a warm-up of 1 s.
 - **Eight server threads** miss a p99 of 1 ms by 0.25 ms at 5M calls/s, and still by 0.06 ms at 4M. The control is a minimal prototype with pooled threads, a fixed batch
   delay of 700 us, and no deadlines, congestion control or replication. In runs of 2 s before and after that series, its p99 at 5M calls/s was 0.82 and 0.85 ms
   on 8 threads, and 0.84 and 0.84 ms on 9. So the miss is the library's, not the host's.
+
+Three of these were repeated afterwards with longer runs, on 12 vCPUs beside a heavy build. They are not published. Cells are the median (worst) of three runs.
+
+| Case | Result |
+|---|---|
+| `loss/switched`, 75 x 64, 10 s | 95% (95%) kept: the run with 74% did not recur |
+| `sparse/saturated`, 5 s | 99.5k (94.4k) calls/s without loss and 114k (89.3k) with it: the 73% did not recur |
+| `coexistence/small-cubic`, 8 flows, 1 MB, 10 s | 83% (62%) served, and 21% failed. So this is no transient of the first seconds. Its cause was not isolated |
 
 ## Tables
 
