@@ -213,6 +213,6 @@ One path had an MTU of 576, and the host was loaded. The client with default lim
 likely cause, by reading, is that the responses wait for that memory one after another. A stall in that queue was not excluded.
 
 At a191d1b the relay reported one `response_changed`. The second CRC is that of the FAILURE `timeout` and `executed` for an expired response of
-1,000,000 bytes, which the protocol allows for a call with the discard flag, as the ledger's bulk calls are. The relay does not know that
-exception, so `ledger` can **fail falsely**: it did once in eight runs. The relay should accept that one replacement, only with the flag and
+1,000,000 bytes, which the protocol allows for a call with the discard flag, as the ledger's bulk calls are. The relay did not know that
+exception, so `ledger` failed once in eight runs. It now accepts that one replacement, only with the flag and
 after the call's deadline. The record does not show whether that deadline had passed.

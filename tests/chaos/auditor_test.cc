@@ -221,6 +221,21 @@ TEST_F(AuditorTest, ReportsRepeatedResponseThatDiffers) {
   EXPECT_THAT(context.findings.violations, ElementsAre(Key("response_changed")));
 }
 
+TEST_F(AuditorTest, LargeResponseMayExpireOnlyWithTheDiscardFlagAndAfterItsDeadline) {
+  const auto count_violations = [&](CallFrames call, std::uint64_t budget, std::chrono::seconds delay) {
+    context.findings.violations.clear();
+    send_to_server(call.encode_push(0, budget));
+    const std::string data = encode_fields({{18, 1}, {call.sequence, 6}, {0, 1}, {kFragmentBytes, 4}});
+    send_to_client(data + call.encode_range(0));
+    context.now += delay;
+    send_to_client(call.encode_run(17, encode_fields({{1 << 12 | 6, 2}, {1, 6}})));
+    return context.findings.violations.count("response_changed");
+  };
+  EXPECT_EQ(count_violations(kFirst, kShortBudget | 1, std::chrono::seconds(1)), 0U);
+  EXPECT_EQ(count_violations(kSecond, kShortBudget | 1, {}), 1U);
+  EXPECT_EQ(count_violations(kThird, kShortBudget, std::chrono::seconds(1)), 1U);
+}
+
 TEST_F(AuditorTest, ReportsResponseAfterRefusal) {
   send_to_server(kFirst.encode_request());
   send_to_client(kFirst.encode_refusal() + kFirst.encode_response(1));

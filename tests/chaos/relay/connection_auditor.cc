@@ -44,6 +44,10 @@ constexpr std::size_t kRequestPrefixBytes = 16;
 /// An upper bound on the time between the client's computation of a budget and the relay's reading of it.
 constexpr std::chrono::seconds kMaxTransitTime{60};
 
+constexpr std::uint64_t kDiscardFlag = 1;
+/// The start of a FAILURE: `timeout` and `executed`.
+constexpr std::string_view kExpiryPrefix("\1\0", 2);
+
 std::chrono::microseconds decode_budget(std::uint64_t budget) {
   return std::chrono::microseconds((budget & 511) << ((budget >> 9) & 31));
 }
@@ -145,16 +149,22 @@ ConnectionAuditor::Call* ConnectionAuditor::read_client_call(ByteReader& reader)
   return find_or_create_call(sequence, reader.read_integer(3));
 }
 
+void ConnectionAuditor::record_budget(Call& call, std::uint64_t budget) const {
+  const TimePoint deadline = context_.now + decode_budget(budget);
+  call.earliest_timeout = deadline - kMaxTransitTime;
+  if ((budget & kDiscardFlag) != 0) call.discard_time = std::min(call.discard_time, deadline);
+}
+
 void ConnectionAuditor::audit_requests(ByteReader& reader) {
   std::uint64_t sequence = reader.read_integer(6);
   for (ByteReader entries(reader.read_payload()); !entries.is_empty(); ++sequence) {
     const std::uint64_t session_and_length = entries.read_integer(4);
     const std::uint64_t method = entries.read_integer(2);
-    const auto budget = decode_budget(entries.read_integer(2));
+    const std::uint64_t budget = entries.read_integer(2);
     const std::string_view payload = entries.read_bytes(session_and_length & 4095);
     Call* call = find_or_create_call(sequence, session_and_length >> 12);
     if (call == nullptr) continue;
-    call->earliest_timeout = context_.now + budget - kMaxTransitTime;
+    record_budget(*call, budget);
     record_request(*call, method, payload);
   }
 }
@@ -162,13 +172,13 @@ void ConnectionAuditor::audit_requests(ByteReader& reader) {
 void ConnectionAuditor::audit_push(ByteReader& reader, std::uint64_t packet_number) {
   Call* call = read_client_call(reader);
   const std::uint64_t method = reader.read_integer(2);
-  const auto budget = decode_budget(reader.read_integer(2));
+  const std::uint64_t budget = reader.read_integer(2);
   reader.read_bytes(6);  // request_bytes, metadata_bytes
   const std::uint64_t allowance_bytes = reader.read_integer(3);
   const std::uint64_t offset = reader.read_integer(4);
   const std::string_view payload = reader.read_payload();
   if (call == nullptr) return;
-  call->earliest_timeout = context_.now + budget - kMaxTransitTime;
+  record_budget(*call, budget);
   if (offset == 0) record_request(*call, method, payload);
   if (call->is_answered) return;
   if (allowance_bytes > 0 && !is_packet_late_) {
@@ -345,6 +355,10 @@ void ConnectionAuditor::record_request(Call& call, std::uint64_t method, std::st
 
 // A ledger response starts with `call_id 8, account 4, outcome 4, balance 8`; outcome 0 means applied.
 void ConnectionAuditor::record_outcome(Call& call, std::uint64_t kind, std::string_view payload) {
+  // The protocol allows this one replacement, and only of a large response.
+  const bool is_expiry =
+      kind == kFailure && payload.starts_with(kExpiryPrefix) && context_.now >= call.discard_time;
+  if (is_expiry && !call.received_bytes.empty()) return;
   const std::uint32_t crc = compute_crc(payload, kind);
   if (const auto first_crc = std::exchange(call.outcome_crc, crc)) {
     if (*first_crc == crc) return;

@@ -57,6 +57,8 @@ class ConnectionAuditor {
     TimePoint first_seen_time;
     /// A call can time out, and return its credits, without a frame. Before this time it has not.
     TimePoint earliest_timeout;
+    /// From this time on, the server may replace a large response.
+    TimePoint discard_time = TimePoint::max();
     bool is_answered = false;
     bool is_in_side_table = false;
     bool is_released = false;
@@ -78,6 +80,7 @@ class ConnectionAuditor {
   Call* find_or_create_call(std::uint64_t sequence, std::uint32_t session_index);
   /// Reads `sequence 6, session 3`.
   Call* read_client_call(ByteReader& reader);
+  void record_budget(Call& call, std::uint64_t budget) const;
   void audit_requests(ByteReader& reader);
   void audit_push(ByteReader& reader, std::uint64_t packet_number);
   void audit_pull(ByteReader& reader);
