@@ -232,8 +232,20 @@ TEST_F(AuditorTest, LargeResponseMayExpireOnlyWithTheDiscardFlagAndAfterItsDeadl
     return context.findings.violations.count("response_changed");
   };
   EXPECT_EQ(count_violations(kFirst, kShortBudget | 1, std::chrono::seconds(1)), 0U);
+  send_to_client(kFirst.encode_refusal());
+  EXPECT_THAT(context.findings.violations, ElementsAre(Key("response_changed")));
   EXPECT_EQ(count_violations(kSecond, kShortBudget | 1, {}), 1U);
   EXPECT_EQ(count_violations(kThird, kShortBudget, std::chrono::seconds(1)), 1U);
+}
+
+TEST_F(AuditorTest, ReportsRefusalAfterTheExpiryOfAnIncompleteResponse) {
+  send_to_server(kFirst.encode_push(0, kShortBudget | 1));
+  send_to_client(kFirst.encode_data(0));
+  context.now += std::chrono::seconds(1);
+  send_to_client(kFirst.encode_run(17, encode_fields({{1 << 12 | 6, 2}, {1, 6}})));
+  EXPECT_THAT(context.findings.violations, IsEmpty());
+  send_to_client(kFirst.encode_refusal());
+  EXPECT_THAT(context.findings.violations, ElementsAre(Key("response_changed")));
 }
 
 TEST_F(AuditorTest, ReportsResponseAfterRefusal) {

@@ -324,6 +324,7 @@ void ConnectionAuditor::audit_data(ByteReader& reader) {
   if (call == nullptr || call->received_bytes.size() == response_bytes) return;
   mark_answered(*call);
   call->is_in_side_table |= !is_in_window;
+  call->has_large_response |= !is_in_window;
   const auto range = ByteRange::right_open(offset, offset + payload.size());
   call->bytes_in_flight -= range;
   call->received_bytes += range;
@@ -358,7 +359,15 @@ void ConnectionAuditor::record_outcome(Call& call, std::uint64_t kind, std::stri
   // The protocol allows this one replacement, and only of a large response.
   const bool is_expiry =
       kind == kFailure && payload.starts_with(kExpiryPrefix) && context_.now >= call.discard_time;
-  if (is_expiry && !call.received_bytes.empty()) return;
+  if (is_expiry && call.has_large_response) {
+    call.has_expired = true;
+    return;
+  }
+  // The network may still deliver the response itself.
+  if (call.has_expired && kind != kResponse) {
+    return context_.findings.report_violation(
+        "response_changed", "a call of session {} has an outcome after its expiry", call.session_index);
+  }
   const std::uint32_t crc = compute_crc(payload, kind);
   if (const auto first_crc = std::exchange(call.outcome_crc, crc)) {
     if (*first_crc == crc) return;

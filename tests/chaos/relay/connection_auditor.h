@@ -62,6 +62,8 @@ class ConnectionAuditor {
     bool is_answered = false;
     bool is_in_side_table = false;
     bool is_released = false;
+    bool has_large_response = false;
+    bool has_expired = false;
     std::optional<std::uint32_t> request_prefix_crc;
     std::optional<WireEvent> ledger_request;
     std::optional<std::uint32_t> outcome_crc;
