@@ -483,9 +483,7 @@ from 573 clients.
 
 **The rate under loss is a regression, and is open.** Each trial with loss kept 82% of the loss-free trial beside it, but the first of those was
 disturbed. Against the clean one they kept 75 and 82%, where f66760e keeps 93%. The servers' cores were saturated in both builds, with the same calls
-per datagram and nearly the same resent share. The extra probes are too few to explain it by their number. A guess is that smaller windows split
-a connection's 16 calls into more sends, for each of which the tunnel pays. On 20 machines, loss cost 1 to 8%, and the client caused the smaller
-deficit there. A connection here carries at most half as many calls per second; start with that shape.
+per datagram and nearly the same resent share. [Below](#the-rate-under-loss-on-20-machines) is what is known of the cause.
 
 These parts of the measurement failed:
 
@@ -507,3 +505,30 @@ The small cluster then repeated the missing cases at the same commit:
 | Worst lateness of six paused clients with 6,400 overdue calls | 12.5 ms | |
 
 The compatibility checks above also passed at 17fb9af, as did `tests/chaos/run upgrade mixed` against f66760e.
+
+### The rate under loss on 20 machines
+
+With 600 connections per server, loss cost only 1 to 8%. With 1,080, on one-core machines, each connection carries about 60 calls/s with a
+p50 of 0.2 s, as in the large fleet, and part of the deficit appears. Trials were interleaved at 1% loss. The second block ran on other machines.
+
+| Client | Server | Thousands of calls/s | Probes |
+|---|---|---|---|
+| f66760e | f66760e | 575, 616, 607, 594 | 0.4-0.8% |
+| 3441b46 | 3441b46 | 542, 538, 577, 591 | 0.2-0.6% |
+| 17fb9af | 17fb9af | 499, 516, 525, 499 | 4.4-6.6% |
+| 67dcc37 | 67dcc37 | 508, 515, 477, 538 | 3.5-5.4% |
+| The same with the earlier rule for full batches | 67dcc37 | 517, 523, 540, 545 | 4.3-5.1% |
+| With the earlier minimum server window | 67dcc37 | 524, 506, 518, 526 | 4.3-5.4% |
+| With the earlier buffer estimate and incast floor | 67dcc37 | 526, 511, 528, 553 | 4.1-5.3% |
+| 3441b46 | 3441b46 | 565, 609 | 0.5-0.7% |
+| 67dcc37 | 3441b46 | 601, 565 | 0.2% |
+| 3441b46 | **67dcc37** | 532, 510 | **4.4-5.4%** |
+| 67dcc37 | 67dcc37 | 589, 556 | 3.4% |
+| The same without the restart after a collapsed round trip | 67dcc37 | 513, 510 | 4.7-5.1% |
+
+The guess was the client's smaller windows. It was wrong: all builds had 4.34 to 4.35 calls per datagram, and no client rule removed the probes.
+**The probes follow the server's build,** whose mean rate was 9% lower in both blocks. The suspect is the changed overtaking
+(9d8b842, 37f6cba), because answers out of order make a connection's round trip vary. Those commits were not tested singly.
+
+This does not explain all of the large fleet's result. Here 17fb9af is 15% behind f66760e, against 20 to 26%. With 1,440 connections it
+also sent 4% probes without loss, and kept 90% of its loss-free rate.
