@@ -8,6 +8,7 @@
 #include <string>
 #include <type_traits>
 #include <utility>
+#include <variant>
 
 #include "crpc/detail/plain_message.h"
 #include "crpc/method_options.h"
@@ -23,9 +24,9 @@ namespace crpc {
 ///     static void encode_message(const Message& message, std::span<std::byte> output);
 ///     static bool decode_message(ByteView input, Message& message);
 ///
-/// encode_message directly follows get_encoded_size, and `output` has that size. A decoded request may refer
-/// to `input` until its call is answered. If it never does, add `static constexpr bool kCopiesInput = true;`.
-/// A handler that returns a Task then defers its call only if it suspends, which is faster.
+/// encode_message directly follows get_encoded_size, and `output` has that size. A decoded message may refer
+/// to `input`, which the library keeps: for a request until its call is answered, and for a response as long
+/// as the TypedResult. If it never does, add `static constexpr bool kCopiesInput = true;`, which is faster.
 template <class Message>
 struct Codec {
   static_assert(
@@ -75,6 +76,12 @@ struct Codec<std::string> {
 
 namespace detail {
 
+/// A message type whose Codec states that a decoded value does not refer to the encoded bytes.
+template <class Message>
+concept CopiedMessage = requires {
+  requires Codec<Message>::kCopiesInput;
+};
+
 /// An encoded message: in place if it is small, otherwise in a Buffer that the library shares.
 class EncodedMessage {
  public:
@@ -123,8 +130,8 @@ inline std::string format_parse_error(const std::string& message_kind, MethodId 
 
 }  // namespace detail
 
-/// The outcome of a typed call. It owns its members. A default or moved-from result has
-/// Status::kOutcomeUnknown and Execution::kUnknown.
+/// The outcome of a typed call. It owns its members, and the bytes that a decoded response may refer to. A
+/// default or moved-from result has Status::kOutcomeUnknown and Execution::kUnknown.
 template <class Response>
 class [[nodiscard]] TypedResult {
  public:
@@ -141,7 +148,7 @@ class [[nodiscard]] TypedResult {
         error_code(result.get_error_code()),
         is_retry_exhausted_(result.get_completion().is_retry_exhausted) {
     if (result.is_ok()) {
-      decode_response(method, result.response());
+      decode_response(method, result.response(), result.get_completion().storage);
     } else {
       error_message = result.get_error_message();
     }
@@ -156,6 +163,7 @@ class [[nodiscard]] TypedResult {
         resolution(std::move(other.resolution)),
         error_code(std::exchange(other.error_code, 0)),
         is_retry_exhausted_(other.is_retry_exhausted_),
+        response_bytes_(std::move(other.response_bytes_)),
         response_(std::move(other.response_)) {}
   TypedResult& operator=(TypedResult&& other) noexcept(std::is_nothrow_move_assignable_v<Response>) {
     if (this == &other) return *this;
@@ -167,6 +175,7 @@ class [[nodiscard]] TypedResult {
     error_code = std::exchange(other.error_code, 0);
     is_retry_exhausted_ = other.is_retry_exhausted_;
     response_ = std::move(other.response_);
+    response_bytes_ = std::move(other.response_bytes_);
     return *this;
   }
   ~TypedResult() = default;
@@ -188,10 +197,14 @@ class [[nodiscard]] TypedResult {
     check_status();
     return response_;
   }
-  Response get_response() && {
+  Response get_response() && requires detail::CopiedMessage<Response> || detail::PlainMessage<Response> {
     check_status();
     return TypedResult(std::move(*this)).response_;
   }
+  // The response may be a view, which would dangle: store the TypedResult in a variable, or add kCopiesInput
+  // to the Codec.
+  void get_response() const&& requires(!detail::CopiedMessage<Response> &&
+                                       !detail::PlainMessage<Response>) = delete;
 
  private:
   template <class>
@@ -199,10 +212,15 @@ class [[nodiscard]] TypedResult {
 
   /// Decodes a response without timing and resolution.
   TypedResult(MethodId method, ByteView response) : status(Status::kOk), execution(Execution::kExecuted) {
-    decode_response(method, response);
+    decode_response(method, response, nullptr);
   }
 
-  void decode_response(MethodId method, ByteView response) {
+  /// `storage` is null or holds exactly `response`.
+  void decode_response(MethodId method, ByteView response, const Buffer* storage) {
+    if constexpr (!detail::CopiedMessage<Response>) {
+      response_bytes_ = storage != nullptr ? *storage : Buffer::copy_from(response);
+      response = response_bytes_.get_view();
+    }
     if (Codec<Response>::decode_message(response, response_)) [[likely]]
       return;
     status = Status::kInvalidMessage;
@@ -216,6 +234,8 @@ class [[nodiscard]] TypedResult {
   }
 
   bool is_retry_exhausted_ = false;
+  /// What `response_` may refer to. Copies of this object share it.
+  std::conditional_t<detail::CopiedMessage<Response>, std::monostate, Buffer> response_bytes_;
   Response response_{};
 };
 
@@ -387,22 +407,33 @@ struct Method {
   }
 
  private:
-  /// Refuses `call` if its request does not parse.
-  static bool decode_request(ServerCall& call, Request& request) {
-    if (Codec<Request>::decode_message(call.request(), request)) return true;
-    call.refuse(detail::format_parse_error("request", call.get_method(), call.request()),
-                Status::kInvalidMessage);
+  /// Refuses `call` if `input`, its request, does not parse.
+  static bool decode_request(ServerCall& call, ByteView input, Request& request) {
+    if (Codec<Request>::decode_message(input, request)) return true;
+    call.refuse(detail::format_parse_error("request", call.get_method(), input), Status::kInvalidMessage);
     return false;
+  }
+  /// Returns the request of `call`, for a handler that can move the call. A move invalidates
+  /// ServerCall::request, so if the decoded request may refer to its bytes, a reply observer owns them until
+  /// the answer.
+  static ByteView retain_request(ServerCall& call) {
+    if constexpr (detail::CopiedMessage<Request>) {
+      return call.request();
+    } else {
+      const Buffer bytes = call.share_request();
+      call.add_reply_observer([bytes](const CallResult& /*answer*/) {});
+      return bytes.get_view();
+    }
   }
 
   template <detail::NonCoroutineFunction<Request> Function>
   static void run_handler(Function& handler, ServerCall& call) {
-    if (Request request{}; decode_request(call, request))
+    if (Request request{}; decode_request(call, call.request(), request))
       TypedCall<Response>(call).respond(handler(std::move(request)));
   }
   template <detail::NonCoroutineFunction<Request, TypedCall<Response>> Function>
   requires(!std::invocable<Function&, Request>) static void run_handler(Function& handler, ServerCall& call) {
-    if (Request request{}; decode_request(call, request))
+    if (Request request{}; decode_request(call, retain_request(call), request))
       handler(std::move(request), TypedCall<Response>(call));
   }
 
@@ -412,7 +443,7 @@ struct Method {
   static auto wrap_handler(Function handler) {
     if constexpr (requires {
                     { handler(std::declval<Request>()) } -> std::same_as<Task<Response>>;
-                    requires Codec<Request>::kCopiesInput;
+                    requires detail::CopiedMessage<Request>;
                   }) {
       return std::make_shared<Function>(std::move(handler));
     } else {
@@ -433,7 +464,7 @@ struct Method {
     try {
       Request request{};
       // NOLINTNEXTLINE(bugprone-use-after-move): reported although the move follows.
-      if (!decode_request(call, request)) co_return;
+      if (!decode_request(call, call.request(), request)) co_return;
       detail::RunningTask<Response> task((*handler)(std::move(request)));
       if (!task.start_task()) {
         owner = handler;
@@ -452,7 +483,8 @@ struct Method {
       detail::CoroutineFunction<Function, Request, TypedCall<Response>>
   static Task<> run_handler(Function& handler, ServerCall& call) {
     Request request{};
-    if (!decode_request(call, request)) co_return;
+    const ByteView input = std::invocable<Function&, Request> ? call.request() : retain_request(call);
+    if (!decode_request(call, input, request)) co_return;
     TypedCall<Response> typed_call(call);
     if constexpr (std::invocable<Function&, Request>) {
       auto task = handler(std::move(request));
