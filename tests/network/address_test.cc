@@ -16,11 +16,6 @@ class KernelAddress : public NetworkTest {
     open_session();
     expect_calls_to_succeed();
   }
-
-  void expect_only_one_connection() const {
-    EXPECT_EQ(client->get_statistics().handshakes_completed, 1U);
-    EXPECT_EQ(client->get_statistics().connections_lost, 0U);
-  }
 };
 CRPC_INSTANTIATE_FOR_IP_VERSIONS(KernelAddress);
 

@@ -29,17 +29,17 @@ class KernelMtu : public NetworkTest {
     }
     EXPECT_EQ(info.send_mtu, send_mtu);
     EXPECT_EQ(info.receive_mtu, receive_mtu);
-    EXPECT_EQ(client->get_statistics().handshakes_completed, 1U);
+    expect_only_one_connection();
   }
 
   void expect_transfer_to_survive_lower_mtu(Counter Statistics::*byte_count) {
     start_nodes();
     std::optional<std::string> error;
     submit_call(4'000'000, kTimeout, [&](const CallResult& result) { error = result.get_error_message(); });
-    while (!error && client->get_statistics().*byte_count < 1'000'000) client->run_once();
+    while (!error && client->get_statistics().*byte_count < 1'000'000) poll_client();
     ASSERT_FALSE(error);
     set_mtu(2, 1280);
-    while (!error) client->run_once();
+    while (!error) poll_client();
     EXPECT_EQ(error, "");
     expect_path_mtu(1280, 1280);
   }

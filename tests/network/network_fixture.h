@@ -7,7 +7,9 @@
 #include <map>
 #include <mutex>
 #include <random>
+#include <set>
 
+#include "core/client/client_connection.h"
 #include "crpc/endpoint.h"
 #include "crpc/server.h"
 #include "network/network_namespace.h"
@@ -150,10 +152,22 @@ class NetworkTest : public ::testing::TestWithParam<IpVersion> {
                  });
   }
 
+  void poll_client() {
+    client->run_once();
+    const auto* connection = static_cast<detail::ClientSession&>(session.get_backend()).peer->connection;
+    if (connection != nullptr && connection->get_channel() != nullptr)
+      established_connection_ids_.insert(connection->get_id());
+  }
+  /// Parallel connections do not count: the client opens one whenever it saturates a thread of the server.
+  void expect_only_one_connection() const {
+    EXPECT_EQ(established_connection_ids_.size(), 1U);
+    EXPECT_EQ(client->get_statistics().connections_lost, 0U);
+  }
+
   CallResult run_call(std::size_t request_bytes = 32, Duration timeout = kTimeout) {
     std::optional<CallResult> result;
     submit_call(request_bytes, timeout, [&](const CallResult& completion) { result = completion; });
-    while (!result) client->run_once();
+    while (!result) poll_client();
     return *result;
   }
 
@@ -168,7 +182,7 @@ class NetworkTest : public ::testing::TestWithParam<IpVersion> {
         });
       }
     }
-    while (pending_count > 0) client->run_once();
+    while (pending_count > 0) poll_client();
   }
 
   /// Repeats short calls until `condition` holds for a result, and records the time taken in the test report.
@@ -188,6 +202,7 @@ class NetworkTest : public ::testing::TestWithParam<IpVersion> {
   }
   /// Replaces `client`, and returns the previous one.
   std::unique_ptr<Endpoint> replace_client() {
+    established_connection_ids_.clear();
     return std::exchange(client,
                          std::make_unique<Endpoint>(EndpointOptions{.credentials = key_, .tuning = tuning}));
   }
@@ -205,6 +220,7 @@ class NetworkTest : public ::testing::TestWithParam<IpVersion> {
   std::string hosts_path_;
   std::minstd_rand random_;
   std::uint32_t last_id_ = 0;
+  std::set<std::uint64_t> established_connection_ids_;
   std::mutex mutex_;
   std::map<std::string, int> execution_counts_;
   std::vector<std::unique_ptr<Server>> servers_;
