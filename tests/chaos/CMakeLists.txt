@@ -39,8 +39,9 @@ foreach(scenario ledger api backlog)
                                           --binary-directory ${binary_directory})
 endforeach()
 add_test(NAME chaos_checker COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/checker_test.py)
+add_test(NAME chaos_runner COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/run_faults_test.py)
 add_test(NAME chaos_delay_monitor COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/delay_monitor_test.py)
 add_test(NAME wireshark_dissector COMMAND python3 ${PROJECT_SOURCE_DIR}/tools/wireshark/dissector_test.py)
 set_tests_properties(chaos_ledger chaos_api chaos_backlog PROPERTIES PROCESSORS 2)
-set_tests_properties(chaos_checker wireshark_dissector PROPERTIES
+set_tests_properties(chaos_checker chaos_runner wireshark_dissector PROPERTIES
                      ENVIRONMENT CRPC_BINARY_DIRECTORY=${binary_directory})

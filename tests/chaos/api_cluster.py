@@ -148,8 +148,10 @@ class ApiCluster(Cluster):
 
     def check_recovery(self) -> None:
         self._toggle_workload_flags()
-        self.wait_for_recovery("faults")
-        self._toggle_workload_flags()
+        try:
+            self.wait_for_recovery("faults")
+        finally:
+            self._toggle_workload_flags()
 
     def check_expiry(self, name: str) -> None:
         """Pauses all clients until server `name` has freed the large messages of their untracked calls."""

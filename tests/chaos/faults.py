@@ -105,8 +105,10 @@ class FaultInjector:
 @contextmanager
 def set_flag(cluster: ApiCluster, name: str) -> Iterator[None]:
     cluster.toggle_flag(name)
-    yield
-    cluster.toggle_flag(name)
+    try:
+        yield
+    finally:
+        cluster.toggle_flag(name)
 
 
 def apply_api_fault(cluster: ApiCluster, fault: Fault) -> None:

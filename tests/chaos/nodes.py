@@ -21,12 +21,16 @@ class ClusterError(Exception):
     """A process failed or made no progress."""
 
 
+class ProgressTimeout(ClusterError):
+    """The processes still run, so their record can be finished and checked."""
+
+
 def wait_until(condition: Callable[[], bool], description: str,
                timeout_seconds: float = PROGRESS_TIMEOUT_SECONDS) -> None:
     deadline = time.monotonic() + timeout_seconds
     while not condition():
         if time.monotonic() > deadline:
-            raise ClusterError(f"timed out after {timeout_seconds} s waiting for {description}")
+            raise ProgressTimeout(f"timed out after {timeout_seconds} s waiting for {description}")
         time.sleep(0.005)
 
 
@@ -83,11 +87,13 @@ class Node(ABC):
     def pause_process(self) -> Iterator[None]:
         start_ns = time.monotonic_ns()
         self.send_signal(signal.SIGSTOP)
-        yield
-        self.send_signal(signal.SIGCONT)
-        if self._monitor:
-            end_ns = time.monotonic_ns()
-            self._monitor.record_delay(start_ns, end_ns, end_ns - start_ns)
+        try:
+            yield
+        finally:
+            self.send_signal(signal.SIGCONT)
+            if self._monitor:
+                end_ns = time.monotonic_ns()
+                self._monitor.record_delay(start_ns, end_ns, end_ns - start_ns)
         self.wait_for_progress()
 
     def stop_process(self, signal_number: signal.Signals) -> None:

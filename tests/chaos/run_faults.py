@@ -17,7 +17,7 @@ from pathlib import Path
 
 from cluster import Settings
 from faults import FaultInjector, generate_faults
-from nodes import ClusterError
+from nodes import ClusterError, ProgressTimeout
 from scenarios import SCENARIOS, Scenario
 
 # The cluster must recover after each phase.
@@ -54,18 +54,25 @@ def parse_settings() -> Settings:
     return settings
 
 
-def record_cluster(settings: Settings, scenario: Scenario, directory: Path) -> dict[str, int]:
-    """Returns the counts of the faults, and the cluster's own measurements."""
+def record_cluster(settings: Settings, scenario: Scenario, directory: Path,
+                   failures: list[str]) -> dict[str, int]:
+    """Returns the counts of the faults, and the cluster's own measurements.
+
+    A missed recovery ends the faults and is added to `failures`. The record is finished all the same.
+    """
     cluster = scenario.cluster_class(settings, directory, frozenset(scenario.options.split()))
     with closing(cluster), (directory / "faults.log").open("w", buffering=1) as log:
         cluster.start_processes()
         combinations = [pair for pair in scenario.combinations if pair[1] in cluster.nodes]
         faults = generate_faults(combinations, cluster.LINK_COUNT, settings.seed, settings.seconds)
         injector = FaultInjector(cluster, log)
-        for first_fault in faults:
-            phase_faults = itertools.chain([first_fault], itertools.islice(faults, FAULTS_PER_PHASE - 1))
-            injector.apply_faults(phase_faults, scenario.concurrency, settings.gap_seconds)
-            cluster.check_recovery()
+        try:
+            for first_fault in faults:
+                phase_faults = itertools.chain([first_fault], itertools.islice(faults, FAULTS_PER_PHASE - 1))
+                injector.apply_faults(phase_faults, scenario.concurrency, settings.gap_seconds)
+                cluster.check_recovery()
+        except ProgressTimeout as error:
+            failures.append(str(error))
         (directory / "manifest.json").write_text(json.dumps(cluster.finish_record()))
     return {"faults": injector.counts.total(), **cluster.measurements,
             **{f"faults_{action}": count for action, count in injector.counts.items()}}
@@ -100,11 +107,12 @@ def run_scenario(settings: Settings, name: str) -> tuple[bool, dict[str, int]]:
     start_time = time.monotonic()
     directory = Path(tempfile.mkdtemp(prefix=f"crpc-chaos-{name}-", dir=settings.record_directory))
     counts: dict[str, int] = {}
+    failures: list[str] = []
     try:
-        counts = record_cluster(settings, SCENARIOS[name], directory)
-        failures = check_record(settings, SCENARIOS[name], directory, counts)
+        counts = record_cluster(settings, SCENARIOS[name], directory, failures)
+        failures += check_record(settings, SCENARIOS[name], directory, counts)
     except (ClusterError, OSError) as error:
-        failures = [str(error)]
+        failures.append(str(error))
     is_kept = failures or settings.record_directory
     if not is_kept:
         shutil.rmtree(directory)
