@@ -142,8 +142,8 @@ void Cluster::start_machines(const std::function<void(Machine&, Endpoint&)>& on_
 void Cluster::stall_thread(Machine& machine, std::size_t thread_index, Duration duration) {
   machine.node->consume_cpu_time(duration, thread_index);
   machine.has_stalled = true;
-  TimePoint& stall_end = machine.stall_ends[thread_index];
-  stall_end = std::max(stall_end, get_local_time(machine)) + duration;
+  // The stall starts after the CPU time that the thread has already consumed.
+  machine.stall_ends[thread_index] = machine.node->get_endpoint(thread_index).get_time();
 }
 
 void Cluster::terminate_process(Machine& machine, bool is_crash) {

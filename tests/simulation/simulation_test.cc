@@ -21,6 +21,15 @@ TEST(SimulationRegressionTest, ProbeTimeoutStaysBelowTheIdleTimeout) {
   EXPECT_EQ(run_seed(7440914).violation, "");
 }
 
+TEST(SimulationRegressionTest, ResponseOutlastsATimeoutOfAFewMicroseconds) {
+  EXPECT_EQ(run_seed(910099557).violation, "");
+  EXPECT_EQ(run_seed(920769367).violation, "");
+}
+
+TEST(SimulationRegressionTest, StallOfABusyThreadEndsByItsOwnClock) {
+  EXPECT_EQ(run_seed(910069529).violation, "");
+}
+
 TEST(SimulationReplayTest, SeedDeterminesEveryDatagram) {
   std::uint64_t previous_digest = 0;
   for (std::uint64_t seed = 1; seed <= 50; ++seed) {

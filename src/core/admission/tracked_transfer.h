@@ -46,8 +46,11 @@ struct ConnectionTransfers {
 
 /// For how long the client needs the large messages of a call.
 struct CallLifetime {
-  /// `deadline` is rounded down, and a live client ends the transfer itself.
-  TimePoint get_expiry_time() const { return deadline + (deadline - arrival_time) / 8; }
+  /// Is not before the client's deadline, although `deadline` is rounded down by up to two steps of the
+  /// budget: 1/128 of it, or 2 us. A live client thus ends the transfer itself.
+  TimePoint get_expiry_time() const {
+    return deadline + std::max<Duration>((deadline - arrival_time) / 8, std::chrono::microseconds(2));
+  }
 
   TimePoint arrival_time;
   TimePoint deadline;
