@@ -1,5 +1,7 @@
 #include "gateway.h"
 
+#include <iostream>
+
 namespace payments {
 namespace {
 
@@ -8,36 +10,64 @@ crpc::CallOptions make_nested_options(const crpc::ServerCall& call) {
   return {.deadline = call.get_deadline(), .metadata = call.get_metadata()};
 }
 
-/// One failure cancels the calls to the other shards.
-crpc::Task<std::optional<std::int64_t>> fetch_total(ShardClient shard, crpc::CallOptions options,
-                                                    std::stop_source stop_source) {
-  const std::stop_token stop_token = stop_source.get_token();
-  const auto result = co_await shard.get_total(Query(), options, stop_token);
-  if (result.is_ok()) co_return result.get_response().amount();
-  stop_source.request_stop();
-  co_return std::nullopt;
-}
-
 }  // namespace
+
+template <class Request, class Response>
+crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& shard,
+                                                            crpc::Method<Request, Response> method,
+                                                            Request request, crpc::CallOptions options,
+                                                            std::stop_token stop_token) const {
+  std::uint64_t entry_count = shard.entry_count;
+  crpc::Metadata metadata(options.metadata);
+  metadata.set(kShardCountKey, std::to_string(shards_.size()));
+  metadata.set(kMinEntryCountKey, std::to_string(entry_count));
+  options.metadata = metadata;
+  auto result = co_await method.call(shard.session, request, options, stop_token);
+  const std::uint64_t reported_count = result.is_ok() ? result.get_response().entry_count() : 0;
+  while (entry_count < reported_count &&
+         !shard.entry_count.compare_exchange_weak(entry_count, reported_count)) {
+  }
+  co_return result;
+}
 
 Gateway::Gateway(crpc::Server& server, crpc::Client& client,
                  const std::vector<crpc::Address>& shard_addresses) {
   for (const crpc::Address& address : shard_addresses) {
-    const crpc::SessionOptions options{.service_name = get_shard_service_name(sessions_.size())};
-    server_names_.emplace_back(std::vector{address});
-    sessions_.push_back(crpc::make_retrying_session(client.open_session(server_names_.back(), options)));
+    const crpc::SessionOptions options{.service_name = get_shard_service_name(shards_.size())};
+    const crpc::MutableServerName server_name(std::vector{address});
+    shards_.emplace_back(server_name, crpc::make_retrying_session(client.open_session(server_name, options)));
   }
   // Resolving a host name blocks, so move_shard runs on a worker.
   GatewayService::register_methods(
       server, *this,
       {.transfer_funds = {.allowed_identities = {"frontend"}},
-       .move_shard = {.dispatch = crpc::Dispatch::kWorkerPool, .allowed_identities = {"operator"}}});
-  for (const crpc::Session& session : sessions_) crpc::spawn_task(recover_transfers(session));
+       .move_shard = {.dispatch = crpc::Dispatch::kWorkerPool, .allowed_identities = {"operator"}},
+       .get_latest_receipt = {.allowed_identities = {"operator"}}});
+  for (const ShardRoute& shard : shards_) {
+    crpc::spawn_task(initialize_shard(shard));
+    crpc::spawn_task(recover_transfers(shard));
+  }
+}
+
+crpc::Task<> Gateway::initialize_shard(const ShardRoute& shard) const {
+  const crpc::CallOptions options;
+  std::string logged_error;
+  while (shard.entry_count == 0) {
+    // Every shard list has a shard 0, so its journal decides the count, and all shards record the same one.
+    auto result = co_await call_shard(shards_[0], ShardService::kInitializeShard, Query(), options);
+    if (result.is_ok()) result = co_await call_shard(shard, ShardService::kInitializeShard, Query(), options);
+    if (result.status == crpc::Status::kWrongService &&
+        std::exchange(logged_error, result.error_message) != result.error_message)
+      std::cerr << result.error_message + '\n';
+    const bool is_running = co_await crpc::sleep_for(shard.session, std::chrono::milliseconds(100));
+    if (!is_running) co_return;
+  }
 }
 
 crpc::Task<> Gateway::transfer_funds(const TransferRequest& transfer, crpc::TypedCall<Receipt> call) const {
   const crpc::CallOptions options = make_nested_options(call.get_call());
-  const auto debit = co_await get_shard(transfer.source_account()).debit_account(transfer, options);
+  const auto debit = co_await call_shard(get_shard(transfer.source_account()), ShardService::kDebitAccount,
+                                         transfer, options);
   if (!debit.is_ok()) co_return call.forward_error(debit);
   // The debit has taken effect, so from here on this call must not be refused or declined.
   const bool is_credited = co_await credit_and_settle(transfer, options);
@@ -46,41 +76,60 @@ crpc::Task<> Gateway::transfer_funds(const TransferRequest& transfer, crpc::Type
 }
 
 crpc::Task<bool> Gateway::credit_and_settle(TransferRequest transfer, crpc::CallOptions options) const {
-  const auto credit = co_await get_shard(transfer.destination_account()).credit_account(transfer, options);
+  const auto credit = co_await call_shard(get_shard(transfer.destination_account()),
+                                          ShardService::kCreditAccount, transfer, options);
   if (!credit.is_ok()) co_return false;
   // After a failure the transfer stays pending, and recover_transfers repeats both steps.
-  std::ignore = co_await get_shard(transfer.source_account()).settle_transfer(transfer, options);
+  std::ignore = co_await call_shard(get_shard(transfer.source_account()), ShardService::kSettleTransfer,
+                                    transfer, options);
   co_return true;
 }
 
-crpc::Task<> Gateway::recover_transfers(crpc::Session session) const {
-  while (co_await crpc::sleep_for(session, std::chrono::seconds(1))) {
-    const auto pending = co_await ShardClient(session).list_pending_transfers(Query());
+crpc::Task<> Gateway::recover_transfers(const ShardRoute& shard) const {
+  const crpc::CallOptions options;
+  while (co_await crpc::sleep_for(shard.session, std::chrono::seconds(1))) {
+    const auto pending = co_await call_shard(shard, ShardService::kListPendingTransfers, Query(), options);
     if (!pending.is_ok()) continue;
     std::vector<crpc::Task<bool>> tasks;
     for (const TransferRequest& transfer : pending.get_response().transfers())
-      tasks.push_back(credit_and_settle(transfer, {}));
+      tasks.push_back(credit_and_settle(transfer, options));
     co_await crpc::when_all(std::move(tasks));
   }
 }
 
 void Gateway::move_shard(const ShardAddress& request, crpc::TypedCall<Receipt> call) const {
-  if (request.shard_index() >= server_names_.size()) return call.fail("shard_index names no shard");
+  if (request.shard_index() >= shards_.size()) return call.fail("shard_index names no shard");
   try {
-    server_names_[request.shard_index()].set_addresses({crpc::Address::resolve(request.address())});
+    shards_[request.shard_index()].server_name.set_addresses({crpc::Address::resolve(request.address())});
   } catch (const crpc::Error& error) {
     return call.fail(error.what());
   }
   call.respond({});
 }
 
+void Gateway::get_latest_receipt(const ShardAddress& request, crpc::TypedCall<Receipt> call) const {
+  if (request.shard_index() >= shards_.size()) return call.fail("shard_index names no shard");
+  Receipt receipt;
+  receipt.set_entry_count(shards_[request.shard_index()].entry_count);
+  call.respond(receipt);
+}
+
+crpc::Task<std::optional<std::int64_t>> Gateway::fetch_total(const ShardRoute& shard,
+                                                             crpc::CallOptions options,
+                                                             std::stop_source stop_source) const {
+  const std::stop_token stop_token = stop_source.get_token();
+  const auto result = co_await call_shard(shard, ShardService::kGetTotal, Query(), options, stop_token);
+  if (result.is_ok()) co_return result.get_response().amount();
+  stop_source.request_stop();
+  co_return std::nullopt;
+}
+
 crpc::Task<> Gateway::get_total(const Query& /*query*/, crpc::TypedCall<Total> call) const {
   const crpc::CallOptions options = make_nested_options(call.get_call());
   const std::stop_source stop_source;
   std::vector<crpc::Task<std::optional<std::int64_t>>> tasks;
-  tasks.reserve(sessions_.size());
-  for (const crpc::Session& session : sessions_)
-    tasks.push_back(fetch_total(ShardClient(session), options, stop_source));
+  tasks.reserve(shards_.size());
+  for (const ShardRoute& shard : shards_) tasks.push_back(fetch_total(shard, options, stop_source));
   const auto amounts = co_await crpc::when_all(std::move(tasks));
 
   Total total;

@@ -2,19 +2,17 @@
 
 #include <crpc/crpc.h>
 
+#include <deque>
+
 #include "payments.crpc.h"
+#include "shard_protocol.h"
 
 namespace payments {
 
 inline const std::string kGatewayServiceName = "payments/gateway";
 
-/// Servers state their service name and sessions expect it, so a wrong address reaches no other shard.
-inline std::string get_shard_service_name(std::size_t shard_index) {
-  return "payments/shard-" + std::to_string(shard_index);
-}
-
 /// Turns a transfer into a debit, a credit and a settlement. Account `n` is on shard
-/// `n % shard_addresses.size()`. The gateway has no state: the source's shard records each pending transfer,
+/// `n % shard_addresses.size()`. The gateway has no disk: the source's shard records each pending transfer,
 /// and any gateway completes it. Must outlive its server and its client, whose threads run its coroutines.
 class Gateway {
  public:
@@ -22,20 +20,39 @@ class Gateway {
 
   crpc::Task<> transfer_funds(const TransferRequest& transfer, crpc::TypedCall<Receipt> call) const;
   void move_shard(const ShardAddress& request, crpc::TypedCall<Receipt> call) const;
+  void get_latest_receipt(const ShardAddress& request, crpc::TypedCall<Receipt> call) const;
   crpc::Task<> get_total(const Query& query, crpc::TypedCall<Total> call) const;
 
  private:
-  ShardClient get_shard(std::uint32_t account) const {
-    return ShardClient(sessions_[account % sessions_.size()]);
-  }
+  struct ShardRoute {
+    ShardRoute(crpc::MutableServerName name, crpc::Session retrying_session)
+        : server_name(std::move(name)), session(std::move(retrying_session)) {}
+
+    crpc::MutableServerName server_name;
+    /// Follows redirects, such as that of a standby to its primary.
+    crpc::Session session;
+    /// The highest `entry_count` of the shard's answers. A process with a shorter journal has lost some.
+    mutable std::atomic<std::uint64_t> entry_count = 0;
+  };
+
+  const ShardRoute& get_shard(std::uint32_t account) const { return shards_[account % shards_.size()]; }
+  /// Adds the metadata that the shard checks against its journal, and records the answer's `entry_count`.
+  template <class Request, class Response>
+  crpc::Task<crpc::TypedResult<Response>> call_shard(const ShardRoute& shard,
+                                                     crpc::Method<Request, Response> method, Request request,
+                                                     crpc::CallOptions options,
+                                                     std::stop_token stop_token = {}) const;
+  /// Repeats InitializeShard until the shard has answered some call.
+  crpc::Task<> initialize_shard(const ShardRoute& shard) const;
+  /// One failure cancels the calls to the other shards.
+  crpc::Task<std::optional<std::int64_t>> fetch_total(const ShardRoute& shard, crpc::CallOptions options,
+                                                      std::stop_source stop_source) const;
   /// Completes a transfer whose debit is durable. Returns whether the credit is known to be durable too.
   crpc::Task<bool> credit_and_settle(TransferRequest transfer, crpc::CallOptions options) const;
   /// Completes the pending transfers of one shard, every second, until the client is destroyed.
-  crpc::Task<> recover_transfers(crpc::Session session) const;
+  crpc::Task<> recover_transfers(const ShardRoute& shard) const;
 
-  std::vector<crpc::MutableServerName> server_names_;
-  /// They follow redirects, such as that of a standby to its primary.
-  std::vector<crpc::Session> sessions_;
+  std::deque<ShardRoute> shards_;
 };
 
 }  // namespace payments

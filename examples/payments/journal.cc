@@ -4,11 +4,14 @@
 #include <fcntl.h>
 #include <google/protobuf/text_format.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <boost/crc.hpp>
 #include <filesystem>
 #include <fstream>
+#include <iostream>
+#include <utility>
 
 namespace payments {
 namespace {
@@ -32,13 +35,32 @@ std::string prepend_checksum(const std::string& text) {
   return std::to_string(compute_checksum(text)) + ' ' + text;
 }
 
+std::string remove_checksum(const std::string& line) { return line.substr(line.find(' ') + 1); }
+
+bool is_intact(const std::string& line) { return line == prepend_checksum(remove_checksum(line)); }
+
+/// Returns whether one interrupted write can have left `tail`: it is cut short, or has sectors of zeros.
+/// Other damage is to an entry that was complete, and so may have been confirmed.
+bool is_torn_write(const std::string& tail) {
+  constexpr std::size_t kMaxLineBytes = 256;
+  if (tail.size() > kMaxLineBytes) return false;
+  for (std::size_t size = 1; size < tail.size(); ++size) {
+    if (is_intact(tail.substr(0, size))) return tail.substr(size) == std::string(1, '\0');
+  }
+  const std::size_t newline_index = tail.find('\n');
+  return newline_index == std::string::npos ||
+         (newline_index == tail.size() - 1 && tail.find('\0') != std::string::npos);
+}
+
 }  // namespace
 
 Journal::Journal(std::string path) : path_(std::move(path)), file_(std::fopen(path_.c_str(), "ae"), fclose) {
   check_success(file_ != nullptr, "open");
   const int descriptor = fileno(file_.get());
   check_success(flock(descriptor, LOCK_EX | LOCK_NB) == 0, "lock");
-  check_success(ftruncate(descriptor, static_cast<off_t>(read_entries())) == 0, "truncate");
+  std::setbuf(file_.get(), nullptr);  // Otherwise fclose would repeat a failed write.
+  read_entries();
+  check_success(ftruncate(descriptor, static_cast<off_t>(size_bytes_)) == 0, "truncate");
   // The previous process may have ended before its last fsync, and the file's name may not be on disk yet.
   const int directory = open(std::filesystem::absolute(path_).parent_path().c_str(), O_RDONLY | O_CLOEXEC);
   const bool is_durable = fsync(descriptor) == 0 && fsync(directory) == 0;
@@ -46,20 +68,25 @@ Journal::Journal(std::string path) : path_(std::move(path)), file_(std::fopen(pa
   check_success(is_durable, "synchronize");
 }
 
-std::size_t Journal::read_entries() {
+void Journal::read_entries() {
   std::ifstream input(path_);
   check_success(input.is_open(), "read");
-  std::size_t valid_bytes = 0;
   // A line without its newline sets eof.
-  for (std::string line; std::getline(input, line) && !input.eof(); valid_bytes += line.size() + 1) {
-    const std::string text = line.substr(line.find(' ') + 1);
-    const bool is_intact = line == prepend_checksum(text);
-    if (!is_intact && input.peek() == EOF) break;
-    if (!is_intact || !google::protobuf::TextFormat::ParseFromString(text, &entries_.emplace_back()))
-      throw crpc::Error("the journal " + path_ + " is corrupt at byte " + std::to_string(valid_bytes));
+  for (std::string line; std::getline(input, line) && !input.eof() && is_intact(line);) {
+    if (!google::protobuf::TextFormat::ParseFromString(remove_checksum(line), &entries_.emplace_back()))
+      throw crpc::Error("the journal " + path_ + " has an unknown entry at byte " +
+                        std::to_string(size_bytes_));
+    size_bytes_ += line.size() + 1;
   }
   check_success(!input.bad(), "read");
-  return valid_bytes;
+  std::string tail(std::filesystem::file_size(path_) - size_bytes_, '\0');
+  if (tail.empty()) return;
+  input.clear();
+  check_success(input.seekg(static_cast<off_t>(size_bytes_)).read(tail.data(), std::ssize(tail)).good(),
+                "read");
+  if (!is_torn_write(tail))
+    throw crpc::Error("the journal " + path_ + " is corrupt at byte " + std::to_string(size_bytes_));
+  std::cerr << "removing a torn write of " << tail.size() << " bytes from the journal " << path_ << '\n';
 }
 
 std::uint32_t Journal::get_last_checksum() const {
@@ -67,11 +94,28 @@ std::uint32_t Journal::get_last_checksum() const {
 }
 
 void Journal::append_entry(const JournalEntry& entry) {
-  if (has_failed_) throw crpc::Error("an earlier write to the journal " + path_ + " failed");
-  has_failed_ = std::fprintf(file_.get(), "%s\n", prepend_checksum(format_entry(entry)).c_str()) < 0 ||
-                std::fflush(file_.get()) != 0 || fdatasync(fileno(file_.get())) != 0;
+  check_file();
+  const std::string line = prepend_checksum(format_entry(entry)) + '\n';
+  const int descriptor = fileno(file_.get());
+  has_failed_ = std::fputs(line.c_str(), file_.get()) < 0 || fdatasync(descriptor) != 0;
+  if (has_failed_) {
+    const int write_errno = errno;
+    // After a failed fdatasync the line can stay in the page cache, and look durable to the next process.
+    std::ignore = ftruncate(descriptor, static_cast<off_t>(size_bytes_));
+    errno = write_errno;
+  }
   check_success(!has_failed_, "write");
+  size_bytes_ += line.size();
   entries_.push_back(entry);
+}
+
+void Journal::check_file() const {
+  if (has_failed_) throw crpc::Error("an earlier write to the journal " + path_ + " failed");
+  struct stat open_file {};
+  struct stat named_file {};
+  check_success(fstat(fileno(file_.get()), &open_file) == 0 && stat(path_.c_str(), &named_file) == 0, "find");
+  if (open_file.st_ino != named_file.st_ino || std::cmp_not_equal(open_file.st_size, size_bytes_))
+    throw crpc::Error("the journal " + path_ + " was replaced or resized while it was open");
 }
 
 void Journal::check_success(bool is_ok, const std::string& operation) const {

@@ -13,25 +13,27 @@ namespace payments {
 /// thread-safe.
 class Journal {
  public:
-  /// Opens or creates the file, and removes a torn last line. Throws crpc::Error if another line is corrupt
+  /// Opens or creates the file, and removes a torn last line. Throws crpc::Error if any other damage is found
   /// or another process uses the file.
   explicit Journal(std::string path);
 
   const std::vector<JournalEntry>& get_entries() const { return entries_; }
   std::uint32_t get_last_checksum() const;
-  /// Returns once `entry` is on disk. After a failed write the file may end with any part of that entry, so
-  /// this and every later call throw crpc::Error.
+  /// Returns once `entry` is on disk. After a failed write, this and every later call throw crpc::Error.
   void append_entry(const JournalEntry& entry);
+  /// Throws crpc::Error if a write has failed, or the file was deleted, replaced or resized while open.
+  void check_file() const;
 
  private:
-  /// Returns the size of the valid lines in bytes.
-  std::size_t read_entries();
+  /// Sets `entries_` and `size_bytes_`.
+  void read_entries();
   /// Throws crpc::Error with errno unless `is_ok`.
   void check_success(bool is_ok, const std::string& operation) const;
 
   std::string path_;
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
   std::vector<JournalEntry> entries_;
+  std::size_t size_bytes_ = 0;
   bool has_failed_ = false;
 };
 

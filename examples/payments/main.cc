@@ -1,4 +1,7 @@
 // Runs one process of the payments example: a shard, the gateway, or a client of either.
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 #include <charconv>
 #include <csignal>
@@ -20,6 +23,7 @@ struct Arguments {
   std::uint32_t shard_index = 0;
   std::string primary_address;
   std::string standby_address;
+  bool force_primary = false;
   std::string gateway_address;
   std::string shard_key_path;
   std::vector<std::string> shard_addresses;
@@ -48,6 +52,20 @@ crpc::ClientOptions make_client_options(const Arguments& arguments, const std::s
           .faults = crpc::FaultOptions::parse(arguments.faults)};
 }
 
+/// Keeps a journal or a socket from getting the number of a closed standard descriptor, and with it the
+/// output. A write to a closed descriptor or a broken pipe then fails, and does not end the process.
+bool protect_standard_descriptors() {
+  int descriptor = 0;
+  do {
+    descriptor = open("/dev/null", O_RDONLY);
+  } while (descriptor >= 0 && descriptor <= STDERR_FILENO);
+  return close(descriptor) == 0 && std::signal(SIGPIPE, SIG_IGN) != SIG_ERR;
+}
+
+void flush_output() {
+  if (!std::cout.flush()) throw crpc::Error("cannot write to standard output");
+}
+
 /// Call this before any thread starts, so that all threads inherit the mask.
 sigset_t block_exit_signals() {
   sigset_t signals;
@@ -69,12 +87,13 @@ void serve_until_signal(crpc::Server& server, const sigset_t& signals) {
 void run_shard(const Arguments& arguments) {
   const sigset_t signals = block_exit_signals();
   ShardOptions options{.journal_path = arguments.journal_path,
-                       .service_name = get_shard_service_name(arguments.shard_index)};
+                       .shard_index = arguments.shard_index,
+                       .force_primary = arguments.force_primary};
   if (!arguments.primary_address.empty()) options.primary = crpc::Address::resolve(arguments.primary_address);
   if (!arguments.standby_address.empty()) options.standby = crpc::Address::resolve(arguments.standby_address);
   std::optional<Shard> shard;
   crpc::Client client(make_client_options(arguments, arguments.key_path));
-  crpc::Server server(make_server_options(arguments, options.service_name));
+  crpc::Server server(make_server_options(arguments, get_shard_service_name(arguments.shard_index)));
   shard.emplace(server, client, options);
   serve_until_signal(server, signals);
 }
@@ -119,24 +138,29 @@ void run_frontend(const Arguments& arguments) {
     const auto result = crpc::sync_wait(complete_transfer(session, transfer, traceparent));
     std::cout << transfer.transfer_id() << ' ' << to_string(result.execution) << ' '
               << (result.error_code != 0 ? ErrorCode_Name(result.error_code) : to_string(result.status))
-              << std::endl;
+              << '\n';
+    flush_output();
   }
 }
 
-/// Promotes a standby and points the gateway at it. Both steps may be repeated after an error.
+/// Promotes a standby and points the gateway at it. It may be repeated after an error.
 void run_promotion(const Arguments& arguments) {
   crpc::Client client(make_client_options(arguments, arguments.key_path));
   const crpc::CallOptions options{.timeout = std::chrono::seconds(30)};
-  const ShardClient standby(client.open_session(
-      arguments.address, {.service_name = get_shard_service_name(arguments.shard_index)}));
-  const auto promotion = standby.promote_standby_blocking({}, options);
-  if (!promotion.is_ok()) throw crpc::Error(promotion.error_message);
-
   ShardAddress request;
   request.set_shard_index(arguments.shard_index);
   request.set_address(arguments.address);
   const GatewayClient gateway(
       client.open_session(arguments.gateway_address, {.service_name = kGatewayServiceName}));
+  const auto receipt = gateway.get_latest_receipt_blocking(request, options);
+  if (!receipt.is_ok())
+    throw crpc::Error("nothing is promoted, because the gateway failed: " + receipt.error_message);
+
+  const ShardClient standby(client.open_session(
+      arguments.address, {.service_name = get_shard_service_name(arguments.shard_index)}));
+  const auto promotion = standby.promote_standby_blocking(receipt.get_response(), options);
+  if (!promotion.is_ok()) throw crpc::Error(promotion.error_message);
+
   const auto move = gateway.move_shard_blocking(request, options);
   if (!move.is_ok())
     throw crpc::Error("the standby is promoted, but the gateway failed: " + move.error_message);
@@ -152,12 +176,17 @@ void run_analytics(const Arguments& arguments) {
   const auto debit = shard.debit_account_blocking({}, options);
   std::cout << "total: " << total.get_response().amount() << "\ndebit: " << to_string(debit.status) << ", "
             << to_string(debit.execution) << '\n';
+  flush_output();
 }
 
 }  // namespace
 }  // namespace payments
 
 int main(int argc, char** argv) {
+  if (!payments::protect_standard_descriptors()) {
+    std::cerr << "cannot open /dev/null\n";
+    return 1;
+  }
   payments::Arguments arguments;
   CLI::App app("One process of the payments example.");
   app.require_subcommand(1);
@@ -173,8 +202,14 @@ int main(int argc, char** argv) {
   CLI::App* shard = add_role("shard", "Hold balances", payments::run_shard);
   shard->add_option("--index", arguments.shard_index, "The position in the gateway's --shards")->required();
   shard->add_option("--journal", arguments.journal_path)->required();
+  CLI::Option* standby_of =
+      shard->add_option("--standby-of", arguments.primary_address, "The address of the primary");
   shard->add_option("--replicate-to", arguments.standby_address, "The address of this primary's standby")
-      ->excludes(shard->add_option("--standby-of", arguments.primary_address, "The address of the primary"));
+      ->excludes(standby_of);
+  shard
+      ->add_flag("--force-primary", arguments.force_primary,
+                 "Serve another process's journal, although it may lack confirmed transfers")
+      ->excludes(standby_of);
   CLI::App* gateway = add_role("gateway", "Transfer funds between shards", payments::run_gateway);
   gateway->add_option("--shard-key-file", arguments.shard_key_path)->required();
   gateway->add_option("--shards", arguments.shard_addresses)->required();
@@ -187,7 +222,7 @@ int main(int argc, char** argv) {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
-  } catch (const crpc::Error& error) {
+  } catch (const std::exception& error) {
     std::cerr << error.what() << '\n';
     return 1;
   }

@@ -16,8 +16,7 @@ bool Replicator::is_connected() {
   return writer_ && writer_->is_open();
 }
 
-void Replicator::add_entry(JournalEntry entry) {
-  if (entry.step() == JournalEntry::PROMOTION) entry.clear_step();  // It must not promote the next standby.
+void Replicator::add_entry(const JournalEntry& entry) {
   const std::lock_guard lock(mutex_);
   messages_.push_back(crpc::Buffer::copy_from(crpc::as_bytes(entry.SerializeAsString())));
   if (!writer_ || writer_->try_write(messages_.back())) return;
@@ -32,7 +31,6 @@ void Replicator::wait_for_standby() {
   const WriterPointer writer = writer_;
   const std::size_t entry_count = messages_.size();
   lock.unlock();
-  if (entry_count == 0) return;
   if (!writer || crpc::sync_wait(writer->wait_for_message(entry_count - 1)) != crpc::Execution::kExecuted)
     throw crpc::Error("the standby has not confirmed the journal");
 }
@@ -51,7 +49,6 @@ crpc::Task<> Replicator::maintain_stream(crpc::Session standby) {
     if (writer->is_open()) co_await catch_up_standby(writer);
 
     const crpc::StreamProgress end = co_await writer->wait_for_end();
-    if (end.error_code == kPromotedErrorCode) is_standby_promoted_ = true;
     if (end.status != crpc::Status::kClosed &&
         std::exchange(logged_error, end.error_message) != end.error_message)
       std::cerr << "replication is interrupted: " + end.error_message + '\n';

@@ -11,8 +11,6 @@ namespace payments {
 inline constexpr crpc::MethodId kJournalStream = 1;
 /// The metadata that tells the standby how long the primary's journal is.
 inline constexpr std::string_view kEntryCountKey = "entry-count";
-/// The error code with which a promoted standby ends the stream.
-inline constexpr std::uint32_t kPromotedErrorCode = 100;
 
 /// Streams a primary's journal to its standby. Thread-safe. Must outlive the client of `standby`.
 class Replicator {
@@ -21,8 +19,7 @@ class Replicator {
 
   /// False while the standby is unreachable, is still being sent old entries, or rejects this journal.
   bool is_connected();
-  bool is_standby_promoted() const { return is_standby_promoted_; }
-  void add_entry(JournalEntry entry);
+  void add_entry(const JournalEntry& entry);
   /// Blocks until the standby has every added entry on its disk. Throws crpc::Error if the stream breaks.
   void wait_for_standby();
 
@@ -38,7 +35,6 @@ class Replicator {
   std::vector<crpc::Buffer> messages_;
   /// The latest stream that has caught up, or null.
   WriterPointer writer_;
-  std::atomic<bool> is_standby_promoted_ = false;
 };
 
 }  // namespace payments

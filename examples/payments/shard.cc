@@ -3,29 +3,72 @@
 #include <google/protobuf/util/message_differencer.h>
 
 namespace payments {
+namespace {
+
+/// Returns 0 if the call's metadata lacks `key`.
+std::uint64_t read_count(const crpc::ServerCall& call, std::string_view key) {
+  return std::stoull(std::string(call.get_metadata().find(key).value_or("0")));
+}
+
+template <class Response>
+void respond_after_transaction(crpc::TypedCall<Response>& call, std::optional<std::uint64_t> entry_count,
+                               Response response = {}) {
+  if (!entry_count) return;
+  response.set_entry_count(*entry_count);
+  call.respond(response);
+}
+
+}  // namespace
 
 Shard::Shard(crpc::Server& server, crpc::Client& client, ShardOptions options)
-    : options_(std::move(options)), journal_(options_.journal_path) {
-  for (const JournalEntry& entry : journal_.get_entries()) apply_entry(entry);
+    : options_(std::move(options)),
+      address_(server.get_local_address().to_string()),
+      journal_(options_.journal_path) {
+  std::size_t entry_count = 0;
+  for (const JournalEntry& entry : journal_.get_entries()) apply_entry(entry, ++entry_count);
+  assume_role();
 
   // The handlers block on the journal, its mutex and the standby, so they run on workers.
   const auto allow_only = [](const std::string& identity) {
     return crpc::MethodOptions{.dispatch = crpc::Dispatch::kWorkerPool, .allowed_identities = {identity}};
   };
   ShardService::register_methods(server, *this,
-                                 {.debit_account = allow_only("gateway"),
+                                 {.initialize_shard = allow_only("gateway"),
+                                  .debit_account = allow_only("gateway"),
                                   .credit_account = allow_only("gateway"),
                                   .settle_transfer = allow_only("gateway"),
                                   .list_pending_transfers = allow_only("gateway"),
                                   .get_total = {.dispatch = crpc::Dispatch::kWorkerPool},
-                                  .promote_standby = allow_only("operator")});
+                                  .promote_standby = allow_only("operator"),
+                                  .exchange_state = allow_only("shard")});
   crpc::register_stream(
       server, kJournalStream, [this](crpc::ServerCall& call) { return accept_journal(call); },
       allow_only("shard"));
+  if (is_standby_) return;
+
+  const auto open_session = [&](const crpc::Address& peer) {
+    return client.open_session(peer, {.service_name = get_shard_service_name(options_.shard_index)});
+  };
+  const crpc::RetryOptions retry_options{.resolution_timeout = crpc::Duration::zero()};
   if (options_.standby) {
-    replicator_.emplace(client.open_session(*options_.standby, {.service_name = options_.service_name}),
-                        journal_.get_entries());
+    replicator_.emplace(open_session(*options_.standby), journal_.get_entries());
+    standby_client_.emplace(crpc::make_retrying_session(open_session(*options_.standby), retry_options));
   }
+  // A task can change `peers_`, so the loop uses a copy.
+  for (const crpc::Address& peer : std::set(peers_))
+    crpc::spawn_task(watch_peer(crpc::make_retrying_session(open_session(peer), retry_options), peer));
+}
+
+void Shard::initialize_shard(const Query& /*query*/, crpc::TypedCall<Receipt> call) {
+  const auto initialize_once = [&] {
+    if (shard_count_ != 0) return;
+    JournalEntry entry;
+    entry.set_step(JournalEntry::INITIALIZATION);
+    entry.set_shard_index(options_.shard_index);
+    entry.set_shard_count(read_count(call.get_call(), kShardCountKey));
+    commit_entry(entry);
+  };
+  respond_after_transaction(call, run_transaction(call.get_call(), initialize_once, true));
 }
 
 void Shard::debit_account(const TransferRequest& transfer, crpc::TypedCall<Receipt> call) {
@@ -39,37 +82,42 @@ void Shard::debit_account(const TransferRequest& transfer, crpc::TypedCall<Recei
     }
     decision = decisions_.at(get_key(transfer));
   };
-  if (!run_transaction(call.get_call(), decide_transfer)) return;
+  const auto entry_count = run_transaction(call.get_call(), decide_transfer);
+  if (!entry_count) return;
   if (!google::protobuf::util::MessageDifferencer::Equivalent(decision.transfer(), transfer))
     return call.fail("source_account has used transfer_id for a different transfer", TRANSFER_ID_REUSED);
   if (decision.step() == JournalEntry::DECLINE) return call.fail("insufficient funds", INSUFFICIENT_FUNDS);
-  call.respond({});
+  respond_after_transaction(call, entry_count);
 }
 
 void Shard::credit_account(const TransferRequest& transfer, crpc::TypedCall<Receipt> call) {
   const auto credit_once = [&] {
     if (!credited_transfers_.contains(get_key(transfer))) commit_step(JournalEntry::CREDIT, transfer);
   };
-  if (run_transaction(call.get_call(), credit_once)) call.respond({});
+  respond_after_transaction(call, run_transaction(call.get_call(), credit_once));
 }
 
 void Shard::settle_transfer(const TransferRequest& transfer, crpc::TypedCall<Receipt> call) {
   const auto settle_once = [&] {
     if (pending_transfers_.contains(get_key(transfer))) commit_step(JournalEntry::SETTLEMENT, transfer);
   };
-  if (run_transaction(call.get_call(), settle_once)) call.respond({});
+  respond_after_transaction(call, run_transaction(call.get_call(), settle_once));
 }
 
 void Shard::list_pending_transfers(const Query& /*query*/, crpc::TypedCall<TransferList> call) {
-  constexpr int kMaxListedTransfers = 1000;
   TransferList list;
   const auto fill_list = [&] {
+    // Each destination shard has its own limit, so an unavailable one does not keep the others off the list.
+    const std::uint32_t limit = std::clamp(50'000 / shard_count_, 1U, 1000U);
+    std::map<std::uint32_t, std::uint32_t> transfer_counts;
     for (const TransferKey& key : pending_transfers_) {
-      if (list.transfers_size() == kMaxListedTransfers) break;
-      *list.add_transfers() = decisions_.at(key).transfer();
+      const TransferRequest& transfer = decisions_.at(key).transfer();
+      if (++transfer_counts[transfer.destination_account() % shard_count_] <= limit)
+        *list.add_transfers() = transfer;
     }
   };
-  if (run_transaction(call.get_call(), fill_list)) call.respond(list);
+  const auto entry_count = run_transaction(call.get_call(), fill_list);
+  respond_after_transaction(call, entry_count, std::move(list));
 }
 
 void Shard::get_total(const Query& /*query*/, crpc::TypedCall<Total> call) {
@@ -77,36 +125,89 @@ void Shard::get_total(const Query& /*query*/, crpc::TypedCall<Total> call) {
   const auto sum_balances = [&] {
     for (const auto& [account, balance] : balances_) total.set_amount(total.amount() + balance);
   };
-  if (run_transaction(call.get_call(), sum_balances)) call.respond(total);
+  const auto entry_count = run_transaction(call.get_call(), sum_balances);
+  respond_after_transaction(call, entry_count, total);
 }
 
-bool Shard::run_transaction(crpc::ServerCall& call, const std::function<void()>& operation) {
+std::optional<std::uint64_t> Shard::run_transaction(crpc::ServerCall& call,
+                                                    const std::function<void()>& operation,
+                                                    bool is_initialization) {
   std::unique_lock lock(mutex_);
-  if (is_standby_) {
-    call.redirect(*options_.primary);
-  } else if (replicator_ && replicator_->is_standby_promoted()) {
-    call.redirect(*options_.standby);
-  } else if (replicator_ && !replicator_->is_connected()) {
-    call.refuse("the standby is unavailable");
-  }
-  if (!call) return false;
+  admit_call(call, is_initialization);
+  if (!call) return std::nullopt;
+  const std::size_t previous_entry_count = journal_.get_entries().size();
   operation();
+  const std::size_t entry_count = journal_.get_entries().size();
   lock.unlock();
-  if (replicator_) replicator_->wait_for_standby();
-  return true;
+  if (!replicator_) return entry_count;
+  replicator_->wait_for_standby();
+  // A standby that has stored a new entry was not promoted before this call. A read has no such proof.
+  if (entry_count > previous_entry_count || confirm_primary_role(entry_count)) return entry_count;
+  call.refuse("the standby is unavailable or promoted");
+  return std::nullopt;
+}
+
+void Shard::admit_call(crpc::ServerCall& call, bool is_initialization) {
+  if (is_standby_) return call.redirect(*options_.primary);
+  if (role_entry_.step() == JournalEntry::DEPOSITION)
+    return call.redirect(crpc::Address::resolve(role_entry_.peer_address()));
+  if (!unasked_peers_.empty())
+    return call.refuse("the shard is asking its former peers for a newer promotion");
+  if (replicator_ && !replicator_->is_connected()) return call.refuse("the standby is unavailable");
+
+  const bool is_gateway = call.get_identity() == "gateway";
+  if (is_gateway) min_entry_count_ = std::max(min_entry_count_, read_count(call, kMinEntryCountKey));
+  if (journal_.get_entries().size() < min_entry_count_)
+    return call.refuse("the journal lacks confirmed entries: expected " + std::to_string(min_entry_count_));
+
+  // Only a gateway routes by the shard count. Other callers read the total of whatever the journal holds.
+  if (shard_count_ == 0 && !is_initialization && (is_gateway || balances_.empty()))
+    return call.refuse("no gateway has initialized the journal");
+  const std::uint64_t shard_count = read_count(call, kShardCountKey);
+  if (is_gateway && !matches_shard_count(shard_count)) {
+    call.refuse("the journal is not that of shard " + std::to_string(options_.shard_index) + " of " +
+                    std::to_string(shard_count) + "; check --shards, --index and --journal",
+                crpc::Status::kWrongService);
+  }
+}
+
+bool Shard::matches_shard_count(std::uint32_t shard_count) const {
+  if (shard_count_ != 0) return shard_count == shard_count_;
+  if (shard_count <= options_.shard_index) return false;
+  // A journal of the first release has transfers but no INITIALIZATION.
+  return std::ranges::all_of(journal_.get_entries(), [&](const JournalEntry& entry) {
+    const TransferRequest& transfer = entry.transfer();
+    const bool owns_source = transfer.source_account() % shard_count == options_.shard_index;
+    const bool owns_destination = transfer.destination_account() % shard_count == options_.shard_index;
+    switch (entry.step()) {
+      case JournalEntry::DECLINE:
+      case JournalEntry::DEBIT:
+        return owns_source;
+      case JournalEntry::CREDIT:
+        return owns_destination && owns_source == decisions_.contains(get_key(transfer));
+      case JournalEntry::SETTLEMENT:
+        return owns_destination == credited_transfers_.contains(get_key(transfer));
+      default:
+        return true;
+    }
+  });
+}
+
+void Shard::commit_entry(JournalEntry entry) {
+  entry.set_previous_checksum(journal_.get_last_checksum());
+  journal_.append_entry(entry);
+  apply_entry(entry, journal_.get_entries().size());
+  if (replicator_) replicator_->add_entry(entry);
 }
 
 void Shard::commit_step(JournalEntry::Step step, const TransferRequest& transfer) {
   JournalEntry entry;
   entry.set_step(step);
   *entry.mutable_transfer() = transfer;
-  entry.set_previous_checksum(journal_.get_last_checksum());
-  journal_.append_entry(entry);
-  apply_entry(entry);
-  if (replicator_) replicator_->add_entry(entry);
+  commit_entry(entry);
 }
 
-void Shard::apply_entry(const JournalEntry& entry) {
+void Shard::apply_entry(const JournalEntry& entry, std::size_t entry_count) {
   const TransferRequest& transfer = entry.transfer();
   const TransferKey key = get_key(transfer);
   if (entry.step() == JournalEntry::DECLINE) {
@@ -120,8 +221,21 @@ void Shard::apply_entry(const JournalEntry& entry) {
     balances_[transfer.destination_account()] += transfer.amount();
   } else if (entry.step() == JournalEntry::SETTLEMENT) {
     pending_transfers_.erase(key);
-  } else if (entry.step() == JournalEntry::PROMOTION) {
-    is_standby_ = false;
+  } else if (entry.step() == JournalEntry::INITIALIZATION) {
+    if (entry.shard_index() != options_.shard_index)
+      throw crpc::Error("the journal " + options_.journal_path + " belongs to shard " +
+                        std::to_string(entry.shard_index()) + ", but --index is " +
+                        std::to_string(options_.shard_index));
+    shard_count_ = entry.shard_count();
+  } else {
+    if (entry.step() == JournalEntry::PROMOTION || entry.step() == JournalEntry::NO_STEP) {
+      ++epoch_;
+      peers_.clear();
+    }
+    if (!entry.peer_address().empty()) peers_.insert(crpc::Address::resolve(entry.peer_address()));
+    role_entry_ = entry;
+    role_entry_count_ = entry_count;
+    has_caught_up_ = false;  // The primary may have confirmed the entries that follow without this standby.
   }
 }
 

@@ -9,6 +9,7 @@
 #include "journal.h"
 #include "payments.crpc.h"
 #include "replicator.h"
+#include "shard_protocol.h"
 
 namespace payments {
 
@@ -19,8 +20,9 @@ struct ShardOptions {
   std::optional<crpc::Address> primary{};
   /// Makes this process answer only what that standby has stored too.
   std::optional<crpc::Address> standby{};
-  /// That of both processes.
-  std::string service_name{};
+  std::uint32_t shard_index = 0;
+  /// Promotes this process if its journal is not that of a primary at its address. Nothing is checked.
+  bool force_primary = false;
 };
 
 /// Holds balances, which start at zero. Only the identity "gateway" may change them. Must outlive its server
@@ -29,15 +31,17 @@ class Shard {
  public:
   static constexpr std::int64_t kOverdraftLimit = 1000;
 
-  /// Replays the journal and registers the methods.
+  /// Replays the journal and registers the methods. Throws crpc::Error if `options` contradict the journal.
   Shard(crpc::Server& server, crpc::Client& client, ShardOptions options);
 
+  void initialize_shard(const Query& query, crpc::TypedCall<Receipt> call);
   void debit_account(const TransferRequest& transfer, crpc::TypedCall<Receipt> call);
   void credit_account(const TransferRequest& transfer, crpc::TypedCall<Receipt> call);
   void settle_transfer(const TransferRequest& transfer, crpc::TypedCall<Receipt> call);
   void list_pending_transfers(const Query& query, crpc::TypedCall<TransferList> call);
   void get_total(const Query& query, crpc::TypedCall<Total> call);
-  void promote_standby(const Query& query, crpc::TypedCall<Receipt> call);
+  void promote_standby(const Receipt& latest_receipt, crpc::TypedCall<Receipt> call);
+  void exchange_state(const ReplicaState& primary, crpc::TypedCall<ReplicaState> call);
 
  private:
   /// The source account and the transfer id.
@@ -46,24 +50,59 @@ class Shard {
   static TransferKey get_key(const TransferRequest& transfer) {
     return {transfer.source_account(), transfer.transfer_id()};
   }
-  /// Runs `operation` under `mutex_`, and returns true once the standby has all that it wrote or read.
-  /// Returns false after refusing or redirecting `call`. After an exception, the caller's outcome is unknown.
-  bool run_transaction(crpc::ServerCall& call, const std::function<void()>& operation);
-  /// Writes an entry to the journal, and only then applies it. Needs `mutex_`.
+  /// Runs `operation` under `mutex_`, and returns the journal's length once the standby has all that it wrote
+  /// or read. Returns nullopt after answering `call`. After an exception, the caller's outcome is unknown.
+  std::optional<std::uint64_t> run_transaction(crpc::ServerCall& call, const std::function<void()>& operation,
+                                               bool is_initialization = false);
+
+  // The caller of these holds `mutex_`.
+  /// Refuses or redirects `call` unless this process may answer it.
+  void admit_call(crpc::ServerCall& call, bool is_initialization);
+  /// Returns whether the journal's transfers are those of this shard in a deployment of `shard_count` shards.
+  bool matches_shard_count(std::uint32_t shard_count) const;
+  /// Writes an entry to the journal, and only then applies it.
+  void commit_entry(JournalEntry entry);
   void commit_step(JournalEntry::Step step, const TransferRequest& transfer);
-  void apply_entry(const JournalEntry& entry);
+  void commit_role(JournalEntry::Step step, const std::optional<crpc::Address>& peer);
+  void apply_entry(const JournalEntry& entry, std::size_t entry_count);
+  ReplicaState get_state() const;
+
+  // Which process is the primary.
+  void assume_role();
+  /// Exchanges states with `peer` until the client is destroyed.
+  crpc::Task<> watch_peer(crpc::Session session, crpc::Address peer);
+  /// Ends this process's time as the primary if `state` shows a newer promotion.
+  void yield_to_peer(const ReplicaState& state, const crpc::Address& peer);
+  /// Returns whether the standby is still one, and has `entry_count` entries. Blocks.
+  bool confirm_primary_role(std::uint64_t entry_count);
 
   // The standby's side of the journal stream.
   crpc::StreamHandler accept_journal(crpc::ServerCall& call);
   void receive_entry(crpc::StreamMessage& message, std::size_t primary_entry_count);
 
   const ShardOptions options_;
+  const std::string address_;
   std::optional<Replicator> replicator_;
+  std::optional<ShardClient> standby_client_;
   std::mutex mutex_;
   Journal journal_;
-  bool is_standby_ = options_.primary.has_value();
+  bool is_standby_ = false;
   /// Whether this standby has held its primary's whole journal since it started. Its disk may be old.
   bool has_caught_up_ = false;
+  /// What a gateway or a primary has said of the journal's length. A shorter journal is not current.
+  std::uint64_t min_entry_count_ = 0;
+  /// The peers other than the standby that this process has not yet tried to reach.
+  std::set<crpc::Address> unasked_peers_;
+
+  // The journal determines the rest.
+  /// Zero before the INITIALIZATION.
+  std::uint32_t shard_count_ = 0;
+  std::uint64_t epoch_ = 0;
+  /// The last PROMOTION, STANDBY_CHANGE or DEPOSITION, and the journal's length after it.
+  JournalEntry role_entry_;
+  std::uint64_t role_entry_count_ = 0;
+  /// The other processes that those entries name, from the last PROMOTION on.
+  std::set<crpc::Address> peers_;
   std::map<std::uint32_t, std::int64_t> balances_;
   /// The DEBIT or DECLINE of each transfer from an account of this shard.
   std::map<TransferKey, JournalEntry> decisions_;

@@ -4,6 +4,18 @@
 #include "shard.h"
 
 namespace payments {
+namespace {
+
+/// Returns whether the two entries are copies of one.
+bool is_same_entry(JournalEntry first, JournalEntry second) {
+  for (JournalEntry* entry : {&first, &second}) {
+    entry->clear_is_replica();
+    if (entry->step() == JournalEntry::NO_STEP) entry->set_step(JournalEntry::PROMOTION);
+  }
+  return google::protobuf::util::MessageDifferencer::Equivalent(first, second);
+}
+
+}  // namespace
 
 crpc::StreamHandler Shard::accept_journal(crpc::ServerCall& call) {
   const std::size_t primary_entry_count =
@@ -11,12 +23,11 @@ crpc::StreamHandler Shard::accept_journal(crpc::ServerCall& call) {
   const std::lock_guard lock(mutex_);
   const std::size_t entry_count = journal_.get_entries().size();
   if (!is_standby_) {
-    call.fail("the standby is a primary now", kPromotedErrorCode);
+    call.fail("the standby was promoted, or started without --standby-of");
   } else if (entry_count > primary_entry_count) {
     call.fail("the standby's journal is longer than the primary's");
   }
   if (!call) return {};
-  if (primary_entry_count == 0) has_caught_up_ = true;
   // The stream starts with the last entry that is already here, to compare it.
   return {[=, this](crpc::StreamMessage& message) { receive_entry(message, primary_entry_count); },
           std::max<std::size_t>(entry_count, 1) - 1};
@@ -28,22 +39,15 @@ void Shard::receive_entry(crpc::StreamMessage& message, std::size_t primary_entr
     return message.reject("the journal entry does not parse");
   const std::lock_guard lock(mutex_);
   // This keeps the old primary from confirming anything more.
-  if (!is_standby_) return message.reject("the standby is a primary now", kPromotedErrorCode);
+  if (!is_standby_) return message.reject("the standby is a primary now");
   if (message.get_position() == journal_.get_entries().size()) {
+    entry.set_is_replica(true);
     journal_.append_entry(entry);
-    apply_entry(entry);
-  } else if (!google::protobuf::util::MessageDifferencer::Equivalent(entry, journal_.get_entries().back())) {
+    apply_entry(entry, journal_.get_entries().size());
+  } else if (!is_same_entry(entry, journal_.get_entries().back())) {
     return message.reject("the standby's journal differs from the primary's");
   }
   if (message.get_position() + 1 >= primary_entry_count) has_caught_up_ = true;
-}
-
-void Shard::promote_standby(const Query& /*query*/, crpc::TypedCall<Receipt> call) {
-  const std::lock_guard lock(mutex_);
-  if (!options_.primary) return call.fail("this process was not started as a standby");
-  if (is_standby_ && !has_caught_up_) return call.fail("the standby has not caught up since it started");
-  if (is_standby_) commit_step(JournalEntry::PROMOTION, {});
-  call.respond({});
 }
 
 }  // namespace payments

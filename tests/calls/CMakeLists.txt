@@ -6,6 +6,8 @@ crpc_generate_stubs(store_stubs PROTOS protos/store/messages.proto protos/store/
 crpc_add_test(calls_test store_stubs payments_services crpc::testing)
 # The loopback and simulation fixtures cannot share a translation unit.
 set_target_properties(calls_test PROPERTIES UNITY_BUILD OFF)
+set_property(SOURCE payments_upgrade_test.cc PROPERTY COMPILE_DEFINITIONS
+                                                      PAYMENTS_JOURNALS="${CMAKE_CURRENT_SOURCE_DIR}/payments_journals/")
 
 find_package(Python3 REQUIRED)
 add_test(NAME protoc_plugin COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/plugin_test.py

@@ -67,7 +67,8 @@ class Deployment {
       for (ShardProcess& process : processes_) {
         if (process.node == nullptr || process.node->get_address().ip != datagram.source.ip) continue;
         if (!process.node->is_running()) return crpc::testing::Verdict::kDrop;
-        process.published_bytes = std::filesystem::file_size(process.options.journal_path);
+        if (std::filesystem::exists(process.options.journal_path))
+          process.published_bytes = std::filesystem::file_size(process.options.journal_path);
       }
       return crpc::testing::Verdict::kForward;
     });
@@ -76,7 +77,7 @@ class Deployment {
   crpc::testing::Node& add_shard(std::size_t index) {
     ShardProcess& process = processes_.emplace_back();
     process.options.journal_path = directory_.get_file_path("journal" + std::to_string(processes_.size()));
-    process.options.service_name = get_shard_service_name(index);
+    process.options.shard_index = index;
     process.node = &simulation.add_service(
         [&process](crpc::Server& server, crpc::Client& client) {
           return std::make_shared<Shard>(server, client, process.options);
@@ -106,9 +107,36 @@ class Deployment {
     std::filesystem::resize_file(process.options.journal_path, process.published_bytes = 0);
   }
 
-  crpc::TypedResult<Receipt> promote_standby(const crpc::testing::Node& standby) {
+  /// What `shard` starts with.
+  ShardOptions& get_options(const crpc::testing::Node& shard) { return find_process(shard)->options; }
+
+  /// Returns the path of a copy of the journal of `shard`.
+  std::string back_up_journal(const crpc::testing::Node& shard) {
+    const std::string& path = get_options(shard).journal_path;
+    std::filesystem::copy_file(path, path + ".backup");
+    return path + ".backup";
+  }
+
+  /// Crashes `shard` and replaces its journal with the file at `backup_path`.
+  void restore_journal(crpc::testing::Node& shard, const std::string& backup_path) {
+    lose_disk(shard);
+    std::filesystem::copy_file(backup_path, get_options(shard).journal_path,
+                               std::filesystem::copy_options::overwrite_existing);
+  }
+
+  /// Without `latest_receipt`, the standby decides as it does after a restart of the gateway.
+  crpc::TypedResult<Receipt> promote_standby(const crpc::testing::Node& standby,
+                                             const Receipt& latest_receipt = {}) {
     return ShardClient(crpc::make_retrying_session(operator_->open_session(standby)))
-        .promote_standby_blocking({});
+        .promote_standby_blocking(latest_receipt);
+  }
+
+  Receipt get_latest_receipt(std::uint32_t index) {
+    ShardAddress request;
+    request.set_shard_index(index);
+    return GatewayClient(operator_->open_session(*gateway))
+        .get_latest_receipt_blocking(request)
+        .get_response();
   }
 
   /// Also changes the address with which the gateway restarts.
@@ -135,6 +163,14 @@ class Deployment {
     return result->value();
   }
 
+  /// Returns whether a transfer succeeds within 3 s. Afterwards the frontend abandons it.
+  bool try_transfer(const TransferRequest& transfer) {
+    const auto result = submit_transfer(transfer);
+    simulation.run_for(std::chrono::seconds(3));
+    frontend->restart();
+    return result->value().is_ok();
+  }
+
   /// Crashes `node`, and restarts it after `downtime`. A shard loses a random suffix of the bytes that it has
   /// written since it last sent a datagram, as in a power loss during those writes.
   void crash_node(crpc::testing::Node& node, crpc::Duration downtime) {
@@ -153,6 +189,12 @@ class Deployment {
   crpc::TypedResult<Total> read_total(std::size_t index) {
     const crpc::Session session = operator_->get_endpoint().open_session(shard_addresses[index]);
     return ShardClient(crpc::make_retrying_session(session))
+        .get_total_blocking({}, {.timeout = std::chrono::seconds(10)});
+  }
+
+  /// Makes one call to that process, and follows no redirect.
+  crpc::TypedResult<Total> read_own_total(const crpc::testing::Node& shard) {
+    return ShardClient(operator_->open_session(shard))
         .get_total_blocking({}, {.timeout = std::chrono::seconds(10)});
   }
 

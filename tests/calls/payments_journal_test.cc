@@ -62,6 +62,38 @@ TEST_F(PaymentsJournalTest, CorruptEarlierEntryIsAnErrorAndKeepsTheFile) {
   EXPECT_EQ(std::filesystem::file_size(path), content.size());
 }
 
+TEST_F(PaymentsJournalTest, DamageThatNoTornWriteExplainsIsAnErrorAndKeepsTheFile) {
+  for (std::int32_t amount = 1; amount < 5; ++amount) append_debit(amount);
+  const std::size_t last_entry_offset = append_debit(100).size();
+  const std::string content = append_debit(250);
+  std::vector<std::string> damaged_contents{std::string(content.size(), '\0'), content, "not a journal\n"};
+  damaged_contents[1][last_entry_offset - 1] = '\0';  // Joins the last two lines.
+  for (std::size_t offset = last_entry_offset; offset < content.size(); ++offset)
+    damaged_contents.emplace_back(content)[offset] ^= 1;
+  for (const std::string& damaged_content : damaged_contents) {
+    std::ofstream(path) << damaged_content;
+    EXPECT_THAT([&] { read_amounts(); }, ThrowsMessage<crpc::Error>(HasSubstr("corrupt"))) << damaged_content;
+    EXPECT_EQ(std::filesystem::file_size(path), damaged_content.size());
+  }
+}
+
+TEST_F(PaymentsJournalTest, FileThatIsDeletedReplacedOrTruncatedTakesNoEntry) {
+  const auto expect_failed_append = [&](const std::function<void()>& change_file, const char* message) {
+    append_debit(100);
+    Journal journal(path);
+    change_file();
+    EXPECT_THAT([&] { journal.append_entry(make_debit(7)); }, ThrowsMessage<crpc::Error>(HasSubstr(message)));
+  };
+  expect_failed_append([&] { std::filesystem::remove(path); }, "cannot find");
+  expect_failed_append([&] { std::filesystem::resize_file(path, 0); }, "resized");
+  expect_failed_append(
+      [&] {
+        std::filesystem::copy_file(path, path + ".copy");
+        std::filesystem::rename(path + ".copy", path);
+      },
+      "replaced");
+}
+
 TEST_F(PaymentsJournalTest, LastChecksumDependsOnEveryEntry) {
   const auto write_journal = [this](std::int32_t first_amount) {
     Journal journal(directory.get_file_path(std::to_string(first_amount)));
@@ -93,6 +125,7 @@ TEST_F(PaymentsJournalTest, NoEntryFollowsAPartialWrite) {
     EXPECT_EQ(std::signal(SIGXFSZ, original_handler), SIG_IGN);
     EXPECT_THROW(journal.append_entry(make_debit(7)), crpc::Error);
   }
+  EXPECT_EQ(std::filesystem::file_size(path), first_entry_bytes);
   EXPECT_THAT(read_amounts(), ElementsAre(100));
 }
 

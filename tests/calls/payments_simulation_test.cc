@@ -195,14 +195,6 @@ class PaymentsStandbyTest : public ::testing::Test, public Deployment {
   PaymentsStandbyTest() : Deployment(1, true) {
     EXPECT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
   }
-
-  /// Returns whether a transfer succeeds within 3 s. Afterwards the frontend abandons it.
-  bool try_transfer(const TransferRequest& transfer) {
-    const auto result = submit_transfer(transfer);
-    simulation.run_for(3s);
-    frontend->restart();
-    return result->value().is_ok();
-  }
 };
 
 TEST_F(PaymentsStandbyTest, PromotedStandbyHasEveryConfirmedTransferAndGetsItsOwnStandby) {

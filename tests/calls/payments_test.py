@@ -6,6 +6,7 @@ Usage: payments_test.py EXAMPLE CRPC
 import json
 import os
 import random
+import resource
 import signal
 import subprocess
 import sys
@@ -30,6 +31,10 @@ SHARD_FLAGS = {
 
 def format_traceparent(transfer_id: int) -> str:
     return f"00-{transfer_id:032x}-00f067aa0ba902b7-01"
+
+
+def format_shard_arguments(name: str, *flags: str) -> list[str]:
+    return ["shard", ADDRESSES[name], "--key-file", "shard.keys", "--journal", f"{name}.journal", *flags]
 
 
 class PaymentsTest(unittest.TestCase):
@@ -79,8 +84,7 @@ class PaymentsTest(unittest.TestCase):
                          "--shard-key-file", "gateway.key",
                          "--shards", ADDRESSES["shard0"], ADDRESSES["shard1"]]
         else:
-            arguments = ["shard", ADDRESSES[name], "--key-file", "shard.keys", "--journal", f"{name}.journal",
-                         *SHARD_FLAGS[name]]
+            arguments = format_shard_arguments(name, *SHARD_FLAGS[name])
         with open(self.directory / f"{name}.audit", "a") as audit_log:
             self.servers[name] = self.start_process(arguments, audit_log.fileno())
         self.run_tool("ping", name)
@@ -166,6 +170,98 @@ class PaymentsTest(unittest.TestCase):
                                  "--gateway", ADDRESSES["gateway"], "--key-file", "operator.key")
             self.check_next_result()
         self.check_shards("standby0")
+
+    def run_promotion(self) -> "subprocess.CompletedProcess[str]":
+        command = [sys.argv[1], "promote", ADDRESSES["standby0"], "--index", "0",
+                   "--gateway", ADDRESSES["gateway"], "--key-file", "operator.key"]
+        return subprocess.run(command, cwd=self.directory, text=True, capture_output=True)
+
+    def confirm_transfer(self) -> None:
+        self.submit_transfer(0, 1, 100)
+        self.assertEqual(self.check_next_result(), "ok")
+
+    def stop_server(self, name: str) -> None:
+        self.servers[name].kill()
+        self.servers[name].wait()
+
+    def test_standby_that_was_paused_while_its_primary_continued_is_not_promoted(self) -> None:
+        self.confirm_transfer()
+        self.servers["standby0"].send_signal(signal.SIGSTOP)
+        self.stop_server("shard0")
+        self.servers["shard0"] = self.start_process(format_shard_arguments("shard0", "--index", "0"),
+                                                    subprocess.DEVNULL)
+        self.confirm_transfer()
+        self.stop_server("shard0")
+        self.servers["standby0"].send_signal(signal.SIGCONT)
+        promotion = self.run_promotion()
+        self.assertEqual(promotion.returncode, 1)
+        self.assertIn("its primary has continued without it", promotion.stderr)
+
+    def test_shard_does_not_start_on_the_journal_of_another_process(self) -> None:
+        self.confirm_transfer()
+        for name in ADDRESSES:
+            self.stop_server(name)
+        for name, owner, index, message in [("shard1", "shard1", "0", "belongs to shard 1"),
+                                            ("shard1", "shard0", "1", "belongs to shard 0"),
+                                            ("standby0", "standby0", "0", "written by a standby"),
+                                            ("standby0", "shard0", "0", "written by the primary at")]:
+            content = self.read_file(f"{owner}.journal")
+            command = [sys.argv[1], "shard", ADDRESSES[name], "--key-file", "shard.keys", "--index", index,
+                       "--journal", f"{owner}.journal"]
+            process = subprocess.run(command, cwd=self.directory, text=True, capture_output=True, timeout=60)
+            self.assertEqual(process.returncode, 1)
+            self.assertIn(message, process.stderr)
+            self.assertEqual(self.read_file(f"{owner}.journal"), content)
+
+        self.start_process(format_shard_arguments("standby0", "--index", "0", "--force-primary"),
+                           subprocess.DEVNULL)
+        output = self.run_command(sys.argv[1], "analytics", ADDRESSES["standby0"],
+                                  "--key-file", "analytics.key")
+        self.assertIn("total: -100\n", output)
+
+    def test_shard_serves_with_closed_or_broken_output(self) -> None:
+        read_descriptor, broken_pipe = os.pipe()
+        os.close(read_descriptor)
+        self.addCleanup(os.close, broken_pipe)
+        for redirection in ["<&- >&- 2>&-", ""]:
+            self.stop_server("shard1")
+            command = ["sh", "-c", f'exec "$@" {redirection}', "sh", sys.argv[1],
+                       *format_shard_arguments("shard1", *SHARD_FLAGS["shard1"])]
+            self.servers["shard1"] = subprocess.Popen(command, cwd=self.directory, text=True,
+                                                      stdout=broken_pipe, stderr=broken_pipe)
+            self.addCleanup(self.stop_server, "shard1")
+            self.confirm_transfer()
+            if redirection:
+                for descriptor in range(3):
+                    self.assertEqual(os.readlink(f"/proc/{self.servers['shard1'].pid}/fd/{descriptor}"),
+                                     "/dev/null")
+            self.assertIsNone(self.servers["shard1"].poll())
+
+        command = [sys.argv[1], "frontend", ADDRESSES["gateway"], "--key-file", "frontend.key"]
+        process = subprocess.run(command, cwd=self.directory, input="1 0 1 100 00", text=True,
+                                 stdout=broken_pipe, stderr=subprocess.PIPE)
+        self.assertEqual(process.returncode, 1)
+        self.assertIn("cannot write to standard output", process.stderr)
+
+    def test_credit_that_does_not_fit_on_the_disk_completes_after_a_restart(self) -> None:
+        self.confirm_transfer()
+        self.stop_server("shard1")
+        command = [sys.argv[1], *format_shard_arguments("shard1", *SHARD_FLAGS["shard1"])]
+        # Python ignores SIGXFSZ, and the shard inherits that, so its write fails as on a full disk.
+        shard = subprocess.Popen(command, cwd=self.directory, text=True, restore_signals=False,
+                                 stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        self.enterContext(shard)
+        self.addCleanup(shard.kill)
+        self.servers["shard1"] = shard
+        content = self.read_file("shard1.journal")
+        resource.prlimit(shard.pid, resource.RLIMIT_FSIZE, (len(content) + 20, len(content) + 20))
+        self.submit_transfer(0, 1, 100)
+        assert shard.stdout is not None
+        self.assertEqual(shard.stdout.readline(), f"{format_traceparent(2)} gateway handler_aborted\n")
+        self.assertEqual(self.read_file("shard1.journal"), content)
+        self.restart_server("shard1")
+        self.assertEqual(self.check_next_result(), "ok")
+        self.check_shards()
 
     def test_frontend_rejects_malformed_numbers(self) -> None:
         for line in ["1 0 1 2.50", "1 -1 1 250 00", "1 0 1 4294967546 00", "1 0 1 1 000 00"]:

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace payments {
+
+/// The metadata of each call from a gateway to a shard: the length of its shard list, and the highest
+/// `entry_count` that this shard has reported to it.
+inline constexpr std::string_view kShardCountKey = "shard-count";
+inline constexpr std::string_view kMinEntryCountKey = "min-entry-count";
+
+/// Servers state their service name and sessions expect it, so a wrong address reaches no other shard.
+inline std::string get_shard_service_name(std::size_t shard_index) {
+  return "payments/shard-" + std::to_string(shard_index);
+}
+
+}  // namespace payments

@@ -1,0 +1,120 @@
+// How the processes of a shard decide which of them is the primary.
+#include <iostream>
+
+#include "shard.h"
+
+namespace payments {
+
+void Shard::assume_role() {
+  const std::vector<JournalEntry>& entries = journal_.get_entries();
+  const bool is_replica = !entries.empty() && entries.back().is_replica();
+  // An entry of the first release names no address.
+  const bool is_own_role = role_entry_.address().empty() || role_entry_.address() == address_;
+  if (options_.primary) {
+    // A promoted standby stays the primary when it restarts with the same flags. A copy of its journal does
+    // not.
+    const bool is_same_primary =
+        role_entry_.peer_address().empty() || role_entry_.peer_address() == options_.primary->to_string();
+    is_standby_ =
+        is_replica || role_entry_.step() != JournalEntry::PROMOTION || !is_own_role || !is_same_primary;
+    peers_.insert(*options_.primary);
+  } else {
+    const bool is_foreign = is_replica || !is_own_role;
+    if (options_.force_primary && (is_foreign || role_entry_.step() == JournalEntry::DEPOSITION)) {
+      commit_role(JournalEntry::PROMOTION, std::nullopt);
+    } else if (is_foreign) {
+      throw crpc::Error("the journal " + options_.journal_path + " was written by " +
+                        (is_replica ? "a standby" : "the primary at " + role_entry_.address()) +
+                        ", so this process needs --standby-of");
+    }
+    const std::string last_standby =
+        role_entry_.step() == JournalEntry::STANDBY_CHANGE ? role_entry_.peer_address() : "";
+    if (role_entry_.step() != JournalEntry::DEPOSITION &&
+        last_standby != (options_.standby ? options_.standby->to_string() : ""))
+      commit_role(JournalEntry::STANDBY_CHANGE, options_.standby);
+  }
+  if (is_standby_) return;
+  unasked_peers_ = peers_;
+  if (options_.standby) unasked_peers_.erase(*options_.standby);  // Each call asks that one.
+}
+
+void Shard::commit_role(JournalEntry::Step step, const std::optional<crpc::Address>& peer) {
+  JournalEntry entry;
+  entry.set_step(step);
+  entry.set_address(address_);
+  if (peer) entry.set_peer_address(peer->to_string());
+  commit_entry(entry);
+}
+
+ReplicaState Shard::get_state() const {
+  ReplicaState state;
+  state.set_epoch(epoch_);
+  state.set_entry_count(journal_.get_entries().size());
+  state.set_role_entry_count(role_entry_count_);
+  state.set_is_standby(is_standby_);
+  return state;
+}
+
+crpc::Task<> Shard::watch_peer(crpc::Session session, crpc::Address peer) {
+  using namespace std::chrono_literals;
+  for (bool is_running = true; is_running; is_running = co_await crpc::sleep_for(session, 250ms)) {
+    std::unique_lock lock(mutex_);
+    const ReplicaState state = get_state();
+    lock.unlock();
+    const auto result = co_await ShardClient(session).exchange_state(state);
+    lock.lock();
+    if (result.is_ok()) yield_to_peer(result.get_response(), peer);
+    unasked_peers_.erase(peer);
+  }
+}
+
+void Shard::yield_to_peer(const ReplicaState& state, const crpc::Address& peer) {
+  if (is_standby_ || role_entry_.step() == JournalEntry::DEPOSITION) return;
+  // A PROMOTION that names no address is a copy if the process that --standby-of names is a primary with it.
+  const bool is_copy =
+      options_.primary && role_entry_.address().empty() && !state.is_standby() && state.epoch() == epoch_;
+  if (state.epoch() <= epoch_ && !is_copy) return;
+  std::cerr << "this process is not the primary: " + peer.to_string() + " knows of a newer one\n";
+  if (options_.primary) {
+    is_standby_ = true;
+    return;
+  }
+  try {
+    commit_role(JournalEntry::DEPOSITION, peer);
+  } catch (const crpc::Error& error) {
+    std::cerr << error.what() << '\n';
+    min_entry_count_ = std::numeric_limits<std::uint64_t>::max();  // Refuses every call.
+  }
+}
+
+bool Shard::confirm_primary_role(std::uint64_t entry_count) {
+  const auto result = standby_client_->exchange_state_blocking({});
+  return result.is_ok() && result.get_response().is_standby() &&
+         result.get_response().entry_count() >= entry_count;
+}
+
+void Shard::exchange_state(const ReplicaState& primary, crpc::TypedCall<ReplicaState> call) {
+  const std::lock_guard lock(mutex_);
+  // A standby that lacks its primary's last STANDBY_CHANGE may lack confirmed entries after it.
+  if (is_standby_ && primary.epoch() >= epoch_)
+    min_entry_count_ = std::max(min_entry_count_, primary.role_entry_count());
+  call.respond(get_state());
+}
+
+void Shard::promote_standby(const Receipt& latest_receipt, crpc::TypedCall<Receipt> call) {
+  const std::lock_guard lock(mutex_);
+  if (!options_.primary) return call.fail("this process was not started as a standby");
+  if (is_standby_ && !has_caught_up_) return call.fail("the standby has not caught up since it started");
+  min_entry_count_ = std::max(min_entry_count_, latest_receipt.entry_count());
+  if (journal_.get_entries().size() < min_entry_count_)
+    return call.fail("the standby has not caught up: its primary has continued without it");
+  try {
+    if (is_standby_) commit_role(JournalEntry::PROMOTION, options_.primary);
+  } catch (const crpc::Error& error) {
+    return call.fail(error.what());  // As after the deletion of its journal.
+  }
+  is_standby_ = false;
+  call.respond({});
+}
+
+}  // namespace payments

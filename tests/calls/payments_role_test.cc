@@ -1,0 +1,231 @@
+// Wrong flags, and old, copied or empty journals.
+#include <gmock/gmock.h>
+
+#include "calls/payments_deployment.h"
+
+namespace payments {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::HasSubstr;
+
+class PaymentsRoleTest : public ::testing::Test, public Deployment {
+ protected:
+  PaymentsRoleTest() : Deployment(1, true) { EXPECT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok()); }
+
+  void restart_without_standby() {
+    get_options(primary).standby.reset();
+    primary.restart();
+  }
+
+  /// The standby is cut off, and stays so, while the primary confirms a transfer.
+  void continue_without_standby() {
+    simulation.partition_nodes(primary, standby);
+    restart_without_standby();
+    EXPECT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+  }
+
+  void fail_over() {
+    EXPECT_TRUE(promote_standby(standby, get_latest_receipt(0)).is_ok());
+    EXPECT_TRUE(move_shard(0, standby).is_ok());
+  }
+
+  crpc::testing::Node& primary = *shards[0];
+  crpc::testing::Node& standby = *standbys[0];
+};
+
+TEST_F(PaymentsRoleTest, StandbyWithADeletedJournalIsNotPromoted) {
+  std::filesystem::remove(get_options(standby).journal_path);
+  continue_without_standby();
+  primary.crash();
+  EXPECT_THAT(promote_standby(standby).error_message, HasSubstr("cannot find the journal"));
+  EXPECT_EQ(read_own_total(standby).status, crpc::Status::kRedirected);
+}
+
+TEST_F(PaymentsRoleTest, PrimaryKeepsItsFormerStandbyFromBeingPromoted) {
+  continue_without_standby();
+  simulation.heal_partitions();
+  simulation.run_for(3s);
+  primary.crash();
+  EXPECT_THAT(promote_standby(standby).error_message, HasSubstr("continued without it"));
+
+  pair_shards(primary, standby);
+  simulation.run_for(3s);
+  primary.crash();
+  fail_over();
+  EXPECT_EQ(read_balances(), (Balances{-800, 800, 0}));
+}
+
+TEST_F(PaymentsRoleTest, PrimaryKeepsAReplacedStandbyFromBeingPromoted) {
+  pair_shards(primary, add_shard(0));
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+  primary.crash();
+  EXPECT_THAT(promote_standby(standby).error_message, HasSubstr("continued without it"));
+}
+
+TEST_F(PaymentsRoleTest, GatewayKeepsAFormerStandbyFromBeingPromoted) {
+  continue_without_standby();
+  primary.crash();
+  EXPECT_THAT(promote_standby(standby, get_latest_receipt(0)).error_message,
+              HasSubstr("continued without it"));
+}
+
+TEST_F(PaymentsRoleTest, StandbyOnABackupWithAPromotionCatchesUp) {
+  primary.crash();
+  fail_over();
+  const std::string backup_path = back_up_journal(standby);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+
+  crpc::testing::Node& new_standby = add_shard(0);
+  restore_journal(new_standby, backup_path);
+  for (const crpc::testing::Node* named_primary : {&primary, &standby}) {
+    get_options(new_standby).primary = named_primary->get_address();
+    new_standby.restart();
+    simulation.run_for(3s);
+    EXPECT_EQ(read_own_total(new_standby).status, crpc::Status::kRedirected);
+  }
+  pair_shards(standby, new_standby);
+  EXPECT_EQ(run_transfer(make_transfer(3, 0, 1, 700)).error_code, INSUFFICIENT_FUNDS);
+  standby.crash();
+  ASSERT_TRUE(promote_standby(new_standby, get_latest_receipt(0)).is_ok());
+  EXPECT_EQ(read_own_total(new_standby).get_response().amount(), -800);
+}
+
+TEST_F(PaymentsRoleTest, BackupWithItsOwnOlderPromotionBecomesAStandby) {
+  fail_over();
+  const std::string backup_path = back_up_journal(standby);
+  lose_disk(primary);
+  pair_shards(standby, primary);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+  ASSERT_TRUE(promote_standby(primary).is_ok());
+
+  restore_journal(standby, backup_path);
+  pair_shards(primary, standby);
+  EXPECT_FALSE(read_own_total(standby).is_ok());
+  EXPECT_TRUE(run_transfer(make_transfer(3, 0, 1, 5)).is_ok());
+  EXPECT_EQ(read_balances(), (Balances{-805, 805, 0}));
+}
+
+TEST_F(PaymentsRoleTest, EmptyProcessThatWasNeverPromotedDeposesNoPrimary) {
+  lose_disk(standby);
+  get_options(standby).primary.reset();
+  standby.start();
+  gateway->restart();
+  EXPECT_FALSE(try_transfer(make_transfer(1, 0, 2, 500)));
+  EXPECT_EQ(read_own_total(primary).status, crpc::Status::kUnavailable);
+  EXPECT_EQ(read_own_total(standby).status, crpc::Status::kUnavailable);
+
+  get_options(standby).primary = primary.get_address();
+  standby.restart();
+  EXPECT_EQ(run_transfer(make_transfer(1, 0, 2, 500)).error_code, TRANSFER_ID_REUSED);
+  EXPECT_EQ(read_balances(), (Balances{-100, 100, 0}));
+}
+
+TEST_F(PaymentsRoleTest, RolesAreExchangedWhileTheOldPrimaryRuns) {
+  fail_over();
+  get_options(standby).primary.reset();
+  get_options(standby).standby = primary.get_address();
+  standby.restart();
+  simulation.run_for(3s);
+  lose_disk(primary);
+  get_options(primary).standby.reset();
+  get_options(primary).primary = standby.get_address();
+  primary.start();
+  EXPECT_TRUE(try_transfer(make_transfer(2, 0, 1, 5)));
+}
+
+TEST_F(PaymentsRoleTest, DeposedPrimaryAnswersNoRead) {
+  simulation.partition_nodes(primary, standby);
+  fail_over();
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 5)).is_ok());
+  EXPECT_EQ(read_own_total(primary).status, crpc::Status::kUnavailable);
+}
+
+TEST_F(PaymentsRoleTest, DeposedPrimaryStaysDeposedWithoutItsFlag) {
+  primary.crash();
+  fail_over();
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 5)).is_ok());
+  simulation.set_default_link({.latency = 10ms});
+  restart_without_standby();
+  EXPECT_FALSE(read_own_total(primary).is_ok());
+  simulation.run_for(3s);
+  standby.crash();
+  primary.restart();
+  simulation.run_for(3s);
+  EXPECT_EQ(read_own_total(primary).status, crpc::Status::kRedirected);
+}
+
+class PaymentsShardTest : public ::testing::Test, public Deployment {
+ protected:
+  PaymentsShardTest() : Deployment(1) {}
+};
+
+TEST_F(PaymentsShardTest, ShardOnAnOldOrEmptyJournalRepeatsNoDebit) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  const std::string old_backup_path = back_up_journal(*shards[0]);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+  for (const bool is_empty : {false, true}) {
+    restore_journal(*shards[0], old_backup_path);
+    if (is_empty) lose_disk(*shards[0]);
+    shards[0]->start();
+    EXPECT_FALSE(try_transfer(make_transfer(2, 0, 2, 5)));
+    EXPECT_THAT(read_own_total(*shards[0]).error_message, HasSubstr("lacks confirmed entries"));
+  }
+}
+
+TEST_F(PaymentsShardTest, ShardListOfAnotherLengthMovesNoMoney) {
+  // Shard 0 has no part in this transfer.
+  ASSERT_TRUE(run_transfer(make_transfer(1, 1, 2, 900)).is_ok());
+  const std::vector complete_addresses = shard_addresses;
+  const crpc::Address extra_address = add_shard(3).get_address();
+  for (const std::size_t shard_count : {1, 2, 4}) {
+    shard_addresses = complete_addresses;
+    shard_addresses.resize(shard_count, extra_address);
+    gateway->restart();
+    EXPECT_FALSE(try_transfer(make_transfer(1, 1, 2, 900))) << shard_count;
+    EXPECT_FALSE(try_transfer(make_transfer(1, 3, 7, 900))) << shard_count;
+  }
+  shard_addresses = complete_addresses;
+  gateway->restart();
+  EXPECT_TRUE(try_transfer(make_transfer(1, 1, 2, 900)));
+  EXPECT_EQ(read_balances(), (Balances{0, -900, 900}));
+}
+
+TEST_F(PaymentsShardTest, RestartedGatewayDoesNotNeedShardZeroForOtherShards) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 1, 2, 100)).is_ok());
+  shards[0]->crash();
+  gateway->restart();
+  EXPECT_TRUE(try_transfer(make_transfer(2, 1, 2, 100)));
+}
+
+TEST_F(PaymentsShardTest, TransfersToADeadShardDelayNoOtherCredit) {
+  shards[1]->crash();
+  shards[0]->crash();
+  {
+    Journal journal(get_options(*shards[0]).journal_path);
+    JournalEntry entry;
+    entry.set_step(JournalEntry::DEBIT);
+    // The only transfer to shard 2 has the highest key.
+    for (std::uint32_t index = 0; index <= 1000; ++index) {
+      *entry.mutable_transfer() = make_transfer(1, 3 * index, index < 1000 ? 1 : 2, 5);
+      journal.append_entry(entry);
+    }
+  }
+  shards[0]->start();
+  simulation.run_for(3s);
+  EXPECT_EQ(read_total(2).get_response().amount(), 5);
+}
+
+TEST_F(PaymentsShardTest, ExtremeAmountsAreDeclined) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, Shard::kOverdraftLimit)).is_ok());
+  EXPECT_EQ(run_transfer(make_transfer(2, 0, 1, 1)).error_code, INSUFFICIENT_FUNDS);
+  EXPECT_EQ(run_transfer(make_transfer(3, 0, 1, INT32_MAX)).error_code, INSUFFICIENT_FUNDS);
+  EXPECT_EQ(run_transfer(make_transfer(4, 0, 1, INT32_MIN)).error_code, INVALID_AMOUNT);
+  EXPECT_EQ(run_transfer(make_transfer(5, 0, 1, 0)).error_code, INVALID_AMOUNT);
+  EXPECT_TRUE(run_transfer(make_transfer(UINT64_MAX, UINT32_MAX, 2, 1)).is_ok());
+  shards[0]->restart();
+  EXPECT_EQ(read_balances(), (Balances{-1001, 1000, 1}));
+}
+
+}  // namespace
+}  // namespace payments

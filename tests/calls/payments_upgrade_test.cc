@@ -1,0 +1,92 @@
+// The example's binary of commit 5f3382d wrote the files in payments_journals/. Shard 0 of 3 failed over to
+// `promoted0`, which replicated to `standby0` and then continued alone. Its last debit, of 100, is pending.
+#include "calls/payments_deployment.h"
+
+namespace payments {
+namespace {
+
+using namespace std::chrono_literals;
+
+class PaymentsUpgradeTest : public ::testing::Test, public Deployment {
+ protected:
+  PaymentsUpgradeTest() : Deployment(1) {
+    gateway->crash();
+    start_on_fixture(*shards[0], "promoted0");
+    start_on_fixture(*shards[1], "shard1");
+    start_on_fixture(*shards[2], "shard2");
+  }
+
+  void start_on_fixture(crpc::testing::Node& shard, const std::string& name) {
+    restore_journal(shard, PAYMENTS_JOURNALS + name);
+    shard.start();
+  }
+
+  void check_history() {
+    gateway->restart();
+    simulation.run_for(5s);
+    EXPECT_TRUE(run_transfer(make_transfer(1, 0, 1, 250)).is_ok());
+    EXPECT_EQ(run_transfer(make_transfer(2, 0, 1, 5000)).error_code, INSUFFICIENT_FUNDS);
+    EXPECT_EQ(run_transfer(make_transfer(3, 2, 0, 41)).error_code, TRANSFER_ID_REUSED);
+    EXPECT_EQ(read_balances(), (Balances{-310, 350, -40}));
+  }
+};
+
+TEST_F(PaymentsUpgradeTest, JournalsOpenWholeAndThePendingTransferCompletes) {
+  EXPECT_EQ(read_balances(), (Balances{-310, 250, -40}));
+  check_history();
+}
+
+TEST_F(PaymentsUpgradeTest, PromotedStandbyStaysThePrimaryWithItsOldFlags) {
+  crpc::testing::Node& old_primary = add_shard(0);
+  old_primary.crash();
+  get_options(*shards[0]).primary = old_primary.get_address();
+  shards[0]->restart();
+  check_history();
+}
+
+TEST_F(PaymentsUpgradeTest, StandbyCatchesUpAndIsPromoted) {
+  // The second is a copy of the primary's journal, with its promotion.
+  for (const std::string name : {"standby0", "promoted0"}) {
+    crpc::testing::Node& primary = add_shard(0);
+    crpc::testing::Node& standby = add_shard(0);
+    gateway->crash();
+    start_on_fixture(primary, "promoted0");
+    start_on_fixture(standby, name);
+    pair_shards(primary, standby);
+    simulation.run_for(3s);
+    EXPECT_EQ(read_own_total(standby).status, crpc::Status::kRedirected) << name;
+    primary.crash();
+    ASSERT_TRUE(promote_standby(standby).is_ok()) << name;
+    shard_addresses[0] = standby.get_address();
+    check_history();
+  }
+}
+
+TEST_F(PaymentsUpgradeTest, ShortShardListIsNotRecorded) {
+  const std::vector complete_addresses = shard_addresses;
+  for (const std::size_t shard_count : {2, 1}) {
+    shard_addresses.resize(shard_count);
+    gateway->restart();
+    EXPECT_FALSE(try_transfer(make_transfer(3, 2, 0, 40))) << shard_count;
+  }
+  shard_addresses = complete_addresses;
+  check_history();
+}
+
+TEST_F(PaymentsUpgradeTest, ExchangedJournalsAreNotRecorded) {
+  const auto exchange_journals = [&] {
+    shards[1]->crash();
+    shards[2]->crash();
+    std::swap(get_options(*shards[1]).journal_path, get_options(*shards[2]).journal_path);
+    shards[1]->start();
+    shards[2]->start();
+  };
+  exchange_journals();
+  gateway->start();
+  EXPECT_FALSE(try_transfer(make_transfer(3, 2, 0, 40)));
+  exchange_journals();
+  check_history();
+}
+
+}  // namespace
+}  // namespace payments
