@@ -9,6 +9,7 @@
 
 #include "crpc/call_result.h"
 #include "crpc/callback.h"
+#include "crpc/detail/fork_guard.h"
 
 namespace crpc {
 namespace detail {
@@ -54,7 +55,10 @@ class CallCallback {
   ~CallCallback() { reset(); }
 
   explicit operator bool() const { return invoke_ != nullptr; }
-  void invoke(const detail::Completion& completion) { invoke_(storage_, &completion); }
+  void invoke(const detail::Completion& completion) {
+    const detail::ForkGuard fork_guard;
+    invoke_(storage_, &completion);
+  }
   /// Lets one of the library's own callables start to load what it will read. It has no effect on others.
   void prefetch_state() { invoke_(storage_, nullptr); }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "crpc/credentials.h"
+#include "crpc/detail/fork_guard.h"
 #include "util/exception_text.h"
 
 namespace crpc {
@@ -11,6 +12,7 @@ namespace {
 Handler add_interceptor(Handler handler, const Interceptor& interceptor) {
   return [handler = std::move(handler), &interceptor](ServerCall call) {
     try {
+      const detail::ForkGuard fork_guard;
       interceptor(call);
     } catch (...) {
       if (!call) throw;

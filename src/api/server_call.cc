@@ -1,6 +1,7 @@
 #include "crpc/server_call.h"
 
 #include "util/exception_text.h"
+#include "util/fork_detector.h"
 
 namespace crpc {
 namespace {
@@ -33,6 +34,8 @@ class ObservedContext final : public detail::CallContext {
 
  private:
   void notify_observer(const detail::Reply& reply) const noexcept {
+    if (fork_detector_.is_inherited()) return;  // The reply of a child process is never sent.
+    const detail::ForkGuard fork_guard;
     observer_(CallResult({.status = reply.status,
                           .execution = reply.execution,
                           .payload = reply.payload,
@@ -40,6 +43,7 @@ class ObservedContext final : public detail::CallContext {
                           .error_code = reply.error_code}));
   }
 
+  const detail::ForkDetector fork_detector_;
   CallContext* context_;
   std::function<void(const CallResult&)> observer_;
 };

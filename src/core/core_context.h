@@ -16,6 +16,7 @@
 #include "util/clock.h"
 #include "util/entropy.h"
 #include "util/exception_text.h"
+#include "util/fork_detector.h"
 
 namespace crpc::detail {
 
@@ -59,7 +60,9 @@ class CoreContext {
   /// Runs application code. An exception is logged, because it must not unwind through the core.
   template <class Function>
   void run_callback(Function&& function) const {
+    fork_detector.exit_if_inherited();
     try {
+      const ForkGuard fork_guard;
       function();
     } catch (...) {
       options.log(LogLevel::kError, "a callback threw: " + describe_current_exception());
@@ -70,6 +73,8 @@ class CoreContext {
   BatchDelayController& get_client_delay_controller();
 
   const EndpointOptions& options;
+  /// Checked before application code runs, for a fork outside a ForkGuard, as in the destructor of a capture.
+  const ForkDetector fork_detector;
   Statistics& statistics;
   std::shared_ptr<const Clock> clock;
   EntropySource entropy;

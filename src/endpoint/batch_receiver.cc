@@ -3,6 +3,7 @@
 namespace crpc::detail {
 
 bool BatchReceiver::receive_batches(TimePoint now, TimePoint busy_start_time) {
+  context_.fork_detector.exit_if_inherited();  // The datagrams belong to the parent.
   const std::span<const ReceivedBatch> batches = transport_.receive_batches(now);
   bool has_work = !batches.empty();
   if (!has_work) horizon_ = now;

@@ -4,6 +4,7 @@
 
 #include <cstdio>
 
+#include "crpc/detail/fork_guard.h"
 #include "util/exception_text.h"
 
 namespace crpc::detail {
@@ -22,6 +23,7 @@ EndpointOptions complete_options(EndpointOptions options) {
   if (!options.log) options.log = log_to_standard_error;
   options.log = [log = std::move(options.log)](LogLevel level, std::string_view message) {
     try {
+      const ForkGuard fork_guard;
       log(level, message);
     } catch (...) {
       log_to_standard_error(LogLevel::kError, "the log callback threw: " + describe_current_exception());

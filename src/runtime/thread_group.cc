@@ -52,8 +52,10 @@ void ThreadGroup::run_on_endpoints(std::string_view function_name,
   check_not_inherited();
   check_blocking_allowed(fmt::format("{}::{}", owner_name_, function_name));
   if (const std::lock_guard lock(setup_mutex_); is_in_setup_) {
-    for (std::size_t index = 0; index < threads_.size(); ++index)
+    for (std::size_t index = 0; index < threads_.size(); ++index) {
+      const ForkGuard fork_guard;
       task(threads_[index]->get_endpoint(), index);
+    }
     return;
   }
   for (std::size_t index = 0; index < threads_.size(); ++index) {
@@ -62,6 +64,7 @@ void ThreadGroup::run_on_endpoints(std::string_view function_name,
     std::exception_ptr exception;
     const bool is_posted = threads_[index]->post_task([&, finished](Endpoint& endpoint) {
       try {
+        const ForkGuard fork_guard;
         task(endpoint, index);
       } catch (...) {
         exception = std::current_exception();

@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "crpc/detail/fork_guard.h"
 #include "crpc/endpoint.h"
 #include "runtime/adaptive_spinner.h"
 #include "util/exception_text.h"
@@ -73,6 +74,7 @@ void refuse_after_stop(ServerCall& call) { call.refuse("the server is stopping",
 void run_handler(const Handler& handler, ServerCall call) {
   WorkerContext context(std::move(call), false);
   try {
+    const ForkGuard fork_guard;
     handler.invoke(context);
   } catch (...) {
     context.abort_if_unanswered("handler threw: " + describe_current_exception());

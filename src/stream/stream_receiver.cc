@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "crpc/detail/fork_guard.h"
 #include "crpc/sleep.h"
 #include "util/exception_text.h"
 
@@ -193,6 +194,7 @@ Task<std::optional<StreamReceiver::Ending>> StreamReceiver::apply_chunk(Stream& 
   message.position_ = stream.applied_position;
   try {
     for (std::uint64_t index = 0; index < chunk.message_count && !stream.is_ending; ++index) {
+      const ForkGuard fork_guard;
       message.bytes_ = chunk.is_batch ? *take_batch_entry(remaining_bytes) : remaining_bytes;
       if (stream.handler.function_) {
         stream.handler.function_(message);

@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 #include <pthread.h>
+#include <unistd.h>
 
 #include <atomic>
+#include <cstdlib>
 #include <system_error>
 
 #include "crpc/types.h"
@@ -18,6 +20,14 @@ ForkDetector::ForkDetector() {
 void ForkDetector::throw_inherited_error(std::string_view class_name) {
   throw Error(
       fmt::format("this {} was inherited through fork: the child process must create its own", class_name));
+}
+
+void exit_forked_child() noexcept {
+  constexpr std::string_view kMessage =
+      "crpc: error: a child process returned from the handler, callback or task that called fork: it must "
+      "call exec or _exit there\n";
+  [[maybe_unused]] const ssize_t byte_count = write(STDERR_FILENO, kMessage.data(), kMessage.size());
+  _exit(EXIT_FAILURE);
 }
 
 void retain_inherited_object(const void* object) {

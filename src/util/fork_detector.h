@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "crpc/detail/fork_guard.h"
+
 namespace crpc::detail {
 
 /// Tells whether its owner was created by this process or inherited through fork. An inherited object shares
@@ -18,12 +20,14 @@ class ForkDetector {
     if (is_inherited()) [[unlikely]]
       throw_inherited_error(class_name);
   }
+  /// For code that only a child which was forked during a poll can reach. See exit_forked_child.
+  void exit_if_inherited() const {
+    if (is_inherited()) [[unlikely]]
+      exit_forked_child();
+  }
 
  private:
   [[noreturn]] static void throw_inherited_error(std::string_view class_name);
-
-  /// Written only in a new child, which has one thread.
-  static inline std::uint32_t process_generation = 0;
 
   std::uint32_t generation_ = process_generation;
 };

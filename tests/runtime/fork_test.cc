@@ -105,20 +105,17 @@ TEST_F(ForkTest, ChildCallsThroughItsOwnEndpoint) {
   EXPECT_EQ(echo_count, 2);
 }
 
-TEST_F(ForkTest, ChildThatReturnsFromAHandlerSendsNothing) {
+TEST_F(ForkTest, ChildThatAnswersInAHandlerSendsNothing) {
   Endpoint endpoint({.listen = "127.0.0.1:0", .credentials = key});
-  bool is_child = false;
   endpoint.register_method(kCustom, [&](ServerCall call) {
-    is_child = fork_child();
-    call.respond(as_bytes(is_child ? "child" : "parent"));
+    if (fork_child()) {
+      call.respond(as_bytes(std::string(100'000, 'c')));
+      exit_child();
+    }
+    call.respond(as_bytes("parent"));
   });
   session = endpoint.open_session(endpoint.get_local_address());
-  submit_text(kCustom, "");
-  while (results.get_count() == 0) {
-    endpoint.run_once();
-    if (is_child) exit_child();
-  }
-  EXPECT_THAT(results.take_value(), HasResponse("parent"));
+  EXPECT_THAT(call_text(kCustom, ""), HasResponse("parent"));
 }
 
 }  // namespace

@@ -63,7 +63,9 @@ class InlineCall final : public CallContext {
     sequence_ = sequence;
     progress_ = Progress::kRunning;
     ++statistics_.handlers_run;
+    context_.fork_detector.exit_if_inherited();
     try {
+      const ForkGuard fork_guard;
       handler.invoke(*this);
     } catch (...) {
       handle_exception();

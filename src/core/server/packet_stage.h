@@ -45,8 +45,10 @@ class PacketStage {
 
   /// Runs the prefetch callback and empties the stage. The result is valid until get_free_buffer is written.
   std::span<const Packet> take_packets() {
-    for (const RequestEntry* entry : requests_)
+    for (const RequestEntry* entry : requests_) {
+      const ForkGuard fork_guard;
       prefetch_callback_(entry->parameters.method, entry->get_request());
+    }
     requests_.clear();
     return {packets_.data(), std::exchange(packet_count_, 0)};
   }
