@@ -139,6 +139,7 @@ TEST_F(CompletionTest, EveryCallOfLongQueueCanBeCancelled) {
 }
 
 TEST_F(CompletionTest, CancelDuringPullIsExecutedAndFreesResponse) {
+  tracks_resolutions = false;
   start_nodes();
   const TrackedCall& call = start_deferred_call();
   deferred_calls.at(0).respond(as_bytes(make_payload(1 << 20)));

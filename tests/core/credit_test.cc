@@ -27,6 +27,7 @@ class CreditTest : public SimulationTest {
 };
 
 TEST_F(CreditTest, DelayedPendingDoesNotFreeCreditsOfAbandonedPull) {
+  tracks_resolutions = false;
   start_nodes();
   const TrackedCall& call = start_deferred_call();
   const RecordedDatagram pending = intercept_server_datagram();
@@ -41,6 +42,7 @@ TEST_F(CreditTest, DelayedPendingDoesNotFreeCreditsOfAbandonedPull) {
 }
 
 TEST_F(CreditTest, DelayedFirstFragmentDoesNotFreeCreditsOfAbandonedPull) {
+  tracks_resolutions = false;
   start_nodes();
   const TrackedCall& call = start_deferred_call("", {.timeout = 20ms});
   simulation.run_for(50us);

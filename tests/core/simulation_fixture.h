@@ -122,7 +122,8 @@ class SimulationTest : public ::testing::Test {
 
   TrackedCall& submit_call(MethodId method, std::string_view request, CallOptions options = {}) {
     TrackedCall& call = calls.emplace_back();
-    options.on_resolution = [&call](const CallResult& result) { call.resolutions.push_back(result); };
+    if (tracks_resolutions)
+      options.on_resolution = [&call](const CallResult& result) { call.resolutions.push_back(result); };
     call.id = session.call(method, as_bytes(request), options,
                            [&call](const CallResult& result) { call.completions.push_back(result); });
     return call;
@@ -176,6 +177,8 @@ class SimulationTest : public ::testing::Test {
       ClusterKey::parse_hex("5f1c9a7e3b2d48c6a0e9f4b71d63c8250a7be94d6c13f8259e4b0d7a61c3f582");
   /// No node has it unless a test sets it.
   const ClusterKey other_key{{std::byte{1}}};
+  /// If false, submit_call sets no `on_resolution`, and its calls must not end as unknown.
+  bool tracks_resolutions = true;
   std::size_t execution_count = 0;
   std::deque<TrackedCall> calls;
   std::vector<RecordedDatagram> datagrams;

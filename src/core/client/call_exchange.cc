@@ -128,11 +128,14 @@ void CallExchange::abandon_call(std::uint64_t sequence, const CallError& error, 
 }
 
 void CallExchange::abandon_call(DetachedCall& call, const CallError& error, TimePoint now) {
-  const Completion completion = describe_error(call, error);
+  Completion completion = describe_error(call, error);
   delays_.end_deferral(call, now);
+  // Only an unknown outcome has a resolution. The pull continues, and delivers the response as that.
+  if (call.state == CallState::kPulling && call.awaits_resolution())
+    completion.execution = Execution::kUnknown;
   if (completion.execution == Execution::kUnknown) {
     erase_call(deadlines_, call);
-    query_call(call);
+    if (call.state != CallState::kPulling) query_call(call);
     report_outcome(call, completion, false, now);
     return;
   }
@@ -347,7 +350,7 @@ void CallExchange::handle_frame(const DataFrame& frame, TimePoint now) {
   if (frame.is_in_window == 0) calls_.release_sequence(*call);
   Buffer response;
   // Nobody waits for the response to a completed call without a resolution callback.
-  if (!call->is_completed || (call->extras != nullptr && call->extras->on_resolution)) {
+  if (!call->is_completed || call->awaits_resolution()) {
     if (call->state != CallState::kPulling) {
       record_outcome(*call, frame.response_bytes, now);
       set_state(*call, CallState::kPulling);
