@@ -89,6 +89,9 @@ class Endpoint {
   /// True after start_drain once every handler has answered and every client has closed its connection or
   /// has been silent: for 100 ms, or for 2 s if it has not acknowledged an outcome.
   bool is_drained() const;
+  /// As is_drained, but false if a silent client has not acknowledged an outcome. Destroying the endpoint
+  /// would lose that outcome.
+  bool is_drained_without_loss() const;
 
   /// Replaces the keys. Connections under a key that is no longer listed drain, and clients reconnect
   /// with their first key. Throws Error on a change between keys and insecure.

@@ -70,7 +70,7 @@ class Server {
   void stop();
   /// Refuses new calls as not executed, and waits until every handler has answered and every client has
   /// closed its connection or is silent, as in Endpoint::is_drained. Returns false if `timeout` or stop comes
-  /// first. Call stop next. Blocking.
+  /// first, or if a silent client has not acknowledged an outcome. Call stop next. Blocking.
   bool drain(SaturatingDuration timeout);
 
   /// Calls Endpoint::set_credentials on every thread. Blocking.

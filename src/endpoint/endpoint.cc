@@ -89,7 +89,11 @@ void Endpoint::send_withheld_responses(ResponseGroupId group_id) {
 
 void Endpoint::start_drain() { get_loop().start_drain(); }
 
-bool Endpoint::is_drained() const { return get_loop().is_drained(); }
+bool Endpoint::is_drained() const { return get_loop().get_drain_state() != detail::DrainState::kWaiting; }
+
+bool Endpoint::is_drained_without_loss() const {
+  return get_loop().get_drain_state() == detail::DrainState::kComplete;
+}
 
 void Endpoint::set_credentials(const Credentials& credentials) {
   validate_options(EndpointOptions{.credentials = credentials});

@@ -140,9 +140,9 @@ void EventLoop::start_drain() {
   pool_thread_->post_to_home_sockets([](PooledSocket& socket) { socket.get_engine().start_drain(); });
 }
 
-bool EventLoop::is_drained() const {
+DrainState EventLoop::get_drain_state() const {
   get_thread_context();
-  return server_ ? server_->is_drained() : pool_thread_->is_drained();
+  return server_ ? server_->get_drain_state() : pool_thread_->get_drain_state();
 }
 
 Duration EventLoop::get_batch_delay() const {

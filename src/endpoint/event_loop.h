@@ -91,7 +91,7 @@ class EventLoop {
   // See Endpoint. The first four throw Error if it does not listen.
   ThreadContext& get_thread_context() const;
   void start_drain();
-  bool is_drained() const;
+  DrainState get_drain_state() const;
   Duration get_batch_delay() const;
   void set_credentials(const Credentials& credentials);
   std::vector<ConnectionInfo> list_connections();

@@ -207,8 +207,10 @@ void PoolThread::start_server_drain() {
     post_to_socket(pool_->get_socket(index), [](PooledSocket& socket) { socket.get_engine().start_drain(); });
 }
 
-bool PoolThread::is_drained() const {
-  return std::all_of(home_sockets_.begin(), home_sockets_.end(), std::mem_fn(&PooledSocket::is_drained));
+DrainState PoolThread::get_drain_state() const {
+  DrainState state = DrainState::kComplete;
+  for (const auto& socket : home_sockets_) state = std::min(state, socket->get_drain_state());
+  return state;
 }
 
 void PoolThread::list_connections(std::vector<ConnectionInfo>& output) {

@@ -43,7 +43,7 @@ class PoolThread {
   void post_to_home_sockets(const PooledSocket::Task& task);
   /// Drains the sockets of all threads, also those of a stuck one.
   void start_server_drain();
-  bool is_drained() const;
+  DrainState get_drain_state() const;
   /// Omits the connections of a socket that another thread holds for more than 50 ms.
   void list_connections(std::vector<ConnectionInfo>& output);
   /// Sends the answers that are ready. The thread runs no socket afterwards.

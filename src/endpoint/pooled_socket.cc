@@ -42,7 +42,7 @@ void PooledSocket::release(TimePoint now) {
   deadline_.store(std::min({engine_.get_next_deadline(), transport_->get_next_deadline(),
                             memory_trimmer_.get_trim_time()}),
                   std::memory_order_relaxed);
-  is_drained_.store(engine_.is_drained(), std::memory_order_release);
+  drain_state_.store(engine_.get_drain_state(), std::memory_order_release);
   release_time_.store(now, std::memory_order_relaxed);
   is_held_.store(false, std::memory_order_release);
 }

@@ -50,7 +50,7 @@ class PooledSocket final : private DatagramSink {
   /// that is TimePoint::max().
   TimePoint get_due_time() const;
   /// As of the latest release.
-  bool is_drained() const { return is_drained_.load(); }
+  DrainState get_drain_state() const { return drain_state_.load(); }
   int get_descriptor() const { return descriptor_; }
   SocketSignal& get_signal() const { return *signal_; }
   Transport& get_transport() const { return *transport_; }
@@ -78,7 +78,7 @@ class PooledSocket final : private DatagramSink {
   std::atomic<bool> has_tasks_{false};
 
   alignas(64) std::atomic<bool> is_held_{false};
-  std::atomic<bool> is_drained_{false};
+  std::atomic<DrainState> drain_state_{DrainState::kWaiting};
   std::atomic<TimePoint> release_time_{TimePoint{}};
   std::atomic<TimePoint> deadline_{TimePoint::max()};
 };

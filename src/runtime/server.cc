@@ -32,11 +32,11 @@ void start_server_drain(Endpoint& endpoint) {
   thread != nullptr ? thread->start_server_drain() : endpoint.start_drain();
 }
 
-/// Sets `drained` once the endpoint has drained. The checks end at `deadline`.
+/// Sets `drained` to whether no outcome is lost, once the endpoint has drained or at `deadline`.
 void report_when_drained(Endpoint& endpoint, TimePoint deadline,
                          const std::shared_ptr<std::promise<bool>>& drained) {
   if (endpoint.is_drained() || endpoint.get_time() >= deadline) {
-    drained->set_value(endpoint.is_drained());
+    drained->set_value(endpoint.is_drained_without_loss());
     return;
   }
   endpoint.schedule_task(kDrainCheckInterval, [&endpoint, deadline, drained] {
@@ -183,15 +183,18 @@ bool Server::drain(SaturatingDuration timeout) {
       report_when_drained(endpoint, detail::add_saturating(endpoint.get_time(), timeout), drained);
     });
   }
+  // A thread that gives up on a silent client must not end the wait for the calls of other threads.
+  bool is_complete = true;
   for (std::future<bool>& report : reports) {
     if (state_->host != nullptr) detail::wait_for_future(report);
     try {
-      if (report.wait_until(report_deadline) != std::future_status::ready || !report.get()) return false;
+      if (report.wait_until(report_deadline) != std::future_status::ready) return false;
+      is_complete &= report.get();
     } catch (const std::future_error&) {
       return false;  // stop discarded the task.
     }
   }
-  return true;
+  return is_complete;
 }
 
 void Server::set_credentials(const Credentials& credentials) { state_->threads.set_credentials(credentials); }

@@ -18,6 +18,8 @@ constexpr std::uint32_t kMaxCloseProbeCount = 12;
 constexpr Duration kYieldSilence = std::chrono::milliseconds(100);
 /// A connection that has never been acked holds no call, so it is cheap to replace.
 constexpr Duration kUnconfirmedGiveUpTimeout = std::chrono::seconds(2);
+/// A draining server stops waiting after DrainMonitor::kBusySilence, which is several times as long.
+constexpr Duration kRetiringKeepaliveInterval = std::chrono::milliseconds(500);
 /// Calls that one session moves out of its queue before the next ready session has its turn.
 constexpr std::uint32_t kCallsPerSessionTurn = 32;
 /// Leaves enough sequences and packet numbers to finish the calls of the connection.
@@ -299,9 +301,14 @@ bool ClientConnection::is_validated(TimePoint now) const {
   return reset_error_ == nullptr && send_time != TimePoint{} && now < send_time + link_->validity_period;
 }
 
+TimePoint ClientConnection::get_keepalive_time() const {
+  const Duration max_interval = state_ == State::kRetiring ? kRetiringKeepaliveInterval : Duration::max();
+  return link_->recovery.get_acked_send_time() + std::min(link_->validity_period, max_interval);
+}
+
 bool ClientConnection::needs_validation(TimePoint now) const {
-  return !is_validated(now) && link_->recovery.get_probe_time() == TimePoint::max() &&
-         (has_queued_calls() || get_call_count() > 0);
+  return (!is_validated(now) || now >= get_keepalive_time()) &&
+         link_->recovery.get_probe_time() == TimePoint::max() && (has_queued_calls() || get_call_count() > 0);
 }
 
 // While the server may be gone, calls stay in their queues, and a session is not pinned to it.
@@ -358,8 +365,8 @@ TimePoint ClientConnection::get_next_timeout(TimePoint now) const {
   if (!exchange.get_transfers().empty() && now < scheduler.get_bulk_time())
     time = std::min(time, scheduler.get_bulk_time());
   if (get_call_count() > 0 && recovery.get_probe_time() == TimePoint::max()) {
-    // A long pacing gap or a slow handler must not let the connection expire under its calls.
-    time = std::min(time, recovery.get_acked_send_time() + link_->validity_period);
+    // A pacing gap, a slow handler or a wait for response memory must not look like a crash to the server.
+    time = std::min(time, get_keepalive_time());
   }
   if (is_parallel_) time = std::min(time, get_parallel_check_time());
   return state_ == State::kEstablished ? std::min(time, peer_.close_time) : time;

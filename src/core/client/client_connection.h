@@ -180,6 +180,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
 
   /// True while the server cannot have expired the connection.
   bool is_validated(TimePoint now) const;
+  /// Returns when a connection that has calls, but no packet in flight, sends a probe.
+  TimePoint get_keepalive_time() const;
   bool is_silent() const { return link_->recovery.is_silent(); }
   /// Returns the minimum time from a probe or HELLO to the next.
   Duration compute_min_backoff(Duration silence_duration, TimePoint now) const;

@@ -234,6 +234,7 @@ void ConnectionTable::expire_connections(TimePoint receive_horizon) {
     for (std::size_t count = 0; count < kMaxExpiriesPerPoll; ++count) {
       if (list->empty() || list->front().expiry_time > receive_horizon) break;
       if (list->front().is_confirmed) ++context_.statistics.connections_expired;
+      has_expired_calls_ |= is_draining_ && list->front().has_unacknowledged_calls();
       remove_connection(list->front());
     }
   }

@@ -40,6 +40,8 @@ class ConnectionTable {
 
   void start_drain();
   bool is_draining() const { return is_draining_; }
+  /// True if a connection with unacknowledged calls has expired since start_drain.
+  bool has_expired_calls() const { return has_expired_calls_; }
   /// Starts the grace period of each connection whose key has left the key ring.
   void retire_removed_keys(TimePoint now);
   /// True if the client should move its new calls to another connection.
@@ -76,6 +78,7 @@ class ConnectionTable {
   std::size_t max_unconfirmed_connections_ =
       std::max<std::size_t>(1, divide_limit(context_.options.limits.max_unconfirmed_connections));
   bool is_draining_ = false;
+  bool has_expired_calls_ = false;
   IdTable<ServerConnection> connections_;
   /// Both lists are in order of expiry_time.
   IntrusiveList<ServerConnection, ExpiryTag> confirmed_;

@@ -6,6 +6,13 @@
 
 namespace crpc::detail {
 
+/// In ascending order, so the minimum is the state of several sockets.
+enum class DrainState : std::uint8_t {
+  kWaiting,     ///< Also before the drain.
+  kIncomplete,  ///< The wait has ended, but a silent client has not acknowledged an outcome.
+  kComplete,
+};
+
 /// Decides how long a drain waits for the clients that have not closed their connections.
 class DrainMonitor {
  public:
@@ -21,16 +28,20 @@ class DrainMonitor {
     check_time_ = now;
   }
 
-  bool is_waiting() const { return !clients_.empty(); }
-  TimePoint get_check_time() const { return is_waiting() ? check_time_ : TimePoint::max(); }
+  DrainState get_state() const {
+    if (clients_.empty()) return DrainState::kComplete;
+    return are_all_silent_ ? DrainState::kIncomplete : DrainState::kWaiting;
+  }
+  TimePoint get_check_time() const { return clients_.empty() ? TimePoint::max() : check_time_; }
 
-  /// Stops waiting once every connection is closed or has been silent for long enough.
+  /// Stops waiting once every connection is closed or has been silent for long enough. A client with an
+  /// unacknowledged outcome stays monitored, and its next packet resumes the wait.
   void check_connections(const ConnectionTable& connections, TimePoint receive_horizon) {
     check_time_ = receive_horizon + kCheckInterval;
     std::erase_if(clients_, [&](const Client& client) {
       return connections.find_connection(client.connection_id) == nullptr;
     });
-    bool are_all_silent = true;
+    are_all_silent_ = true;
     for (Client& client : clients_) {
       const ServerConnection& connection = *connections.find_connection(client.connection_id);
       const std::uint64_t packet_number = connection.channel.received_packets.get_highest();
@@ -39,11 +50,13 @@ class DrainMonitor {
           connection.side_table.count_running_calls() > 0)
         client.activity_time = receive_horizon;
       const Duration silence = receive_horizon - client.activity_time;
-      are_all_silent =
-          are_all_silent && silence >= kIdleSilence &&
-          (silence >= kBusySilence || (connection.side_table.empty() && connection.window.is_empty()));
+      are_all_silent_ = are_all_silent_ && silence >= kIdleSilence &&
+                        (silence >= kBusySilence || !connection.has_unacknowledged_calls());
     }
-    if (are_all_silent) clients_.clear();
+    if (!are_all_silent_) return;
+    std::erase_if(clients_, [&](const Client& client) {
+      return !connections.find_connection(client.connection_id)->has_unacknowledged_calls();
+    });
   }
 
  private:
@@ -58,6 +71,7 @@ class DrainMonitor {
 
   std::vector<Client> clients_;
   TimePoint check_time_;
+  bool are_all_silent_ = false;
 };
 
 }  // namespace crpc::detail

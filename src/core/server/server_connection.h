@@ -17,6 +17,8 @@ struct ExpiryTag;
 struct ServerConnection : ListHook<ExpiryTag> {
   explicit ServerConnection(std::uint64_t connection_id) : id(connection_id) {}
   std::uint64_t get_id() const { return id; }
+  /// True if the client may still need the outcome of a call. It reads the whole window.
+  bool has_unacknowledged_calls() const { return !side_table.empty() || !window.is_empty(); }
 
   std::uint64_t id;
   /// The next members start in its tail padding.

@@ -240,9 +240,11 @@ void ServerEngine::start_drain() {
   schedule_retirement_notices();
 }
 
-bool ServerEngine::is_drained() const {
-  return connections_.is_draining() && (connections_.empty() || !drain_monitor_.is_waiting()) &&
-         admission_.get_deferred_calls().get_used_amount() == 0;
+DrainState ServerEngine::get_drain_state() const {
+  if (!connections_.is_draining() || admission_.get_deferred_calls().get_used_amount() > 0)
+    return DrainState::kWaiting;
+  return std::min(connections_.empty() ? DrainState::kComplete : drain_monitor_.get_state(),
+                  connections_.has_expired_calls() ? DrainState::kIncomplete : DrainState::kComplete);
 }
 
 void ServerEngine::handle_key_change() {

@@ -66,7 +66,7 @@ class ServerEngine {
   Duration get_batch_delay() const { return batch_delay_.get_delay(); }
 
   void start_drain();
-  bool is_drained() const;
+  DrainState get_drain_state() const;
   void handle_key_change();
   void list_connections(std::vector<ConnectionInfo>& output);
 
