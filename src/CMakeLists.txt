@@ -13,7 +13,7 @@ target_compile_features(crpc PUBLIC cxx_std_20)
 target_include_directories(crpc
   PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
   PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
-target_link_libraries(crpc PUBLIC Threads::Threads PRIVATE fmt::fmt $<BUILD_INTERFACE:Boost::headers>)
+target_link_libraries(crpc PUBLIC Threads::Threads PRIVATE ${CMAKE_DL_LIBS} fmt::fmt $<BUILD_INTERFACE:Boost::headers>)
 
 add_subdirectory(crypto)
 add_subdirectory(testing)

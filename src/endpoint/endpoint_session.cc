@@ -1,5 +1,7 @@
 #include "endpoint/endpoint_session.h"
 
+#include <algorithm>
+
 #include "crpc/detail/virtual_waiter.h"
 #include "endpoint/event_loop.h"
 
@@ -95,7 +97,8 @@ std::shared_ptr<RetryBudget> EndpointSession::share_retry_budget(double ratio, s
   return loop_handle_->retry_budgets.share_budget(peer->routes.get_name().to_string(), ratio, burst);
 }
 
-std::shared_ptr<SessionBackend> EndpointSession::follow_redirect(const Address& address) {
+std::shared_ptr<SessionBackend> EndpointSession::follow_redirect(const Address& address,
+                                                                 const AttemptStart& attempt_start) {
   EventLoop* const loop = get_loop();
   if (loop == nullptr || is_pinned || is_closed) return nullptr;
   if (!redirected_session_) {
@@ -104,8 +107,14 @@ std::shared_ptr<SessionBackend> EndpointSession::follow_redirect(const Address& 
     redirected_session_ = loop->open_session(peer->routes.get_name(), redirected_options, true);
   }
   loop->get_client().get_connections().apply_redirect(
-      *static_cast<EndpointSession&>(*redirected_session_).peer, address, loop->get_time());
+      *static_cast<EndpointSession&>(*redirected_session_).peer, address, attempt_start, loop->get_time());
   return redirected_session_;
+}
+
+bool EndpointSession::has_connection() const {
+  return get_loop() != nullptr &&
+         std::any_of(peer->connections.begin(), peer->connections.end(),
+                     [](const ClientConnection* connection) { return connection->get_channel() != nullptr; });
 }
 
 bool EndpointSession::post_continuation(std::function<void()> continuation) {

@@ -33,7 +33,9 @@ class EndpointSession final : public ClientSession, public ListHook<EndpointSess
   bool post_continuation(std::function<void()> continuation) override;
   void dispatch_task(const std::function<void()>& task) override { loop_handle_->dispatch_task(task); }
   std::shared_ptr<RetryBudget> share_retry_budget(double ratio, std::uint32_t burst) override;
-  std::shared_ptr<SessionBackend> follow_redirect(const Address& address) override;
+  bool has_connection() const override;
+  std::shared_ptr<SessionBackend> follow_redirect(const Address& address,
+                                                  const AttemptStart& attempt_start) override;
   bool has_own_thread() const override { return false; }
   void run_loop_until(const std::function<bool()>& condition, Duration timeout) override;
   TimePoint get_time() const override;

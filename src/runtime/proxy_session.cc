@@ -69,8 +69,10 @@ class ProxySession final : public SessionBackend, public OverloadGate {
     return thread_->retry_budgets.share_budget(target_->server.to_string(), ratio, burst);
   }
 
-  std::shared_ptr<SessionBackend> follow_redirect(const Address& address) override {
-    std::shared_ptr<SessionBackend> backend = target_->session.get_backend().follow_redirect(address);
+  std::shared_ptr<SessionBackend> follow_redirect(const Address& address,
+                                                  const AttemptStart& attempt_start) override {
+    std::shared_ptr<SessionBackend> backend =
+        target_->session.get_backend().follow_redirect(address, attempt_start);
     if (!backend) return nullptr;
     if (!redirected_session_) {
       auto target = std::make_shared<SessionTarget>(target_->server, target_->options);
@@ -80,6 +82,10 @@ class ProxySession final : public SessionBackend, public OverloadGate {
       if (is_closed_) redirected_session_->is_closed_ = true;
     }
     return redirected_session_;
+  }
+
+  bool has_connection() const override {
+    return target_->session && target_->session.get_backend().has_connection();
   }
 
   bool post_continuation(std::function<void()> continuation) override {

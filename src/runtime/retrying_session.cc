@@ -1,5 +1,6 @@
 #include <mutex>
 
+#include "core/path/name_state.h"
 #include "endpoint/event_loop.h"
 #include "runtime/endpoint_thread.h"
 #include "runtime/proxy_session.h"
@@ -36,9 +37,10 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     call->session = shared_from_this();
     const CallId id = call->id;
     try {
-      call->store_arguments(submission, options, get_time());
+      const TimePoint now = get_time();
+      call->store_arguments(submission, options, now);
       call->callback = std::move(callback);
-      start_attempt(call);
+      start_attempt(call, now);
     } catch (...) {
       remove_call(*call);
       throw;
@@ -71,7 +73,9 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
       std::unique_lock lock(self->mutex_);
       const auto calls = self->calls_.list_calls();
       lock.unlock();
-      for (const CallPointer& call : calls) self->abort_call(call, Status::kClosed);
+      const CoreContext& context = EventLoop::get_current().get_context();
+      for (const CallPointer& call : calls)
+        context.run_callback([&] { self->abort_call(call, Status::kClosed); });
     });
   }
 
@@ -82,6 +86,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     return backend_.post_continuation(std::move(continuation));
   }
   bool admit_retry() override { return current_backend_.load()->admit_retry(); }
+  bool has_connection() const override { return current_backend_.load()->has_connection(); }
   void dispatch_task(const std::function<void()>& task) override { backend_.dispatch_task(task); }
   bool has_own_thread() const override { return backend_.has_own_thread(); }
   void run_loop_until(const std::function<bool()>& condition, Duration timeout) override {
@@ -112,13 +117,14 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     RetryingSession* session;
   };
 
-  void start_attempt(const CallPointer& call) {
+  void start_attempt(const CallPointer& call, TimePoint now) {
     if (call->is_timed && call->result) [[unlikely]]
-      call->earlier_timing = call->sum_timings(call->result->get_completion().timing, get_time());
+      call->earlier_timing = call->sum_timings(call->result->get_completion().timing, now);
     const bool is_first = ++call->attempt_count == 1;
     CRPC_ASSERT(is_first || call->result->execution == Execution::kNotExecuted);
     end_backoff(*call);
     call->result.reset();
+    call->attempt_start = {now, NameState::get_change_count()};
     CallOptions options = call->options;
     options.on_resolution = [this, &state = *call](const CallResult& resolution) {
       handle_resolution(std::exchange(state.attempt_reference, nullptr), resolution);
@@ -143,11 +149,11 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
   }
 
   /// Later calls follow the redirect too, even if this one has no attempt left.
-  void follow_redirect_later(const CallResult& result) {
+  void follow_redirect_later(const CallResult& result, const AttemptStart& attempt_start) {
     const std::optional<Address> address = result.get_redirect_address();
     if (!address) return;
-    post_continuation([self = shared_from_this(), address] {
-      if (const auto backend = self->backend_.follow_redirect(*address)) {
+    post_continuation([self = shared_from_this(), address, attempt_start] {
+      if (const auto backend = self->backend_.follow_redirect(*address, attempt_start)) {
         self->current_backend_ = backend.get();
         self->current_gate_ = dynamic_cast<OverloadGate*>(backend.get());
       }
@@ -164,7 +170,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
   /// After a local refusal this runs on the submitting thread.
   void handle_result(const CallPointer& call, const CallResult& result) {
     if (result.status == Status::kRedirected) [[unlikely]]
-      follow_redirect_later(result);
+      follow_redirect_later(result, call->attempt_start);
     const bool is_unknown = result.execution == Execution::kUnknown;
     if (is_unknown ? call->abort_status != Status::kOk : !RetryPolicy::is_retryable(result))
       return complete_call(*call, result.get_completion());
@@ -247,7 +253,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     } else {
       ++EventLoop::get_current().get_context().statistics.calls_retried;
       try {
-        start_attempt(call);
+        start_attempt(call, get_time());
       } catch (...) {
         if (!call->callback) throw;
         const std::string message = describe_current_exception();

@@ -15,6 +15,12 @@ constexpr Duration kMaxCloseTimeout = std::chrono::seconds(1);
 /// Probes per StreamOptions::timeout and per StreamLimits::idle_timeout.
 constexpr int kProbesPerTimeout = 4;
 
+/// True if a probe that failed with `status` shows the end of the stream. A refusal under load does not.
+bool is_stream_lost(Status status) {
+  return status == Status::kClosed || status == Status::kSessionReset || status == Status::kServerRestarted ||
+         status == Status::kWrongService || status == Status::kUnknownMethod;
+}
+
 Metadata add_stream_header(Metadata metadata, const StreamHeader& header) {
   metadata.set(kStreamMetadataKey, as_text(get_layout_bytes(header)));
   return metadata;
@@ -167,7 +173,7 @@ Task<> StreamSender::send_probe(std::shared_ptr<StreamSender> self) {
   self->is_probe_outstanding_ = false;
   if (const StreamReply* reply = self->parse_reply(result)) {
     self->apply_reply(*reply, result.response());
-  } else if (result.status == Status::kClosed) {
+  } else if (is_stream_lost(result.status)) {
     self->apply_failure(result);
   }
   lock.unlock();
@@ -192,6 +198,7 @@ Task<> StreamSender::run_watchdog(std::shared_ptr<StreamSender> self, Duration i
   const std::stop_token stop_token = self->stop_source_.get_token();
   // Summing intervals keeps a pause of this process from counting as a stall of the server.
   Duration stall_time{};
+  Duration silence_time{};
   std::optional<StreamPosition> awaited_position;
   for (bool is_running = true; is_running;) {
     is_running = co_await sleep_for(self->session_, interval, stop_token);
@@ -199,6 +206,7 @@ Task<> StreamSender::run_watchdog(std::shared_ptr<StreamSender> self, Duration i
     const StreamPosition position = self->window_.get_confirmed_position();
     stall_time = awaited_position == position ? stall_time + interval : Duration::zero();
     awaited_position = self->outstanding_call_count_ > 0 ? std::optional(position) : std::nullopt;
+    silence_time = std::exchange(self->has_new_reply_, false) ? Duration::zero() : silence_time + interval;
     if (!is_running) {
       self->break_stream(Status::kClosed, "the endpoint was destroyed");
     } else if (stall_time >= self->timeout_) {
@@ -206,6 +214,12 @@ Task<> StreamSender::run_watchdog(std::shared_ptr<StreamSender> self, Duration i
       self->break_stream(
           Status::kTimeout,
           fmt::format("message {} was not confirmed within the timeout of {}", position, timeout));
+      is_running = false;
+    } else if (silence_time >= EventLoop::get_current().get_context().options.tuning.give_up_timeout &&
+               !self->session_.get_backend().has_connection()) {
+      // A probe that was still queued when its connection ended waits for the next one, and does not fail.
+      self->break_stream(Status::kSessionReset,
+                         "the connection was lost, and the server was silent for give_up_timeout");
       is_running = false;
     }
     const bool needs_probe = is_running && !std::exchange(self->is_probe_outstanding_, true);
@@ -223,6 +237,7 @@ const StreamReply* StreamSender::parse_reply(const CallResult& result) const {
 
 void StreamSender::apply_reply(const StreamReply& reply, ByteView response) {
   if (phase_ == Phase::kEnded) return;
+  has_new_reply_ = true;
   if (reply.state == StreamState::kNotFound) {
     return break_stream(
         Status::kSessionReset,

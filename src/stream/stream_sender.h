@@ -13,7 +13,7 @@ namespace crpc::detail {
 /// thread. Each coroutine owns the sender through its parameter `self`.
 ///
 /// Calls with messages have no deadline, because a slow handler may hold them for any time. A watchdog
-/// cancels them when the confirmed position stops advancing.
+/// cancels them when the confirmed position stops advancing, or when the session stays without a connection.
 class StreamSender : public std::enable_shared_from_this<StreamSender> {
  public:
   StreamSender(const Session& session, MethodId method, const StreamOptions& options);
@@ -83,6 +83,8 @@ class StreamSender : public std::enable_shared_from_this<StreamSender> {
   std::uint32_t outstanding_call_count_ = 0;
   bool is_advance_posted_ = false;
   bool is_probe_outstanding_ = false;
+  /// Whether the server has replied since the watchdog last ran.
+  bool has_new_reply_ = false;
   std::multimap<StreamPosition, CallCallback> callbacks_;
 };
 

@@ -20,12 +20,12 @@ class VirtualResolver final : public Resolver {
 
   TimePoint get_time() const override { return scheduler_ != nullptr ? scheduler_->get_time() : TimePoint{}; }
 
-  void start_lookup(const std::string& name, Callback callback) override {
-    if (scheduler_ == nullptr) return callback({});
+  void start_lookup(const std::string& name, const Callback& callback) override {
+    if (scheduler_ == nullptr) return callback({}, "the simulation has ended");
     ++lookup_count_;
     scheduler_->schedule_task(add_saturating(get_time(), latency),
-                              [this, addresses = records[name], callback = std::move(callback)] {
-                                callback(addresses);
+                              [this, name, addresses = records[name], callback] {
+                                callback(addresses, addresses.empty() ? name + " has no DNS record" : "");
                                 scheduler_->invalidate_due_times();
                               });
   }

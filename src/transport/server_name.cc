@@ -1,5 +1,6 @@
 #include "crpc/server_name.h"
 
+#include <dlfcn.h>
 #include <fmt/format.h>
 #include <sched.h>
 #include <unistd.h>
@@ -21,29 +22,38 @@ void adopt_process_affinity() {
   if (sched_getaffinity(getpid(), sizeof(cpus), &cpus) == 0) sched_setaffinity(0, sizeof(cpus), &cpus);
 }
 
+/// A resolver thread can outlive every object of the library, so dlclose must not unmap its code. That code
+/// is in libcrpc_c, in a shared object that links the static library, or in the executable, which is never
+/// unmapped.
+void prevent_module_unloading() {
+  static const char kModuleMarker = 0;
+  Dl_info module{};
+  if (dladdr(&kModuleMarker, &module) != 0) dlopen(module.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE);
+}
+
 class SystemResolver final : public detail::Resolver {
  public:
   TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
 
-  void start_lookup(const std::string& name, Callback callback) override {
+  void start_lookup(const std::string& name, const Callback& callback) override {
     try {
       // getaddrinfo cannot be cancelled, so no destructor waits for the thread.
-      detail::start_thread("crpc-resolver", [name, callback] {
-        adopt_process_affinity();
-        callback(look_up_addresses(name));
-      }).detach();
-    } catch (const Error&) {
-      callback({});
+      detail::start_thread("crpc-resolver", [name, callback] { run_lookup(name, callback); }).detach();
+    } catch (const std::exception& error) {
+      callback({}, error.what());
     }
   }
 
  private:
-  static std::vector<Address> look_up_addresses(const std::string& name) {
+  static void run_lookup(const std::string& name, const Callback& callback) {
+    adopt_process_affinity();
+    std::vector<Address> addresses;
     try {
-      return Address::resolve_all(name);
-    } catch (const Error&) {
-      return {};
+      addresses = Address::resolve_all(name);
+    } catch (const std::exception& error) {
+      return callback({}, error.what());
     }
+    callback(std::move(addresses), {});
   }
 };
 
@@ -80,6 +90,7 @@ ServerName ServerName::resolve(std::string_view text) {
   std::vector<Address> addresses = Address::resolve_all(text);
   text = detail::strip_whitespace(text);
   if (detail::is_ip_literal(text)) return addresses.front();
+  prevent_module_unloading();
   return ServerName(std::make_shared<detail::NameState>(
       boost::algorithm::to_lower_copy(std::string(text), std::locale::classic()), std::move(addresses),
       std::make_shared<SystemResolver>()));

@@ -130,6 +130,74 @@ TEST_F(RedirectTest, ApplicationOverridesARedirectWithAnUnchangedList) {
   EXPECT_THAT(run_call(kCustom, "", {.timeout = 1ms}), HasResponse("0"));
 }
 
+TEST_F(RedirectTest, LateRedirectDoesNotOverrideSetAddresses) {
+  const TrackedCall& call = start_deferred_call();
+  name.set_addresses({replicas[2]->get_address()});
+  simulation.run_for(10ms);
+  deferred_calls.front().redirect(replicas[1]->get_address());
+  wait_until([this] { return deferred_calls.size() == 2; });
+  deferred_calls.back().respond(as_bytes("done"));
+  EXPECT_THAT(wait_for_completion(call), HasResponse("done"));
+  move_to_replica(2);
+  EXPECT_EQ(replicas[1]->get_endpoint().get_statistics().datagrams_received, 0U);
+}
+
+TEST_F(RedirectTest, LateRedirectMovesNoOtherSession) {
+  const Session redirected_session = session;
+  move_to_replica(1);
+  open_retrying_session({.max_attempts = 1});
+  start_deferred_call();
+  name.set_addresses({replicas[2]->get_address()});
+  simulation.run_for(10ms);
+  deferred_calls.front().redirect(replicas[1]->get_address());
+  simulation.run_for(10ms);
+  session = redirected_session;
+  move_to_replica(2);
+  EXPECT_EQ(replicas[1]->get_endpoint().get_statistics().handlers_run, 1U);
+}
+
+TEST_F(RedirectTest, LateRedirectDoesNotOverrideThatOfALaterAttempt) {
+  open_retrying_session({.max_attempts = 2});
+  start_deferred_call();
+  move_to_replica(2);
+  deferred_calls.front().redirect(replicas[1]->get_address());
+  simulation.run_for(10ms);
+  move_to_replica(2);
+  EXPECT_EQ(replicas[1]->get_endpoint().get_statistics().datagrams_received, 0U);
+}
+
+TEST_F(RedirectTest, ChangedDnsRecordEndsARedirect) {
+  simulation.set_dns_record("a.test:7400", {replicas[0]->get_address()});
+  session =
+      make_retrying_session(client->get_endpoint().open_session(simulation.resolve_name("a.test:7400")));
+  move_to_replica(1);
+  simulation.set_dns_record("a.test:7400", {replicas[2]->get_address()});
+  simulation.run_for(20s);
+  move_to_replica(2);
+  EXPECT_EQ(replicas[1]->get_endpoint().get_statistics().handlers_run, 1U);
+}
+
+TEST_F(RedirectTest, RedirectWithoutAServiceNameConfirmsNoLaterProcess) {
+  for (const bool is_target_running : {true, false}) {
+    open_retrying_session({.max_attempts = 1}, {.connection_index = is_target_running ? 1U : 0U});
+    if (!is_target_running) replicas[1]->crash();
+    primary_index = 1;
+    EXPECT_EQ(run_call(kCustom, "").status, Status::kRedirected);
+    simulation.run_for(100s);
+    restart_replica(1);
+    move_to_replica(0);
+    EXPECT_EQ(replicas[1]->get_endpoint().get_statistics().handlers_run, 0U);
+  }
+}
+
+TEST_F(RedirectTest, CallAfterAnIdlePeriodFollowsAnEarlierRedirect) {
+  open_retrying_session({.max_attempts = 1});
+  primary_index = 1;
+  EXPECT_EQ(run_call(kCustom, "").status, Status::kRedirected);
+  simulation.run_for(100s);
+  move_to_replica(1);
+}
+
 TEST_F(RedirectTest, UnknownOutcomeIsNotRepeatedOnTheNewPrimary) {
   connect_session();
   drop_filter = [this](const RecordedDatagram& datagram) {

@@ -241,6 +241,23 @@ TEST_F(RetryTest, CompletesAtOnceWhenTheHandlerReportsAnUnknownOutcome) {
   EXPECT_THAT(call.completions, ElementsAre(HasError(Status::kOutcomeUnknown, Execution::kUnknown, "shard")));
 }
 
+TEST_F(RetryTest, CloseEndsEveryBackoffAlthoughCallbacksThrow) {
+  start_retrying({.initial_backoff = 10s, .max_backoff = 10s});
+  int closed_count = 0;
+  for (int count = 0; count < 3; ++count) {
+    session.call(kCustom, ByteView{}, {.timeout = 60s}, [&closed_count](const CallResult& result) {
+      closed_count += result.status == Status::kClosed ? 1 : 0;
+      throw Error("the callback failed");
+    });
+  }
+  simulation.run_for(50ms);
+  session.close();
+  simulation.run_for(1ms);
+  EXPECT_EQ(closed_count, 3);
+  EXPECT_THAT(log_text, HasSubstr("the callback failed"));
+  client->crash();
+}
+
 TEST_F(RetryTest, CancelCloseAndDestructionEndEveryPhase) {
   for (const std::string_view action : {"cancel", "close", "destroy"}) {
     start_retrying({.initial_backoff = 10s, .max_backoff = 10s, .resolution_timeout = 10s});

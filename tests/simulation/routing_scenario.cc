@@ -263,8 +263,7 @@ class RoutingScenario {
       schedule_recovery([this, &client] { dropped_ports_.erase(client.get_address()); });
     } else if (select_fault("resolver", 10)) {
       simulation_.set_dns_latency(random_.draw_duration(100us, 2s));
-      if (has_service_names_ && random_.draw_event(0.3))
-        simulation_.set_dns_record(get_host_name(replica.shard), {});
+      if (random_.draw_event(0.3)) simulation_.set_dns_record(get_host_name(replica.shard), {});
     }
   }
 

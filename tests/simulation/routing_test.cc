@@ -11,6 +11,10 @@ TEST(RoutingSimulationTest, InvariantsHold) {
         << "replay with: crpc-simulate --routing --trace --seed " << seed;
 }
 
+TEST(RoutingSimulationTest, OldProbeAnswerDoesNotOverrideALaterList) {
+  EXPECT_EQ(run_routing_seed(930031324).violation, "");
+}
+
 TEST(RoutingSimulationTest, SeedsReachEveryOutcomeAndReplay) {
   EventCounts totals;
   for (std::uint64_t seed = 1; seed <= 30; ++seed) {

@@ -67,6 +67,36 @@ class StreamTest : public ::testing::Test {
   testing::Node& client = simulation.add_client({.log = discard_log});
 };
 
+TEST_F(StreamTest, IdleStreamEndsWithItsConnection) {
+  // Other calls make the connection silent first, so that the stream's probe is never transmitted.
+  for (const bool has_other_call : {false, true}) {
+    testing::Node& server = add_server();
+    const Session session = client.open_session(server);
+    const StreamWriter writer = sync_wait(open_stream(session, kStream));
+    server.crash();
+    if (has_other_call) session.call(kStream + 1, ByteView{}, {}, [](const CallResult& /*result*/) {});
+    simulation.run_for(29s);
+    EXPECT_TRUE(writer.is_open());
+    simulation.run_for(5s);
+    EXPECT_TRUE(writer.get_progress().is_ended) << has_other_call;
+    EXPECT_EQ(writer.get_progress().status, Status::kSessionReset);
+  }
+}
+
+TEST_F(StreamTest, IdleStreamEndsWhenAnotherProgramHasItsAddress) {
+  bool is_first_start = true;
+  testing::Node& server = simulation.add_service([&](Server& started_server, Client&) {
+    if (std::exchange(is_first_start, false))
+      register_stream(started_server, kStream, [this](ServerCall& call) { return accept_stream(call); });
+    return nullptr;
+  });
+  const StreamWriter writer = open_writer(server);
+  server.restart();
+  simulation.run_for(3s);
+  EXPECT_TRUE(writer.get_progress().is_ended);
+  EXPECT_EQ(writer.get_progress().status, Status::kServerRestarted);
+}
+
 TEST_F(StreamTest, MessagesOfAnySizeArriveInOrderUnderLoss) {
   simulation.set_default_link({.faults = {.loss = 0.05, .duplicate = 0.02, .reorder = 0.1}});
   const StreamWriter writer = open_writer(add_server(), {.window_bytes = 1 << 20});

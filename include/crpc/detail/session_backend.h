@@ -19,6 +19,12 @@ struct Submission {
   TimePoint submit_time{};          ///< The start of the timeout. The default is the current time.
 };
 
+/// Orders a redirect, by the start of the attempt that it answers, against other choices of a server.
+struct AttemptStart {
+  TimePoint time{};
+  std::uint64_t name_change_count = 0;  ///< From NameState::get_change_count.
+};
+
 /// The implementation behind Session: an endpoint's own session, or a Client's proxy for one.
 class SessionBackend {
  public:
@@ -40,9 +46,15 @@ class SessionBackend {
     return nullptr;
   }
   /// Returns a second session to the same name, on the same thread, whose untransmitted calls now go to
-  /// `address`. It is always the same one, and closes with this session. Returns null if this session must
+  /// `address`, unless a change of the name or the redirect of another attempt is later than `attempt_start`.
+  /// It is always the same one, and closes with this session. Returns null if this session must
   /// stay with its server. Requires a continuation of a session that has had an answer.
-  virtual std::shared_ptr<SessionBackend> follow_redirect(const Address& /*address*/) { return nullptr; }
+  virtual std::shared_ptr<SessionBackend> follow_redirect(const Address& /*address*/,
+                                                          const AttemptStart& /*attempt_start*/) {
+    return nullptr;
+  }
+  /// False while no server has accepted a connection of this session. Requires the endpoint's thread.
+  virtual bool has_connection() const = 0;
   /// Runs `task` where it may use this session: at once if the calling thread may, or else in a later poll
   /// unless the endpoint is destroyed first. Thread-safe.
   virtual void dispatch_task(const std::function<void()>& task) { task(); }

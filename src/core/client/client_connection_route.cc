@@ -22,7 +22,7 @@ constexpr Duration kMinTrialDuration = std::chrono::milliseconds(20);
 }  // namespace
 
 void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
-  if (peer_.queued_count == 0) return set_state(State::kClosed);
+  if (peer_.queued_count == 0 && !peer_.routes.is_redirect_expiring()) return set_state(State::kClosed);
   if (receive_horizon < handshake_.get_hello_time()) return;
   const Route& route = handshake_.get_route();
   if (peer_.routes.get_route() != route) return set_state(State::kClosed);
@@ -31,8 +31,8 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
   } else {
     // A closed port is normal during a restart, so it hastens the search only if there is another address.
     const bool is_definite =
-        handshake_.has_wrong_service() || (context_.path_errors.find_cause(route.address, now) &&
-                                           peer_.routes.get_name().get_addresses().size() > 1);
+        handshake_.has_refusal() || (context_.path_errors.find_cause(route.address, now) &&
+                                     peer_.routes.get_name().get_addresses().size() > 1);
     if (report_route_failure(is_definite, now)) return set_state(State::kClosed);
   }
 
@@ -52,7 +52,7 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
 
 void ClientConnection::handle_wrong_service(bool fails_calls, TimePoint now) {
   const CallError error{Status::kWrongService, {}, &peer_.verifier.get_mismatch_message()};
-  handshake_.record_wrong_service(error);
+  handshake_.record_refusal(error);
   if (!fails_calls) return;
   if (!report_route_failure(true, now)) queues_.fail_queued_calls(peer_, error);
   set_state(State::kClosed);

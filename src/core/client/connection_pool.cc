@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <boost/container/static_vector.hpp>
 
 #include "core/service_field.h"
@@ -13,6 +14,31 @@ namespace {
 constexpr Duration kLingerDuration = std::chrono::seconds(1);
 /// A send takes several microseconds, during which answers and new calls wait.
 constexpr std::size_t kMaxConnectionsPerPoll = 4;
+
+/// True if `server` has a lookup of its own, which lacks the address that `routes` uses.
+bool contradicts_route(const ServerName& server, const RouteSelector& routes) {
+  if (!routes.has_host_name() || NameState::find_state(server) == NameState::find_state(routes.get_name()))
+    return false;
+  const std::vector<Address> addresses = server.get_addresses();
+  return std::find(addresses.begin(), addresses.end(), routes.get_route().address) == addresses.end();
+}
+
+/// Makes the sessions that are pinned to a server other than `incarnation` fail even if that server returns.
+void invalidate_pinned_sessions(const Peer& peer, std::uint64_t incarnation) {
+  for (const auto& session : peer.sessions) {
+    if (session && session->pinned_incarnation != 0 && session->pinned_incarnation != incarnation)
+      session->pinned_incarnation = kLostIncarnation;
+  }
+}
+
+/// True if `notice` reports a drain, and the calls of `connection` are to wait for the search for another
+/// server.
+bool awaits_other_server(ClientConnection& connection, const Notice& notice) {
+  return notice.reason == NoticeReason::kDraining && connection.is_awaiting_answer() &&
+         !connection.is_parallel() &&
+         connection.get_handshake().get_silence_duration() < ServerVerifier::kGracePeriod &&
+         connection.get_peer().routes.has_other_address();
+}
 
 }  // namespace
 
@@ -26,7 +52,13 @@ Peer& ConnectionPool::find_or_create_peer(const ServerName& server, const std::s
                                           std::uint32_t connection_index, bool follows_redirects) {
   const std::string key = fmt::format("{}={}#{}{}", server.to_string(), service_name, connection_index,
                                       follows_redirects ? ">" : "");
-  if (const auto entry = peers_.find(key); entry != peers_.end()) return entry->second;
+  if (const auto entry = peers_.find(key); entry != peers_.end()) {
+    Peer& existing_peer = entry->second;
+    if (follows_redirects || !contradicts_route(server, existing_peer.routes)) return existing_peer;
+    // Either lookup may be the outdated one. Each peer learns that from its own next lookup.
+    existing_peer.routes.get_name().start_refresh();
+    detach_peer(existing_peer);
+  }
   const std::uint64_t id = ++last_peer_id_;
   // The subscription comes first, so that no change follows the selector's copy of the addresses unnoticed.
   std::shared_ptr<const NameState::Listener> listener;
@@ -180,7 +212,7 @@ ServerVerifier::Verdict ConnectionPool::verify_server(ClientConnection& connecti
     return connection.verify_parallel_server(incarnation) ? ServerVerifier::Verdict::kAccepted
                                                           : ServerVerifier::Verdict::kIgnored;
   }
-  const bool is_redirect_target = peer.routes.record_server(incarnation);
+  const bool is_redirect_target = peer.routes.record_server(incarnation, now);
   connection.follow_route_change();
   if (peer.connection != &connection) return ServerVerifier::Verdict::kIgnored;
   const ServerVerifier::Verdict verdict =
@@ -198,12 +230,19 @@ void ConnectionPool::accept_welcome(ClientConnection& connection, const Received
                                     TimePoint now) {
   const ServerVerifier::Verdict verdict =
       verify_server(connection, received.welcome.incarnation, received.service_name, now);
-  if (verdict == ServerVerifier::Verdict::kAwaitingLookup) connection.get_handshake().hold_welcome(received);
+  Peer& peer = connection.get_peer();
+  if (verdict == ServerVerifier::Verdict::kAwaitingLookup) {
+    connection.get_handshake().hold_welcome(received, peer.verifier.get_lookup_failure_message());
+    // A failing lookup is repeated only while calls wait for it.
+    if (peer.queued_count == 0) connection.start_retirement();
+  }
   if (verdict == ServerVerifier::Verdict::kAccepted)
     connection.handle_welcome(received.welcome, received.source, received.arrival_time);
-  if (const Channel* channel = connection.get_channel())
+  if (const Channel* channel = connection.get_channel()) {
     local_ids_[channel->peer_connection_id] = connection.get_id();
-  arm_peer_timer(connection.get_peer(), now);
+    invalidate_pinned_sessions(peer, received.welcome.incarnation);
+  }
+  arm_peer_timer(peer, now);
 }
 
 void ConnectionPool::handle_welcome(ByteView datagram, const Address& source, TimePoint arrival_time,
@@ -244,7 +283,10 @@ void ConnectionPool::handle_notice(ByteView datagram, const Address& source, Tim
   ClientConnection* connection =
       notice != nullptr ? find_connection(notice->handshake.client_connection_id) : nullptr;
   if (connection == nullptr) return;
-  if (notice->reason != NoticeReason::kWrongService) {
+  if (awaits_other_server(*connection, *notice) &&
+      connection->get_handshake().verify_answer(*notice, source)) {
+    connection->get_handshake().record_refusal(kServerIsDraining);
+  } else if (notice->reason != NoticeReason::kWrongService) {
     connection->handle_notice(*notice, source, now);
   } else if (connection->is_awaiting_answer() && connection->get_handshake().verify_answer(*notice, source)) {
     verify_server(*connection, notice->incarnation, service_name, now);
@@ -257,7 +299,7 @@ void ConnectionPool::handle_notice(ByteView datagram, const Address& source, Tim
 void ConnectionPool::arm_peer_timer(Peer& peer, TimePoint now) {
   TimePoint time = peer.routes.compute_timer_time(now);
   if (peer.connection != nullptr && peer.connection->get_handshake().has_held_welcome())
-    time = std::min(time, peer.verifier.get_lookup_deadline());
+    time = std::min(time, peer.verifier.get_recheck_time());
   if (time < peer.timer_time) peer_timers_.move_timer(peer.id, peer.timer_time, time);
 }
 
@@ -272,9 +314,17 @@ void ConnectionPool::update_route(Peer& peer, TimePoint now) {
   if (connection != nullptr) update_connection(*connection, now);
 }
 
-void ConnectionPool::apply_redirect(Peer& peer, const Address& address, TimePoint now) {
-  peer.routes.apply_redirect(address);
+void ConnectionPool::apply_redirect(Peer& peer, const Address& address, const AttemptStart& attempt_start,
+                                    TimePoint now) {
+  peer.routes.apply_redirect(address, attempt_start, !peer.verifier.get_service_name().empty(), now);
   update_route(peer, now);
+  if (!peer.routes.is_redirect_expiring()) return;
+  // The next call may come after the expiry, so the process at `address` is identified now.
+  if (peer.connection == nullptr) {
+    update_connection(connections_.create_object(context_, queues_, peer), now);
+  } else if (peer.connection->get_channel() != nullptr) {
+    peer.routes.record_server(peer.connection->describe_connection(now).server_incarnation, now);
+  }
 }
 
 void ConnectionPool::run_peer_timers(TimePoint now) {
@@ -332,13 +382,20 @@ bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now,
     due_connections.push_back(connection);
   }
   if (ClientConnection* connection = scheduler_.take_due_backlog(now)) due_connections.push_back(connection);
+  // After a callback has replaced the addresses of a name, no call may leave until the next poll has moved
+  // it.
+  bool has_changed_name = false;
+  const auto finish_callbacks_and_check_names = [&] {
+    finish_callbacks();
+    has_changed_name = peer_timers_.has_changed_peers();
+  };
   for (ClientConnection* connection : due_connections) {
     if (connection != due_connections.front()) now = context_.clock->get_time();
-    if (connection->expire_calls(now)) finish_callbacks();
-    connection->poll_transmit(receive_horizon, now);
+    if (connection->expire_calls(now)) finish_callbacks_and_check_names();
+    if (!has_changed_name) connection->poll_transmit(receive_horizon, now);
     const bool is_closed = connection->get_state() == ClientConnection::State::kClosed;
     update_connection(*connection, now);
-    if (is_closed) finish_callbacks();
+    if (is_closed) finish_callbacks_and_check_names();
   }
 
   // A deadline must not wait for its connection's turn.
@@ -350,9 +407,10 @@ bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now,
     const bool has_expired_calls = connection->expire_calls(now);
     update_connection(*connection, now);
     if (!has_expired_calls) continue;
-    finish_callbacks();
+    finish_callbacks_and_check_names();
     now = context_.clock->get_time();
   }
+  if (has_changed_name) return true;
 
   for (std::size_t count = 0; count < kMaxConnectionsPerPoll; ++count) {
     ClientConnection* connection = scheduler_.take_pulling_connection();

@@ -49,8 +49,9 @@ class ConnectionPool {
 
   /// Applies CallExchange::abandon_calls to every connection of `peer`.
   void abandon_calls(Peer& peer, const CallExchange::CallSelector& select_call, TimePoint now);
-  /// Sends the untransmitted calls of `peer` to `address`. Not for use inside a callback.
-  void apply_redirect(Peer& peer, const Address& address, TimePoint now);
+  /// Sends the untransmitted calls of `peer` to `address`; see RouteSelector::apply_redirect. Not for use
+  /// inside a callback.
+  void apply_redirect(Peer& peer, const Address& address, const AttemptStart& attempt_start, TimePoint now);
   /// Retires the connections that do not use the first key of the ring.
   void handle_key_change(TimePoint now);
   /// Closes every connection and fails every call.

@@ -124,7 +124,7 @@ std::optional<CallError> Handshake::handle_notice(const Notice& notice) {
       unanswered_count_ = 0;
       return std::nullopt;
     case NoticeReason::kDraining:
-      return CallError{Status::kServerDraining, {"the server is draining"}};
+      return kServerIsDraining;
     case NoticeReason::kConnectionLimit:
       return CallError{Status::kServerOverloaded,
                        {"the server refused the connection: max_connections is {limit}", 0, notice.value}};
@@ -167,12 +167,20 @@ Duration Handshake::estimate_rtt(TimePoint arrival_time) const {
 
 CallError Handshake::explain_timeout(std::uint64_t timeout_us) const {
   if (held_welcome_) {
+    if (!lookup_failure_message_->empty()) return {Status::kTimeout, {}, lookup_failure_message_};
     return {Status::kTimeout,
             {"a new server answered, but the lookup that verifies its address did not end within the timeout "
              "of {value} us; check the resolver",
              timeout_us}};
   }
-  if (wrong_service_error_) return *wrong_service_error_;
+  if (refusal_error_) return *refusal_error_;
+  if (!context_.source_ports.can_receive_answers(route_)) {
+    return {
+        Status::kTimeout,
+        {"this thread could not open a socket for its outgoing calls within the timeout of {value} us; check "
+         "the descriptor limit (RLIMIT_NOFILE) and the free ports of this process",
+         timeout_us}};
+  }
   if (authentication_hint_ != nullptr) return {Status::kAuthenticationFailed, {authentication_hint_}};
   if (has_answer_from_other_server_) {
     return {Status::kTimeout,

@@ -12,6 +12,7 @@ namespace crpc::detail {
 struct Peer;
 
 inline constexpr CallError kServerRestarted{Status::kServerRestarted, {"the server restarted"}};
+inline constexpr CallError kServerIsDraining{Status::kServerDraining, {"the server is draining"}};
 
 /// `answer` is a Welcome or a Notice. Any server of the cluster can sign an answer to a HELLO that was
 /// misrouted to it. A server behind NAT does not own the dialled address, but its answers are translated
@@ -64,15 +65,17 @@ class Handshake {
   /// Returns the channel that `welcome` establishes, or nothing if its limits are invalid.
   std::optional<Channel> open_channel(const Welcome& welcome) const;
 
-  /// No HELLO is due while a WELCOME awaits the lookup of its server's name.
-  void hold_welcome(const ReceivedWelcome& received) {
+  /// No HELLO is due while a WELCOME awaits the lookup of its server's name. `failure_message` belongs to the
+  /// peer, and explains later timeouts unless it is empty.
+  void hold_welcome(const ReceivedWelcome& received, const std::string& failure_message) {
     held_welcome_ = std::make_unique<ReceivedWelcome>(received);
+    lookup_failure_message_ = &failure_message;
   }
   bool has_held_welcome() const { return held_welcome_ != nullptr; }
   std::unique_ptr<ReceivedWelcome> take_held_welcome() { return std::move(held_welcome_); }
-  /// Records that the server is another service. `error` explains later timeouts.
-  void record_wrong_service(const CallError& error) { wrong_service_error_ = error; }
-  bool has_wrong_service() const { return wrong_service_error_.has_value(); }
+  /// Records that the server is another service or is draining. `error` explains later timeouts.
+  void record_refusal(const CallError& error) { refusal_error_ = error; }
+  bool has_refusal() const { return refusal_error_.has_value(); }
 
   /// Returns an estimate of the round-trip time, given the arrival of WELCOME.
   Duration estimate_rtt(TimePoint arrival_time) const;
@@ -96,7 +99,8 @@ class Handshake {
   /// From an unauthenticated notice, so it only explains a timeout and never causes a failure.
   const char* authentication_hint_ = nullptr;
   std::unique_ptr<ReceivedWelcome> held_welcome_;
-  std::optional<CallError> wrong_service_error_;
+  const std::string* lookup_failure_message_ = nullptr;
+  std::optional<CallError> refusal_error_;
   TimePoint last_hello_time_;
   TimePoint hello_time_;
   Duration silence_duration_{};

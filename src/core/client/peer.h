@@ -19,6 +19,8 @@ class ClientConnection;
 struct Peer;
 
 inline constexpr std::uint32_t kDefaultSharedCreditCount = 1024;
+/// Equals the incarnation of no server, except with a probability of 2^-64.
+inline constexpr std::uint64_t kLostIncarnation = ~std::uint64_t{0};
 
 using ReadyHook =
     boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
@@ -90,7 +92,7 @@ struct alignas(64) ClientSession : SessionBackend {
   CallList large_queue;
   std::uint32_t large_request_count = 0;
   std::uint32_t used_shared_credit_count = 0;
-  /// Zero until a pinned session transmits a call.
+  /// Zero until a pinned session transmits a call, and kLostIncarnation once its peer has met another server.
   std::uint64_t pinned_incarnation = 0;
   /// Set before the session is opened. Such sessions have peers of their own, so a redirect moves no other.
   bool follows_redirects = false;

@@ -53,7 +53,8 @@ class PeerTimers {
     return first_time_ <= now ? std::optional(timers_.begin()->second) : std::nullopt;
   }
 
-  TimePoint get_next_wake_time() const { return mailbox_->has_peer_ids ? TimePoint{} : first_time_; }
+  bool has_changed_peers() const { return mailbox_->has_peer_ids; }
+  TimePoint get_next_wake_time() const { return has_changed_peers() ? TimePoint{} : first_time_; }
 
  private:
   struct Mailbox {

@@ -1,5 +1,7 @@
 #include "core/path/name_state.h"
 
+#include <algorithm>
+
 namespace crpc::detail {
 
 std::vector<Address> NameState::get_addresses() const {
@@ -8,9 +10,14 @@ std::vector<Address> NameState::get_addresses() const {
 }
 
 void NameState::set_addresses(std::vector<Address> addresses) {
-  Lock lock(mutex_);
+  const Lock lock(mutex_);
   addresses_ = std::move(addresses);
-  notify_listeners(lock);
+  notify_listeners(true);
+}
+
+bool NameState::has_changed_since(std::uint64_t earlier_count) const {
+  const Lock lock(mutex_);
+  return change_number_ > earlier_count;
 }
 
 void NameState::add_listener(const std::shared_ptr<const Listener>& listener) {
@@ -23,47 +30,72 @@ void NameState::add_listener(const std::shared_ptr<const Listener>& listener) {
 void NameState::start_refresh(Duration min_interval) {
   if (!resolver_) return;
   Lock lock(mutex_);
-  if (!is_lookup_running() && resolver_->get_time() >= lookup_end_time_ + min_interval) start_lookup(lock);
+  if (resolver_->get_time() >= lookup_time_ + min_interval && can_start_lookup()) start_lookup(lock);
 }
 
 std::uint64_t NameState::request_lookup() {
   if (!resolver_) return 0;
   Lock lock(mutex_);
-  const std::uint64_t lookup_number = requested_count_ = ended_count_ + (is_lookup_running() ? 2 : 1);
-  if (!is_lookup_running()) start_lookup(lock);
+  const std::uint64_t lookup_number = requested_number_ = started_number_ + 1;
+  if (can_start_lookup()) start_lookup(lock);
   return lookup_number;
 }
 
-bool NameState::has_lookup_ended(std::uint64_t lookup_number) const {
+NameState::LookupStatus NameState::get_lookup_status(std::uint64_t min_lookup_number) const {
   const Lock lock(mutex_);
-  return ended_count_ >= lookup_number;
+  if (ended_number_ < min_lookup_number) return {};
+  if (succeeded_number_ < min_lookup_number) return {.has_ended = true, .error_message = error_message_};
+  return {.has_ended = true, .has_succeeded = true};
+}
+
+bool NameState::can_start_lookup() {
+  if (lookup_process_.is_inherited()) {
+    lookup_process_ = ForkDetector();
+    running_count_ = 0;
+  }
+  if (running_count_ == 0) return true;
+  return running_count_ < kMaxRunningLookups &&
+         (ended_number_ == started_number_ || resolver_->get_time() >= lookup_time_ + kSlowLookupDuration);
 }
 
 void NameState::start_lookup(Lock& lock) {
-  lookup_process_.emplace();
+  const Resolver::Callback callback = [self = shared_from_this(), number = started_number_ + 1](
+                                          std::vector<Address> addresses, std::string error_message) {
+    self->finish_lookup(number, std::move(addresses), std::move(error_message));
+  };
+  ++started_number_;
+  ++running_count_;
+  lookup_time_ = resolver_->get_time();
   lock.unlock();
-  resolver_->start_lookup(text_, [self = shared_from_this()](std::vector<Address> addresses) {
-    self->finish_lookup(std::move(addresses));
-  });
+  resolver_->start_lookup(text_, callback);
 }
 
-void NameState::finish_lookup(std::vector<Address> addresses) {
+void NameState::finish_lookup(std::uint64_t lookup_number, std::vector<Address> addresses,
+                              std::string error_message) {
   Lock lock(mutex_);
-  if (!addresses.empty()) addresses_ = std::move(addresses);
-  lookup_process_.reset();
-  lookup_end_time_ = resolver_->get_time();
-  ++ended_count_;
-  notify_listeners(lock);
-  lock.lock();
-  if (requested_count_ > ended_count_ && !is_lookup_running()) start_lookup(lock);
+  --running_count_;
+  bool has_changed = false;
+  if (!addresses.empty() && lookup_number > succeeded_number_) {
+    succeeded_number_ = lookup_number;
+    has_changed =
+        !std::is_permutation(addresses.begin(), addresses.end(), addresses_.begin(), addresses_.end());
+    addresses_ = std::move(addresses);
+  }
+  if (lookup_number > ended_number_) {
+    ended_number_ = lookup_number;
+    error_message_ = std::move(error_message);
+  }
+  if (lookup_number == started_number_) lookup_time_ = resolver_->get_time();
+  notify_listeners(has_changed);
+  if (requested_number_ > started_number_ && can_start_lookup()) start_lookup(lock);
 }
 
-void NameState::notify_listeners(Lock& lock) {
-  const std::vector listeners = listeners_;
-  lock.unlock();
-  for (const auto& entry : listeners) {
+void NameState::notify_listeners(bool has_changed) {
+  for (const auto& entry : listeners_) {
     if (const auto listener = entry.lock()) (*listener)();
   }
+  // This comes last, so that a call which starts after the new count cannot go to the old addresses.
+  if (has_changed) change_number_ = ++change_count;
 }
 
 }  // namespace crpc::detail

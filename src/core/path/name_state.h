@@ -1,10 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,34 +17,53 @@ namespace crpc::detail {
 /// The source of a host name's addresses: the system's resolver, or a simulated one.
 class Resolver {
  public:
-  /// Receives no address if the lookup failed.
-  using Callback = std::function<void(std::vector<Address>)>;
+  /// Receives no address, and the cause, if the lookup failed.
+  using Callback = std::function<void(std::vector<Address> addresses, std::string error_message)>;
 
   virtual ~Resolver() = default;
   virtual TimePoint get_time() const = 0;
   /// Does not block. `callback` runs once, on any thread.
-  virtual void start_lookup(const std::string& name, Callback callback) = 0;
+  virtual void start_lookup(const std::string& name, const Callback& callback) = 0;
 };
 
 /// What the copies of a ServerName share. Thread-safe.
 class NameState : public std::enable_shared_from_this<NameState> {
  public:
-  /// Runs on any thread after each lookup and each replacement of the addresses. It must not block.
+  /// Runs on any thread after each lookup and each replacement of the addresses. It must not block or use the
+  /// name.
   using Listener = std::function<void()>;
 
   /// Bounds the load on the resolver, however many endpoints share the name.
   static constexpr Duration kMinRefreshInterval = std::chrono::milliseconds(200);
+  /// A lookup that has run for this long no longer delays the next one.
+  static constexpr Duration kSlowLookupDuration = std::chrono::seconds(1);
+  /// Each holds a thread of the system's resolver.
+  static constexpr std::uint32_t kMaxRunningLookups = 4;
+
+  /// The outcome of the lookups from a given number on.
+  struct LookupStatus {
+    bool has_ended = false;
+    bool has_succeeded = false;
+    /// The cause of the latest failure, if one has ended and none has succeeded.
+    std::string error_message{};
+  };
 
   /// `resolver` is null unless `text` has a host name, whose lookup has just returned `addresses`.
   NameState(std::string text, std::vector<Address> addresses, std::shared_ptr<Resolver> resolver)
       : text_(std::move(text)),
         resolver_(std::move(resolver)),
         addresses_(std::move(addresses)),
-        lookup_end_time_(resolver_ ? resolver_->get_time() : TimePoint{}) {}
+        lookup_time_(resolver_ ? resolver_->get_time() : TimePoint{}) {}
 
   static ServerName make_name(std::shared_ptr<NameState> state) { return ServerName(std::move(state)); }
   /// Returns null for a single, fixed address.
   static NameState* find_state(const ServerName& name) { return name.state_.get(); }
+
+  /// Counts the changes of all names of the process: each set_addresses, and each lookup that returns another
+  /// set of addresses.
+  static std::uint64_t get_change_count() { return change_count; }
+  /// True if this name has changed since get_change_count returned `earlier_count`.
+  bool has_changed_since(std::uint64_t earlier_count) const;
 
   const std::string& get_text() const { return text_; }
   bool has_resolver() const { return resolver_ != nullptr; }
@@ -53,22 +72,25 @@ class NameState : public std::enable_shared_from_this<NameState> {
   /// The subscription ends with the lifetime of `listener`.
   void add_listener(const std::shared_ptr<const Listener>& listener);
 
-  /// Starts a lookup, unless one is running or the latest ended less than `min_interval` ago.
+  /// Starts a lookup, unless the latest started or ended less than `min_interval` ago, or is running and not
+  /// slow.
   void start_refresh(Duration min_interval);
   /// Returns the number of a lookup that starts after this call, and as soon as possible.
   std::uint64_t request_lookup();
-  /// A lookup that fails also ends, and leaves the addresses unchanged.
-  bool has_lookup_ended(std::uint64_t lookup_number) const;
+  /// A lookup that fails, or that a later one has overtaken, leaves the addresses unchanged.
+  LookupStatus get_lookup_status(std::uint64_t min_lookup_number) const;
 
  private:
   using Lock = std::unique_lock<std::mutex>;
 
-  /// A lookup that was running at a fork never ends in the child.
-  bool is_lookup_running() const { return lookup_process_ && !lookup_process_->is_inherited(); }
-  /// These two unlock `lock`.
+  /// These two need `mutex_`.
+  bool can_start_lookup();
+  void notify_listeners(bool has_changed);
+  /// Unlocks `lock`.
   void start_lookup(Lock& lock);
-  void notify_listeners(Lock& lock);
-  void finish_lookup(std::vector<Address> addresses);
+  void finish_lookup(std::uint64_t lookup_number, std::vector<Address> addresses, std::string error_message);
+
+  static inline std::atomic<std::uint64_t> change_count = 0;
 
   const std::string text_;
   const std::shared_ptr<Resolver> resolver_;
@@ -76,11 +98,20 @@ class NameState : public std::enable_shared_from_this<NameState> {
   mutable std::mutex mutex_;
   std::vector<Address> addresses_;
   std::vector<std::weak_ptr<const Listener>> listeners_;
-  /// Set while lookup number `ended_count_ + 1` runs.
-  std::optional<ForkDetector> lookup_process_;
-  std::uint64_t ended_count_ = 0;
-  std::uint64_t requested_count_ = 0;
-  TimePoint lookup_end_time_;
+  /// The value of `change_count` after the latest change of `addresses_`.
+  std::uint64_t change_number_ = 0;
+  /// The process of the lookups in `running_count_`. They never end in a child.
+  ForkDetector lookup_process_;
+  std::uint32_t running_count_ = 0;
+  /// Lookups are numbered from 1 in the order of their starts. These are the highest numbers of each kind.
+  std::uint64_t requested_number_ = 0;
+  std::uint64_t started_number_ = 0;
+  std::uint64_t ended_number_ = 0;
+  std::uint64_t succeeded_number_ = 0;
+  /// Of lookup `ended_number_`.
+  std::string error_message_;
+  /// The end of lookup `started_number_`, or its start while it runs.
+  TimePoint lookup_time_;
 };
 
 }  // namespace crpc::detail

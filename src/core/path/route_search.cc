@@ -58,6 +58,14 @@ std::span<const RouteProbe> RouteSearch::start_round(const Route& first_route, s
   return probes_;
 }
 
+void RouteSearch::discard_unlisted_probes(const Address& current_address,
+                                          const std::vector<Address>& addresses) {
+  std::erase_if(probes_, [&](const RouteProbe& probe) {
+    return probe.route.address != current_address &&
+           std::find(addresses.begin(), addresses.end(), probe.route.address) == addresses.end();
+  });
+}
+
 const RouteProbe* RouteSearch::find_best_answer(std::uint64_t preferred_incarnation) const {
   const RouteProbe* first_answer = nullptr;
   for (const RouteProbe& probe : probes_) {

@@ -50,6 +50,8 @@ class RouteSearch {
                                           TimePoint now);
   /// Returns the probe of the current round with `nonce`, or null.
   RouteProbe* find_probe(const ProbeNonce& nonce) { return detail::find_probe(probes_, nonce); }
+  /// Forgets the probes, and their answers, whose address is neither `current_address` nor in `addresses`.
+  void discard_unlisted_probes(const Address& current_address, const std::vector<Address>& addresses);
   /// Returns the answered probe of the highest rank, or null. Only the server with `preferred_incarnation`
   /// can resolve the calls that it holds, so its answers outrank all others.
   const RouteProbe* find_best_answer(std::uint64_t preferred_incarnation) const;

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "core/path/route_search.h"
+#include "crpc/detail/session_backend.h"
 #include "crpc/server_name.h"
 
 namespace crpc::detail {
@@ -15,11 +16,14 @@ namespace crpc::detail {
 /// name. While the route is not to the first address of a list, run_timer drives a search among the earlier
 /// ones. The addresses of a host name have no order of preference, because DNS servers rotate them.
 ///
-/// A redirect overrides the name for as long as the first process that answers at its address does.
+/// A redirect overrides the name for as long as the first process that answers at its address does, and the
+/// name does not change.
 class RouteSelector {
  public:
   /// The mean time between the lookups of a peer that has been used, and the longest in an outage.
   static constexpr Duration kRefreshInterval = std::chrono::seconds(10);
+  /// Without a service name, a redirect vouches only for a process that answers within this time.
+  static constexpr Duration kRedirectTimeout = std::chrono::seconds(1);
 
   /// `ports` and `entropy` outlive the selector.
   RouteSelector(ServerName name, SourcePortPool& ports, const EntropySource& entropy);
@@ -30,6 +34,12 @@ class RouteSelector {
   std::uint64_t get_incarnation() const { return incarnation_; }
   bool is_searching() const { return failure_search_ != nullptr; }
   bool has_host_name() const;
+  /// True if the name has an address other than that of the route.
+  bool has_other_address() const;
+  /// True if the route is that of a redirect which expires unless a server answers there.
+  bool is_redirect_expiring() const {
+    return redirect_incarnation_ == 0U && redirect_expiry_time_ != TimePoint::max();
+  }
   /// True if the application's latest list has the route's address as its first.
   bool is_chosen_by_application() const { return has_replaced_list_ && route_.address == first_address_; }
   /// True if `incarnation` has answered the search on the current route. A connection that stays silent
@@ -38,10 +48,12 @@ class RouteSelector {
 
   /// Changes to `route`, on which `incarnation` has answered unless it is zero.
   void change_route(Route route, std::uint64_t incarnation);
-  void apply_redirect(const Address& address);
+  /// Does nothing if the name has changed since `attempt_start`, or if a later attempt was redirected.
+  void apply_redirect(const Address& address, const AttemptStart& attempt_start, bool has_service_name,
+                      TimePoint now);
   /// Records that `incarnation` answered a handshake on the route. Returns whether a redirect vouches for it.
   /// If it has replaced the redirect's server, the route may change.
-  bool record_server(std::uint64_t incarnation);
+  bool record_server(std::uint64_t incarnation, TimePoint now);
 
   /// Records that the current route served a connection, which ends the search.
   void record_progress() { failure_search_.reset(); }
@@ -53,7 +65,7 @@ class RouteSelector {
   /// Resolves a host name again, at intervals that grow while the route fails.
   void refresh_name(TimePoint now) const;
   /// Call it after a lookup or a replacement of the list. Changes to the first address of the name if the
-  /// current one is gone, or if a list has a new first one. A replacement also ends a redirect.
+  /// current one is gone, or if a list has a new first one. Any change of the name also ends a redirect.
   void apply_addresses();
 
   /// Returns the time of the next run_timer, or TimePoint::max() if there is nothing to do.
@@ -69,6 +81,9 @@ class RouteSelector {
     return has_host_name() || redirect_incarnation_ || route_.address == first_address_;
   }
   void leave_unlisted_address(const std::vector<Address>& addresses);
+  void end_redirect();
+  void end_expired_redirect(TimePoint now);
+  bool has_name_changed_since(const AttemptStart& attempt_start) const;
 
   std::unique_ptr<RouteSearch> failure_search_;
   std::unique_ptr<RouteSearch> return_search_;
@@ -81,6 +96,9 @@ class RouteSelector {
   std::uint64_t incarnation_ = 0;
   /// Set while the route is that of a redirect. It is zero until a server has answered there.
   std::optional<std::uint64_t> redirect_incarnation_;
+  /// These two are of the latest redirect that was applied.
+  AttemptStart redirect_attempt_start_;
+  TimePoint redirect_expiry_time_;
   bool has_replaced_list_ = false;
 };
 

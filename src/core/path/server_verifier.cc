@@ -8,6 +8,32 @@
 #include "core/path/name_state.h"
 
 namespace crpc::detail {
+namespace {
+
+/// While calls wait for a lookup that keeps failing, it is repeated at least this often.
+constexpr Duration kMaxRetryInterval = std::chrono::milliseconds(800);
+
+}  // namespace
+
+bool ServerVerifier::check_lookup(NameState& state, const Address& address, TimePoint now) {
+  const NameState::LookupStatus lookup = state.get_lookup_status(lookup_number_);
+  if (lookup.has_succeeded) return true;
+  if (!service_name_.empty()) {
+    recheck_time_ = first_answer_time_ + kGracePeriod;
+    lookup_failure_message_.clear();
+    return lookup.has_ended || now >= recheck_time_;
+  }
+  // Only the lookup tells the servers apart, so the wait for it has no limit.
+  state.start_refresh(
+      std::clamp((now - first_answer_time_) / 4, NameState::kMinRefreshInterval, kMaxRetryInterval));
+  recheck_time_ = now + NameState::kMinRefreshInterval;
+  lookup_failure_message_ =
+      lookup.has_ended
+          ? fmt::format("a new server answered at {}, but the lookup that verifies its address failed: {}",
+                        address.to_string(), lookup.error_message)
+          : "";
+  return false;
+}
 
 ServerVerifier::Verdict ServerVerifier::verify_server(const ServerName& name, const Address& address,
                                                       std::uint64_t incarnation,
@@ -33,8 +59,7 @@ ServerVerifier::Verdict ServerVerifier::verify_server(const ServerName& name, co
   }
 
   if (!is_redirect_target) {
-    if (has_host_name && !state->has_lookup_ended(lookup_number_) && now < get_lookup_deadline())
-      return Verdict::kAwaitingLookup;
+    if (has_host_name && !check_lookup(*state, address, now)) return Verdict::kAwaitingLookup;
     const std::vector<Address> addresses = name.get_addresses();
     if (std::find(addresses.begin(), addresses.end(), address) == addresses.end()) return Verdict::kIgnored;
   }

@@ -13,12 +13,13 @@ namespace crpc::detail {
 ///
 /// Any server of the cluster can hold the address of another. So the server must state the expected service
 /// name, and a host name must still have the address in a lookup that starts after the server's first answer.
-/// A lookup before the HELLO would not do: the address can change hands while the HELLO is repeated.
+/// A lookup before the HELLO would not do: the address can change hands while the HELLO is repeated. Only a
+/// matching service name substitutes for a lookup that fails or is slow.
 class ServerVerifier {
  public:
   enum class Verdict : std::uint8_t {
     kAccepted,
-    kAwaitingLookup,  ///< Ask again when the name has changed, or at get_lookup_deadline.
+    kAwaitingLookup,  ///< Ask again when the name has changed, or at get_recheck_time.
     kIgnored,         ///< It is the wrong server, and the right one may yet be found.
     kRefused,         ///< It is the wrong service, and the waiting calls must fail.
   };
@@ -40,18 +41,24 @@ class ServerVerifier {
   /// for it, `name` need not have the address.
   Verdict verify_server(const ServerName& name, const Address& address, std::uint64_t incarnation,
                         std::string_view service_name, bool is_redirect_target, TimePoint now);
-  /// Without a service name only the lookup tells the servers apart, so the wait for it has no limit.
-  TimePoint get_lookup_deadline() const {
-    return service_name_.empty() ? TimePoint::max() : first_answer_time_ + kGracePeriod;
-  }
+  /// These two belong to the latest Verdict::kAwaitingLookup.
+  TimePoint get_recheck_time() const { return recheck_time_; }
+  /// Empty unless the lookup has failed.
+  const std::string& get_lookup_failure_message() const { return lookup_failure_message_; }
   /// Names both services of the latest mismatch.
   const std::string& get_mismatch_message() const { return mismatch_message_; }
 
  private:
+  /// Returns whether the server at `address` needs no further lookup of `state`, and otherwise repeats a
+  /// failed one.
+  bool check_lookup(NameState& state, const Address& address, TimePoint now);
+
   std::string service_name_;
   bool is_learned_ = false;
   std::string mismatch_message_;
   TimePoint mismatch_time_;
+  std::string lookup_failure_message_;
+  TimePoint recheck_time_;
   /// These three are of the latest server that answered.
   std::uint64_t incarnation_ = 0;
   TimePoint first_answer_time_;

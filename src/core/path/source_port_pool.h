@@ -49,6 +49,9 @@ class SourcePortPool {
     return default_port_.lock();
   }
 
+  /// False if `route` is on a shared main port, because acquire_default_port could not open another.
+  bool can_receive_answers(const Route& route) const { return !is_main_port_shared_ || route.source_port; }
+
   /// Returns a port that was opened after the one of `serial`, and updates `serial`, which starts at zero.
   /// Returns null if no port can be opened.
   std::shared_ptr<const SourcePort> acquire_newer_port(std::uint64_t& serial) {

@@ -1,0 +1,173 @@
+// Which check confirms a server, and which answers are too late to choose a route.
+
+#include <gtest/gtest-spi.h>
+
+#include "path/naming_fixture.h"
+
+namespace crpc::test {
+namespace {
+
+class VerificationTest : public NamingTest {
+ public:
+  /// Connects `session` by host name to the shard "a" on `first`.
+  void connect_host_session(Naming naming = Naming::kUnnamed) {
+    start_shard(first, "a", naming);
+    set_record(first);
+    open_host_session();
+    connect_session();
+  }
+
+  void exchange_shards() {
+    start_shard(first, "b");
+    start_shard(second, "a");
+  }
+};
+
+TEST_F(VerificationTest, FailedLookupConfirmsNoNewServer) {
+  connect_host_session();
+  simulation.set_dns_record(kHostName, {});
+  exchange_shards();
+  EXPECT_THAT(collect_shards(3s), IsEmpty());
+  EXPECT_THAT(run_call(kCustom, ""), match_refusal(Status::kTimeout, "a.test:7400 has no DNS record"));
+  EXPECT_EQ(first.get_endpoint().get_statistics().handlers_run, 0U);
+}
+
+TEST_F(VerificationTest, WaitingCallRunsOnceALookupSucceeds) {
+  connect_host_session();
+  for (const Duration outage_duration : {50ms, 3000ms, 60000ms}) {
+    simulation.set_dns_record(kHostName, {});
+    start_shard(first, "a");
+    run_call(kCustom, "", {.timeout = 20ms});  // Detects the restart.
+    const std::uint64_t lookup_count = simulation.get_statistics().dns_lookups;
+    const TrackedCall& call = submit_call(kCustom, "", {.timeout = outage_duration + 1100ms});
+    simulation.run_for(outage_duration);
+    EXPECT_THAT(call.completions, IsEmpty());
+    EXPECT_LE(simulation.get_statistics().dns_lookups - lookup_count, 15U + outage_duration / 1s);
+    set_record(first);
+    EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+  }
+}
+
+TEST_F(VerificationTest, FailedLookupIsRepeatedOnlyWhileCallsWait) {
+  connect_host_session();
+  simulation.set_dns_record(kHostName, {});
+  start_shard(first, "a");
+  collect_shards(1s);
+  simulation.run_for(2s);
+  const std::uint64_t lookup_count = simulation.get_statistics().dns_lookups;
+  simulation.run_for(100s);
+  EXPECT_LE(simulation.get_statistics().dns_lookups - lookup_count, 20U);
+  set_record(first);
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("a"));
+}
+
+TEST_F(VerificationTest, ServiceNameConfirmsANewServerAfterAFailedLookup) {
+  connect_host_session(Naming::kNamed);
+  simulation.set_dns_record(kHostName, {});
+  start_shard(first, "a", Naming::kNamed);
+  run_call(kCustom, "");  // Detects the restart.
+  EXPECT_THAT(run_call(kCustom, "", {.timeout = 10ms}), HasResponse("a"));
+}
+
+TEST_F(VerificationTest, HungLookupNeitherBlocksNorOverridesALaterOne) {
+  connect_host_session();
+  simulation.set_dns_latency(60s);
+  const std::uint64_t lookup_count = simulation.get_statistics().dns_lookups;
+  wait_until([&] { return simulation.get_statistics().dns_lookups > lookup_count; });
+  simulation.set_dns_latency(1ms);
+  exchange_shards();
+  set_record(second);
+  run_call(kCustom, "");  // Detects the restart.
+  EXPECT_THAT(run_call(kCustom, "", {.timeout = 2s}), HasResponse("a"));
+  simulation.run_for(70s);
+  EXPECT_EQ(get_client_statistics().route_changes, 1U);
+}
+
+TEST_F(VerificationTest, NewSessionUsesItsOwnLookup) {
+  connect_host_session();
+  const Session old_session = session;
+  start_shard(second, "new");
+  set_record(second);
+  open_host_session();
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("new"));
+  open_host_session();
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("new"));
+  EXPECT_EQ(second.get_endpoint().get_statistics().server_connections, 1U);
+}
+
+TEST_F(VerificationTest, PinnedSessionStaysFailedWhenItsServerReturns) {
+  const MutableServerName name({first.get_address()});
+  open_session(name, {.pin_incarnation = true});
+  const Session idle_session = session;
+  connect_session();
+  open_session(name, {.pin_incarnation = true});
+  connect_session();
+  name.set_addresses({second.get_address()});
+  EXPECT_THAT(run_call(kEcho, ""), match_refusal(Status::kServerRestarted, "pinned"));
+  name.set_addresses({first.get_address()});
+  EXPECT_THAT(run_call(kEcho, ""), match_refusal(Status::kServerRestarted, "pinned"));
+  session = idle_session;
+  EXPECT_THAT(run_call(kEcho, ""), match_refusal(Status::kServerRestarted, "pinned"));
+}
+
+TEST_F(VerificationTest, ProbeAnswerOfARemovedAddressIsDiscarded) {
+  const MutableServerName name({first.get_address(), second.get_address()});
+  open_session(name);
+  first.crash();
+  submit_call(kEcho, "", {.timeout = 2s});
+  wait_until([this] { return second.get_endpoint().get_statistics().datagrams_sent > 0; });
+  name.set_addresses({first.get_address()});
+  simulation.run_for(500ms);
+  start_shard(first, "a");
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("a"));
+  EXPECT_EQ(get_client_statistics().route_changes, 0U);
+}
+
+TEST_F(VerificationTest, CallAfterSetAddressesInATimeoutCallbackGoesToTheNewAddress) {
+  start_shard(first, "old");
+  start_shard(second, "new");
+  const MutableServerName name({first.get_address()});
+  open_session(name);
+  connect_session();
+  const TrackedCall* next_call = nullptr;
+  session.call(kDefer, ByteView{}, {.timeout = 10ms}, [&](const CallResult& /*result*/) {
+    name.set_addresses({second.get_address()});
+    next_call = &submit_call(kCustom, "");
+  });
+  wait_until([&] { return next_call != nullptr; });
+  EXPECT_THAT(wait_for_completion(*next_call), HasResponse("new"));
+}
+
+TEST_F(VerificationTest, CallsWaitForAnotherAddressWhileTheFirstDrains) {
+  start_shard(second, "standby");
+  first.get_endpoint().start_drain();
+  open_session(make_list());
+  EXPECT_THAT(run_call(kCustom, "", {.timeout = 50ms}), HasResponse("standby"));
+}
+
+TEST_F(VerificationTest, CallsFailAsDrainingIfNoOtherAddressAnswers) {
+  second.crash();
+  first.get_endpoint().start_drain();
+  open_session(make_list());
+  EXPECT_THAT(run_call(kEcho, "", {.timeout = 20ms}), match_refusal(Status::kServerDraining, "draining"));
+  const TimePoint start_time = simulation.get_time();
+  EXPECT_THAT(run_call(kEcho, "", {.timeout = 10s}), match_refusal(Status::kServerDraining, "draining"));
+  EXPECT_LT(simulation.get_time() - start_time, 300ms);
+}
+
+using KnownIssueUnnamedServerTest = VerificationTest;
+
+// The client receives the same datagrams as after a restart of "a":
+// journal/bug-unnamed-server-at-old-address.md.
+TEST_F(KnownIssueUnnamedServerTest, OtherShardAtTheDialledAddressGetsNoCall) {
+  start_shard(first, "a");
+  open_session(first.get_address());
+  ASSERT_THAT(collect_shards(100ms), ElementsAre("a"));
+  exchange_shards();
+  const std::set<std::string> shards = collect_shards(100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shards.count("b"), 0U) << "calls ran on another shard",
+                          "calls ran on another shard");
+}
+
+}  // namespace
+}  // namespace crpc::test
