@@ -15,10 +15,9 @@ constexpr Duration kMaxCloseTimeout = std::chrono::seconds(1);
 /// Probes per StreamOptions::timeout and per StreamLimits::idle_timeout.
 constexpr int kProbesPerTimeout = 4;
 
-/// True if a probe that failed with `status` shows the end of the stream. A refusal under load does not.
-bool is_stream_lost(Status status) {
-  return status == Status::kClosed || status == Status::kSessionReset || status == Status::kServerRestarted ||
-         status == Status::kWrongService || status == Status::kUnknownMethod;
+Task<> request_stop_after(Session session, Duration delay, std::stop_source stop_source) {
+  const std::stop_token stop_token = stop_source.get_token();
+  if (co_await sleep_for(session, delay, stop_token)) stop_source.request_stop();
 }
 
 Metadata add_stream_header(Metadata metadata, const StreamHeader& header) {
@@ -173,8 +172,12 @@ Task<> StreamSender::send_probe(std::shared_ptr<StreamSender> self) {
   self->is_probe_outstanding_ = false;
   if (const StreamReply* reply = self->parse_reply(result)) {
     self->apply_reply(*reply, result.response());
-  } else if (is_stream_lost(result.status)) {
+  } else if (result.status == Status::kClosed || result.status == Status::kSessionReset ||
+             result.status == Status::kServerRestarted) {
     self->apply_failure(result);
+  } else if (result.status == Status::kWrongService || result.status == Status::kUnknownMethod) {
+    self->break_stream(Status::kSessionReset,
+                       "the session reached another server: " + result.get_error_message());
   }
   lock.unlock();
   self->advance_stream();
@@ -182,8 +185,13 @@ Task<> StreamSender::send_probe(std::shared_ptr<StreamSender> self) {
 
 Task<> StreamSender::send_close(std::shared_ptr<StreamSender> self) {
   const StreamChunk request{StreamCallKind::kClose};
-  const CallResult result =
-      co_await self->start_call(request, std::min(self->timeout_, kMaxCloseTimeout), kNoStopToken);
+  const Duration timeout = std::min(self->timeout_, kMaxCloseTimeout);
+  // If the application's session is a retrying one, it would await the resolution beyond `timeout`.
+  std::stop_source stop_source;
+  const std::stop_token stop_token = stop_source.get_token();
+  spawn_task(request_stop_after(self->session_, timeout, stop_source));
+  const CallResult result = co_await self->start_call(request, timeout, stop_token);
+  stop_source.request_stop();
   std::unique_lock lock(self->mutex_);
   if (const StreamReply* reply = self->parse_reply(result)) self->apply_reply(*reply, result.response());
   self->break_stream(Status::kSessionReset,

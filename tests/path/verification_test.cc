@@ -83,6 +83,26 @@ TEST_F(VerificationTest, HungLookupNeitherBlocksNorOverridesALaterOne) {
   EXPECT_EQ(get_client_statistics().route_changes, 1U);
 }
 
+TEST_F(VerificationTest, HandshakeIsRepeatedIfItsKeyIsDroppedDuringTheLookup) {
+  start_shard(first, "a");
+  set_record(first);
+  open_host_session();
+  simulation.set_dns_latency(500ms);
+  const TrackedCall& call = submit_call(kCustom, "");
+  simulation.run_for(100ms);
+  for (testing::Node* node : {&first, client}) node->set_credentials(other_key);
+  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+}
+
+TEST_F(VerificationTest, NextDeadlinePollsTheLookupForALoopThatIsNotWoken) {
+  set_record(first);
+  open_host_session();
+  simulation.set_dns_latency(500ms);
+  submit_call(kEcho, "");
+  simulation.run_for(4ms);
+  EXPECT_LE(client->get_endpoint().get_next_deadline(), simulation.get_time() + 1ms);
+}
+
 TEST_F(VerificationTest, NewSessionUsesItsOwnLookup) {
   connect_host_session();
   const Session old_session = session;

@@ -94,7 +94,18 @@ TEST_F(StreamTest, IdleStreamEndsWhenAnotherProgramHasItsAddress) {
   server.restart();
   simulation.run_for(3s);
   EXPECT_TRUE(writer.get_progress().is_ended);
-  EXPECT_EQ(writer.get_progress().status, Status::kServerRestarted);
+  EXPECT_EQ(writer.get_progress().status, Status::kSessionReset);
+}
+
+TEST_F(StreamTest, ResolutionTimeoutOfTheSessionDoesNotDelayTheEnd) {
+  handler_time = 100s;
+  const Session session =
+      make_retrying_session(client.open_session(add_server()), {.resolution_timeout = 10s});
+  const StreamWriter writer = sync_wait(open_stream(session, kStream, {.timeout = 1s}));
+  write_texts(writer, {"a"});
+  simulation.run_for(2260ms);
+  EXPECT_TRUE(writer.get_progress().is_ended);
+  EXPECT_EQ(writer.get_progress().status, Status::kTimeout);
 }
 
 TEST_F(StreamTest, MessagesOfAnySizeArriveInOrderUnderLoss) {

@@ -228,6 +228,8 @@ ServerVerifier::Verdict ConnectionPool::verify_server(ClientConnection& connecti
 
 void ConnectionPool::accept_welcome(ClientConnection& connection, const ReceivedWelcome& received,
                                     TimePoint now) {
+  // The key of a held WELCOME may have left the ring. The next connection repeats the handshake.
+  if (!context_.key_ring.has_key(received.welcome.header.key_id)) return connection.start_retirement();
   const ServerVerifier::Verdict verdict =
       verify_server(connection, received.welcome.incarnation, received.service_name, now);
   Peer& peer = connection.get_peer();
