@@ -25,8 +25,8 @@ Handler make_stream_method(StreamAcceptor acceptor, const StreamLimits& limits,
 
 void register_stream(Server& server, MethodId method, StreamAcceptor acceptor, const MethodOptions& options,
                      const StreamLimits& limits) {
-  const auto post_task = [&server](std::function<void(Endpoint&)> task) {
-    server.post_task(0, std::move(task));
+  const auto post_task = [&server](const std::function<void(Endpoint&)>& task) {
+    for (std::size_t index = 0; index < server.get_thread_count(); ++index) server.post_task(index, task);
   };
   server.register_method(method, make_stream_method(std::move(acceptor), limits, post_task), options);
 }

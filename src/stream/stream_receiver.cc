@@ -85,7 +85,7 @@ void StreamReceiver::open_stream(ServerCall& call, std::uint64_t stream_id) {
   if (lock) lock.unlock();
   if (needs_idle_check) {
     post_task_([this, check = std::make_shared<IdleCheck>(shared_from_this())](Endpoint& endpoint) {
-      schedule_idle_check(endpoint, check);
+      run_idle_check(endpoint, check);
     });
   }
   send_reply(call, stream_id, start_position, {StreamState::kOpen});
@@ -246,21 +246,32 @@ void StreamReceiver::end_streams_if(const std::function<bool(Stream&)>& predicat
 }
 
 StreamReceiver::IdleCheck::~IdleCheck() {
-  if (!receiver) return;
+  if (is_finished) return;
   receiver->end_streams_if([](Stream&) { return true; },
                            {.status = Status::kSessionReset, .error_message = "the server has stopped"});
 }
 
-void StreamReceiver::schedule_idle_check(Endpoint& endpoint, const std::shared_ptr<IdleCheck>& check) {
-  endpoint.schedule_task(limits_.idle_timeout, [this, &endpoint, check] {
+void StreamReceiver::run_idle_check(Endpoint& endpoint, const std::shared_ptr<IdleCheck>& check) {
+  const TimePoint now = endpoint.get_time();
+  Lock lock(mutex_);
+  if (check->is_finished) return;
+  const bool is_due = check->due_time && now >= *check->due_time;
+  if (is_due || !check->due_time) check->due_time = now + Duration(limits_.idle_timeout);
+  const Duration delay = *check->due_time - now;
+  lock.unlock();
+  if (is_due) {
     // A running handler may be what keeps the writer's probes from a worker.
     end_streams_if([](Stream& stream) { return !std::exchange(stream.is_active, stream.is_running); },
                    {.status = Status::kSessionReset, .error_message = "the stream reached idle_timeout"});
-    Lock lock(mutex_);
-    const bool has_streams = is_idle_check_scheduled_ = !streams_.empty();
+    lock.lock();
+    if (!check->is_finished && streams_.empty()) {
+      check->is_finished = true;
+      is_idle_check_scheduled_ = false;
+    }
+    if (check->is_finished) return;
     lock.unlock();
-    has_streams ? schedule_idle_check(endpoint, check) : check->receiver.reset();
-  });
+  }
+  endpoint.schedule_task(delay, [this, &endpoint, check] { run_idle_check(endpoint, check); });
 }
 
 void StreamReceiver::send_reply(ServerCall& call, std::uint64_t stream_id, StreamPosition position,

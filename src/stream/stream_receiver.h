@@ -18,8 +18,8 @@ namespace crpc::detail {
 /// handler, never for another call, which might need its slot or its memory.
 class StreamReceiver : public std::enable_shared_from_this<StreamReceiver> {
  public:
-  /// Runs a task on an endpoint of the server. It is called only while a handler of that server runs.
-  using TaskPoster = std::function<void(std::function<void(Endpoint&)>)>;
+  /// Runs a task on every endpoint of the server. It is called only while a handler of that server runs.
+  using TaskPoster = std::function<void(const std::function<void(Endpoint&)>&)>;
 
   StreamReceiver(StreamAcceptor acceptor, const StreamLimits& limits, TaskPoster post_task)
       : acceptor_(std::move(acceptor)), limits_(limits), post_task_(std::move(post_task)) {}
@@ -66,15 +66,18 @@ class StreamReceiver : public std::enable_shared_from_this<StreamReceiver> {
     bool is_active = true;
   };
   using StreamPointer = std::shared_ptr<Stream>;
-  /// Owned by the timer that runs while there are streams. A stopping server discards that timer, which ends
-  /// the streams.
+  /// Owned by the timers that run while there are streams. Each thread has one, because any thread may be
+  /// stuck. A stopping server discards them, which ends the streams.
   struct IdleCheck {
     explicit IdleCheck(std::shared_ptr<StreamReceiver> owner) : receiver(std::move(owner)) {}
     IdleCheck(const IdleCheck&) = delete;
     IdleCheck& operator=(const IdleCheck&) = delete;
     ~IdleCheck();
 
-    std::shared_ptr<StreamReceiver> receiver;
+    const std::shared_ptr<StreamReceiver> receiver;
+    /// The receiver's mutex guards these two. The first thread that reaches `due_time` runs the check.
+    std::optional<TimePoint> due_time;
+    bool is_finished = false;
   };
 
   void open_stream(ServerCall& call, std::uint64_t stream_id);
@@ -94,7 +97,7 @@ class StreamReceiver : public std::enable_shared_from_this<StreamReceiver> {
   void remove_stream(Stream& stream);
   /// Ends each stream that `predicate` selects under the mutex.
   void end_streams_if(const std::function<bool(Stream&)>& predicate, const Ending& ending);
-  void schedule_idle_check(Endpoint& endpoint, const std::shared_ptr<IdleCheck>& check);
+  void run_idle_check(Endpoint& endpoint, const std::shared_ptr<IdleCheck>& check);
   void send_reply(ServerCall& call, std::uint64_t stream_id, StreamPosition position,
                   const Ending& ending) const;
 

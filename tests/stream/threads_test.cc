@@ -1,4 +1,5 @@
 // Streams on real sockets and threads.
+#include <future>
 #include <thread>
 
 #include "stream/stream_fixture.h"
@@ -23,6 +24,32 @@ class StreamThreadsTest : public ::testing::TestWithParam<Dispatch> {
   const ClusterKey key = ClusterKey::generate();
   Server server{{.listen = "127.0.0.1:0", .thread_count = 3, .credentials = key, .faults = {.loss = 0.02}}};
 };
+
+TEST(StreamIdleCheckTest, StuckThreadDoesNotKeepAnAbandonedStream) {
+  std::promise<void> handler_destroyed;
+  const ClusterKey key = ClusterKey::generate();
+  Server server({.listen = "127.0.0.1:0", .thread_count = 2, .credentials = key, .log = discard_log});
+  const auto accept_stream = [&handler_destroyed](ServerCall&) {
+    const std::shared_ptr<std::promise<void>> token(&handler_destroyed,
+                                                    [](auto* promise) { promise->set_value(); });
+    return [token](StreamMessage&) {};
+  };
+  register_stream(server, kStream, accept_stream, {}, {.idle_timeout = 20ms});
+  server.start();
+  std::promise<void> blocked;
+  std::promise<void> released;
+  server.post_task(0, [&blocked, future = released.get_future().share()](Endpoint&) {
+    blocked.set_value();
+    future.wait();
+  });
+  blocked.get_future().wait();
+  Client client({.credentials = key});
+  EXPECT_TRUE(
+      send_stream_call(client.open_session(server.get_local_address()), StreamCallKind::kOpen).is_ok());
+  EXPECT_EQ(handler_destroyed.get_future().wait_for(30s), std::future_status::ready);
+  released.set_value();
+  server.stop();
+}
 
 TEST_P(StreamThreadsTest, SeveralThreadsShareOneWriter) {
   Client client({.credentials = key, .faults = {.loss = 0.02}});
