@@ -1,0 +1,11 @@
+# An old probe answer led to an address that the name no longer had
+
+**Found by** `crpc-simulate --routing --seed 930031324`: calls failed with `wrong_service` 35 s after the last fault.
+
+**Cause.** The library was wrong, not the checker. A search had an answer from the second address of a list when its calls ended, so nothing drove it further. The application then removed that
+address, and another shard took it. The next failure, 38 s later, took the old answer. Without service names the client ignores the WELCOME of an unlisted address, but then stayed
+there for good, because that server kept answering its probes.
+
+**Fix.** A change of the name discards the probes of addresses that it no longer has. It costs nothing.
+
+**Tests.** `VerificationTest.ProbeAnswerOfARemovedAddressIsDiscarded`, and that seed in `RoutingSimulationTest.OldProbeAnswerDoesNotOverrideALaterList`.
