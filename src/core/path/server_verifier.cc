@@ -11,10 +11,10 @@ namespace crpc::detail {
 namespace {
 
 /// While calls wait for a lookup that keeps failing, it is repeated at least this often.
-constexpr Duration kMaxRetryInterval = std::chrono::milliseconds(800);
+constexpr Duration kMaxRefreshInterval = std::chrono::milliseconds(800);
 /// The end of a lookup does not wake a foreign event loop that waits on the socket alone, so it is also
 /// polled.
-constexpr Duration kMinPollInterval = std::chrono::microseconds(250);
+constexpr Duration kMinRecheckInterval = std::chrono::microseconds(250);
 
 }  // namespace
 
@@ -22,14 +22,14 @@ bool ServerVerifier::check_lookup(NameState& state, const Address& address, Time
   const NameState::LookupStatus lookup = state.get_lookup_status(lookup_number_);
   if (lookup.has_succeeded) return true;
   const Duration interval = (now - first_answer_time_) / 4;
-  recheck_time_ = now + std::clamp(interval, kMinPollInterval, NameState::kMinRefreshInterval);
+  recheck_time_ = now + std::clamp(interval, kMinRecheckInterval, NameState::kMinRefreshInterval);
   if (!service_name_.empty()) {
     recheck_time_ = std::min(recheck_time_, first_answer_time_ + kGracePeriod);
     lookup_failure_message_.clear();
     return lookup.has_ended || now >= recheck_time_;
   }
   // Only the lookup tells the servers apart, so the wait for it has no limit.
-  state.start_refresh(std::clamp(interval, NameState::kMinRefreshInterval, kMaxRetryInterval));
+  state.start_refresh(std::clamp(interval, NameState::kMinRefreshInterval, kMaxRefreshInterval));
   lookup_failure_message_ =
       lookup.has_ended
           ? fmt::format("a new server answered at {}, but the lookup that verifies its address failed: {}",
