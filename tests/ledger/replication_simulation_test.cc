@@ -285,6 +285,45 @@ TEST_F(SimulatedReplication, LateRequestsOfEarlierProcessesAreRefused) {
   }
 }
 
+TEST_F(SimulatedReplication, PairRecoversAfterAReplicaRanWithAServiceName) {
+  ASSERT_EQ(initialize_ledger(primary), "");
+  for (SimulatedReplica* replica : {&backup, &primary}) {
+    ASSERT_TRUE(wait_for_updates());
+    for (const char* service_name : {"balances/7", ""}) {
+      replica->crash_process();
+      replica->set_service_name(service_name);
+      start_replicas();
+      run_for(1s);
+    }
+    ASSERT_TRUE(run_until([&] { return primary.has_pair_state(PairState::kSynchronized); }));
+    MessageEncoder encoder;
+    EXPECT_TRUE(
+        call_replica(primary, kAccountMethod, encoder.encode_fields(Request(), kHeaderBytes)).is_ok());
+  }
+}
+
+TEST(ReplicationStandalone, CallWaitsForTheStartAndIsRefusedAfterAPollByAReplicaWithData) {
+  for (const DataState data_state : {DataState::kEmpty, DataState::kComplete}) {
+    AccountTable accounts(kSimulatedAccountCount, false);
+    StandaloneGuard guard([](auto) {});
+    AccountHandler handler(accounts, nullptr, nullptr, {}, &guard);
+    std::optional<crpc::Status> status;
+    crpc::testing::Simulation simulation;
+    const crpc::testing::Node& server =
+        simulation.add_server([&](crpc::Endpoint& endpoint) { handler.attach_endpoint(endpoint); });
+    const crpc::Session session = simulation.add_client().open_session(server);
+    session.call(kAccountMethod, MessageEncoder().encode_fields(Request(), kHeaderBytes), {},
+                 [&](const crpc::CallResult& result) { status = result.status; });
+    simulation.run_for(100ms);
+    EXPECT_FALSE(status);
+    ASSERT_TRUE(
+        session.call_blocking(kStatusMethod, view_value(ReplicaStatus{.data_state = data_state})).is_ok());
+    guard.start_serving();
+    simulation.run_for(100ms);
+    EXPECT_EQ(status, data_state == DataState::kEmpty ? crpc::Status::kOk : crpc::Status::kUnavailable);
+  }
+}
+
 TEST(ReplicationConflict, BackupRefusesLookupsWhileItsPrimaryHoldsAnotherLedger) {
   Random random(1);
   crpc::testing::Simulation simulation;
@@ -301,11 +340,26 @@ TEST(ReplicationConflict, BackupRefusesLookupsWhileItsPrimaryHoldsAnotherLedger)
   ASSERT_TRUE(simulation.run_until([&] { return old_backup.has_pair_state(PairState::kConflictingData); }));
 
   MessageEncoder encoder;
-  const crpc::CallResult result =
-      client.open_session(old_backup.get_node())
-          .call_blocking(kAccountMethod, encoder.encode_fields(Request(), kHeaderBytes));
-  EXPECT_EQ(result.execution, crpc::Execution::kNotExecuted);
-  EXPECT_THAT(result.get_error_message(), HasSubstr("stale data"));
+  const auto call_old_backup = [&] {
+    return client.open_session(old_backup.get_node())
+        .call_blocking(kAccountMethod, encoder.encode_fields(Request(), kHeaderBytes));
+  };
+  const auto expect_refusal = [&] {
+    const crpc::CallResult result = call_old_backup();
+    EXPECT_EQ(result.execution, crpc::Execution::kNotExecuted);
+    EXPECT_THAT(result.get_error_message(), HasSubstr("stale data"));
+  };
+  expect_refusal();
+  primary.crash_process();
+  ASSERT_TRUE(simulation.run_until([&] { return old_backup.has_pair_state(PairState::kPeerUnavailable); }));
+  expect_refusal();
+
+  // The operator chooses the old ledger.
+  primary.start_process(old_backup);
+  ASSERT_TRUE(simulation.run_until([&] { return old_backup.has_pair_state(PairState::kSynchronized); }));
+  primary.crash_process();
+  simulation.run_for(1s);
+  EXPECT_TRUE(call_old_backup().is_ok());
 }
 
 // The case arises if an IP address moves back to a process that was replaced but not killed.

@@ -319,6 +319,25 @@ TEST_F(Replication, LossOfBothCopiesIsReportedUntilANewInitialize) {
   EXPECT_EQ(read_balance(primary), kInitialBalance);
 }
 
+TEST_F(Replication, ReplacementWithoutItsFlagRefusesCalls) {
+  ASSERT_EQ(execute_credit(primary), crpc::Execution::kExecuted);
+  for (const auto& [replaced, holder] : {std::pair(&primary, &backup), std::pair(&backup, &primary)}) {
+    replaced->kill_process();
+    ServerProcess standalone = start_server({}, replaced->get_address());
+    for (const ServerProcess* server : {&std::as_const(standalone), &std::as_const(*holder)}) {
+      EXPECT_TRUE(
+          wait_until([&] { return call_server(client, *server, {}).status == crpc::Status::kUnavailable; }));
+    }
+    EXPECT_THAT(call_server(client, standalone, kCredit).get_error_message(),
+                testing::HasSubstr("restart this server with --replicate-to"));
+    EXPECT_EQ(standalone.query_statistics()["ready"], false);
+    standalone.kill_process();
+    replaced->start_process();
+    EXPECT_EQ(read_balance(primary), kInitialBalance + kCredit.amount);
+    EXPECT_EQ(read_balance(backup), kInitialBalance + kCredit.amount);
+  }
+}
+
 TEST_F(Replication, RolesProtectExistingData) {
   EXPECT_EQ(run_initialize(primary), 1);
   EXPECT_THAT(call_server(client, backup, kCredit).get_error_message(), testing::HasSubstr("lookups only"));
@@ -333,6 +352,7 @@ TEST_F(Replication, RolesProtectExistingData) {
     EXPECT_EQ(run_initialize(server), 1) << expected_text;
   };
   expect_refusal({"--replicate-to", standalone.get_address()}, "one with --backup-of");
+  EXPECT_TRUE(call_server(client, standalone, kCredit).is_ok());
   expect_refusal({"--backup-of", backup.get_address()}, "one with --backup-of");
   expect_refusal({"--backup-of", primary.get_address(), "--accounts=10"}, "differ in --accounts");
   expect_refusal({"--backup-of", primary.get_address()}, "has not found this process");

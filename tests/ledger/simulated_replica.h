@@ -29,11 +29,16 @@ class SimulatedReplica {
   /// Does nothing if the process is running.
   void start_process(const SimulatedReplica& peer) {
     if (process_) return;
-    process_ =
-        std::make_unique<Process>(ReplicaOptions{role_, peer.node_.get_address(), random_.draw_bits() | 1});
+    process_ = std::make_unique<Process>(
+        ReplicaOptions{role_, peer.node_.get_address(), random_.draw_bits() | 1, service_name_});
     for (std::size_t index = 0; index < thread_count_; ++index)
       process_->handlers.emplace_back(process_->accounts, &process_->replica, nullptr, crpc::Duration());
     start_server();
+  }
+  /// Applies to later processes.
+  void set_service_name(const std::string& service_name) {
+    service_name_ = service_name;
+    node_.set_service_name(service_name);
   }
   void crash_process() {
     node_.crash();
@@ -123,6 +128,7 @@ class SimulatedReplica {
   crpc::testing::Simulation& simulation_;
   Random& random_;
   Role role_;
+  std::string service_name_;
   std::size_t thread_count_;
   crpc::testing::Node& node_;
   std::unique_ptr<Process> process_;

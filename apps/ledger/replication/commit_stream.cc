@@ -10,12 +10,13 @@ constexpr std::uint32_t kMaxWithheldBytes = 2000;
 constexpr crpc::Duration kRetryDelay = std::chrono::milliseconds(5);
 
 CommitStream::CommitStream(Replica& replica, crpc::Endpoint& endpoint)
-    : replica_(replica),
-      endpoint_(endpoint),
-      session_(endpoint.open_session(
-          replica.get_options().peer_address,
-          {.slot_count = kMaxOutstandingBatches, .service_name = replica.get_options().service_name})),
-      open_batch_(allocate_batch()) {}
+    : replica_(replica), endpoint_(endpoint), session_(open_session()), open_batch_(allocate_batch()) {}
+
+crpc::Session CommitStream::open_session() const {
+  const ReplicaOptions& options = replica_.get_options();
+  return endpoint_.open_session(options.peer_address,
+                                {.slot_count = kMaxOutstandingBatches, .service_name = options.service_name});
+}
 
 const char* CommitStream::admit_call() const {
   if (failed_batch_count_ > 0) return "the backup has not confirmed earlier calls";
@@ -66,6 +67,8 @@ void CommitStream::send_batch(Batch& batch) {
 
 void CommitStream::complete_batch(Batch& batch, crpc::Status status) {
   if (status == crpc::Status::kClosed) return;
+  // Without --service, a session keeps the name of any process that once had the backup's address.
+  if (status == crpc::Status::kWrongService) session_ = open_session();
   if (status != crpc::Status::kOk) {
     // The calls are applied here and cannot be undone. Merging is idempotent, so any failure is retried.
     if (!std::exchange(batch.has_failed, true)) ++failed_batch_count_;

@@ -34,6 +34,7 @@ class CommitStream {
     bool has_failed = false;
   };
 
+  crpc::Session open_session() const;
   Batch* allocate_batch();
   void schedule_flush();
   void flush_open_batch();

@@ -11,11 +11,7 @@ constexpr crpc::Duration kLogDelay = 200ms;
 constexpr crpc::Duration kLogInterval = 5s;
 
 PeerMonitor::PeerMonitor(Replica& replica, crpc::Endpoint& endpoint, PeerMonitorOptions options)
-    : replica_(replica),
-      endpoint_(endpoint),
-      options_(std::move(options)),
-      session_(endpoint.open_session(replica.get_options().peer_address,
-                                     {.service_name = replica.get_options().service_name})) {
+    : replica_(replica), endpoint_(endpoint), options_(std::move(options)) {
   endpoint_.schedule_task({}, [this] { poll_peer(); });
 }
 
@@ -43,7 +39,10 @@ void PeerMonitor::pull_chunk(std::uint32_t first_account) {
   const std::uint32_t account_count = replica_.get_table().get_account_count();
   const std::uint32_t end_account = std::min(first_account + options_.chunk_account_count, account_count);
   const bool is_last_chunk = end_account == account_count;
-  session_.call(
+  // A session without a service name would keep that of any process that once had the peer's address.
+  const crpc::Session session = endpoint_.open_session(replica_.get_options().peer_address,
+                                                       {.service_name = replica_.get_options().service_name});
+  session.call(
       kReadChunkMethod, view_value(ChunkRequest{replica_.make_records_header(), first_account, end_account}),
       {.timeout = kChunkTimeout}, [this, end_account, is_last_chunk](const crpc::CallResult& result) {
         if (result.status == crpc::Status::kClosed) return;

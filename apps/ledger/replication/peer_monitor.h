@@ -32,7 +32,6 @@ class PeerMonitor {
   Replica& replica_;
   crpc::Endpoint& endpoint_;
   PeerMonitorOptions options_;
-  crpc::Session session_;
   /// Empty until the first failure in the current pair state.
   std::optional<crpc::TimePoint> next_log_time_;
 };

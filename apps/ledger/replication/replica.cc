@@ -23,15 +23,15 @@ const char* Replica::admit_backup_operation(Operation operation) const {
   if (operation != Operation::kLookup) return "a backup accepts lookups only; send updates to its primary";
   const PairState state = get_pair_state();
   if (state == PairState::kSynchronized) return nullptr;
-  // In a conflict, this copy may be the stale one.
-  const bool is_usable =
-      state != PairState::kConflictingData && get_status().data_state == DataState::kComplete;
-  return is_usable ? nullptr : describe_pair_state(state);
+  // The other ledger may still change while its server is silent.
+  if (has_seen_other_ledger_)
+    return "the primary's address has served another ledger, so this one may be stale data";
+  return get_status().data_state == DataState::kComplete ? nullptr : describe_pair_state(state);
 }
 
 void Replica::query_peer(crpc::Endpoint& endpoint, std::function<void(const PeerReport&)> callback) const {
   endpoint.open_session(options_.peer_address, {.service_name = options_.service_name})
-      .call(kStatusMethod, crpc::ByteView(), {.timeout = kPeerTimeout},
+      .call(kStatusMethod, view_value(get_status()), {.timeout = kPeerTimeout},
             [this, callback = std::move(callback)](const crpc::CallResult& result) {
               if (result.status != crpc::Status::kClosed) callback(make_peer_report(result));
             });
@@ -83,7 +83,14 @@ void Replica::check_exit(crpc::Endpoint& endpoint, std::function<void(const std:
 void Replica::apply_peer_report(const PeerReport& report) {
   const std::unique_lock lock(mutex_);
   if (report.status && can_accept_peer(make_status(), *report.status)) peer_id_ = report.status->process_id;
-  pair_state_ = report.pair_state;
+  const PairState state = report.pair_state;
+  const bool is_mismatch = state == PairState::kConflictingData || state == PairState::kRoleMismatch ||
+                           state == PairState::kAccountCountMismatch;
+  // A server without replication reports no status, and always has a ledger.
+  const bool has_peer_data = !report.status || report.status->data_state != DataState::kEmpty;
+  if (is_mismatch && has_peer_data && data_state_ != DataState::kEmpty) has_seen_other_ledger_ = true;
+  if (state == PairState::kSynchronized) has_seen_other_ledger_ = false;
+  pair_state_ = state;
 }
 
 void Replica::merge_chunk(crpc::ByteView records, bool is_last_chunk) {

@@ -85,6 +85,8 @@ class Replica {
   ReplicaOptions options_;
   VersionedTable table_;
   std::atomic<PairState> pair_state_{PairState::kPeerUnavailable};
+  /// Whether a process at the peer address has had another ledger since the pair was last synchronized.
+  std::atomic<bool> has_seen_other_ledger_{false};
   std::atomic<bool> is_stopping_{false};
   /// Held exclusively to change the members below, so that no record of the previous peer is merged
   /// afterwards. Aligned, because every commit writes to it and every client call reads the members above.

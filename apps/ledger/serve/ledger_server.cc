@@ -45,16 +45,20 @@ LedgerServer::LedgerServer(const ServeCommand& command)
       endpoint_options_(make_endpoint_options(command.endpoint, command.process)),
       accounts_(command.account_count, command.process.thread_count > 1),
       replica_(create_replica(command, accounts_)),
+      guard_(log_message),
       threads_(command.process.thread_count) {
   if (!command.execution_log_path.empty()) execution_log_.emplace(command.execution_log_path);
   for (ThreadState& thread : threads_) {
     thread.account_handler.emplace(accounts_, replica_.get(), execution_log_ ? &*execution_log_ : nullptr,
-                                   command.handler_time);
+                                   command.handler_time, replica_ ? nullptr : &guard_);
   }
   create_server(command.listen);
   if (!command.chunk_peers.empty() && command.chunk_rate > 0) start_chunk_senders();
   start_time_ = read_clock();
   server_->start();
+  // No replica can have been given a port that the kernel chooses.
+  if (!replica_ && !command.listen.ends_with(":0")) std::this_thread::sleep_for(StandaloneGuard::kStartDelay);
+  guard_.start_serving();
 }
 
 void LedgerServer::create_server(const std::string& listen) {
@@ -132,7 +136,8 @@ bool LedgerServer::is_waiting_for_backup() const {
 }
 
 bool LedgerServer::check_readiness() {
-  return !replica_ || run_replica_check<bool>(*server_, *replica_, &Replica::check_readiness);
+  if (!replica_) return guard_.get_state() == StandaloneGuard::State::kServing;
+  return run_replica_check<bool>(*server_, *replica_, &Replica::check_readiness);
 }
 
 std::string LedgerServer::check_exit() {

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+
+#include "crpc/endpoint.h"
+#include "replication/protocol.h"
+
+namespace ledger {
+
+/// Keeps a server without replication from serving a new ledger at the address of a pair's member, as after a
+/// restart without --replicate-to. The other member polls that address. Thread-safe. Must outlive the
+/// endpoints.
+class StandaloneGuard {
+ public:
+  enum class State : std::uint8_t { kStarting, kServing, kRefusing };
+
+  /// How long a server waits for such a poll before it serves. A replica repeats its HELLO within 48 ms.
+  static constexpr crpc::Duration kStartDelay = std::chrono::milliseconds(200);
+  static constexpr const char* kRefusal =
+      "a replica that holds a ledger has this address as its peer; restart this server with --replicate-to "
+      "or --backup-of";
+
+  explicit StandaloneGuard(std::function<void(std::string_view message)> log) : log_(std::move(log)) {}
+
+  void register_methods(crpc::Endpoint& endpoint) {
+    endpoint.register_method(kStatusMethod, [this](crpc::ServerCall call) {
+      // A replica gets data only from its peer's address, so an empty one may just have a wrong flag.
+      const bool has_data = call.request().size() == sizeof(ReplicaStatus) &&
+                            load_value<ReplicaStatus>(call.request()).data_state != DataState::kEmpty;
+      if (has_data && state_.exchange(State::kRefusing) != State::kRefusing)
+        log_(fmt::format("refusing calls: {}", kRefusal));
+      call.respond(crpc::ByteView());
+    });
+  }
+
+  /// Does nothing after a poll by a replica with data.
+  void start_serving() {
+    State expected = State::kStarting;
+    state_.compare_exchange_strong(expected, State::kServing);
+  }
+  State get_state() const { return state_.load(std::memory_order_relaxed); }
+
+ private:
+  std::function<void(std::string_view message)> log_;
+  std::atomic<State> state_{State::kStarting};
+};
+
+}  // namespace ledger
