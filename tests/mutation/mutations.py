@@ -60,7 +60,9 @@ MUTATIONS = [
     # Names and routes.
     Mutation("forgotten-service-name", "right-shard", "service_name != service_name_", "false",
              is_routing=True),
-    Mutation("no-lookup-after-answer", "right-shard", "state->has_lookup_ended(lookup_number_)", "true",
+    Mutation("no-lookup-after-answer", "right-shard", "check_lookup(*state, address, now)", "true",
+             is_routing=True),
+    Mutation("failed-lookup-confirms", "right-shard", "lookup.has_succeeded", "lookup.has_ended",
              is_routing=True),
     Mutation("resolution-becomes-refusal", "not-executed",
              "resolution.status != Status::kCancelled || resolution.execution != Execution::kNotExecuted",
