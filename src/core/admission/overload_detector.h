@@ -8,8 +8,8 @@ namespace crpc::detail {
 
 /// Tells sustained overload of a queue from a burst or a stall. Its unit of time is the median timeout of the
 /// queue's calls. Overload starts when calls have been late for half of it, or for 100 ms, while the queue
-/// never became short, and ends when the queue has not been long for a whole one. journal/overload-model.md
-/// has the measurements.
+/// never became short, and ends when the queue is idle or has not been long for a whole one.
+/// journal/overload-model.md has the measurements.
 class OverloadDetector {
  public:
   bool is_overloaded(TimePoint now) const { return is_confirmed_ && now < end_time_; }
@@ -27,6 +27,8 @@ class OverloadDetector {
   void record_short_queue() {
     if (!is_confirmed_) end_time_ = {};
   }
+  /// No call waits, and none is held back elsewhere.
+  void record_idle_queue() { end_time_ = {}; }
   /// Prolongs an overload or its onset, but starts neither.
   void record_long_queue(TimePoint now) {
     if (now < end_time_) postpone_end(now);

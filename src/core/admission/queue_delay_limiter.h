@@ -38,13 +38,16 @@ class QueueDelayLimiter {
 
   Duration get_median_timeout() const { return detector_.get_median_timeout(); }
 
+  /// Calls wait until `time`: in a long queue, or in a client that was refused.
+  void record_backlog(TimePoint time) { min_idle_time_ = std::max(min_idle_time_, time + kMaxOverloadGap); }
+
   /// `queue_delay` is the wait of the queue's oldest call, which `call` may have overtaken.
   Verdict check_call(const QueuedCall& call, Duration queue_delay, TimePoint now) {
     const bool is_late = is_call_late(call);
     // Only the calls that meet a queue count for the median, or those between two bursts would set it.
     if (!is_late && queue_delay < std::min(kMinQueueDelay, call.time_remaining / (2 * kMaxWaitDivisor)))
         [[likely]] {
-      detector_.record_short_queue();
+      now >= min_idle_time_ ? detector_.record_idle_queue() : detector_.record_short_queue();
       return Verdict::kRun;
     }
     detector_.record_timeout(call.time_remaining);
@@ -52,6 +55,7 @@ class QueueDelayLimiter {
     if (queue_delay <= timeout / kMaxWaitDivisor) {
       detector_.record_short_queue();
     } else {
+      record_backlog(now);
       is_late ? detector_.record_late_call(now) : detector_.record_long_queue(now);
     }
     // A limit per call alone would starve the clients whose calls have waited in their own queues.
@@ -63,8 +67,12 @@ class QueueDelayLimiter {
  private:
   /// A call whose datagram is lost passes the queue about three times: a PTO and a second round trip.
   static constexpr int kMaxWaitDivisor = 8;
+  /// Clients that collect and shed calls leave an overloaded queue empty for a few milliseconds at a time.
+  static constexpr Duration kMaxOverloadGap = std::chrono::milliseconds(10);
 
   OverloadDetector detector_;
+  /// From this time on, a call that meets no queue ends an overload.
+  TimePoint min_idle_time_;
 };
 
 }  // namespace crpc::detail

@@ -30,7 +30,8 @@ bool TransferBacklog::admit_transfer(double expected_demand, TimePoint now) {
 
 bool TransferBacklog::is_too_long(double timeout_fraction, TimePoint now) {
   const std::lock_guard lock(mutex_);
-  return limiter_.is_overloaded(now) && update_demand(now) > timeout_fraction * limiter_.get_throughput();
+  return limiter_.is_overloaded(now) && update_demand(now) > timeout_fraction * limiter_.get_throughput() &&
+         demands_.size() > 1;
 }
 
 // Equal shares of a link make all transfers late together, so that is predicted instead of awaited.

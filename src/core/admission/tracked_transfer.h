@@ -20,7 +20,8 @@ class TransferBacklog {
   void remove_demand(Key key);
   /// `expected_demand` is that of admitted transfers that have not started yet.
   bool admit_transfer(double expected_demand, TimePoint now);
-  /// True if it is overloaded, and needs more than `timeout_fraction` of its transfers' timeouts.
+  /// True if it is overloaded, needs more than `timeout_fraction` of its transfers' timeouts, and has a
+  /// second transfer, which gains if one leaves.
   bool is_too_long(double timeout_fraction, TimePoint now);
   void record_progress(std::size_t byte_count, Duration timeout, TimePoint now);
 

@@ -46,6 +46,7 @@ bool AdmissionController::refuse_for_overload(ServerConnection& connection, cons
   // One refusal tells the client its retry time. A further one saves only its handler, if that matters.
   if (now_ < connection.retry_time) return method.inline_time >= batch_cost / RetrySchedule::kSpacingFactor;
   connection.retry_time = shared_state_.retries.reserve_time(batch_cost, now_);
+  socket_limiter_.record_backlog(connection.retry_time);
   return true;
 }
 
