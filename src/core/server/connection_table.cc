@@ -20,6 +20,19 @@ void send_hello_answer(CoreContext& context, const ReceivedHello& received, cons
                     states_service ? ServiceField{context.options.service_name} : ServiceField{});
 }
 
+/// Successive packet numbers try each key that matches the hint. Without a match the connection's key is
+/// retired here, and the client may hold a current one. The same holds if the match is a coincidence, so
+/// every fourth packet number tries the next of all keys.
+KeyId select_reset_key(std::span<const KeyId> key_ids, const DataHeader& header) {
+  const auto matches_hint = [&](KeyId id) { return static_cast<std::uint8_t>(id) == header.key_hint; };
+  const auto match_count = static_cast<std::size_t>(std::ranges::count_if(key_ids, matches_hint));
+  const std::uint64_t number = header.packet_number;
+  if (match_count == 0) return key_ids[number % key_ids.size()];
+  if (number % 4 == 3) return key_ids[number / 4 % key_ids.size()];
+  std::size_t match_index = (number - number / 4) % match_count;
+  return *std::ranges::find_if(key_ids, [&](KeyId id) { return matches_hint(id) && match_index-- == 0; });
+}
+
 }  // namespace
 
 ConnectionTable::ConnectionTable(CoreContext& context, ServerMemory& memory,
@@ -173,25 +186,15 @@ void ConnectionTable::accept_connection(const ReceivedHello& received, TimePoint
 }
 
 void ConnectionTable::send_reset(const DataHeader& header, ByteView datagram, const ReceivedBatch& batch) {
-  // Several keys can match the hint. Successive packet numbers try each of them.
-  const std::span<const KeyId> key_ids = context_.key_ring.get_key_ids();
-  for (std::size_t offset = 0; offset < key_ids.size(); ++offset) {
-    const KeyId key_id = key_ids[(header.packet_number + offset) % key_ids.size()];
-    // Without a match the connection's key is retired here, and the client may hold a current one.
-    // The same holds if the match is a coincidence, so every fourth round ignores the hint.
-    const bool uses_hint = header.packet_number / key_ids.size() % 4 != 3;
-    if (uses_hint && static_cast<std::uint8_t>(key_id) != header.key_hint && offset + 1 < key_ids.size())
-      continue;
-    const Reset reset{.header = {DatagramType::kReset, key_id},
-                      .connection_id = header.connection_id,
-                      .packet_number = header.packet_number,
-                      .datagram_suffix = get_datagram_suffix(datagram),
-                      .incarnation = get_incarnation(),
-                      .thread_index = static_cast<std::uint8_t>(socket_index_)};
-    context_.send_control(batch.destination, batch.source, reset);
-    ++context_.statistics.resets_sent;
-    return;
-  }
+  const Reset reset{
+      .header = {DatagramType::kReset, select_reset_key(context_.key_ring.get_key_ids(), header)},
+      .connection_id = header.connection_id,
+      .packet_number = header.packet_number,
+      .datagram_suffix = get_datagram_suffix(datagram),
+      .incarnation = get_incarnation(),
+      .thread_index = static_cast<std::uint8_t>(socket_index_)};
+  context_.send_control(batch.destination, batch.source, reset);
+  ++context_.statistics.resets_sent;
 }
 
 void ConnectionTable::postpone_expiry(ServerConnection& connection, TimePoint now) {
