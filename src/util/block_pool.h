@@ -68,12 +68,13 @@ class BlockPool {
   /// `size` is the size that `block` was allocated with.
   void free_block(void* block, std::size_t size) {
     const SizeClass size_class = get_size_class(size);
-    if (size_class.bytes > spare_bytes_) {
+    if (size_class.bytes > spare_bytes_) return ::operator delete(block);
+    try {
+      free_lists_[size_class.index].push_back(block);
+      spare_bytes_ -= size_class.bytes;
+    } catch (const std::bad_alloc&) {
       ::operator delete(block);
-      return;
     }
-    spare_bytes_ -= size_class.bytes;
-    free_lists_[size_class.index].push_back(block);
   }
 
   /// `trailing_bytes` were allocated after the object.

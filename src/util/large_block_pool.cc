@@ -31,7 +31,7 @@ void LargeBlockPool::free_cached_blocks() {
   std::unique_lock lock(mutex_);
   const auto free_lists = std::exchange(free_lists_, {});
   for (const Prefix* prefix : free_lists) {
-    for (; prefix != nullptr; prefix = prefix->next) idle_bytes_ -= prefix->peak_bytes;
+    for (; prefix != nullptr; prefix = prefix->next) idle_bytes_ -= prefix->class_bytes;
   }
   lock.unlock();
   for (Prefix* prefix : free_lists) {
@@ -39,30 +39,47 @@ void LargeBlockPool::free_cached_blocks() {
   }
 }
 
+LargeBlockPool::Prefix* LargeBlockPool::allocate_in_class(std::size_t size) {
+  const std::size_t class_index = get_class_index(size);
+  const std::size_t class_bytes = kHeaderBytes + (kFirstClassBytes << (2 * class_index));
+  std::unique_lock lock(mutex_);
+  if (Prefix* prefix = free_lists_[class_index]) {
+    free_lists_[class_index] = prefix->next;
+    idle_bytes_ -= size;
+    return prefix;
+  }
+  if (idle_bytes_ + class_bytes - size > max_idle_bytes_) return nullptr;
+  idle_bytes_ += class_bytes - size;
+  lock.unlock();
+  if (void* storage = ::operator new(sizeof(Prefix) + class_bytes, std::nothrow))
+    return new (storage) Prefix{nullptr, class_bytes};
+  lock.lock();
+  idle_bytes_ -= class_bytes - size;
+  return nullptr;
+}
+
 void* LargeBlockPool::allocate_block(std::size_t size) {
   if (!is_recycled(size)) return ::operator new(size);
-  const std::size_t class_index = get_class_index(size);
-  if (const std::scoped_lock lock(mutex_); Prefix* prefix = free_lists_[class_index]) {
-    free_lists_[class_index] = prefix->next;
-    idle_bytes_ -= std::min(prefix->peak_bytes, size);
-    prefix->peak_bytes = std::max(prefix->peak_bytes, size);
-    return prefix + 1;
+  if (Prefix* prefix = allocate_in_class(size)) return prefix + 1;
+  void* storage = ::operator new(sizeof(Prefix) + size, std::nothrow);
+  if (storage == nullptr) {
+    free_cached_blocks();
+    storage = ::operator new(sizeof(Prefix) + size);
   }
-  void* storage = ::operator new(sizeof(Prefix) + kHeaderBytes + (kFirstClassBytes << (2 * class_index)));
-  return new (storage) Prefix{nullptr, size} + 1;
+  return new (storage) Prefix{nullptr, 0} + 1;
 }
 
 void LargeBlockPool::free_block(void* block, std::size_t size) noexcept {
   if (!is_recycled(size)) return ::operator delete(block);
   Prefix* prefix = static_cast<Prefix*>(block) - 1;
-  {
+  if (prefix->class_bytes != 0) {
     const std::scoped_lock lock(mutex_);
     idle_bytes_ += size;
     if (idle_bytes_ <= max_idle_bytes_) {
       prefix->next = std::exchange(free_lists_[get_class_index(size)], prefix);
       return;
     }
-    idle_bytes_ -= prefix->peak_bytes;
+    idle_bytes_ -= prefix->class_bytes;
   }
   ::operator delete(prefix);
 }

@@ -25,9 +25,14 @@ class RingQueue {
       prefetch_for_write(&(*this)[index], 1);
   }
   void pop_front() { ++head_; }
+  void pop_back() { --tail_; }
 
-  void push_back(const Element& element) {
+  /// The next push_back then cannot throw.
+  void reserve_element() {
     if (size() == capacity_) grow_storage();
+  }
+  void push_back(const Element& element) {
+    reserve_element();
     elements_[tail_++ & (capacity_ - 1)] = element;
   }
 

@@ -22,6 +22,11 @@ SlabPool::~SlabPool() {
   for (std::byte* region : regions_) munmap(region, kRegionBytes);
 }
 
+bool SlabPool::reserve_slab(std::size_t size) {
+  return !partial_slabs_[BlockPool::get_size_class(size).index].empty() || !empty_slabs_.empty() ||
+         !unused_slabs_.empty() || map_region();
+}
+
 void* SlabPool::allocate_in_slab(std::size_t size) {
   CRPC_ASSERT(size <= kMaxBlockBytes);
   const BlockPool::SizeClass size_class = BlockPool::get_size_class(size);
@@ -60,7 +65,6 @@ void SlabPool::free_in_slab(std::byte* slab_start, void* block) {
 
 SlabPool::Slab& SlabPool::take_empty_slab() {
   if (empty_slabs_.empty()) {
-    if (unused_slabs_.empty()) map_region();
     Slab& slab = *new (unused_slabs_.back()) Slab;
     unused_slabs_.pop_back();
     return slab;
@@ -71,16 +75,17 @@ SlabPool::Slab& SlabPool::take_empty_slab() {
   return slab;
 }
 
-void SlabPool::map_region() {
+bool SlabPool::map_region() {
   regions_.reserve(regions_.size() + 1);
   unused_slabs_.reserve((regions_.size() + 1) * (kRegionBytes / kSlabBytes));
   void* const mapping =
       mmap(nullptr, kRegionBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (mapping == MAP_FAILED) throw std::bad_alloc();
+  if (mapping == MAP_FAILED) return false;
   madvise(mapping, kRegionBytes, MADV_NOHUGEPAGE);  // The fault of a huge page can take milliseconds.
   regions_.push_back(static_cast<std::byte*>(mapping));
   for (std::size_t offset = kRegionBytes; offset > 0; offset -= kSlabBytes)
     unused_slabs_.push_back(regions_.back() + offset - kSlabBytes);
+  return true;
 }
 
 void SlabPool::trim_empty_slabs(TimePoint now) {

@@ -28,13 +28,17 @@ class SlabPool {
   SlabPool& operator=(const SlabPool&) = delete;
   ~SlabPool();
 
-  /// `size` is at most kMaxBlockBytes. Throws std::bad_alloc.
+  /// `size` is at most kMaxBlockBytes. If no slab can be mapped, it extends the heap. Throws std::bad_alloc.
   void* allocate_block(BlockPool& pool, std::size_t size) {
-    const bool needs_slab =
-        BlockPool::kIsCaching && used_bytes_ >= kMaxHeapGrowthBytes && pool.needs_growth(size);
-    void* const block = needs_slab ? allocate_in_slab(size) : pool.allocate_block(size);
+    void* const block =
+        needs_slab(pool, size) && reserve_slab(size) ? allocate_in_slab(size) : pool.allocate_block(size);
     used_bytes_ += size;
     return block;
+  }
+  /// False if a block of `size` needs a slab, and none can be mapped. New work that is refused then leaves
+  /// the rest of the heap to the work in progress.
+  bool has_room(const BlockPool& pool, std::size_t size) {
+    return !needs_slab(pool, size) || reserve_slab(size);
   }
 
   /// `size` is the size that `block` was allocated with.
@@ -74,10 +78,16 @@ class SlabPool {
   };
   using SlabList = IntrusiveList<Slab, SlabTag>;
 
+  bool needs_slab(const BlockPool& pool, std::size_t size) const {
+    return BlockPool::kIsCaching && used_bytes_ >= kMaxHeapGrowthBytes && pool.needs_growth(size);
+  }
+  /// Returns false if no slab has room for `size` bytes, and no region can be mapped.
+  bool reserve_slab(std::size_t size);
+  /// Requires reserve_slab.
   void* allocate_in_slab(std::size_t size);
   void free_in_slab(std::byte* slab_start, void* block);
   Slab& take_empty_slab();
-  void map_region();
+  bool map_region();
   void trim_empty_slabs(TimePoint now);
 
   std::size_t used_bytes_ = 0;

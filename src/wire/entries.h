@@ -122,6 +122,7 @@ enum class RefusalReason : std::uint8_t {
   kOverloaded = 9,
   kHandlerBacklog = 10,
   kTransferBacklog = 11,
+  kAllocationFailed = 12,
 };
 
 constexpr Status get_refusal_status(RefusalReason reason) {
@@ -139,6 +140,7 @@ constexpr Status get_refusal_status(RefusalReason reason) {
     case RefusalReason::kOverloaded:
     case RefusalReason::kHandlerBacklog:
     case RefusalReason::kTransferBacklog:
+    case RefusalReason::kAllocationFailed:
       return Status::kServerOverloaded;
     case RefusalReason::kDraining:
       return Status::kServerDraining;

@@ -1,3 +1,4 @@
 crpc_add_test(core_test crpc::testing)
-# event_loop_test.cc counts calls of operator new. Unlike a replacement, a wrapper links with sanitizers.
-target_link_options(core_test PRIVATE LINKER:--wrap=_Znwm)
+# Tests count and fail calls of operator new. Unlike a replacement, a wrapper links with sanitizers.
+target_sources(core_test PRIVATE allocation_hooks.cc)
+target_link_options(core_test PRIVATE LINKER:--wrap=_Znwm,--wrap=_Znam,--wrap=_ZnwmRKSt9nothrow_t)

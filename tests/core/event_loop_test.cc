@@ -1,26 +1,13 @@
 #include <poll.h>
 #include <future>
 #include <thread>
+#include "core/allocation_hooks.h"
 #include "core/simulation_fixture.h"
 #include "crpc/client.h"
 #include "util/block_pool.h"
 #include "util/large_block_pool.h"
 
 namespace crpc::test {
-
-thread_local std::size_t allocation_count = 0;
-/// A larger allocation throws std::bad_alloc.
-thread_local std::size_t max_allocation_bytes = SIZE_MAX;
-
-// The linker's --wrap option routes operator new(std::size_t) through these symbols.
-void* allocate_uncounted(std::size_t size) asm("__real__Znwm");
-void* allocate_counted(std::size_t size) asm("__wrap__Znwm");
-[[gnu::used]] void* allocate_counted(std::size_t size) {
-  ++allocation_count;
-  if (size > max_allocation_bytes) throw std::bad_alloc();
-  return allocate_uncounted(size);
-}
-
 namespace {
 
 /// An endpoint on a loopback socket that calls itself.

@@ -7,10 +7,14 @@
 #include <span>
 #include <vector>
 
+#include "core/allocation_hooks.h"
 #include "util/block_pool.h"
 
 namespace crpc::detail {
 namespace {
+
+using test::last_allocation_bytes;
+using test::max_allocation_bytes;
 
 constexpr std::size_t kMiB = std::size_t{1} << 20;
 
@@ -25,19 +29,40 @@ TEST_F(LargeBlockPoolTest, ReusesOneBlockAcrossAFactorOfFour) {
   LargeBlockPool pool(16 * kMiB);
   void* const first_block = pool.allocate_block(2 * kMiB);
   pool.free_block(first_block, 2 * kMiB);
-  EXPECT_EQ(pool.get_idle_bytes(), 2 * kMiB);
+  EXPECT_EQ(pool.get_idle_bytes(), 4 * kMiB + 64);
 
   ASSERT_EQ(pool.allocate_block(4 * kMiB + 16), first_block);
-  EXPECT_EQ(pool.get_idle_bytes(), 0U);
+  EXPECT_EQ(pool.get_idle_bytes(), 48U);
   pool.free_block(first_block, 4 * kMiB + 16);
 
   ASSERT_EQ(pool.allocate_block(kMiB + 100), first_block);
-  EXPECT_EQ(pool.get_idle_bytes(), 3 * kMiB - 84);
+  EXPECT_EQ(pool.get_idle_bytes(), 3 * kMiB - 36);
   pool.free_block(first_block, kMiB + 100);
 
   void* const smaller_block = pool.allocate_block(kMiB);
   EXPECT_NE(smaller_block, first_block);
   pool.free_block(smaller_block, kMiB);
+}
+
+TEST_F(LargeBlockPoolTest, AllocatesAtMostTheIdleLimitBeyondWhatIsUsed) {
+  constexpr std::size_t kSize = 4 * kMiB + 1000;
+  LargeBlockPool pool(16 * kMiB);
+  std::vector<void*> blocks(8);
+  std::size_t allocated_bytes = 0;
+  for (void*& block : blocks) {
+    block = pool.allocate_block(kSize);
+    allocated_bytes += last_allocation_bytes;
+  }
+  EXPECT_LE(allocated_bytes, blocks.size() * kSize + 16 * kMiB);
+  for (void* block : blocks) pool.free_block(block, kSize);
+}
+
+TEST_F(LargeBlockPoolTest, AllocatesTheExactSizeIfTheClassDoesNotFit) {
+  LargeBlockPool pool(64 * kMiB);
+  max_allocation_bytes = 6 * kMiB;
+  EXPECT_NO_THROW(pool.free_block(pool.allocate_block(5 * kMiB), 5 * kMiB));
+  max_allocation_bytes = SIZE_MAX;
+  EXPECT_EQ(pool.get_idle_bytes(), 0U);
 }
 
 TEST_F(LargeBlockPoolTest, KeepsBlocksDisjointAndIdleBytesBounded) {

@@ -33,6 +33,9 @@ Completion describe_refusal(const Call& call, const Refusal& refusal) {
           "the server is overloaded: too many calls are ahead of this call to method {value}", call.method);
     case RefusalReason::kTransferBacklog:
       return make_completion("the server is overloaded: too many large messages are in progress");
+    case RefusalReason::kAllocationFailed:
+      return make_completion("the server could not allocate memory for a request of {value} bytes",
+                             call.request_bytes);
     case RefusalReason::kDraining:
       return make_completion("the server is draining");
     case RefusalReason::kKeyRetired:

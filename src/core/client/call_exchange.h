@@ -41,8 +41,12 @@ class CallExchange {
     return payload_bytes <= channel_.get_small_message_limit() &&
            predictor_.predict_transfer_bytes(method) == 0;
   }
-  /// Takes a small call whose session has a free slot. Requires has_room.
+  /// Takes a small call whose session has a free slot. Requires has_room. If it throws, `new_call` keeps its
+  /// callback.
   [[gnu::always_inline]] const Call& admit_new_call(const NewCall& new_call) {
+    calls_.window.reserve_bytes(sizeof(RequestEntry) + RequestEntry::count_payload_bytes(
+                                                           new_call.submission.request.size(),
+                                                           new_call.options.metadata.get_bytes().size()));
     Call& call = calls_.window.append_call([&]() __attribute__((always_inline)) {
       return queues_.make_call(new_call);
     });

@@ -6,29 +6,51 @@
 #include "util/prefetch.h"
 
 namespace crpc::detail {
+namespace {
+
+std::uint32_t count_trailing_bytes(std::size_t request_bytes) {
+  return request_bytes <= kMaxSmallMessageBytes ? static_cast<std::uint32_t>(request_bytes) : 0;
+}
+
+}  // namespace
 
 CallExtras* CallQueues::create_extras(const CallOptions& options) {
   CallExtras extras{options.on_resolution};  // The copy may throw.
   return new (slabs_.allocate_block(context_.pool, sizeof(CallExtras))) CallExtras(std::move(extras));
 }
 
-DetachedCall& CallQueues::detach_request(Call&& call, const Buffer* storage, ByteView metadata) {
-  const ByteView request = call.get_request();
-  const bool is_small = request.size() <= kMaxSmallMessageBytes;
-  const std::uint32_t trailing_bytes = is_small ? call.request_bytes : 0;
-  auto& detached = *new (slabs_.allocate_block(context_.pool, sizeof(DetachedCall) + trailing_bytes))
-                       DetachedCall(std::move(call));
-  detached.trailing_bytes = trailing_bytes;
-  if (is_small) {
-    auto* trailing = reinterpret_cast<std::byte*>(&detached + 1);
-    copy_bytes(trailing, request);
-    detached.request = trailing;
-  } else {
-    detached.message.body = *storage;
-    detached.request = detached.message.body.data();
-  }
-  if (!metadata.empty()) detached.message.metadata = Buffer::copy_from(metadata);
+DetachedCall& CallQueues::construct_detached_call(void* block, Call&& call, Message message) noexcept {
+  auto& detached = *new (block) DetachedCall(std::move(call));
+  detached.message = std::move(message);
+  detached.trailing_bytes = count_trailing_bytes(detached.request_bytes);
+  auto* trailing = reinterpret_cast<std::byte*>(&detached + 1);
+  copy_bytes(trailing, detached.get_request().first(detached.trailing_bytes));
+  detached.request = detached.message.body.empty() ? trailing : detached.message.body.data();
   return detached;
+}
+
+DetachedCall& CallQueues::make_detached_call(const NewCall& call) {
+  const Submission& submission = call.submission;
+  const std::size_t block_bytes = sizeof(DetachedCall) + count_trailing_bytes(submission.request.size());
+  if (!slabs_.has_room(context_.pool, block_bytes)) throw std::bad_alloc();
+  Message message{.metadata = Buffer::copy_from(call.options.metadata.get_bytes())};
+  if (submission.request.size() > kMaxSmallMessageBytes)
+    message.body =
+        submission.storage != nullptr ? *submission.storage : Buffer::copy_from(submission.request);
+  void* const block = slabs_.allocate_block(context_.pool, block_bytes);
+  try {
+    return construct_detached_call(block, make_call(call), std::move(message));
+  } catch (...) {
+    slabs_.free_block(context_.pool, block, block_bytes);
+    throw;
+  }
+}
+
+DetachedCall& CallQueues::detach_request(Call&& call, const Buffer* /*storage*/, ByteView metadata) {
+  CRPC_ASSERT(call.request_bytes <= kMaxSmallMessageBytes);
+  Message message{.metadata = Buffer::copy_from(metadata)};
+  void* const block = slabs_.allocate_block(context_.pool, sizeof(DetachedCall) + call.request_bytes);
+  return construct_detached_call(block, std::move(call), std::move(message));
 }
 
 void CallQueues::update_readiness(ClientSession& session) {

@@ -19,12 +19,16 @@ class CallQueues {
  public:
   explicit CallQueues(CoreContext& context) : context_(context), statistics_(context.statistics) {}
 
-  /// The result still refers to the caller's request.
+  /// The result still refers to the caller's request. If it throws, `call` keeps its callback.
   [[gnu::always_inline]] Call make_call(const NewCall& call) {
+    CallExtras* const extras =
+        call.options.on_resolution || call.options.record_timing ? create_extras(call.options) : nullptr;
     ++call.session.reference_count;
-    return {call,
-            call.options.on_resolution || call.options.record_timing ? create_extras(call.options) : nullptr};
+    return {call, extras};
   }
+  /// As make_call, on the heap and with its own request and metadata. Throws std::bad_alloc, also if the
+  /// backlog would take the memory that the calls in progress need.
+  DetachedCall& make_detached_call(const NewCall& call);
   /// Moves `call` to the heap, without its request.
   DetachedCall& detach_call(Call&& call) {
     return *new (slabs_.allocate_block(context_.pool, sizeof(DetachedCall))) DetachedCall(std::move(call));
@@ -166,6 +170,8 @@ class CallQueues {
   [[gnu::cold, gnu::noinline]] void load_method(CachedMethod& entry, MethodId method) {
     entry = {method, &statistics_.client_methods.find_or_add_row(method)};
   }
+  /// Constructs the result in `block`, which has room for a small request after it.
+  static DetachedCall& construct_detached_call(void* block, Call&& call, Message message) noexcept;
   CallExtras* create_extras(const CallOptions& options);
   void report_with_extras(Call& call, Completion completion, bool is_final, TimePoint now);
 

@@ -24,15 +24,22 @@ class SharedBlockPool {
 }  // namespace
 
 void CallWindow::add_page() {
+  pages_.reserve_element();
   pages_.push_back({static_cast<Call*>(slabs_.allocate_block(*SharedBlockPool(), kPageCalls * sizeof(Call))),
                     TimePoint::max()});
   if (pages_.size() > 1) prefetch_for_write(pages_.back().calls, kPageCalls * sizeof(Call));
 }
 
-void CallWindow::add_block() {
+void CallWindow::remove_last_page() {
+  slabs_.free_block(*SharedBlockPool(), pages_.back().calls, kPageCalls * sizeof(Call));
+  pages_.pop_back();
+}
+
+void CallWindow::add_block(std::uint64_t first_sequence) {
+  blocks_.reserve_element();
   block_cursor_ = static_cast<std::byte*>(slabs_.allocate_block(*SharedBlockPool(), kBlockBytes));
   block_end_ = block_cursor_ + kBlockBytes;
-  blocks_.push_back({block_cursor_, end_ - 1});
+  blocks_.push_back({block_cursor_, first_sequence});
   if (blocks_.size() > 1) prefetch_for_write(block_cursor_, kBlockBytes);
 }
 

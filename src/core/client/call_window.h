@@ -29,22 +29,34 @@ class CallWindow {
     return pages_[sequence / kPageCalls - watermark_ / kPageCalls].calls[sequence % kPageCalls];
   }
 
-  /// Appends the record that `make_call` returns, without moving it.
+  /// Appends the record that `make_call` returns, without moving it. If it throws, nothing has changed.
   template <class MakeCall>
   [[gnu::always_inline]] Call& append_call(MakeCall make_call) {
-    if (end_ % kPageCalls == 0 || pages_.empty()) [[unlikely]]
+    const bool needs_page = end_ % kPageCalls == 0 || pages_.empty();
+    if (needs_page) [[unlikely]]
       add_page();
     Page& page = pages_.back();
-    Call& call = *new (&page.calls[end_++ % kPageCalls]) Call(make_call());
-    page.min_deadline = std::min(page.min_deadline, call.deadline);
-    min_deadline_ = std::min(min_deadline_, call.deadline);
-    return call;
+    try {
+      Call& call = *new (&page.calls[end_ % kPageCalls]) Call(make_call());
+      ++end_;
+      page.min_deadline = std::min(page.min_deadline, call.deadline);
+      min_deadline_ = std::min(min_deadline_, call.deadline);
+      return call;
+    } catch (...) {
+      if (needs_page) remove_last_page();
+      throw;
+    }
   }
 
+  /// Makes room for the RequestEntry of the next record, so that append_bytes cannot throw.
+  void reserve_bytes(std::size_t byte_count) {
+    if (byte_count > count_free_bytes()) [[unlikely]]
+      add_block(end_);
+  }
   /// Returns space for the RequestEntry of the latest record.
   std::byte* append_bytes(std::size_t byte_count) {
-    if (byte_count > static_cast<std::size_t>(block_end_ - block_cursor_)) [[unlikely]]
-      add_block();
+    if (byte_count > count_free_bytes()) [[unlikely]]
+      add_block(end_ - 1);
     return std::exchange(block_cursor_, block_cursor_ + byte_count);
   }
 
@@ -87,8 +99,10 @@ class CallWindow {
     std::uint64_t first_sequence;
   };
 
+  std::size_t count_free_bytes() const { return static_cast<std::size_t>(block_end_ - block_cursor_); }
   void add_page();
-  void add_block();
+  void remove_last_page();
+  void add_block(std::uint64_t first_sequence);
 
   std::uint64_t watermark_ = 0;
   std::uint64_t end_ = 0;

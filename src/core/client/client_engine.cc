@@ -8,6 +8,8 @@ namespace crpc::detail {
 namespace {
 
 constexpr CallError kSessionClosed{Status::kClosed, {"the session was closed"}};
+constexpr CallError kAllocationFailed{Status::kResourceExhausted,
+                                      {"the client could not allocate memory for the call (std::bad_alloc)"}};
 
 }  // namespace
 
@@ -60,10 +62,14 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
   ClientConnection* connection = session.is_closed || is_shut_down_ ? nullptr : session.peer->connection;
   if (connection != nullptr && !session.peer->parallel_connections.empty()) [[unlikely]]
     connection = ClientConnection::find_least_loaded(*session.peer);
-  const Call* call =
-      connection != nullptr
-          ? connection->try_submit_call({session, id, submit_time, submission, options, callback})
-          : nullptr;
+  const Call* call = nullptr;
+  try {
+    if (connection != nullptr)
+      call = connection->try_submit_call({session, id, submit_time, submission, options, callback});
+  } catch (const std::bad_alloc&) {
+    refuse_call(submission.method, std::move(callback), kAllocationFailed);
+    return id;
+  }
   if (call == nullptr) [[unlikely]] {
     queue_call({session, id, submit_time, submission, options, callback});
   } else if (!connections_.is_receiving(*connection) && connection->needs_scheduling(*call)) {
@@ -80,26 +86,22 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
   const bool is_due =
       connection != nullptr && (connection->wake_time <= now || connections_.is_receiving(*connection));
   if (is_due && connection->has_sendable_calls()) ++overflow_count_;
-  if (const auto error = check_admission(call.session, submission.request.size())) {
-    queues_.count_call(submission.method, error->status);
-    return refuse_call(std::move(call.callback), *error);
-  }
-  const bool is_small = submission.request.size() <= kMaxSmallMessageBytes;
-  // The copy may throw, so it precedes make_call, which takes the callback.
-  const bool needs_copy = !is_small && submission.storage == nullptr;
-  const Buffer request_copy = needs_copy ? Buffer::copy_from(submission.request) : Buffer();
+  if (const auto error = check_admission(call.session, submission.request.size()))
+    return refuse_call(submission.method, std::move(call.callback), *error);
   // A small call behind another one changes nothing for the connection.
-  const bool is_behind = is_small && !call.session.queue.empty();
-  queues_.enqueue_call(
-      queues_.detach_request(queues_.make_call(call), needs_copy ? &request_copy : submission.storage,
-                             call.options.metadata.get_bytes()),
-      false);
+  const bool is_behind = submission.request.size() <= kMaxSmallMessageBytes && !call.session.queue.empty();
+  try {
+    queues_.enqueue_call(queues_.make_detached_call(call), false);
+  } catch (const std::bad_alloc&) {
+    return refuse_call(submission.method, std::move(call.callback), kAllocationFailed);
+  }
   if (!is_due && !is_behind) connections_.schedule_peer(*call.session.peer, now);
 }
 
 // A callback that answers a refusal with another call would recurse without bound, so a nested refusal
 // waits for the next poll.
-void ClientEngine::refuse_call(CallCallback&& callback, const CallError& error) {
+void ClientEngine::refuse_call(MethodId method, CallCallback&& callback, const CallError& error) {
+  queues_.count_call(method, error.status);
   ++context_.statistics.calls_failed;
   RefusedCall refused_call{
       std::move(callback),

@@ -59,7 +59,7 @@ class ClientEngine {
     std::function<void()> callback;
   };
 
-  void refuse_call(CallCallback&& callback, const CallError& error);
+  void refuse_call(MethodId method, CallCallback&& callback, const CallError& error);
   void deliver_refusal(RefusedCall& refused_call);
   /// Makes run_commands complete the call `id` of `session`, or all its calls if the session is closed.
   void schedule_abandonment(ClientSession& session, CallId id);

@@ -103,7 +103,14 @@ ByteView DeferredCall::retain_bytes(ByteView bytes, const Buffer* storage, Buffe
 }
 
 void DeferredCall::send_reply(const Reply& reply) {
-  reply_ = {reply.status, reply.execution, retain_bytes(reply.payload, reply.storage, reply_storage_)};
+  reply_ = {reply.status, reply.execution};
+  try {
+    reply_.payload = retain_bytes(reply.payload, reply.storage, reply_storage_);
+  } catch (const std::bad_alloc&) {
+    reply_.payload =
+        as_bytes("the server discarded the handler's answer: it could not allocate memory for a copy");
+    if (reply.status == Status::kOk) reply_.status = Status::kResponseTooLarge;
+  }
   reply_.error_code = reply.error_code;
   reply_.is_retry_exhausted = reply.is_retry_exhausted;
   if (!reply_storage_.empty()) reply_.storage = &reply_storage_;

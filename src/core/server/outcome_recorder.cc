@@ -62,22 +62,29 @@ Status OutcomeRecorder::record_large_response(std::uint64_t sequence, SideEntry*
   ServerConnection& connection = *replies_.get_connection();
   const std::size_t response_bytes = reply.payload.size();
   // Not kServerOverloaded, which invites the caller to repeat a call that has run.
-  const auto discard_response = [&](std::string_view limit_name, std::size_t limit) {
-    const std::string message = fmt::format("the server discarded a response of {} bytes: {} is {}",
-                                            response_bytes, limit_name, limit);
+  const auto discard_response = [&](std::string_view cause) {
+    const std::string message =
+        fmt::format("the server discarded a response of {} bytes: {}", response_bytes, cause);
     record_failure(sequence, entry, {Status::kResponseTooLarge, Execution::kExecuted, as_bytes(message)});
     return Status::kResponseTooLarge;
   };
   if (response_bytes > connection.channel.max_message_bytes)
-    return discard_response("the connection's max_message_bytes", connection.channel.max_message_bytes);
+    return discard_response(
+        fmt::format("the connection's max_message_bytes is {}", connection.channel.max_message_bytes));
   replies_.end_run();
   if (entry == nullptr) entry = &connection.side_table.create_entry(sequence, memory_);
   connection.side_table.clear_entry(*entry, memory_);
   // Deferred calls are admitted before their responses exist, so one connection could fill the memory.
   if (!memory_.has_room_for_message(response_bytes, connection.side_table.get_charged_bytes()))
-    return discard_response("max_server_memory_bytes", context_.options.limits.max_server_memory_bytes);
-  connection.side_table.store_response(
-      *entry, reply.storage != nullptr ? *reply.storage : Buffer::copy_from(reply.payload), memory_);
+    return discard_response(
+        fmt::format("max_server_memory_bytes is {}", context_.options.limits.max_server_memory_bytes));
+  Buffer response;
+  try {
+    response = reply.storage != nullptr ? *reply.storage : Buffer::copy_from(reply.payload);
+  } catch (const std::bad_alloc&) {
+    return discard_response("it could not allocate memory for a copy");
+  }
+  connection.side_table.store_response(*entry, std::move(response), memory_);
   admission_.track_transfer(connection, *entry, lifetime);
   replies_.write_side_entry(*entry);
   return Status::kOk;

@@ -1,0 +1,101 @@
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "core/allocation_hooks.h"
+#include "core/simulation_fixture.h"
+#include "util/large_block_pool.h"
+#include "util/slab_pool.h"
+
+namespace crpc::test {
+namespace {
+
+class AllocationFailureTest : public SimulationTest {
+ public:
+  static constexpr std::size_t kLargeBytes = std::size_t{3} << 20;
+
+  AllocationFailureTest() {
+    simulation.set_send_filter([](const testing::Datagram&) { return testing::Verdict::kForward; });
+    start_nodes();
+    connect_session();
+  }
+  ~AllocationFailureTest() override { max_allocation_bytes = SIZE_MAX; }
+
+  static void fail_large_allocations() {
+    detail::get_buffer_pool().free_cached_blocks();
+    max_allocation_bytes = kLargeBytes - 1;
+  }
+
+  const std::string payload = make_payload(kLargeBytes);
+  const Buffer payload_buffer = Buffer::copy_from(as_bytes(payload));
+};
+
+TEST_F(AllocationFailureTest, ServerReportsAResponseThatItCannotCopy) {
+  server->get_endpoint().register_method(kCustom,
+                                         [this](ServerCall call) { call.respond(as_bytes(payload)); });
+  const auto is_discarded = HasError(Status::kResponseTooLarge, Execution::kExecuted, "could not allocate");
+  fail_large_allocations();
+  EXPECT_THAT(run_call(kCustom, ""), is_discarded);
+
+  const TrackedCall& deferred_call = start_deferred_call();
+  deferred_calls.front().respond(as_bytes(payload));
+  EXPECT_THAT(wait_for_completion(deferred_call), is_discarded);
+}
+
+TEST_F(AllocationFailureTest, SubmissionIsRefusedAtEachOfItsAllocations) {
+  Metadata metadata;
+  metadata.set("key", "value");
+  std::size_t refusal_count = 0;
+  std::size_t success_count = 0;
+  const auto submit_with_failure = [&](const std::string& request, std::size_t allocation_index) {
+    TrackedCall& call = calls.emplace_back();
+    const CallOptions options{.record_timing = true, .metadata = metadata};
+    CallCallback callback = [&, request](const CallResult& result) {
+      failing_allocation_number = 0;
+      call.completions.push_back(result);
+      EXPECT_THAT(result, ::testing::AnyOf(HasResponse(request),
+                                           match_refusal(Status::kResourceExhausted, "could not allocate")));
+      ++(result.is_ok() ? success_count : refusal_count);
+    };
+    failing_allocation_number = allocation_count + 1 + allocation_index;
+    session.call(kEcho, as_bytes(request), options, std::move(callback));
+    failing_allocation_number = 0;
+  };
+  submit_call(kEcho, "");
+  // Each index meets calls that take a slot, start a page or a block of the window, or are queued.
+  for (const std::size_t request_bytes : {1000, 5000}) {
+    for (std::size_t allocation_index = 0; allocation_index < 6; ++allocation_index) {
+      for (std::size_t seed = 0; seed < 100; ++seed)
+        submit_with_failure(make_payload(request_bytes, seed), seed % 2 == 0 ? allocation_index : 1000);
+      simulation.run_for(100ms);
+    }
+  }
+  EXPECT_GT(refusal_count, 50U);
+  EXPECT_EQ(refusal_count + success_count, 1200U);
+  EXPECT_EQ(execution_count, 1 + success_count);
+  EXPECT_EQ(get_client_statistics().slots_in_use, 0U);
+}
+
+TEST_F(AllocationFailureTest, BacklogIsRefusedIfNoSlabCanBeMapped) {
+#if defined(__SANITIZE_THREAD__) || CRPC_HAS_FEATURE(thread_sanitizer)
+  GTEST_SKIP() << "ThreadSanitizer needs an unlimited address space";
+#endif
+  if (!detail::BlockPool::kIsCaching) GTEST_SKIP() << "slabs are not used under AddressSanitizer";
+  server->pause();
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_AS, &original_limit), 0);
+  std::size_t page_count = 0;
+  std::ifstream("/proc/self/statm") >> page_count;
+  const rlimit limit{page_count * getpagesize() + (std::size_t{32} << 20), original_limit.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_AS, &limit), 0);
+  for (int count = 0; count < 4000; ++count) submit_call(kEcho, std::string_view(payload).substr(0, 512));
+  server->resume();
+  simulation.run_for(1s);
+  ASSERT_EQ(setrlimit(RLIMIT_AS, &original_limit), 0);
+  EXPECT_TRUE(calls[100].completions.at(0).is_ok());
+  EXPECT_THAT(calls.back().completions, ElementsAre(match_refusal(Status::kResourceExhausted, "allocate")));
+}
+
+}  // namespace
+}  // namespace crpc::test
