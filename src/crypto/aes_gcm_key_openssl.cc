@@ -7,6 +7,17 @@ namespace {
 
 enum class Direction : std::uint8_t { kDecrypt = 0, kEncrypt = 1 };
 
+/// Never freed. A lookup would crash an endpoint thread at exit if OpenSSL runs its cleanup, as in a process
+/// that initialized it before it loaded this library.
+const EVP_CIPHER* get_cipher() {
+  static const EVP_CIPHER* const cipher = [] {
+    const EVP_CIPHER* fetched_cipher = EVP_CIPHER_fetch(nullptr, "AES-128-GCM", nullptr);
+    check_openssl(fetched_cipher != nullptr, "AES-128-GCM lookup");
+    return fetched_cipher;
+  }();
+  return cipher;
+}
+
 void transform_message(EVP_CIPHER_CTX* context, Direction direction, const GcmNonce& nonce, ByteView header,
                        ByteView input, std::byte* output) {
   int output_bytes = 0;
@@ -28,8 +39,8 @@ bool finish_message(EVP_CIPHER_CTX* context) {
 }  // namespace
 
 void AesGcmKey::set_key(const TrafficKey& key) {
-  // Naming the cipher again would repeat the provider lookup and reallocate its state.
-  const EVP_CIPHER* cipher = context_ ? nullptr : EVP_aes_128_gcm();
+  // Naming the cipher again would reallocate its state.
+  const EVP_CIPHER* cipher = context_ ? nullptr : get_cipher();
   if (!context_) context_.reset(EVP_CIPHER_CTX_new());
   check_openssl(context_ != nullptr && EVP_EncryptInit_ex(context_.get(), cipher, nullptr,
                                                           as_unsigned(key.data()), nullptr) == 1,

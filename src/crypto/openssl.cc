@@ -2,11 +2,18 @@
 
 #include <fmt/format.h>
 #include <openssl/core_names.h>
+#include <openssl/crypto.h>
 #include <openssl/err.h>
 #include <openssl/kdf.h>
 
 namespace crpc::detail {
 namespace {
+
+/// By default, OpenSSL frees its state in an atexit handler, while endpoint threads and static destructors
+/// may still use it. The option counts only in the process's first use of OpenSSL, so this runs at load time.
+[[gnu::constructor(101)]] void disable_openssl_cleanup() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+}
 
 // OSSL_PARAM has mutable pointers because it also carries results; OpenSSL only reads these.
 OSSL_PARAM make_digest_parameter() {
