@@ -4,6 +4,8 @@
 #include <pthread.h>
 #include <sched.h>
 
+#include <atomic>
+#include <cstdlib>
 #include <system_error>
 
 #include "endpoint/event_loop.h"
@@ -14,24 +16,27 @@
 namespace crpc::detail {
 namespace {
 
-/// Holds the last thread that destroyed its own owner. Each such thread joins the one before it, and the
-/// process joins the last at exit, so that none runs while the crypto library is torn down.
-class OrphanedThread {
- public:
-  ~OrphanedThread() {
-    std::jthread last_thread = exchange_thread({});
-    if (last_thread.get_id() == std::this_thread::get_id()) last_thread.detach();
-  }
-
-  std::jthread exchange_thread(std::jthread thread) {
-    const std::lock_guard lock(mutex_);
-    return std::exchange(thread_, std::move(thread));
-  }
-
- private:
-  std::mutex mutex_;
-  std::jthread thread_;
+/// A thread that destroyed its own owner. Each such thread joins the one before it, and the process joins the
+/// last at exit, so that its callbacks do not outlive the static objects.
+struct OrphanedThread {
+  const ForkDetector fork_detector;
+  std::jthread thread;
 };
+
+/// It has no mutex, which another thread could hold during fork.
+constinit std::atomic<OrphanedThread*> last_orphaned_thread{nullptr};
+
+/// Returns the previous thread, unless there is none or it belongs to the parent process.
+std::jthread exchange_orphaned_thread(OrphanedThread* orphan) {
+  std::unique_ptr<OrphanedThread> previous(last_orphaned_thread.exchange(orphan));
+  if (previous && previous->fork_detector.is_inherited()) retain_inherited_object(previous.release());
+  return previous ? std::move(previous->thread) : std::jthread();
+}
+
+void join_last_orphaned_thread() {
+  std::jthread thread = exchange_orphaned_thread(nullptr);
+  if (thread.get_id() == std::this_thread::get_id()) thread.detach();
+}
 
 }  // namespace
 
@@ -68,8 +73,8 @@ void EndpointThread::join() {
   if (!thread_.joinable()) {
     destroy_endpoint();
   } else if (is_current()) {
-    static OrphanedThread orphaned_thread;
-    previous_orphaned_thread_ = orphaned_thread.exchange_thread(std::move(thread_));
+    [[maybe_unused]] static const int error = std::atexit(join_last_orphaned_thread);
+    previous_orphaned_thread_ = exchange_orphaned_thread(new OrphanedThread{{}, std::move(thread_)});
   } else {
     thread_.join();
   }
