@@ -15,7 +15,8 @@ namespace crpc {
 
 enum class LogLevel : std::uint8_t { kInfo, kWarning, kError };
 
-/// Runs on endpoint threads, possibly on several at once.
+/// Runs on endpoint threads, possibly on several at once. The reports of a stuck thread have their own
+/// thread.
 using LogCallback = ConcurrentCallback<LogLevel, std::string_view>;
 
 /// Resource limits of one endpoint, that is, of one thread of a Server or Client.
@@ -74,7 +75,7 @@ struct EndpointOptions {
   Limits limits{};
   Tuning tuning{};
   FaultOptions faults{};
-  /// If empty, warnings and errors go to standard error.
+  /// If empty, a background thread writes warnings and errors to standard error.
   LogCallback log{};
   Interceptor interceptor{};
   /// Names what this server holds, such as "balances/shard-7": up to 64 letters, digits and ._:/-. A session

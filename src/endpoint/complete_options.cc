@@ -1,22 +1,11 @@
 #include "endpoint/complete_options.h"
 
-#include <fmt/format.h>
-
-#include <cstdio>
-
 #include "crpc/detail/fork_guard.h"
+#include "crypto/key_ring.h"
+#include "endpoint/default_log.h"
 #include "util/exception_text.h"
 
 namespace crpc::detail {
-namespace {
-
-void log_to_standard_error(LogLevel level, std::string_view message) {
-  if (level == LogLevel::kInfo) return;
-  std::fputs(fmt::format("crpc: {}: {}\n", level == LogLevel::kError ? "error" : "warning", message).c_str(),
-             stderr);
-}
-
-}  // namespace
 
 EndpointOptions complete_options(EndpointOptions options) {
   validate_options(options);
@@ -30,6 +19,13 @@ EndpointOptions complete_options(EndpointOptions options) {
     }
   };
   return options;
+}
+
+void validate_new_credentials(const Credentials& credentials, bool is_insecure) {
+  validate_options(EndpointOptions{.credentials = credentials});
+  if (credentials.is_insecure() != is_insecure)
+    throw Error("set_credentials cannot change a running endpoint between cluster keys and insecure");
+  const KeyRing key_ring(credentials);  // Throws if two keys have the same id.
 }
 
 }  // namespace crpc::detail

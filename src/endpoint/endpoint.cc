@@ -1,7 +1,9 @@
 #include "crpc/endpoint.h"
 
 #include "api/guarded_handler.h"
+#include "endpoint/complete_options.h"
 #include "endpoint/event_loop.h"
+#include "util/exit_detector.h"
 
 namespace crpc {
 
@@ -10,8 +12,13 @@ Endpoint::Endpoint(const EndpointOptions& options) : Endpoint(options, detail::E
 Endpoint::Endpoint(const EndpointOptions& options, detail::Environment&& environment)
     : loop_(std::make_unique<detail::EventLoop>(*this, options, std::move(environment))) {}
 
-// Destruction from the endpoint's own callback terminates the program, with a message.
+// Destruction from the endpoint's own callback terminates the program, with a message, unless that callback
+// has called exit. The interrupted poll cannot be completed then.
 Endpoint::~Endpoint() {
+  if (loop_->is_polling_ && detail::ExitDetector::is_current_thread_exiting()) {
+    detail::retain_inherited_object(loop_.release());
+    return;
+  }
   if (!loop_->is_inherited()) {
     loop_->shut_down();
     return;
@@ -96,10 +103,7 @@ bool Endpoint::is_drained_without_loss() const {
 }
 
 void Endpoint::set_credentials(const Credentials& credentials) {
-  validate_options(EndpointOptions{.credentials = credentials});
-  if (credentials.is_insecure() != get_loop().options_.credentials.is_insecure()) {
-    throw Error("set_credentials cannot change a running endpoint between cluster keys and insecure");
-  }
+  detail::validate_new_credentials(credentials, get_loop().options_.credentials.is_insecure());
   loop_->set_credentials(credentials);
 }
 

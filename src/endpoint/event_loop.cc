@@ -5,6 +5,7 @@
 
 #include "endpoint/complete_options.h"
 #include "util/assert.h"
+#include "util/exit_detector.h"
 
 namespace crpc::detail {
 namespace {
@@ -27,6 +28,7 @@ class EventLoop::PollScope {
     loop.fork_detector_.check_not_inherited("Endpoint");
     if (loop.is_polling_)
       throw Error("an Endpoint cannot be polled or destroyed by its own handler, callback or task");
+    ExitDetector::watch_current_thread();
     loop.is_polling_ = true;
     current_endpoint = &loop.owner_;
   }
@@ -70,7 +72,7 @@ EventLoop::EventLoop(Endpoint& owner, const EndpointOptions& options, Environmen
   } else if (environment.pool) {
     context_.source_ports.avoid_main_port();
     pool_thread_ = std::make_unique<PoolThread>(std::move(environment.pool), environment.thread_index,
-                                                *thread_context_, *context_.clock, options_.log);
+                                                *thread_context_, *context_.clock);
   }
 }
 
@@ -150,14 +152,18 @@ Duration EventLoop::get_batch_delay() const {
   return server_ ? server_->get_batch_delay() : pool_thread_->get_pool().get_batch_delay();
 }
 
-void EventLoop::set_credentials(const Credentials& credentials) {
+void EventLoop::set_own_credentials(const Credentials& credentials) {
   context_.key_ring = KeyRing(credentials);
   options_.credentials = credentials;
   client_.handle_key_change();
-  if (server_) server_->handle_key_change();
+  if (server_) server_->handle_key_change(get_time());
+}
+
+void EventLoop::set_credentials(const Credentials& credentials) {
+  set_own_credentials(credentials);
   if (pool_thread_) {
     pool_thread_->post_to_home_sockets(
-        [credentials](PooledSocket& socket) { socket.set_credentials(credentials); });
+        [credentials, now = get_time()](PooledSocket& socket) { socket.set_credentials(credentials, now); });
   }
 }
 

@@ -72,6 +72,9 @@ class EventLoop {
   /// Completes every call. Callbacks can still use the owner meanwhile.
   void shut_down();
 
+  /// As Endpoint::set_credentials, without the validation and the sockets of a pool.
+  void set_own_credentials(const Credentials& credentials);
+
   ClientEngine& get_client() { return client_; }
   /// Returns null unless the endpoint is a thread of a multi-threaded server.
   PoolThread* get_pool_thread() const { return pool_thread_.get(); }

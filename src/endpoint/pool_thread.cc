@@ -21,14 +21,13 @@ constexpr int kMinRepeatCount = 8;
 }  // namespace
 
 PoolThread::PoolThread(std::shared_ptr<SocketPool> pool, std::size_t thread_index, ThreadContext& thread,
-                       const Clock& clock, const LogCallback& log)
+                       const Clock& clock)
     : pool_(std::move(pool)),
       thread_index_(thread_index),
       home_sockets_(pool_->get_home_sockets(thread_index)),
       progress_(pool_->get_progress(thread_index)),
       thread_(thread),
       clock_(clock),
-      log_(log),
       victim_index_(thread_index) {}
 
 bool PoolThread::run_next_socket(TimePoint now, TimePoint busy_start_time) {
@@ -89,7 +88,8 @@ void PoolThread::record_round(TimePoint now) {
   if (!progress_.record_round(now)) [[likely]]
     return;
   thread_.statistics.stuck_threads.add_atomically(-1);
-  log_(LogLevel::kWarning, fmt::format("server thread {} is no longer stuck", thread_index_));
+  pool_->post_log_message(LogLevel::kWarning,
+                          fmt::format("server thread {} is no longer stuck", thread_index_));
 }
 
 bool PoolThread::check_thread(std::size_t thread_index, TimePoint time, TimePoint now) {
@@ -97,10 +97,11 @@ bool PoolThread::check_thread(std::size_t thread_index, TimePoint time, TimePoin
   if (thread_index == thread_index_ || !progress.is_late(time, now)) return false;
   if (progress.record_lateness(now)) [[unlikely]] {
     pool_->get_statistics(thread_index)->stuck_threads.add_atomically(1);
-    log_(LogLevel::kError,
-         fmt::format(
-             "server thread {} is stuck: an inline handler, callback or task has not returned for {} ms",
-             thread_index, (now - progress.get_round_time()) / std::chrono::milliseconds(1)));
+    pool_->post_log_message(
+        LogLevel::kError,
+        fmt::format(
+            "server thread {} is stuck: an inline handler, callback or task has not returned for {} ms",
+            thread_index, (now - progress.get_round_time()) / std::chrono::milliseconds(1)));
   }
   return true;
 }

@@ -14,9 +14,9 @@ namespace crpc::detail {
 /// longer than its own. Before it blocks, it becomes the substitute for the sockets of late threads.
 class PoolThread {
  public:
-  /// `thread`, `clock` and `log` outlive this object.
+  /// `thread` and `clock` outlive this object.
   PoolThread(std::shared_ptr<SocketPool> pool, std::size_t thread_index, ThreadContext& thread,
-             const Clock& clock, const LogCallback& log);
+             const Clock& clock);
 
   /// Call it before each poll runs any application code. A thread that counts as waiting is never late.
   void end_wait(TimePoint now) {
@@ -78,7 +78,6 @@ class PoolThread {
   ThreadProgress& progress_;
   ThreadContext& thread_;
   const Clock& clock_;
-  const LogCallback& log_;
 
   /// The sockets of the current round, and the index of the next one.
   std::vector<PooledSocket*> round_;

@@ -82,9 +82,9 @@ void PooledSocket::flush_replies() {
   context_.writer.flush_batches();
 }
 
-void PooledSocket::set_credentials(const Credentials& credentials) {
+void PooledSocket::set_credentials(const Credentials& credentials, TimePoint change_time) {
   context_.key_ring = KeyRing(credentials);
-  engine_.handle_key_change();
+  engine_.handle_key_change(change_time);
 }
 
 TimePoint PooledSocket::get_due_time() const {

@@ -39,7 +39,8 @@ class PooledSocket final : private DatagramSink {
   /// Sends the answers that are ready, and runs no handler.
   void flush_replies();
   void run_posted_tasks();
-  void set_credentials(const Credentials& credentials);
+  /// See ServerEngine::handle_key_change.
+  void set_credentials(const Credentials& credentials, TimePoint change_time);
   ServerEngine& get_engine() { return engine_; }
   TimePoint get_receive_horizon() const { return receiver_.get_horizon(); }
   SocketLoad& get_load() { return load_; }

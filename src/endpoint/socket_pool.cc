@@ -23,7 +23,8 @@ SocketPool::SocketPool(const EndpointOptions& options, std::size_t thread_count,
                        const SocketFactory& create_environment)
     : group_(std::make_shared<ServerGroup>(thread_count, count_sockets(thread_count), entropy)),
       wakers_(std::make_shared<std::vector<Waker>>(thread_count)),
-      threads_(thread_count) {
+      threads_(thread_count),
+      log_(complete_options(options).log) {
   const std::size_t socket_count = group_->get_socket_count();
   EndpointOptions socket_options = complete_options(options);
   for (std::size_t index = 0; index < socket_count; ++index) {
@@ -35,6 +36,19 @@ SocketPool::SocketPool(const EndpointOptions& options, std::size_t thread_count,
         std::make_shared<SocketSignal>(wakers_, home_index), *home.statistics));
     home.sockets.push_back(sockets_.back().get());
   }
+}
+
+void SocketPool::post_credentials(const Credentials& credentials) {
+  const TimePoint change_time = std::chrono::steady_clock::now();
+  for (const auto& socket : sockets_)
+    socket->post_task([credentials, change_time](PooledSocket& target) {
+      target.set_credentials(credentials, change_time);
+    });
+}
+
+void SocketPool::post_log_message(LogLevel level, std::string_view message) {
+  const bool is_simulated = sockets_.front()->get_descriptor() < 0;
+  is_simulated ? log_(level, message) : log_queue_.post_message(level, message);
 }
 
 std::optional<std::size_t> SocketPool::find_stuck_thread() const {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "endpoint/log_queue.h"
 #include "endpoint/pooled_socket.h"
 #include "endpoint/thread_progress.h"
 
@@ -44,6 +45,14 @@ class SocketPool {
   std::optional<std::size_t> find_stuck_thread() const;
   std::mutex& get_shutdown_mutex() { return shutdown_mutex_; }
 
+  /// Makes each socket use `credentials` from its next datagram on. Requires the real clock.
+  void post_credentials(const Credentials& credentials);
+
+  /// Logs without waiting for the callback, which may be blocked by the same output or lock as a stuck
+  /// thread. A simulated pool has no real threads, and runs the callback at once.
+  void post_log_message(LogLevel level, std::string_view message);
+  const LogQueue& get_log_queue() const { return log_queue_; }
+
  private:
   struct Thread {
     ThreadProgress progress;
@@ -56,6 +65,8 @@ class SocketPool {
   std::vector<Thread> threads_;
   std::vector<std::unique_ptr<PooledSocket>> sockets_;
   std::mutex shutdown_mutex_;
+  const LogCallback log_;
+  LogQueue log_queue_{log_};
 };
 
 }  // namespace crpc::detail

@@ -13,6 +13,7 @@
 #include "runtime/host.h"
 #include "runtime/thread_group.h"
 #include "runtime/worker_pool.h"
+#include "util/exit_detector.h"
 
 namespace crpc {
 namespace {
@@ -61,9 +62,15 @@ struct Server::State {
     threads.stop();
   }
 
+  bool is_log_thread_current() const {
+    return log_queue != nullptr && log_queue == detail::LogQueue::get_current();
+  }
+
   detail::WorkerPool workers;
   detail::ThreadGroup threads;
   detail::Host* host = nullptr;
+  /// Of `threads`' pool, if any. It is only compared, and may have been destroyed.
+  const detail::LogQueue* log_queue = nullptr;
   Address address;
   /// Serializes start and stop.
   std::mutex lifecycle_mutex;
@@ -88,6 +95,8 @@ Server::Server(const ServerOptions& options) : state_(std::make_unique<State>(op
     pool = std::make_shared<detail::SocketPool>(
         make_thread_options(0), options.thread_count, detail::fill_from_system_entropy,
         [&](std::size_t /*socket_index*/) { return detail::Environment{.sockets = sockets}; });
+    state_->log_queue = &pool->get_log_queue();
+    state_->threads.set_socket_pool(pool);
   }
   const auto client_link_meter = std::make_shared<detail::LinkMeter>();
   for (std::size_t index = 0; index < options.thread_count; ++index) {
@@ -154,8 +163,10 @@ void Server::start() {
 void Server::stop() {
   if (state_->threads.is_inherited()) return;
   const auto& threads = state_->threads.get_threads();
-  if (state_->workers.is_current() ||
-      std::any_of(threads.begin(), threads.end(), [](const auto& thread) { return thread->is_current(); })) {
+  if ((state_->is_log_thread_current() || state_->workers.is_current() ||
+       std::any_of(threads.begin(), threads.end(),
+                   [](const auto& thread) { return thread->is_current(); })) &&
+      !detail::ExitDetector::is_current_thread_exiting()) {
     throw Error("a Server must not be stopped or destroyed on one of its own threads");
   }
   if (state_->host != nullptr) state_->host->stop_server();

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "crpc/task.h"
+#include "endpoint/event_loop.h"
 
 namespace crpc::detail {
 
@@ -26,6 +27,11 @@ ThreadGroup::ThreadGroup(std::string owner_name, std::size_t thread_count, std::
     : owner_name_(std::move(owner_name)), cpus_(std::move(cpus)) {
   check_option_range("thread_count", thread_count, 1, 256);
   for (const int cpu : cpus_) check_option_range("an element of cpus", cpu, 0, CPU_SETSIZE - 1);
+}
+
+void ThreadGroup::add_thread(std::shared_ptr<EndpointThread> thread) {
+  is_insecure_ = EventLoop::get_loop(thread->get_endpoint()).get_context().options.credentials.is_insecure();
+  threads_.push_back(std::move(thread));
 }
 
 void ThreadGroup::start() {
@@ -77,8 +83,40 @@ void ThreadGroup::run_on_endpoints(std::string_view function_name,
 }
 
 void ThreadGroup::set_credentials(const Credentials& credentials) {
-  run_on_endpoints("set_credentials",
-                   [&](Endpoint& endpoint, std::size_t) { endpoint.set_credentials(credentials); });
+  check_not_inherited();
+  check_blocking_allowed(owner_name_ + "::set_credentials");
+  std::unique_lock lock(setup_mutex_);
+  if (is_in_setup_) {
+    for (const auto& thread : threads_) thread->get_endpoint().set_credentials(credentials);
+    return;
+  }
+  validate_new_credentials(credentials, is_insecure_);
+  // The sockets get the keys from here. A late thread would overwrite newer keys with its own.
+  if (const std::shared_ptr<SocketPool> pool = pool_.lock()) pool->post_credentials(credentials);
+  std::vector<std::future<void>> completions;
+  for (const auto& thread : threads_) {
+    const auto task =
+        std::make_shared<std::packaged_task<void(Endpoint&)>>([credentials](Endpoint& endpoint) {
+          EventLoop& loop = EventLoop::get_loop(endpoint);
+          loop.set_own_credentials(credentials);
+          if (PoolThread* const pool_thread = loop.get_pool_thread())
+            pool_thread->post_to_home_sockets([](PooledSocket&) {});  // Runs the tasks posted above.
+        });
+    if (!thread->post_task([task](Endpoint& endpoint) { (*task)(endpoint); })) break;
+    completions.push_back(task->get_future());
+  }
+  lock.unlock();
+  for (std::size_t index = 0; index < completions.size(); ++index) {
+    const auto is_stuck = [&] {
+      const std::shared_ptr<SocketPool> pool = pool_.lock();
+      return pool && pool->get_progress(index).is_stuck();
+    };
+    while (!is_stuck()) {
+      if (completions[index].wait_for(ThreadProgress::kCheckInterval) != std::future_status::ready) continue;
+      completions[index].get();
+      break;
+    }
+  }
 }
 
 Statistics ThreadGroup::get_statistics() const {

@@ -12,6 +12,8 @@
 
 namespace crpc::detail {
 
+class SocketPool;
+
 /// Throws Error if `value` is outside `minimum` to `maximum`.
 void check_option_range(std::string_view name, std::int64_t value, std::int64_t minimum,
                         std::int64_t maximum);
@@ -37,7 +39,7 @@ class ThreadGroup {
   ThreadGroup& operator=(const ThreadGroup&) = delete;
   ~ThreadGroup() { stop(); }
 
-  void add_thread(std::shared_ptr<EndpointThread> thread) { threads_.push_back(std::move(thread)); }
+  void add_thread(std::shared_ptr<EndpointThread> thread);
   const std::vector<std::shared_ptr<EndpointThread>>& get_threads() const { return threads_; }
 
   bool is_inherited() const { return fork_detector_.is_inherited(); }
@@ -54,6 +56,11 @@ class ThreadGroup {
   void run_on_endpoints(std::string_view function_name,
                         const std::function<void(Endpoint&, std::size_t)>& task);
 
+  /// Before start, for the threads of a multi-threaded Server.
+  void set_socket_pool(const std::shared_ptr<SocketPool>& pool) { pool_ = pool; }
+
+  /// A blocked thread delays the change on no other thread or socket. It does not wait for a stuck thread of
+  /// a pool.
   void set_credentials(const Credentials& credentials);
   Statistics get_statistics() const;
   std::vector<ConnectionInfo> list_connections();
@@ -63,7 +70,10 @@ class ThreadGroup {
   const std::string owner_name_;
   const std::vector<int> cpus_;
   std::vector<std::shared_ptr<EndpointThread>> threads_;
-  /// Held while a task runs on the calling thread. Recursive, because that task may use this object.
+  std::weak_ptr<SocketPool> pool_;
+  bool is_insecure_ = false;
+  /// Held while a task runs on the calling thread, and while new credentials are posted. Recursive, because
+  /// that task may use this object.
   std::recursive_mutex setup_mutex_;
   bool is_in_setup_ = true;
 };

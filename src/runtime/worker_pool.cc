@@ -5,9 +5,10 @@
 #include <span>
 
 #include "crpc/detail/fork_guard.h"
-#include "crpc/endpoint.h"
+#include "endpoint/event_loop.h"
 #include "runtime/adaptive_spinner.h"
 #include "util/exception_text.h"
+#include "util/exit_detector.h"
 #include "util/start_thread.h"
 
 namespace crpc::detail {
@@ -107,6 +108,9 @@ void WorkerPool::stop() {
   for (const std::shared_ptr<Batch>& batch : batches) {
     while (QueuedCall* queued = batch->claim_call()) refuse_after_stop(queued->call);
   }
+  for (std::jthread& thread : threads_) {
+    if (thread.get_id() == std::this_thread::get_id()) thread.detach();  // Its handler has called exit.
+  }
   threads_.clear();
 }
 
@@ -114,9 +118,11 @@ bool WorkerPool::is_current() const { return current_pool == this; }
 
 void WorkerPool::collect_call(ServerCall& call, WorkerHandler* handlers) {
   thread_local std::vector<QueuedCall> calls;  // An endpoint thread belongs to one Server.
-  if (calls.empty()) Endpoint::get_current()->post_task([this] { enqueue_calls(calls); });
+  // Unlike a posted task, a timer also runs when the endpoint is destroyed.
+  const bool is_scheduled =
+      !calls.empty() || EventLoop::get_current().start_timer(TimePoint{}, [this] { enqueue_calls(calls); });
   calls.push_back({std::move(call), handlers});
-  if (calls.size() >= kMaxBatchCalls) enqueue_calls(calls);
+  if (!is_scheduled || calls.size() >= kMaxBatchCalls) enqueue_calls(calls);
 }
 
 void WorkerPool::enqueue_calls(std::vector<QueuedCall>& calls) {
@@ -228,6 +234,7 @@ void WorkerPool::run_queued_call(std::size_t worker_index) {
 }
 
 void WorkerPool::run_worker(std::size_t worker_index) {
+  ExitDetector::watch_current_thread();
   current_pool = this;
   std::shared_ptr<Batch> batch;
   while (QueuedCall* queued = dequeue_call(batch)) {

@@ -1,6 +1,7 @@
 #include "util/fork_detector.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <pthread.h>
 #include <unistd.h>
 
@@ -9,6 +10,7 @@
 #include <system_error>
 
 #include "crpc/types.h"
+#include "util/standard_error.h"
 
 namespace crpc::detail {
 
@@ -23,10 +25,12 @@ void ForkDetector::throw_inherited_error(std::string_view class_name) {
 }
 
 void exit_forked_child() noexcept {
-  constexpr std::string_view kMessage =
-      "crpc: error: a child process returned from the handler, callback or task that called fork: it must "
-      "call exec or _exit there\n";
-  [[maybe_unused]] const ssize_t byte_count = write(STDERR_FILENO, kMessage.data(), kMessage.size());
+  // The parent may be waiting for this process.
+  if (pollfd output{STDERR_FILENO, POLLOUT, 0}; poll(&output, 1, 0) == 1 && output.revents == POLLOUT) {
+    write_standard_error(
+        {"crpc: error: a child process returned from the handler, callback or task that called "
+         "fork: it must call exec or _exit there\n"});
+  }
   _exit(EXIT_FAILURE);
 }
 

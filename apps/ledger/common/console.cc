@@ -1,6 +1,8 @@
 #include "common/console.h"
 
 #include <fmt/format.h>
+#include <poll.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <iostream>
@@ -24,6 +26,7 @@ sigset_t make_control_signal_set() {
 void print_line(std::string_view line) { std::cout << fmt::format("{}\n", line) << std::flush; }
 
 void log_message(std::string_view message) {
+  if (pollfd output{STDERR_FILENO, POLLOUT, 0}; poll(&output, 1, 0) != 1 || output.revents != POLLOUT) return;
   std::fputs(fmt::format("crpc-ledger: {}\n", message).c_str(), stderr);
 }
 

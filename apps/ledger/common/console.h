@@ -9,7 +9,8 @@ namespace ledger {
 
 /// Writes a line to standard output and flushes it. A closed pipe does not end the process.
 void print_line(std::string_view line);
-/// Writes a line to standard error, with the program's name.
+/// Writes a line to standard error, with the program's name. Discards it if that output is full, because the
+/// caller may be the thread that serves calls or handles signals.
 void log_message(std::string_view message);
 /// Returns text such as "85.2 us", "1.30 ms" or "infinite".
 std::string format_latency(double microseconds);

@@ -247,8 +247,8 @@ DrainState ServerEngine::get_drain_state() const {
                   connections_.has_expired_calls() ? DrainState::kIncomplete : DrainState::kComplete);
 }
 
-void ServerEngine::handle_key_change() {
-  connections_.retire_removed_keys(context_.clock->get_time());
+void ServerEngine::handle_key_change(TimePoint change_time) {
+  connections_.retire_removed_keys(change_time);
   schedule_retirement_notices();
 }
 

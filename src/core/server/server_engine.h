@@ -67,7 +67,8 @@ class ServerEngine {
 
   void start_drain();
   DrainState get_drain_state() const;
-  void handle_key_change();
+  /// The grace period of a removed key starts at `change_time`, which may be in the past.
+  void handle_key_change(TimePoint change_time);
   void list_connections(std::vector<ConnectionInfo>& output);
 
  private:

@@ -1,0 +1,130 @@
+// The end of a process that still has a Client, Server or Endpoint.
+
+#include <sys/wait.h>
+
+#include <cstdlib>
+
+#include "runtime/loopback_fixture.h"
+#include "util/block_pool.h"
+
+namespace crpc::test {
+namespace {
+
+constexpr int kExpectedExitCode = 7;
+
+// NOLINTBEGIN(readability-identifier-naming)
+std::optional<Server> static_server;
+std::optional<Client> static_client;
+std::optional<Endpoint> static_endpoint;
+// NOLINTEND(readability-identifier-naming)
+
+/// Its tests use no crpc object before their death test, which runs in a newly started process.
+class ExitTest : public ::testing::Test {
+ protected:
+  ExitTest() { GTEST_FLAG_SET(death_test_style, "threadsafe"); }
+
+  template <class Function>
+  static void expect_exit(Function function) {
+    EXPECT_EXIT((alarm(kTestTimeout / 2s), function()), ::testing::ExitedWithCode(kExpectedExitCode), "");
+  }
+
+  static void start_server(const ClusterKey& key, const Handler& handler,
+                           Dispatch dispatch = Dispatch::kInline) {
+    static_server.emplace(ServerOptions{.listen = "127.0.0.1:0", .thread_count = 2, .credentials = key});
+    static_server->register_method(kEcho, handler, dispatch);
+    static_server->start();
+    static_client.emplace(ClientOptions{.credentials = key});
+  }
+
+  static void echo_request(ServerCall call) { call.respond(call.request()); }
+
+  static bool call_server() {
+    return static_client->open_session(static_server->get_local_address())
+        .call_blocking(kEcho, ByteView{}, kCallOptions)
+        .is_ok();
+  }
+
+  static void exit_in_server_handler(Dispatch dispatch) {
+    start_server(
+        ClusterKey::generate(), [](ServerCall) { std::exit(kExpectedExitCode); }, dispatch);
+    static_client->open_session(static_server->get_local_address())
+        .call(kEcho, ByteView{}, kCallOptions, [](const CallResult&) {});
+    while (true) pause();
+  }
+};
+
+// A handler that was registered before the first use of OpenSSL runs after OpenSSL's own, as does the
+// destructor of a global object.
+TEST_F(ExitTest, KeysAndHandshakesWorkDuringStaticDestruction) {
+  expect_exit([] {
+    std::atexit([] {
+      const ClusterKey key = ClusterKey::generate();
+      static_server->set_credentials(key);
+      static_client->set_credentials(key);
+      if (!call_server()) std::abort();
+    });
+    start_server(ClusterKey::generate(), echo_request);
+    std::exit(kExpectedExitCode);
+  });
+}
+
+TEST_F(ExitTest, InlineHandlerOfAStaticServerCallsExit) {
+  expect_exit([] { exit_in_server_handler(Dispatch::kInline); });
+}
+
+TEST_F(ExitTest, WorkerHandlerOfAStaticServerCallsExit) {
+  expect_exit([] { exit_in_server_handler(Dispatch::kWorkerPool); });
+}
+
+TEST_F(ExitTest, TaskOfAStaticEndpointCallsExit) {
+  expect_exit([] {
+    static_endpoint.emplace(EndpointOptions{.credentials = ClusterKey::generate()});
+    static_endpoint->post_task([] { std::exit(kExpectedExitCode); });
+    static_endpoint->run();
+  });
+}
+
+TEST_F(ExitTest, CallbackOfAStaticClientCallsExit) {
+  expect_exit([] {
+    start_server(ClusterKey::generate(), echo_request);
+    static std::atomic<bool> is_submitted{false};
+    static_client->open_session(static_server->get_local_address())
+        .call(kEcho, ByteView{}, kCallOptions, [](const CallResult&) {
+          if (wait_until([] { return is_submitted.load(); })) std::exit(kExpectedExitCode);
+        });
+    is_submitted = true;
+    while (true) pause();
+  });
+}
+
+TEST_F(ExitTest, ForkedChildDoesNotJoinTheOrphanedThreadOfItsParent) {
+#if defined(__SANITIZE_THREAD__) || CRPC_HAS_FEATURE(thread_sanitizer)
+  GTEST_SKIP() << "ThreadSanitizer does not support a new thread after the fork of a multi-threaded process";
+#endif
+  expect_exit([] {
+    const ClientOptions options{.credentials = ClusterKey::generate()};
+    std::atomic<bool> is_submitted{false};
+    std::atomic<pid_t> thread_id{0};
+    static_client.emplace(options);
+    const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = options.credentials});
+    static_client->open_session(silent_server.get_local_address())
+        .call(kEcho, ByteView{}, {.timeout = 1ms}, [&](const CallResult&) {
+          if (wait_until([&] { return is_submitted.load(); })) static_client.reset();
+          thread_id = gettid();
+        });
+    is_submitted = true;
+    if (!wait_until([&] { return thread_id != 0 && tgkill(getpid(), thread_id, 0) != 0; })) return;
+    const pid_t child = fork();
+    if (child == 0) {
+      alarm(kTestTimeout / 4s);
+      static_client.emplace(options);  // Its thread reuses the descriptor of the parent's thread.
+      std::exit(0);
+    }
+    int status = -1;
+    waitpid(child, &status, 0);
+    if (status == 0) std::exit(kExpectedExitCode);
+  });
+}
+
+}  // namespace
+}  // namespace crpc::test

@@ -1,0 +1,98 @@
+// Key changes and stop, while a thread of a Server is blocked.
+
+#include <deque>
+
+#include "runtime/loopback_fixture.h"
+
+namespace crpc::test {
+namespace {
+
+class StuckThreadTest : public LoopbackTest {
+ protected:
+  /// Polls for longer than any batch delay.
+  static void transmit_calls(Endpoint& endpoint) {
+    for (const TimePoint end = endpoint.get_time() + 50ms; endpoint.get_time() < end;) endpoint.run_once(1ms);
+    while (endpoint.poll()) {
+    }
+  }
+};
+
+TEST_F(StuckThreadTest, DelaysNoRevocationAndDoesNotRestoreOlderKeys) {
+  create_server({.thread_count = 2, .log = [](LogLevel, std::string_view) {}});
+  server->start();
+  server->post_task(0, [this](Endpoint&) { blocker.block_thread(); });
+  blocker.wait_until_blocked();
+  const ClusterKey second_key = ClusterKey::generate();
+  const ClusterKey third_key = ClusterKey::generate();
+  server->set_credentials(second_key);
+  server->set_credentials(third_key);
+  EXPECT_THAT([&] { server->set_credentials(Credentials::make_insecure()); }, ThrowsError("insecure"));
+
+  // The handshakes of 16 endpoints reach the sockets of both threads.
+  const auto count_successes = [&](const ClusterKey& client_key, Duration timeout) {
+    std::deque<Endpoint> endpoints;
+    int success_count = 0;
+    for (int index = 0; index < 16; ++index) {
+      const Session entry = endpoints.emplace_back(EndpointOptions{.credentials = client_key})
+                                .open_session(server->get_local_address());
+      if (entry.call_blocking(kEcho, ByteView{}, {.timeout = timeout}).is_ok()) ++success_count;
+    }
+    return success_count;
+  };
+  EXPECT_EQ(count_successes(key, 20ms), 0);
+  EXPECT_EQ(count_successes(third_key, kTestTimeout), 16);
+  blocker.release_thread();
+  server->run_on_endpoints([](Endpoint&, std::size_t) {});
+  EXPECT_EQ(count_successes(second_key, 20ms), 0);
+  EXPECT_EQ(count_successes(third_key, kTestTimeout), 16);
+}
+
+TEST_F(StuckThreadTest, SocketOfABlockedHandlerGetsNoNewGracePeriodForARevokedKey) {
+  create_server({.thread_count = 2, .log = [](LogLevel, std::string_view) {}});
+  server->register_method(kCustom, [this](ServerCall call) {
+    blocker.block_thread();
+    call.respond(ByteView{});
+  });
+  server->start();
+  Endpoint endpoint({.credentials = key});
+  session = endpoint.open_session(server->get_local_address());
+  ASSERT_TRUE(call_text(kEcho, "").is_ok());
+  submit_text(kCustom, "");
+  transmit_calls(endpoint);
+  blocker.wait_until_blocked();
+  submit_text(kEcho, "");
+  transmit_calls(endpoint);
+  server->set_credentials(ClusterKey::generate());
+  std::this_thread::sleep_for(600ms);  // Longer than the grace period of a removed key.
+  blocker.release_thread();
+  while (results.get_count() < 2) endpoint.run_once();
+  results.take_values(2);
+  EXPECT_EQ(echo_count, 1U);
+  session = {};
+}
+
+TEST_F(StuckThreadTest, StopRefusesWorkerCallsThatArriveBehindABacklogOfTasks) {
+  create_server();
+  server->register_method(
+      kCustom, [](ServerCall) { ADD_FAILURE() << "a handler ran after stop"; }, Dispatch::kWorkerPool);
+  server->start();
+  Endpoint endpoint({.credentials = key});
+  session = endpoint.open_session(server->get_local_address());
+  ASSERT_TRUE(call_text(kEcho, "").is_ok());
+  server->post_task(0, [this](Endpoint& server_endpoint) {
+    blocker.block_thread();
+    for (int index = 0; index < 2000; ++index) server_endpoint.post_task([] {});
+  });
+  blocker.wait_until_blocked();
+  submit_text(kCustom, "", {.timeout = kTestTimeout / 4});
+  transmit_calls(endpoint);
+  const std::jthread stopper([this] { server->stop(); });
+  EXPECT_TRUE(wait_until([this] { return !server->post_task(0, [](Endpoint&) {}); }));
+  blocker.release_thread();
+  while (results.get_count() == 0) endpoint.run_once();
+  EXPECT_THAT(results.take_value(), IsRefusal(Status::kServerDraining));
+  session = {};
+}
+
+}  // namespace
+}  // namespace crpc::test
