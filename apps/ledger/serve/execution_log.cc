@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 
+#include <csignal>
 #include <filesystem>
 
 namespace ledger {
@@ -15,6 +16,17 @@ ExecutionLog::ExecutionLog(const std::string& path)
     throw fmt::system_error(errno, "--execution-log: another process is writing '{}'", path);
   }
   block_count_ = (std::filesystem::file_size(path) + kBlockBytes - 1) / kBlockBytes;
+  std::signal(SIGBUS, Writer::detach_block);
+}
+
+// The store is repeated when this returns, and then goes to anonymous memory.
+void ExecutionLog::Writer::detach_block(int signal_number) {
+  Writer* const writer = std::exchange(current_writer, nullptr);
+  if (writer != nullptr && mmap(writer->block_, kBlockBytes, PROT_READ | PROT_WRITE,
+                                MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) != MAP_FAILED)
+    return;
+  std::signal(signal_number, SIG_DFL);
+  std::raise(signal_number);
 }
 
 bool ExecutionLog::Writer::map_next_block() {
