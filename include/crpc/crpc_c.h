@@ -145,7 +145,8 @@ void crpc_session_options_set_max_queued_calls(crpc_session_options* options, ui
 void crpc_session_options_set_pin_incarnation(crpc_session_options* options, bool pin_incarnation);
 /* Calls to a server that states another name complete with CRPC_STATUS_WRONG_SERVICE. Without this option, a
  * session keeps the first name that it meets. */
-crpc_error* crpc_session_options_set_service_name(crpc_session_options* options, const char* service_name);
+CRPC_NODISCARD crpc_error* crpc_session_options_set_service_name(crpc_session_options* options,
+                                                                 const char* service_name);
 void crpc_session_options_destroy(crpc_session_options* options);
 
 /* `server` is "10.0.0.1:7400", "[::1]:7400" or "host:7400". The first call establishes the connection.
@@ -154,23 +155,26 @@ CRPC_NODISCARD crpc_error* crpc_client_open_session(crpc_client* client, const c
                                                     const crpc_session_options* options,
                                                     crpc_session** session);
 /* Completes every current and later call of the session with CRPC_STATUS_CLOSED. */
-crpc_error* crpc_session_close(crpc_session* session);
+CRPC_NODISCARD crpc_error* crpc_session_close(crpc_session* session);
 /* Frees the handle. Calls in progress continue. */
 void crpc_session_destroy(crpc_session* session);
 
 /* A list of addresses that the application can replace while sessions use it, as when it promotes a standby.
  * The list is in order of preference. A host name in it is resolved once, which blocks. */
 
-crpc_error* crpc_mutable_server_name_create(const char* const* addresses, size_t address_count,
-                                            crpc_mutable_server_name** name);
+CRPC_NODISCARD crpc_error* crpc_mutable_server_name_create(const char* const* addresses, size_t address_count,
+                                                           crpc_mutable_server_name** name);
 /* Untransmitted calls go to the first address if that one has changed, or if theirs is no longer listed. */
-crpc_error* crpc_mutable_server_name_set_addresses(crpc_mutable_server_name* name,
-                                                   const char* const* addresses, size_t address_count);
+CRPC_NODISCARD crpc_error* crpc_mutable_server_name_set_addresses(crpc_mutable_server_name* name,
+                                                                  const char* const* addresses,
+                                                                  size_t address_count);
 /* Frees the handle. Its sessions keep the latest list. */
 void crpc_mutable_server_name_destroy(crpc_mutable_server_name* name);
 /* As crpc_client_open_session. */
-crpc_error* crpc_client_open_session_to_name(crpc_client* client, const crpc_mutable_server_name* name,
-                                             const crpc_session_options* options, crpc_session** session);
+CRPC_NODISCARD crpc_error* crpc_client_open_session_to_name(crpc_client* client,
+                                                            const crpc_mutable_server_name* name,
+                                                            const crpc_session_options* options,
+                                                            crpc_session** session);
 
 /* Retries */
 
@@ -225,7 +229,7 @@ CRPC_NODISCARD crpc_error* crpc_session_call(crpc_session* session, uint16_t met
                                              crpc_call_id* call_id);
 
 /* Completes the call with CRPC_STATUS_CANCELLED, unless it completes otherwise first. */
-crpc_error* crpc_session_cancel(crpc_session* session, crpc_call_id call_id);
+CRPC_NODISCARD crpc_error* crpc_session_cancel(crpc_session* session, crpc_call_id call_id);
 
 /* Results. A returned pointer is valid as long as `result`. */
 

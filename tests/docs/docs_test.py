@@ -100,6 +100,11 @@ class DocsTest(unittest.TestCase):
         names = list_row_names(read_section("operations.md", "The connection dump")) - {"limited_by"}
         self.assertEqual(names, list_enumerator_names("src/api/connection_info.cc"))
 
+    def test_every_c_function_that_returns_an_error_is_nodiscard(self) -> None:
+        declarations = re.findall(r"^(\w+ )?crpc_error\* (\w+)\(", read_file("include/crpc/crpc_c.h"), re.M)
+        self.assertIn(("CRPC_NODISCARD ", "crpc_session_call"), declarations)
+        self.assertEqual([name for attribute, name in declarations if attribute != "CRPC_NODISCARD "], [])
+
 
 if __name__ == "__main__":
     unittest.main()
