@@ -33,6 +33,28 @@ struct TaskValue<void> {
   static void take_value() {}
 };
 
+/// Resumes `continuation`, which awaits the task `finished`. If this function resumed that task too, its
+/// earlier invocation takes over, so that a chain of completions needs constant stack. It is not inlined,
+/// because a coroutine may cache the address of a thread-local variable while it changes threads.
+[[gnu::noinline]] inline void resume_continuation(std::coroutine_handle<> finished,
+                                                  std::coroutine_handle<> continuation) noexcept {
+  struct Trampoline {
+    std::coroutine_handle<> running, next;
+  };
+  static constinit thread_local Trampoline* current = nullptr;
+  if (current != nullptr && current->running == finished) {
+    *current = {nullptr, continuation};
+    return;
+  }
+  Trampoline trampoline{nullptr, continuation};
+  Trampoline* const outer = std::exchange(current, &trampoline);
+  while (trampoline.next) {
+    trampoline.running = std::exchange(trampoline.next, nullptr);
+    trampoline.running.resume();
+  }
+  current = outer;
+}
+
 }  // namespace detail
 
 /// A coroutine that starts when it is awaited, once, or passed to spawn_task or sync_wait. It has no
@@ -45,7 +67,8 @@ class [[nodiscard]] Task {
     struct FinalAwaiter : std::suspend_always {
       void await_suspend(std::coroutine_handle<promise_type> coroutine) noexcept {
         promise_type& promise = coroutine.promise();
-        if (promise.rendezvous.exchange(true, std::memory_order_acq_rel)) promise.continuation.resume();
+        if (promise.rendezvous.exchange(true, std::memory_order_acq_rel))
+          detail::resume_continuation(coroutine, promise.continuation);
       }
     };
 

@@ -57,6 +57,28 @@ TEST_F(TaskTest, SynchronousCompletionsDoNotGrowTheStack) {
   EXPECT_EQ(sync_wait(count_refusals(session, 300'000)), 300'000);
 }
 
+/// Suspends a coroutine until the test resumes `*handle`.
+struct ManualResumption : std::suspend_always {
+  void await_suspend(std::coroutine_handle<> coroutine) const { *handle = coroutine; }
+
+  std::coroutine_handle<>* handle;
+};
+
+Task<> count_chained_tasks(std::coroutine_handle<>& suspended, int depth, int& finished_count) {
+  co_await ManualResumption{{}, &suspended};
+  if (depth > 1) co_await count_chained_tasks(suspended, depth - 1, finished_count);
+  ++finished_count;
+}
+
+TEST_F(TaskTest, ChainOfCompletionsDoesNotGrowTheStack) {
+  constexpr int kDepth = 500'000;
+  std::coroutine_handle<> suspended;
+  int finished_count = 0;
+  spawn_task(count_chained_tasks(suspended, kDepth, finished_count));
+  while (suspended) std::exchange(suspended, nullptr).resume();
+  EXPECT_EQ(finished_count, kDepth);
+}
+
 TEST_F(TaskTest, ClientDestructionResumesSpawnedTasks) {
   start_and_connect();
   spawn_task(collect_result(session, kEcho, results));
