@@ -20,10 +20,15 @@ namespace py = pybind11;
 bool convert_boolean(py::handle value, std::string_view name);
 std::uint64_t convert_integer(py::handle value, std::string_view name, std::uint64_t maximum);
 
-/// Leaves `option` at its default if `value` is None.
+/// Leaves `option` at its default if `value` is None. Throws Error for a value out of range, as the library's
+/// own check of the option does.
 template <std::unsigned_integral Integer>
 void set_integer_option(Integer& option, py::handle value, std::string_view name) {
-  if (!value.is_none()) option = convert_integer(value, name, std::numeric_limits<Integer>::max());
+  try {
+    if (!value.is_none()) option = convert_integer(value, name, std::numeric_limits<Integer>::max());
+  } catch (const py::value_error& error) {
+    throw Error(error.what());
+  }
 }
 
 /// `expected_type` describes the parameter in an error message.

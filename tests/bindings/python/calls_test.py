@@ -137,6 +137,14 @@ def test_infinite_timeout_or_deadline_replaces_the_default_timeout(session: crpc
             assert int(result.response) > 3_600_000
 
 
+@pytest.mark.parametrize("value", [-1, 2**64])
+def test_option_beyond_its_integer_type_raises_error(client: crpc.Client, server: Server, value: int) -> None:
+    with pytest.raises(crpc.Error, match=f"thread_count is {value}"):
+        crpc.Client(crpc.Credentials.make_insecure(), thread_count=value)
+    with pytest.raises(crpc.Error, match=f"slot_count is {value}"):
+        client.open_session(server.address, slot_count=value)
+
+
 def test_invalid_call_arguments_are_named_and_submit_nothing(client: crpc.Client, server: Server) -> None:
     session = client.open_session(server.address)
     cases: list[tuple[dict[str, Any], type[Exception], str]] = [
@@ -148,6 +156,8 @@ def test_invalid_call_arguments_are_named_and_submit_nothing(client: crpc.Client
         ({"timeout": math.nan}, ValueError, "timeout is NaN"),
         ({"timeout": "1"}, TypeError, "timeout must be a number of seconds, not str"),
         ({"deadline": time.time() + 1}, ValueError, r"time\.monotonic"),
+        ({"deadline": time.time() * 1000}, ValueError, r"time\.monotonic"),
+        ({"deadline": time.time_ns()}, ValueError, r"time\.monotonic"),
         ({"record_timing": "no"}, TypeError, "record_timing must be a bool, not str"),
         ({"priority": 3}, ValueError, "priority is 3"),
         ({"metadata": [("a", "b")]}, TypeError, "metadata must be a mapping, not list"),
