@@ -15,6 +15,7 @@
 #include "crpc/callback.h"
 #include "crpc/detail/copy_bytes.h"
 #include "crpc/detail/coroutine_traits.h"
+#include "crpc/detail/serialized_function.h"
 #include "crpc/metadata.h"
 #include "crpc/status.h"
 #include "crpc/types.h"
@@ -274,7 +275,8 @@ concept TaskFunction = std::same_as<std::invoke_result_t<Function&, Arguments...
 }  // namespace detail
 
 /// Holds any copyable callable that takes a ServerCall, and constructs that argument in place. A coroutine
-/// must return Task<>; it starts at once, and its captures live until it ends.
+/// must return Task<>; it starts at once, and its captures live until it ends. A std::function may hold a
+/// `mutable` callable, so all copies of the Handler share it and run it under a lock.
 class Handler {
  public:
   Handler() = default;
@@ -284,9 +286,15 @@ class Handler {
       Handler(Function function)  // NOLINT(google-explicit-constructor)
       : is_mutable_(detail::MutableFunction<Function, ServerCall>) {
     if (detail::is_empty_callable(function)) return;
-    function_ = [function = std::move(function)](detail::CallContext& context) mutable {
-      function(ServerCall(context));
-    };
+    if constexpr (detail::PossiblyMutableFunction<Function>) {
+      function_ = [shared = detail::SerializedFunction(std::move(function))](detail::CallContext& context) {
+        shared.run_locked([&](Function& target) { target(ServerCall(context)); });
+      };
+    } else {
+      function_ = [function = std::move(function)](detail::CallContext& context) mutable {
+        function(ServerCall(context));
+      };
+    }
   }
 
   template <detail::TaskFunction<ServerCall> Function>

@@ -446,9 +446,17 @@ struct Method {
                     requires detail::CopiedMessage<Request>;
                   }) {
       return std::make_shared<Function>(std::move(handler));
+    } else if constexpr (detail::PossiblyMutableFunction<Function> &&
+                         (detail::NonCoroutineFunction<Function, Request> ||
+                          detail::NonCoroutineFunction<Function, Request, TypedCall<Response>>)) {
+      return detail::SerializedFunction(std::move(handler));
     } else {
       return handler;
     }
+  }
+  template <class Function>
+  static void run_handler(const detail::SerializedFunction<Function>& handler, ServerCall& call) {
+    handler.run_locked([&](Function& target) { run_handler(target, call); });
   }
   template <class Function>
   static void run_handler(const std::shared_ptr<Function>& handler, ServerCall& call) {
