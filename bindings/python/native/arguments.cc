@@ -54,9 +54,10 @@ Duration convert_duration(py::handle value, std::string_view name) {
 TimePoint convert_deadline(py::handle value) {
   const std::chrono::duration<double> time(convert_number(value, "deadline", "a number of seconds"));
   const TimePoint deadline{SaturatingDuration(time)};
-  // A finite number saturates too, such as the wall clock in milliseconds.
-  const bool is_saturated = deadline == TimePoint::max() && std::isfinite(time.count());
-  if (is_saturated || bindings::is_wall_clock_time(deadline)) {
+  // The wall clock in milliseconds or nanoseconds saturates too, but stays below this until the year 2116.
+  constexpr double kMinUnlimitedDeadline = 0x1p62;
+  const bool has_wrong_unit = deadline == TimePoint::max() && time.count() < kMinUnlimitedDeadline;
+  if (has_wrong_unit || bindings::is_wall_clock_time(deadline)) {
     throw py::value_error(
         fmt::format("deadline is {}, more than {} years from now; it must be based on time.monotonic()",
                     std::string(py::repr(value)), bindings::kMaxDeadlineDistance.count()));
