@@ -56,9 +56,15 @@ struct BytewiseCodec {
   }
 };
 
-/// A trivially copyable type without pointers, views and unions. Its padding is sent as zeros.
+/// A trivially copyable type without pointers, views and unions. Its padding is sent as zeros; if the
+/// compiler cannot locate that, encoding does not compile.
 template <detail::PlainMessage Message>
-struct Codec<Message> : BytewiseCodec<Message> {};
+struct Codec<Message> : BytewiseCodec<Message> {
+  static void encode_message(const Message& message, std::span<std::byte> output) {
+    if constexpr (!std::is_empty_v<Message>) detail::require_exact_value_mask<Message>();
+    BytewiseCodec<Message>::encode_message(message, output);
+  }
+};
 
 template <>
 struct Codec<std::string> {

@@ -17,3 +17,9 @@ foreach(level IN ITEMS O0 O2)
   add_test(NAME layouts.${level} COMMAND layout_${level}_test)
   set_tests_properties(layouts.${level} PROPERTIES LABELS layout_${level}_test)
 endforeach()
+
+# Each type either fails to compile at the check of its padding, or has that cleared.
+foreach(message IN ITEMS WithConstructor WithLongArray WithNestedClass)
+  add_test(NAME layouts.padding_of_${message}
+           COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/check_padding.py ${CMAKE_CXX_COMPILER} ${message})
+endforeach()

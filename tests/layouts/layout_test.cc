@@ -69,7 +69,10 @@ Layout describe_layout(const char* name) {
           Message::kMayKeepPadding,
           [](void* message, BitSource& source) { fill_value(*static_cast<Message*>(message), source); },
           [](const void* message, std::span<std::byte> output) {
-            BytewiseCodec<Message>::encode_message(*static_cast<const Message*>(message), output);
+            // Codec may reject the others; see check_padding.py.
+            constexpr bool kUsesCodec = detail::PlainMessage<Message> && !Message::kMayKeepPadding;
+            std::conditional_t<kUsesCodec, Codec<Message>, BytewiseCodec<Message>>::encode_message(
+                *static_cast<const Message*>(message), output);
           },
           [](ByteView input, void* message) {
             return BytewiseCodec<Message>::decode_message(input, *static_cast<Message*>(message));
@@ -118,12 +121,12 @@ TEST(LayoutTest, GeneratedLayoutsKeepValuesAndClearPadding) {
   for (const Layout& layout : {CRPC_FOR_EACH_LAYOUT(CRPC_DESCRIBE_LAYOUT)}) check_layout(layout);
 }
 
-template <class Message>
+template <template <class> class MessageCodec = Codec, class Message>
 Message encode_and_decode(const Message& message) {
   std::vector<std::byte> encoded(sizeof(Message));
-  Codec<Message>::encode_message(message, encoded);
+  MessageCodec<Message>::encode_message(message, encoded);
   Message decoded{};
-  EXPECT_TRUE(Codec<Message>::decode_message(encoded, decoded));
+  EXPECT_TRUE(MessageCodec<Message>::decode_message(encoded, decoded));
   return decoded;
 }
 
@@ -157,6 +160,9 @@ static_assert(detail::PlainMessage<AfterLongArray<double[2]>> &&
               !detail::PlainMessage<AfterLongArray<std::array<const char*, 2>>> &&
               !detail::PlainMessage<AfterLongArray<AfterLongArray<int* [2][2]>>>);
 
+template <class Message>
+struct UncheckedCodec : BytewiseCodec<Message> {};
+
 struct Cents {
   template <class Number>
   constexpr Cents(Number number) : value(number) {}  // NOLINT(google-explicit-constructor)
@@ -168,12 +174,21 @@ TEST(LayoutTest, MembersThatCannotBeEnumeratedKeepTheirValues) {
     char kind;
     Cents cents = 0;
   };
-  EXPECT_EQ(encode_and_decode(WithConstructorTemplate{{}, 'd', -250'000}).cents.value, -250'000);
+  EXPECT_EQ(encode_and_decode<UncheckedCodec>(WithConstructorTemplate{{}, 'd', -250'000}).cents.value,
+            -250'000);
   struct WithLongArray : Empty {
     char text[2001];
     std::int64_t cents;
   };
-  EXPECT_EQ(encode_and_decode(WithLongArray{{}, "text", -250'000}).cents, -250'000);
+  EXPECT_EQ(encode_and_decode<UncheckedCodec>(WithLongArray{{}, "text", -250'000}).cents, -250'000);
+}
+
+TEST(LayoutTest, ClassWithAnEmptyBaseAndNoPaddingIsAccepted) {
+  struct Rate : Empty {
+    constexpr explicit Rate(double initial_value = 0) : value(initial_value) {}
+    double value;
+  };
+  EXPECT_EQ(encode_and_decode(Rate(-0.25)).value, -0.25);
 }
 
 }  // namespace

@@ -132,6 +132,23 @@ constexpr Type make_filled_value() {
   }
 }
 
+/// Whether each bit of `Message` belongs to a member: padding is no valid constant of type `signed char`.
+template <class Message>
+concept LacksPadding = std::has_unique_object_representations_v<Message> || requires {
+  typename std::bool_constant<(
+      std::bit_cast<std::array<signed char, sizeof(Message)>>(make_filled_value<Message>()), true)>;
+};
+
+/// Does not compile if compute_value_mask could include padding. No concept can test for that in GCC 12.
+template <HasValueMask Message>
+void require_exact_value_mask() {
+  if constexpr (!LacksPadding<Message>) {
+    // An error here means that the padding of `Message` cannot be cleared. Remove its empty base or member,
+    // or declare the padding as members. To send the padding, derive a Codec from crpc::BytewiseCodec.
+    [[maybe_unused]] static constexpr Message kPaddingCannotBeCleared = make_filled_value<Message>();
+  }
+}
+
 /// Returns the bytes of a `Message` with ones for the bits of its members and zeros for its padding.
 template <HasValueMask Message>
 std::array<std::byte, sizeof(Message)> compute_value_mask() {

@@ -1,0 +1,55 @@
+"""Checks that Codec clears the padding of TYPE, or rejects it. Usage: check_padding.py COMPILER TYPE"""
+
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+INCLUDE_DIRECTORY = Path(__file__).resolve().parents[2] / "include"
+SOURCE = """
+#include "crpc/typed.h"
+
+struct Empty {};
+struct WithConstructor : Empty {
+  constexpr WithConstructor() {}
+  char kind = 0;
+  long cents = 0;
+};
+struct WithLongArray : Empty {
+  char text[2001]{};
+  long cents = 0;
+};
+struct WithNestedClass {
+  char kind = 0;
+  WithConstructor legs[2];
+};
+
+// No member has the stale value, so only padding can.
+int main() {
+  alignas(MESSAGE) std::byte storage[sizeof(MESSAGE)];
+  std::memset(storage, 0xab, sizeof(storage));
+  std::byte output[sizeof(MESSAGE)];
+  crpc::Codec<MESSAGE>::encode_message(*new (storage) MESSAGE, output);
+  for (const std::byte byte : output) {
+    if (byte != std::byte{0}) return 1;
+  }
+}
+"""
+
+
+def main() -> None:
+    compiler, type_name = sys.argv[1:]
+    with tempfile.TemporaryDirectory() as directory:
+        program = Path(directory) / "encode"
+        compilation = subprocess.run(
+            [compiler, "-std=c++20", f"-I{INCLUDE_DIRECTORY}", f"-DMESSAGE={type_name}", "-xc++", "-", "-o",
+             str(program)], input=SOURCE, text=True, capture_output=True, check=False)
+        if compilation.returncode != 0:
+            if "kPaddingCannotBeCleared" not in compilation.stderr:
+                sys.exit(compilation.stderr)
+        elif subprocess.run([program], check=False).returncode != 0:
+            sys.exit(f"the encoding of {type_name} contains its padding")
+
+
+if __name__ == "__main__":
+    main()
