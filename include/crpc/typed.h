@@ -11,6 +11,7 @@
 #include <variant>
 
 #include "crpc/detail/plain_message.h"
+#include "crpc/method_id.h"
 #include "crpc/method_options.h"
 #include "crpc/server_call.h"
 #include "crpc/session.h"
@@ -124,6 +125,18 @@ class EncodedMessage {
   std::size_t size_;
   Buffer buffer_;
   std::array<std::byte, kInlineBytes> inline_bytes_;
+};
+
+/// A view of a method's name with its hashes, so that a call need not compute them. GCC 12 crashes in a
+/// coroutine if a default member initializer of Method does that.
+struct MethodName : std::string_view {
+  constexpr MethodName() = default;
+  template <class Text>
+  requires std::convertible_to<const Text&, std::string_view>
+  constexpr MethodName(const Text& text)  // NOLINT(google-explicit-constructor)
+      : std::string_view(text), selector(MethodSelector::from_name(*this)) {}
+
+  MethodSelector selector;
 };
 
 inline std::string format_parse_error(const std::string& message_kind, MethodId method, ByteView input) {
@@ -250,8 +263,8 @@ template <class Response>
 class [[nodiscard]] TypedAwaitable {
  public:
   template <class Request>
-  TypedAwaitable(const Session& session, MethodId method, const Request& request, const CallOptions& options,
-                 const std::stop_token& stop_token)
+  TypedAwaitable(const Session& session, MethodSelector method, const Request& request,
+                 const CallOptions& options, const std::stop_token& stop_token)
       : request_(request), awaitable_(session.call(method, request_.get_buffer(), options, stop_token)) {}
 
   bool await_ready() const noexcept { return false; }
@@ -262,8 +275,8 @@ class [[nodiscard]] TypedAwaitable {
     return awaitable_.await_suspend(coroutine);
   }
   TypedResult<Response> await_resume() {
-    if (awaitable_.has_plain_response()) return {awaitable_.method_, awaitable_.get_plain_response()};
-    return {awaitable_.method_, awaitable_.await_resume()};
+    if (awaitable_.has_plain_response()) return {awaitable_.method_.id, awaitable_.get_plain_response()};
+    return {awaitable_.method_.id, awaitable_.await_resume()};
   }
 
  private:
@@ -325,23 +338,25 @@ class TypedCall {
 template <class Request, class Response>
 struct Method {
   MethodId id;
-  /// The default of MethodOptions::name.
-  std::string_view name{};
+  /// The default of MethodOptions::name. If `id` is derived from it, it is also the MethodOptions::full_name,
+  /// and calls carry its fingerprint.
+  detail::MethodName name{};
 
   /// As Session::call, with a callback that takes a TypedResult<Response> and is not a coroutine.
   template <detail::NonCoroutineFunction<TypedResult<Response>> Function>
   CallId call(const Session& session, const Request& request, const CallOptions& options,
               Function callback) const {
     if (detail::is_empty_callable(callback)) throw Error("Method::call: the callback is empty");
-    CallCallback decoder = [method = *this, callback = std::move(callback)](
-                               const CallResult& result) mutable { callback(method.decode_result(result)); };
+    CallCallback decoder = [method = id, callback = std::move(callback)](const CallResult& result) mutable {
+      callback(TypedResult<Response>(method, result));
+    };
     return detail::EncodedMessage(request).visit_bytes(
-        [&](const auto& bytes) { return session.call(id, bytes, options, std::move(decoder)); });
+        [&](const auto& bytes) { return session.call(get_selector(), bytes, options, std::move(decoder)); });
   }
 
   TypedAwaitable<Response> call(const Session& session, const Request& request, const CallOptions& options,
                                 const std::stop_token& stop_token = detail::kNoStopToken) const {
-    return {session, id, request, options, stop_token};
+    return {session, get_selector(), request, options, stop_token};
   }
   TypedAwaitable<Response> call(const Session& session, const Request& request) const {
     const CallOptions options;
@@ -358,7 +373,7 @@ struct Method {
   TypedResult<Response> call_blocking(const Session& session, const Request& request,
                                       const CallOptions& options = {}) const {
     return decode_result(detail::EncodedMessage(request).visit_bytes(
-        [&](const auto& bytes) { return session.call_blocking(id, bytes, options); }));
+        [&](const auto& bytes) { return session.call_blocking(get_selector(), bytes, options); }));
   }
 
   /// Decodes an untyped result, such as a resolution.
@@ -413,6 +428,8 @@ struct Method {
   }
 
  private:
+  MethodSelector get_selector() const { return name.selector.id == id ? name.selector : MethodSelector(id); }
+
   /// Refuses `call` if `input`, its request, does not parse.
   static bool decode_request(ServerCall& call, ByteView input, Request& request) {
     if (Codec<Request>::decode_message(input, request)) return true;

@@ -45,6 +45,8 @@ struct Channel {
   std::uint16_t reply_datagram_limit = 0;
   std::uint8_t thread_index = 0;
   bool uses_gso = true;
+  /// For a client: the server has kFingerprintFeature.
+  bool sends_fingerprints = false;
   LocalAddress local_address;
 
   /// Applies the result of the handshake.
@@ -67,7 +69,8 @@ struct Channel {
 
   /// Returns the largest payload that this side sends as an entry of a run.
   std::size_t get_small_message_limit() const {
-    static_assert(sizeof(ClientHeader) + sizeof(RequestEntry) <= sizeof(AckHeader) + sizeof(AnswerEntry));
+    static_assert(sizeof(ClientHeader) + kFrameBytes<FingerprintFrame> + sizeof(RequestEntry) <=
+                  sizeof(AckHeader) + sizeof(AnswerEntry));
     constexpr std::size_t kOverheadBytes =
         sizeof(AckHeader) + kFrameBytes<AnswersFrame> + sizeof(AnswerEntry);
     return std::min(

@@ -59,6 +59,7 @@ struct ClientThread::CallRecord {
   CallId id;
   TimePoint submit_time;
   TimePoint deadline;
+  std::uint32_t method_fingerprint;
   MethodId method;
   std::uint16_t inline_request_bytes;
   Priority priority;
@@ -218,6 +219,7 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
                                       id,
                                       submit_time,
                                       deadline,
+                                      submission.method.fingerprint,
                                       submission.method,
                                       static_cast<std::uint16_t>(inline_request.size()),
                                       options.priority,
@@ -479,8 +481,11 @@ void ClientThread::forward_call(CallRecord& record) {
     suffix += sizeof(CallExtension);
     options.metadata = MetadataView({suffix + record.inline_request_bytes, extension.metadata_bytes});
   }
-  Submission submission{
-      record.method, {suffix, record.inline_request_bytes}, nullptr, record.id, record.submit_time};
+  Submission submission{MethodSelector(record.method, record.method_fingerprint),
+                        {suffix, record.inline_request_bytes},
+                        nullptr,
+                        record.id,
+                        record.submit_time};
   if (!storage.empty()) {
     submission.request = storage.get_view();
     submission.storage = &storage;

@@ -116,7 +116,7 @@ struct alignas(64) RetriedCall {
 
   /// The result of the latest attempt, from its completion to the next attempt.
   std::optional<CallResult> result;
-  MethodId method = 0;
+  MethodSelector method;
   AttemptStart attempt_start;
   CallOptions options;
   /// The metadata, followed by the request unless that is in `large_request`.

@@ -23,9 +23,11 @@ inline constexpr std::uint8_t kBulkDelayFeature = 0x04;
 inline constexpr std::uint8_t kThreadPoolFeature = 0x08;
 /// Requests have CallParameters::kDiscardFlag.
 inline constexpr std::uint8_t kDiscardFeature = 0x20;
+/// The server accepts FingerprintFrame.
+inline constexpr std::uint8_t kFingerprintFeature = 0x40;
 /// One bit per optional feature. A connection uses those that both peers set.
 inline constexpr std::uint8_t kSupportedFeatures =
-    kServiceNameFeature | kBulkDelayFeature | kThreadPoolFeature | kDiscardFeature;
+    kServiceNameFeature | kBulkDelayFeature | kThreadPoolFeature | kDiscardFeature | kFingerprintFeature;
 
 enum class DatagramType : std::uint8_t {
   kHello = 0x01,

@@ -37,7 +37,7 @@ bool decode_frames(ByteView bytes, Visitor visitor) {
 template <class Visitor>
 bool decode_client_frames(ByteView bytes, Visitor visitor) {
   return decode_frames<RequestsFrame, PushFrame, PullFrame, ReleaseFrame, PollFrame, CancelFrame, PingFrame,
-                       CloseFrame, MtuProbeFrame, PathResponseFrame>(bytes, visitor);
+                       CloseFrame, MtuProbeFrame, PathResponseFrame, FingerprintFrame>(bytes, visitor);
 }
 
 template <class Visitor>

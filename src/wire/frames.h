@@ -26,6 +26,7 @@ enum class FrameType : std::uint8_t {
   kClose = 8,
   kMtuProbe = 9,
   kPathResponse = 10,
+  kFingerprint = 11,
   // From the server.
   kAnswers = 16,
   kOutcomes = 17,
@@ -68,6 +69,12 @@ struct PushFrame {
     return metadata_bytes <= kMaxEncodedMetadataBytes &&
            std::size_t{offset} + payload_bytes <= std::size_t{request_bytes} + metadata_bytes;
   }
+};
+
+/// With kFingerprintFeature: the MethodSelector::fingerprint of the calls in the next frame.
+struct FingerprintFrame {
+  static constexpr FrameType kType = FrameType::kFingerprint;
+  WireInteger<4> fingerprint;
 };
 
 /// Asks for a byte range of a response or, with `byte_count` zero, for the call's answer again.

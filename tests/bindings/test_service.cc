@@ -10,9 +10,9 @@ using crpc::as_text;
 using crpc::ServerCall;
 
 void register_methods(crpc::Server& server) {
-  for (const crpc::MethodId method : {kEcho, kDerivedEcho}) {
-    server.register_method(method, [](ServerCall call) { call.respond(call.request()); });
-  }
+  const auto echo_request = [](ServerCall call) { call.respond(call.request()); };
+  server.register_method(kEcho, echo_request);
+  server.register_method(kDerivedEcho, echo_request, {.name = "bank.v1.Shard/Echo"});
   server.register_method(kLogRequest, [](ServerCall call) {
     std::cout << as_text(call.request()) << std::endl;
     call.respond(call.request());

@@ -30,7 +30,8 @@ std::string describe_type(FrameType type) {
                                                        {FrameType::kMtuProbe, "MTU_PROBE"},
                                                        {FrameType::kMtuReply, "MTU_REPLY"},
                                                        {FrameType::kPathChallenge, "PATH_CHALLENGE"},
-                                                       {FrameType::kPathResponse, "PATH_RESPONSE"}};
+                                                       {FrameType::kPathResponse, "PATH_RESPONSE"},
+                                                       {FrameType::kFingerprint, "FINGERPRINT"}};
   return kNames.contains(type) ? kNames.at(type) : fmt::format("type={}", static_cast<int>(type));
 }
 

@@ -90,6 +90,19 @@ TEST_F(ToolTest, CallsAMethodByName) {
   EXPECT_THAT(run_on_server("call", "/bank.Shard/Debit").output, HasSubstr("debited"));
 }
 
+TEST_F(ToolTest, NameWithTheIdOfAnotherMethodIsUnknown) {
+  static_assert(derive_method_id("ledger.Shard/ChargeBalance") ==
+                derive_method_id("ledger.Shard/ReadInterest"));
+  create_server();
+  server->register_method(derive_method_id("ledger.Shard/ChargeBalance"),
+                          [](ServerCall call) { call.respond(as_bytes("charged")); },
+                          {.name = "ledger.Shard/ChargeBalance"});
+  start_and_connect();
+  EXPECT_THAT(run_on_server("call", "ledger.Shard/ChargeBalance").output, HasSubstr("charged"));
+  EXPECT_THAT(run_on_server("call", "ledger.Shard/ReadInterest --json").output,
+              AllOf(HasSubstr("unknown_method"), HasSubstr("not_executed")));
+}
+
 TEST_F(ToolTest, ServerOfAnotherServiceGetsNoCall) {
   create_server({.service_name = "balances/1"});
   start_and_connect();

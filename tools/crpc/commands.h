@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <string>
 
-#include "crpc/types.h"
+#include "crpc/method_id.h"
 
 namespace crpc_tool {
 
@@ -22,7 +22,7 @@ struct Arguments {
   std::uint32_t ping_interval_ms = 200;
   std::uint32_t ping_bytes = 0;
 
-  crpc::MethodId method = 0;
+  crpc::MethodSelector method;
   std::string request_text;
   std::string request_hex;
   std::string request_path;

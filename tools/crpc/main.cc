@@ -23,9 +23,9 @@ Exit codes:
   3  `call` failed with an unknown outcome: the handler may have run)";
 
 /// Unlike the conversion of CLI11, this reads "010" as 10, not as octal.
-crpc::MethodId parse_method_id(std::string_view text) {
+crpc::MethodSelector parse_method_id(std::string_view text) {
   if (text.find('/') != std::string_view::npos)
-    return crpc::derive_method_id(text.substr(text.starts_with('/') ? 1 : 0));
+    return crpc::MethodSelector::from_name(text.substr(text.starts_with('/') ? 1 : 0));
   const bool is_hexadecimal = text.starts_with("0x") || text.starts_with("0X");
   const char* end = text.data() + text.size();
   crpc::MethodId method = 0;

@@ -19,7 +19,7 @@ end
 local DATAGRAM_NAMES = {"HELLO", "WELCOME", "NOTICE", "RESET", [CLIENT_DATA] = "Client data",
                         [SERVER_DATA] = "Server data"}
 local FRAME_NAMES = enumerate_names([[PADDING REQUESTS PUSH PULL CANCEL RELEASE POLL PING CLOSE MTU_PROBE
-  PATH_RESPONSE 16 ANSWERS OUTCOMES DATA TIMING MORE_OUTCOMES MTU_REPLY PATH_CHALLENGE]])
+  PATH_RESPONSE FINGERPRINT 16 ANSWERS OUTCOMES DATA TIMING MORE_OUTCOMES MTU_REPLY PATH_CHALLENGE]])
 local ANSWER_NAMES = enumerate_names("RESPONSE FAILURE REFUSAL PENDING RECEIVING WAITING")
 local VALUE_NAMES = {
   type = DATAGRAM_NAMES,
@@ -106,6 +106,7 @@ local FRAME_LAYOUTS = {
   PUSH = define_layout(CALL .. [[session 3, method 2, budget 2, request_bytes 4, metadata_bytes 2, allowance 3,
     offset 4, length 2]]),
   PULL = define_layout(CALL .. "session 3, offset 4, byte_count 3"),
+  FINGERPRINT = define_layout("frame_type 1, fingerprint 4"),
   CANCEL = define_layout(CALL .. "session 3"),
   RELEASE = define_layout("frame_type 1, first_sequence 6, count 2"),
   POLL = define_layout("frame_type 1, polled_packet_number 5"),

@@ -44,7 +44,7 @@ def wait_or_cancel_blocking(pending: _native.PendingResult,
         raise
 
 
-async def _submit_and_wait(session: _native.Session, method: int, request: bytes, timeout: float | None,
+async def _submit_and_wait(session: _native.Session, method: int | str, request: bytes, timeout: float | None,
                            deadline: float | None, priority: int, metadata: Metadata | None,
                            record_timing: bool,
                            decode_response: Callable[[bytes], Response]) -> CallResult[Response]:
@@ -58,8 +58,9 @@ async def _submit_and_wait(session: _native.Session, method: int, request: bytes
     return CallResult(pending, decode_response)
 
 
-def make_call_coroutine(session: _native.Session, method: int, request: BytesLike, timeout: float | None,
-                        deadline: float | None, priority: int, metadata: Metadata | None, record_timing: bool,
+def make_call_coroutine(session: _native.Session, method: int | str, request: BytesLike,
+                        timeout: float | None, deadline: float | None, priority: int,
+                        metadata: Metadata | None, record_timing: bool,
                         decode_response: Callable[[bytes], Response]) -> CallCoroutine[Response]:
     """Returns a coroutine that submits a call, waits for it, and cancels it if the task is cancelled.
 

@@ -34,7 +34,7 @@ class PendingResult:
 
 
 class Session:
-    def start_call(self, method: int, request: bytes | bytearray | memoryview, timeout: float | None,
+    def start_call(self, method: int | str, request: bytes | bytearray | memoryview, timeout: float | None,
                    deadline: float | None, priority: int, metadata: Mapping[str, str | bytes] | None,
                    record_timing: bool, /) -> PendingResult: ...
 

@@ -72,7 +72,7 @@ class StubGenerator:
         is_special = keyword.iskeyword(method.name) or method.name.startswith("__")
         target = f"vars(self)[{method.name!r}]" if is_special else f"self.{method.name}"
         return [f"        {target} = crpc.protobuf.bind_method(",
-                f"            session, {method_id}, {request_type}, {response_type})"]
+                f"            session, {full_name!r}, {request_type}, {response_type})"]
 
     def _import_message(self, full_name: str, module_aliases: dict[str, str]) -> str:
         """Adds the message's module to `module_aliases`, and returns the expression for its class."""

@@ -21,10 +21,12 @@ class Session(ProcessLocal):
     def __init__(self, native_session: _native.Session) -> None:
         self._native_session = native_session
 
-    def call_blocking(self, method: int, request: BytesLike, *, timeout: float | None = None,
+    def call_blocking(self, method: int | str, request: BytesLike, *, timeout: float | None = None,
                       deadline: float | None = None, priority: Priority = Priority.NORMAL,
                       metadata: Metadata | None = None, record_timing: bool = False) -> CallResult[bytes]:
         """Submits a call and waits for its result. Other threads run meanwhile.
+
+        `method` is an id, or a full name such as "bank.Shard/Debit", which the server checks too.
 
         `timeout` is in seconds, and `deadline` is a value of time.monotonic(). The earlier applies; with
         neither, the timeout is 1 s. Ctrl-C cancels the call, which may still have taken effect. With
@@ -34,7 +36,7 @@ class Session(ProcessLocal):
                                                   record_timing)
         return wait_or_cancel_blocking(pending, bytes)
 
-    def call(self, method: int, request: BytesLike, *, timeout: float | None = None,
+    def call(self, method: int | str, request: BytesLike, *, timeout: float | None = None,
              deadline: float | None = None, priority: Priority = Priority.NORMAL,
              metadata: Metadata | None = None, record_timing: bool = False) -> CallCoroutine[bytes]:
         """The asyncio form of call_blocking. It copies its arguments, and its coroutine submits the call.
@@ -45,7 +47,7 @@ class Session(ProcessLocal):
         return make_call_coroutine(self._native_session, method, request, timeout, deadline, priority,
                                    metadata, record_timing, bytes)
 
-    def start_call(self, method: int, request: BytesLike, *, timeout: float | None = None,
+    def start_call(self, method: int | str, request: BytesLike, *, timeout: float | None = None,
                    deadline: float | None = None, priority: Priority = Priority.NORMAL,
                    metadata: Metadata | None = None, record_timing: bool = False) -> Call[bytes]:
         """Submits a call without waiting for it. The parameters are those of call_blocking."""
@@ -84,13 +86,14 @@ class BoundMethod(ProcessLocal, Generic[Request, Response]):
     If `decode_response` raises an exception, the result has Status.INVALID_MESSAGE and Execution.EXECUTED.
     """
 
-    def __init__(self, session: Session, method: int, encode_request: Callable[[Request], BytesLike],
+    def __init__(self, session: Session, method: int | str, encode_request: Callable[[Request], BytesLike],
                  decode_response: Callable[[bytes], Response]) -> None:
         # A mistake in `decode_response` would otherwise show only after the handler has run.
         for name, function in ("encode_request", encode_request), ("decode_response", decode_response):
             if not callable(function) or inspect.iscoroutinefunction(function):
                 raise TypeError(f"{name} must be a function that is not `async`, but is {function!r}")
-        self.method_id = method
+        self.method_id = _native.derive_method_id(method) if isinstance(method, str) else method
+        self._method = method
         self._native_session = session._native_session
         self._encode_request = encode_request
         self._decode_response = decode_response
@@ -104,7 +107,7 @@ class BoundMethod(ProcessLocal, Generic[Request, Response]):
     def call(self, request: Request, *, timeout: float | None = None,
              deadline: float | None = None, priority: Priority = Priority.NORMAL,
              metadata: Metadata | None = None, record_timing: bool = False) -> CallCoroutine[Response]:
-        return make_call_coroutine(self._native_session, self.method_id, self._encode_request(request),
+        return make_call_coroutine(self._native_session, self._method, self._encode_request(request),
                                    timeout, deadline, priority, metadata,
                                    record_timing, self._decode_response)
 
@@ -118,5 +121,5 @@ class BoundMethod(ProcessLocal, Generic[Request, Response]):
                         priority: Priority, metadata: Metadata | None,
                         record_timing: bool) -> _native.PendingResult:
         return self._native_session.start_call(
-            self.method_id, self._encode_request(request), timeout, deadline, priority, metadata,
+            self._method, self._encode_request(request), timeout, deadline, priority, metadata,
             record_timing)

@@ -10,9 +10,9 @@ Request = TypeVar("Request", bound=Message)
 Response = TypeVar("Response", bound=Message)
 
 
-def bind_method(session: Session, method: int, request_type: type[Request],
+def bind_method(session: Session, method: int | str, request_type: type[Request],
                 response_type: type[Response]) -> BoundMethod[Request, Response]:
-    """Returns the method with the id `method`. A request of another type raises TypeError."""
+    """Returns the method with the id or full name `method`. A request of another type raises TypeError."""
 
     def encode_request(request: Request) -> bytes:
         # The server could not detect this mistake: messages with compatible fields parse as each other.

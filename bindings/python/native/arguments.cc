@@ -76,6 +76,15 @@ std::string convert_path(py::handle value) {
   return take_reference<py::bytes>(path);
 }
 
+MethodSelector convert_method(py::handle value) {
+  if (PyUnicode_Check(value.ptr())) {
+    const std::string full_name = convert_text(value, "method");
+    if (full_name.find('/') != std::string::npos) return MethodSelector::from_name(full_name);
+    throw_type_error(value, "method", "an integer or a name such as 'package.Service/Method'");
+  }
+  return static_cast<MethodId>(convert_integer(value, "method", std::numeric_limits<MethodId>::max()));
+}
+
 Metadata convert_metadata(py::handle mapping) {
   if (!py::hasattr(mapping, "keys")) throw_type_error(mapping, "metadata", "a mapping");
   Metadata metadata;

@@ -88,8 +88,7 @@ void define_client(py::module_& module) {
 ResultHandle start_call(const SessionHandle& session, py::handle method, py::handle request,
                         py::handle timeout, py::handle deadline, py::handle priority, py::handle metadata,
                         py::handle record_timing) {
-  const auto method_id =
-      static_cast<MethodId>(convert_integer(method, "method", std::numeric_limits<MethodId>::max()));
+  const MethodSelector selector = convert_method(method);
   CallOptions options{.record_timing = convert_boolean(record_timing, "record_timing")};
   set_duration_option(options.timeout, timeout, "timeout");
   if (!deadline.is_none()) options.deadline = convert_deadline(deadline);
@@ -97,7 +96,7 @@ ResultHandle start_call(const SessionHandle& session, py::handle method, py::han
       static_cast<Priority>(convert_integer(priority, "priority", static_cast<int>(Priority::kHigh)));
   const Metadata entries = metadata.is_none() ? Metadata() : convert_metadata(metadata);
   options.metadata = entries;
-  return {session, method_id, BytesArgument(request, "request").get_view(), std::move(options)};
+  return {session, selector, BytesArgument(request, "request").get_view(), std::move(options)};
 }
 
 SessionHandle add_retries(const SessionHandle& handle, py::handle max_attempts, py::handle initial_backoff,

@@ -5,6 +5,7 @@
 
 #include "crpc/call_callback.h"
 #include "crpc/call_options.h"
+#include "crpc/method_id.h"
 
 namespace crpc::detail {
 
@@ -12,7 +13,7 @@ class RetryBudget;
 
 /// A call as it is passed to a backend. Its pointers are borrowed until the backend returns.
 struct Submission {
-  MethodId method = 0;
+  MethodSelector method;
   ByteView request;
   const Buffer* storage = nullptr;  ///< If set, holds exactly `request`.
   CallId id = 0;                    ///< Zero lets the backend assign the id.

@@ -70,6 +70,7 @@ struct Call {
         deadline(compute_deadline(call.options, call.submit_time)),
         request(call.submission.request.data()),
         request_bytes(static_cast<std::uint32_t>(call.submission.request.size())),
+        method_fingerprint(call.submission.method.fingerprint),
         metadata_bytes(static_cast<std::uint16_t>(call.options.metadata.get_bytes().size())),
         method(call.submission.method),
         parameter_flags((call.options.record_timing ? CallParameters::kTimingFlag : 0) |
@@ -112,14 +113,15 @@ struct Call {
   /// In a block, the RequestEntry precedes these bytes and the metadata follows them.
   const std::byte* request = nullptr;
   std::uint32_t request_bytes = 0;
+  std::uint32_t method_fingerprint = 0;
   std::uint16_t metadata_bytes = 0;
   MethodId method = 0;
   std::uint16_t parameter_flags = 0;
-  Priority priority = Priority::kNormal;
   CallState state = CallState::kQueued;
-  bool is_transmitted = false;
+  Priority priority : 2 = Priority::kNormal;
+  bool is_transmitted : 1 = false;
   /// The callback has run. The call stays until the server resolves it.
-  bool is_completed = false;
+  bool is_completed : 1 = false;
   /// CallQueues::report_outcome frees it with the final outcome.
   CallExtras* extras = nullptr;
   CallCallback callback;

@@ -545,7 +545,8 @@ std::uint64_t CallExchange::write_requests(PacketBuilder& builder, Range sequenc
       // The datagram size has shrunk. A transmitted call keeps its sequence.
       is_first ? queues_.enqueue_call(remove_unsent_call(call), true)
                : start_push(detach_call(sequence, true));
-    } else if (builder.reserve_bytes(kFrameBytes<RequestsFrame> + call.get_entry_bytes())) {
+    } else if (builder.reserve_bytes(builder.count_fingerprint_bytes(call.method_fingerprint) +
+                                     kFrameBytes<RequestsFrame> + call.get_entry_bytes())) {
       sequence = requests_.write_run(builder, {sequence, sequences.end},
                                      {transmission, predictor_.get_answer_bytes(), shedder_});
     } else {

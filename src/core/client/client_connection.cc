@@ -45,6 +45,7 @@ ClientConnection::Link::Link(CoreContext& context, CallQueues& queues, const Pee
       thread_count((welcome.features & kThreadPoolFeature) != 0 ? std::uint16_t{welcome.thread_count} : 0),
       is_translated(welcome.owns_address == 0),
       validity_period(Duration(std::chrono::milliseconds(std::uint32_t{welcome.idle_timeout_ms})) / 2) {
+  channel.sends_fingerprints = (welcome.features & kFingerprintFeature) != 0;
   // Probes keep a connection alive, so several must leave before the server's idle timeout.
   recovery.set_max_probe_timeout(
       std::max<Duration>(validity_period / kProbesPerValidityPeriod, std::chrono::milliseconds(1)));

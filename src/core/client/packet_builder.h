@@ -19,6 +19,7 @@ class PacketBuilder {
         items_(items),
         header_(header),
         traffic_class_(traffic_class),
+        sends_fingerprints_(channel.sends_fingerprints),
         reply_datagram_bytes_(channel.get_reply_datagram_bytes()),
         initial_window_bytes_(window_bytes),
         window_bytes_(window_bytes),
@@ -55,6 +56,15 @@ class PacketBuilder {
     if (!reserve_bytes(kFrameBytes<Frame>)) return false;
     writer_.append_frame<Frame>(fields...);
     return true;
+  }
+
+  /// Returns the size of what write_fingerprint writes.
+  std::size_t count_fingerprint_bytes(std::uint32_t fingerprint) const {
+    return fingerprint != 0 && sends_fingerprints_ ? kFrameBytes<FingerprintFrame> : 0;
+  }
+  /// Precedes a REQUESTS or PUSH frame. The caller has reserved room for both.
+  void write_fingerprint(std::uint32_t fingerprint) {
+    if (count_fingerprint_bytes(fingerprint) != 0) writer_.append_frame<FingerprintFrame>(fingerprint);
   }
 
   void record_call_timeout(Duration timeout) const { recovery_.record_call_timeout(traffic_class_, timeout); }
@@ -118,6 +128,7 @@ class PacketBuilder {
   RingQueue<SentItem>& items_;
   ClientHeader header_;
   TrafficClass traffic_class_;
+  bool sends_fingerprints_;
   std::size_t reply_datagram_bytes_;
   std::size_t initial_window_bytes_;
   std::size_t window_bytes_;

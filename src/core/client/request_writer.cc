@@ -17,6 +17,8 @@ std::uint64_t RequestWriter::write_run(PacketBuilder& builder, Range sequences, 
   if (sequences.size() * answer_bytes > builder.get_free_answer_bytes())
     sequences.end = sequences.begin + (builder.get_free_answer_bytes() - 1) / answer_bytes + 1;
   BatchWriter& writer = builder.get_writer();
+  const std::uint32_t fingerprint = window_[sequences.begin].method_fingerprint;
+  builder.write_fingerprint(fingerprint);
   auto& frame = writer.append_frame<RequestsFrame>(sequences.begin);
   const std::size_t max_bytes = writer.get_free_bytes();
   std::byte* const output = writer.get_cursor();
@@ -30,8 +32,8 @@ std::uint64_t RequestWriter::write_run(PacketBuilder& builder, Range sequences, 
   for (; sequence < sequences.end; ++sequence) {
     Call& call = window_[sequence];
     const std::size_t entry_bytes = call.get_entry_bytes();
-    if (call.state != state || run_bytes + entry_bytes > max_bytes ||
-        (is_first && shedder.is_too_late(call, smoothed_rtt, now)))
+    if (call.state != state || call.method_fingerprint != fingerprint ||
+        run_bytes + entry_bytes > max_bytes || (is_first && shedder.is_too_late(call, smoothed_rtt, now)))
       break;
     std::byte* const entry = const_cast<std::byte*>(call.request) - sizeof(RequestEntry);
     if (entry != uncopied.data() + uncopied.size()) {

@@ -64,8 +64,8 @@ class RequestWriter {
     /// A first transmission ends before a call that is_too_late.
     const LoadShedder& shedder;
   };
-  /// Writes one run that starts with the first of `sequences`, for which the datagram has room. Returns its
-  /// end.
+  /// Writes one run that starts with the first of `sequences`, for which the datagram has room. Its calls
+  /// have one method fingerprint. Returns its end.
   std::uint64_t write_run(PacketBuilder& builder, Range sequences, const RunOptions& options);
 
  private:

@@ -15,8 +15,10 @@ constexpr std::size_t kMaxOvertakingBytes = 4 * kMaxShortTransferBytes;
 constexpr Duration kAllocationRetryInterval = std::chrono::milliseconds(1);
 
 /// Makes room for a PUSH with the start of `byte_count` bytes.
-[[gnu::always_inline]] inline bool reserve_push(PacketBuilder& builder, std::size_t byte_count) {
-  return builder.reserve_bytes(kFrameBytes<PushFrame> + std::min(byte_count, kMinFragmentBytes));
+[[gnu::always_inline]] inline bool reserve_push(PacketBuilder& builder, const Call& call,
+                                                std::size_t byte_count) {
+  return builder.reserve_bytes(builder.count_fingerprint_bytes(call.method_fingerprint) +
+                               kFrameBytes<PushFrame> + std::min(byte_count, kMinFragmentBytes));
 }
 
 }  // namespace
@@ -256,7 +258,7 @@ bool TransferSet::write_ranges(PacketBuilder& builder, DetachedCall& call, std::
     if (call.state == CallState::kPushing) {
       if (byte_count == call.transfer->scheduler.get_unsent_bytes())
         builder.reserve_pull_bytes(std::min(pull_budget, predictor_.predict_transfer_bytes(call.method)));
-      if (!reserve_push(builder, byte_count)) return false;
+      if (!reserve_push(builder, call, byte_count)) return false;
       write_push(builder, call, byte_count, pull_budget);
       continue;
     }
@@ -313,6 +315,7 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
   const CallParameters parameters = call.make_parameters(builder.get_time());
   Range range;
   do {
+    builder.write_fingerprint(call.method_fingerprint);
     range =
         transfer.scheduler.take_range(std::min(max_bytes, writer.get_free_bytes() - kFrameBytes<PushFrame>));
     max_bytes -= range.size();
@@ -331,7 +334,7 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
     call.message.visit_pieces(range, [&](ByteView piece) {
       std::memcpy(writer.append_bytes(piece.size()), piece.data(), piece.size());
     });
-  } while (max_bytes > 0 && !transfer.awaits_admission && reserve_push(builder, max_bytes));
+  } while (max_bytes > 0 && !transfer.awaits_admission && reserve_push(builder, call, max_bytes));
   writer.set_prefetch_range(call.message.get_body_from(range.end));
 }
 

@@ -38,8 +38,15 @@ inline void CallDispatcher::end_run(RegisteredMethod& target, std::size_t call_c
   context_.thread->slow_handlers.end_run(*context_.clock, admission_.get_time());
 }
 
+inline RegisteredMethod* CallDispatcher::find_target(MethodId method) {
+  RegisteredMethod* target = methods_.find_entry(method);
+  if (fingerprint_ == 0 || target == nullptr) return target;
+  const std::uint32_t registered_fingerprint = context_.thread->find_method(method)->fingerprint;
+  return registered_fingerprint == 0 || registered_fingerprint == fingerprint_ ? target : nullptr;
+}
+
 void CallDispatcher::count_refusal(MethodId method, RefusalReason reason) {
-  if (const RegisteredMethod* target = methods_.find_entry(method))
+  if (const RegisteredMethod* target = find_target(method))
     target->statistics->count_calls(get_refusal_status(reason));
 }
 
@@ -64,7 +71,11 @@ bool CallDispatcher::handle_frames(ByteView frames, TimePoint arrival_time, Time
   pull_budget_bytes_ = kMaxPulledBytesPerPacket;
   is_closed_ = false;
   call_.set_connection(get_connection());
-  decode_client_frames(frames, [this](const auto& frame) { handle_frame(frame); });
+  fingerprint_ = 0;
+  decode_client_frames(frames, [this]<class Frame>(const Frame& frame) {
+    this->handle_frame(frame);
+    if constexpr (Frame::kType != FrameType::kFingerprint) fingerprint_ = 0;
+  });
   return !is_closed_;
 }
 
@@ -84,7 +95,7 @@ inline RefusalReason CallDispatcher::check_admission(const CallParameters& param
   if (request_bytes > get_connection().channel.max_message_bytes) return RefusalReason::kRequestTooLarge;
   if (connections_.is_draining() && !is_inspection_method(parameters.method)) return RefusalReason::kDraining;
   if (admission_.get_time() >= get_connection().key_expiry_time) return RefusalReason::kKeyRetired;
-  RegisteredMethod* target = methods_.find_entry(parameters.method);
+  RegisteredMethod* target = find_target(parameters.method);
   if (target == nullptr) return RefusalReason::kUnknownMethod;
   if (is_at_deferral_limit(parameters.method)) return RefusalReason::kDeferredCallLimit;
   if (count_affordable_calls() == 0) return RefusalReason::kMemoryLimit;
@@ -217,7 +228,7 @@ void CallDispatcher::handle_frame(const PushFrame& frame) {
 
 // The call was admitted with its first fragment, so a drain or a retired key does not refuse it now.
 void CallDispatcher::execute_transfer(SideEntry& entry, const CallParameters& parameters) {
-  RegisteredMethod* target = methods_.find_entry(parameters.method);
+  RegisteredMethod* target = find_target(parameters.method);
   if (target == nullptr) return refuse_transfer(entry, RefusalReason::kUnknownMethod);
   const bool is_expired = admission_.is_call_late(*target, parameters.get_remaining_time());
   if (is_expired || is_at_deferral_limit(parameters.method)) {

@@ -49,8 +49,11 @@ class CallDispatcher {
   void handle_frame(const CloseFrame& /*frame*/) { is_closed_ = true; }
   void handle_frame(const MtuProbeFrame& frame);
   void handle_frame(const PathResponseFrame& frame);
+  void handle_frame(const FingerprintFrame& frame) { fingerprint_ = frame.fingerprint; }
 
   ServerConnection& get_connection() const { return *replies_.get_connection(); }
+  /// Returns null unless the running thread has `method`, under the name that the current frame calls.
+  RegisteredMethod* find_target(MethodId method);
   /// False for a method that has always answered inline.
   bool is_at_deferral_limit(MethodId method) const;
   /// Returns why a new call is refused, or kNone.
@@ -93,6 +96,8 @@ class CallDispatcher {
 
   // Of the datagram being handled.
   std::uint32_t pull_budget_bytes_ = 0;
+  /// Of the calls in the current frame, or zero.
+  std::uint32_t fingerprint_ = 0;
   bool is_closed_ = false;
   /// The end of the states that execute_requests may use.
   SequenceState* admitted_end_ = nullptr;

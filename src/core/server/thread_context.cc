@@ -2,13 +2,22 @@
 
 #include <fmt/format.h>
 
+#include "crpc/method_id.h"
+
 namespace crpc::detail {
 
-void ThreadContext::register_method(MethodId method, Handler handler, std::string_view name) {
+void ThreadContext::register_method(MethodId method, Handler handler, std::string_view name,
+                                    std::string_view full_name) {
   if (!handler) throw Error(fmt::format("the handler of method {} is empty", method));
   if (find_method(method) != nullptr) throw Error(fmt::format("method {} is already registered", method));
+  const std::uint32_t fingerprint = derive_method_fingerprint(method, full_name.empty() ? name : full_name);
+  if (!full_name.empty() && fingerprint == 0) {
+    throw Error(fmt::format("method {} has the full_name {}, but the id of that name is {}", method,
+                            full_name, derive_method_id(full_name)));
+  }
   methods_.set_entry(
-      method, {std::move(handler), &statistics.server_methods.find_or_add_row(method, intern_text(name))});
+      method, {std::move(handler), &statistics.server_methods.find_or_add_row(method, intern_text(name)),
+               fingerprint});
 }
 
 }  // namespace crpc::detail

@@ -15,13 +15,16 @@ class ThreadContext {
 
     Handler handler;
     StatisticsTable<ServerMethodStatistics>::Row* statistics = nullptr;
+    /// Zero for a method without a full name.
+    std::uint32_t fingerprint = 0;
   };
 
   /// `thread_statistics` outlives the context.
   explicit ThreadContext(Statistics& thread_statistics) : statistics(thread_statistics) {}
 
-  /// Throws Error if `handler` is empty or `method` is already registered.
-  void register_method(MethodId method, Handler handler, std::string_view name);
+  /// Throws Error if `handler` is empty, `method` is already registered, or it is not the id of `full_name`.
+  void register_method(MethodId method, Handler handler, std::string_view name,
+                       std::string_view full_name = {});
   const Method* find_method(MethodId method) const { return methods_.find_entry(method); }
 
   Statistics& statistics;

@@ -65,6 +65,21 @@ def test_stub_uses_the_method_ids_of_cpp(generated: SimpleNamespace, session: cr
     assert getattr(shard, "__Private").method_id == crpc.derive_method_id("bank.v1.Shard/__Private")
 
 
+def test_method_with_the_id_of_another_is_unknown(
+        tmp_path: Path, monkeypatch: pytest.MonkeyPatch, session: crpc.Session) -> None:
+    text = 'syntax = "proto3"; package bank.v2; message M {} service Shard { rpc Read11211(M) returns (M); }'
+    assert run_protoc(tmp_path, {"later.proto": text}).returncode == 0
+    monkeypatch.syspath_prepend(tmp_path)
+    request = importlib.import_module("later_pb2").M()
+    for caller in session, crpc.make_retrying_session(session):
+        method = importlib.import_module("later_crpc").ShardClient(caller).Read11211
+        assert method.method_id == crpc.derive_method_id("bank.v1.Shard/Echo")
+        for result in (method.call_blocking(request, timeout=LONG_TIMEOUT),
+                       asyncio.run(method.call(request, timeout=LONG_TIMEOUT)),
+                       method.start_call(request, timeout=LONG_TIMEOUT).wait_for_result_blocking()):
+            assert (result.status, result.execution) == (Status.UNKNOWN_METHOD, Execution.NOT_EXECUTED)
+
+
 @pytest.mark.parametrize("edition", [2023, 2024])
 def test_edition_is_accepted(tmp_path: Path, edition: int) -> None:
     version = subprocess.check_output(["protoc", "--version"], text=True).split()[1]
@@ -73,7 +88,7 @@ def test_edition_is_accepted(tmp_path: Path, edition: int) -> None:
     text = f'edition = "{edition}"; message M {{}} service Service {{ rpc Get(M) returns (M); }}'
     process = run_protoc(tmp_path, {"service.proto": text})
     assert (process.returncode, process.stderr) == (0, "")
-    assert f"session, {crpc.derive_method_id('Service/Get')}," in (tmp_path / "service_crpc.py").read_text()
+    assert "session, 'Service/Get'," in (tmp_path / "service_crpc.py").read_text()
 
 
 def test_request_of_another_type_is_refused(generated: SimpleNamespace, session: crpc.Session) -> None:
