@@ -74,7 +74,7 @@ class Server {
   /// first, or if a silent client has not acknowledged an outcome. Call stop next. Blocking.
   bool drain(SaturatingDuration timeout);
 
-  /// Calls Endpoint::set_credentials on every thread. Blocking.
+  /// As Endpoint::set_credentials on every thread. Blocking, but with several threads not for a stuck one.
   void set_credentials(const Credentials& credentials);
 
   /// Runs `task(endpoint, thread_index)` on each endpoint thread in turn and rethrows its exception. Before
