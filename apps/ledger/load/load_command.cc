@@ -62,8 +62,9 @@ void select_limits(LoadContext& context) {
   validate_options(options);
 
   std::size_t& endpoint_limit = context.endpoint_options.limits.max_queued_calls;
+  // The calls to one server must leave a part of their number free.
   endpoint_limit =
-      std::max(endpoint_limit, command.servers.size() * command.session_count * outstanding_count);
+      std::max(endpoint_limit, (command.servers.size() + 1) * command.session_count * outstanding_count);
 }
 
 void prepare_context(LoadContext& context) {

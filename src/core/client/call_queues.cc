@@ -82,6 +82,7 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   }
   ++session.queued_count;
   ++session.peer->queued_count;
+  session.peer->queued_bytes += call.request_bytes;
   ++statistics_.queued_calls;
   statistics_.queued_bytes += call.request_bytes;
   update_readiness(session);
@@ -99,6 +100,7 @@ void CallQueues::dequeue_call(DetachedCall& call) {
   erase_call(other_deadlines_, call);
   if (--session.queued_count == 0) session.overload_detector.record_short_queue();
   --session.peer->queued_count;
+  session.peer->queued_bytes -= call.request_bytes;
   --statistics_.queued_calls;
   statistics_.queued_bytes -= call.request_bytes;
   ++dequeue_count_;

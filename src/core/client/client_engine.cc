@@ -37,14 +37,21 @@ std::optional<CallError> ClientEngine::check_admission(const ClientSession& sess
                      {"the client's session queue is full: max_queued_calls is {limit}", 0,
                       session.options.max_queued_calls}};
   }
-  if (context_.statistics.queued_calls + call_count > limits.max_queued_calls) {
+  // A server leaves a part of what it holds free, so that a slow or dead one blocks no other.
+  const auto count_reserved = [&](std::size_t held_amount) {
+    return connections_.get_peer_count() > 1 ? held_amount / static_cast<std::size_t>(Quota::Share::kMost)
+                                             : 0;
+  };
+  if (context_.statistics.queued_calls + call_count + count_reserved(session.peer->queued_count) >
+      limits.max_queued_calls) {
     return CallError{
         Status::kQueueFull,
         {"the client's endpoint queue is full: max_queued_calls is {limit}", 0, limits.max_queued_calls}};
   }
   // An empty queue accepts any legal message, so that waiting for capacity always ends.
   const std::size_t queued_bytes = context_.statistics.queued_bytes;
-  if (queued_bytes > 0 && queued_bytes + request_bytes > limits.max_queued_bytes) {
+  const std::size_t reserved_bytes = request_bytes > 0 ? count_reserved(session.peer->queued_bytes) : 0;
+  if (queued_bytes > 0 && queued_bytes + request_bytes + reserved_bytes > limits.max_queued_bytes) {
     return CallError{
         Status::kQueueFull,
         {"the client's endpoint queue has no room for {value} bytes: max_queued_bytes is {limit}",

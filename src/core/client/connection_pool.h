@@ -29,6 +29,7 @@ class ConnectionPool {
   /// Call it after every change to `connection`. It destroys a closed connection.
   void update_connection(ClientConnection& connection, TimePoint now);
 
+  std::size_t get_peer_count() const { return peers_.size(); }
   /// True if `connection` is handling datagrams, after which it is scheduled anyway.
   bool is_receiving(const ClientConnection& connection) const { return &connection == receiving_connection_; }
 

@@ -119,6 +119,7 @@ struct Peer {
   /// Sessions for which get_ready_call() is not null, served round-robin.
   SessionList<&ClientSession::ready_hook> ready_sessions;
   std::size_t queued_count = 0;
+  std::size_t queued_bytes = 0;
   /// The sum of the sessions' `slot_limit`.
   std::size_t total_slot_count = 0;
   std::uint32_t max_slots = kMaxSlotCount;
