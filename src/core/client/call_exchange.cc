@@ -9,6 +9,8 @@ namespace {
 
 /// A loss holds the watermark back for a few round trips, during which new calls still need sequences.
 constexpr std::size_t kWindowHeadroom = 4;
+/// Pending calls are queried singly once POLLs have met gaps for the give_up_timeout divided by this.
+constexpr int kPollGapTimeoutDivisor = 8;
 
 ByteView get_block_metadata(const Call& call) {
   return {call.request + call.request_bytes, call.metadata_bytes};
@@ -192,7 +194,12 @@ void CallExchange::fail_calls(const CallError& error, TimePoint now) {
 }
 
 bool CallExchange::has_live_call() const {
-  return calls_.has_transmitted_call([](const Call& call) { return !call.is_cancelled_in_handler(); });
+  const TimePoint max_hang_time = poller_.get_confirmed_time() - context_.options.tuning.give_up_timeout;
+  return calls_.has_transmitted_call([&](const Call& call) {
+    // Only a DetachedCall can be pending.
+    return !call.is_cancelled_in_handler() ||
+           (call.awaits_resolution() && static_cast<const DetachedCall&>(call).pending_time > max_hang_time);
+  });
 }
 
 bool CallExchange::is_blocking_session() const {
@@ -315,6 +322,7 @@ void CallExchange::handle_pending(DetachedCall& call, TimePoint now) {
   calls_.release_sequence(call);
   set_state(call, CallState::kPending);
   poller_.add_call(call, now);
+  call.stall_detector.record_progress();
   delays_.begin_deferral(call, now);
   // The whole request has arrived, and the server has dropped the allowance.
   if (call.transfer) {
@@ -453,13 +461,26 @@ void CallExchange::settle_item(const SentItem& item, std::size_t missing_count, 
       if (is_lost) releases_.record_loss(item, now);
       return;
     case SentItem::Kind::kPoll:
-      return record_attempt(poll_stall_detector_, !poller_.settle_poll(is_lost), now);
+      return settle_poll(is_lost, now);
     case SentItem::Kind::kQuery:
       if (!is_lost) return;
       queries_.push_back(item.sequence);
       return record_attempt(calls_.find_detached_call(item.sequence)->stall_detector, true, now);
     default:
       return settle_range(*calls_.find_detached_call(item.sequence), item, missing_count, now);
+  }
+}
+
+// A gap may be an undeliverable outcome, or concern other calls. Only the query of a single call tells them
+// apart. A cancelled call needs none, because it counts as hung after the give_up_timeout.
+void CallExchange::settle_poll(bool is_lost, TimePoint now) {
+  if (poller_.settle_poll(is_lost)) return poll_stall_detector_.record_progress();
+  if (!poll_stall_detector_.record_loss(now,
+                                        context_.options.tuning.give_up_timeout / kPollGapTimeoutDivisor))
+    return;
+  poll_stall_detector_.record_progress();
+  for (DetachedCall& call : calls_.detached_calls) {
+    if (call.state == CallState::kPending && !call.is_completed) query_call(call);
   }
 }
 

@@ -162,7 +162,8 @@ class CallExchange {
     if (!poller_.has_pending_calls()) return {};
     return poller_.measure_hang_duration(calls_.detached_calls, context_.options.tuning.give_up_timeout);
   }
-  /// True if a transmitted call is not completed, or the server has yet to acknowledge its cancellation.
+  /// True if a transmitted call is not completed, if the server has yet to acknowledge its cancellation, or
+  /// if it awaits its resolution from a handler that is not hung.
   bool has_live_call() const;
   /// True if a session waits for a slot while one of its transmitted calls holds one here.
   bool is_blocking_session() const;
@@ -230,6 +231,7 @@ class CallExchange {
   /// Returns the number of the item's sequences or bytes that have not had their effect.
   std::size_t count_missing(const SentItem& item, bool is_acked);
   void settle_item(const SentItem& item, std::size_t missing_count, TimePoint now);
+  void settle_poll(bool is_lost, TimePoint now);
   void settle_range(DetachedCall& call, const SentItem& item, std::size_t missing_count, TimePoint now);
   void record_attempt(StallDetector& detector, bool is_lost, TimePoint now);
 

@@ -25,7 +25,12 @@ void OutcomePoller::record_outcome(const DetachedCall& call, TimePoint now) {
 
 bool OutcomePoller::settle_poll(bool is_lost) {
   has_missing_reply_ |= is_lost;
-  if (!has_missing_reply_ && !has_more_outcomes_) confirmed_poll_time_ = poll_time_;
+  if (is_lost || has_more_outcomes_) return !has_missing_reply_;
+  if (gap_poll_count_++ == 0) first_gap_poll_time_ = poll_time_;
+  if (!has_missing_reply_ || gap_poll_count_ == kMaxGapPollCount) {
+    confirmed_poll_time_ = has_missing_reply_ ? first_gap_poll_time_ : poll_time_;
+    gap_poll_count_ = 0;
+  }
   return !has_missing_reply_;
 }
 

@@ -48,12 +48,17 @@ class OutcomePoller {
   /// Returns the longest time for which a handler of `calls` is known to have run on after the cancellation
   /// of its call, or zero if that is below `min_duration`.
   Duration measure_hang_duration(const CallsBySequence& calls, Duration min_duration);
+  /// Returns the time up to which the handlers of the pending calls are known to have run.
+  TimePoint get_confirmed_time() const { return confirmed_poll_time_; }
 
  private:
   static constexpr Duration kMaxBackoff = std::chrono::milliseconds(500);
   /// A gap shortens the backoff but does not skip it: behind a very short queue, the reply to a POLL can
   /// displace a pulled fragment, and so cause the next gap.
   static constexpr int kGapBackoffDivisor = 16;
+  /// A busy connection with loss or reordering has a gap in every round trip. The replies to this many acked
+  /// POLLs are not all lost by chance.
+  static constexpr int kMaxGapPollCount = 8;
 
   /// Returns the interval between POLLs, which grows for as long as they draw no outcome.
   Duration get_backoff() const { return std::min((poll_time_ - change_time_) / 2, kMaxBackoff); }
@@ -67,6 +72,9 @@ class OutcomePoller {
   TimePoint poll_time_;
   /// At this time every outcome that the server had sent was received.
   TimePoint confirmed_poll_time_;
+  /// The POLLs that were acked after a gap since `confirmed_poll_time_` changed, and the time of the first.
+  int gap_poll_count_ = 0;
+  TimePoint first_gap_poll_time_;
   /// No pending call was cancelled earlier.
   TimePoint min_cancel_time_ = TimePoint::max();
   /// The typical time from PENDING to the outcome.
