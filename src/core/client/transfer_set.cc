@@ -106,6 +106,7 @@ void TransferSet::yield_response_memory() {
     if (!call.transfer->response) continue;
     free_response(*call.transfer);
     call.transfer->scheduler.restart_message();
+    update_credits(call);
     schedule_transfer(call);
   }
 }
@@ -181,7 +182,10 @@ bool TransferSet::settle_range(DetachedCall& call, const SentItem& item, std::si
 
   transfer.scheduler.settle_bytes(item.range.size());
   transfer.awaits_admission &= missing_count > 0;
-  if (missing_count > 0) {
+  if (!is_push && !transfer.response) {
+    // Lost bytes would hold credits that the responses ahead of this one need to finish.
+    transfer.scheduler.restart_message();
+  } else if (missing_count > 0) {
     if (is_push) {
       transfer.scheduler.mark_lost(item.range);
     } else {

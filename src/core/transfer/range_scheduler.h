@@ -36,8 +36,11 @@ class RangeScheduler {
     in_flight_bytes_ -= byte_count;
   }
   void mark_lost(Range range) { lost_.insert_range(range); }
-  /// Schedules the delivered bytes again, because the receiver has discarded them.
-  void restart_message() { unsent_.begin = 0; }
+  /// Makes all bytes unsent, because the receiver has discarded them. Those in flight must still be settled.
+  void restart_message() {
+    unsent_.begin = 0;
+    lost_ = {};
+  }
 
  private:
   Range unsent_;
