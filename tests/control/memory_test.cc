@@ -140,16 +140,20 @@ class ExhaustedMemory : public ControlTest {
   }
 };
 
-TEST_F(ExhaustedMemory, RefusalsDoNotSustainTheEstimatedResponseSize) {
+TEST_F(ExhaustedMemory, RefusalsEndWhenTheMemoryReturns) {
+  Node& paused_client = *last_client;
   add_open_loop_clients(1, 100, {});
-  EXPECT_GT(measure_goodput(3s, 2s), 70);
+  simulation.run_for(2s);
+  EXPECT_EQ(get_server_statistics().handlers_run, 1U);
+  paused_client.resume();
+  EXPECT_GT(measure_goodput(1s, 2s), 70);
   EXPECT_EQ(count_failures(), 0);
 }
 
-TEST_F(ExhaustedMemory, AtMostOneResponsePerSecondIsDiscarded) {
+TEST_F(ExhaustedMemory, NoResponseIsDiscarded) {
   add_open_loop_clients(10, 1000, {4, kLargeBytes, {}});
   simulation.run_for(5s);
-  EXPECT_LE(get_server_statistics().handlers_failed, 5U);
+  EXPECT_EQ(get_server_statistics().handlers_failed, 0U);
 }
 
 TEST_F(ExhaustedMemory, LastingRefusalsFailQueuedTransfersEarly) {

@@ -104,6 +104,8 @@ class AdmissionController {
     if (!method.admit_deferred_call(time_remaining, now_)) return RefusalReason::kHandlerBacklog;
     return method.large_response_bytes == 0 ? RefusalReason::kNone : check_pull(connection, method);
   }
+  /// True if a new call of `method` is expected to find memory for its large response.
+  bool has_response_memory(const ServerConnection& connection, const RegisteredMethod& method) const;
   RefusalReason check_push(ServerConnection& connection, std::size_t message_bytes);
 
   // Transfers.

@@ -104,6 +104,7 @@ inline RefusalReason CallDispatcher::check_admission(const CallParameters& param
 
 bool CallDispatcher::admit_after_deferral(RegisteredMethod& target, const CallParameters& parameters) {
   return call_.continue_after_deferral() && !is_at_deferral_limit(parameters.method) &&
+         (target.large_response_bytes == 0 || admission_.has_response_memory(get_connection(), target)) &&
          target.admit_deferred_call(parameters.get_remaining_time(), admission_.get_time());
 }
 
@@ -237,9 +238,16 @@ void CallDispatcher::execute_transfer(SideEntry& entry, const CallParameters& pa
     count_refusal(parameters.method, reason);
     return refuse_transfer(entry, reason);
   }
-  const TimePoint sample_time = begin_run(*target);
   const Message message = entry.request->get_message();
   get_connection().side_table.clear_entry(entry, memory_);
+  // Other messages may have filled the memory while the request arrived.
+  if (target->large_response_bytes > 0 && !memory_.is_nearly_empty() &&
+      !memory_.has_room_for_message(target->large_response_bytes,
+                                    get_connection().side_table.get_charged_bytes())) {
+    count_refusal(parameters.method, RefusalReason::kTransferBacklog);
+    return refuse_transfer(entry, RefusalReason::kTransferBacklog);
+  }
+  const TimePoint sample_time = begin_run(*target);
   call_.set_parameters(parameters, admission_.get_arrival_time(), message.metadata.get_view());
   call_.set_entry(entry, &message.body);
   end_run(*target, 1, call_.run_handler(*target->handler, entry.sequence, message.body.get_view()) ? 1 : 0,

@@ -14,7 +14,6 @@ struct RegisteredMethod {
   static constexpr Duration kMinSampleInterval = std::chrono::milliseconds(1);
   /// The estimated handler time after which the dispatcher reads the clock.
   static constexpr Duration kClockInterval = std::chrono::microseconds(100);
-  static constexpr Duration kRefusedEstimateLifetime = std::chrono::seconds(1);
 
   explicit operator bool() const { return statistics != nullptr; }
 
@@ -25,13 +24,6 @@ struct RegisteredMethod {
   void record_response(std::size_t payload_bytes) {
     if (payload_bytes <= kMaxSmallMessageBytes) return;
     large_response_bytes = std::max(large_response_bytes, payload_bytes);
-    estimate_expiry_time = TimePoint::max();
-  }
-  /// A call was refused because `large_response_bytes` did not fit. Only a handler corrects that estimate, so
-  /// it expires if refusals last.
-  void record_memory_refusal(TimePoint now) {
-    estimate_expiry_time = std::min(estimate_expiry_time, now + kRefusedEstimateLifetime);
-    if (now >= estimate_expiry_time) large_response_bytes = 0;
   }
   bool admit_deferred_call(Duration time_remaining, TimePoint now) {
     latest_time_remaining = time_remaining;
@@ -50,7 +42,6 @@ struct RegisteredMethod {
   std::size_t max_run_calls = 1;
   /// A maximum of the large responses that decays with each sample.
   std::size_t large_response_bytes = 0;
-  TimePoint estimate_expiry_time = TimePoint::max();
   /// Its deferred calls, which wait in a queue of the application.
   std::size_t deferred_call_count = 0;
   /// Of the latest call. It stands for the timeouts of the deferred calls, which do not keep theirs.

@@ -35,6 +35,7 @@ class ServerMemory {
   }
 
   bool is_nearly_empty() const { return get_used_bytes() < get_reserve_bytes(); }
+  bool is_half_full() const { return get_used_bytes() >= call_bytes_.get_limit() / 2; }
 
   void charge_bytes(std::size_t byte_count) { call_bytes_.charge_amount(byte_count); }
   void refund_bytes(std::size_t byte_count) { call_bytes_.refund_amount(byte_count); }

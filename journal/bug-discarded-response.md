@@ -1,0 +1,26 @@
+# The server ran calls whose responses it could not keep
+
+**Found by** a model reviewer ([promise audit](promise-audit.md#check-of-b2d8b1d-to-5b9bdea)). The second and third case were found by reading during the fix.
+
+**Symptom.** With `max_server_memory_bytes` exhausted, calls ended as `response_too_large` and `executed`, although their method was known to return large responses.
+
+| Cause | Fix |
+|---|---|
+| The estimate of a method's response size expired after 1 s of refusals, and the next calls ran. | The expiry is deleted. Only a response lowers the estimate. |
+| Room for one response admitted any number of deferred calls. | Once half of the memory is used, each deferred call of the method counts with the estimate. |
+| A pushed request was checked only at its first fragment. | It is checked again before its handler runs. |
+
+**Cost.** While another response of the estimated size would not fit, every call of that method is refused, also one whose response would be small. The server cannot
+tell those apart before the handler runs. If crashed clients hold the memory for their resolutions, that lasts until their connections expire. Other methods are served.
+
+**Tests.** `ResponseAdmissionTest` in `tests/core/response_admission_test.cc`. Two tests of `ExhaustedMemory` asserted the expiry; they now assert that no response is
+discarded, and that the refusals end when the memory returns.
+
+## Open
+
+A response is still discarded if the server could not foresee it: the first or an unusually large one of its method, or those of a burst of deferred calls that was admitted
+while over half of the memory was free. `KnownIssueResponseAdmission.BurstOfDeferredCallsLosesNoResponse` shows it.
+
+No complete fix exists within the limit. A response's size is unknown until its handler has run, so the server would have to reserve `max_message_bytes` for every call:
+30 deferred calls per thread by default, instead of 65,536. Keeping every response would remove the bound. Reserving the estimate at all times would cover bursts of a known
+size, but one response of 4 MB would then limit a connection to 64 deferred calls of that method on an idle server.

@@ -1,0 +1,80 @@
+// A call whose response would find no server memory is refused before it runs.
+
+#include <gtest/gtest-spi.h>
+
+#include "core/simulation_fixture.h"
+
+namespace crpc::test {
+namespace {
+
+/// The server has memory for four responses.
+class ResponseAdmissionTest : public SimulationTest {
+ public:
+  void SetUp() override {
+    start_nodes({.limits = {.max_server_memory_bytes = 1 << 20}});
+    server->get_endpoint().register_method(kCustom, [this](ServerCall call) { call.respond(response); });
+  }
+
+  /// Makes the server retain `count` responses of `method`, each for a paused client of its own.
+  void retain_responses(MethodId method, int count) {
+    while (count-- > 0) {
+      testing::Node& paused_client = add_client();
+      const std::uint64_t run_count = get_server_statistics().handlers_run;
+      paused_client.open_session(*server).call(method, ByteView(), {.timeout = 1h}, [](const CallResult&) {});
+      wait_until([&] { return get_server_statistics().handlers_run > run_count; });
+      paused_client.pause();
+      respond_to_deferred_calls();
+      simulation.run_for(10ms);
+    }
+  }
+  void respond_to_deferred_calls() {
+    for (ServerCall& call : std::exchange(deferred_calls, {})) call.respond(response);
+  }
+  /// Submits `count` calls whose handlers all answer 100 ms later. Returns how many lose their responses.
+  std::ptrdiff_t count_discards_of_burst(int count) {
+    while (count-- > 0) submit_call(kDefer, "");
+    simulation.run_for(100ms);
+    respond_to_deferred_calls();
+    return std::ranges::count_if(calls, [this](const TrackedCall& call) {
+      return wait_for_completion(call).status == Status::kResponseTooLarge;
+    });
+  }
+
+  const Buffer response = Buffer::copy_from(as_bytes(make_payload(210'000)));
+};
+
+TEST_F(ResponseAdmissionTest, LastingRefusalsKeepTheEstimatedSize) {
+  retain_responses(kCustom, 4);
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_THAT(run_call(kCustom, ""), match_refusal(Status::kServerOverloaded, ""));
+    simulation.run_for(200ms);
+  }
+}
+
+TEST_F(ResponseAdmissionTest, DeferredCallsCountWhenMemoryIsScarce) {
+  retain_responses(kDefer, 3);
+  EXPECT_EQ(count_discards_of_burst(6), 0);
+  EXPECT_TRUE(calls.front().completions.at(0).is_ok());
+}
+
+TEST_F(ResponseAdmissionTest, PushedRequestIsCheckedAgainWhenItIsComplete) {
+  retain_responses(kCustom, 3);
+  simulation.set_link(*client, *server, {.latency = 50ms});
+  const std::uint64_t used_bytes = get_server_statistics().server_memory_bytes;
+  const TrackedCall& call = submit_call(kCustom, make_payload(100'000), {.timeout = 60s});
+  wait_until([&] { return get_server_statistics().server_memory_bytes > used_bytes + 100'000; });
+  retain_responses(kCustom, 1);
+  EXPECT_THAT(wait_for_completion(call), match_refusal(Status::kServerOverloaded, ""));
+}
+
+using KnownIssueResponseAdmission = ResponseAdmissionTest;
+
+TEST_F(KnownIssueResponseAdmission, BurstOfDeferredCallsLosesNoResponse) {
+  const std::ptrdiff_t discard_count = count_discards_of_burst(6);
+  ASSERT_EQ(execution_count, 6U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(discard_count, 0) << "responses exceed max_server_memory_bytes",
+                          "responses exceed max_server_memory_bytes");
+}
+
+}  // namespace
+}  // namespace crpc::test
