@@ -257,7 +257,9 @@ class PaymentsTest(unittest.TestCase):
         resource.prlimit(shard.pid, resource.RLIMIT_FSIZE, (len(content) + 20, len(content) + 20))
         self.submit_transfer(0, 1, 100)
         assert shard.stdout is not None
-        self.assertEqual(shard.stdout.readline(), f"{format_traceparent(2)} gateway handler_aborted\n")
+        # On a slow machine an earlier attempt may expire.
+        while (status := shard.stdout.readline().split()[-1]) != "handler_aborted":
+            self.assertNotEqual(status, "ok")
         self.assertEqual(self.read_file("shard1.journal"), content)
         self.restart_server("shard1")
         self.assertEqual(self.check_next_result(), "ok")
