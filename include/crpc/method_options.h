@@ -50,6 +50,10 @@ struct MethodOptions {
   Dispatch dispatch = Dispatch::kInline;
   /// Other callers get Status::kPermissionDenied with Execution::kNotExecuted.
   IdentitySet allowed_identities = IdentitySet::make_unrestricted();
+  /// The name from which the method's id is derived; stubs set it. A call to another name with the same id
+  /// gets Status::kUnknownMethod. If it is empty, `name` serves instead, provided that the id is derived from
+  /// that.
+  std::string full_name{};
 };
 
 /// Runs on the endpoint's thread for each call that `allowed_identities` admits, before the handler or the

@@ -386,6 +386,7 @@ struct Method {
     if (detail::is_empty_callable(handler))
       throw Error("the handler of method " + std::to_string(id) + " is empty");
     if (options.name.empty()) options.name = name;
+    if (get_selector().fingerprint != 0) options.full_name = name;
     auto target = wrap_handler(std::move(handler));
     if constexpr (detail::MutableFunction<Function, Request> ||
                   detail::MutableFunction<Function, Request, TypedCall<Response>>) {

@@ -43,7 +43,8 @@ void Endpoint::register_method(MethodId method, Handler handler, const MethodOpt
   if (options.dispatch != Dispatch::kInline)
     throw Error("Dispatch::kWorkerPool needs a Server: an Endpoint has no worker threads");
   handler = detail::make_guarded_handler(std::move(handler), options, get_loop().options_.interceptor);
-  get_loop().get_thread_context().register_method(method, std::move(handler), options.name);
+  get_loop().get_thread_context().register_method(method, std::move(handler), options.name,
+                                                  options.full_name);
 }
 
 Session Endpoint::open_session(const ServerName& server, const SessionOptions& options) {

@@ -53,6 +53,23 @@ TEST_F(MethodFingerprintTest, OtherNameIsUnknownInEveryFormOfCall) {
   }
 }
 
+TEST_F(MethodFingerprintTest, LabelAndWorkerPoolKeepTheCheck) {
+  start_with_charge({.name = "charge", .dispatch = Dispatch::kWorkerPool});
+  EXPECT_THAT(kRead.call_blocking(session, "a", kCallOptions), IsRefusal(Status::kUnknownMethod));
+  EXPECT_EQ(kCharge.call_blocking(session, "b", kCallOptions).get_response(), "b");
+}
+
+TEST_F(MethodFingerprintTest, FullNameOfAnotherIdIsRejected) {
+  create_server();
+  const MethodOptions options{.full_name = std::string(kCharge.name)};
+  EXPECT_THAT(
+      [&] {
+        server->register_method(
+            kCustom, [](ServerCall) {}, options);
+      },
+      ThrowsError("the id of that name is 39005"));
+}
+
 TEST_F(MethodFingerprintTest, CallWithoutANameMatchesTheId) {
   start_with_charge();
   EXPECT_THAT(call_text(kSharedId, "a"), HasResponse("a"));

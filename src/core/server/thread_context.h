@@ -23,8 +23,7 @@ class ThreadContext {
   explicit ThreadContext(Statistics& thread_statistics) : statistics(thread_statistics) {}
 
   /// Throws Error if `handler` is empty, `method` is already registered, or it is not the id of `full_name`.
-  void register_method(MethodId method, Handler handler, std::string_view name,
-                       std::string_view full_name = {});
+  void register_method(MethodId method, Handler handler, std::string_view name, std::string_view full_name);
   const Method* find_method(MethodId method) const { return methods_.find_entry(method); }
 
   Statistics& statistics;
