@@ -1,5 +1,6 @@
 // Encodes the message types of generate_layouts.py, and compares the result with an independent encoding: the
 // same values, stored member by member into zeroed memory.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <limits>
@@ -189,6 +190,23 @@ TEST(LayoutTest, ClassWithAnEmptyBaseAndNoPaddingIsAccepted) {
     double value;
   };
   EXPECT_EQ(encode_and_decode(Rate(-0.25)).value, -0.25);
+}
+
+struct ClassWithViews {
+  constexpr explicit ClassWithViews(std::int64_t initial_account = 0) : account(initial_account) {}
+  std::int64_t account;
+  std::string_view names[2];
+};
+
+TEST(KnownIssue, ClassWithAnArrayOfViewsNeedsACodec) {
+  constexpr bool kIsAccepted = detail::PlainMessage<ClassWithViews>;
+  // The defect of GCC 12, which later versions lack: std::bit_cast does not inspect the elements of arrays.
+  if constexpr (detail::HasValueMask<std::array<const char*, 2>>) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(kIsAccepted) << "its pointers would be sent",
+                            "its pointers would be sent");
+  } else {
+    EXPECT_FALSE(kIsAccepted);
+  }
 }
 
 }  // namespace
