@@ -12,6 +12,7 @@ namespace crpc::test {
 namespace {
 
 namespace fs = std::filesystem;
+using namespace std::string_literals;
 
 struct ToolResult {
   int exit_code;
@@ -57,6 +58,53 @@ TEST_F(ToolTest, HelpDescribesCommandsAndExitCodes) {
   EXPECT_THAT(run_tool("call --help").output, HasSubstr("--hex"));
   EXPECT_EQ(run_tool("").exit_code, 2);
   EXPECT_THAT(run_tool("pong").error_output, HasSubstr("pong"));
+}
+
+TEST_F(ToolTest, UnwritableOutputKeepsTheExitCode) {
+  create_server();
+  server->register_method(kCustom, [](ServerCall) { throw Error("expected by the test"); });
+  server->start();
+  std::array<int, 2> pipe_ends{};
+  ASSERT_EQ(pipe(pipe_ends.data()), 0);
+  close(pipe_ends[0]);
+  const std::string closed_pipe = fmt::format(">/dev/fd/{} 2>&1", pipe_ends[1]);
+  for (const std::string& redirection : {">/dev/full 2>&1"s, ">&- 2>&-"s, closed_pipe}) {
+    SCOPED_TRACE(redirection);
+    EXPECT_EQ(run_on_server("stats", redirection).exit_code, 1);
+    EXPECT_EQ(run_on_server("ping", "--count 1000000 " + redirection).exit_code, 1);
+    EXPECT_EQ(run_on_server("call", "999 " + redirection).exit_code, 1);
+    EXPECT_EQ(run_on_server("call", "1 --hex x --json " + redirection).exit_code, 2);
+    EXPECT_EQ(run_tool(redirection).exit_code, 2);
+    EXPECT_EQ(run_on_server("call", "3 " + redirection).exit_code, 3);
+    EXPECT_EQ(run_on_server("call", "3 --json " + redirection).exit_code, 3);
+  }
+  close(pipe_ends[1]);
+}
+
+TEST_F(ToolTest, EmptyValueIsNeitherIgnoredNorReplacedByTheNextArgument) {
+  create_server();
+  server->start();
+  for (const char* option :
+       {"--input ''", "--input= --json", "--output ''", "--service ''", "--service= --json"})
+    EXPECT_EQ(run_on_server("call", fmt::format("1 {}", option)).exit_code, 2) << option;
+  EXPECT_EQ(echo_count, 0U);
+  EXPECT_EQ(run_on_server("call", "1 --text= --json").parse_json()["response_bytes"], 0);
+  EXPECT_EQ(run_on_server("call", "1 --text=a= --json").parse_json()["response_text"], "a=");
+}
+
+TEST_F(ToolTest, NumberWithALeadingZeroIsDecimal) {
+  create_server();
+  server->start();
+  EXPECT_EQ(std::ranges::count(run_on_server("ping", "--count 010 --interval-ms 0").output, '\n'), 10);
+}
+
+TEST_F(ToolTest, StatsKeepsTheEscapesOfPrometheusText) {
+  create_server();
+  server->register_method(kCustom, [](ServerCall call) { call.respond(ByteView{}); },
+                          {.name = "a \"b\" \\ \t"});
+  server->start();
+  ASSERT_EQ(run_on_server("call", "3").exit_code, 0);
+  EXPECT_THAT(run_on_server("stats", "").output, HasSubstr(R"(name="a \"b\" \\ \\t")"));
 }
 
 TEST_F(ToolTest, KeygenCreatesAPrivateFileAndNeverOverwrites) {

@@ -63,9 +63,9 @@ void print_failure(const Arguments& arguments, const crpc::CallResult& result) {
   if (arguments.prints_json) {
     print_json(describe_result(result));
   } else {
-    fmt::print(stderr, "crpc: {}: {} (execution: {}): {}\n", escape_line(arguments.server),
-               to_string(result.status), to_string(result.execution),
-               escape_line(result.get_error_message()));
+    print_error(fmt::format("{}: {} (execution: {}): {}", escape_line(arguments.server),
+                            to_string(result.status), to_string(result.execution),
+                            escape_line(result.get_error_message())));
   }
 }
 
@@ -119,8 +119,8 @@ bool save_response(const std::string& path, const std::string& response) {
     }
     return true;
   } catch (const crpc::Error& error) {
-    fmt::print(stderr, "crpc: the call was executed, and its response goes to standard output: {}\n",
-               escape_line(error.what()));
+    print_error("the call was executed, and its response goes to standard output: " +
+                escape_line(error.what()));
     return false;
   }
 }
@@ -184,12 +184,13 @@ ExitCode run_ping(const Arguments& arguments) {
       report.update(describe_result(result));
       print_json(report);
     } else if (is_alive) {
-      fmt::print("reply from {}: sequence={} time={:.1f} us{}\n", escape_line(arguments.server), index + 1,
-                 latency.count(), result.is_ok() ? "" : " (an endpoint without built-in methods)");
+      print_line(fmt::format("reply from {}: sequence={} time={:.1f} us{}", escape_line(arguments.server),
+                             index + 1, latency.count(),
+                             result.is_ok() ? "" : " (an endpoint without built-in methods)"));
     } else {
       print_failure(arguments, result);
     }
-    std::fflush(stdout);
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) break;
   }
   return exit_code;
 }
@@ -235,7 +236,7 @@ ExitCode run_stats(const Arguments& arguments) {
     report.update(arguments.lists_connections ? parse_connections(text) : parse_metrics(text));
     print_json(report);
   } else {
-    print_lines(text);
+    arguments.lists_connections ? print_lines(text) : print_metrics(text);
   }
   return kSuccess;
 }
@@ -247,7 +248,7 @@ ExitCode run_keygen(const Arguments& arguments) {
   if (arguments.prints_json) {
     print_json({{"status", "ok"}, {"key_file", arguments.key_path}});
   } else {
-    fmt::print("created {}\n", escape_line(arguments.key_path));
+    print_line("created " + escape_line(arguments.key_path));
   }
   return kSuccess;
 }

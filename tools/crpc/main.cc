@@ -2,6 +2,8 @@
 
 #include <CLI/CLI.hpp>
 #include <charconv>
+#include <csignal>
+#include <cstring>
 
 #include "commands.h"
 #include "crpc/method_id.h"
@@ -38,6 +40,30 @@ crpc::MethodSelector parse_method_id(std::string_view text) {
   return method;
 }
 
+/// CLI11 would read a number with a leading zero as octal.
+std::string remove_leading_zeros(std::string text) {
+  while (text.size() > 1 && text[0] == '0' && text[1] >= '0' && text[1] <= '9') text.erase(0, 1);
+  return text;
+}
+
+/// An empty value, as from an unset shell variable, would act like a missing option.
+std::string check_not_empty(const std::string& text) { return text.empty() ? "the value is empty" : ""; }
+
+/// Returns the arguments in the reverse order that CLI11 takes. It splits `--name=` into the name and an
+/// empty value, because CLI11 would take the next argument as the value.
+std::vector<std::string> list_arguments(int argc, char** argv) {
+  std::vector<std::string> arguments;
+  for (int index = argc - 1; index > 0; --index) {
+    std::string argument = argv[index];
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
+      argument.pop_back();
+      arguments.emplace_back();
+    }
+    arguments.push_back(std::move(argument));
+  }
+  return arguments;
+}
+
 CLI::App* add_command(CLI::App& app, const std::string& name, const std::string& description,
                       Arguments& arguments) {
   CLI::App* command = app.add_subcommand(name, description);
@@ -50,11 +76,13 @@ CLI::App* add_client_command(CLI::App& app, const std::string& name, const std::
   CLI::App* command = add_command(app, name, description, arguments);
   command->add_option("server", arguments.server, "10.0.0.1:7400, [::1]:7400 or host:7400")->required();
   command->add_option("--service", arguments.service_name, "The service name that the server must state")
+      ->check(check_not_empty)
       ->type_name("NAME");
   auto* key_file =
       command->add_option("-k,--key-file", arguments.key_path, "The cluster's key file")->type_name("FILE");
   command->add_flag("--insecure", arguments.is_insecure, "Call a server that has no key")->excludes(key_file);
   command->add_option("--timeout-ms", arguments.timeout_ms, "Timeout of each call, connecting included")
+      ->transform(remove_leading_zeros)
       ->check(CLI::Range(1, 3'600'000))
       ->capture_default_str();
   return command;
@@ -63,10 +91,13 @@ CLI::App* add_client_command(CLI::App& app, const std::string& name, const std::
 void add_ping_options(CLI::App& command, Arguments& arguments) {
   command.option_defaults()->always_capture_default();
   command.add_option("-c,--count", arguments.ping_count, "Number of calls; the first includes the handshake")
+      ->transform(remove_leading_zeros)
       ->check(CLI::Range(1, 1'000'000'000));
   command.add_option("--interval-ms", arguments.ping_interval_ms, "Delay between calls")
+      ->transform(remove_leading_zeros)
       ->check(CLI::Range(0, 3'600'000));
   command.add_option("--bytes", arguments.ping_bytes, "Size of the request, which the server echoes")
+      ->transform(remove_leading_zeros)
       ->check(CLI::Range(0, 16 << 20));
 }
 
@@ -84,11 +115,13 @@ void add_call_options(CLI::App& command, Arguments& arguments) {
   command
       .add_option("-i,--input", arguments.request_path,
                   "Read the request from a file, or - for standard input")
+      ->check(check_not_empty)
       ->type_name("FILE")
       ->excludes(text, hex);
   command
       .add_option("-o,--output", arguments.response_path,
                   "Write the exact response to a file instead of printing it escaped")
+      ->check(check_not_empty)
       ->type_name("FILE");
 }
 
@@ -109,7 +142,7 @@ int run_command(int argc, char** argv, Arguments& arguments) {
   keygen->add_option("--name", arguments.key_name, "The identity of the key's holders");
 
   try {
-    app.parse(argc, argv);
+    app.parse(list_arguments(argc, argv));
   } catch (const CLI::Success& help_request) {
     return app.exit(help_request);
   } catch (const CLI::ParseError& error) {
@@ -119,7 +152,7 @@ int run_command(int argc, char** argv, Arguments& arguments) {
   if (*call) return run_call(arguments);
   if (*stats) return run_stats(arguments);
   if (*keygen) return run_keygen(arguments);
-  fmt::print(stderr, "{}", app.help());
+  std::fputs(app.help().c_str(), stderr);
   return kInvalidInput;
 }
 
@@ -127,21 +160,21 @@ int run_command(int argc, char** argv, Arguments& arguments) {
 }  // namespace crpc_tool
 
 int main(int argc, char** argv) {
+  // An unwritable output must not replace the exit code, which says whether the call may have run.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
   crpc_tool::Arguments arguments;
-  const auto print_error = [](const std::exception& error) {
-    fmt::print(stderr, "crpc: {}\n", crpc_tool::escape_line(error.what()));
-  };
   try {
     const int exit_code = crpc_tool::run_command(argc, argv, arguments);
-    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
-      throw fmt::system_error(errno, "cannot write to standard output");
-    return exit_code;
+    if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return exit_code;
+    crpc_tool::print_error(fmt::format("cannot write to standard output: {}", std::strerror(errno)));
+    return exit_code == crpc_tool::kSuccess ? crpc_tool::kCallFailed : exit_code;
   } catch (const crpc::Error& error) {
     if (arguments.prints_json) crpc_tool::print_json({{"status", "invalid_input"}, {"error", error.what()}});
-    print_error(error);
+    crpc_tool::print_error(crpc_tool::escape_line(error.what()));
     return crpc_tool::kInvalidInput;
   } catch (const std::exception& error) {
-    print_error(error);
+    crpc_tool::print_error(crpc_tool::escape_line(error.what()));
     return crpc_tool::kCallFailed;
   }
 }
