@@ -185,7 +185,7 @@ bool EventLoop::poll_once() {
   bool has_work = run_continuations();
   TimePoint now = has_work ? context_.clock->get_time() : start_time;
   has_work |= receive_datagrams(now);
-  if (call_source_ != nullptr) has_work |= call_source_->forward_calls();
+  if (call_source_ != nullptr) has_work |= call_source_->forward_calls(now);
   if (tasks_.get_next_deadline() <= now) {
     if (server_) server_->end_reply();
     context_.writer.flush_batches();
@@ -239,9 +239,10 @@ void EventLoop::run_once(Duration max_wait) {
 
 void EventLoop::block_for(Duration timeout) {
   if (pool_thread_) return pool_thread_->block_for(timeout, *waker_);
-  if (call_source_ == nullptr || call_source_->enable_wake()) {
+  const Duration max_wait = call_source_ != nullptr ? call_source_->enable_wake() : Duration::max();
+  if (max_wait > Duration::zero()) {
     pollfd socket{transport_->get_file_descriptor(), POLLIN, 0};
-    waker_->wait_for_event({&socket, 1}, timeout);
+    waker_->wait_for_event({&socket, 1}, std::min(timeout, max_wait));
   } else {
     sched_yield();  // The producer may need this core to finish its call.
   }

@@ -36,6 +36,7 @@ class EventLoop {
   /// Closes the descriptors in a child process, so that it does not keep the parent's port bound.
   void close_inherited_descriptors();
   const std::shared_ptr<LoopHandle>& get_handle() const { return handle_; }
+  const std::shared_ptr<Waker>& get_waker() const { return waker_; }
   ThreadOwnership& get_ownership() { return ownership_; }
   /// `source` outlives the last poll.
   void set_call_source(CallSource& source) { call_source_ = &source; }

@@ -15,6 +15,8 @@ namespace {
 /// While the process is at its descriptor limit, no thread can wake the endpoint, so it polls at this
 /// interval.
 constexpr Duration kMaxWaitWithoutEvent = std::chrono::milliseconds(1);
+/// Unlike a yield, a sleep gives the core to a producer of lower priority.
+constexpr Duration kProducerCheckInterval = std::chrono::microseconds(20);
 
 int check_result(int result, const std::string& function_name) {
   if (result < 0) throw Error(function_name + " failed: " + std::system_category().message(errno));
@@ -24,7 +26,10 @@ int check_result(int result, const std::string& function_name) {
 }  // namespace
 
 bool Waker::open_event() {
-  if (!event_.is_open()) event_ = FileDescriptor(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+  if (!event_.is_open()) {
+    event_ = FileDescriptor(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+    event_number_.store(event_.get());
+  }
   return event_.is_open();
 }
 
@@ -34,7 +39,8 @@ void Waker::close_descriptors() {
 }
 
 void Waker::wait_for_producers() const {
-  while (producer_count_.load(std::memory_order_acquire) != 0) std::this_thread::yield();
+  while (producer_count_.load(std::memory_order_acquire) != 0)
+    std::this_thread::sleep_for(kProducerCheckInterval);
 }
 
 void Waker::wake_endpoint() {
@@ -44,6 +50,11 @@ void Waker::wake_endpoint() {
   if (state_.load(std::memory_order_relaxed) == State::kNotified) return;
   if (state_.exchange(State::kNotified) == State::kBlocked && !fork_detector_.is_inherited())
     eventfd_write(event_.get(), 1);
+}
+
+void Waker::force_wake() {
+  if (state_.exchange(State::kNotified) == State::kRunning || fork_detector_.is_inherited()) return;
+  if (const int event = event_number_.load(); event >= 0) eventfd_write(event, 1);
 }
 
 bool Waker::clear_event() {

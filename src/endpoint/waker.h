@@ -18,6 +18,9 @@ class Waker {
  public:
   /// Thread-safe and async-signal-safe. Makes a system call only if the endpoint may be blocked.
   void wake_endpoint();
+  /// As wake_endpoint, but does not rely on a concurrent wake, whose thread may be preempted before its
+  /// system call.
+  void force_wake();
   /// Runs `publish` and then wake_endpoint. What it publishes may make the endpoint's thread destroy the
   /// endpoint, which therefore calls wait_for_producers first.
   template <class Function>
@@ -63,6 +66,8 @@ class Waker {
 
   const ForkDetector fork_detector_;
   FileDescriptor event_;
+  /// The number of `event_`, for force_wake.
+  std::atomic<int> event_number_{-1};
   FileDescriptor epoll_;
   int source_ports_ = -1;
   /// Storage for wait_for_event.

@@ -22,6 +22,12 @@ constexpr int kRingWaitDivisor = 4;
 constexpr std::size_t kMaxCallsPerPoll = 1024;
 constexpr std::size_t kMaxRequestBytesPerPoll = std::size_t{192} << 10;
 
+/// How often the endpoint thread looks past an uncommitted record. That takes a cache line from the
+/// producers.
+constexpr Duration kSkipInterval = std::chrono::microseconds(50);
+/// How long the endpoint thread sleeps before it checks the records of preempted producers again.
+constexpr Duration kCommitCheckInterval = std::chrono::microseconds(200);
+
 constexpr ErrorText kClientDestroyed{"the session's Client was destroyed"};
 
 constinit thread_local RecentTimeCache submission_clock;
@@ -82,7 +88,8 @@ ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_byte
       loop_(EventLoop::get_loop(get_endpoint())),
       engine_(loop_.get_client()),
       statistics_(loop_.get_context().statistics),
-      ring_(ring_bytes) {
+      ring_(ring_bytes),
+      waker_(loop_.get_waker()) {
   static_assert(sizeof(CallRecord) + sizeof(CallExtension) + kMaxInlineRequestBytes + kMaxMetadataBytes <=
                 RecordRing::kMaxRecordBytes);
   loop_.set_call_source(*this);
@@ -121,7 +128,8 @@ void ClientThread::fail_submission(CallCallback& callback, std::string message) 
 
 std::uint64_t ClientThread::count_refusal(MethodId method, Status status) {
   static constinit std::atomic<std::size_t> thread_count{0};
-  thread_local const std::size_t index = thread_count++ % refusal_counts_.size();
+  thread_local const std::size_t submitter_index = 1 + thread_count++ % (refusal_counts_.size() - 1);
+  const std::size_t index = is_current() ? 0 : submitter_index;
   RefusalCounts& counts = refusal_counts_[index];
   if (!is_inherited()) {
     const std::lock_guard lock(counts.mutex);
@@ -175,7 +183,7 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
     return refuse_for_full_queue(target, submission.method, callback, /*is_retry_exhausted=*/false);
   const TimePoint submit_time = submission_clock.get_time();
   ByteView inline_request = submission.request;
-  // Everything that can throw precedes the reservation, because an uncommitted record blocks the ring.
+  // Everything that can throw precedes the reservation, because an uncommitted record is never freed.
   const ByteView metadata = options.metadata.get_bytes();
   CallExtension extension{.on_resolution = options.on_resolution, .metadata_bytes = metadata.size()};
   if (const std::size_t size = inline_request.size(); size > kMaxInlineRequestBytes) {
@@ -208,10 +216,10 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
     return refuse_for_ring(submission.method, deadline - submit_time, max_backlog_bytes, callback,
                            /*is_retry_exhausted=*/false);
   }
-  // Either this load sees the flag or enable_wake sees the reservation. After the commit the callback
+  // Either this load sees the wait or enable_wake sees the reservation. After the commit the callback
   // may release the last reference to this object, so the wake-up needs a reference of its own.
-  const std::shared_ptr<EndpointThread> blocked_thread =
-      needs_wake_.load() && needs_wake_.exchange(false) ? shared_from_this() : nullptr;
+  std::uint64_t wait_number = wait_number_.load();
+  const std::shared_ptr<EndpointThread> blocked_thread = wait_number != 0 ? shared_from_this() : nullptr;
 
   const CallId id = make_call_id(CallOrigin::kRing, reservation.position / RecordRing::kCellBytes);
   new (reservation.record) CallRecord{std::move(callback),
@@ -232,7 +240,11 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
   }
   std::copy(inline_request.begin(), inline_request.end(), reservation.record + request_offset);
   ring_.commit_record(reservation);
-  if (blocked_thread) wake_endpoint();
+  if (blocked_thread) {
+    // Until the wake is complete, other producers send their own: this one may be preempted.
+    waker_->force_wake();
+    wait_number_.compare_exchange_strong(wait_number, 0);
+  }
   return id;
 }
 
@@ -316,7 +328,7 @@ bool ClientThread::post_after_calls(std::function<void()> task) {
 }
 
 void ClientThread::run_ordered_tasks() {
-  while (!ordered_tasks_.empty() && ordered_tasks_.front().ring_position <= ring_.get_read_position()) {
+  while (!ordered_tasks_.empty() && ring_.is_consumed_until(ordered_tasks_.front().ring_position)) {
     const std::function<void()> task = std::move(ordered_tasks_.front().task);
     ordered_tasks_.pop_front();
     loop_.get_context().run_callback(task);
@@ -347,57 +359,64 @@ void ClientThread::add_statistics(Statistics& total) const {
   }
 }
 
-bool ClientThread::enable_wake() {
-  needs_wake_.store(true);
-  return ring_.get_write_position() == ring_.get_read_position();
+Duration ClientThread::enable_wake() {
+  wait_number_.store(++wait_count_);
+  if (!ring_.is_consumed_until(ring_.get_write_position())) return Duration::zero();
+  return ring_.has_skipped_records() ? kCommitCheckInterval : Duration::max();
 }
 
 void ClientThread::finish_work() {
   is_finishing_ = true;
   ring_.close();
   // The endpoint's destructor completes these calls without transmitting them.
-  while (ring_.get_read_position() < ring_.get_write_position()) {
-    if (!forward_calls()) std::this_thread::yield();
+  while (ring_.get_read_position() < ring_.get_write_position() || ring_.has_skipped_records()) {
+    if (!forward_calls(loop_.get_time())) std::this_thread::sleep_for(kCommitCheckInterval);
   }
   CRPC_ASSERT(buffered_request_bytes_ == 0);
 }
 
-bool ClientThread::forward_calls() {
-  const auto [call_count, has_backlog] = forward_batches();
+bool ClientThread::forward_calls(TimePoint now) {
+  const auto [call_count, has_backlog] = forward_batches(now);
   if (has_backlog) {
-    const TimePoint now = loop_.get_time();
+    now = loop_.get_time();
     drain_rate_.record_backlog(ring_.get_read_position(), now);
     expire_calls(now);
   } else {
     drain_rate_.record_empty_ring(call_count > 0);
   }
-  if (call_count == 0) return false;
-  if (retry_debt_.load(std::memory_order_relaxed) > 0)
+  if (call_count > 0 && retry_debt_.load(std::memory_order_relaxed) > 0)
     retry_debt_.fetch_sub(static_cast<std::int64_t>(call_count), std::memory_order_relaxed);
-  run_ordered_tasks();
-  return true;
+  const std::size_t task_count = ordered_tasks_.size();
+  if (task_count > 0) run_ordered_tasks();
+  return call_count > 0 || ordered_tasks_.size() < task_count;
 }
 
 // A call that overflows a connection which only waits for this thread shows that the thread is behind. Calls
 // to a slow or silent server are queued too, but must not hold up the calls behind them in the ring.
-inline std::pair<std::size_t, bool> ClientThread::forward_batches() {
+inline std::pair<std::size_t, bool> ClientThread::forward_batches(TimePoint now) {
   const std::uint64_t max_overflow_count = engine_.get_overflow_count() + RecordRing::kMaxBatchRecords;
   std::size_t call_count = 0;
   std::size_t request_bytes = 0;
-  do {
-    const std::size_t batch_size = ring_.consume_batch([&](std::span<std::byte*> records) {
-      prefetch_calls(records);
-      for (std::byte* record : records) {
-        CallRecord& call = CallRecord::get_record(record);
-        request_bytes += call.inline_request_bytes;
-        forward_call(call);
-      }
-    });
+  const auto forward_records = [&](std::span<std::byte*> records) {
+    prefetch_calls(records);
+    for (std::byte* record : records) {
+      CallRecord& call = CallRecord::get_record(record);
+      request_bytes += call.inline_request_bytes;
+      forward_call(call);
+    }
+  };
+  for (bool skips_uncommitted = false;;) {
+    const std::size_t batch_size = ring_.consume_batch(forward_records, skips_uncommitted);
     call_count += batch_size;
-    if (batch_size < RecordRing::kMaxBatchRecords) return {call_count, false};
-  } while (call_count < kMaxCallsPerPoll && request_bytes < kMaxRequestBytesPerPoll &&
-           engine_.get_overflow_count() < max_overflow_count && !loop_.has_task_backlog());
-  return {call_count, true};
+    if (batch_size < RecordRing::kMaxBatchRecords) {
+      if (now < next_skip_time_) return {call_count, false};
+      next_skip_time_ = now + kSkipInterval;
+      skips_uncommitted = true;
+    } else if (call_count >= kMaxCallsPerPoll || request_bytes >= kMaxRequestBytesPerPoll ||
+               engine_.get_overflow_count() >= max_overflow_count || loop_.has_task_backlog()) {
+      return {call_count, true};
+    }
+  }
 }
 
 void ClientThread::expire_calls(TimePoint now) {

@@ -19,6 +19,7 @@ namespace crpc::detail {
 
 class ClientEngine;
 class EventLoop;
+class Waker;
 struct ClientSession;
 
 /// The endpoint thread's side of a Client's session.
@@ -108,11 +109,11 @@ class ClientThread final : public EndpointThread, private CallSource {
   bool post_after_calls(std::function<void()> task);
 
   void finish_work() override;
-  bool forward_calls() override;
-  bool enable_wake() override;
-  void disable_wake() override { needs_wake_.store(false, std::memory_order_relaxed); }
+  bool forward_calls(TimePoint now) override;
+  Duration enable_wake() override;
+  void disable_wake() override { wait_number_.store(0, std::memory_order_relaxed); }
   /// Returns the number of records that it took from the ring, and whether a limit stopped it.
-  std::pair<std::size_t, bool> forward_batches();
+  std::pair<std::size_t, bool> forward_batches(TimePoint now);
   void run_ordered_tasks();
   /// Sets SessionTarget::is_queue_full until the queue has room again, if it has none.
   void check_queue_limit(SessionTarget& target);
@@ -140,20 +141,25 @@ class ClientThread final : public EndpointThread, private CallSource {
   RecordRing ring_;
   DrainRateEstimator drain_rate_;
 
-  /// Set while the endpoint may block. Every producer reads it, so it has a cache line of its own.
-  alignas(128) std::atomic<bool> needs_wake_{false};
+  /// Identifies the wait in which the endpoint may block, and is zero otherwise or once a producer has
+  /// completed a wake. Every producer reads it, so it has a cache line of its own.
+  alignas(128) std::atomic<std::uint64_t> wait_number_{0};
+  const std::shared_ptr<Waker> waker_;
 
   /// Bytes of the requests in the ring that are held by a Buffer.
   alignas(128) std::atomic<std::size_t> buffered_request_bytes_{0};
   /// What the retries have spent and the forwarded calls have not yet repaid, in calls.
   std::atomic<std::int64_t> retry_debt_{0};
-  std::array<RefusalCounts, 8> refusal_counts_;
+  /// The first is for the endpoint thread, which must not wait for the mutex of a preempted submitter.
+  std::array<RefusalCounts, 9> refusal_counts_;
   std::mutex retired_targets_mutex_;
   /// Targets released after request_stop, when the endpoint may still be using their sessions.
   std::vector<std::shared_ptr<SessionTarget>> retired_targets_;
 
   // Only the endpoint thread uses these.
   alignas(128) std::uint64_t direct_call_count_ = 0;
+  std::uint64_t wait_count_ = 0;
+  TimePoint next_skip_time_;
   RingDeadlineIndex deadline_index_;
   std::deque<OrderedTask> ordered_tasks_;
   bool is_finishing_ = false;

@@ -93,11 +93,6 @@ void EndpointThread::add_statistics(Statistics& total) const {
   total += endpoint_ ? endpoint_->get_statistics() : *final_statistics_;
 }
 
-void EndpointThread::wake_endpoint() {
-  const std::lock_guard lock(mutex_);
-  if (endpoint_) endpoint_->wake();
-}
-
 void EndpointThread::run_event_loop() {
   current_thread = this;
   const HeapReserve reserve(reserved_bytes_);

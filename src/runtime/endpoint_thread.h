@@ -54,7 +54,6 @@ class EndpointThread : public std::enable_shared_from_this<EndpointThread> {
  protected:
   /// Runs before the endpoint is destroyed. The default transmits the last deferred replies.
   virtual void finish_work() { endpoint_->poll(); }
-  void wake_endpoint();
 
  private:
   void run_event_loop();

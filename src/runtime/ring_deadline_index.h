@@ -17,9 +17,13 @@ class RingDeadlineIndex {
   void check_records(RecordRing& ring, TimePoint now, Function check_record) {
     const std::uint64_t read_position = ring.get_read_position();
     const auto scan_segment = [&](Segment& segment, std::uint64_t begin, std::uint64_t end) {
-      return ring.visit_records(std::max(begin, read_position), end, [&](std::byte* record) {
-        segment.min_deadline = std::min(segment.min_deadline, check_record(record));
-      });
+      for (std::uint64_t position = std::max(begin, read_position);; position += RecordRing::kCellBytes) {
+        position = ring.visit_records(position, end, [&](std::byte* record) {
+          segment.min_deadline = std::min(segment.min_deadline, check_record(record));
+        });
+        if (position >= end) return position;
+        segment.min_deadline = std::min(segment.min_deadline, now + kUncommittedCheckInterval);
+      }
     };
     while (!segments_.empty() && segments_.front().end <= read_position) segments_.pop_front();
 
@@ -48,6 +52,8 @@ class RingDeadlineIndex {
 
  private:
   static constexpr std::uint64_t kSegmentBytes = 16384;
+  /// A segment is scanned again after this long if it has an uncommitted record, whose deadline is unknown.
+  static constexpr Duration kUncommittedCheckInterval = std::chrono::microseconds(500);
 
   /// The records between two positions.
   struct Segment {

@@ -14,10 +14,10 @@ namespace crpc::detail {
 namespace {
 
 template <class Function>
-std::size_t consume_records(RecordRing& ring, Function consume) {
+std::size_t consume_records(RecordRing& ring, Function consume, bool skips_uncommitted = false) {
   std::size_t total_count = 0;
-  while (const std::size_t count =
-             ring.consume_batch([&](auto records) { std::ranges::for_each(records, consume); }))
+  while (const std::size_t count = ring.consume_batch(
+             [&](auto records) { std::ranges::for_each(records, consume); }, skips_uncommitted))
     total_count += count;
   return total_count;
 }
@@ -44,6 +44,65 @@ TEST(RecordRingTest, UncommittedRecordDelaysLaterRecordsAndSurvivesClose) {
   ring.commit_record(first);
   EXPECT_EQ(discard_records(ring), 2);
   EXPECT_EQ(ring.get_read_position(), ring.get_write_position());
+}
+
+TEST(RecordRingTest, SkippedRecordsDelayNoOthersAndKeepTheirCells) {
+  RecordRing ring(4096);
+  const auto reserve_number = [&](int number, std::size_t record_bytes) {
+    const auto reservation = ring.reserve_record(record_bytes, /*max_backlog_bytes=*/1024);
+    new (reservation.record) int(number);
+    return reservation;
+  };
+  const auto take_numbers = [&](bool skips_uncommitted) {
+    std::vector<int> numbers;
+    consume_records(
+        ring, [&](std::byte* record) { numbers.push_back(*reinterpret_cast<int*>(record)); },
+        skips_uncommitted);
+    return numbers;
+  };
+  const auto first = reserve_number(1, 200);
+  const auto second = reserve_number(2, 300);
+  ring.commit_record(reserve_number(3, 8));
+  EXPECT_EQ(take_numbers(true), std::vector{3});
+  EXPECT_TRUE(ring.is_consumed_until(ring.get_write_position()));
+
+  ring.commit_record(second);
+  ring.commit_record(reserve_number(4, 8));
+  EXPECT_EQ(ring.find_record(second.position), second.record);
+  EXPECT_FALSE(ring.is_consumed_until(ring.get_read_position()));
+  EXPECT_EQ(take_numbers(false), (std::vector{2, 4}));
+
+  // Only the capacity limits further records: the consumed ones are no backlog.
+  while (ring.get_write_position() < ring.get_capacity_bytes()) {
+    ASSERT_TRUE(ring.has_room(8, 1024));
+    ring.commit_record(reserve_number(5, 8));
+    ASSERT_EQ(take_numbers(false), std::vector{5});
+  }
+  EXPECT_EQ(ring.reserve_record(8).record, nullptr);
+  ring.commit_record(first);
+  EXPECT_EQ(take_numbers(false), std::vector{1});
+  EXPECT_FALSE(ring.has_skipped_records());
+  EXPECT_NE(ring.reserve_record(RecordRing::kMaxRecordBytes).record, nullptr);
+}
+
+TEST(RingDeadlineIndexTest, ReportsRecordsAroundAnUncommittedOne) {
+  RecordRing ring(4096);
+  RingDeadlineIndex index;
+  const auto first = ring.reserve_record(200);
+  const auto second = ring.reserve_record(8);
+  ring.commit_record(second);
+  const auto list_records = [&](TimePoint now) {
+    std::vector<std::byte*> records;
+    index.check_records(ring, now, [&](std::byte* record) {
+      records.push_back(record);
+      return TimePoint::max();
+    });
+    return records;
+  };
+  EXPECT_EQ(list_records(TimePoint{}), std::vector{second.record});
+  ring.commit_record(first);
+  EXPECT_EQ(list_records(TimePoint(std::chrono::milliseconds(1))),
+            (std::vector{first.record, second.record}));
 }
 
 TEST(RingDeadlineIndexTest, ReportsEachRecordAtItsDeadline) {
@@ -93,7 +152,11 @@ TEST(DrainRateEstimatorTest, IgnoresAPauseAndEndsWithTheBacklog) {
   EXPECT_EQ(estimator.predict_bytes(milliseconds(3), 1 << 20), 1U << 20);
 }
 
-TEST(RecordRingTest, DeliversRecordsOfConcurrentProducersIntactAndInOrder) {
+/// The parameter is `skips_uncommitted`.
+using ConcurrentRecordRingTest = ::testing::TestWithParam<bool>;
+INSTANTIATE_TEST_SUITE_P(Skipping, ConcurrentRecordRingTest, ::testing::Bool());
+
+TEST_P(ConcurrentRecordRingTest, DeliversRecordsOfConcurrentProducersIntactAndInOrder) {
   struct Header {
     std::size_t producer_index, sequence, payload_bytes;
   };
@@ -114,6 +177,7 @@ TEST(RecordRingTest, DeliversRecordsOfConcurrentProducersIntactAndInOrder) {
         }
         std::memcpy(reservation.record, &header, sizeof(header));
         std::fill_n(reservation.record + sizeof(header), header.payload_bytes, std::byte(sequence));
+        if (GetParam() && generator() % 16 == 0) std::this_thread::sleep_for(kRetryDelay);
         ring.commit_record(reservation);
       }
     });
@@ -121,14 +185,17 @@ TEST(RecordRingTest, DeliversRecordsOfConcurrentProducersIntactAndInOrder) {
   std::vector<std::size_t> next_sequences(kProducerCount);
   for (std::size_t count = 0; count < kProducerCount * kRecordCount;
        std::this_thread::sleep_for(kRetryDelay)) {
-    count += consume_records(ring, [&](std::byte* record) {
-      Header header{};
-      std::memcpy(&header, record, sizeof(header));
-      EXPECT_EQ(header.sequence, next_sequences.at(header.producer_index)++);
-      const std::byte* payload = record + sizeof(header);
-      EXPECT_EQ(std::count(payload, payload + header.payload_bytes, std::byte(header.sequence)),
-                header.payload_bytes);
-    });
+    count += consume_records(
+        ring,
+        [&](std::byte* record) {
+          Header header{};
+          std::memcpy(&header, record, sizeof(header));
+          EXPECT_EQ(header.sequence, next_sequences.at(header.producer_index)++);
+          const std::byte* payload = record + sizeof(header);
+          EXPECT_EQ(std::count(payload, payload + header.payload_bytes, std::byte(header.sequence)),
+                    header.payload_bytes);
+        },
+        GetParam());
   }
   EXPECT_EQ(discard_records(ring), 0);
 }
