@@ -72,7 +72,7 @@ void CallExchange::set_state(DetachedCall& call, CallState state) {
   if (state > CallState::kPushing) call.message = {};
   const bool was_deferred = call.is_deferred();
   call.state = state;
-  if (call.is_deferred() != was_deferred) CallQueues::count_deferred_call(*call.session, !was_deferred);
+  if (call.is_deferred() != was_deferred) CallQueues::count_deferred_call(call, !was_deferred);
 }
 
 void CallExchange::release_resources(DetachedCall& call) {
@@ -202,9 +202,23 @@ bool CallExchange::has_live_call() const {
   });
 }
 
-bool CallExchange::is_blocking_session() const {
+bool CallExchange::is_blocking_session(TimePoint min_credit_wait_time) const {
+  const auto holds_awaited_credits = [&](const DetachedCall& call) {
+    return call.transfer && call.transfer->shared_credit_count > 0 &&
+           call.session->credit_wait_time >= min_credit_wait_time;
+  };
+  return std::any_of(calls_.detached_calls.begin(), calls_.detached_calls.end(), holds_awaited_credits) ||
+         calls_.has_transmitted_call([](const Call& call) { return call.session->is_waiting_for_slot(); });
+}
+
+bool CallExchange::is_hung_call_blocking_session() const {
   return calls_.has_transmitted_call([](const Call& call) {
-    return call.session->queued_count > 0 && call.session->get_ready_call() == nullptr;
+    ClientSession& session = *call.session;
+    if (!call.is_cancelled_in_handler() || !session.is_waiting_for_slot()) return false;
+    // A deferred call that has added a slot takes none from the others.
+    return session.slot_limit < session.base_slot_count + session.deferred_count ||
+           (call.request_bytes > kMaxSmallMessageBytes && !session.large_queue.empty() &&
+            session.deferred_large_bytes > kMaxDeferredRequestBytes);
   });
 }
 

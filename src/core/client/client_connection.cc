@@ -20,6 +20,8 @@ constexpr Duration kYieldSilence = std::chrono::milliseconds(100);
 constexpr Duration kUnconfirmedGiveUpTimeout = std::chrono::seconds(2);
 /// A draining server stops waiting after DrainMonitor::kBusySilence, which is several times as long.
 constexpr Duration kRetiringKeepaliveInterval = std::chrono::milliseconds(500);
+/// A check reads every call of the connection.
+constexpr Duration kMinPreemptionCheckInterval = std::chrono::milliseconds(1);
 /// Calls that one session moves out of its queue before the next ready session has its turn.
 constexpr std::uint32_t kCallsPerSessionTurn = 32;
 /// Leaves enough sequences and packet numbers to finish the calls of the connection.
@@ -212,6 +214,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   if (is_comparing_ports_ || link_->flows.get_path_loss_rate() > PortComparison::kMinLossRate) [[unlikely]]
     compare_source_ports(now);
   // Only poll_transmit may end the connection: a server's reply may be open now, and further acks may follow.
+  if (state_ != State::kEstablished) preemption_.reset();
   has_hung_call_ = link_->exchange.measure_hang_duration() > Duration::zero();
   if (state_ == State::kClosing && link_->recovery.get_probe_time() == TimePoint::max())
     set_state(State::kClosed);
@@ -370,6 +373,7 @@ TimePoint ClientConnection::get_next_timeout(TimePoint now) const {
     time = std::min(time, get_keepalive_time());
   }
   if (is_parallel_) time = std::min(time, get_parallel_check_time());
+  if (state_ == State::kRetiring && preemption_) time = std::min(time, preemption_->check_time);
   return state_ == State::kEstablished ? std::min(time, peer_.close_time) : time;
 }
 
@@ -391,6 +395,8 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
     handle_probe_timeout(now);
   }
   if (std::exchange(has_hung_call_, false)) give_up_hung_calls(now);
+  if (state_ == State::kRetiring && preemption_ && receive_horizon >= preemption_->check_time)
+    check_preemption(now);
   if (now >= peer_.close_time || exchange.get_next_sequence() >= kRetirementSequence ||
       std::max(link_->channel.next_packet_number, link_->channel.received_packets.get_highest()) >=
           kRetirementPacketNumber) {
@@ -428,20 +434,32 @@ void ClientConnection::send_close(TimePoint now) {
 }
 
 // Only the end of the connection frees the slot of a call that its handler never answers. The other calls
-// finish first, unless they keep a session blocked for a second give_up_timeout. This needs no timer, because
-// pending calls are polled.
+// finish first, unless the hung ones block a session after a second give_up_timeout.
 void ClientConnection::give_up_hung_calls(TimePoint now) {
-  const Duration duration = link_->exchange.measure_hang_duration();
-  if (duration == Duration::zero()) [[likely]]
-    return;
+  if (state_ > State::kRetiring || link_->exchange.measure_hang_duration() == Duration::zero()) return;
   start_retirement();
   const Duration timeout = context_.options.tuning.give_up_timeout;
-  if (link_->exchange.has_live_call() && (duration < 2 * timeout || !link_->exchange.is_blocking_session()))
-    return;
-  close_immediately({Status::kSessionReset,
-                     {"a handler did not answer a cancelled call within the give_up_timeout of {limit} ms", 0,
-                      to_milliseconds(timeout)}},
-                    now);
+  const CallError error{Status::kSessionReset,
+                        {"a handler did not answer a cancelled call within the give_up_timeout of {limit} ms",
+                         0, to_milliseconds(timeout)}};
+  if (!link_->exchange.has_live_call()) return close_immediately(error, now);
+  preemption_ = Preemption{link_->exchange.get_hang_start_time() + 2 * timeout, error, true};
+}
+
+bool ClientConnection::request_preemption() {
+  if (state_ != State::kRetiring || !preemption_ || preemption_->check_time != TimePoint::max()) return false;
+  preemption_->check_time = preemption_check_time_ + kMinPreemptionCheckInterval;
+  return true;
+}
+
+void ClientConnection::check_preemption(TimePoint now) {
+  preemption_->check_time = TimePoint::max();
+  preemption_check_time_ = now;
+  if (preemption_->is_for_hung_calls) {
+    if (link_->exchange.is_hung_call_blocking_session()) close_immediately(preemption_->error, now);
+  } else if (link_->exchange.is_blocking_session(preemption_->start_time)) {
+    abort_connection(preemption_->error, now);
+  }
 }
 
 void ClientConnection::handle_probe_timeout(TimePoint now) {

@@ -131,6 +131,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   void send_bulk_batch(std::size_t max_pull_bytes, TimePoint now);
   /// Returns the response bytes that were pulled and are expected to arrive.
   std::size_t get_pulled_bytes() const;
+  /// Requires an established connection.
+  Duration get_smoothed_rtt() const { return link_->recovery.get_rtt().get_smoothed_rtt(); }
 
   /// See CallExchange.
   void abandon_calls(const CallExchange::CallSelector& select_call, TimePoint now) {
@@ -138,6 +140,9 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   }
   /// Returns the error of a call whose deadline has passed.
   CallError record_timeout(const Call& call);
+  /// A session of the peer has begun to wait for a slot. Returns true if the connection must be scheduled
+  /// again, because it may have to end for that.
+  bool request_preemption();
   /// Leaves new calls to another connection, and closes once the current ones are resolved.
   void start_retirement();
   /// Fails the transmitted calls and returns the others to their queues.
@@ -152,6 +157,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// Not after get_min_deadline.
   TimePoint indexed_deadline = TimePoint::max();
   bool is_in_backlog_set = false;
+  bool has_slow_pulls = false;
   std::size_t accounted_pull_bytes = 0;
 
  private:
@@ -176,6 +182,16 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
     bool is_translated;
     /// Half of the server's idle timeout.
     Duration validity_period;
+  };
+
+  /// From `start_time` on, the connection ends with `error` once a session needs what its calls hold.
+  struct Preemption {
+    TimePoint start_time;
+    CallError error;
+    /// Otherwise the server is silent, and every call counts.
+    bool is_for_hung_calls;
+    /// When check_preemption is due, or TimePoint::max().
+    TimePoint check_time = start_time;
   };
 
   /// True while the server cannot have expired the connection.
@@ -213,6 +229,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   void handle_path_frames(ByteView frames);
   void send_path_response(TimePoint now);
   void give_up_hung_calls(TimePoint now);
+  /// Requires `preemption_`.
+  void check_preemption(TimePoint now);
   void handle_probe_timeout(TimePoint now);
   void record_saturation(TimePoint now);
   bool can_take_call() const {
@@ -250,6 +268,9 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   std::optional<Link> link_;
   Handshake handshake_;
   Address welcome_source_;
+  /// Only a retiring connection has one.
+  std::optional<Preemption> preemption_;
+  TimePoint preemption_check_time_;
   std::unique_ptr<RouteSearch> own_search_;
   std::unique_ptr<PortComparison> port_comparison_;
 };

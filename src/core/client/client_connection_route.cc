@@ -8,7 +8,7 @@ namespace crpc::detail {
 namespace {
 
 /// A silent server may only be paused, so its calls keep their slots after another server has taken over.
-/// From this much silence on they give way to calls that wait for a slot.
+/// From this much silence on they give way to calls that wait for a slot or for credits.
 constexpr Duration kSupersededSilence = std::chrono::milliseconds(1500);
 /// The same after the application has named the successor, as when it promotes a standby.
 constexpr Duration kReplacedSilence = std::chrono::milliseconds(40);
@@ -92,6 +92,7 @@ void ClientConnection::report_route_progress() {
 // A transmitted call could not run on another server anyway: only its own has the connection's keys.
 void ClientConnection::handle_silence(TimePoint now) {
   RouteSelector& routes = peer_.routes;
+  if (preemption_ && !preemption_->is_for_hung_calls) preemption_.reset();
   const bool is_stuck = stuck_probe_count_ == RouteSearch::kAttemptCount;
   if (!is_stuck && !report_route_failure(false, now)) {
     const bool has_calls = get_call_count() + peer_.queued_count > 0;
@@ -108,9 +109,14 @@ void ClientConnection::handle_silence(TimePoint now) {
   start_retirement();
   const bool is_replaced =
       routes.is_chosen_by_application() && routes.get_route().address != link_->channel.address;
-  if (link_->recovery.get_silence_duration() >= (is_replaced ? kReplacedSilence : kSupersededSilence) &&
-      link_->exchange.is_blocking_session())
-    return abort_connection(is_stuck && !is_replaced ? kThreadStuck : kSuperseded, now);
+  const Duration excess_silence =
+      link_->recovery.get_silence_duration() - (is_replaced ? kReplacedSilence : kSupersededSilence);
+  if (excess_silence >= Duration::zero()) {
+    preemption_ =
+        Preemption{now - excess_silence, is_stuck && !is_replaced ? kThreadStuck : kSuperseded, false};
+    check_preemption(now);
+    if (state_ == State::kClosed) return;
+  }
   search_own_server(now);
 }
 

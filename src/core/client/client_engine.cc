@@ -103,6 +103,8 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
     return refuse_call(submission.method, std::move(call.callback), kAllocationFailed);
   }
   if (!is_due && !is_behind) connections_.schedule_peer(*call.session.peer, now);
+  if (!is_behind && call.session.is_waiting_for_slot())
+    connections_.request_preemption(*call.session.peer, now);
 }
 
 // A callback that answers a refusal with another call would recurse without bound, so a nested refusal

@@ -139,6 +139,13 @@ void ConnectionPool::schedule_peer(Peer& peer, TimePoint now) {
   }
 }
 
+void ConnectionPool::request_preemption(const Peer& peer, TimePoint now) {
+  for (ClientConnection* connection : peer.connections) {
+    if (connection->request_preemption() && connection != receiving_connection_)
+      scheduler_.schedule_connection(*connection, now);
+  }
+}
+
 void ConnectionPool::update_connection(ClientConnection& connection, TimePoint now) {
   if (&connection == receiving_connection_) receiving_connection_ = nullptr;
   scheduler_.schedule_connection(connection, now);
@@ -429,7 +436,7 @@ bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now,
 void ConnectionPool::send_bulk_batch(ClientConnection& connection) {
   const TimePoint now = context_.clock->get_time();
   if (connection.get_bulk_demand(now).byte_count > 0)
-    connection.send_bulk_batch(scheduler_.get_free_pull_bytes(), now);
+    connection.send_bulk_batch(scheduler_.get_pull_budget(connection), now);
   update_connection(connection, now);
 }
 

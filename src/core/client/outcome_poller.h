@@ -50,6 +50,7 @@ class OutcomePoller {
   Duration measure_hang_duration(const CallsBySequence& calls, Duration min_duration);
   /// Returns the time up to which the handlers of the pending calls are known to have run.
   TimePoint get_confirmed_time() const { return confirmed_poll_time_; }
+  TimePoint get_min_cancel_time() const { return min_cancel_time_; }
 
  private:
   static constexpr Duration kMaxBackoff = std::chrono::milliseconds(500);

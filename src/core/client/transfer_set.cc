@@ -249,6 +249,8 @@ bool TransferSet::write_transfer(PacketBuilder& builder, DetachedCall& call, std
   };
   const std::size_t previous_bytes = count_bytes();
   const bool has_room = write_ranges(builder, call, pull_budget);
+  if (transfer.scheduler.get_unsent_bytes() > 0 && call.session->get_free_shared_credits() == 0)
+    call.session->credit_wait_time = builder.get_time();
   const std::size_t byte_count = count_bytes() - previous_bytes;
   overtaking_bytes_ = transfer.rank % 2 != 0
                           ? std::min(overtaking_bytes_ + byte_count, 2 * kMaxOvertakingBytes)
