@@ -10,6 +10,14 @@
 
 namespace crpc {
 
+class Server;
+
+namespace detail {
+/// Returns an inline handler that runs `handler` as `dispatch` says. Throws Error unless `server` is in
+/// setup.
+Handler apply_dispatch(Server& server, MethodId method, const Handler& handler, Dispatch dispatch);
+}  // namespace detail
+
 struct ServerOptions {
   /// The address to serve, such as "0.0.0.0:7400"; port 0 selects a free port.
   std::string listen{};
@@ -92,6 +100,9 @@ class Server {
   std::vector<ConnectionInfo> list_connections() const;
 
  private:
+  friend Handler detail::apply_dispatch(Server& server, MethodId method, const Handler& handler,
+                                        Dispatch dispatch);
+
   struct State;
 
   std::unique_ptr<State> state_;

@@ -75,6 +75,7 @@ class CallContext {
   std::string_view identity;  ///< Valid until the process exits.
   TimePoint deadline;
   MethodId method = 0;
+  std::uint32_t key_id = 0;
 
  protected:
   ~CallContext() = default;
@@ -210,6 +211,8 @@ class ServerCall {
   /// sent. An exception that leaves it terminates the process.
   void add_reply_observer(OnceCallback<const CallResult&> observer);
 
+  /// For adapters: returns the id of the caller's key.
+  friend std::uint32_t get_key_id(const ServerCall& call) { return call.get_context().key_id; }
   /// For adapters that forward a reply.
   void send_reply(const detail::Reply& reply) {
     const std::unique_ptr<std::byte[]> request_copy = std::move(request_copy_);

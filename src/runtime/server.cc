@@ -128,9 +128,13 @@ Server::~Server() {
   }
 }
 
-void Server::register_method(MethodId method, Handler handler, MethodOptions options) {
-  if (!state_->is_in_setup)
+Handler detail::apply_dispatch(Server& server, MethodId method, const Handler& handler, Dispatch dispatch) {
+  if (!server.state_->is_in_setup)
     throw Error(fmt::format("cannot register method {} after Server::start or Server::stop", method));
+  return dispatch == Dispatch::kWorkerPool ? server.state_->workers.wrap_handler(handler) : handler;
+}
+
+void Server::register_method(MethodId method, Handler handler, MethodOptions options) {
   if (method >= kFirstReservedMethod) {
     throw Error(
         fmt::format("method {} is reserved: method ids must be below {}", method, kFirstReservedMethod));
@@ -140,8 +144,8 @@ void Server::register_method(MethodId method, Handler handler, MethodOptions opt
     throw Error(fmt::format(
         "the handler of method {} is mutable: each thread would modify its own copy of the state", method));
   }
-  if (std::exchange(options.dispatch, Dispatch::kInline) == Dispatch::kWorkerPool)
-    handler = state_->workers.wrap_handler(handler);
+  handler =
+      detail::apply_dispatch(*this, method, handler, std::exchange(options.dispatch, Dispatch::kInline));
   for (const auto& thread : state_->threads.get_threads())
     thread->get_endpoint().register_method(method, handler, options);
 }

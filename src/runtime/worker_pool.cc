@@ -19,7 +19,7 @@ constexpr Duration kIdleSpinDuration = std::chrono::microseconds(50);
 /// Lets workers start while the endpoint still decodes a long GSO batch.
 constexpr std::size_t kMaxBatchCalls = 64;
 
-thread_local const WorkerPool* current_pool = nullptr;
+thread_local WorkerPool* current_pool = nullptr;
 
 /// Reads the clock of the call's endpoint, which is virtual in a simulation.
 TimePoint read_time(const ServerCall& call) { return call.get_deadline() - call.get_remaining_time(); }
@@ -34,6 +34,7 @@ class WorkerContext final : public CallContext {
     metadata = call_.get_metadata().get_bytes();
     peer = &peer_address_;
     identity = call_.get_identity();
+    key_id = get_key_id(call_);
     deadline = call_.get_deadline();
     method = call_.get_method();
     if (request.size() > kMaxCopiedRequestBytes) {
@@ -106,7 +107,8 @@ void WorkerPool::stop() {
   }
   condition_.notify_all();
   for (const std::shared_ptr<Batch>& batch : batches) {
-    while (QueuedCall* queued = batch->claim_call()) refuse_after_stop(queued->call);
+    while (QueuedCall* queued = batch->claim_call())
+      batch->task ? batch->task(false) : refuse_after_stop(queued->call);
   }
   for (std::jthread& thread : threads_) {
     if (thread.get_id() == std::this_thread::get_id()) thread.detach();  // Its handler has called exit.
@@ -115,6 +117,19 @@ void WorkerPool::stop() {
 }
 
 bool WorkerPool::is_current() const { return current_pool == this; }
+
+WorkerPool* WorkerPool::get_current() { return current_pool; }
+
+bool WorkerPool::post_task(std::function<void(bool)> task) {
+  auto batch = std::make_shared<Batch>();
+  batch->calls.emplace_back();
+  batch->task = std::move(task);
+  std::unique_lock lock(mutex_);
+  if (is_stopped_) return false;
+  queue_.push_back(std::move(batch));
+  unlock_and_wake(lock);
+  return true;
+}
 
 void WorkerPool::collect_call(ServerCall& call, WorkerHandler* handlers) {
   thread_local std::vector<QueuedCall> calls;  // An endpoint thread belongs to one Server.
@@ -156,7 +171,7 @@ void WorkerPool::enqueue_calls(std::vector<QueuedCall>& calls) {
 
 bool WorkerPool::trim_queue() {
   if (!queue_.empty() && queue_.front()->count_claimed_calls() == queue_.front()->calls.size()) {
-    batched_call_count_ -= queue_.front()->calls.size();
+    if (!queue_.front()->task) batched_call_count_ -= queue_.front()->calls.size();
     queue_.pop_front();
   }
   has_queued_calls_.store(!queue_.empty(), std::memory_order_relaxed);
@@ -200,13 +215,15 @@ void WorkerPool::unlock_and_wake(std::unique_lock<std::mutex>& lock) {
   if (should_wake) condition_.notify_one();
 }
 
-void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, TimePoint enqueue_time) {
+void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, const Batch& batch) {
+  Worker& worker = workers_[worker_index];
+  WorkerHandler* previous = std::exchange(worker.previous_handler, nullptr);
+  if (batch.task) return batch.task(true);
   ServerCall call = std::move(queued.call);
   WorkerHandler& target = queued.handlers[worker_index];
-  Worker& worker = workers_[worker_index];
+  const TimePoint enqueue_time = batch.enqueue_time;
   const TimePoint now = read_time(call);
   // The worker was busy since the previous start if this call was already queued then.
-  WorkerHandler* previous = std::exchange(worker.previous_handler, nullptr);
   if (previous != nullptr && enqueue_time <= worker.previous_start_time)
     previous->handler_time = smooth_handler_time(previous->handler_time, now - worker.previous_start_time);
 
@@ -230,7 +247,7 @@ void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, Tim
 void WorkerPool::run_queued_call(std::size_t worker_index) {
   current_pool = this;
   std::shared_ptr<Batch> batch;
-  if (QueuedCall* queued = dequeue_call(batch)) dispatch_call(worker_index, *queued, batch->enqueue_time);
+  if (QueuedCall* queued = dequeue_call(batch)) dispatch_call(worker_index, *queued, *batch);
 }
 
 void WorkerPool::run_worker(std::size_t worker_index) {
@@ -238,7 +255,7 @@ void WorkerPool::run_worker(std::size_t worker_index) {
   current_pool = this;
   std::shared_ptr<Batch> batch;
   while (QueuedCall* queued = dequeue_call(batch)) {
-    dispatch_call(worker_index, *queued, batch->enqueue_time);
+    dispatch_call(worker_index, *queued, *batch);
   }
 }
 

@@ -32,10 +32,14 @@ class WorkerPool {
   /// Refuses queued and later calls, and waits for running handlers.
   void stop();
   bool is_current() const;
-
-  // For a Host, which runs the workers instead of calling start.
+  /// Returns the pool of the calling worker, or null on any other thread.
+  static WorkerPool* get_current();
+  /// Runs `task(true)` on a worker after the calls that are queued now, or `task(false)` in stop. Returns
+  /// false, and discards `task`, after stop. Tasks do not count against the queue's limit.
+  bool post_task(std::function<void(bool)> task);
   bool has_queued_calls() const { return has_queued_calls_.load(std::memory_order_relaxed); }
-  /// Requires has_queued_calls.
+
+  /// For a Host, which runs the workers instead of calling start. Requires has_queued_calls.
   void run_queued_call(std::size_t worker_index);
 
  private:
@@ -69,6 +73,8 @@ class WorkerPool {
     }
 
     std::vector<QueuedCall> calls;
+    /// If set, `calls` has one empty element, and the worker that claims it runs this instead.
+    std::function<void(bool)> task;
     TimePoint enqueue_time;
     std::atomic<std::size_t> next_index{0};
   };
@@ -85,7 +91,7 @@ class WorkerPool {
   /// Releases `lock`, and wakes a worker if a call is queued and no other worker is about to wake.
   void unlock_and_wake(std::unique_lock<std::mutex>& lock);
   /// Runs or refuses a claimed call.
-  void dispatch_call(std::size_t worker_index, QueuedCall& queued, TimePoint enqueue_time);
+  void dispatch_call(std::size_t worker_index, QueuedCall& queued, const Batch& batch);
   void run_worker(std::size_t worker_index);
 
   const std::size_t thread_count_;
@@ -98,7 +104,7 @@ class WorkerPool {
   std::condition_variable condition_;
   /// Only the first batch has claimed calls.
   std::deque<std::shared_ptr<Batch>> queue_;
-  /// The calls of `queue_`, claimed ones included.
+  /// The calls of `queue_`, claimed ones included, but not its tasks.
   std::size_t batched_call_count_ = 0;
   std::size_t idle_worker_count_ = 0;
   /// A worker is spinning or was notified, and will look at the queue.

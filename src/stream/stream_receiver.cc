@@ -4,6 +4,7 @@
 
 #include "crpc/detail/fork_guard.h"
 #include "crpc/sleep.h"
+#include "runtime/worker_pool.h"
 #include "util/exception_text.h"
 
 namespace crpc::detail {
@@ -12,13 +13,45 @@ namespace {
 /// The memory of a buffered chunk besides its bytes.
 constexpr std::size_t kChunkOverheadBytes = 128;
 constexpr std::size_t kMaxStreamErrorBytes = 400;
-/// How long an endpoint thread applies buffered chunks before it polls again.
+/// How long a thread applies the messages of one stream before it serves other calls.
 constexpr Duration kTimeSlice = std::chrono::microseconds(100);
+constexpr const char* kServerStoppedMessage = "the server has stopped";
 
-/// Returns TimePoint{} on any other thread, which need not yield.
+/// Continues a coroutine at the end of the queue of `pool`. The result is false if the pool has stopped.
+struct WorkerYield : std::suspend_always {
+  // NOLINTBEGIN(readability-identifier-naming): the language prescribes these names.
+  bool await_suspend(std::coroutine_handle<> handle) {
+    return pool->post_task([this, handle](bool is_running) {
+      has_worker = is_running;
+      handle.resume();
+    });
+  }
+  bool await_resume() const { return has_worker; }
+  // NOLINTEND(readability-identifier-naming)
+
+  WorkerPool* pool = nullptr;
+  bool has_worker = false;
+};
+
+const StreamHeader* find_header(const ServerCall& call) {
+  return read_layout<StreamHeader>(as_bytes(call.get_metadata().find(kStreamMetadataKey).value_or("")));
+}
+
+/// Returns TimePoint{} on any other thread.
 TimePoint read_endpoint_time() {
   const Endpoint* endpoint = Endpoint::get_current();
   return endpoint != nullptr ? endpoint->get_time() : TimePoint{};
+}
+
+/// True on a worker for which other work has waited for kTimeSlice. `slice_start` is TimePoint::max() until
+/// work waits, and again after a result of true. `call` serves as the clock.
+bool take_worker_yield(const ServerCall& call, TimePoint& slice_start) {
+  const WorkerPool* const pool = WorkerPool::get_current();
+  if (pool == nullptr || !pool->has_queued_calls()) return false;
+  const TimePoint now = call.get_deadline() - call.get_remaining_time();
+  const bool is_due = slice_start != TimePoint::max() && now - slice_start >= kTimeSlice;
+  slice_start = is_due ? TimePoint::max() : std::min(slice_start, now);
+  return is_due;
 }
 
 /// Returns zero if `batch` is malformed.
@@ -32,13 +65,33 @@ std::uint64_t count_batch_entries(ByteView batch) {
 
 }  // namespace
 
-void StreamReceiver::handle_call(ServerCall& call) {
-  const ByteView header_bytes = as_bytes(call.get_metadata().find(kStreamMetadataKey).value_or(""));
-  if (read_layout<StreamHeader>(header_bytes) == nullptr) {
+void StreamReceiver::authorize_call(ServerCall& call, const KeyRing& key_ring) {
+  const StreamHeader* const header = find_header(call);
+  if (header == nullptr) {
     return call.refuse(fmt::format("method {} is a stream; use open_stream", call.get_method()),
                        Status::kInvalidMessage);
   }
-  const StreamHeader header = *read_layout<StreamHeader>(header_bytes);
+  Lock lock(mutex_);
+  if (header->kind == StreamCallKind::kOpen) {
+    const auto [first, last] = named_streams_.equal_range(as_text(call.request()));
+    for (auto entry = first; entry != last; ++entry) entry->second->owner.update_identity(key_ring);
+    return;
+  }
+  if (const auto entry = streams_.find(header->stream_id); entry != streams_.end()) {
+    Caller& owner = entry->second->owner;
+    const Caller caller = Caller::from_call(call);
+    if (owner.key_id != caller.key_id) owner.update_identity(key_ring);
+    if (owner.is_same_caller(caller)) {
+      owner = caller;
+      return;
+    }
+  }
+  lock.unlock();
+  send_reply(call, header->stream_id, 0, {StreamState::kNotFound});
+}
+
+void StreamReceiver::handle_call(ServerCall& call) {
+  const StreamHeader header = *find_header(call);
   if (header.kind == StreamCallKind::kOpen) return open_stream(call, header.stream_id);
   Chunk chunk{.bytes = call.share_request(), .is_batch = header.kind == StreamCallKind::kBatch};
   if (chunk.is_batch) chunk.message_count = count_batch_entries(chunk.bytes.get_view());
@@ -46,7 +99,7 @@ void StreamReceiver::handle_call(ServerCall& call) {
 
   Lock lock(mutex_);
   const auto entry = streams_.find(header.stream_id);
-  if (entry == streams_.end() || entry->second->name.first != call.get_identity()) {
+  if (entry == streams_.end()) {
     lock.unlock();
     return send_reply(call, header.stream_id, 0, {StreamState::kNotFound});
   }
@@ -100,13 +153,15 @@ StreamReceiver::StreamPointer StreamReceiver::add_stream(ServerCall& call, std::
   }
   auto stream = std::make_shared<Stream>();
   stream->id = stream_id;
-  stream->name = {call.get_identity(), std::string(as_text(call.request()))};
+  stream->name = as_text(call.request());
+  stream->owner = Caller::from_call(call);
   Lock lock(mutex_);
-  while (named_streams_.contains(stream->name)) {
+  // A rename can have given the streams of several callers one owner.
+  while (const StreamPointer earlier_stream = find_earlier_stream(*stream)) {
     const Ending ending{.status = Status::kSessionReset, .error_message = "a newer stream has the same name"};
-    const StreamPointer earlier_stream = named_streams_.at(stream->name);
+    if (earlier_stream->is_running) std::swap(call, earlier_stream->waiting_open);
     if (!end_stream(lock, earlier_stream, ending)) {
-      call.refuse("the handler of an earlier stream with this name is still running");
+      if (call) call.refuse("the handler of an earlier stream with this name is still running");
       return nullptr;
     }
     lock.lock();
@@ -117,8 +172,15 @@ StreamReceiver::StreamPointer StreamReceiver::add_stream(ServerCall& call, std::
                 Status::kServerOverloaded);
     return nullptr;
   }
-  if (!stream->name.second.empty()) named_streams_.emplace(stream->name, stream);
+  if (!stream->name.empty()) named_streams_.emplace(stream->name, stream);
   return stream;
+}
+
+StreamReceiver::StreamPointer StreamReceiver::find_earlier_stream(const Stream& stream) const {
+  const auto [first, last] = named_streams_.equal_range(stream.name);
+  const auto entry = std::find_if(
+      first, last, [&](const auto& other) { return other.second->owner.is_same_caller(stream.owner); });
+  return entry != last ? entry->second : nullptr;
 }
 
 void StreamReceiver::add_chunk(Lock& lock, const StreamPointer& stream, ServerCall& call,
@@ -152,11 +214,13 @@ void StreamReceiver::add_chunk(Lock& lock, const StreamPointer& stream, ServerCa
 
 Task<> StreamReceiver::apply_chunks(std::shared_ptr<StreamReceiver> self, StreamPointer stream) {
   TimePoint slice_start = read_endpoint_time();
+  TimePoint worker_slice_start = TimePoint::max();
   while (!stream->is_ending) {
     Lock lock(self->mutex_);
     const Chunk chunk = std::move(stream->chunks.extract(stream->applied_position).mapped());
+    const ServerCall& oldest_call = stream->waiting_calls.front().call;
     lock.unlock();
-    std::optional<Ending> failure = co_await apply_chunk(*stream, chunk);
+    std::optional<Ending> failure = co_await apply_chunk(*stream, chunk, oldest_call, worker_slice_start);
 
     lock.lock();
     self->reorder_bytes_ -= chunk.reorder_bytes;
@@ -182,18 +246,27 @@ Task<> StreamReceiver::apply_chunks(std::shared_ptr<StreamReceiver> self, Stream
     slice_start = read_endpoint_time();
     if (has_endpoint) continue;
     lock.lock();
-    self->end_stream(lock, stream,
-                     {.status = Status::kSessionReset, .error_message = "the server has stopped"});
+    self->end_stream(lock, stream, {.status = Status::kSessionReset, .error_message = kServerStoppedMessage});
   }
   self->remove_stream(*stream);
 }
 
-Task<std::optional<StreamReceiver::Ending>> StreamReceiver::apply_chunk(Stream& stream, const Chunk& chunk) {
+Task<std::optional<StreamReceiver::Ending>> StreamReceiver::apply_chunk(Stream& stream, const Chunk& chunk,
+                                                                        const ServerCall& oldest_call,
+                                                                        TimePoint& slice_start) {
   StreamMessage message(chunk.bytes);
   ByteView remaining_bytes = chunk.bytes.get_view();
   message.position_ = stream.applied_position;
   try {
     for (std::uint64_t index = 0; index < chunk.message_count && !stream.is_ending; ++index) {
+      // Other streams, and the probes and the close of this one, wait in the same queue.
+      if (take_worker_yield(oldest_call, slice_start)) {
+        WorkerYield yield{.pool = WorkerPool::get_current()};
+        const bool has_worker = co_await yield;
+        if (!has_worker)
+          co_return Ending{.status = Status::kSessionReset, .error_message = kServerStoppedMessage};
+        if (stream.is_ending) co_return std::nullopt;
+      }
       const ForkGuard fork_guard;
       message.bytes_ = chunk.is_batch ? *take_batch_entry(remaining_bytes) : remaining_bytes;
       if (stream.handler.function_) {
@@ -226,11 +299,17 @@ void StreamReceiver::remove_stream(Stream& stream) {
   Lock lock(mutex_);
   stream.is_ending = true;
   streams_.erase(stream.id);
-  named_streams_.erase(stream.name);
+  const auto [first, last] = named_streams_.equal_range(stream.name);
+  const auto entry =
+      std::find_if(first, last, [&](const auto& other) { return other.second.get() == &stream; });
+  if (entry != last) named_streams_.erase(entry);
   for (const auto& [position, chunk] : stream.chunks) reorder_bytes_ -= chunk.reorder_bytes;
   lock.unlock();
   for (WaitingCall& waiting : stream.waiting_calls)
     send_reply(waiting.call, stream.id, stream.applied_position, stream.ending);
+  // The writer's retry runs the acceptor where MethodOptions::dispatch says, which need not be this thread.
+  if (stream.waiting_open)
+    stream.waiting_open.refuse("the earlier stream with this name has ended; open again");
 }
 
 void StreamReceiver::end_streams_if(const std::function<bool(Stream&)>& predicate, const Ending& ending) {
@@ -248,7 +327,7 @@ void StreamReceiver::end_streams_if(const std::function<bool(Stream&)>& predicat
 StreamReceiver::IdleCheck::~IdleCheck() {
   if (is_finished) return;
   receiver->end_streams_if([](Stream&) { return true; },
-                           {.status = Status::kSessionReset, .error_message = "the server has stopped"});
+                           {.status = Status::kSessionReset, .error_message = kServerStoppedMessage});
 }
 
 void StreamReceiver::run_idle_check(Endpoint& endpoint, const std::shared_ptr<IdleCheck>& check) {

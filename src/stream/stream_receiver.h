@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "crpc/stream_handler.h"
+#include "crypto/key_ring.h"
 #include "stream/stream_protocol.h"
 
 namespace crpc::detail {
@@ -24,13 +25,29 @@ class StreamReceiver : public std::enable_shared_from_this<StreamReceiver> {
   StreamReceiver(StreamAcceptor acceptor, const StreamLimits& limits, TaskPoster post_task)
       : acceptor_(std::move(acceptor)), limits_(limits), post_task_(std::move(post_task)) {}
 
+  /// Answers `call` if it is malformed, or if its stream does not belong to its caller. It runs on the
+  /// endpoint thread that has received the call and owns `key_ring`.
+  void authorize_call(ServerCall& call, const KeyRing& key_ring);
+  /// `call` has passed authorize_call.
   void handle_call(ServerCall& call);
 
  private:
   using Lock = std::unique_lock<std::mutex>;
-  /// The caller's identity and StreamOptions::name.
-  using StreamName = std::pair<std::string_view, std::string>;
 
+  /// A rotation changes the key of a caller, and a rename its identity.
+  struct Caller {
+    static Caller from_call(const ServerCall& call) { return {get_key_id(call), call.get_identity()}; }
+    bool is_same_caller(const Caller& other) const {
+      return key_id == other.key_id || identity == other.identity;
+    }
+    /// A dropped key keeps its last identity.
+    void update_identity(const KeyRing& key_ring) {
+      if (key_ring.has_key(key_id)) identity = key_ring.get_name(key_id);
+    }
+
+    KeyId key_id = kInsecureKeyId;
+    std::string_view identity;
+  };
   struct Chunk {
     Buffer bytes;
     bool is_batch = false;
@@ -50,7 +67,10 @@ class StreamReceiver : public std::enable_shared_from_this<StreamReceiver> {
   };
   struct Stream {
     std::uint64_t id = 0;
-    StreamName name;
+    /// StreamOptions::name.
+    std::string name;
+    /// Of the latest call.
+    Caller owner;
     /// Only the thread that has set `is_running` uses the handler and removes the stream.
     bool is_running = true;
     StreamHandler handler;
@@ -62,6 +82,8 @@ class StreamReceiver : public std::enable_shared_from_this<StreamReceiver> {
     StreamPosition received_position = 0;
     std::map<StreamPosition, Chunk> chunks;
     std::deque<WaitingCall> waiting_calls;
+    /// The latest call that opens a stream with this name, while the handler of this one still runs.
+    ServerCall waiting_open;
     /// Whether a call has arrived since the last check for idle streams.
     bool is_active = true;
   };
@@ -81,15 +103,19 @@ class StreamReceiver : public std::enable_shared_from_this<StreamReceiver> {
   };
 
   void open_stream(ServerCall& call, std::uint64_t stream_id);
-  /// Returns the new stream, or null after refusing `call`.
+  /// Returns the new stream, or null after refusing or moving `call`.
   StreamPointer add_stream(ServerCall& call, std::uint64_t stream_id);
+  /// Returns a stream with the name and the owner of `stream`, or null. Requires the mutex.
+  StreamPointer find_earlier_stream(const Stream& stream) const;
   /// Releases `lock`.
   void add_chunk(Lock& lock, const StreamPointer& stream, ServerCall& call, StreamPosition position,
                  Chunk chunk);
   /// Runs the handler until the stream reaches a gap or ends.
   static Task<> apply_chunks(std::shared_ptr<StreamReceiver> self, StreamPointer stream);
   /// Returns why the stream must end, if the handler rejects a message or throws.
-  static Task<std::optional<Ending>> apply_chunk(Stream& stream, const Chunk& chunk);
+  /// `oldest_call` is the first of `waiting_calls`, and serves as the clock.
+  static Task<std::optional<Ending>> apply_chunk(Stream& stream, const Chunk& chunk,
+                                                 const ServerCall& oldest_call, TimePoint& slice_start);
   /// Removes `stream` at once and returns true, unless it is running. Then its running thread removes it
   /// after the current message. Releases `lock`.
   bool end_stream(Lock& lock, const StreamPointer& stream, Ending ending);
@@ -107,7 +133,7 @@ class StreamReceiver : public std::enable_shared_from_this<StreamReceiver> {
 
   std::mutex mutex_;
   std::map<std::uint64_t, StreamPointer> streams_;
-  std::map<StreamName, StreamPointer> named_streams_;
+  std::multimap<std::string, StreamPointer, std::less<>> named_streams_;
   std::size_t reorder_bytes_ = 0;
   bool is_idle_check_scheduled_ = false;
 };

@@ -20,6 +20,13 @@ Task<> request_stop_after(Session session, Duration delay, std::stop_source stop
   if (co_await sleep_for(session, delay, stop_token)) stop_source.request_stop();
 }
 
+/// A message waits for the backoff of its predecessor, which must therefore end well within `timeout`.
+RetryOptions make_retry_options(Duration timeout) {
+  RetryOptions options{.resolution_timeout = Duration::zero()};
+  options.max_backoff = std::clamp<Duration>(timeout / 4, options.initial_backoff, options.max_backoff);
+  return options;
+}
+
 Metadata add_stream_header(Metadata metadata, const StreamHeader& header) {
   metadata.set(kStreamMetadataKey, as_text(get_layout_bytes(header)));
   return metadata;
@@ -28,7 +35,7 @@ Metadata add_stream_header(Metadata metadata, const StreamHeader& header) {
 }  // namespace
 
 StreamSender::StreamSender(const Session& session, MethodId method, const StreamOptions& options)
-    : session_(make_retrying_session(session, {.resolution_timeout = Duration::zero()})),
+    : session_(make_retrying_session(session, make_retry_options(options.timeout))),
       method_(method),
       name_(Buffer::copy_from(as_bytes(options.name))),
       metadata_(add_stream_header(Metadata(options.metadata), {})),  // Throws now if the header cannot fit.
@@ -120,7 +127,7 @@ void StreamSender::advance_stream() {
   std::unique_lock lock(mutex_);
   is_advance_posted_ = false;
   while (outstanding_call_count_ < max_outstanding_calls_) {
-    std::optional<StreamChunk> chunk = window_.take_chunk();
+    std::optional<StreamChunk> chunk = take_due_chunk();
     if (!chunk) break;
     ++outstanding_call_count_;
     calls.push_back(send_chunk(shared_from_this(), std::move(*chunk)));
@@ -139,6 +146,12 @@ void StreamSender::advance_stream() {
   for (CallCallback& callback : due_callbacks) callback.invoke({});
 }
 
+std::optional<StreamChunk> StreamSender::take_due_chunk() {
+  if (refused_chunks_.empty()) return window_.take_chunk();
+  if (refused_chunks_.begin()->first > window_.get_confirmed_position()) return std::nullopt;
+  return std::move(refused_chunks_.extract(refused_chunks_.begin()).mapped());
+}
+
 CallAwaitable StreamSender::start_call(const StreamChunk& chunk, Duration timeout,
                                        const std::stop_token& stop_token) const {
   const Metadata metadata = add_stream_header(metadata_, {chunk.kind, stream_id_, chunk.position});
@@ -150,9 +163,19 @@ CallAwaitable StreamSender::start_call(const StreamChunk& chunk, Duration timeou
 
 Task<> StreamSender::send_chunk(std::shared_ptr<StreamSender> self, StreamChunk chunk) {
   const std::stop_token stop_token = self->stop_source_.get_token();
-  const CallResult result = co_await self->start_call(chunk, Duration::max(), stop_token);
   std::unique_lock lock(self->mutex_);
+  const bool may_overtake = chunk.position > self->window_.get_confirmed_position();
+  lock.unlock();
+  const CallResult result = co_await self->start_call(chunk, Duration::max(), stop_token);
+  lock.lock();
   --self->outstanding_call_count_;
+  if (may_overtake && result.status == Status::kServerOverloaded &&
+      result.execution == Execution::kNotExecuted && self->status_ == Status::kOk &&
+      self->phase_ != Phase::kEnded) {
+    self->refused_chunks_.emplace(chunk.position, chunk);
+    lock.unlock();
+    co_return self->advance_stream();
+  }
   const StreamReply* reply = self->parse_reply(result);
   reply != nullptr ? self->apply_reply(*reply, result.response()) : self->apply_failure(result);
   // The server applies nothing beyond a gap.
@@ -262,6 +285,7 @@ void StreamSender::apply_reply(const StreamReply& reply, ByteView response) {
   }
   unapplied_position_ = window_.get_confirmed_position() + (reply.state == StreamState::kAborted ? 1 : 0);
   window_.discard_unsent_messages();
+  refused_chunks_.clear();
   phase_ = Phase::kEnded;
 }
 
@@ -279,7 +303,10 @@ void StreamSender::break_stream(Status status, std::string_view error_message, s
   error_message_ = error_message;
   error_code_ = error_code;
   unapplied_position_ = std::min(unapplied_position_, window_.get_sent_position());
+  if (!refused_chunks_.empty())
+    unapplied_position_ = std::min(unapplied_position_, refused_chunks_.begin()->first);
   window_.discard_unsent_messages();
+  refused_chunks_.clear();
   phase_ = std::max(phase_, Phase::kFlushing);
 }
 

@@ -55,6 +55,8 @@ class StreamSender : public std::enable_shared_from_this<StreamSender> {
   /// Makes the endpoint's thread call advance_stream. Returns false if the endpoint is gone. The caller then
   /// calls advance_stream itself, whose calls complete at once as closed.
   bool post_advance();
+  /// Returns the chunk that is to be sent now, if any.
+  std::optional<StreamChunk> take_due_chunk();
   const StreamReply* parse_reply(const CallResult& result) const;
   void apply_reply(const StreamReply& reply, ByteView response);
   void apply_failure(const CallResult& result);
@@ -81,6 +83,10 @@ class StreamSender : public std::enable_shared_from_this<StreamSender> {
   std::string error_message_;
   std::uint32_t error_code_ = 0;
   std::uint32_t outstanding_call_count_ = 0;
+  /// Chunks that the server refused for overload before their predecessors were confirmed, by position. Each
+  /// is sent again once they are, so that it needs no space in the reorder buffer. No later chunk starts
+  /// meanwhile.
+  std::map<StreamPosition, StreamChunk> refused_chunks_;
   bool is_advance_posted_ = false;
   bool is_probe_outstanding_ = false;
   /// Whether the server has replied since the watchdog last ran.

@@ -283,6 +283,121 @@ TEST_F(StreamTest, NameAndIdBelongToTheCallersIdentity) {
   EXPECT_THAT(log, ElementsAre("a", "owner"));
 }
 
+TEST_F(StreamTest, StreamContinuesAfterItsKeyIsRenamedOrRotated) {
+  const auto make_key = [](std::uint8_t number, const char* name) {
+    return ClusterKey{{std::byte{number}}, name};
+  };
+  testing::Node& server = add_server({}, {.credentials = make_key(1, "")});
+  testing::Node& node = simulation.add_client({.credentials = make_key(1, "")});
+  const StreamWriter writer = sync_wait(open_stream(node.open_session(server), kStream));
+  server.set_credentials(make_key(1, "first"));
+  write_texts(writer, {"a"});
+  EXPECT_EQ(sync_wait(writer.wait_for_message(0)), Execution::kExecuted);
+
+  // The key and the identity of the next call both differ from those of the previous one.
+  server.set_credentials(Credentials({make_key(1, "second"), make_key(2, "second")}));
+  node.set_credentials(make_key(2, ""));
+  write_texts(writer, {"b"});
+  EXPECT_TRUE(sync_wait(writer.close()).is_ok());
+  EXPECT_THAT(log, ElementsAre("a", "b"));
+}
+
+TEST_F(StreamTest, NewStreamEndsTheEarlierOneAfterItsKeyWasRenamed) {
+  handler_time = 10ms;
+  const ClusterKey first_key{{std::byte{1}}, "primary"};
+  const ClusterKey second_key{{std::byte{2}}, "primary"};
+  const ClusterKey unnamed_key{{std::byte{1}}};
+  for (const ClusterKey& key : {first_key, second_key}) {
+    log.clear();
+    testing::Node& server = add_server({}, {.credentials = unnamed_key});
+    const auto open_log = [&](const ClusterKey& client_key) {
+      const Session session = simulation.add_client({.credentials = client_key}).open_session(server);
+      return sync_wait(open_stream(session, kStream, {.name = "log"}));
+    };
+    const StreamWriter first_writer = open_log(first_key);
+    write_texts(first_writer, {"a", "b", "c", "d"});
+    simulation.run_for(15ms);
+    server.set_credentials(Credentials({first_key, second_key}));
+    const StreamWriter second_writer = open_log(key);
+    write_texts(second_writer, {"x"});
+    EXPECT_TRUE(sync_wait(second_writer.close()).is_ok());
+    EXPECT_EQ(format_outcomes(sync_wait(first_writer.close())), "AANN");
+    EXPECT_THAT(log, ElementsAre("a", "b", "x"));
+  }
+}
+
+TEST_F(StreamTest, NewStreamWaitsForTheEarlierHandlerUntilItsTimeout) {
+  handler_time = 4s;
+  const testing::Node& server = add_server();
+  write_texts(open_writer(server, {.name = "log"}), {"a", "b"});
+  simulation.run_for(10ms);
+  EXPECT_EQ(open_writer(server, {.name = "log", .timeout = 100ms}).get_progress().status, Status::kTimeout);
+  const StreamWriter writer = open_writer(server, {.name = "log"});
+  EXPECT_EQ(writer.try_write(as_bytes("x")), 1U) << writer.get_progress().error_message;
+  EXPECT_THAT(log, ElementsAre("a"));
+}
+
+TEST_F(StreamTest, OpenThatTheInterceptorRefusesDoesNotEndTheCurrentStream) {
+  std::uint64_t current_epoch = 0;
+  const auto check_epoch = [&current_epoch](ServerCall& call) {
+    const std::uint64_t epoch = std::stoull(std::string(call.get_metadata().find("epoch").value()));
+    if (epoch < current_epoch) return call.refuse("the epoch is stale", Status::kPermissionDenied);
+    current_epoch = epoch;
+  };
+  on_open = check_epoch;
+  const testing::Node& server = add_server({}, {.interceptor = check_epoch});
+  const auto open_log = [&](std::string_view epoch) {
+    Metadata metadata;
+    metadata.set("epoch", epoch);
+    return open_writer(server, {.name = "log", .metadata = metadata});
+  };
+  const StreamWriter writer = open_log("2");
+  EXPECT_EQ(open_log("1").get_progress().status, Status::kPermissionDenied);
+  write_texts(writer, {"a"});
+  EXPECT_TRUE(sync_wait(writer.close()).is_ok());
+  EXPECT_THAT(log, ElementsAre("a"));
+}
+
+TEST_F(StreamTest, BackloggedStreamsShareTheWorkers) {
+  constexpr std::size_t kStreamCount = 3;
+  constexpr std::size_t kMessageCount = 300;
+  std::size_t applied_count = 0;
+  testing::Node& server = simulation.add_service(
+      [&](Server& started_server, Client& own_client) {
+        const Session timer_session = own_client.open_session(started_server.get_local_address());
+        auto apply_slowly = [&applied_count, timer_session](StreamMessage&) {
+          sync_wait([](Session session) -> Task<> { co_await sleep_for(session, 10ms); }(timer_session));
+          ++applied_count;
+        };
+        register_stream(started_server, kStream,
+                        [apply_slowly](ServerCall&) { return StreamHandler(apply_slowly); },
+                        {.dispatch = Dispatch::kWorkerPool});
+        return nullptr;
+      },
+      {.worker_thread_count = 1, .max_queued_worker_calls = kStreamCount});
+  std::vector<StreamWriter> writers;
+  while (writers.size() < kStreamCount) writers.push_back(open_writer(server, {.timeout = 1s}));
+  for (const StreamWriter& writer : writers)
+    write_texts(writer, std::vector(kMessageCount, std::string("a")));
+  for (const StreamWriter& writer : writers) {
+    const StreamProgress progress = sync_wait(writer.close());
+    EXPECT_TRUE(progress.is_ok()) << progress.error_message;
+  }
+  EXPECT_EQ(applied_count, kStreamCount * kMessageCount);
+}
+
+TEST_F(StreamTest, RefusalsAtTheReorderLimitDoNotBreakTheStream) {
+  simulation.set_default_link({.faults = {.loss = 0.02}});
+  for (const Duration timeout : {Duration(5s), Duration(200ms)}) {
+    log.clear();
+    const StreamWriter writer = open_writer(add_server({.max_reorder_bytes = 0}), {.timeout = timeout});
+    write_texts(writer, std::vector(10'000, std::string(1000, 'x')));
+    const StreamProgress progress = sync_wait(writer.close());
+    EXPECT_TRUE(progress.is_ok()) << progress.error_message;
+    EXPECT_EQ(log.size(), 10'000U);
+  }
+}
+
 TEST_F(StreamTest, IdleStreamStaysOpenAndAbandonedOneIsReclaimed) {
   const testing::Node& server = add_server({.max_streams = 1, .idle_timeout = 1s});
   const StreamWriter writer = open_writer(server);

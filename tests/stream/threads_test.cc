@@ -51,6 +51,31 @@ TEST(StreamIdleCheckTest, StuckThreadDoesNotKeepAnAbandonedStream) {
   server.stop();
 }
 
+TEST(StreamWorkerTest, StopDestroysTheHandlersOfStreamsThatWaitForAWorker) {
+  const ClusterKey key = ClusterKey::generate();
+  Server server({.listen = "127.0.0.1:0", .credentials = key, .worker_thread_count = 1});
+  const auto applied_count = std::make_shared<std::atomic<std::size_t>>();
+  const auto accept_stream = [&applied_count](ServerCall&) {
+    return [applied_count](StreamMessage&) {
+      std::this_thread::sleep_for(1ms);
+      ++*applied_count;
+    };
+  };
+  register_stream(server, kStream, accept_stream, {.dispatch = Dispatch::kWorkerPool});
+  server.start();
+  Client client({.credentials = key});
+  std::vector<StreamWriter> writers(3);
+  for (StreamWriter& writer : writers) {
+    writer =
+        sync_wait(open_stream(client.open_session(server.get_local_address()), kStream, {.timeout = 60s}));
+    ASSERT_TRUE(writer.is_open());
+  }
+  for (int index = 0; index < 900; ++index) ASSERT_TRUE(writers[index % 3].try_write(make_message(0, 1000)));
+  while (*applied_count < 30) std::this_thread::sleep_for(1ms);
+  server.stop();
+  EXPECT_EQ(applied_count.use_count(), 1);
+}
+
 TEST_P(StreamThreadsTest, SeveralThreadsShareOneWriter) {
   Client client({.credentials = key, .faults = {.loss = 0.02}});
   const StreamWriter writer = sync_wait(open_stream(client.open_session(server.get_local_address()), kStream,

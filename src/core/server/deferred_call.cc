@@ -85,6 +85,7 @@ DeferredCall& ReplyMailbox::create_call(BlockPool& pool, const CallContext& sour
   call->deadline = source.deadline;
   call->method = source.method;
   call->identity = source.identity;
+  call->key_id = source.key_id;
   if (!source.metadata.empty()) {
     call->metadata_storage_ = Buffer::copy_from(source.metadata);
     call->metadata = call->metadata_storage_.get_view();

@@ -26,6 +26,7 @@ class InlineCall final : public CallContext {
   void set_connection(const ServerConnection& connection) {
     peer = &connection.channel.address;
     identity = connection.key->name;
+    key_id = connection.key->id;
     small_message_limit_ = connection.channel.get_small_message_limit();
   }
   /// Applies to the following calls.
