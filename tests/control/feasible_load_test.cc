@@ -58,6 +58,22 @@ INSTANTIATE_TEST_SUITE_P(, BurstsAfterSpike, ::testing::Values(500ms, 250ms), []
 
 using FeasibleLoad = ControlTest;
 
+TEST_F(FeasibleLoad, LateCallsOfOneClientRefuseNoCallOfAnother) {
+  constexpr std::uint32_t kSlowRequestBytes = 64;
+  server = &simulation.add_server([](Endpoint& endpoint) {
+    endpoint.register_method(kSizedMethod, [&endpoint](ServerCall call) {
+      const Duration delay = call.request().size() == kSlowRequestBytes ? 60ms : 20ms;
+      respond_after(endpoint, delay, std::move(call));
+    });
+  });
+  add_open_loop_clients(1, 50, {kSlowRequestBytes, 32, {.timeout = 50ms}});
+  CallStream& stream = add_client();
+  stream.start_bursts(last_client->get_endpoint(), 200, 500ms);
+  simulation.run_for(4900ms);
+  EXPECT_GT(workload.streams.front().failure_count, 200U);
+  EXPECT_EQ(stream.ok_count, 2000U);
+}
+
 TEST_F(FeasibleLoad, OnlyTransferOfAServerSurvivesASlowStart) {
   start_server({}, {.ingress_bits_per_second = 4e6});
   CallStream& stream = add_client({4 << 20, 32, {.timeout = 5s}});

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -30,6 +31,15 @@ class AllocationFailureTest : public SimulationTest {
   const std::string payload = make_payload(kLargeBytes);
   const Buffer payload_buffer = Buffer::copy_from(as_bytes(payload));
 };
+
+TEST_F(AllocationFailureTest, ServerRefusesARequestThatItCannotStore) {
+  const TrackedCall& call = submit_call(kEcho, payload);
+  fail_large_allocations();
+  EXPECT_THAT(wait_for_completion(call), match_refusal(Status::kServerOverloaded, "could not allocate"));
+  max_allocation_bytes = SIZE_MAX;
+  EXPECT_THAT(run_call(kEcho, payload), HasResponse(payload));
+  EXPECT_EQ(execution_count, 1U);
+}
 
 TEST_F(AllocationFailureTest, ServerReportsAResponseThatItCannotCopy) {
   server->get_endpoint().register_method(kCustom,
@@ -95,6 +105,35 @@ TEST_F(AllocationFailureTest, BacklogIsRefusedIfNoSlabCanBeMapped) {
   ASSERT_EQ(setrlimit(RLIMIT_AS, &original_limit), 0);
   EXPECT_TRUE(calls[100].completions.at(0).is_ok());
   EXPECT_THAT(calls.back().completions, ElementsAre(match_refusal(Status::kResourceExhausted, "allocate")));
+}
+
+using KnownIssueOfAllocation = SimulationTest;
+
+// On a thread of a Server or Client, the exception ends the process.
+TEST_F(KnownIssueOfAllocation, ServerSurvivesAFailedSmallAllocation) {
+  Endpoint endpoint({.listen = "127.0.0.1:0", .credentials = key});
+  bool has_run = false;
+  endpoint.register_method(kEcho, [&](ServerCall call) {
+    call.respond(call.request());
+    has_run = true;
+    // The next allocation retains the answer.
+    failing_allocation_number = allocation_count + 1;
+  });
+  Endpoint caller({.credentials = key});
+  caller.open_session(endpoint.get_local_address())
+      .call(kEcho, as_bytes("a"), {.timeout = 60s}, [](const CallResult&) {});
+  bool has_thrown = false;
+  while (!has_run) {
+    caller.run_once(1ms);
+    try {
+      endpoint.run_once(1ms);
+    } catch (const std::bad_alloc&) {
+      has_thrown = true;
+    }
+  }
+  ASSERT_GE(allocation_count, std::exchange(failing_allocation_number, 0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_thrown) << "bad_alloc leaves the poll",
+                          "bad_alloc leaves the poll");
 }
 
 }  // namespace

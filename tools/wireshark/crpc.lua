@@ -28,7 +28,8 @@ local VALUE_NAMES = {
   notice_reason = enumerate_names(
     "1 incarnation draining connection_limit version key_not_accepted route_alive wrong_service needs_padding"),
   refusal_reason = enumerate_names([[1 unknown_method deadline_expired cancelled request_too_large
-    memory_limit deferred_call_limit draining key_retired overloaded handler_backlog transfer_backlog]]),
+    memory_limit deferred_call_limit draining key_retired overloaded handler_backlog transfer_backlog
+    allocation_failed]]),
   status = enumerate_names([[ok timeout cancelled queue_full server_overloaded server_draining unavailable
     unknown_method request_too_large response_too_large handler_error session_reset server_restarted closed
     authentication_failed incompatible_peer would_deadlock invalid_message outcome_unknown resource_exhausted

@@ -105,7 +105,8 @@ inline RefusalReason CallDispatcher::check_admission(const CallParameters& param
 bool CallDispatcher::admit_after_deferral(RegisteredMethod& target, const CallParameters& parameters) {
   return call_.continue_after_deferral() && !is_at_deferral_limit(parameters.method) &&
          (target.large_response_bytes == 0 || admission_.has_response_memory(get_connection(), target)) &&
-         target.admit_deferred_call(parameters.get_remaining_time(), admission_.get_time());
+         target.admit_deferred_call(get_connection().has_slow_deferral, parameters.get_remaining_time(),
+                                    admission_.get_time());
 }
 
 void CallDispatcher::refuse_call(std::uint64_t sequence, SequenceState& state, RefusalReason reason) {
@@ -178,6 +179,13 @@ SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame&
   RefusalReason reason = check_admission(frame.parameters, frame.request_bytes);
   const std::size_t message_bytes = std::size_t{frame.request_bytes} + frame.metadata_bytes;
   if (reason == RefusalReason::kNone) reason = admission_.check_push(get_connection(), message_bytes);
+  std::unique_ptr<Reassembly> request;
+  try {
+    if (reason == RefusalReason::kNone)
+      request = std::make_unique<Reassembly>(frame.request_bytes, frame.metadata_bytes);
+  } catch (const std::bad_alloc&) {
+    reason = RefusalReason::kAllocationFailed;
+  }
   if (reason != RefusalReason::kNone) {
     count_refusal(frame.parameters.method, reason);
     refuse_call(frame.sequence, state, reason);
@@ -185,7 +193,7 @@ SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame&
   }
   state = SequenceState::kAdmitted;
   SideEntry& entry = get_connection().side_table.create_entry(frame.sequence, memory_);
-  get_connection().side_table.start_request(entry, frame, memory_);
+  get_connection().side_table.start_request(entry, std::move(request), memory_);
   const TimePoint arrival_time = admission_.get_arrival_time();
   admission_.track_transfer(get_connection(), entry,
                             {arrival_time, arrival_time + frame.parameters.get_remaining_time()});
@@ -326,6 +334,11 @@ void CallDispatcher::send_deferred_replies(TimePoint now) {
     // Only the end of its connection frees the entry of a running call.
     if (ServerConnection* connection = connections_.find_connection(call->connection_id)) {
       CRPC_ASSERT(call->entry->running_call == call);
+      if (status == Status::kOk) {
+        connection->has_slow_deferral =
+            update_slowness(connection->has_slow_deferral, now - call->lifetime.arrival_time,
+                            call->deadline - call->lifetime.arrival_time, true);
+      }
       if (replies_.get_connection() != connection) replies_.begin_reply(*connection);
       status = outcomes_.record_reply(call->sequence, call->entry,
                                       reply != nullptr ? *reply : make_missing_reply(call->exception_message),

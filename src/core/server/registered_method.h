@@ -25,9 +25,9 @@ struct RegisteredMethod {
     if (payload_bytes <= kMaxSmallMessageBytes) return;
     large_response_bytes = std::max(large_response_bytes, payload_bytes);
   }
-  bool admit_deferred_call(Duration time_remaining, TimePoint now) {
+  bool admit_deferred_call(bool has_slow_deferral, Duration time_remaining, TimePoint now) {
     latest_time_remaining = time_remaining;
-    return !deferral_limiter.is_overloaded(now) ||
+    return !has_slow_deferral || !deferral_limiter.is_overloaded(now) ||
            deferral_limiter.admit_work(
                BacklogLimiter::compute_rate(static_cast<double>(deferred_call_count), time_remaining), now);
   }

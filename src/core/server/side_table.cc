@@ -65,9 +65,9 @@ void SideTable::clear_entry(SideEntry& entry, ServerMemory& memory) {
   entry.response = {};
 }
 
-void SideTable::start_request(SideEntry& entry, const PushFrame& frame, ServerMemory& memory) {
+void SideTable::start_request(SideEntry& entry, std::unique_ptr<Reassembly> request, ServerMemory& memory) {
   clear_entry(entry, memory);
-  entry.request = std::make_unique<Reassembly>(frame.request_bytes, frame.metadata_bytes);
+  entry.request = std::move(request);
   charge_entry(entry, entry.request->get_message().size() + kCallReserveBytes - sizeof(SideEntry), memory);
 }
 

@@ -78,7 +78,7 @@ class SideTable {
 
   // Each of these replaces what `entry` holds.
   void clear_entry(SideEntry& entry, ServerMemory& memory);
-  void start_request(SideEntry& entry, const PushFrame& frame, ServerMemory& memory);
+  void start_request(SideEntry& entry, std::unique_ptr<Reassembly> request, ServerMemory& memory);
   void start_run(SideEntry& entry, std::uint64_t group_number, ServerMemory& memory);
   void store_running_call(SideEntry& entry, DeferredCall& call, ServerMemory& memory);
   void store_answer(SideEntry& entry, AnswerKind kind, ByteView payload, ServerMemory& memory);
