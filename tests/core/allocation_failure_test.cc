@@ -53,6 +53,17 @@ TEST_F(AllocationFailureTest, ServerReportsAResponseThatItCannotCopy) {
   EXPECT_THAT(wait_for_completion(deferred_call), is_discarded);
 }
 
+TEST_F(AllocationFailureTest, ClientPullsAResponseOnceItCanStoreIt) {
+  const TrackedCall& call = start_deferred_call();
+  fail_large_allocations();
+  deferred_calls.front().respond(payload_buffer);
+  simulation.run_for(100ms);
+  EXPECT_THAT(call.completions, IsEmpty());
+  EXPECT_EQ(get_client_statistics().response_memory_bytes, 0U);
+  max_allocation_bytes = SIZE_MAX;
+  EXPECT_THAT(wait_for_completion(call), HasResponse(payload));
+}
+
 TEST_F(AllocationFailureTest, SubmissionIsRefusedAtEachOfItsAllocations) {
   Metadata metadata;
   metadata.set("key", "value");

@@ -40,7 +40,7 @@ DetachedCall& CallExchange::remove_unsent_call(Call& call) {
   release_slot(call);
   call.state = CallState::kDone;
   const ByteView metadata = get_block_metadata(call);
-  DetachedCall& removed_call = queues_.detach_request(std::move(call), nullptr, metadata);
+  DetachedCall& removed_call = queues_.detach_request(std::move(call), metadata);
   removed_call.state = CallState::kQueued;
   return removed_call;
 }
@@ -57,7 +57,7 @@ DetachedCall& CallExchange::detach_call(std::uint64_t sequence, bool keeps_reque
   CRPC_ASSERT(record.state == CallState::kRequested);
   record.state = CallState::kDetached;
   const ByteView metadata = get_block_metadata(record);
-  DetachedCall& call = keeps_request ? queues_.detach_request(std::move(record), nullptr, metadata)
+  DetachedCall& call = keeps_request ? queues_.detach_request(std::move(record), metadata)
                                      : queues_.detach_call(std::move(record));
   call.state = CallState::kRequested;
   call.sequence = sequence;

@@ -46,7 +46,7 @@ DetachedCall& CallQueues::make_detached_call(const NewCall& call) {
   }
 }
 
-DetachedCall& CallQueues::detach_request(Call&& call, const Buffer* /*storage*/, ByteView metadata) {
+DetachedCall& CallQueues::detach_request(Call&& call, ByteView metadata) {
   CRPC_ASSERT(call.request_bytes <= kMaxSmallMessageBytes);
   Message message{.metadata = Buffer::copy_from(metadata)};
   void* const block = slabs_.allocate_block(context_.pool, sizeof(DetachedCall) + call.request_bytes);

@@ -33,9 +33,8 @@ class CallQueues {
   DetachedCall& detach_call(Call&& call) {
     return *new (slabs_.allocate_block(context_.pool, sizeof(DetachedCall))) DetachedCall(std::move(call));
   }
-  /// Moves `call` to the heap with its request and `metadata`. `storage` holds exactly the request,
-  /// and may be null if that has at most kMaxSmallMessageBytes.
-  DetachedCall& detach_request(Call&& call, const Buffer* storage, ByteView metadata);
+  /// Moves `call` to the heap with `metadata` and its request, which has at most kMaxSmallMessageBytes.
+  DetachedCall& detach_request(Call&& call, ByteView metadata);
   void destroy_call(DetachedCall& call) {
     const std::size_t byte_count = sizeof(DetachedCall) + call.trailing_bytes;
     call.~DetachedCall();

@@ -1,6 +1,7 @@
 #include "core/client/transfer_set.h"
 
 #include <algorithm>
+#include <new>
 
 #include "core/client/delay_recorder.h"
 
@@ -81,15 +82,24 @@ void TransferSet::schedule_transfer(DetachedCall& call) {
 void TransferSet::allocate_responses(TimePoint now) {
   while (!pulls_awaiting_memory_.empty()) {
     DetachedCall& call = pulls_awaiting_memory_.front();
-    if (!response_memory_.try_charge_bytes(call.transfer->response_bytes)) {
+    if (!try_allocate_response(*call.transfer)) {
       allocation_retry_time_ = now + kAllocationRetryInterval;
       return;
     }
-    call.transfer->response.emplace(call.transfer->response_bytes, 0);
     schedule_transfer(call);
   }
   response_memory_.cancel_wait();
   allocation_retry_time_ = TimePoint::max();
+}
+
+bool TransferSet::try_allocate_response(Transfer& transfer) {
+  if (!response_memory_.try_charge_bytes(transfer.response_bytes)) return false;
+  try {
+    transfer.response.emplace(transfer.response_bytes, 0);
+  } catch (const std::bad_alloc&) {
+    response_memory_.refund_bytes(transfer.response_bytes);
+  }
+  return transfer.response.has_value();
 }
 
 void TransferSet::free_response(Transfer& transfer) {

@@ -81,6 +81,8 @@ class TransferSet {
  private:
   void start_transfer(DetachedCall& call, const RangeScheduler& scheduler);
   void schedule_transfer(DetachedCall& call);
+  /// Returns false if the connection's share has no room, or the allocation fails.
+  bool try_allocate_response(Transfer& transfer);
   void free_response(Transfer& transfer);
   /// Sets the credits of `call` to those that its outstanding bytes and its allowance need.
   void update_credits(DetachedCall& call);
