@@ -12,6 +12,8 @@ namespace {
 
 /// The close call only narrows the unknown range, so a dead server must not delay the result for long.
 constexpr Duration kMaxCloseTimeout = std::chrono::seconds(1);
+/// Lets a call report its timeout before it is cancelled.
+constexpr Duration kCancellationDelay = std::chrono::milliseconds(1);
 /// Probes per StreamOptions::timeout and per StreamLimits::idle_timeout.
 constexpr int kProbesPerTimeout = 4;
 
@@ -50,7 +52,7 @@ Task<StreamWriter> StreamSender::open_stream(std::shared_ptr<StreamSender> self)
   if (has_endpoint)
     self->stream_id_ = draw_random<std::uint64_t>(EventLoop::get_current().get_context().entropy);
   const StreamChunk request{StreamCallKind::kOpen, 0, self->name_};
-  const CallResult result = co_await self->start_call(request, self->timeout_, kNoStopToken);
+  const CallResult result = co_await self->run_timed_call(request, self->timeout_);
   if (const StreamReply* reply = self->parse_reply(result)) {
     self->window_.set_start_position(reply->applied_position);
     const Duration idle_timeout =
@@ -161,6 +163,17 @@ CallAwaitable StreamSender::start_call(const StreamChunk& chunk, Duration timeou
   return session_.call(method_, chunk.bytes, options, stop_token);
 }
 
+// If the application's session is a retrying one, it would await the resolution beyond `timeout`.
+Task<CallResult> StreamSender::run_timed_call(const StreamChunk& request, Duration timeout) const {
+  std::stop_source stop_source;
+  const std::stop_token stop_token = stop_source.get_token();
+  spawn_task(request_stop_after(
+      session_, std::min(timeout, Duration::max() - kCancellationDelay) + kCancellationDelay, stop_source));
+  CallResult result = co_await start_call(request, timeout, stop_token);
+  stop_source.request_stop();
+  co_return result;
+}
+
 Task<> StreamSender::send_chunk(std::shared_ptr<StreamSender> self, StreamChunk chunk) {
   const std::stop_token stop_token = self->stop_source_.get_token();
   std::unique_lock lock(self->mutex_);
@@ -208,13 +221,8 @@ Task<> StreamSender::send_probe(std::shared_ptr<StreamSender> self) {
 
 Task<> StreamSender::send_close(std::shared_ptr<StreamSender> self) {
   const StreamChunk request{StreamCallKind::kClose};
-  const Duration timeout = std::min(self->timeout_, kMaxCloseTimeout);
-  // If the application's session is a retrying one, it would await the resolution beyond `timeout`.
-  std::stop_source stop_source;
-  const std::stop_token stop_token = stop_source.get_token();
-  spawn_task(request_stop_after(self->session_, timeout, stop_source));
-  const CallResult result = co_await self->start_call(request, timeout, stop_token);
-  stop_source.request_stop();
+  const CallResult result =
+      co_await self->run_timed_call(request, std::min(self->timeout_, kMaxCloseTimeout));
   std::unique_lock lock(self->mutex_);
   if (const StreamReply* reply = self->parse_reply(result)) self->apply_reply(*reply, result.response());
   self->break_stream(Status::kSessionReset,

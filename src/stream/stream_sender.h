@@ -43,6 +43,8 @@ class StreamSender : public std::enable_shared_from_this<StreamSender> {
 
   CallAwaitable start_call(const StreamChunk& chunk, Duration timeout,
                            const std::stop_token& stop_token) const;
+  /// Ends soon after `timeout` on any session.
+  Task<CallResult> run_timed_call(const StreamChunk& request, Duration timeout) const;
   static Task<> send_chunk(std::shared_ptr<StreamSender> self, StreamChunk chunk);
   static Task<> send_probe(std::shared_ptr<StreamSender> self);
   static Task<> send_close(std::shared_ptr<StreamSender> self);

@@ -99,7 +99,7 @@ TEST_F(CreditTest, CallOfLostConnectionCompletesBeforeItsCreditsAreReused) {
   });
   wait_until([&] { return get_client_statistics().shared_credits_in_use == 2; });
 
-  client->set_credentials(Credentials({new_key, key}));
+  client->set_credentials(new_key);  // Retires the connection.
   const TrackedCall& successor = submit_call(kEcho, make_payload(1 << 20), {.timeout = 60s});
   // After each pause, both connections have work in the same poll.
   while (!credits_at_completion) {

@@ -121,11 +121,13 @@ TEST_F(ProgressTest, UploadOutlastsKeyRotation) {
   const TrackedCall& call = submit_call(kDefer, request, {.timeout = 10s});
   simulation.run_for(100ms);
   const ClusterKey new_key{{std::byte{1}}};
-  server->set_credentials(new_key);
+  server->set_credentials(Credentials({new_key, key}));
   client->set_credentials(new_key);
   simulation.run_for(1s);
   ASSERT_THAT(deferred_calls, IsEmpty());
   wait_until([&] { return !deferred_calls.empty(); });
+  server->set_credentials(new_key);
+  simulation.run_for(1s);
   EXPECT_TRUE(as_text(deferred_calls[0].request()) == request);
   deferred_calls[0].respond(as_bytes("a"));
   EXPECT_THAT(wait_for_completion(call), HasResponse("a"));

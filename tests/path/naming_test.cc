@@ -68,7 +68,8 @@ TEST_F(HostNameTest, SessionWithoutAConnectionFollowsItsRecordToo) {
   open_host_session();
   connect_session();
   const ClusterKey new_key = ClusterKey::generate();
-  for (testing::Node* node : {&first, &second, client}) node->set_credentials(Credentials({new_key, key}));
+  for (testing::Node* node : {&first, &second}) node->set_credentials(Credentials({new_key, key}));
+  client->set_credentials(new_key);  // Closes the connection.
   wait_until([this] { return get_client_statistics().client_connections == 0; });
   simulation.run_for(16s);
   set_record(second);

@@ -1,6 +1,7 @@
 #include <cstring>
 
 #include "core/simulation_fixture.h"
+#include "crypto/key_ring.h"
 
 namespace crpc::test {
 namespace {
@@ -29,6 +30,46 @@ TEST_F(ManyKeysTest, ClientOfAServerWithOneKeyPerClientReconnectsAtOnce) {
     }
   }
   EXPECT_GE(get_server_statistics().resets_sent, 40U);
+}
+
+TEST_F(ManyKeysTest, ClientWithOneKeyPerServiceConnectsWithItsLastKey) {
+  const std::vector<ClusterKey> keys = make_keys(100);
+  start_nodes({.credentials = keys.back()}, {.credentials = Credentials(keys)});
+  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 50ms}), HasResponse("a"));
+}
+
+TEST_F(ManyKeysTest, NextCallContinuesTheSearchForAKey) {
+  simulation.set_default_link({.latency = 5ms});
+  const std::vector<ClusterKey> keys = make_keys(12);
+  start_nodes({.credentials = keys.back(), .tuning = {.idle_timeout = 1s}},
+              {.credentials = Credentials(keys)});
+  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 95ms}), match_refusal(Status::kTimeout, "rejected 9 so far"));
+  simulation.run_for(2s);
+  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 95ms}), HasResponse("a"));
+  simulation.run_for(2s);
+  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 50ms}), HasResponse("a"));
+}
+
+TEST_F(ManyKeysTest, RotationOfALaterKeyDelaysNoCall) {
+  simulation.set_default_link({.latency = 5ms});
+  const std::vector<ClusterKey> keys = make_keys(9);
+  const ClusterKey& old_key = keys[7];
+  const ClusterKey& new_key = keys[8];
+  const auto make_client_keys = [&](std::vector<ClusterKey> own_keys) {
+    own_keys.insert(own_keys.begin(), keys.begin(), keys.begin() + 7);
+    return Credentials(own_keys);
+  };
+  start_nodes({.credentials = old_key}, {.credentials = make_client_keys({old_key})});
+  ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  for (const std::vector<ClusterKey>& step : {std::vector{old_key, new_key}, {new_key, old_key}, {new_key}}) {
+    server->set_credentials(Credentials(step));
+    client->set_credentials(make_client_keys(step));
+    for (int count = 0; count < 30; ++count)
+      ASSERT_THAT(run_call(kEcho, "a", {.timeout = 15ms}), HasResponse("a"));
+    const std::vector<ConnectionInfo> connections = client->get_endpoint().list_connections();
+    ASSERT_EQ(connections.size(), 1U);
+    EXPECT_EQ(connections[0].key_id, detail::KeyRing(step.front()).get_key_ids().front());
+  }
 }
 
 }  // namespace

@@ -63,6 +63,79 @@ TEST_F(RotationTest, ClientThatMissesRetirementIsRefusedAfterGracePeriod) {
   EXPECT_EQ(execution_count, 0U);
 }
 
+TEST_F(RotationTest, RestoredKeyWorksOnItsEarlierConnections) {
+  start_nodes();
+  connect_session();
+  simulation.run_for(300ms);
+  server->set_credentials(new_key);
+  server->set_credentials(Credentials({key, new_key}));
+  simulation.run_for(501ms);
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+}
+
+TEST_F(RotationTest, RequestThatIsIncompleteAfterTheGracePeriodIsRefused) {
+  start_nodes();
+  connect_session();
+  const TrackedCall& call = submit_call(kEcho, make_payload(4'000'000), {.timeout = 10s});
+  wait_until([&] { return get_server_statistics().datagrams_received > 20; });
+  client->pause();
+  server->set_credentials(new_key);
+  simulation.run_for(501ms);
+  client->resume();
+  EXPECT_THAT(wait_for_completion(call), match_refusal(Status::kAuthenticationFailed, "retired"));
+  EXPECT_EQ(execution_count, 0U);
+}
+
+TEST_F(RotationTest, CallsDoNotWaitForTheConnectionWithTheNewKey) {
+  simulation.set_default_link({.latency = 5ms});
+  start_nodes({.credentials = Credentials({key, new_key})});
+  connect_session();
+  client->set_credentials(Credentials({new_key, key}));
+  for (int count = 0; count < 100; ++count) {
+    submit_call(kEcho, "a", {.timeout = 15ms});
+    simulation.run_for(1ms);
+  }
+  for (std::size_t index = 1; index < calls.size(); ++index)
+    ASSERT_THAT(wait_for_completion(calls[index]), HasResponse("a"));
+  EXPECT_EQ(get_client_statistics().handshakes_completed, 2U);
+  EXPECT_EQ(get_client_statistics().client_connections, 1U);
+}
+
+TEST_F(RotationTest, OldKeyIsLeftAlthoughTheHandshakeWithTheNewOneFails) {
+  start_nodes({.credentials = Credentials({key, new_key})});
+  connect_session();
+  drop_datagrams(DatagramType::kHello);
+  client->set_credentials(Credentials({new_key, key}));
+  simulation.run_for(2s);
+  EXPECT_EQ(get_server_statistics().server_connections, 0U);
+  drop_filter = {};
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+}
+
+TEST_F(RotationTest, RotationsAtMaxConnectionsOfSeveralThreadsFailNoCall) {
+  constexpr std::uint32_t kConnectionCount = 40;
+  start_nodes({.credentials = Credentials({key, new_key}),
+               .limits = {.max_connections = kConnectionCount / 2},
+               .thread_count = 2});
+  std::vector<Session> sessions;
+  for (std::uint32_t index = 0; index < kConnectionCount; ++index) {
+    session = sessions.emplace_back(client->open_session(*server, {.connection_index = index}));
+    connect_session();
+  }
+  simulation.set_default_link({.latency = 200us, .faults = {.loss = 0.05}});
+  for (int round = 0; round < 20; ++round) {
+    client->set_credentials(round % 2 == 0 ? Credentials({new_key, key}) : Credentials({key, new_key}));
+    for (std::size_t index = 0; index < 4 * kConnectionCount; ++index) {
+      session = sessions[index % kConnectionCount];
+      submit_call(kEcho, "a");
+      simulation.run_for(25us);
+    }
+    simulation.run_for(500ms);
+  }
+  for (std::size_t index = kConnectionCount; index < calls.size(); ++index)
+    ASSERT_THAT(wait_for_completion(calls[index]), HasResponse("a"));
+}
+
 TEST_F(RotationTest, ClientTriesLaterKeysAndKeysAddedDuringHandshake) {
   start_nodes({.credentials = new_key, .thread_count = 2});
   const TrackedCall& call = submit_call(kEcho, "a");

@@ -108,6 +108,16 @@ TEST_F(StreamTest, ResolutionTimeoutOfTheSessionDoesNotDelayTheEnd) {
   EXPECT_EQ(writer.get_progress().status, Status::kTimeout);
 }
 
+TEST_F(StreamTest, ResolutionTimeoutOfTheSessionDoesNotDelayAFailedOpening) {
+  testing::Node& server = add_server();
+  on_open = [&](ServerCall&) { simulation.partition_nodes(client, server); };
+  const Session session = make_retrying_session(client.open_session(server), {.resolution_timeout = 10s});
+  const TimePoint start_time = simulation.get_time();
+  EXPECT_EQ(sync_wait(open_stream(session, kStream, {.timeout = 1s})).get_progress().status,
+            Status::kTimeout);
+  EXPECT_LE(simulation.get_time() - start_time, 1010ms);
+}
+
 TEST_F(StreamTest, MessagesOfAnySizeArriveInOrderUnderLoss) {
   simulation.set_default_link({.faults = {.loss = 0.05, .duplicate = 0.02, .reorder = 0.1}});
   const StreamWriter writer = open_writer(add_server(), {.window_bytes = 1 << 20});

@@ -58,7 +58,7 @@ ClientConnection::ClientConnection(std::uint64_t id, CoreContext& context, CallQ
       context_(context),
       queues_(queues),
       peer_(peer),
-      handshake_(context, peer.routes.get_route(), id, std::exchange(peer.eviction_count, 0)) {
+      handshake_(context, peer.routes.get_route(), id, std::exchange(peer.eviction_count, 0), peer.key_id) {
   if (is_parallel_) {
     peer_.parallel_connections.push_back(this);
   } else {
@@ -109,6 +109,7 @@ void ClientConnection::handle_notice(const Notice& notice, const Address& source
     return;
   }
   const std::optional<CallError> error = handshake_.handle_notice(notice);
+  if (state_ == State::kConnecting) peer_.key_id = handshake_.get_key_id();
   if (state_ == State::kConnecting && error) {
     // Behind a load balancer or a name, another server may be ready for the calls.
     if (!is_parallel_ && (notice.reason != NoticeReason::kDraining || !report_route_failure(true, now)))
@@ -312,7 +313,8 @@ TimePoint ClientConnection::get_keepalive_time() const {
 
 bool ClientConnection::needs_validation(TimePoint now) const {
   return (!is_validated(now) || now >= get_keepalive_time()) &&
-         link_->recovery.get_probe_time() == TimePoint::max() && (has_queued_calls() || get_call_count() > 0);
+         link_->recovery.get_probe_time() == TimePoint::max() &&
+         (has_queued_calls() || get_call_count() > 0 || is_successor());
 }
 
 // While the server may be gone, calls stay in their queues, and a session is not pinned to it.

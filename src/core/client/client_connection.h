@@ -52,6 +52,14 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// Peer::connection.
   bool verify_parallel_server(std::uint64_t incarnation);
 
+  /// A successor is a parallel connection that replaces Peer::connection once it can transmit calls.
+  bool is_successor() const { return predecessor_id_ != 0; }
+  /// Makes this new parallel connection a successor.
+  void start_succession() { predecessor_id_ = peer_.connection->id_; }
+  /// Once this successor is validated or has failed, retires its predecessor and returns it. Otherwise
+  /// returns null.
+  ClientConnection* finish_succession(TimePoint now);
+
   Handshake& get_handshake() { return handshake_; }
   bool is_awaiting_answer() const { return state_ == State::kConnecting && !handshake_.has_held_welcome(); }
   /// The server of the handshake is another service. If `fails_calls`, the queued calls get that error.
@@ -268,6 +276,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   std::optional<Link> link_;
   Handshake handshake_;
   Address welcome_source_;
+  /// Of the connection that this successor replaces, or zero.
+  std::uint64_t predecessor_id_ = 0;
   /// Only a retiring connection has one.
   std::optional<Preemption> preemption_;
   TimePoint preemption_check_time_;

@@ -10,6 +10,9 @@ namespace {
 constexpr std::size_t kMaxImbalanceCalls = 2;
 /// The HELLO may wait behind the calls of the saturated thread.
 constexpr Duration kParallelHelloTimeout = std::chrono::milliseconds(100);
+/// After this much silence a successor gives up, and an ordinary handshake, which can change the route,
+/// follows.
+constexpr Duration kSuccessorHelloTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -19,7 +22,9 @@ ClientConnection* ClientConnection::find_least_loaded(const Peer& peer) {
                               ? best_connection->get_call_count()
                               : SIZE_MAX;
   for (ClientConnection* connection : peer.parallel_connections) {
-    if (connection->get_call_count() >= min_count || !connection->can_take_call()) continue;
+    if (connection->get_call_count() >= min_count || !connection->can_take_call() ||
+        connection->is_successor())
+      continue;
     best_connection = connection;
     min_count = connection->get_call_count();
   }
@@ -38,12 +43,32 @@ void ClientConnection::record_saturation(TimePoint now) {
                                    peer_.parallel_connections.size() + 1 < link_->thread_count;
 }
 
-// It sends one HELLO, because the next report of saturation causes another attempt.
+// Unless it is a successor, it sends one HELLO, because the next report of saturation causes another attempt.
 void ClientConnection::run_parallel_handshake(TimePoint receive_horizon, TimePoint now) {
   if (receive_horizon < handshake_.get_hello_time()) return;
-  if (handshake_.has_unanswered_hello() || is_orphaned()) return set_state(State::kClosed);
-  handshake_.send_hello(HelloPurpose::kConnect, peer_.verifier.get_service_name(), nullptr,
-                        kParallelHelloTimeout, now);
+  const Duration silence_duration = handshake_.get_silence_duration();
+  const bool is_timed_out =
+      is_successor() ? silence_duration >= kSuccessorHelloTimeout : handshake_.has_unanswered_hello();
+  if (is_timed_out || is_orphaned()) return set_state(State::kClosed);
+  handshake_.send_hello(HelloPurpose::kConnect, peer_.verifier.get_service_name(),
+                        is_successor() ? peer_.connection->get_channel() : nullptr,
+                        is_successor() ? compute_min_backoff(silence_duration, now) : kParallelHelloTimeout,
+                        now);
+}
+
+ClientConnection* ClientConnection::finish_succession(TimePoint now) {
+  if (state_ == State::kConnecting || (state_ == State::kEstablished && !is_validated(now))) return nullptr;
+  ClientConnection* const predecessor = peer_.connection;
+  const std::uint64_t predecessor_id = std::exchange(predecessor_id_, 0);
+  if (predecessor == nullptr || predecessor->id_ != predecessor_id) return nullptr;
+  const bool takes_over = state_ == State::kEstablished && !is_orphaned();
+  predecessor->start_retirement();
+  if (takes_over) {
+    is_parallel_ = false;
+    std::erase(peer_.parallel_connections, this);
+    peer_.connection = this;
+  }
+  return predecessor;
 }
 
 bool ClientConnection::verify_parallel_server(std::uint64_t incarnation) {
@@ -59,8 +84,9 @@ bool ClientConnection::is_orphaned() const {
 
 TimePoint ClientConnection::get_parallel_check_time() const {
   if (is_orphaned()) return TimePoint{};
-  return peer_.parallel_connections.back() == this ? peer_.connection_count.get_decrease_time()
-                                                   : TimePoint::max();
+  return peer_.parallel_connections.back() == this && !is_successor()
+             ? peer_.connection_count.get_decrease_time()
+             : TimePoint::max();
 }
 
 void ClientConnection::check_parallel_retirement(TimePoint now) {

@@ -148,6 +148,10 @@ void ConnectionPool::request_preemption(const Peer& peer, TimePoint now) {
 
 void ConnectionPool::update_connection(ClientConnection& connection, TimePoint now) {
   if (&connection == receiving_connection_) receiving_connection_ = nullptr;
+  if (connection.is_successor()) [[unlikely]] {
+    if (ClientConnection* predecessor = connection.finish_succession(now))
+      scheduler_.schedule_connection(*predecessor, now);
+  }
   scheduler_.schedule_connection(connection, now);
   Peer& peer = connection.get_peer();
   if (connection.take_parallel_request() && peer.connection != nullptr) [[unlikely]]
@@ -441,12 +445,28 @@ void ConnectionPool::send_bulk_batch(ClientConnection& connection) {
 }
 
 void ConnectionPool::handle_key_change(TimePoint now) {
+  const KeyRing& key_ring = context_.key_ring;
+  for (auto& [name, peer] : peers_) peer.key_id = kInsecureKeyId;
+  const auto has_later_key = [&](const ClientConnection* connection) {
+    return connection != nullptr && connection->get_channel() != nullptr &&
+           connection->get_channel()->key_id != key_ring.get_key_ids().front();
+  };
   connections_.visit_objects([&](ClientConnection& connection) {
-    const Channel* channel = connection.get_channel();
-    if (channel == nullptr || channel->key_id == context_.key_ring.get_key_ids().front()) return;
+    if (!has_later_key(&connection)) return connection.get_handshake().restart_key_search();
+    // Calls use this connection until its successor is ready, so that none waits for the handshake.
+    if (connection.get_peer().connection == &connection && key_ring.has_key(connection.get_channel()->key_id))
+      return;
     connection.start_retirement();
     update_connection(connection, now);
   });
+  for (auto& [name, peer] : peers_) {
+    if (!has_later_key(peer.connection) ||
+        std::ranges::any_of(peer.parallel_connections, &ClientConnection::is_successor))
+      continue;
+    ClientConnection& successor = connections_.create_object(context_, queues_, peer);
+    successor.start_succession();
+    update_connection(successor, now);
+  }
 }
 
 void ConnectionPool::close_connections(const CallError& error, TimePoint now) {

@@ -55,7 +55,7 @@ class ConnectionPool {
   /// Sends the untransmitted calls of `peer` to `address`; see RouteSelector::apply_redirect. Not for use
   /// inside a callback.
   void apply_redirect(Peer& peer, const Address& address, const AttemptStart& attempt_start, TimePoint now);
-  /// Retires the connections that do not use the first key of the ring.
+  /// Replaces the connections that do not use the first key of the ring.
   void handle_key_change(TimePoint now);
   /// Closes every connection and fails every call.
   void close_connections(const CallError& error, TimePoint now);

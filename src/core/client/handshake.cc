@@ -43,11 +43,12 @@ void send_route_probes(CoreContext& context, std::span<const RouteProbe> probes,
 }
 
 Handshake::Handshake(CoreContext& context, Route route, std::uint64_t connection_id,
-                     std::uint32_t eviction_count)
+                     std::uint32_t eviction_count, KeyId key_id)
     : context_(context),
       route_(std::move(route)),
       id_{connection_id, draw_random<Nonce>(context.entropy)},
-      min_backoff_exponent_(std::min(eviction_count, kMaxEvictionExponent)) {
+      min_backoff_exponent_(std::min(eviction_count, kMaxEvictionExponent)),
+      key_id_(key_id) {
   if (eviction_count == 0) return;
   // Without a random delay and longer intervals, HELLOs would keep evicting each other's connections.
   const Duration max_delay = kFirstHelloInterval * (1 << min_backoff_exponent_);
@@ -56,7 +57,7 @@ Handshake::Handshake(CoreContext& context, Route route, std::uint64_t connection
 
 void Handshake::send_hello(HelloPurpose purpose, std::string_view service_name, const Channel* predecessor,
                            Duration min_backoff, TimePoint now) {
-  Hello hello = make_next_hello(purpose);
+  Hello hello = make_hello(context_, id_, get_key_id(), route_.address, purpose);
   if (predecessor != nullptr) {
     hello.predecessor_id = predecessor->peer_connection_id;
     hello.predecessor_thread_index = predecessor->thread_index;
@@ -74,19 +75,36 @@ void Handshake::send_hello(HelloPurpose purpose, std::string_view service_name, 
 }
 
 void Handshake::ask_incarnation() {
-  context_.send_control(route_.get_local_address(), route_.address,
-                        make_next_hello(HelloPurpose::kAskIncarnation));
+  context_.send_control(
+      route_.get_local_address(), route_.address,
+      make_hello(context_, id_, get_key_id(), route_.address, HelloPurpose::kAskIncarnation));
 }
 
 KeyId Handshake::get_key_id() const {
-  const std::span<const KeyId> key_ids = context_.key_ring.get_key_ids();
-  return key_ids[key_index_ % key_ids.size()];
+  return context_.key_ring.has_key(key_id_) ? key_id_ : context_.key_ring.get_key_ids().front();
 }
 
-Hello Handshake::make_next_hello(HelloPurpose purpose) {
-  // During a rotation the server may accept only a later key of the ring.
-  if (std::exchange(is_key_rejected_, false)) ++key_index_;
-  return make_hello(context_, id_, get_key_id(), route_.address, purpose);
+void Handshake::reset_backoff() {
+  hello_time_ = last_hello_time_;
+  silence_duration_ = {};
+  unanswered_count_ = 0;
+}
+
+// The ring may hold the keys of other services, or one that the server gets later in a rotation.
+void Handshake::handle_key_rejection(const Notice& notice) {
+  // Another id is that of an earlier HELLO, or was corrupted on the way, which the server cannot detect.
+  if (static_cast<KeyId>(notice.value >> 32) != get_key_id()) return;
+  const std::span<const KeyId> key_ids = context_.key_ring.get_key_ids();
+  const auto next_key = std::ranges::find(key_ids, get_key_id()) + 1;
+  key_id_ = next_key != key_ids.end() ? *next_key : key_ids.front();
+  if (++rejected_key_count_ < key_ids.size()) return reset_backoff();
+  if (context_.key_ring.has_key(kInsecureKeyId)) {
+    authentication_hint_ = "the server requires a cluster key, but this endpoint is insecure";
+  } else if ((notice.value & 1) != 0) {
+    authentication_hint_ = "the server is insecure, but this endpoint requires a cluster key";
+  } else {
+    authentication_hint_ = "the server accepts none of this endpoint's cluster keys";
+  }
 }
 
 template <class Answer>
@@ -106,22 +124,10 @@ template bool Handshake::verify_answer(const Notice& answer, const Address& sour
 std::optional<CallError> Handshake::handle_notice(const Notice& notice) {
   switch (notice.reason) {
     case NoticeReason::kKeyNotAccepted:
-      // The server cannot verify such a HELLO, so its key id may have been corrupted on the way.
-      if (!context_.key_ring.has_key(static_cast<KeyId>(notice.value >> 32))) return std::nullopt;
-      is_key_rejected_ = true;
-      if (context_.key_ring.has_key(kInsecureKeyId)) {
-        authentication_hint_ = "the server requires a cluster key, but this endpoint is insecure";
-      } else if ((notice.value & 1) != 0) {
-        authentication_hint_ = "the server is insecure, but this endpoint requires a cluster key";
-      } else {
-        authentication_hint_ = "the server accepts none of this endpoint's cluster keys";
-      }
+      handle_key_rejection(notice);
       return std::nullopt;
     case NoticeReason::kNeedsPadding:
-      if (std::exchange(is_hello_padded_, true)) return std::nullopt;
-      hello_time_ = last_hello_time_;
-      silence_duration_ = {};
-      unanswered_count_ = 0;
+      if (!std::exchange(is_hello_padded_, true)) reset_backoff();
       return std::nullopt;
     case NoticeReason::kDraining:
       return kServerIsDraining;
@@ -182,6 +188,13 @@ CallError Handshake::explain_timeout(std::uint64_t timeout_us) const {
          timeout_us}};
   }
   if (authentication_hint_ != nullptr) return {Status::kAuthenticationFailed, {authentication_hint_}};
+  if (rejected_key_count_ > 0) {
+    return {
+        Status::kTimeout,
+        {"the handshake did not find a cluster key that the server accepts within the timeout of {value} us; "
+         "the server has rejected {limit} so far",
+         timeout_us, rejected_key_count_}};
+  }
   if (has_answer_from_other_server_) {
     return {Status::kTimeout,
             {"the server did not complete the handshake within the timeout of {value} us; a server that does "

@@ -37,8 +37,9 @@ struct ReceivedWelcome {
 /// One attempt to connect: its nonce, HELLO retransmission and choice of key.
 class Handshake {
  public:
-  /// `eviction_count` is Peer::eviction_count.
-  Handshake(CoreContext& context, Route route, std::uint64_t connection_id, std::uint32_t eviction_count);
+  /// `eviction_count` and `key_id` are those of the Peer.
+  Handshake(CoreContext& context, Route route, std::uint64_t connection_id, std::uint32_t eviction_count,
+            KeyId key_id);
 
   TimePoint get_hello_time() const { return held_welcome_ ? TimePoint::max() : hello_time_; }
   /// Returns the sum of the intervals after all HELLOs so far.
@@ -53,6 +54,12 @@ class Handshake {
   void send_hello(HelloPurpose purpose, std::string_view service_name, const Channel* predecessor,
                   Duration min_backoff, TimePoint now);
   KeyId get_key_id() const;
+  /// Makes the next HELLO use the first key of the ring.
+  void restart_key_search() {
+    key_id_ = kInsecureKeyId;
+    rejected_key_count_ = 0;
+    authentication_hint_ = nullptr;
+  }
   /// Asks which incarnation listens on the route.
   void ask_incarnation();
 
@@ -85,15 +92,18 @@ class Handshake {
   CallError explain_timeout(std::uint64_t timeout_us) const;
 
  private:
-  Hello make_next_hello(HelloPurpose purpose);
+  /// The server has answered, so the next HELLO is due now and the backoff starts again.
+  void reset_backoff();
+  void handle_key_rejection(const Notice& notice);
 
   CoreContext& context_;
   Route route_;
   HandshakeId id_;
   std::uint32_t min_backoff_exponent_;
   std::uint32_t unanswered_count_ = 0;
-  std::size_t key_index_ = 0;
-  bool is_key_rejected_ = false;
+  /// See Peer::key_id.
+  KeyId key_id_;
+  std::size_t rejected_key_count_ = 0;
   bool is_hello_padded_ = false;
   bool has_answer_from_other_server_ = false;
   /// From an unauthenticated notice, so it only explains a timeout and never causes a failure.

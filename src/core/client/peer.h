@@ -12,6 +12,7 @@
 #include "core/recovery/answer_delay.h"
 #include "crpc/detail/session_backend.h"
 #include "crpc/peer_statistics.h"
+#include "crypto/connection_keys.h"
 
 namespace crpc::detail {
 
@@ -160,6 +161,8 @@ struct Peer {
   std::vector<ClientConnection*> connections;
   /// Consecutive connections that the server dropped before their first ack. The next handshake takes it.
   std::uint32_t eviction_count = 0;
+  /// The key that the next handshake tries first, or one that is not in the ring for the first of the ring.
+  KeyId key_id = kInsecureKeyId;
   AnswerDelay answer_delay;
   /// Of the server of the latest connection. It is set before any call is queued.
   std::shared_ptr<PeerStatistics> statistics;

@@ -235,10 +235,15 @@ void CallDispatcher::handle_frame(const PushFrame& frame) {
   }
 }
 
-// The call was admitted with its first fragment, so a drain or a retired key does not refuse it now.
+// The call was admitted with its first fragment, so a drain does not refuse it now. An expired key does,
+// because the client chooses when the last fragment arrives.
 void CallDispatcher::execute_transfer(SideEntry& entry, const CallParameters& parameters) {
   RegisteredMethod* target = find_target(parameters.method);
   if (target == nullptr) return refuse_transfer(entry, RefusalReason::kUnknownMethod);
+  if (admission_.get_time() >= get_connection().key_expiry_time) {
+    count_refusal(parameters.method, RefusalReason::kKeyRetired);
+    return refuse_transfer(entry, RefusalReason::kKeyRetired);
+  }
   const bool is_expired = admission_.is_call_late(*target, parameters.get_remaining_time());
   if (is_expired || is_at_deferral_limit(parameters.method)) {
     const RefusalReason reason =

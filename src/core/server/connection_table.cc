@@ -128,6 +128,13 @@ void ConnectionTable::admit_connection(const ReceivedHello& received, TimePoint 
     ++replaced_count_;
   }
   const std::size_t max_count = max_connections_ + replaced_count_;
+  if (group_ && count_confirmed_connections() >= max_count) {
+    // The predecessor has closed, or another connection has taken the last entry since the assignment.
+    ReceivedHello forwarded = received;
+    forwarded.hello.predecessor_id = 0;
+    const std::size_t index = group_->assign_socket(forwarded.hello, now);
+    if (!group_->get_load(index).is_full) return group_->get_inbox(index).add_hello(forwarded, now);
+  }
   if (count_confirmed_connections() >= max_count || !connections_.has_unused_ids())
     return send_notice(received, NoticeReason::kConnectionLimit, context_.options.limits.max_connections);
   if (unconfirmed_count_ >= max_unconfirmed_connections_ || connections_.size() >= max_count)
@@ -262,8 +269,12 @@ void ConnectionTable::assign_identity(ServerConnection& connection) {
 
 void ConnectionTable::retire_removed_keys(TimePoint now) {
   connections_.visit_objects([&](ServerConnection& connection) {
-    if (context_.key_ring.has_key(connection.channel.key_id)) return assign_identity(connection);
-    connection.key_expiry_time = std::min(connection.key_expiry_time, now + kRetiredKeyGracePeriod);
+    if (context_.key_ring.has_key(connection.channel.key_id)) {
+      connection.key_expiry_time = TimePoint::max();
+      assign_identity(connection);
+    } else {
+      connection.key_expiry_time = std::min(connection.key_expiry_time, now + kRetiredKeyGracePeriod);
+    }
   });
 }
 

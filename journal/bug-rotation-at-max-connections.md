@@ -1,0 +1,13 @@
+# A rotation at `max_connections` failed calls on a server with several threads
+
+**Found by** a model tester. With 200 connections and 100 per thread, a few calls per 25 rotations failed with `server_overloaded`.
+
+**Cause.** An idle connection closed before its successor's HELLO, so another connection could take its entry. The limit is divided among
+the sockets, and a full one refused the HELLO although another had room.
+
+**Fix.** The old connection now [stays until its successor is ready](bug-rotation-stalls-calls.md), so it keeps the entry. A full socket
+passes a HELLO on to one with room, which also covers clients of earlier releases.
+
+**Cost.** A HELLO may pass through a further socket's inbox.
+
+**Test.** `RotationTest.RotationsAtMaxConnectionsOfSeveralThreadsFailNoCall`.
