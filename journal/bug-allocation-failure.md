@@ -20,11 +20,14 @@
 | A submission's record, request, metadata or extras | `resource_exhausted`, `not_executed`; nothing has changed. |
 | A region of slabs | New calls are refused, and calls in progress use the heap. Letting the backlog use the heap would have left nothing for them. |
 
+With only that, a ledger under limits from 270 to 600 MiB still aborted in 2 of the 5 runs in which it could start: its buffers took the last free page, and the next
+small allocation failed. New buffers therefore leave 16 MiB free, which a trial mapping checks once per 4 MiB.
+
 **Still open.** The small allocations of a call in progress, such as a retained answer or the growth of a container, have no outcome. If one fails, the
 process aborts, which reports no false execution. Giving each of them an outcome needs a rollback in most of the protocol's state changes. A reserve
 that a `new_handler` releases would cover them together, but that handler belongs to the application, and another thread can take the released memory first.
 
 **Cost.** Above 256 MiB of cached blocks and tails, further large buffers are not recycled.
 
-**Tests.** `AllocationFailureTest`, `LargeBlockPoolTest.AllocatesAtMostTheIdleLimitBeyondWhatIsUsed` and `AllocatesTheExactSizeIfTheClassDoesNotFit`.
+**Tests.** `AllocationFailureTest`, `AddressSpaceTest`, `LargeBlockPoolTest.AllocatesAtMostTheIdleLimitBeyondWhatIsUsed` and `AllocatesTheExactSizeIfTheClassDoesNotFit`.
 `KnownIssueOfAllocation.ServerSurvivesAFailedSmallAllocation` shows the rest.

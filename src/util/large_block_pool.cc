@@ -1,5 +1,7 @@
 #include "util/large_block_pool.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <bit>
 #include <new>
@@ -16,6 +18,15 @@ constexpr std::size_t kFirstClassBytes = std::size_t{64} << 10;
 constexpr std::size_t kLastClassBytes = std::size_t{64} << 20;
 /// Each class is this much larger than a power of 4, to leave room for the caller's header.
 constexpr std::size_t kHeaderBytes = 64;
+/// New blocks must leave this much memory to the small allocations of calls in progress, which cannot fail.
+/// It is checked once per kMaxUncheckedBytes.
+constexpr std::size_t kHeadroomBytes = std::size_t{16} << 20;
+constexpr std::size_t kMaxUncheckedBytes = kHeadroomBytes / 4;
+
+bool can_map_bytes(std::size_t byte_count) {
+  void* const mapping = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  return mapping != MAP_FAILED && munmap(mapping, byte_count) == 0;
+}
 
 bool is_recycled(std::size_t size) {
   return BlockPool::kIsCaching && size >= kMinRecycledBytes && size <= kLastClassBytes + kHeaderBytes;
@@ -39,6 +50,15 @@ void LargeBlockPool::free_cached_blocks() {
   }
 }
 
+LargeBlockPool::Prefix* LargeBlockPool::create_block(std::size_t size, std::size_t class_bytes) {
+  if ((unchecked_bytes_ += size) >= kMaxUncheckedBytes) {
+    if (!can_map_bytes(size + kHeadroomBytes)) return nullptr;
+    unchecked_bytes_ = 0;
+  }
+  void* const storage = ::operator new(sizeof(Prefix) + size, std::nothrow);
+  return storage != nullptr ? new (storage) Prefix{nullptr, class_bytes} : nullptr;
+}
+
 LargeBlockPool::Prefix* LargeBlockPool::allocate_in_class(std::size_t size) {
   const std::size_t class_index = get_class_index(size);
   const std::size_t class_bytes = kHeaderBytes + (kFirstClassBytes << (2 * class_index));
@@ -51,8 +71,7 @@ LargeBlockPool::Prefix* LargeBlockPool::allocate_in_class(std::size_t size) {
   if (idle_bytes_ + class_bytes - size > max_idle_bytes_) return nullptr;
   idle_bytes_ += class_bytes - size;
   lock.unlock();
-  if (void* storage = ::operator new(sizeof(Prefix) + class_bytes, std::nothrow))
-    return new (storage) Prefix{nullptr, class_bytes};
+  if (Prefix* prefix = create_block(class_bytes, class_bytes)) return prefix;
   lock.lock();
   idle_bytes_ -= class_bytes - size;
   return nullptr;
@@ -61,12 +80,10 @@ LargeBlockPool::Prefix* LargeBlockPool::allocate_in_class(std::size_t size) {
 void* LargeBlockPool::allocate_block(std::size_t size) {
   if (!is_recycled(size)) return ::operator new(size);
   if (Prefix* prefix = allocate_in_class(size)) return prefix + 1;
-  void* storage = ::operator new(sizeof(Prefix) + size, std::nothrow);
-  if (storage == nullptr) {
-    free_cached_blocks();
-    storage = ::operator new(sizeof(Prefix) + size);
-  }
-  return new (storage) Prefix{nullptr, 0} + 1;
+  if (Prefix* prefix = create_block(size, 0)) return prefix + 1;
+  free_cached_blocks();
+  if (Prefix* prefix = create_block(size, 0)) return prefix + 1;
+  throw std::bad_alloc();
 }
 
 void LargeBlockPool::free_block(void* block, std::size_t size) noexcept {

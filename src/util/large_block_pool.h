@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstddef>
 #include <mutex>
 
@@ -38,10 +39,14 @@ class LargeBlockPool {
     std::size_t class_bytes;
   };
 
+  /// Returns null if the memory is nearly exhausted.
+  Prefix* create_block(std::size_t size, std::size_t class_bytes);
   /// Returns null if the class of `size` does not fit.
   Prefix* allocate_in_class(std::size_t size);
 
   std::size_t max_idle_bytes_;
+  /// Allocated since the headroom was last found free.
+  std::atomic<std::size_t> unchecked_bytes_ = 0;
   std::mutex mutex_;
   std::size_t idle_bytes_ = 0;
   std::array<Prefix*, 6> free_lists_{};

@@ -1,13 +1,9 @@
 #include <gtest/gtest-spi.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
-#include <fstream>
-
+#include "core/address_space_limit.h"
 #include "core/allocation_hooks.h"
 #include "core/simulation_fixture.h"
 #include "util/large_block_pool.h"
-#include "util/slab_pool.h"
 
 namespace crpc::test {
 namespace {
@@ -99,21 +95,12 @@ TEST_F(AllocationFailureTest, SubmissionIsRefusedAtEachOfItsAllocations) {
 }
 
 TEST_F(AllocationFailureTest, BacklogIsRefusedIfNoSlabCanBeMapped) {
-#if defined(__SANITIZE_THREAD__) || CRPC_HAS_FEATURE(thread_sanitizer)
-  GTEST_SKIP() << "ThreadSanitizer needs an unlimited address space";
-#endif
-  if (!detail::BlockPool::kIsCaching) GTEST_SKIP() << "slabs are not used under AddressSanitizer";
+  if (!AddressSpaceLimit::kIsSupported) GTEST_SKIP() << "sanitizers need an unlimited address space";
   server->pause();
-  rlimit original_limit{};
-  ASSERT_EQ(getrlimit(RLIMIT_AS, &original_limit), 0);
-  std::size_t page_count = 0;
-  std::ifstream("/proc/self/statm") >> page_count;
-  const rlimit limit{page_count * getpagesize() + (std::size_t{32} << 20), original_limit.rlim_max};
-  ASSERT_EQ(setrlimit(RLIMIT_AS, &limit), 0);
+  const AddressSpaceLimit limit(std::size_t{32} << 20);
   for (int count = 0; count < 4000; ++count) submit_call(kEcho, std::string_view(payload).substr(0, 512));
   server->resume();
   simulation.run_for(1s);
-  ASSERT_EQ(setrlimit(RLIMIT_AS, &original_limit), 0);
   EXPECT_TRUE(calls[100].completions.at(0).is_ok());
   EXPECT_THAT(calls.back().completions, ElementsAre(match_refusal(Status::kResourceExhausted, "allocate")));
 }
