@@ -14,11 +14,13 @@ class ParallelConnectionsTest : public SimulationTest {
       endpoint.register_method(kCustom, [this, node](ServerCall call) {
         std::size_t index = 0;
         while (&(*node)->get_endpoint(index) != Endpoint::get_current()) ++index;
-        (*node)->consume_cpu_time(handler_time, index);
+        (*node)->consume_cpu_time(call.request().size() == kBlockingRequestBytes ? 8s : handler_time, index);
         EXPECT_TRUE(executed_requests.emplace(as_text(call.request())).second) << "a handler ran twice";
         last_server = *node;
         call.respond(call.request());
       });
+      endpoint.register_method(kDefer,
+                               [this](ServerCall call) { deferred_calls.push_back(std::move(call)); });
     };
     return *(*node =
                  &simulation.add_server(register_method, {.credentials = key, .thread_count = thread_count}));
@@ -63,6 +65,9 @@ class ParallelConnectionsTest : public SimulationTest {
     return success_count;
   }
 
+  /// The handler of a request of this size, which only the first connection takes, blocks its thread.
+  static constexpr std::size_t kBlockingRequestBytes = 5000;
+
   Duration handler_time = 100us;
   bool is_looping = false;
   std::size_t call_count = 0;
@@ -84,6 +89,32 @@ TEST_F(ParallelConnectionsTest, OneSessionUsesEveryThreadWithinItsSlots) {
     EXPECT_EQ(get_client_statistics().slots_in_use, std::min<std::size_t>(depth, slot_count));
     stop_closed_loop();
   }
+}
+
+TEST_F(ParallelConnectionsTest, BlockedFirstConnectionHoldsUpNoOtherAndIsReplaced) {
+  connect_client(8, {.slot_count = 1024});
+  start_closed_loop(64);
+  simulation.run_for(200ms);
+  ASSERT_EQ(get_client_statistics().client_connections, 8U);
+  // These keep the parallel connections open, and their polls answered.
+  for (int index = 0; index < 20; ++index) {
+    session.call(kDefer, ByteView{}, {.timeout = 20s}, [](const CallResult&) {});
+    simulation.run_for(1ms);
+  }
+  session.call(kCustom, Buffer(kBlockingRequestBytes), {.timeout = 20s}, [](const CallResult&) {});
+  simulation.run_for(50ms);
+
+  const auto large_call_status = std::make_shared<std::optional<Status>>();
+  session.call(kCustom, Buffer(4000), {.timeout = 1s},
+               [large_call_status](const CallResult& result) { *large_call_status = result.status; });
+  simulation.run_for(50ms);
+  EXPECT_GT(count_successes(100ms), 100ms / handler_time) << "a large request holds up the small calls";
+  const std::uint64_t handshake_count = get_client_statistics().handshakes_completed;
+  simulation.run_for(1s);
+  EXPECT_EQ(*large_call_status, Status::kOk);
+  EXPECT_GT(get_client_statistics().handshakes_completed, handshake_count);
+  EXPECT_GT(count_successes(100ms), 100ms / handler_time);
+  stop_closed_loop();
 }
 
 TEST_F(ParallelConnectionsTest, ConnectionsFollowTheLoadWithoutOscillating) {

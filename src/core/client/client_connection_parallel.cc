@@ -31,9 +31,11 @@ ClientConnection* ClientConnection::find_least_loaded(const Peer& peer) {
   return best_connection;
 }
 
-// Large requests stay on one connection, which orders them by priority and finishes one after another.
+// Large requests stay on one connection, which orders them by priority and finishes one after another. While
+// that is silent, as when a handler blocks its socket, they must not hold up the calls behind them.
 bool ClientConnection::is_due_for_queued_call() const {
-  if (!peer_.large_ready_sessions.empty()) return !is_parallel_;
+  if (!peer_.large_ready_sessions.empty())
+    return !is_parallel_ || (!is_orphaned() && peer_.connection->is_silent());
   const std::size_t min_count = find_least_loaded(peer_)->get_call_count();
   return get_call_count() <= min_count + min_count / 4 + kMaxImbalanceCalls;
 }

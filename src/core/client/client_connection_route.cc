@@ -85,7 +85,10 @@ bool ClientConnection::detect_route_change() {
 
 void ClientConnection::report_route_progress() {
   if (peer_.routes.get_route() != handshake_.get_route()) return;
-  peer_.routes.record_progress();
+  // Only a completed search shows a silent connection that its thread is stuck, and lets it retire.
+  const ClientConnection* const first = peer_.connection;
+  if (first == nullptr || first == this || !first->link_ || !first->is_silent())
+    peer_.routes.record_progress();
   context_.path_errors.record_delivery(link_->channel.address);
 }
 
