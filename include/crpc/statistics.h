@@ -104,6 +104,7 @@ struct KeyStatistics {
   X(datagrams_unauthenticated, counter, "Datagrams dropped because of a wrong tag or an unknown key")     \
   X(datagrams_stale, counter, "Datagrams dropped as duplicates or because their connection is unknown")   \
   X(kernel_receive_drops, counter, "Receive buffer overflows reported by the kernel")                     \
+  X(forwarding_drops, counter, "Datagrams dropped because too many waited for another socket")            \
   X(send_errors, counter, "Datagrams that the kernel refused to send")                                    \
   X(gso_fallbacks, counter, "Times that segmentation offload was turned off for a path")                  \
   X(mtu_searches, counter, "Path MTU searches that outgoing connections started")                         \

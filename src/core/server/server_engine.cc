@@ -56,6 +56,7 @@ std::size_t ServerEngine::forward_run(const ReceivedBatch& batch, std::size_t of
 
 std::vector<SocketInbox::StoredBatch> ServerEngine::take_forwarded_datagrams(TimePoint now) {
   SocketInbox::Contents contents = get_inbox().take_contents();
+  context_.statistics.forwarding_drops += contents.drop_count;
   for (const ReceivedHello& hello : contents.hellos) connections_.accept_forwarded_hello(hello, now);
   return std::move(contents.batches);
 }

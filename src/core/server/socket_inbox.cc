@@ -13,7 +13,10 @@ constexpr std::size_t kMaxQueuedBatchBytes = std::size_t{1} << 20;
 
 void SocketInbox::add_hello(const ReceivedHello& hello, TimePoint now) {
   std::unique_lock lock(mutex_);
-  if (contents_.hellos.size() == kMaxQueuedHellos) return;
+  if (contents_.hellos.size() == kMaxQueuedHellos) {
+    ++contents_.drop_count;
+    return;
+  }
   contents_.hellos.push_back(hello);
   announce_contents(lock, now);
 }
@@ -22,7 +25,10 @@ void SocketInbox::add_batch(const ReceivedBatch& batch, TimePoint now) {
   StoredBatch copy{batch, {batch.bytes.begin(), batch.bytes.end()}};
   copy.batch.bytes = {};
   std::unique_lock lock(mutex_);
-  if (batch_bytes_ >= kMaxQueuedBatchBytes) return;
+  if (batch_bytes_ >= kMaxQueuedBatchBytes) {
+    contents_.drop_count += (batch.bytes.size() + batch.segment_size - 1) / batch.segment_size;
+    return;
+  }
   batch_bytes_ += sizeof(copy) + copy.bytes.size();
   contents_.batches.push_back(std::move(copy));
   announce_contents(lock, now);

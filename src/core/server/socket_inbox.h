@@ -29,6 +29,8 @@ class alignas(64) SocketInbox {
   struct Contents {
     std::vector<ReceivedHello> hellos;
     std::vector<StoredBatch> batches;
+    /// The datagrams that found the inbox full.
+    std::uint64_t drop_count = 0;
   };
 
   /// Call it before any socket is polled. `wake_socket` may outlive its socket.
