@@ -261,7 +261,7 @@ TEST(ProbeTest, FirstProbeOnALossyPathCopiesCallsThatWaitedForALongBatchDelay) {
     LinkMeterPort link;
     FlowPair flows(link, 1);
     LossRecovery recovery(20us, flows, statistics);
-    recovery.record_missing_reply();
+    recovery.record_reply(2, 0, TimePoint{});
     EXPECT_TRUE(recovery.record_probe(TimePoint(1s)));
     recovery.record_packet(detail::TrafficClass::kSmall, 0, TimePoint(1s));
     recovery.handle_ack({.largest_acked = 1, .ack_mask = 1, .batch_delay_us = batch_delay_us}, TimePoint(1s),

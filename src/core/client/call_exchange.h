@@ -125,6 +125,11 @@ class CallExchange {
   }
   /// Writes copies of the oldest unanswered requests and queries. The probe's ack settles the originals.
   void write_probe_frames(PacketBuilder& builder);
+  /// Writes copies of the unanswered requests among the latest `call_count`.
+  void write_request_copies(PacketBuilder& builder, std::size_t call_count) {
+    const std::uint64_t end = calls_.window.get_end();
+    write_requests(builder, {end - std::min<std::uint64_t>(end, call_count), end}, Transmission::kProbe);
+  }
   /// Returns when a frame other than a new request must leave.
   TimePoint get_flush_time() const {
     if (!lost_requests_.empty()) return TimePoint{};

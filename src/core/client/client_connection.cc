@@ -171,9 +171,8 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   PacketWindow& packets = link_->channel.received_packets;
   const bool is_reordered = header.packet_number < packets.get_highest();
   const bool has_gap = header.packet_number > packets.get_highest() + 1;
-  if (is_reordered) link_->recovery.record_reordering();
+  link_->recovery.record_reply(header.packet_number, packets.get_highest(), arrival_time);
   if (has_gap) {
-    link_->recovery.record_missing_reply();
     link_->exchange.record_missing_reply();
     link_->mtu.record_missing_reply(now);
   }

@@ -14,6 +14,8 @@ constexpr int kMaxCollectionScore = 16;
 constexpr std::size_t kMinBulkBatchBytes = 44000;
 /// Below this, a second batch costs more than its overlap saves (journal/client-runtime.md).
 constexpr std::size_t kMinSplitBytes = 6000;
+/// On a shorter path, the second exchange for redundant requests costs more time than retransmissions do.
+constexpr Duration kMinRedundancyRtt = 3 * kMinCollectionDuration;
 constexpr std::size_t kMaxUnsentBytes = std::size_t{256} << 10;
 
 }  // namespace
@@ -118,6 +120,7 @@ void SendScheduler::send_small_batch(bool is_validated, TimePoint now) {
   const bool has_new_calls =
       exchange_.get_unsent_count() > 0 && is_validated && now >= get_backoff_end_time();
   const std::uint64_t first_packet_number = channel_.next_packet_number;
+  const std::size_t unsent_count = exchange_.get_unsent_count();
   Duration timeout{};
   if (has_new_calls) {
     const Call& call = exchange_.get_requests().find_oldest_unsent_call();
@@ -133,6 +136,30 @@ void SendScheduler::send_small_batch(bool is_validated, TimePoint now) {
   if (now >= last_batch_time_ + batch_delay_) truncated_batch_count_ = 0;
   truncated_batch_count_ = exchange_.get_unsent_count() > 0 ? truncated_batch_count_ + 1 : 0;
   last_batch_time_ = now;
+  redundancy_.record_batch(
+      unsent_count - exchange_.get_unsent_count(),
+      std::max<std::size_t>(channel_.next_packet_number - first_packet_number,
+                            builder.get_batch_answer_bytes() / channel_.get_reply_datagram_bytes()));
+  if (has_new_calls && exchange_.get_unsent_count() == 0) send_redundant_requests(now);
+}
+
+// While the round trip is under twice its base, the burst occupies the link and both hosts for less time than
+// they are idle afterwards, so the copies do not delay the next burst.
+void SendScheduler::send_redundant_requests(TimePoint now) {
+  const std::size_t copy_count =
+      redundancy_.end_burst(exchange_.get_call_count(), recovery_.get_round_trip_loss_rate());
+  if (copy_count == 0) [[likely]]
+    return;
+  const RttEstimator& rtt = recovery_.get_rtt();
+  const std::size_t window_bytes = get_small_pacer().get_free_window();
+  if (window_bytes == 0 || flows_[TrafficClass::kSmall].is_congested() || batch_delay_ > Duration::zero() ||
+      client_batch_delay_ > Duration::zero() || rtt.get_base_rtt() < kMinRedundancyRtt ||
+      rtt.get_smoothed_rtt() > 2 * rtt.get_base_rtt())
+    return;
+  // A separate GSO batch, because a queue may drop one whole.
+  PacketBuilder builder = make_builder(TrafficClass::kSmall, window_bytes, now);
+  exchange_.write_request_copies(builder, copy_count);
+  builder.send_frames();
 }
 
 // Back-to-back batches would queue ahead of small calls, in the socket of either host.
@@ -180,6 +207,7 @@ void SendScheduler::send_bulk_batch(std::size_t max_pull_bytes, TimePoint now) {
 
 // The class of a queued call is not known yet. Beside a transfer it is taken to be another one.
 void SendScheduler::detect_idle_flows() {
+  redundancy_.record_call_count(exchange_.get_call_count());
   const std::size_t transfer_count = exchange_.get_transfers().count_calls();
   if (exchange_.get_call_count() == transfer_count && (transfer_count > 0 || peer_.queued_count == 0))
     flows_[TrafficClass::kSmall].record_idle_state();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/client/burst_redundancy.h"
 #include "core/client/call_exchange.h"
 #include "core/path/mtu_discovery.h"
 
@@ -62,6 +63,8 @@ class SendScheduler {
   bool is_batch_complete() const;
   std::size_t compute_batch_call_limit() const;
   void send_small_batch(bool is_validated, TimePoint now);
+  /// Sends the last requests of a burst a second time, if the path is lossy and has capacity to spare.
+  void send_redundant_requests(TimePoint now);
   PacketBuilder begin_batch(TrafficClass traffic_class, std::size_t window_bytes, TimePoint now);
   /// As begin_batch, but sends no MTU probe first.
   PacketBuilder make_builder(TrafficClass traffic_class, std::size_t window_bytes, TimePoint now);
@@ -85,6 +88,7 @@ class SendScheduler {
   int collection_score_ = 0;
   /// A busy server or client thread lets no bulk batch leave before this time.
   TimePoint next_bulk_time_;
+  BurstRedundancy redundancy_;
 };
 
 }  // namespace crpc::detail

@@ -40,6 +40,8 @@ class CongestionController {
   double get_path_loss_rate() const {
     return losses_.has_full_sample() && !is_incast() ? losses_.get_mean_rate() : 0;
   }
+  /// True if the flow is cwnd-limited, or shares its link with the senders of an incast.
+  bool is_congested() const { return limited_rounds_ > 0 || is_incast(); }
   Pacer& get_pacer() { return pacer_; }
   const Pacer& get_pacer() const { return pacer_; }
   const SendLimits& get_limits() const { return pacer_.limits; }

@@ -71,16 +71,26 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, Time
   const std::uint64_t advance = acked - largest_acked_;
   std::uint64_t new_bits = ack.ack_mask & ~(advance < 64 ? ack_mask_ << advance : 0);
   ack_mask_ = advance == 0 ? ack_mask_ | new_bits : std::uint64_t{ack.ack_mask};
-  if (advance < 64 && (new_bits >> advance) != 0) record_reordering();
+  const auto new_count = static_cast<std::uint64_t>(std::popcount(new_bits));
+  std::uint64_t late_count = 0;
   for (; new_bits != 0; new_bits &= new_bits - 1) {
     const auto distance = static_cast<std::uint64_t>(std::countr_zero(new_bits));
     if (first_packet_number_ + distance <= acked) mark_received(get_packet(acked - distance));
+    if (distance < advance) continue;
+    ++late_count;
+    const Duration lag = request_gaps_.record_late_packet(acked - distance, arrival_time);
+    // A lost reply may have acked the packet much earlier.
+    if (!is_reply_after_gap_) record_reordering(lag);
   }
   if (advance == 0) return;
 
+  request_gaps_.record_packets(advance);
+  if (const std::uint64_t missing_count = advance - (new_count - late_count); missing_count > 0)
+    request_gaps_.record_gap(largest_acked_ + 1, missing_count, arrival_time, rtt_.get_smoothed_rtt());
+
   for (std::uint64_t number = std::max(largest_acked_ + 1, first_packet_number_); number <= acked; ++number) {
     SentPacket& packet = get_packet(number);
-    packet.loss_time = arrival_time + reorder_window_;
+    packet.loss_time = arrival_time + std::min(reorder_window_, rtt_.get_smoothed_rtt());
     UnsampledPackets& unsampled = unsampled_[static_cast<std::size_t>(packet.traffic_class)];
     unsampled = {unsampled.byte_count + packet.cost_bytes, packet.send_time};
   }
@@ -134,9 +144,20 @@ void LossRecovery::apply_sample() {
   pending_sample_.reset();
 }
 
-void LossRecovery::record_reordering() {
-  const Duration rtt = rtt_.get_smoothed_rtt();
-  reorder_window_ = std::clamp(2 * reorder_window_, rtt / 4, rtt);
+void LossRecovery::record_reply(std::uint64_t number, std::uint64_t highest_number, TimePoint arrival_time) {
+  is_reply_after_gap_ = number > highest_number + 1;
+  if (number < highest_number) return record_reordering(reply_gaps_.record_late_packet(number, arrival_time));
+  reply_gaps_.record_packets(number - highest_number);
+  if (!is_reply_after_gap_) return;
+  has_loss_since_probe_ = true;
+  reply_gaps_.record_gap(highest_number + 1, number - highest_number - 1, arrival_time,
+                         rtt_.get_smoothed_rtt());
+}
+
+// Every loss waits for the window, so it exceeds the measured lag only by a margin for its variation.
+void LossRecovery::record_reordering(Duration lag) {
+  lag = std::min(lag, rtt_.get_smoothed_rtt());
+  reorder_window_ = std::max(reorder_window_, lag + lag / 2 + kTimerGranularity);
 }
 
 void LossRecovery::retire_packet(const PacketVerdict& verdict) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/congestion/flow_pair.h"
+#include "core/recovery/gap_tracker.h"
 #include "core/recovery/rtt_estimator.h"
 #include "crpc/statistics.h"
 #include "util/ring_queue.h"
@@ -58,10 +59,9 @@ class LossRecovery {
     return ack.largest_acked < first_packet_number_ + packets_.size();
   }
   void handle_ack(const AckHeader& ack, TimePoint arrival_time, TimePoint now);
-  /// Widens the time that a packet may lag behind a later one before it counts as lost.
-  void record_reordering();
-  /// The server's packet numbers have a gap.
-  void record_missing_reply() { has_loss_since_probe_ = true; }
+  /// The server's packet `number` has arrived. `highest_number` is the highest one before it. Precedes the
+  /// handle_ack of that packet.
+  void record_reply(std::uint64_t number, std::uint64_t highest_number, TimePoint arrival_time);
   /// True if `reset` was caused by a packet of this path that the server has not acked.
   bool is_reset_current(const Reset& reset) const;
 
@@ -119,6 +119,10 @@ class LossRecovery {
   /// The next probe, if one is due, leaves no earlier than `time`.
   void postpone_probe(TimePoint time) { probe_time_ = std::max(probe_time_, time); }
   void set_max_probe_timeout(Duration timeout) { max_probe_timeout_ = timeout; }
+  /// Returns the sum of both directions' loss rates over about the last thousand packets.
+  double get_round_trip_loss_rate() const {
+    return request_gaps_.get_loss_rate() + reply_gaps_.get_loss_rate();
+  }
   const RttEstimator& get_rtt() const { return rtt_; }
 
  private:
@@ -153,6 +157,8 @@ class LossRecovery {
   void record_rtt_sample(const SentPacket& packet, const AckHeader& ack, TimePoint arrival_time,
                          TimePoint now);
   void apply_sample();
+  /// A packet has arrived `lag` after a later one. Widens the reordering window to cover that.
+  void record_reordering(Duration lag);
   Duration get_probe_interval() const { return std::min(get_probe_timeout(), get_max_probe_interval()); }
   void retire_packet(const PacketVerdict& verdict);
   void retire_bulk_run(std::size_t packet_count);
@@ -162,6 +168,8 @@ class LossRecovery {
   FlowPair& flows_;
   bool has_loss_since_probe_ = false;
   bool has_had_loss_ = false;
+  /// Of the latest record_reply.
+  bool is_reply_after_gap_ = false;
   /// By TrafficClass.
   std::array<Duration, 2> batch_delays_{};
   TrafficClass acked_class_ = TrafficClass::kSmall;
@@ -179,6 +187,9 @@ class LossRecovery {
   /// Waits for settle_packets, so that the controller also sees the losses that its ack reveals.
   std::optional<AckSample> pending_sample_;
 
+  GapTracker request_gaps_;
+  GapTracker reply_gaps_;
+  /// How long a packet may lag behind a later one before it counts as lost. At most one round trip applies.
   Duration reorder_window_{};
   /// By TrafficClass.
   std::array<Duration, 2> max_waits_{Duration::max(), Duration::max()};

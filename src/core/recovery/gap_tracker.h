@@ -1,0 +1,61 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "crpc/types.h"
+#include "util/ring_queue.h"
+
+namespace crpc::detail {
+
+/// Measures the reordering and the loss rate of one direction of a path from the gaps in its packet numbers.
+class GapTracker {
+ public:
+  /// The highest packet number has grown by `packet_count`.
+  void record_packets(std::uint64_t packet_count) {
+    packet_count_ += packet_count;
+    if (packet_count_ < kMaxSampleCount) return;
+    packet_count_ /= 2;
+    missing_count_ /= 2;
+  }
+
+  /// A packet that arrived at `now` has overtaken `missing_count` of the packets from `first_number` on.
+  /// Gaps older than `max_lag` are discarded.
+  void record_gap(std::uint64_t first_number, std::uint64_t missing_count, TimePoint now, Duration max_lag) {
+    missing_count_ += missing_count;
+    while (!gaps_.empty() && (gaps_.size() >= kMaxGapCount || now - gaps_.front().time > max_lag))
+      gaps_.pop_front();
+    gaps_.push_back({first_number, now});
+  }
+
+  /// Returns how long ago packet `number` was first overtaken, or Duration::max() if its gap was discarded.
+  Duration record_late_packet(std::uint64_t number, TimePoint now) {
+    if (missing_count_ > 0) --missing_count_;
+    for (std::size_t index = gaps_.size(); index > 0; --index) {
+      if (gaps_[index - 1].first_number <= number) return now - gaps_[index - 1].time;
+    }
+    return Duration::max();
+  }
+
+  double get_loss_rate() const {
+    return static_cast<double>(missing_count_) /
+           static_cast<double>(std::max(packet_count_, kMinSampleCount));
+  }
+
+ private:
+  /// A loss rate of 1% needs about a thousand samples.
+  static constexpr std::uint64_t kMinSampleCount = 256;
+  static constexpr std::uint64_t kMaxSampleCount = 2048;
+  static constexpr std::size_t kMaxGapCount = 64;
+
+  struct Gap {
+    std::uint64_t first_number;
+    TimePoint time;
+  };
+
+  RingQueue<Gap> gaps_;
+  std::uint64_t packet_count_ = 0;
+  std::uint64_t missing_count_ = 0;
+};
+
+}  // namespace crpc::detail
