@@ -1,7 +1,7 @@
 # Journal
 
-One file per design decision: the problem, every option that was tried with its measurements, and the wrong guesses. An
-entry describes the code of its time; [docs/](../README.md#documentation) describes the current product.
+One file per design decision: the problem, every option that was tried with its measurements, and the wrong guesses. Each
+bug has a file `bug-*.md`: who found it, how it showed, its cause, and its fix and test or what was tried. An entry describes the code of its time; [docs/](../README.md#documentation) describes the current product.
 
 Entries from before [protocol 2](protocol-2.md) use older terms: a *train* is a GSO batch, an *echo* of a packet is its ack,
 a *life* is an incarnation, and the *hint* is the batch delay.

@@ -40,7 +40,7 @@ inline constexpr Status kLastStatus = Status::kRedirected;
 /// What the client knows about the handler, independently of Status.
 enum class Execution : std::uint8_t {
   kExecuted = 0,     ///< The handler ran once and answered.
-  kNotExecuted = 1,  ///< The handler did not run and never will. The call is safe to issue again.
+  kNotExecuted = 1,  ///< The handler refused it, or did not run and never will. It is safe to issue again.
   kUnknown = 2,      ///< The call may have taken effect or may still do so, at most once.
 };
 

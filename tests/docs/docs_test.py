@@ -100,6 +100,13 @@ class DocsTest(unittest.TestCase):
         names = list_row_names(read_section("operations.md", "The connection dump")) - {"limited_by"}
         self.assertEqual(names, list_enumerator_names("src/api/connection_info.cc"))
 
+    def test_readme_lists_exactly_the_known_issue_tests(self) -> None:
+        sources = "".join(read_file(path) for path in (ROOT / "tests").rglob("*.cc"))
+        test_names = set(re.findall(r"^TEST\w*\(KnownIssue\w*,\s+(\w+)\)", sources, re.MULTILINE))
+        section = read_file("README.md").split("\n## Known issues\n")[1].split("\n## ")[0]
+        last_cells = " ".join(re.findall(r"([^|]*)\|$", section, re.MULTILINE))
+        self.assertEqual(set(re.findall(r"`(\w+)`", last_cells)), test_names)
+
     def test_every_c_function_that_returns_an_error_is_nodiscard(self) -> None:
         declarations = re.findall(r"^(\w+ )?crpc_error\* (\w+)\(", read_file("include/crpc/crpc_c.h"), re.M)
         self.assertIn(("CRPC_NODISCARD ", "crpc_session_call"), declarations)
