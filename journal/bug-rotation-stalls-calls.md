@@ -9,7 +9,11 @@ search for a key, the handshake and the first ack.
 **Fix.** The successor starts as a parallel connection, so it goes to the same server process, and replaces the old connection after its
 first ack. If it fails, or gets no answer for 1 s, the old connection retires as before. So does one whose key the client has dropped.
 
+That alone left about as many failures, because the calls then queued behind the initial congestion window. The successor therefore also
+inherits the congestion state of the small calls, and asks for the same sequence window in its first datagram. Transfers start from the initial window.
+
 **Cost.** Idle connections reconnect at once, where they used to close. A client uses the old key for two more round trips.
 
-**Tests.** `RotationTest.CallsDoNotWaitForTheConnectionWithTheNewKey`, `RotationTest.OldKeyIsLeftAlthoughTheHandshakeWithTheNewOneFails`
+**Tests.** `RotationTest.CallsDoNotWaitForTheConnectionWithTheNewKey`, `RotationTest.ConnectionWithTheNewKeyKeepsTheWindows`,
+`RotationTest.OldKeyIsLeftAlthoughTheHandshakeWithTheNewOneFails`
 and `ManyKeysTest.RotationOfALaterKeyDelaysNoCall`.

@@ -67,9 +67,12 @@ TEST_F(RotationTest, RestoredKeyWorksOnItsEarlierConnections) {
   start_nodes();
   connect_session();
   simulation.run_for(300ms);
+  drop_datagrams(DatagramType::kServerData);
   server->set_credentials(new_key);
+  simulation.run_for(100ms);
   server->set_credentials(Credentials({key, new_key}));
   simulation.run_for(501ms);
+  drop_filter = {};
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }
 
@@ -101,6 +104,25 @@ TEST_F(RotationTest, CallsDoNotWaitForTheConnectionWithTheNewKey) {
   EXPECT_EQ(get_client_statistics().client_connections, 1U);
 }
 
+TEST_F(RotationTest, ConnectionWithTheNewKeyKeepsTheWindows) {
+  simulation.set_default_link({.latency = 5ms});
+  start_nodes({.credentials = Credentials({key, new_key})}, {}, {.slot_count = 1024});
+  const std::string request = make_payload(400);
+  const auto submit_load = [&](Duration timeout) {
+    for (int count = 0; count < 10'000; ++count) {
+      submit_call(kEcho, request, {.timeout = timeout});
+      simulation.run_for(50us);
+    }
+  };
+  submit_load(10s);
+  submit_load(20ms);
+  client->set_credentials(Credentials({new_key, key}));
+  submit_load(20ms);
+  for (std::size_t index = 0; index < calls.size(); ++index)
+    ASSERT_EQ(wait_for_completion(calls[index]).status, Status::kOk) << "call " << index;
+  EXPECT_EQ(get_client_statistics().handshakes_completed, 2U);
+}
+
 TEST_F(RotationTest, OldKeyIsLeftAlthoughTheHandshakeWithTheNewOneFails) {
   start_nodes({.credentials = Credentials({key, new_key})});
   connect_session();
@@ -122,13 +144,13 @@ TEST_F(RotationTest, RotationsAtMaxConnectionsOfSeveralThreadsFailNoCall) {
     session = sessions.emplace_back(client->open_session(*server, {.connection_index = index}));
     connect_session();
   }
-  simulation.set_default_link({.latency = 200us, .faults = {.loss = 0.05}});
-  for (int round = 0; round < 20; ++round) {
+  simulation.set_default_link({.latency = 200us, .faults = {.loss = 0.1}});
+  for (int round = 0; round < 60; ++round) {
     client->set_credentials(round % 2 == 0 ? Credentials({new_key, key}) : Credentials({key, new_key}));
     for (std::size_t index = 0; index < 4 * kConnectionCount; ++index) {
       session = sessions[index % kConnectionCount];
       submit_call(kEcho, "a");
-      simulation.run_for(25us);
+      simulation.run_for(5us * (1 + round % 5));
     }
     simulation.run_for(500ms);
   }

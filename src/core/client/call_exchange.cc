@@ -512,7 +512,7 @@ void CallExchange::settle_range(DetachedCall& call, const SentItem& item, std::s
 // The client's frames.
 
 ClientHeader CallExchange::make_header(std::size_t queued_count) const {
-  const std::size_t demand = kWindowHeadroom * (call_count_ + queued_count);
+  const std::size_t demand = std::max(min_window_demand_, kWindowHeadroom * (call_count_ + queued_count));
   return {calls_.window.get_watermark(), channel_.reply_datagram_limit,
           static_cast<std::uint8_t>(std::min<std::size_t>(std::bit_width(demand), kMaxWindowOrder))};
 }

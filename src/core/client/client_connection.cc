@@ -95,6 +95,7 @@ void ClientConnection::handle_welcome(const Welcome& welcome, const Address& sou
   }
   select_peer_statistics();  // The server may have stated its service name.
   link_.emplace(context_, queues_, peer_, *channel, welcome, handshake_.estimate_rtt(arrival_time));
+  if (is_successor()) link_->exchange.inherit_window_demand(peer_.connection->link_->exchange);
   welcome_source_ = source;
   peer_.answer_delay.record_answer(arrival_time - handshake_.get_first_hello_time(), arrival_time);
   silent_peer_entry_.set_silent(false);

@@ -61,11 +61,14 @@ void ClientConnection::run_parallel_handshake(TimePoint receive_horizon, TimePoi
 ClientConnection* ClientConnection::finish_succession(TimePoint now) {
   if (state_ == State::kConnecting || (state_ == State::kEstablished && !is_validated(now))) return nullptr;
   ClientConnection* const predecessor = peer_.connection;
+  const bool takes_over = state_ == State::kEstablished && !is_orphaned();
+  if (!takes_over) start_retirement();
   const std::uint64_t predecessor_id = std::exchange(predecessor_id_, 0);
   if (predecessor == nullptr || predecessor->id_ != predecessor_id) return nullptr;
-  const bool takes_over = state_ == State::kEstablished && !is_orphaned();
   predecessor->start_retirement();
   if (takes_over) {
+    // Calls would queue behind an initial window.
+    link_->flows[TrafficClass::kSmall].inherit_state(predecessor->link_->flows[TrafficClass::kSmall]);
     is_parallel_ = false;
     std::erase(peer_.parallel_connections, this);
     peer_.connection = this;
@@ -81,6 +84,7 @@ bool ClientConnection::verify_parallel_server(std::uint64_t incarnation) {
 bool ClientConnection::is_orphaned() const {
   const ClientConnection* const first = peer_.connection;
   return first == nullptr || !first->link_ || first->handshake_.get_route() != handshake_.get_route() ||
+         (is_successor() && first->id_ != predecessor_id_) ||
          (link_ && link_->incarnation != first->link_->incarnation);
 }
 

@@ -126,6 +126,7 @@ void ConnectionTable::admit_connection(const ReceivedHello& received, TimePoint 
       replaced_count_ < max_connections_) {
     predecessor->is_replaced = true;
     ++replaced_count_;
+    publish_connection_count();
   }
   const std::size_t max_count = max_connections_ + replaced_count_;
   if (group_ && count_confirmed_connections() >= max_count) {
@@ -236,7 +237,7 @@ void ConnectionTable::publish_connection_count() {
   if (!group_) return;
   SocketLoad& load = group_->get_load(socket_index_);
   load.connection_count = count_confirmed_connections();
-  load.is_full = count_confirmed_connections() >= max_connections_;
+  load.is_full = count_confirmed_connections() >= max_connections_ + replaced_count_;
 }
 
 void ConnectionTable::expire_connections(TimePoint receive_horizon) {
