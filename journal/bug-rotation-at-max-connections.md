@@ -6,8 +6,9 @@
 the sockets, and a full one refused the HELLO although another had room.
 
 **Fix.** The old connection now [stays until its successor is ready](bug-rotation-stalls-calls.md), so it keeps the entry. A full socket
-passes a HELLO on to one with room, which also covers clients of earlier releases. A socket does not count replaced connections
-when it tells the others whether it has room; with them, two calls still failed in 25 rotations.
+passes a HELLO on to one with room, which also covers clients of earlier releases. When a socket tells the others whether it has
+room, it does not count a connection whose successor is confirmed. Counting those still failed two calls in 25 rotations. Leaving out every
+replaced connection gave its entry to another client, beyond the limit.
 
 **Cost.** A HELLO may pass through a further socket's inbox.
 

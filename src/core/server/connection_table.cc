@@ -126,7 +126,6 @@ void ConnectionTable::admit_connection(const ReceivedHello& received, TimePoint 
       replaced_count_ < max_connections_) {
     predecessor->is_replaced = true;
     ++replaced_count_;
-    publish_connection_count();
   }
   const std::size_t max_count = max_connections_ + replaced_count_;
   if (group_ && count_confirmed_connections() >= max_count) {
@@ -152,6 +151,7 @@ void ConnectionTable::accept_connection(const ReceivedHello& received, TimePoint
   unconfirmed_.push_back(connection);
   ++unconfirmed_count_;
   ++context_.statistics.server_connections;
+  if (hello.predecessor_id != 0) predecessor_ids_.emplace(connection.id, hello.predecessor_id);
 
   const auto server_nonce = draw_random<Nonce>(context_.entropy);
   const auto max_datagram_bytes =
@@ -209,6 +209,12 @@ void ConnectionTable::postpone_expiry(ServerConnection& connection, TimePoint no
   if (!std::exchange(connection.is_confirmed, true)) {
     --unconfirmed_count_;
     connection.key->connection_count.add_atomically(1);
+    const auto entry = predecessor_ids_.extract(connection.id);
+    ServerConnection* const predecessor = entry ? find_connection(entry.mapped()) : nullptr;
+    if (predecessor != nullptr && predecessor->is_replaced && !predecessor->is_superseded) {
+      predecessor->is_superseded = true;
+      ++superseded_count_;
+    }
     publish_connection_count();
   }
   // The slack lets most datagrams skip this list update.
@@ -223,12 +229,14 @@ void ConnectionTable::remove_connection(ServerConnection& connection) {
     connection.key->connection_count.add_atomically(-1);
   } else {
     --unconfirmed_count_;
+    predecessor_ids_.erase(connection.id);
   }
   connection.side_table.free_memory(memory_);
   connection.window.free_memory(memory_);
   context_.protector.erase_keys(connection.channel.keys);
   --context_.statistics.server_connections;
   if (connection.is_replaced) --replaced_count_;
+  if (connection.is_superseded) --superseded_count_;
   connections_.destroy_object(connection);
   publish_connection_count();
 }
@@ -237,7 +245,8 @@ void ConnectionTable::publish_connection_count() {
   if (!group_) return;
   SocketLoad& load = group_->get_load(socket_index_);
   load.connection_count = count_confirmed_connections();
-  load.is_full = count_confirmed_connections() >= max_connections_ + replaced_count_;
+  // The entry of a replaced connection is for its successor, until that is confirmed.
+  load.is_full = count_confirmed_connections() >= max_connections_ + superseded_count_;
 }
 
 void ConnectionTable::expire_connections(TimePoint receive_horizon) {

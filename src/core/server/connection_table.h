@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <unordered_map>
 
 #include "core/core_context.h"
 #include "core/server/server_connection.h"
@@ -85,6 +86,9 @@ class ConnectionTable {
   IntrusiveList<ServerConnection, ExpiryTag> unconfirmed_;
   std::size_t unconfirmed_count_ = 0;
   std::size_t replaced_count_ = 0;
+  std::size_t superseded_count_ = 0;
+  /// From the id of an unconfirmed connection to that of the predecessor in its HELLO.
+  std::unordered_map<std::uint64_t, std::uint64_t> predecessor_ids_;
 };
 
 }  // namespace crpc::detail

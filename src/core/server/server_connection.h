@@ -28,6 +28,8 @@ struct ServerConnection : ListHook<ExpiryTag> {
   bool is_confirmed = false;
   /// A HELLO has named it as its predecessor, so it no longer counts against max_connections.
   bool is_replaced = false;
+  /// The connection of such a HELLO is confirmed.
+  bool is_superseded : 1 = false;
   bool has_thread_pool_feature : 1 = false;
   bool has_discard_feature : 1 = false;
   bool has_bulk_delay_feature : 1 = false;
