@@ -35,3 +35,9 @@ nothing is copied. `crpc-simulate-control` met its targets in 233 of 240 scenari
 ## Tests
 
 `RandomLossOnPath.BurstLoopKeepsItsRate`, `RandomLossOnPath.ClosedLoopResendsLittle` and `ReorderingWindow.*` in `control_test`.
+
+## Still open
+
+A burst is recognized per connection. A loop that awaits one call to each of 32 servers keeps 71 to 72% in virtual time: `KnownIssue.BurstLoopOverManyServersKeepsItsRateUnderLoss`.
+A burst also gets no copies on a path under 60 us or from a server that asks for a batch delay. Where the hosts' processors take much of the round trip, copies help less:
+32 calls of 1,000 B keep 74 to 76%.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "control/control_fixture.h"
 #include "core/recovery/loss_recovery.h"
 
@@ -12,34 +14,35 @@ struct LoopResult {
   double resent_fraction;
 };
 
-/// Runs one client that keeps 32 calls of 512 bytes in flight. With `awaits_all`, it issues the next 32 once
-/// all have completed, like a loop around when_all. Otherwise it replaces each call at once.
-LoopResult run_call_loop(FaultOptions faults, double loss, bool awaits_all) {
+/// Runs one client that keeps 32 calls of 512 bytes in flight, in equal parts to `server_count` servers. With
+/// `awaits_all`, it issues the next 32 once all have completed, like a loop around when_all. Otherwise it
+/// replaces each call at once.
+LoopResult run_call_loop(FaultOptions faults, double loss, bool awaits_all, std::size_t server_count = 1) {
   constexpr std::size_t kCallCount = 32;
   Star star;
   faults.loss = loss;
-  star.client_options.hardware = kKernelCosts;
-  star.start_server({.faults = faults}, kKernelCosts);
-  CallStream& stream = star.add_client({512, 512});
-  if (awaits_all) {
-    const auto issue_burst = [&stream] {
-      for (std::size_t index = 0; index < kCallCount; ++index) stream.issue_call();
+  Node& client = *star.clients.emplace_back(&star.simulation.add_client({.hardware = kKernelCosts}));
+  std::deque<CallStream>& streams = star.workload.streams;
+  std::size_t result_count = 0;
+  const auto issue_burst = [&streams] {
+    for (std::size_t index = 0; index < kCallCount; ++index) streams[index % streams.size()].issue_call();
+  };
+  while (streams.size() < server_count) {
+    star.start_server({.faults = faults}, kKernelCosts);
+    CallStream& stream = star.workload.add_stream(client.open_session(*star.server), {512, 512});
+    if (!awaits_all) stream.start_closed_loop(kCallCount / server_count);
+    stream.result_observer = [&](TimePoint, const CallResult&) {
+      if (awaits_all && ++result_count % kCallCount == 0) issue_burst();
     };
-    stream.result_observer = [issue_burst, result_count = std::size_t{0}](TimePoint,
-                                                                          const CallResult&) mutable {
-      if (++result_count % kCallCount == 0) issue_burst();
-    };
-    issue_burst();
-  } else {
-    stream.start_closed_loop(kCallCount);
   }
+  if (awaits_all) issue_burst();
   const Duration rtt = 2 * faults.delay;
   star.simulation.run_for(200 * rtt);
   const double first_resent_count = star.sum_counter(&Statistics::retransmissions);
   const double goodput = star.measure_goodput(0s, 1000 * rtt);
   EXPECT_EQ(star.count_failures(), 0);
   return {goodput, (star.sum_counter(&Statistics::retransmissions) - first_resent_count) /
-                       static_cast<double>(stream.ok_count)};
+                       star.workload.sum_counts(&CallStream::ok_count)};
 }
 
 class RandomLossOnPath : public ::testing::TestWithParam<const char*> {};
@@ -61,6 +64,33 @@ TEST_P(RandomLossOnPath, ClosedLoopResendsLittle) {
 INSTANTIATE_TEST_SUITE_P(Paths, RandomLossOnPath,
                          ::testing::Values("delay-us=1000", "delay-us=250,jitter-us=50",
                                            "delay-us=250,reorder=0.01"));
+
+// Each connection sees a burst of one call, so none is sent twice, and each loss needs a PTO.
+TEST(KnownIssue, BurstLoopOverManyServersKeepsItsRateUnderLoss) {
+  const FaultOptions faults{.delay = 250us};
+  const double loss_free_goodput = run_call_loop(faults, 0, true, 32).goodput;
+  const double goodput = run_call_loop(faults, kStandardLoss.loss, true, 32).goodput;
+  ASSERT_GT(Star::record_value("rate_fraction", goodput / loss_free_goodput), 0.3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput / loss_free_goodput, kMinRateFraction) << "rate under loss",
+                          "rate under loss");
+}
+
+using SaturatedServerUnderLoss = ControlTest;
+
+// The server's queue of about 100 ms is empty for a moment during each RTT probe.
+TEST_F(SaturatedServerUnderLoss, ManyClientsSendFewProbes) {
+  simulation.set_default_link({.faults = {.loss = kStandardLoss.loss, .delay = 550us, .jitter = 1ms}});
+  start_inline_server(2us, {.hardware = {.receive_queue_bytes = std::size_t{16} << 20,
+                                         .cpu_per_batch = 20us,
+                                         .cpu_per_datagram = 50us}});
+  for (int index = 0; index < 1080; ++index) add_client({272, 272, {.timeout = 5s}}).start_closed_loop(12);
+  simulation.run_for(3s);
+  const double first_probe_count = sum_counter(&Statistics::probes_sent);
+  // A datagram holds five calls.
+  EXPECT_GT(measure_goodput(0s, 4s), kMinRateFraction * 5 * (1s / 80us));
+  const double probe_count = sum_counter(&Statistics::probes_sent) - first_probe_count;
+  EXPECT_LT(record_value("probe_fraction", probe_count / workload.sum_counts(&CallStream::ok_count)), 0.02);
+}
 
 class ReorderingWindow : public ::testing::Test {
  protected:

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "core/congestion/ack_sample.h"
 
@@ -20,9 +21,21 @@ class RttEstimator {
   bool record_sample(Duration rtt, Duration network_rtt, TimePoint now) {
     const bool is_first = current_minimum_ == Duration::max();
     const bool has_collapsed = !is_first && smoothed_ > compute_stall_duration(rtt);
-    if (is_first || has_collapsed) {
+    if (is_first) {
       smoothed_ = rtt;
       variation_ = rtt / 2;
+    } else if (has_collapsed) {
+      // A long queue may be empty for a moment, or this packet may have overtaken it. With a PTO for the
+      // short round trip, each client would add about ten probes to that queue. So the variation covers the
+      // earlier round trip until the short one has lasted for that long.
+      collapsed_rtt_ = std::exchange(smoothed_, rtt);
+      collapse_time_ = now;
+      variation_ = collapsed_rtt_ / 2;
+    } else if (collapsed_rtt_ <= compute_stall_duration(rtt)) {
+      collapsed_rtt_ = {};
+    } else if (now - collapse_time_ >= collapsed_rtt_) {
+      collapsed_rtt_ = {};
+      variation_ = std::min(variation_, smoothed_ / 2);
     }
     // One stall of the peer must not slow the recovery of the next dozens of losses. An outlier
     // that was sent after the previous one had arrived shows a lasting change instead.
@@ -54,6 +67,9 @@ class RttEstimator {
 
   Duration smoothed_;
   Duration variation_;
+  /// The smoothed round-trip time before a collapse that is not confirmed yet, or zero.
+  Duration collapsed_rtt_{};
+  TimePoint collapse_time_;
   Duration current_minimum_ = Duration::max();
   Duration previous_minimum_ = Duration::max();
   TimePoint period_end_time_;
