@@ -10,12 +10,12 @@ using namespace std::chrono_literals;
 
 inline constexpr FaultOptions kStandardLoss{.loss = 0.01};
 
-/// One server and its clients, in a simulation with the test's seed. `--gtest_output` shows the measured
+/// One server and its clients, by default with the test's seed. `--gtest_output` shows the measured
 /// values.
 class Star {
  public:
-  explicit Star(bool isolated_endpoints = true)
-      : workload({.seed = get_test_seed(), .isolated_endpoints = isolated_endpoints}) {}
+  explicit Star(bool isolated_endpoints = true, std::uint64_t seed = get_test_seed())
+      : workload({.seed = seed, .isolated_endpoints = isolated_endpoints}) {}
 
   /// Sets the default link too.
   void start_server(const LinkOptions& link, const HardwareOptions& hardware = {},
