@@ -28,6 +28,9 @@ constexpr Duration kSkipInterval = std::chrono::microseconds(50);
 /// How long the endpoint thread sleeps before it checks the records of preempted producers again.
 constexpr Duration kCommitCheckInterval = std::chrono::microseconds(200);
 
+/// The time to fail a queued call of a retrying session, whose state another thread has written.
+constexpr Duration kTypicalFailureCost = std::chrono::microseconds(1);
+
 constexpr ErrorText kClientDestroyed{"the session's Client was destroyed"};
 
 constinit thread_local RecentTimeCache submission_clock;
@@ -93,6 +96,7 @@ ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_byte
   static_assert(sizeof(CallRecord) + sizeof(CallExtension) + kMaxInlineRequestBytes + kMaxMetadataBytes <=
                 RecordRing::kMaxRecordBytes);
   loop_.set_call_source(*this);
+  engine_.get_expiry_planner().set_initial_cost(kTypicalFailureCost);
 }
 
 CallId ClientThread::submit_call(SessionTarget& target, const Submission& submission,
@@ -152,7 +156,7 @@ CallId ClientThread::refuse_for_full_queue(const SessionTarget& target, MethodId
   return refuse_call(
       method, Status::kQueueFull,
       {"the client's queue is full: max_queued_calls is {value} for the session and {limit} for "
-       "the endpoint",
+       "the endpoint; a stalled queue holds only the calls that it can complete by their deadlines",
        target.options.max_queued_calls, limits_.max_queued_calls},
       callback, is_retry_exhausted);
 }
@@ -511,7 +515,9 @@ void ClientThread::forward_call(CallRecord& record) {
   }
   const std::uint64_t failed_count = statistics_.calls_failed;
   submit_to_endpoint(*record.target, submission, options, record.callback);
-  if (statistics_.calls_failed != failed_count) [[unlikely]]
+  const ClientSession* const session = find_session(*record.target);
+  if (session != nullptr &&
+      (statistics_.calls_failed != failed_count || engine_.is_over_expiry_limit(*session))) [[unlikely]]
     check_queue_limit(*record.target);
   std::destroy_at(&record);
 }

@@ -80,6 +80,7 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   } else {
     insert_call(other_deadlines_, call);
   }
+  expiry_planner_.add_call(call);
   ++session.queued_count;
   ++session.peer->queued_count;
   session.peer->queued_bytes += call.request_bytes;
@@ -98,6 +99,7 @@ void CallQueues::dequeue_call(DetachedCall& call) {
   if (call.extras != nullptr) prefetch_for_write(call.extras, sizeof(CallExtras));
   unlink_element<DeadlineTag>(call);
   erase_call(other_deadlines_, call);
+  expiry_planner_.remove_call(call);
   if (--session.queued_count == 0) session.overload_detector.record_short_queue();
   --session.peer->queued_count;
   session.peer->queued_bytes -= call.request_bytes;
@@ -167,6 +169,8 @@ void CallQueues::fail_queued_calls(Peer& peer, const CallError& error) {
 }
 
 void CallQueues::deliver_failures(TimePoint now) {
+  if (failures_.empty()) return;
+  const TimePoint start_time = context_.clock->get_time();
   for (const auto& [call, error] : failures_) {
     CRPC_ASSERT(!call->is_transmitted);
     PeerStatistics& peer_statistics = *call->session->peer->statistics;
@@ -176,6 +180,7 @@ void CallQueues::deliver_failures(TimePoint now) {
     release_session(*call->session);
     destroy_call(*call);
   }
+  expiry_planner_.record_failures(failures_.size(), context_.clock->get_time() - start_time);
   failures_.clear();
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/client/call_errors.h"
+#include "core/client/expiry_planner.h"
 #include "core/client/peer.h"
 #include "core/core_context.h"
 #include "crpc/detail/session_backend.h"
@@ -49,15 +50,27 @@ class CallQueues {
   void dequeue_call(DetachedCall& call);
   /// Returns the queued call with the earliest deadline, or null.
   DetachedCall* find_earliest_call() {
-    if (!ordered_deadlines_.empty() &&
-        ordered_deadlines_.front().deadline <= get_earliest_deadline(other_deadlines_))
-      return &ordered_deadlines_.front();
+    if (is_ordered_call_earliest()) return &ordered_deadlines_.front();
     return other_deadlines_.empty() ? nullptr : &*other_deadlines_.begin();
   }
   TimePoint get_next_deadline() const {
     return std::min(ordered_deadlines_.empty() ? TimePoint::max() : ordered_deadlines_.front().deadline,
                     get_earliest_deadline(other_deadlines_));
   }
+  /// Returns when the earliest call is to fail, which with a large backlog precedes its deadline.
+  TimePoint get_next_expiry_time() const {
+    if (!expiry_planner_.has_backlog()) [[likely]]
+      return get_next_deadline();
+    return expiry_planner_.get_expiry_time(is_ordered_call_earliest() ? ordered_deadlines_.front()
+                                                                      : *other_deadlines_.begin());
+  }
+  /// True if the thread could not fail the queued calls in time with `call_count` more of `session`.
+  bool is_over_expiry_limit(const ClientSession& session, std::size_t call_count) const {
+    const CallList& queue = session.queue.empty() ? session.large_queue : session.queue;
+    return expiry_planner_.has_backlog() && !queue.empty() &&
+           expiry_planner_.is_over_limit(queue.front(), call_count, context_.clock->get_recent_time());
+  }
+  ExpiryPlanner& get_expiry_planner() { return expiry_planner_; }
   /// Returns a number that changes whenever a call leaves a queue.
   std::uint64_t get_dequeue_count() const { return dequeue_count_; }
 
@@ -172,6 +185,10 @@ class CallQueues {
     call.callback.reset();
   }
 
+  bool is_ordered_call_earliest() const {
+    return !ordered_deadlines_.empty() &&
+           ordered_deadlines_.front().deadline <= get_earliest_deadline(other_deadlines_);
+  }
   [[gnu::cold, gnu::noinline]] void load_method(CachedMethod& entry, MethodId method) {
     entry = {method, &statistics_.client_methods.find_or_add_row(method)};
   }
@@ -194,6 +211,7 @@ class CallQueues {
   std::uint64_t dequeue_count_ = 0;
   /// A direct-mapped cache of Statistics::client_methods.
   std::array<CachedMethod, 256> method_cache_;
+  ExpiryPlanner expiry_planner_;
 };
 
 }  // namespace crpc::detail

@@ -10,6 +10,8 @@ namespace {
 constexpr CallError kSessionClosed{Status::kClosed, {"the session was closed"}};
 constexpr CallError kAllocationFailed{Status::kResourceExhausted,
                                       {"the client could not allocate memory for the call (std::bad_alloc)"}};
+/// Between two such groups, the thread serves its other calls.
+constexpr std::size_t kMaxEarlyExpiriesPerPoll = 256;
 
 }  // namespace
 
@@ -24,6 +26,16 @@ void ClientEngine::open_session(std::shared_ptr<ClientSession> session, const Se
 std::optional<CallError> ClientEngine::check_admission(const ClientSession& session,
                                                        std::size_t request_bytes,
                                                        std::size_t call_count) const {
+  const std::optional<CallError> error = check_limits(session, request_bytes, call_count);
+  if (error || !queues_.is_over_expiry_limit(session, call_count)) return error;
+  return CallError{Status::kQueueFull,
+                   {"the client's session queue is stalled, and the thread could not complete more than its "
+                    "{value} queued calls by their deadlines",
+                    context_.statistics.queued_calls}};
+}
+
+std::optional<CallError> ClientEngine::check_limits(const ClientSession& session, std::size_t request_bytes,
+                                                    std::size_t call_count) const {
   const Limits& limits = context_.options.limits;
   if (is_shut_down_) return kEndpointDestroyed;
   if (session.is_closed) return kSessionClosed;
@@ -93,7 +105,10 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
   const bool is_due =
       connection != nullptr && (connection->wake_time <= now || connections_.is_receiving(*connection));
   if (is_due && connection->has_sendable_calls()) ++overflow_count_;
-  if (const auto error = check_admission(call.session, submission.request.size()))
+  // A Client applies the expiry limit before its ring. Refusing a call here would cost as much as its expiry.
+  const bool is_from_ring = submission.submit_time != TimePoint{};
+  if (const auto error = is_from_ring ? check_limits(call.session, submission.request.size(), 1)
+                                      : check_admission(call.session, submission.request.size()))
     return refuse_call(submission.method, std::move(call.callback), *error);
   // A small call behind another one changes nothing for the connection.
   const bool is_behind = submission.request.size() <= kMaxSmallMessageBytes && !call.session.queue.empty();
@@ -176,8 +191,10 @@ void ClientEngine::abandon_calls(TimePoint now) {
 }
 
 bool ClientEngine::expire_calls(TimePoint now) {
-  const bool has_expired = queues_.get_next_deadline() <= now;
-  while (queues_.get_next_deadline() <= now) {
+  const bool has_expired = queues_.get_next_expiry_time() <= now;
+  for (std::size_t count = 0; (count < kMaxEarlyExpiriesPerPoll ? queues_.get_next_expiry_time()
+                                                                : queues_.get_next_deadline()) <= now;
+       ++count) {
     DetachedCall& call = *queues_.find_earliest_call();
     ClientConnection* connection = call.session->peer->connection;
     queues_.fail_queued_call(
@@ -253,8 +270,8 @@ bool ClientEngine::run_pending_work(TimePoint receive_horizon, TimePoint now) {
 
 TimePoint ClientEngine::get_next_deadline() const {
   if (has_commands()) return TimePoint{};
-  return std::min(
-      {connections_.get_next_wake_time(), queues_.get_next_deadline(), queues_.get_slabs().get_trim_time()});
+  return std::min({connections_.get_next_wake_time(), queues_.get_next_expiry_time(),
+                   queues_.get_slabs().get_trim_time()});
 }
 
 void ClientEngine::shut_down() {

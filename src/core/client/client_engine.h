@@ -15,6 +15,7 @@ class ClientEngine {
       : context_(context), queues_(context), connections_(context, queues_, max_pulled_bytes) {}
 
   ConnectionPool& get_connections() { return connections_; }
+  ExpiryPlanner& get_expiry_planner() { return queues_.get_expiry_planner(); }
 
   /// Takes a new session, and keeps it at least until release_session. Throws Error.
   void open_session(std::shared_ptr<ClientSession> session, const ServerName& server,
@@ -31,6 +32,10 @@ class ClientEngine {
   /// Returns why `session` cannot queue `call_count` calls with `request_bytes` in total now.
   std::optional<CallError> check_admission(const ClientSession& session, std::size_t request_bytes,
                                            std::size_t call_count = 1) const;
+  /// True if check_admission refuses the calls of `session` because of ExpiryPlanner::is_over_limit.
+  bool is_over_expiry_limit(const ClientSession& session) const {
+    return queues_.is_over_expiry_limit(session, 1);
+  }
   void handle_key_change();
 
   /// Runs deadlines, commands and transmissions. Every datagram that arrived before `receive_horizon`
@@ -59,6 +64,9 @@ class ClientEngine {
     std::function<void()> callback;
   };
 
+  /// As check_admission, without the expiry limit.
+  std::optional<CallError> check_limits(const ClientSession& session, std::size_t request_bytes,
+                                        std::size_t call_count) const;
   void refuse_call(MethodId method, CallCallback&& callback, const CallError& error);
   void deliver_refusal(RefusedCall& refused_call);
   /// Makes run_commands complete the call `id` of `session`, or all its calls if the session is closed.

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <numeric>
+#include <utility>
+
+#include "core/client/call.h"
+
+namespace crpc::detail {
+
+/// Keeps the queued calls few enough, and fails them early enough, that the thread can complete all of them
+/// by their deadlines if none is ever transmitted. Queueing a call costs less than failing it, so a thread
+/// can otherwise take in calls faster than it can later run their callbacks.
+class ExpiryPlanner {
+ public:
+  void add_call(const Call& call) {
+    ++call_counts_[get_timeout_class(call)];
+    ++total_count_;
+  }
+  void remove_call(const Call& call) {
+    --call_counts_[get_timeout_class(call)];
+    --total_count_;
+  }
+  bool has_backlog() const { return total_count_ > kExemptCallCount; }
+
+  /// Sets the time per failed call that applies until it has been measured. The default is zero.
+  void set_initial_cost(Duration cost) { failure_cost_ = last_cost_ = cost; }
+  /// Completing `call_count` failed calls, with their callbacks, took `duration`.
+  void record_failures(std::size_t call_count, Duration duration) {
+    sample_duration_ += duration;
+    sample_call_count_ += static_cast<std::int64_t>(call_count);
+    if (sample_call_count_ < kSampleCallCount) return;
+    const Duration cost = std::exchange(sample_duration_, {}) / std::exchange(sample_call_count_, 0);
+    // The lower of two samples excludes one that spans a preemption.
+    failure_cost_ = std::min(cost, std::exchange(last_cost_, cost));
+  }
+
+  /// Returns when to fail the queued `call`: at its deadline, or up to half of its timeout earlier.
+  TimePoint get_expiry_time(const Call& call) const {
+    if (!has_backlog() || call.deadline == TimePoint::max()) return call.deadline;
+    return call.deadline - std::min(kLeadFactor * predict_duration(call, 0), get_timeout(call) / 2);
+  }
+
+  /// True if the session whose first queued call is `call` must not queue `call_count` more. A session whose
+  /// queue moves is not limited, because its calls will not expire there.
+  bool is_over_limit(const Call& call, std::size_t call_count, TimePoint now) const {
+    return now - call.submit_time > get_timeout(call) / kStallDivisor &&
+           predict_duration(call, call_count) > get_timeout(call) / kLimitDivisor;
+  }
+
+ private:
+  /// This many calls fail within a few milliseconds.
+  static constexpr std::size_t kExemptCallCount = 2048;
+  static constexpr std::int64_t kSampleCallCount = 256;
+  /// The thread has other work while it fails calls.
+  static constexpr int kLeadFactor = 2;
+  /// At the limit, calls wait for 3/5 of their timeout, and failing them takes a third of the thread's time.
+  static constexpr int kLimitDivisor = 5;
+  static constexpr int kStallDivisor = 4;
+
+  static Duration get_timeout(const Call& call) {
+    return std::max(call.deadline, call.submit_time) - call.submit_time;
+  }
+  static std::size_t get_timeout_class(const Call& call) {
+    return std::bit_width(static_cast<std::uint64_t>(get_timeout(call).count()));
+  }
+
+  /// Returns the time to fail the queued calls and `added_count` more. Calls with much longer timeouts than
+  /// that of `call` do not count, so that their backlog does not affect it.
+  Duration predict_duration(const Call& call, std::size_t added_count) const {
+    const std::size_t count = std::accumulate(
+        call_counts_.begin(), call_counts_.begin() + get_timeout_class(call) + 2, added_count);
+    return failure_cost_ * static_cast<std::int64_t>(count - std::min(count, kExemptCallCount));
+  }
+
+  /// By the bit width of the timeout in nanoseconds, which is at most 63.
+  std::array<std::size_t, 65> call_counts_{};
+  std::size_t total_count_ = 0;
+  Duration failure_cost_{};
+  Duration last_cost_ = Duration::max();
+  Duration sample_duration_{};
+  std::int64_t sample_call_count_ = 0;
+};
+
+}  // namespace crpc::detail
