@@ -31,6 +31,8 @@ class EndpointPoller {
   /// Polls one endpoint, so that new arrivals wait for no more. If none has work, it blocks until
   /// `wake_time` at the latest, unless it busy-polls. Returns false if it certainly did no work.
   bool poll_next_endpoint(crpc::TimePoint now, crpc::TimePoint wake_time);
+  /// Polls endpoint `index` ahead of the others. Requires more than one endpoint.
+  void poll_endpoint(std::uint32_t index, crpc::TimePoint now);
 
   /// Returns the time, for a completion callback. The first completion of a poll reads the clock, and then
   /// every 16th, because a reading costs more than generating and verifying a call.
@@ -48,7 +50,6 @@ class EndpointPoller {
     std::uint32_t endpoint_index = 0;
   };
 
-  void poll_endpoint(std::uint32_t index, crpc::TimePoint now);
   /// Each appends to `readable_indices_`.
   void scan_sockets(std::span<pollfd> sockets, const timespec& timeout);
   void wait_for_work(crpc::TimePoint now, crpc::TimePoint wake_time);

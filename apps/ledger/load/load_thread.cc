@@ -44,7 +44,9 @@ LoadThread::LoadThread(const LoadContext& context, std::uint32_t thread_index)
       poller_(replace_fault_seed(context.endpoint_options, random_.draw_bits()),
               command_.shares_sockets ? 1 : endpoint_count_),
       sessions_(open_sessions(command_.session_count)),
-      bulk_sessions_(open_sessions(command_.use_separate_bulk_sessions ? 1 : 0)) {}
+      bulk_sessions_(open_sessions(command_.use_separate_bulk_sessions ? 1 : 0)) {
+  if (poller_.get_endpoint_count() > 1) deadlines_.emplace();
+}
 
 LoadThread::~LoadThread() {
   // After an exception calls may be outstanding. Their callbacks use the sessions and must issue nothing.
@@ -119,9 +121,22 @@ void LoadThread::connect_sessions() {
   while (progress->outstanding_count > 0) poll_idle();
 }
 
+bool LoadThread::poll_next_endpoint(crpc::TimePoint now, crpc::TimePoint wake_time) {
+  if (deadlines_) {
+    // `now` may precede the latest submissions and polls.
+    const crpc::TimePoint time = read_clock();
+    deadlines_->set_deadline(time + command_.timeout);
+    if (const std::optional<std::uint32_t> index = deadlines_->take_overdue_call(time)) {
+      poller_.poll_endpoint(*index, time);
+      return true;
+    }
+  }
+  return poller_.poll_next_endpoint(now, wake_time);
+}
+
 void LoadThread::poll_idle() {
   const crpc::TimePoint now = read_clock();
-  poller_.poll_next_endpoint(now, now + 1ms);
+  poll_next_endpoint(now, now + 1ms);
 }
 
 void LoadThread::generate_load(crpc::TimePoint start_time) {
@@ -177,8 +192,8 @@ crpc::TimePoint LoadThread::run_iteration(crpc::TimePoint now, crpc::TimePoint w
   const bool has_arrivals = next_arrival_time_ <= now;
   std::int64_t arrival_count = has_arrivals ? issue_due_calls(now) : 0;
   completion_count_ = 0;
-  const bool has_polled = poller_.poll_next_endpoint(now, std::min(wake_time, next_arrival_time_));
-  while ((arrival_count -= kArrivalsPerPoll) > completion_count_ && poller_.poll_next_endpoint(now, now)) {
+  const bool has_polled = poll_next_endpoint(now, std::min(wake_time, next_arrival_time_));
+  while ((arrival_count -= kArrivalsPerPoll) > completion_count_ && poll_next_endpoint(now, now)) {
   }
   const crpc::TimePoint finish_time = read_clock();
   if (has_arrivals || has_polled) busy_time_ += finish_time - now;
@@ -277,6 +292,7 @@ void LoadThread::issue_call(SessionEntry& entry, crpc::TimePoint arrival_time) {
         std::min<crpc::Duration>(read_clock() - arrival_time, IssueDelay::max()));
   }
   results_.recorder.record_issue();
+  if (deadlines_) deadlines_->add_call(entry.endpoint_index);
   entry.session.call(
       call.request.get_method(), message, call_options_,
       PendingCall{&entry, call.request, arrival_time, call.request_bytes, issue_delay.count()});
@@ -285,6 +301,8 @@ void LoadThread::issue_call(SessionEntry& entry, crpc::TimePoint arrival_time) {
 void LoadThread::complete_call(const PendingCall& call, const crpc::CallResult& result) {
   SessionEntry& entry = *call.entry;
   ++completion_count_;
+  if (deadlines_)
+    deadlines_->remove_call((call.request.call_id - first_call_id_) / command_.process.thread_count);
   // A refusal may complete outside a poll, where the poller's time is stale.
   const crpc::TimePoint now =
       history_.is_enabled() || !result.is_ok() ? read_clock() : poller_.get_completion_time();

@@ -4,6 +4,7 @@
 #include <deque>
 #include <vector>
 
+#include "load/deadline_queue.h"
 #include "load/endpoint_poller.h"
 #include "load/history_writer.h"
 #include "load/load_command.h"
@@ -84,6 +85,8 @@ class LoadThread {
   void run_until(crpc::TimePoint time);
   /// Issues what is due and polls. Returns the time after that.
   crpc::TimePoint run_iteration(crpc::TimePoint now, crpc::TimePoint wake_time);
+  /// As EndpointPoller::poll_next_endpoint, but an endpoint with an overdue small call goes first.
+  bool poll_next_endpoint(crpc::TimePoint now, crpc::TimePoint wake_time);
   /// Issues a bounded number of the calls that are due, and updates next_arrival_time_.
   /// Returns the number of arrivals.
   int issue_due_calls(crpc::TimePoint now);
@@ -105,6 +108,9 @@ class LoadThread {
   MessageEncoder encoder_;
   crpc::CallOptions call_options_;
   std::uint64_t next_call_id_;
+  const std::uint64_t first_call_id_ = next_call_id_;
+  /// The small calls, if the thread has more than one socket.
+  std::optional<DeadlineQueue> deadlines_;
   std::size_t next_bulk_index_;
   std::uint64_t unresolved_count_ = 0;
   /// Small calls that have completed in the current iteration.
