@@ -20,8 +20,8 @@ constexpr std::size_t kLastClassBytes = std::size_t{64} << 20;
 constexpr std::size_t kHeaderBytes = 64;
 /// New blocks must leave this much memory to the small allocations of calls in progress, which cannot fail.
 /// It is checked once per kMaxUncheckedBytes.
-constexpr std::size_t kHeadroomBytes = std::size_t{16} << 20;
-constexpr std::size_t kMaxUncheckedBytes = kHeadroomBytes / 4;
+constexpr std::size_t kPoolHeadroomBytes = std::size_t{16} << 20;
+constexpr std::size_t kMaxUncheckedBytes = kPoolHeadroomBytes / 4;
 
 bool can_map_bytes(std::size_t byte_count) {
   void* const mapping = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -52,7 +52,7 @@ void LargeBlockPool::free_cached_blocks() {
 
 LargeBlockPool::Prefix* LargeBlockPool::create_block(std::size_t size, std::size_t class_bytes) {
   if ((unchecked_bytes_ += size) >= kMaxUncheckedBytes) {
-    if (!can_map_bytes(size + kHeadroomBytes)) return nullptr;
+    if (!can_map_bytes(size + kPoolHeadroomBytes)) return nullptr;
     unchecked_bytes_ = 0;
   }
   void* const storage = ::operator new(sizeof(Prefix) + size, std::nothrow);
