@@ -14,11 +14,8 @@ deleted. The standby resumed and was promoted without a confirmed debit, and the
 - The primary. It writes `STANDBY_CHANGE` before it serves, and sends that entry's position to its former standbys four times a second.
 - The gateway. It knows the journal's length from each successful answer, and `promote` passes that length to the standby.
 
-Rejected by reasoning: a lease, which forbids a promotion a few seconds after the primary's death, when operators need it; and refusing
-a promotion when the gateway has not heard from the shard since it started, which blocks the failover of a machine that ran both.
-
-One case remains, which two processes and a gateway without a disk cannot tell from an ordinary failover. The operator neither stops the
-standby nor deletes its journal, it stays cut off until the primary dies, the gateway restarts after that, and the operator promotes it.
+Rejected by reasoning: a lease, which forbids a promotion a few seconds after the primary's death, when operators need it.
+A gateway that restarted has [its own entry](bug-payments-restarted-gateway.md).
 
 **Cost.** `promote` needs a running gateway before it promotes. Each journal write has two more `stat` calls.
 

@@ -9,8 +9,8 @@ transfers again.
 kept in memory.
 
 **Fix.** A call that wrote no entry is answered only after the standby says that it still is one, and has the entries. A deposed primary writes
-`DEPOSITION`. A primary that starts without its last standby asks that one for its epoch before it serves; if it is unreachable, the
-operator's restart is taken as the statement that it was not promoted.
+`DEPOSITION`. A primary that starts without its last standby asks that one for its epoch before it serves; if it is unreachable,
+[the gateway decides](bug-payments-restarted-gateway.md).
 
 **Cost.** One round trip to the standby for each read and each repeated step. The journal of a deposed primary must be deleted before it
 becomes a standby, even if it has no unconfirmed transfer.

@@ -17,15 +17,19 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
                                                             crpc::Method<Request, Response> method,
                                                             Request request, crpc::CallOptions options,
                                                             std::stop_token stop_token) const {
-  std::uint64_t entry_count = shard.entry_count;
+  const Receipt receipt = shard.copy_receipt();
   crpc::Metadata metadata(options.metadata);
   metadata.set(kShardCountKey, std::to_string(shards_.size()));
-  metadata.set(kMinEntryCountKey, std::to_string(entry_count));
+  metadata.set(kMinEntryCountKey, std::to_string(receipt.entry_count()));
+  metadata.set(kChecksumKey, std::to_string(receipt.checksum()));
   options.metadata = metadata;
   auto result = co_await method.call(shard.session, request, options, stop_token);
-  const std::uint64_t reported_count = result.is_ok() ? result.get_response().entry_count() : 0;
-  while (entry_count < reported_count &&
-         !shard.entry_count.compare_exchange_weak(entry_count, reported_count)) {
+  if (result.is_ok()) {
+    const std::lock_guard lock(shard.mutex);
+    if (result.get_response().entry_count() > shard.latest_receipt.entry_count()) {
+      shard.latest_receipt.set_entry_count(result.get_response().entry_count());
+      shard.latest_receipt.set_checksum(result.get_response().checksum());
+    }
   }
   co_return result;
 }
@@ -52,7 +56,7 @@ Gateway::Gateway(crpc::Server& server, crpc::Client& client,
 crpc::Task<> Gateway::initialize_shard(const ShardRoute& shard) const {
   const crpc::CallOptions options;
   std::string logged_error;
-  while (shard.entry_count == 0) {
+  while (shard.copy_receipt().entry_count() == 0) {
     // Every shard list has a shard 0, so its journal decides the count, and all shards record the same one.
     auto result = co_await call_shard(shards_[0], ShardService::kInitializeShard, Query(), options);
     if (result.is_ok()) result = co_await call_shard(shard, ShardService::kInitializeShard, Query(), options);
@@ -69,6 +73,10 @@ crpc::Task<> Gateway::transfer_funds(const TransferRequest& transfer, crpc::Type
   const auto debit = co_await call_shard(get_shard(transfer.source_account()), ShardService::kDebitAccount,
                                          transfer, options);
   if (!debit.is_ok()) co_return call.forward_error(debit);
+  if (debit.get_response().decline() == TRANSFER_ID_REUSED)
+    co_return call.fail("source_account has used transfer_id for a different transfer", TRANSFER_ID_REUSED);
+  if (debit.get_response().decline() == INSUFFICIENT_FUNDS)
+    co_return call.fail("insufficient funds", INSUFFICIENT_FUNDS);
   // The debit has taken effect, so from here on this call must not be refused or declined.
   const bool is_credited = co_await credit_and_settle(transfer, options);
   if (!is_credited) co_return call.report_unknown_outcome("the credit is pending");
@@ -109,8 +117,11 @@ void Gateway::move_shard(const ShardAddress& request, crpc::TypedCall<Receipt> c
 
 void Gateway::get_latest_receipt(const ShardAddress& request, crpc::TypedCall<Receipt> call) const {
   if (request.shard_index() >= shards_.size()) return call.fail("shard_index names no shard");
-  Receipt receipt;
-  receipt.set_entry_count(shards_[request.shard_index()].entry_count);
+  const Receipt receipt = shards_[request.shard_index()].copy_receipt();
+  if (receipt.entry_count() == 0)
+    return call.fail(
+        "the shard has not answered since the gateway started, so its standby may lack confirmed transfers; "
+        "restart the primary, or the process with the newest journal with --force-primary");
   call.respond(receipt);
 }
 

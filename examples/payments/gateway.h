@@ -3,6 +3,7 @@
 #include <crpc/crpc.h>
 
 #include <deque>
+#include <mutex>
 
 #include "payments.crpc.h"
 #include "shard_protocol.h"
@@ -28,15 +29,21 @@ class Gateway {
     ShardRoute(crpc::MutableServerName name, crpc::Session retrying_session)
         : server_name(std::move(name)), session(std::move(retrying_session)) {}
 
+    Receipt copy_receipt() const {
+      const std::lock_guard lock(mutex);
+      return latest_receipt;
+    }
+
     crpc::MutableServerName server_name;
     /// Follows redirects, such as that of a standby to its primary.
     crpc::Session session;
-    /// The highest `entry_count` of the shard's answers. A process with a shorter journal has lost some.
-    mutable std::atomic<std::uint64_t> entry_count = 0;
+    mutable std::mutex mutex;
+    /// Has the highest `entry_count` of the shard's answers. A journal without it has lost confirmed entries.
+    mutable Receipt latest_receipt;
   };
 
   const ShardRoute& get_shard(std::uint32_t account) const { return shards_[account % shards_.size()]; }
-  /// Adds the metadata that the shard checks against its journal, and records the answer's `entry_count`.
+  /// Adds the metadata that the shard checks against its journal, and records the answer's receipt.
   template <class Request, class Response>
   crpc::Task<crpc::TypedResult<Response>> call_shard(const ShardRoute& shard,
                                                      crpc::Method<Request, Response> method, Request request,

@@ -54,6 +54,12 @@ bool is_torn_write(const std::string& tail) {
 
 }  // namespace
 
+JournalEntry normalize_entry(JournalEntry entry) {
+  entry.clear_is_replica();
+  if (entry.step() == JournalEntry::NO_STEP) entry.set_step(JournalEntry::PROMOTION);
+  return entry;
+}
+
 Journal::Journal(std::string path) : path_(std::move(path)), file_(std::fopen(path_.c_str(), "ae"), fclose) {
   check_success(file_ != nullptr, "open");
   const int descriptor = fileno(file_.get());
@@ -91,6 +97,20 @@ void Journal::read_entries() {
 
 std::uint32_t Journal::get_last_checksum() const {
   return entries_.empty() ? 0 : compute_checksum(format_entry(entries_.back()));
+}
+
+Receipt Journal::make_receipt(std::size_t entry_count) const {
+  Receipt receipt;
+  receipt.set_entry_count(entry_count);
+  // The entry's `previous_checksum` covers the earlier ones.
+  if (entry_count > 0)
+    receipt.set_checksum(compute_checksum(format_entry(normalize_entry(entries_.at(entry_count - 1)))));
+  return receipt;
+}
+
+bool Journal::contains_receipt(const Receipt& receipt) const {
+  return receipt.entry_count() <= entries_.size() &&
+         receipt.checksum() == make_receipt(receipt.entry_count()).checksum();
 }
 
 void Journal::append_entry(const JournalEntry& entry) {

@@ -9,6 +9,9 @@
 
 namespace payments {
 
+/// Returns `entry` without what a standby's copy changes in it.
+JournalEntry normalize_entry(JournalEntry entry);
+
 /// A write-ahead log, which stands in for a database. Each line holds a CRC-32 and one entry. Not
 /// thread-safe.
 class Journal {
@@ -19,6 +22,9 @@ class Journal {
 
   const std::vector<JournalEntry>& get_entries() const { return entries_; }
   std::uint32_t get_last_checksum() const;
+  /// Identifies the first `entry_count` entries. A standby's copy of them gives the same receipt.
+  Receipt make_receipt(std::size_t entry_count) const;
+  bool contains_receipt(const Receipt& receipt) const;
   /// Returns once `entry` is on disk. After a failed write, this and every later call throw crpc::Error.
   void append_entry(const JournalEntry& entry);
   /// Throws crpc::Error if a write has failed, or the file was deleted, replaced or resized while open.

@@ -208,7 +208,7 @@ int main(int argc, char** argv) {
       ->excludes(standby_of);
   shard
       ->add_flag("--force-primary", arguments.force_primary,
-                 "Serve another process's journal, although it may lack confirmed transfers")
+                 "Serve this journal, although it may lack confirmed transfers")
       ->excludes(standby_of);
   CLI::App* gateway = add_role("gateway", "Transfer funds between shards", payments::run_gateway);
   gateway->add_option("--shard-key-file", arguments.shard_key_path)->required();

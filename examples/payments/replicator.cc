@@ -6,9 +6,10 @@ namespace payments {
 
 using namespace std::chrono_literals;
 
-Replicator::Replicator(const crpc::Session& standby, const std::vector<JournalEntry>& entries) {
+Replicator::Replicator(const crpc::Session& standby, std::string process_id,
+                       const std::vector<JournalEntry>& entries) {
   for (const JournalEntry& entry : entries) add_entry(entry);
-  crpc::spawn_task(maintain_stream(standby));
+  crpc::spawn_task(maintain_stream(standby, std::move(process_id)));
 }
 
 bool Replicator::is_connected() {
@@ -35,15 +36,16 @@ void Replicator::wait_for_standby() {
     throw crpc::Error("the standby has not confirmed the journal");
 }
 
-crpc::Task<> Replicator::maintain_stream(crpc::Session standby) {
+crpc::Task<> Replicator::maintain_stream(crpc::Session standby, std::string process_id) {
   std::string logged_error;
   for (bool is_running = true; is_running; is_running = co_await crpc::sleep_for(standby, 100ms)) {
     crpc::Metadata metadata;
+    metadata.set(kProcessIdKey, process_id);
     std::unique_lock lock(mutex_);
     metadata.set(kEntryCountKey, std::to_string(messages_.size()));
     lock.unlock();
-    // The name ends the previous stream, so none of its entries follows the standby's start position.
-    const crpc::StreamOptions options{.name = "journal", .timeout = 1s, .metadata = metadata};
+    // The name ends this process's previous stream, so none of its entries follows the start position.
+    const crpc::StreamOptions options{.name = process_id, .timeout = 1s, .metadata = metadata};
     const auto writer =
         std::make_shared<crpc::StreamWriter>(co_await crpc::open_stream(standby, kJournalStream, options));
     if (writer->is_open()) co_await catch_up_standby(writer);

@@ -1,6 +1,9 @@
 #include "shard.h"
 
 #include <google/protobuf/util/message_differencer.h>
+#include <unistd.h>
+
+#include <random>
 
 namespace payments {
 namespace {
@@ -10,11 +13,26 @@ std::uint64_t read_count(const crpc::ServerCall& call, std::string_view key) {
   return std::stoull(std::string(call.get_metadata().find(key).value_or("0")));
 }
 
+/// A wildcard address is the same on every machine, so the host name replaces it.
+std::string format_owner_address(const crpc::Address& address) {
+  std::string text = address.to_string();
+  if (!text.starts_with("0.0.0.0:") && !text.starts_with("[::]:")) return text;
+  std::array<char, HOST_NAME_MAX + 1> host_name{};
+  if (gethostname(host_name.data(), host_name.size()) != 0) throw crpc::Error("cannot read the host name");
+  return host_name.data() + (':' + std::to_string(address.port));
+}
+
+std::string generate_process_id() {
+  std::random_device device;
+  return std::to_string(std::uniform_int_distribution<std::uint64_t>()(device));
+}
+
 template <class Response>
-void respond_after_transaction(crpc::TypedCall<Response>& call, std::optional<std::uint64_t> entry_count,
+void respond_after_transaction(crpc::TypedCall<Response>& call, const std::optional<Receipt>& receipt,
                                Response response = {}) {
-  if (!entry_count) return;
-  response.set_entry_count(*entry_count);
+  if (!receipt) return;
+  response.set_entry_count(receipt->entry_count());
+  response.set_checksum(receipt->checksum());
   call.respond(response);
 }
 
@@ -22,7 +40,8 @@ void respond_after_transaction(crpc::TypedCall<Response>& call, std::optional<st
 
 Shard::Shard(crpc::Server& server, crpc::Client& client, ShardOptions options)
     : options_(std::move(options)),
-      address_(server.get_local_address().to_string()),
+      address_(format_owner_address(server.get_local_address())),
+      process_id_(generate_process_id()),
       journal_(options_.journal_path) {
   std::size_t entry_count = 0;
   for (const JournalEntry& entry : journal_.get_entries()) apply_entry(entry, ++entry_count);
@@ -44,16 +63,16 @@ Shard::Shard(crpc::Server& server, crpc::Client& client, ShardOptions options)
   crpc::register_stream(
       server, kJournalStream, [this](crpc::ServerCall& call) { return accept_journal(call); },
       allow_only("shard"));
-  if (is_standby_) return;
 
   const auto open_session = [&](const crpc::Address& peer) {
     return client.open_session(peer, {.service_name = get_shard_service_name(options_.shard_index)});
   };
   const crpc::RetryOptions retry_options{.resolution_timeout = crpc::Duration::zero()};
-  if (options_.standby) {
-    replicator_.emplace(open_session(*options_.standby), journal_.get_entries());
-    standby_client_.emplace(crpc::make_retrying_session(open_session(*options_.standby), retry_options));
-  }
+  if (const auto& peer = options_.standby ? options_.standby : options_.primary)
+    peer_client_.emplace(crpc::make_retrying_session(open_session(*peer), retry_options));
+  if (is_standby_) return;
+  if (options_.standby)
+    replicator_.emplace(open_session(*options_.standby), process_id_, journal_.get_entries());
   // A task can change `peers_`, so the loop uses a copy.
   for (const crpc::Address& peer : std::set(peers_))
     crpc::spawn_task(watch_peer(crpc::make_retrying_session(open_session(peer), retry_options), peer));
@@ -82,12 +101,14 @@ void Shard::debit_account(const TransferRequest& transfer, crpc::TypedCall<Recei
     }
     decision = decisions_.at(get_key(transfer));
   };
-  const auto entry_count = run_transaction(call.get_call(), decide_transfer);
-  if (!entry_count) return;
-  if (!google::protobuf::util::MessageDifferencer::Equivalent(decision.transfer(), transfer))
-    return call.fail("source_account has used transfer_id for a different transfer", TRANSFER_ID_REUSED);
-  if (decision.step() == JournalEntry::DECLINE) return call.fail("insufficient funds", INSUFFICIENT_FUNDS);
-  respond_after_transaction(call, entry_count);
+  const auto receipt = run_transaction(call.get_call(), decide_transfer);
+  Receipt response;
+  if (!google::protobuf::util::MessageDifferencer::Equivalent(decision.transfer(), transfer)) {
+    response.set_decline(TRANSFER_ID_REUSED);
+  } else if (decision.step() == JournalEntry::DECLINE) {
+    response.set_decline(INSUFFICIENT_FUNDS);
+  }
+  respond_after_transaction(call, receipt, response);
 }
 
 void Shard::credit_account(const TransferRequest& transfer, crpc::TypedCall<Receipt> call) {
@@ -116,8 +137,8 @@ void Shard::list_pending_transfers(const Query& /*query*/, crpc::TypedCall<Trans
         *list.add_transfers() = transfer;
     }
   };
-  const auto entry_count = run_transaction(call.get_call(), fill_list);
-  respond_after_transaction(call, entry_count, std::move(list));
+  const auto receipt = run_transaction(call.get_call(), fill_list);
+  respond_after_transaction(call, receipt, std::move(list));
 }
 
 void Shard::get_total(const Query& /*query*/, crpc::TypedCall<Total> call) {
@@ -125,24 +146,25 @@ void Shard::get_total(const Query& /*query*/, crpc::TypedCall<Total> call) {
   const auto sum_balances = [&] {
     for (const auto& [account, balance] : balances_) total.set_amount(total.amount() + balance);
   };
-  const auto entry_count = run_transaction(call.get_call(), sum_balances);
-  respond_after_transaction(call, entry_count, total);
+  const auto receipt = run_transaction(call.get_call(), sum_balances);
+  respond_after_transaction(call, receipt, total);
 }
 
-std::optional<std::uint64_t> Shard::run_transaction(crpc::ServerCall& call,
-                                                    const std::function<void()>& operation,
-                                                    bool is_initialization) {
+std::optional<Receipt> Shard::run_transaction(crpc::ServerCall& call, const std::function<void()>& operation,
+                                              bool is_initialization) {
   std::unique_lock lock(mutex_);
   admit_call(call, is_initialization);
   if (!call) return std::nullopt;
   const std::size_t previous_entry_count = journal_.get_entries().size();
   operation();
-  const std::size_t entry_count = journal_.get_entries().size();
+  const Receipt receipt = journal_.make_receipt(journal_.get_entries().size());
   lock.unlock();
-  if (!replicator_) return entry_count;
+  if (!replicator_) return receipt;
   replicator_->wait_for_standby();
   // A standby that has stored a new entry was not promoted before this call. A read has no such proof.
-  if (entry_count > previous_entry_count || confirm_primary_role(entry_count)) return entry_count;
+  if (receipt.entry_count() > previous_entry_count) return receipt;
+  const ReplicaState standby = fetch_peer_state();
+  if (standby.is_standby() && standby.entry_count() >= receipt.entry_count()) return receipt;
   call.refuse("the standby is unavailable or promoted");
   return std::nullopt;
 }
@@ -156,9 +178,20 @@ void Shard::admit_call(crpc::ServerCall& call, bool is_initialization) {
   if (replicator_ && !replicator_->is_connected()) return call.refuse("the standby is unavailable");
 
   const bool is_gateway = call.get_identity() == "gateway";
-  if (is_gateway) min_entry_count_ = std::max(min_entry_count_, read_count(call, kMinEntryCountKey));
-  if (journal_.get_entries().size() < min_entry_count_)
-    return call.refuse("the journal lacks confirmed entries: expected " + std::to_string(min_entry_count_));
+  Receipt receipt;
+  if (is_gateway) {
+    receipt.set_entry_count(read_count(call, kMinEntryCountKey));
+    receipt.set_checksum(read_count(call, kChecksumKey));
+  }
+  if (!journal_.contains_receipt(receipt)) missing_receipt_ = receipt;
+  if (!journal_.contains_receipt(missing_receipt_))
+    return call.refuse("the journal lacks confirmed entries: entry " +
+                       std::to_string(missing_receipt_.entry_count()) + " is missing or differs");
+  // A promotion moves the gateway, so one that has called this shard before and still does has seen none.
+  if (receipt.entry_count() > 0) dropped_standbys_.clear();
+  if (!dropped_standbys_.empty())
+    return call.refuse("the former standby " + dropped_standbys_.begin()->to_string() +
+                       " may have been promoted; start it, or pass --force-primary if it was not");
 
   // Only a gateway routes by the shard count. Other callers read the total of whatever the journal holds.
   if (shard_count_ == 0 && !is_initialization && (is_gateway || balances_.empty()))
@@ -210,6 +243,7 @@ void Shard::commit_step(JournalEntry::Step step, const TransferRequest& transfer
 void Shard::apply_entry(const JournalEntry& entry, std::size_t entry_count) {
   const TransferRequest& transfer = entry.transfer();
   const TransferKey key = get_key(transfer);
+  if (entry.has_transfer()) dropped_standbys_.clear();
   if (entry.step() == JournalEntry::DECLINE) {
     decisions_[key] = entry;
   } else if (entry.step() == JournalEntry::DEBIT) {
@@ -231,6 +265,10 @@ void Shard::apply_entry(const JournalEntry& entry, std::size_t entry_count) {
     if (entry.step() == JournalEntry::PROMOTION || entry.step() == JournalEntry::NO_STEP) {
       ++epoch_;
       peers_.clear();
+      dropped_standbys_.clear();
+    } else if (role_entry_.step() == JournalEntry::STANDBY_CHANGE && !role_entry_.peer_address().empty() &&
+               shard_count_ != 0) {
+      dropped_standbys_.insert(crpc::Address::resolve(role_entry_.peer_address()));
     }
     if (!entry.peer_address().empty()) peers_.insert(crpc::Address::resolve(entry.peer_address()));
     role_entry_ = entry;

@@ -21,7 +21,7 @@ struct ShardOptions {
   /// Makes this process answer only what that standby has stored too.
   std::optional<crpc::Address> standby{};
   std::uint32_t shard_index = 0;
-  /// Promotes this process if its journal is not that of a primary at its address. Nothing is checked.
+  /// Promotes this process if it cannot show that it is the primary. Nothing is checked.
   bool force_primary = false;
 };
 
@@ -50,10 +50,11 @@ class Shard {
   static TransferKey get_key(const TransferRequest& transfer) {
     return {transfer.source_account(), transfer.transfer_id()};
   }
-  /// Runs `operation` under `mutex_`, and returns the journal's length once the standby has all that it wrote
-  /// or read. Returns nullopt after answering `call`. After an exception, the caller's outcome is unknown.
-  std::optional<std::uint64_t> run_transaction(crpc::ServerCall& call, const std::function<void()>& operation,
-                                               bool is_initialization = false);
+  /// Runs `operation` under `mutex_`, and returns the journal's receipt once the standby has all that it
+  /// wrote or read. Returns nullopt after answering `call`. After an exception, the caller's outcome is
+  /// unknown.
+  std::optional<Receipt> run_transaction(crpc::ServerCall& call, const std::function<void()>& operation,
+                                         bool is_initialization = false);
 
   // The caller of these holds `mutex_`.
   /// Refuses or redirects `call` unless this process may answer it.
@@ -73,23 +74,30 @@ class Shard {
   crpc::Task<> watch_peer(crpc::Session session, crpc::Address peer);
   /// Ends this process's time as the primary if `state` shows a newer promotion.
   void yield_to_peer(const ReplicaState& state, const crpc::Address& peer);
-  /// Returns whether the standby is still one, and has `entry_count` entries. Blocks.
-  bool confirm_primary_role(std::uint64_t entry_count);
+  /// Asks the process that `options_` names. Blocks, and returns an empty state if it does not answer.
+  ReplicaState fetch_peer_state();
 
   // The standby's side of the journal stream.
   crpc::StreamHandler accept_journal(crpc::ServerCall& call);
-  void receive_entry(crpc::StreamMessage& message, std::size_t primary_entry_count);
+  void receive_entry(crpc::StreamMessage& message, const std::string& writer_id,
+                     std::size_t primary_entry_count);
 
   const ShardOptions options_;
+  /// Names this process in the journal, across restarts.
   const std::string address_;
+  const std::string process_id_;
   std::optional<Replicator> replicator_;
-  std::optional<ShardClient> standby_client_;
+  std::optional<ShardClient> peer_client_;
   std::mutex mutex_;
   Journal journal_;
   bool is_standby_ = false;
   /// Whether this standby has held its primary's whole journal since it started. Its disk may be old.
   bool has_caught_up_ = false;
-  /// What a gateway or a primary has said of the journal's length. A shorter journal is not current.
+  /// The `process_id_` of the primary whose stream this standby accepted last.
+  std::string writer_id_;
+  /// A gateway's receipt that the journal lacks. The shard refuses calls while that is so.
+  Receipt missing_receipt_;
+  /// What a primary has said of the journal's length. A shorter journal is not current.
   std::uint64_t min_entry_count_ = 0;
   /// The peers other than the standby that this process has not yet tried to reach.
   std::set<crpc::Address> unasked_peers_;
@@ -103,6 +111,9 @@ class Shard {
   std::uint64_t role_entry_count_ = 0;
   /// The other processes that those entries name, from the last PROMOTION on.
   std::set<crpc::Address> peers_;
+  /// The standbys that were dropped after the last transfer step. Each may have been promoted before that,
+  /// until it or a gateway shows otherwise.
+  std::set<crpc::Address> dropped_standbys_;
   std::map<std::uint32_t, std::int64_t> balances_;
   /// The DEBIT or DECLINE of each transfer from an account of this shard.
   std::map<TransferKey, JournalEntry> decisions_;

@@ -5,10 +5,11 @@
 
 namespace payments {
 
-/// The metadata of each call from a gateway to a shard: the length of its shard list, and the highest
-/// `entry_count` that this shard has reported to it.
+/// The metadata of each call from a gateway to a shard: the length of its shard list, and the latest
+/// Receipt that this shard has given it.
 inline constexpr std::string_view kShardCountKey = "shard-count";
 inline constexpr std::string_view kMinEntryCountKey = "min-entry-count";
+inline constexpr std::string_view kChecksumKey = "journal-checksum";
 
 /// Servers state their service name and sessions expect it, so a wrong address reaches no other shard.
 inline std::string get_shard_service_name(std::size_t shard_index) {

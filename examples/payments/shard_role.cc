@@ -12,25 +12,27 @@ void Shard::assume_role() {
   const bool is_own_role = role_entry_.address().empty() || role_entry_.address() == address_;
   if (options_.primary) {
     // A promoted standby stays the primary when it restarts with the same flags. A copy of its journal does
-    // not.
+    // not, and a forced promotion, which names no peer, had other flags.
     const bool is_same_primary =
-        role_entry_.peer_address().empty() || role_entry_.peer_address() == options_.primary->to_string();
+        role_entry_.address().empty() || role_entry_.peer_address() == options_.primary->to_string();
     is_standby_ =
         is_replica || role_entry_.step() != JournalEntry::PROMOTION || !is_own_role || !is_same_primary;
     peers_.insert(*options_.primary);
   } else {
     const bool is_foreign = is_replica || !is_own_role;
-    if (options_.force_primary && (is_foreign || role_entry_.step() == JournalEntry::DEPOSITION)) {
+    const auto is_standby_changed = [&] {
+      return (role_entry_.step() == JournalEntry::STANDBY_CHANGE ? role_entry_.peer_address() : "") !=
+             (options_.standby ? options_.standby->to_string() : "");
+    };
+    if (options_.force_primary && (is_foreign || role_entry_.step() == JournalEntry::DEPOSITION ||
+                                   is_standby_changed() || !dropped_standbys_.empty())) {
       commit_role(JournalEntry::PROMOTION, std::nullopt);
     } else if (is_foreign) {
       throw crpc::Error("the journal " + options_.journal_path + " was written by " +
                         (is_replica ? "a standby" : "the primary at " + role_entry_.address()) +
                         ", so this process needs --standby-of");
     }
-    const std::string last_standby =
-        role_entry_.step() == JournalEntry::STANDBY_CHANGE ? role_entry_.peer_address() : "";
-    if (role_entry_.step() != JournalEntry::DEPOSITION &&
-        last_standby != (options_.standby ? options_.standby->to_string() : ""))
+    if (role_entry_.step() != JournalEntry::DEPOSITION && is_standby_changed())
       commit_role(JournalEntry::STANDBY_CHANGE, options_.standby);
   }
   if (is_standby_) return;
@@ -52,6 +54,7 @@ ReplicaState Shard::get_state() const {
   state.set_entry_count(journal_.get_entries().size());
   state.set_role_entry_count(role_entry_count_);
   state.set_is_standby(is_standby_);
+  state.set_process_id(process_id_);
   return state;
 }
 
@@ -64,6 +67,8 @@ crpc::Task<> Shard::watch_peer(crpc::Session session, crpc::Address peer) {
     const auto result = co_await ShardClient(session).exchange_state(state);
     lock.lock();
     if (result.is_ok()) yield_to_peer(result.get_response(), peer);
+    // An empty journal proves nothing: it may have replaced that of a promoted process.
+    if (result.is_ok() && result.get_response().entry_count() > 0) dropped_standbys_.erase(peer);
     unasked_peers_.erase(peer);
   }
 }
@@ -83,14 +88,13 @@ void Shard::yield_to_peer(const ReplicaState& state, const crpc::Address& peer) 
     commit_role(JournalEntry::DEPOSITION, peer);
   } catch (const crpc::Error& error) {
     std::cerr << error.what() << '\n';
-    min_entry_count_ = std::numeric_limits<std::uint64_t>::max();  // Refuses every call.
+    missing_receipt_.set_entry_count(std::numeric_limits<std::uint64_t>::max());  // Refuses every call.
   }
 }
 
-bool Shard::confirm_primary_role(std::uint64_t entry_count) {
-  const auto result = standby_client_->exchange_state_blocking({});
-  return result.is_ok() && result.get_response().is_standby() &&
-         result.get_response().entry_count() >= entry_count;
+ReplicaState Shard::fetch_peer_state() {
+  const auto result = peer_client_->exchange_state_blocking({});
+  return result.is_ok() ? result.get_response() : ReplicaState();
 }
 
 void Shard::exchange_state(const ReplicaState& primary, crpc::TypedCall<ReplicaState> call) {
@@ -105,8 +109,9 @@ void Shard::promote_standby(const Receipt& latest_receipt, crpc::TypedCall<Recei
   const std::lock_guard lock(mutex_);
   if (!options_.primary) return call.fail("this process was not started as a standby");
   if (is_standby_ && !has_caught_up_) return call.fail("the standby has not caught up since it started");
-  min_entry_count_ = std::max(min_entry_count_, latest_receipt.entry_count());
-  if (journal_.get_entries().size() < min_entry_count_)
+  if (role_entry_.step() == JournalEntry::DEPOSITION) return call.fail("the standby's primary was deposed");
+  if (!journal_.contains_receipt(latest_receipt)) missing_receipt_ = latest_receipt;
+  if (journal_.get_entries().size() < min_entry_count_ || !journal_.contains_receipt(missing_receipt_))
     return call.fail("the standby has not caught up: its primary has continued without it");
   try {
     if (is_standby_) commit_role(JournalEntry::PROMOTION, options_.primary);

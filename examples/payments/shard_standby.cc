@@ -4,47 +4,44 @@
 #include "shard.h"
 
 namespace payments {
-namespace {
-
-/// Returns whether the two entries are copies of one.
-bool is_same_entry(JournalEntry first, JournalEntry second) {
-  for (JournalEntry* entry : {&first, &second}) {
-    entry->clear_is_replica();
-    if (entry->step() == JournalEntry::NO_STEP) entry->set_step(JournalEntry::PROMOTION);
-  }
-  return google::protobuf::util::MessageDifferencer::Equivalent(first, second);
-}
-
-}  // namespace
 
 crpc::StreamHandler Shard::accept_journal(crpc::ServerCall& call) {
   const std::size_t primary_entry_count =
       std::stoull(std::string(call.get_metadata().find(kEntryCountKey).value()));
+  const std::string writer_id(call.get_metadata().find(kProcessIdKey).value());
+  // A former primary may still have this address in --replicate-to.
+  const bool is_from_primary = options_.primary && fetch_peer_state().process_id() == writer_id;
   const std::lock_guard lock(mutex_);
   const std::size_t entry_count = journal_.get_entries().size();
   if (!is_standby_) {
     call.fail("the standby was promoted, or started without --standby-of");
+  } else if (!is_from_primary) {
+    call.fail("this process does not answer at the standby's --standby-of, " + options_.primary->to_string());
   } else if (entry_count > primary_entry_count) {
     call.fail("the standby's journal is longer than the primary's");
   }
   if (!call) return {};
+  writer_id_ = writer_id;
   // The stream starts with the last entry that is already here, to compare it.
-  return {[=, this](crpc::StreamMessage& message) { receive_entry(message, primary_entry_count); },
+  return {[=, this](crpc::StreamMessage& message) { receive_entry(message, writer_id, primary_entry_count); },
           std::max<std::size_t>(entry_count, 1) - 1};
 }
 
-void Shard::receive_entry(crpc::StreamMessage& message, std::size_t primary_entry_count) {
+void Shard::receive_entry(crpc::StreamMessage& message, const std::string& writer_id,
+                          std::size_t primary_entry_count) {
   JournalEntry entry;
   if (!crpc::Codec<JournalEntry>::decode_message(message.get_bytes(), entry))
     return message.reject("the journal entry does not parse");
   const std::lock_guard lock(mutex_);
   // This keeps the old primary from confirming anything more.
   if (!is_standby_) return message.reject("the standby is a primary now");
+  if (writer_id != writer_id_) return message.reject("the primary has restarted");
   if (message.get_position() == journal_.get_entries().size()) {
     entry.set_is_replica(true);
     journal_.append_entry(entry);
     apply_entry(entry, journal_.get_entries().size());
-  } else if (!is_same_entry(entry, journal_.get_entries().back())) {
+  } else if (!google::protobuf::util::MessageDifferencer::Equivalent(
+                 normalize_entry(entry), normalize_entry(journal_.get_entries().back()))) {
     return message.reject("the standby's journal differs from the primary's");
   }
   if (message.get_position() + 1 >= primary_entry_count) has_caught_up_ = true;

@@ -124,19 +124,19 @@ class Deployment {
                                std::filesystem::copy_options::overwrite_existing);
   }
 
-  /// Without `latest_receipt`, the standby decides as it does after a restart of the gateway.
+  /// Without `latest_receipt`, only the standby's own checks apply.
   crpc::TypedResult<Receipt> promote_standby(const crpc::testing::Node& standby,
                                              const Receipt& latest_receipt = {}) {
     return ShardClient(crpc::make_retrying_session(operator_->open_session(standby)))
         .promote_standby_blocking(latest_receipt);
   }
 
-  Receipt get_latest_receipt(std::uint32_t index) {
+  Receipt get_latest_receipt(std::uint32_t index) { return request_latest_receipt(index).get_response(); }
+
+  crpc::TypedResult<Receipt> request_latest_receipt(std::uint32_t index) {
     ShardAddress request;
     request.set_shard_index(index);
-    return GatewayClient(operator_->open_session(*gateway))
-        .get_latest_receipt_blocking(request)
-        .get_response();
+    return GatewayClient(operator_->open_session(*gateway)).get_latest_receipt_blocking(request);
   }
 
   /// Also changes the address with which the gateway restarts.
@@ -190,6 +190,10 @@ class Deployment {
     const crpc::Session session = operator_->get_endpoint().open_session(shard_addresses[index]);
     return ShardClient(crpc::make_retrying_session(session))
         .get_total_blocking({}, {.timeout = std::chrono::seconds(10)});
+  }
+
+  crpc::Session open_operator_session(const crpc::testing::Node& node) {
+    return operator_->open_session(node);
   }
 
   /// Makes one call to that process, and follows no redirect.

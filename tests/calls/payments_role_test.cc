@@ -1,5 +1,6 @@
 // Wrong flags, and old, copied or empty journals.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "calls/payments_deployment.h"
 
@@ -155,6 +156,103 @@ TEST_F(PaymentsRoleTest, DeposedPrimaryStaysDeposedWithoutItsFlag) {
   EXPECT_EQ(read_own_total(primary).status, crpc::Status::kRedirected);
 }
 
+TEST_F(PaymentsRoleTest, StandbyTakesOnlyTheJournalOfItsOwnPrimary) {
+  primary.crash();
+  fail_over();
+  crpc::testing::Node& third = add_shard(0);
+  pair_shards(standby, third);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+  lose_disk(standby);
+  ASSERT_TRUE(promote_standby(third, get_latest_receipt(0)).is_ok());
+  ASSERT_TRUE(move_shard(0, third).is_ok());
+
+  get_options(standby).standby.reset();
+  get_options(standby).primary = third.get_address();
+  standby.start();
+  primary.start();
+  simulation.run_for(3s);
+  EXPECT_EQ(std::filesystem::file_size(get_options(standby).journal_path), 0);
+  EXPECT_FALSE(read_own_total(primary).is_ok());
+  pair_shards(third, standby);
+  EXPECT_TRUE(try_transfer(make_transfer(3, 0, 1, 5)));
+  EXPECT_EQ(read_balances(), (Balances{-805, 805, 0}));
+}
+
+TEST_F(PaymentsRoleTest, StandbyOfADeposedPrimaryIsNotPromoted) {
+  fail_over();
+  crpc::testing::Node& third = add_shard(0);
+  pair_shards(primary, third);
+  simulation.run_for(3s);
+  EXPECT_THAT(promote_standby(third).error_message, HasSubstr("was deposed"));
+}
+
+TEST_F(PaymentsRoleTest, ForcedPromotionDoesNotOverrideStandbyOf) {
+  primary.crash();
+  get_options(standby).primary.reset();
+  get_options(standby).force_primary = true;
+  standby.restart();
+  ASSERT_TRUE(read_own_total(standby).is_ok());
+  get_options(standby).force_primary = false;
+  get_options(standby).primary = primary.get_address();
+  standby.restart();
+  simulation.run_for(3s);
+  EXPECT_EQ(read_own_total(standby).status, crpc::Status::kRedirected);
+}
+
+TEST_F(PaymentsRoleTest, RoleEntriesHideNoLostEntry) {
+  const std::string backup_path = back_up_journal(primary);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 1, 0, 700)).is_ok());
+  lose_disk(standby);
+  restore_journal(primary, backup_path);
+  restart_without_standby();
+  EXPECT_FALSE(try_transfer(make_transfer(3, 0, 1, 5)));
+  EXPECT_THAT(read_own_total(primary).error_message, HasSubstr("lacks confirmed entries"));
+}
+
+TEST_F(PaymentsRoleTest, RestartedGatewayAllowsNoPromotion) {
+  continue_without_standby();
+  primary.crash();
+  gateway->restart();
+  simulation.run_for(3s);
+  EXPECT_THAT(request_latest_receipt(0).error_message, HasSubstr("has not answered"));
+}
+
+TEST_F(PaymentsRoleTest, OldPrimaryWithoutItsFlagRefusesARestartedGateway) {
+  primary.crash();
+  fail_over();
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+  standby.crash();
+  shard_addresses[0] = primary.get_address();
+  gateway->restart();
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    restart_without_standby();
+    EXPECT_FALSE(try_transfer(make_transfer(3, 0, 1, 700)));
+    EXPECT_THAT(read_own_total(primary).error_message, HasSubstr("may have been promoted"));
+  }
+  get_options(primary).force_primary = true;
+  primary.restart();
+  EXPECT_TRUE(try_transfer(make_transfer(3, 0, 1, 700)));
+}
+
+TEST_F(PaymentsRoleTest, PrimaryThatContinuedAloneServesARestartedGateway) {
+  continue_without_standby();
+  gateway->restart();
+  primary.restart();
+  EXPECT_TRUE(try_transfer(make_transfer(3, 0, 1, 5)));
+}
+
+using KnownIssuePaymentsRoleTest = PaymentsRoleTest;
+
+TEST_F(KnownIssuePaymentsRoleTest, SecondGatewayKeepsAFormerStandbyFromBeingPromoted) {
+  // What a second gateway still holds if it is cut off from the primary from now on.
+  const Receipt stale_receipt = get_latest_receipt(0);
+  ASSERT_GT(stale_receipt.entry_count(), 0);
+  continue_without_standby();
+  primary.crash();
+  const bool is_promoted = promote_standby(standby, stale_receipt).is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_promoted) << "lacks a confirmed debit", "lacks a confirmed debit");
+}
+
 class PaymentsShardTest : public ::testing::Test, public Deployment {
  protected:
   PaymentsShardTest() : Deployment(1) {}
@@ -171,6 +269,28 @@ TEST_F(PaymentsShardTest, ShardOnAnOldOrEmptyJournalRepeatsNoDebit) {
     EXPECT_FALSE(try_transfer(make_transfer(2, 0, 2, 5)));
     EXPECT_THAT(read_own_total(*shards[0]).error_message, HasSubstr("lacks confirmed entries"));
   }
+}
+
+TEST_F(PaymentsShardTest, ShardOnAnOldJournalReversesNoDecline) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  const std::string backup_path = back_up_journal(*shards[0]);
+  ASSERT_EQ(run_transfer(make_transfer(2, 0, 1, 5000)).error_code, INSUFFICIENT_FUNDS);
+  restore_journal(*shards[0], backup_path);
+  shards[0]->start();
+  EXPECT_FALSE(try_transfer(make_transfer(2, 0, 1, 5)));
+}
+
+using KnownIssuePaymentsShardTest = PaymentsShardTest;
+
+TEST_F(KnownIssuePaymentsShardTest, RestartedGatewayDetectsAnOldJournal) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  const std::string backup_path = back_up_journal(*shards[0]);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+  restore_journal(*shards[0], backup_path);
+  gateway->restart();
+  shards[0]->start();
+  const bool is_confirmed = try_transfer(make_transfer(3, 0, 1, 700));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
 }
 
 TEST_F(PaymentsShardTest, ShardListOfAnotherLengthMovesNoMoney) {

@@ -219,6 +219,16 @@ class PaymentsTest(unittest.TestCase):
                                   "--key-file", "analytics.key")
         self.assertIn("total: -100\n", output)
 
+    def test_journal_names_the_host_of_a_wildcard_address(self) -> None:
+        self.start_process(["shard", "0.0.0.0:0", "--key-file", "shard.keys", "--index", "0", "--journal",
+                            "wildcard.journal", "--replicate-to", f"{HOST}:17404"], subprocess.DEVNULL)
+        (self.directory / "wildcard.journal").touch()
+        deadline = time.monotonic() + 60
+        while not self.read_file("wildcard.journal").endswith("\n"):
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.01)
+        self.assertIn(f' address: "{os.uname().nodename}:', self.read_file("wildcard.journal"))
+
     def test_shard_serves_with_closed_or_broken_output(self) -> None:
         read_descriptor, broken_pipe = os.pipe()
         os.close(read_descriptor)

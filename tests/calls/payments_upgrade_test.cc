@@ -62,6 +62,17 @@ TEST_F(PaymentsUpgradeTest, StandbyCatchesUpAndIsPromoted) {
   }
 }
 
+TEST_F(PaymentsUpgradeTest, StandbyOfTheFirstReleaseGetsNoEntry) {
+  constexpr crpc::MethodId kFirstJournalStream = 1;
+  crpc::testing::Node& standby = add_shard(0);
+  pair_shards(*shards[0], standby);
+  simulation.run_for(3s);
+  ASSERT_TRUE(read_own_total(*shards[0]).is_ok());
+  // Both sides use one method id, so a standby that lacks the old one is not sent it either.
+  EXPECT_EQ(open_operator_session(standby).call_blocking(kFirstJournalStream, crpc::ByteView()).status,
+            crpc::Status::kUnknownMethod);
+}
+
 TEST_F(PaymentsUpgradeTest, ShortShardListIsNotRecorded) {
   const std::vector complete_addresses = shard_addresses;
   for (const std::size_t shard_count : {2, 1}) {
