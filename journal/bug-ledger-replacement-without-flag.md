@@ -13,7 +13,7 @@ covers four of the replica's HELLOs. The backup [refuses lookups](bug-ledger-sta
 
 Requiring `initialize` or a flag of every single server would close the case without a wait, but break every existing command line.
 
-**Cost.** A server without replication on a fixed port prints `listening on` 200 ms later, and each call has one more load and branch. If the other replica is
-paused or cut off during those 200 ms, the replacement serves until the first poll. Polls of 5f3382d carry no status, and stop nothing.
+**Cost.** A server without replication on a fixed port prints `listening on` 200 ms later, and each call has one more load and branch.
+A [late poll](bug-ledger-late-poll.md) remains open.
 
 **Tests.** `Replication.ReplacementWithoutItsFlagRefusesCalls` and `ReplicationStandalone.CallWaitsForTheStartAndIsRefusedAfterAPollByAReplicaWithData`.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "initialize/initialize_command.h"
 #include "ledger/checked_workload.h"
@@ -322,6 +323,84 @@ TEST(ReplicationStandalone, CallWaitsForTheStartAndIsRefusedAfterAPollByAReplica
     simulation.run_for(100ms);
     EXPECT_EQ(status, data_state == DataState::kEmpty ? crpc::Status::kOk : crpc::Status::kUnavailable);
   }
+}
+
+/// A server without replication or a service name, at the address that a backup with a ledger polls.
+class ReplicationReplacement : public testing::Test {
+ protected:
+  crpc::Status call_server(crpc::MethodId method, crpc::ByteView request) {
+    return client.open_session(server).call_blocking(method, request).status;
+  }
+  crpc::Status look_up_account() {
+    return call_server(kAccountMethod, MessageEncoder().encode_fields(Request(), kHeaderBytes));
+  }
+  void poll_from_backup(const std::string& service_name) {
+    AccountTable backup_accounts(kSimulatedAccountCount, false);
+    Replica backup(backup_accounts, {Role::kBackup, server.get_address(), 1, service_name});
+    backup.merge_chunk({}, true);
+    std::optional<PairState> state;
+    backup.query_peer(client.get_endpoint(), [&](const PeerReport& report) { state = report.pair_state; });
+    simulation.run_for(1s);
+    EXPECT_EQ(state, PairState::kRoleMismatch);
+  }
+
+  AccountTable accounts{kSimulatedAccountCount, false};
+  StandaloneGuard guard{[](auto) {}};
+  AccountHandler handler{accounts, nullptr, nullptr, {}, &guard};
+  crpc::testing::Simulation simulation;
+  crpc::testing::Node& server =
+      simulation.add_server([this](crpc::Endpoint& endpoint) { handler.attach_endpoint(endpoint); });
+  crpc::testing::Node& client = simulation.add_client({.log = [](auto, auto) {}});
+};
+
+TEST_F(ReplicationReplacement, PollOfANamedBackupStopsIt) {
+  poll_from_backup("balances/7");
+  guard.start_serving();
+  EXPECT_EQ(look_up_account(), crpc::Status::kUnavailable);
+}
+
+TEST_F(ReplicationReplacement, PollWithoutAStatusStopsItDuringItsStart) {
+  ASSERT_EQ(call_server(kStatusMethod, {}), crpc::Status::kOk);
+  guard.start_serving();
+  EXPECT_EQ(look_up_account(), crpc::Status::kUnavailable);
+}
+
+TEST_F(ReplicationReplacement, PollWithoutAStatusDoesNotStopItLater) {
+  guard.start_serving();
+  ASSERT_EQ(call_server(kStatusMethod, {}), crpc::Status::kOk);
+  EXPECT_EQ(look_up_account(), crpc::Status::kOk);
+}
+
+using KnownIssueReplicationReplacement = ReplicationReplacement;
+
+TEST_F(KnownIssueReplicationReplacement, RefusesCallsBeforeALatePoll) {
+  guard.start_serving();
+  const crpc::Status status = look_up_account();
+  poll_from_backup("");
+  ASSERT_EQ(look_up_account(), crpc::Status::kUnavailable);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, crpc::Status::kOk) << "a new ledger", "a new ledger");
+}
+
+TEST(KnownIssue, BackupThatIsCutOffFromAnotherLedgerRefusesLookups) {
+  Random random(1);
+  crpc::testing::Simulation simulation;
+  SimulatedReplica primary(simulation, random, Role::kPrimary);
+  SimulatedReplica old_backup(simulation, random, Role::kBackup);
+  SimulatedReplica new_backup(simulation, random, Role::kBackup);
+  crpc::testing::Node& client = simulation.add_client({.log = [](auto, auto) {}});
+  for (SimulatedReplica* backup : {&old_backup, &new_backup}) {
+    primary.crash_process();
+    if (backup == &new_backup) simulation.partition_nodes(primary.get_node(), old_backup.get_node());
+    primary.start_process(*backup);
+    backup->start_process(primary);
+    initialize_pair(client.get_endpoint(), backup->get_node().get_address(), 2s);
+  }
+  ASSERT_TRUE(simulation.run_until([&] { return old_backup.has_pair_state(PairState::kPeerUnavailable); }));
+  const bool is_answered =
+      client.open_session(old_backup.get_node())
+          .call_blocking(kAccountMethod, MessageEncoder().encode_fields(Request(), kHeaderBytes))
+          .is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered) << "the old ledger", "the old ledger");
 }
 
 TEST(ReplicationConflict, BackupRefusesLookupsWhileItsPrimaryHoldsAnotherLedger) {

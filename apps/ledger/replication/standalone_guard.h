@@ -26,8 +26,10 @@ class StandaloneGuard {
   void register_methods(crpc::Endpoint& endpoint) {
     endpoint.register_method(kStatusMethod, [this](crpc::ServerCall call) {
       // A replica gets data only from its peer's address, so an empty one may just have a wrong flag.
-      const bool has_data = call.request().size() == sizeof(ReplicaStatus) &&
-                            load_value<ReplicaStatus>(call.request()).data_state != DataState::kEmpty;
+      // The first release's poll does not tell, so it counts only while this server has nothing to lose.
+      const bool has_data = call.request().size() == sizeof(ReplicaStatus)
+                                ? load_value<ReplicaStatus>(call.request()).data_state != DataState::kEmpty
+                                : get_state() == State::kStarting;
       if (has_data && state_.exchange(State::kRefusing) != State::kRefusing)
         log_(fmt::format("refusing calls: {}", kRefusal));
       call.respond(crpc::ByteView());
