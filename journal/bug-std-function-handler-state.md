@@ -1,35 +1,19 @@
 # A mutable handler in a std::function had one state per thread
 
-Found by a model review of the API.
+**Found by** a model review of the API. `Server` rejects a `mutable` lambda, but accepted one inside a `std::function`, typed or not. Each endpoint thread
+and worker then changed its own copy, while calls change threads: a counter gave the same number several times.
 
-## Symptom
+**Cause.** The check is on the handler's type, and `std::function::operator()` is `const` whatever it holds. No program can ask it whether its target has state,
+except for a function pointer.
 
-`Server` rejects a `mutable` lambda, but accepted one inside a `std::function`, typed or not. Each endpoint thread and worker then
-changed its own copy, while calls change threads: a counter gave the same number several times.
+**Fix.** `Server::register_method` throws for a `std::function` or a `crpc::Callback` if several threads would run it. One thread has one state, and a
+function pointer has none, so both still work.
 
-## Cause
-
-The check is on the handler's type, and `std::function::operator()` is `const` whatever it holds.
-
-## Fix
-
-All copies of a handler that is a `std::function` or a `crpc::Callback` share it, and run it under a lock, as interceptors do. A
-simulated worker waits for that lock in virtual time.
-
-No program can ask a `std::function` whether its target has state, except for a function pointer, which takes no lock. The other
-options were therefore:
-
-| Option | Why not |
+| Other option | Result |
 |---|---|
-| Refuse every `std::function` | Correct programs would no longer start. |
-| Share it without a lock | A handler that used its captures as scratch space would get a data race. |
+| Share it under a lock, as for interceptors | Built first, and undone. A model tester showed that correct, stateless handlers then fail under load: two shards that call each other deadlocked, one blocked call stopped every thread, and handlers started after their deadlines. |
+| Share it without a lock | A handler that uses its captures as scratch space gets a data race, and a counter still repeats numbers. |
 
-## Cost
+**Cost.** A stateless lambda in a `std::function` is refused too, at the start and with the remedy in the message. A lambda that merely calls a `std::function` hides it again.
 
-The calls of such a method run one at a time, also if the handler has no state and also in the worker pool. A handler that blocks
-there until another call of its own method has run now waits for its timeout. A lambda that calls the `std::function` restores the
-concurrency, and with it the copies.
-
-## Tests
-
-`tests/runtime/handler_state_test.cc`, and `SimulatedServiceTest.WorkersWaitForAStdFunctionInVirtualTime`.
+**Test.** `HandlerStateTest`.

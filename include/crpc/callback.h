@@ -50,6 +50,16 @@ concept ErasedFunction = requires(const Callable& callable) {
   callable.target_type();
 };
 
+/// True for a holder or a Callback, whose target may be `mutable`. A function pointer has no state.
+template <class Callable>
+bool may_hide_state(const Callable& /*callable*/) {
+  return ErasedFunction<Callable> || requires { requires ErasedFunction<typename Callable::Function>; };
+}
+template <class Result, class... Parameters>
+bool may_hide_state(const std::function<Result(Parameters...)>& function) {
+  return function.template target<Result (*)(Parameters...)>() == nullptr;
+}
+
 /// True for a null function pointer or an empty holder.
 template <class Callable>
 bool is_empty_callable(const Callable& callable) {

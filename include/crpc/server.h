@@ -58,9 +58,9 @@ class Server {
   /// Calls stop. Deferred calls may outlive the server.
   ~Server();
 
-  /// Each thread gets its own copy of `handler`, and the copies run concurrently; see Handler for a
-  /// std::function. Throws Error after
-  /// start, if `method` is already registered, or if it is reserved (0xFF00 and above).
+  /// Each thread gets its own copy of `handler`, and the copies run concurrently. Throws Error after start,
+  /// if `method` is already registered or reserved (0xFF00 and above), or if several threads would copy a
+  /// std::function, which may be `mutable`.
   void register_method(MethodId method, Handler handler, MethodOptions options = {});
   void register_method(MethodId method, Handler handler, Dispatch dispatch) {
     register_method(method, std::move(handler), MethodOptions{.dispatch = dispatch});

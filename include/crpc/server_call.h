@@ -15,7 +15,6 @@
 #include "crpc/callback.h"
 #include "crpc/detail/copy_bytes.h"
 #include "crpc/detail/coroutine_traits.h"
-#include "crpc/detail/serialized_function.h"
 #include "crpc/metadata.h"
 #include "crpc/status.h"
 #include "crpc/types.h"
@@ -278,8 +277,7 @@ concept TaskFunction = std::same_as<std::invoke_result_t<Function&, Arguments...
 }  // namespace detail
 
 /// Holds any copyable callable that takes a ServerCall, and constructs that argument in place. A coroutine
-/// must return Task<>; it starts at once, and its captures live until it ends. A std::function may hold a
-/// `mutable` callable, so all copies of the Handler share it and run it under a lock.
+/// must return Task<>; it starts at once, and its captures live until it ends.
 class Handler {
  public:
   Handler() = default;
@@ -287,22 +285,18 @@ class Handler {
   template <class Function>
   requires(!std::same_as<Function, Handler> && detail::NonCoroutineFunction<Function, ServerCall>)
       Handler(Function function)  // NOLINT(google-explicit-constructor)
-      : is_mutable_(detail::MutableFunction<Function, ServerCall>) {
+      : is_mutable_(detail::MutableFunction<Function, ServerCall>),
+        may_hide_state_(detail::may_hide_state(function)) {
     if (detail::is_empty_callable(function)) return;
-    if constexpr (detail::PossiblyMutableFunction<Function>) {
-      function_ = [shared = detail::SerializedFunction(std::move(function))](detail::CallContext& context) {
-        shared.run_locked([&](Function& target) { target(ServerCall(context)); });
-      };
-    } else {
-      function_ = [function = std::move(function)](detail::CallContext& context) mutable {
-        function(ServerCall(context));
-      };
-    }
+    function_ = [function = std::move(function)](detail::CallContext& context) mutable {
+      function(ServerCall(context));
+    };
   }
 
   template <detail::TaskFunction<ServerCall> Function>
   Handler(Function function)  // NOLINT(google-explicit-constructor)
-      : is_mutable_(detail::MutableFunction<Function, ServerCall>) {
+      : is_mutable_(detail::MutableFunction<Function, ServerCall>),
+        may_hide_state_(detail::may_hide_state(function)) {
     if (detail::is_empty_callable(function)) return;
     function_ = [function = std::make_shared<Function>(std::move(function))](detail::CallContext& context) {
       detail::run_coroutine_handler(function, ServerCall(context));
@@ -311,14 +305,20 @@ class Handler {
 
   /// True if the callable may modify its own members, so that several threads cannot run it.
   bool is_mutable() const { return is_mutable_; }
+  /// True if the callable is a std::function, whose type does not show whether it is_mutable.
+  bool may_hide_state() const { return may_hide_state_; }
   explicit operator bool() const { return static_cast<bool>(function_); }
   void invoke(detail::CallContext& context) const { function_(context); }
   /// Passes `call` on to this handler without deferring it.
   void forward_call(ServerCall& call) const { function_(call.take_context()); }
 
  private:
+  template <class Request, class Response>
+  friend struct Method;
+
   std::function<void(detail::CallContext&)> function_;
   bool is_mutable_ = false;
+  bool may_hide_state_ = false;
 };
 
 }  // namespace crpc

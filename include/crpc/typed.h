@@ -387,6 +387,7 @@ struct Method {
       throw Error("the handler of method " + std::to_string(id) + " is empty");
     if (options.name.empty()) options.name = name;
     if (get_selector().fingerprint != 0) options.full_name = name;
+    const bool may_hide_state = detail::may_hide_state(handler);
     auto target = wrap_handler(std::move(handler));
     if constexpr (detail::MutableFunction<Function, Request> ||
                   detail::MutableFunction<Function, Request, TypedCall<Response>>) {
@@ -399,7 +400,9 @@ struct Method {
         // The cast is for a `mutable` lambda without captures.
         return run_handler(const_cast<std::remove_const_t<decltype(target)>&>(target), call);
       };
-      service.register_method(id, std::move(decoder), options);
+      Handler untyped_handler(std::move(decoder));
+      untyped_handler.may_hide_state_ = may_hide_state;
+      service.register_method(id, std::move(untyped_handler), options);
     }
   }
   template <class Service, class Function>
@@ -470,17 +473,9 @@ struct Method {
                     requires detail::CopiedMessage<Request>;
                   }) {
       return std::make_shared<Function>(std::move(handler));
-    } else if constexpr (detail::PossiblyMutableFunction<Function> &&
-                         (detail::NonCoroutineFunction<Function, Request> ||
-                          detail::NonCoroutineFunction<Function, Request, TypedCall<Response>>)) {
-      return detail::SerializedFunction(std::move(handler));
     } else {
       return handler;
     }
-  }
-  template <class Function>
-  static void run_handler(const detail::SerializedFunction<Function>& handler, ServerCall& call) {
-    handler.run_locked([&](Function& target) { run_handler(target, call); });
   }
   template <class Function>
   static void run_handler(const std::shared_ptr<Function>& handler, ServerCall& call) {

@@ -144,6 +144,15 @@ void Server::register_method(MethodId method, Handler handler, MethodOptions opt
     throw Error(fmt::format(
         "the handler of method {} is mutable: each thread would modify its own copy of the state", method));
   }
+  const std::size_t copy_count =
+      options.dispatch == Dispatch::kWorkerPool ? state_->workers.get_thread_count() : get_thread_count();
+  if (handler.may_hide_state() && copy_count > 1) {
+    throw Error(
+        fmt::format("the handler of method {} is a std::function, which may be mutable: each of {} threads "
+                    "would modify its "
+                    "own copy of the state; register the callable itself, or store it as a crpc::Handler",
+                    method, copy_count));
+  }
   handler =
       detail::apply_dispatch(*this, method, handler, std::exchange(options.dispatch, Dispatch::kInline));
   for (const auto& thread : state_->threads.get_threads())

@@ -20,6 +20,8 @@ class WorkerPool {
  public:
   WorkerPool(std::size_t thread_count, std::size_t max_queued_calls)
       : thread_count_(thread_count), max_queued_calls_(max_queued_calls), workers_(thread_count) {}
+
+  std::size_t get_thread_count() const { return thread_count_; }
   WorkerPool(const WorkerPool&) = delete;
   WorkerPool& operator=(const WorkerPool&) = delete;
   ~WorkerPool() { stop(); }

@@ -47,32 +47,6 @@ class SimulatedServiceTest : public SimulationTest {
   std::size_t finished_handler_count = 0;
 };
 
-TEST_F(SimulatedServiceTest, WorkersWaitForAStdFunctionInVirtualTime) {
-  start_nodes();
-  const auto start_service = [this](Server& service_server, Client& service_client) {
-    const std::function<void(ServerCall)> handler =
-        [backend = service_client.open_session(server->get_address()), count = 0](ServerCall call) mutable {
-          const int previous_count = count;
-          sync_wait(when_all(sleep_for(backend, 10ms)));
-          count = previous_count + 1;
-          call.respond(as_bytes(std::to_string(count)));
-        };
-    service_server.register_method(kEcho, handler, Dispatch::kWorkerPool);
-    return nullptr;
-  };
-  proxy = &simulation.add_service(start_service, {.credentials = key}, {.credentials = key});
-  session = client->open_session(*proxy);
-  const auto responses = std::make_shared<std::vector<std::string>>();
-  for (int index = 0; index < 8; ++index) {
-    session.call(kEcho, ByteView(), {}, [responses](const CallResult& result) {
-      responses->emplace_back(as_text(result.response()));
-    });
-  }
-  // The crash in TearDown finds workers that wait.
-  ASSERT_TRUE(simulation.run_until([&] { return responses->size() == 4; }));
-  EXPECT_EQ(*responses, (std::vector<std::string>{"1", "2", "3", "4"}));
-}
-
 TEST_F(SimulatedServiceTest, WorkersBlockIndependently) {
   start_proxy({.thread_count = 2});
   const TrackedCall& first_call = start_deferred_call();

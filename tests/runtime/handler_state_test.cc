@@ -1,7 +1,5 @@
 // Handlers in a std::function, whose type does not show whether they are `mutable`.
 
-#include <numeric>
-
 #include "runtime/loopback_fixture.h"
 
 namespace crpc::test {
@@ -11,89 +9,53 @@ class HandlerStateTest : public LoopbackTest, public ::testing::WithParamInterfa
  protected:
   static constexpr Method<std::string, std::string> kCount{kCustom};
 
-  HandlerStateTest() { create_server({.thread_count = 4}); }
-
-  /// The handler of kCustom responds with the number of its calls so far.
-  void check_call_counts() {
-    constexpr int kCallCount = 400;
-    start_and_connect({.thread_count = 4});
-    std::vector<Session> sessions;
-    for (std::uint32_t index = 0; index < 8; ++index)
-      sessions.push_back(client->open_session(server->get_local_address(), {.connection_index = index}));
-    for (int index = 0; index < kCallCount; ++index)
-      sessions[index % sessions.size()].call(kCustom, ByteView(), kCallOptions, results.make_callback());
-    std::vector<int> counts;
-    for (const CallResult& result : results.take_values(kCallCount))
-      counts.push_back(std::stoi(std::string(as_text(result.response()))));
-    std::ranges::sort(counts);
-    std::vector<int> expected_counts(kCallCount);
-    std::iota(expected_counts.begin(), expected_counts.end(), 1);
-    EXPECT_EQ(counts, expected_counts);
-  }
-
-  /// Loses an increment if another thread runs it meanwhile.
-  static std::string increment_count(int& count) {
-    const int previous_count = count;
-    std::this_thread::sleep_for(20us);
-    count = previous_count + 1;
-    return std::to_string(count);
-  }
+  const std::function<void(ServerCall)> counting_handler = [count = 0](ServerCall call) mutable {
+    call.respond(as_bytes(std::to_string(++count)));
+  };
 };
 
-TEST_P(HandlerStateTest, MutableHandlerHasOneState) {
-  const std::function<void(ServerCall)> handler = [count = 0](ServerCall call) mutable {
-    call.respond(as_bytes(increment_count(count)));
-  };
-  server->register_method(kCustom, handler, GetParam());
-  check_call_counts();
-}
+TEST_P(HandlerStateTest, SeveralThreadsRefuseAHandlerThatMayBeMutable) {
+  create_server({.thread_count = 4});
+  const auto is_refused = ThrowsError("is a std::function, which may be mutable: each of 4 threads");
+  EXPECT_THAT([&] { server->register_method(kCustom, counting_handler, GetParam()); }, is_refused);
+  EXPECT_THAT([&] { server->register_method(kCustom, Callback<ServerCall>(counting_handler), GetParam()); },
+              is_refused);
 
-TEST_P(HandlerStateTest, MutableHandlerInACallbackHasOneState) {
-  const Callback<ServerCall> handler = [count = 0](ServerCall call) mutable {
-    call.respond(as_bytes(increment_count(count)));
-  };
-  server->register_method(kCustom, handler, GetParam());
-  check_call_counts();
-}
-
-TEST_P(HandlerStateTest, MutableTypedHandlerHasOneState) {
-  const std::function<std::string(const std::string&)> handler = [count = 0](const std::string&) mutable {
-    return increment_count(count);
-  };
-  kCount.register_handler(*server, handler, GetParam());
-  check_call_counts();
-}
-
-TEST_P(HandlerStateTest, MutableHandlerWithATypedCallHasOneState) {
-  const std::function<void(const std::string&, TypedCall<std::string>)> handler =
+  const std::function<std::string(const std::string&)> typed_handler =
+      [count = 0](const std::string&) mutable { return std::to_string(++count); };
+  EXPECT_THAT([&] { kCount.register_handler(*server, typed_handler, GetParam()); }, is_refused);
+  const std::function<void(const std::string&, TypedCall<std::string>)> typed_call_handler =
       [count = 0](const std::string&, TypedCall<std::string> call) mutable {
-        call.respond(increment_count(count));
+        call.respond(std::to_string(++count));
       };
-  kCount.register_handler(*server, handler, GetParam());
-  check_call_counts();
+  EXPECT_THAT([&] { kCount.register_handler(*server, typed_call_handler, GetParam()); }, is_refused);
+  const std::function<Task<>(ServerCall)> coroutine_handler = [count = 0](ServerCall call) mutable -> Task<> {
+    co_return call.respond(as_bytes(std::to_string(++count)));
+  };
+  EXPECT_THAT([&] { server->register_method(kCustom, coroutine_handler, GetParam()); }, is_refused);
+}
+
+TEST_P(HandlerStateTest, OneThreadKeepsOneState) {
+  create_server({.thread_count = GetParam() == Dispatch::kInline ? 1U : 4U, .worker_thread_count = 1});
+  server->register_method(kCustom, counting_handler, GetParam());
+  start_and_connect();
+  for (std::uint32_t index = 1; index <= 8; ++index) {
+    session = client->open_session(server->get_local_address(), {.connection_index = index});
+    EXPECT_THAT(call_text(kCustom, ""), HasResponse(std::to_string(index)));
+  }
+}
+
+void respond_with_request(ServerCall call) { call.respond(call.request()); }
+
+TEST_P(HandlerStateTest, SeveralThreadsAcceptAFunctionPointer) {
+  create_server({.thread_count = 4});
+  server->register_method(kCustom, std::function<void(ServerCall)>(respond_with_request), GetParam());
+  start_and_connect();
+  EXPECT_THAT(call_text(kCustom, "a"), HasResponse("a"));
 }
 
 INSTANTIATE_TEST_SUITE_P(AllDispatches, HandlerStateTest,
                          ::testing::Values(Dispatch::kInline, Dispatch::kWorkerPool), get_dispatch_name);
-
-/// Responds once a second call has started.
-void wait_for_second_call(ServerCall call) {
-  static std::atomic<int> started_count{0};
-  const int expected_count = (started_count++ / 2 + 1) * 2;
-  if (wait_until([&] { return started_count >= expected_count; })) call.respond(as_bytes("concurrent"));
-}
-
-using HandlerConcurrencyTest = LoopbackTest;
-
-TEST_F(HandlerConcurrencyTest, FunctionPointerInAStdFunctionRunsConcurrently) {
-  create_server();
-  server->register_method(kCustom, std::function<void(ServerCall)>(wait_for_second_call),
-                          Dispatch::kWorkerPool);
-  start_and_connect();
-  submit_text(kCustom, "");
-  submit_text(kCustom, "");
-  EXPECT_THAT(results.take_values(2), Each(HasResponse("concurrent")));
-}
 
 }  // namespace
 }  // namespace crpc::test
