@@ -71,6 +71,18 @@ constexpr CallFrames kThird{3};
 /// One session with 2 slots and 2 shared credits.
 class AuditorTest : public testing::Test {
  protected:
+  AuditorTest() = default;
+  explicit AuditorTest(std::uint8_t features) : auditor(context, 0, features) {}
+
+  /// Returns the violations after an incomplete response has expired, `delay` after its request.
+  decltype(Findings::violations) expire_response(CallFrames call, std::chrono::microseconds delay) {
+    send_to_server(call.encode_push(0, kShortBudget | 1));
+    send_to_client(call.encode_data(0));
+    context.now += delay;
+    send_to_client(call.encode_run(17, encode_fields({{1 << 12 | 6, 2}, {1, 6}})));
+    return context.findings.violations;
+  }
+
   void send_to_server(const std::string& frames) { send_packet(++packet_number, frames); }
   void send_packet(std::uint64_t number, const std::string& frames) {
     auditor.audit_client_payload(number, encode_fields({{watermark, 6}, {0, 4}}) + frames);
@@ -94,7 +106,7 @@ class AuditorTest : public testing::Test {
   }
 
   AuditContext context{.traffic_secret = std::string(32, 'k'), .max_slots = 2, .max_credits = 4};
-  ConnectionAuditor auditor{context, 0};
+  ConnectionAuditor auditor{context, 0, 0x20};
   std::uint64_t packet_number = 0;
   std::uint64_t watermark = 0;
   std::uint64_t window_order = 6;
@@ -246,6 +258,20 @@ TEST_F(AuditorTest, ReportsRefusalAfterTheExpiryOfAnIncompleteResponse) {
   EXPECT_THAT(context.findings.violations, IsEmpty());
   send_to_client(kFirst.encode_refusal());
   EXPECT_THAT(context.findings.violations, ElementsAre(Key("response_changed")));
+}
+
+TEST_F(AuditorTest, ReportsExpiryBeforeNineEighthsOfTheBudget) {
+  EXPECT_THAT(expire_response(kFirst, std::chrono::microseconds(563)), IsEmpty());
+  EXPECT_THAT(expire_response(kSecond, std::chrono::microseconds(562)), ElementsAre(Key("response_changed")));
+}
+
+class FeaturelessAuditorTest : public AuditorTest {
+ protected:
+  FeaturelessAuditorTest() : AuditorTest(0) {}
+};
+
+TEST_F(FeaturelessAuditorTest, ReportsAnyExpiry) {
+  EXPECT_THAT(expire_response(kFirst, std::chrono::seconds(1)), ElementsAre(Key("response_changed")));
 }
 
 TEST_F(AuditorTest, ReportsResponseAfterRefusal) {

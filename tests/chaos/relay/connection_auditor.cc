@@ -44,6 +44,7 @@ constexpr std::size_t kRequestPrefixBytes = 16;
 /// An upper bound on the time between the client's computation of a budget and the relay's reading of it.
 constexpr std::chrono::seconds kMaxTransitTime{60};
 
+constexpr std::uint8_t kDiscardFeature = 0x20;
 constexpr std::uint64_t kDiscardFlag = 1;
 /// The start of a FAILURE: `timeout` and `executed`.
 constexpr std::string_view kExpiryPrefix("\1\0", 2);
@@ -150,9 +151,12 @@ ConnectionAuditor::Call* ConnectionAuditor::read_client_call(ByteReader& reader)
 }
 
 void ConnectionAuditor::record_budget(Call& call, std::uint64_t budget) const {
-  const TimePoint deadline = context_.now + decode_budget(budget);
+  const std::chrono::microseconds remaining_time = decode_budget(budget);
+  const TimePoint deadline = context_.now + remaining_time;
   call.earliest_timeout = deadline - kMaxTransitTime;
-  if ((budget & kDiscardFlag) != 0) call.discard_time = std::min(call.discard_time, deadline);
+  // The request reaches the server after the relay, so the server's expiry time is no earlier than this one.
+  if ((features_ & kDiscardFeature) != 0 && (budget & kDiscardFlag) != 0)
+    call.discard_time = std::min(call.discard_time, deadline + remaining_time / 8);
 }
 
 void ConnectionAuditor::audit_requests(ByteReader& reader) {
@@ -357,9 +361,14 @@ void ConnectionAuditor::record_request(Call& call, std::uint64_t method, std::st
 // A ledger response starts with `call_id 8, account 4, outcome 4, balance 8`; outcome 0 means applied.
 void ConnectionAuditor::record_outcome(Call& call, std::uint64_t kind, std::string_view payload) {
   // The protocol allows this one replacement, and only of a large response.
-  const bool is_expiry =
-      kind == kFailure && payload.starts_with(kExpiryPrefix) && context_.now >= call.discard_time;
-  if (is_expiry && call.has_large_response) {
+  if (kind == kFailure && payload.starts_with(kExpiryPrefix) && call.has_large_response) {
+    if (context_.now < call.discard_time) {
+      return context_.findings.report_violation(
+          "response_changed",
+          "a response of session {} expired before its expiry time, or without the discard flag and feature",
+          call.session_index);
+    }
+    ++context_.findings.counts["expired_responses"];
     call.has_expired = true;
     return;
   }

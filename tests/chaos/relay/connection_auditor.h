@@ -40,8 +40,9 @@ struct AuditContext {
 /// answer. The client's own interval contains that one, so every excess counted here is real.
 class ConnectionAuditor {
  public:
-  ConnectionAuditor(AuditContext& context, std::uint16_t incarnation_index)
-      : context_(context), incarnation_index_(incarnation_index) {}
+  /// `features` are those of the connection's WELCOME.
+  ConnectionAuditor(AuditContext& context, std::uint16_t incarnation_index, std::uint8_t features)
+      : context_(context), incarnation_index_(incarnation_index), features_(features) {}
 
   /// For every payload that the client sent, forwarded or not. Throws ProtocolError.
   void audit_client_payload(std::uint64_t packet_number, std::string_view payload);
@@ -101,6 +102,7 @@ class ConnectionAuditor {
 
   AuditContext& context_;
   std::uint16_t incarnation_index_;
+  std::uint8_t features_;
   std::uint64_t highest_packet_number_ = 0;
   /// The network duplicated or reordered the current client packet, so its calls and pulls may have ended.
   bool is_packet_late_ = false;

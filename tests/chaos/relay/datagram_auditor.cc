@@ -43,7 +43,9 @@ void DatagramAuditor::record_welcome(ByteReader& reader) {
   const auto [position, is_new] =
       context_.incarnation_indexes.emplace(reader.read_integer(8), context_.incarnation_indexes.size());
   if (is_new) context_.incarnation_first_seen_ns.push_back(context_.now.time_since_epoch().count());
-  handshakes_[connection_id] = {client_connection_id, nonces, position->second};
+  reader.read_bytes(1);  // version
+  const auto features = static_cast<std::uint8_t>(reader.read_integer(1));
+  handshakes_[connection_id] = {client_connection_id, nonces, position->second, features};
 }
 
 // A repeated HELLO draws several WELCOMEs. The client's first data datagram shows which one it accepted.
@@ -53,7 +55,7 @@ DatagramAuditor::Connection& DatagramAuditor::find_or_create_connection(std::uin
   const Handshake& handshake = handshakes_[server_connection_id];
   const std::string keys = derive_connection_keys(context_.traffic_secret, handshake.nonces);
   Connection connection{Decryptor(keys.substr(0, 16)), Decryptor(keys.substr(16)),
-                        ConnectionAuditor(context_, handshake.incarnation_index)};
+                        ConnectionAuditor(context_, handshake.incarnation_index, handshake.features)};
   position = connections_.emplace(server_connection_id, std::move(connection)).first;
   connections_by_client_id_[handshake.client_connection_id] = &position->second;
   ++context_.findings.counts["connections"];

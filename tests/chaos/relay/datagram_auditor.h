@@ -20,6 +20,7 @@ class DatagramAuditor {
     std::uint64_t client_connection_id = 0;
     std::string nonces;
     std::uint16_t incarnation_index = 0;
+    std::uint8_t features = 0;
   };
 
   struct Connection {
