@@ -82,6 +82,10 @@ class RecordTestCase(unittest.TestCase):
         self.is_client_killed = False
         self.relay_violations: dict[str, int] = {}
 
+    def list_events(self) -> list[Event]:
+        return [event for request in self.requests
+                for event in (request, self.responses.get(request.number)) if event]
+
     def write_record(self) -> None:
         server = {
             "events": "events", "is_replicated": True, "incarnation_first_seen_ns": [1, 505 * MILLISECOND],
@@ -99,8 +103,7 @@ class RecordTestCase(unittest.TestCase):
                 ",".join(str(value * MILLISECOND) for value in row) + "\n" for row in self.delays_ms)}
         for name, text in texts.items():
             (self.directory / name).write_text(text)
-        events = [event for request in self.requests
-                  for event in (request, self.responses.get(request.number)) if event]
+        events = self.list_events()
         (self.directory / "events").write_bytes(b"".join(
             struct.pack("<QIIiHb?", BASE_ID + event.number, *astuple(event)[1:]) for event in events))
         for index, numbers in enumerate(self.execution_logs):
@@ -269,6 +272,40 @@ class BalanceTest(RecordTestCase):
         self.assert_violations("wrong_balance")
 
 
+class OverlapTest(RecordTestCase):
+    """Calls 6 and 7 overlap, so only the linearizability check compares their balances."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.requests[4].delta = 0
+
+    def list_events(self) -> list[Event]:
+        *events, first_response, second_request, second_response = super().list_events()
+        return [*events, second_request, first_response, second_response]
+
+    def set_results(self, *results: tuple[int, int]) -> None:
+        """Each result is a delta and the balance after it."""
+        for number, (delta, balance) in zip((6, 7), results):
+            self.responses[number].delta, self.responses[number].balance = delta, balance
+
+    def test_accepts_either_order(self) -> None:
+        for results in [(1, 10_004), (2, 10_006)], [(1, 10_006), (2, 10_005)], [(0, 10_005), (2, 10_005)]:
+            self.set_results(*results)
+            self.assert_violations()
+
+    def test_reports_lost_repeated_and_stale_results(self) -> None:
+        for results in [(1, 10_004), (2, 10_005)], [(1, 10_004), (2, 10_008)], [(0, 10_005), (0, 10_003)]:
+            self.set_results(*results)
+            self.assert_violations("wrong_balance")
+
+    def test_unconfirmed_update_explains_one_step(self) -> None:
+        self.requests[4].delta = -40
+        self.set_results((1, 9_964), (2, 9_966))
+        self.assert_violations()
+        self.set_results((1, 9_964), (2, 9_965))
+        self.assert_violations("wrong_balance")
+
+
 class FleetTest(RecordTestCase):
     max_bytes = 50_000
     second_server_log = "empty"
@@ -406,6 +443,8 @@ class ApiRecordTest(unittest.TestCase):
         scenario = replace(SCENARIOS["drain"], required_counts="deadlines_reached")
         cases = {"outcomes_unknown is 1; expected 0": self.TIMED_OUT | {"status": 12},
                  "status_timeout is 1; expected 0": self.TIMED_OUT | {"execution": 0, "resolution_count": 0},
+                 "stream_status_timeout is 1; expected 0":
+                     {"method": self.STREAM, "status": 1, "execution": 1, "run_count": 0, "finish_time": 111},
                  "deadlines_reached is 0; expected at least 1": self.FIELDS}
         for expected_failure, change in cases.items():
             counts = self.check_calls({}, change)["counts"]

@@ -81,7 +81,11 @@ def record_cluster(settings: Settings, scenario: Scenario, directory: Path,
 def list_count_failures(scenario: Scenario, counts: dict[str, int], min_calls: int) -> list[str]:
     minimums = dict.fromkeys(["status_ok", *scenario.required_counts.split()], 1) | {"calls": min_calls}
     allowed_names = {f"status_{status}" for status in ["ok", *scenario.allowed_statuses.split()]}
-    forbidden_names = {name for name in counts if name.startswith("status_")} - allowed_names
+    if "status_stream_broken" in allowed_names:
+        # A stream also ends with session_reset when its session moves to another server.
+        allowed_names |= {f"stream_{name}" for name in [*allowed_names, "status_session_reset"]}
+    forbidden_names = {name for name in counts if name.startswith(("status_", "stream_status_"))}
+    forbidden_names -= allowed_names
     forbidden_names.update(scenario.forbidden_counts.split())
     return [f"{name} is {counts.get(name, 0)}; expected at least {minimum}"
             for name, minimum in minimums.items() if counts.get(name, 0) < minimum] + \

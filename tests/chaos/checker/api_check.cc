@@ -183,6 +183,7 @@ class ApiChecker {
     const bool is_requested = is_requested_error(call, rule.name);
     const std::string_view name = is_call || is_requested ? rule.name : "stream_broken";
     ++findings_.counts[fmt::format("{}_{}", is_requested ? "requested" : "status", name)];
+    if (!is_call && !is_requested) ++findings_.counts[fmt::format("stream_status_{}", rule.name)];
     if (!is_unknown || is_requested) return;
     ++findings_.counts[is_call ? "outcomes_unknown" : "stream_messages_unknown"];
     if (call.is_untracked != 0) ++findings_.counts["untracked_unknown"];

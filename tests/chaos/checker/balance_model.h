@@ -22,7 +22,7 @@ class BalanceModel {
 
  private:
   struct Account {
-    std::int64_t expected_balance = 10'000;
+    std::int64_t expected_balance = kInitialBalance;
     std::uint32_t open_call_count = 0;
     std::uint32_t unverified_update_count = 0;
     std::uint16_t last_incarnation_index = 0;

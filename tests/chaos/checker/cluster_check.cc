@@ -5,6 +5,7 @@
 
 #include "checker/balance_model.h"
 #include "checker/client_history.h"
+#include "checker/linearizability_check.h"
 
 namespace chaos {
 namespace {
@@ -107,17 +108,24 @@ class ClusterChecker {
   // A server without a backup starts each incarnation with a new ledger.
   void check_balances(std::span<const WireEvent> events, bool is_replicated) {
     std::unordered_map<int, BalanceModel> ledgers;
+    std::unordered_map<int, LinearizabilityCheck> histories;
     for (const WireEvent& event : events) {
-      BalanceModel& ledger =
-          ledgers.try_emplace(is_replicated ? 0 : event.incarnation_index, findings_).first->second;
-      const Evidence& evidence = get_evidence(event.call_id);
-      if (event.is_response) {
-        ledger.confirm_call(event);
-      } else if (evidence.has_response) {
-        ledger.begin_call(event);
-      } else if (evidence.has_run) {
-        ledger.add_unconfirmed_call(event);
-      }
+      const int index = is_replicated ? 0 : event.incarnation_index;
+      add_event(ledgers.try_emplace(index, findings_).first->second, event);
+      add_event(histories[index], event);
+    }
+    for (const auto& [index, history] : histories) history.check_accounts(findings_);
+  }
+
+  template <class Model>
+  void add_event(Model& model, const WireEvent& event) {
+    const Evidence& evidence = get_evidence(event.call_id);
+    if (event.is_response) {
+      model.confirm_call(event);
+    } else if (evidence.has_response) {
+      model.begin_call(event);
+    } else if (evidence.has_run) {
+      model.add_unconfirmed_call(event);
     }
   }
 

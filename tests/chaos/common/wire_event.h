@@ -4,6 +4,8 @@
 
 namespace chaos {
 
+inline constexpr std::int32_t kInitialBalance = 10'000;
+
 /// One record of a relay's event file: the first copy of a ledger call's request, or its complete response.
 /// The order of the file is the order in which the relay received requests and forwarded responses.
 struct WireEvent {
