@@ -151,6 +151,16 @@ void CallHistory::record_completion(CallRecord& call, const CallResult& result) 
   check_completion_time(call, result);
   check_execution(call, result);
   call.completion = {result.status, result.execution};
+  if (result.execution != Execution::kUnknown) return;
+  const Machine* const client = call.session->client.machine;
+  cluster_.simulation.schedule_task(client->options.tuning.give_up_timeout, [this, &call, client] {
+    if (call.has_run && !call.is_answered) cluster_.hung_pairs.emplace(client, call.session->server);
+  });
+}
+
+bool CallHistory::may_lose_connection(const CallRecord& call) const {
+  return cluster_.may_lose_connections ||
+         cluster_.hung_pairs.contains({call.session->client.machine, call.session->server});
 }
 
 void CallHistory::record_resolution(CallRecord& call, const CallResult& result) {
@@ -159,7 +169,7 @@ void CallHistory::record_resolution(CallRecord& call, const CallResult& result) 
   cluster_.require(call.is_resolution_pending(), "resolution",
                    "call {} was resolved twice or without an unknown completion", call.index);
   cluster_.require(result.execution != Execution::kUnknown || result.status == Status::kOutcomeUnknown ||
-                       result.status == Status::kHandlerAborted || cluster_.may_lose_connections ||
+                       result.status == Status::kHandlerAborted || may_lose_connection(call) ||
                        !call.session->client.is_alive(),
                    "resolution", "call {} stays unknown although no fault could end its connection",
                    call.index);
@@ -293,11 +303,11 @@ bool CallHistory::is_status_justified(const CallRecord& call, const CallResult& 
     case Status::kHandlerAborted:
       return result.execution == Execution::kUnknown && call.is_aborted();
     case Status::kSessionReset:
-      return cluster_.may_lose_connections;
+      return may_lose_connection(call);
     case Status::kServerRestarted:
       // A restart after a complete drain fails only the calls of pinned sessions, as not executed.
       return (session.server->generation > 0 || cluster_.may_impersonate_server) &&
-             (cluster_.may_lose_connections || (is_refused && session.options.pin_incarnation));
+             (may_lose_connection(call) || (is_refused && session.options.pin_incarnation));
     case Status::kClosed:
       return session.is_closed || !session.client.is_alive();
     case Status::kAuthenticationFailed:

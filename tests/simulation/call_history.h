@@ -137,6 +137,7 @@ class CallHistory {
  private:
   void check_completion_time(const CallRecord& call, const CallResult& result);
   void check_execution(CallRecord& call, const CallResult& result);
+  bool may_lose_connection(const CallRecord& call) const;
   bool is_overtaken_by_key_rotation(const CallRecord& call) const;
   bool is_status_justified(const CallRecord& call, const CallResult& result) const;
 

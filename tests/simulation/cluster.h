@@ -110,6 +110,9 @@ class Cluster {
   Credentials credentials;
   /// Set by the first fault that can end a connection. Until then no call may report a lost connection.
   bool may_lose_connections = false;
+  /// The clients and servers between which a handler has outlasted its abandoned call by the give_up_timeout.
+  /// Only their connections may end for that.
+  std::set<std::pair<const Machine*, const Machine*>> hung_pairs;
   /// Set when a machine first gets a key that its peers lack.
   bool may_fail_authentication = false;
   bool has_retired_key = false;

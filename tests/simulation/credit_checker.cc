@@ -53,7 +53,10 @@ void CreditChecker::check_session(CreditHolder& latest) {
   });
   const SessionOptions& options = session.options;
   const Limits& limits = session.server->options.limits;
-  const std::uint32_t default_slot_count = options.credit_count != 0 ? 32 : 1024;
+  const auto deferred_count =
+      static_cast<std::uint32_t>(std::ranges::count_if(calls, &CreditHolder::was_deferred));
+  const std::uint32_t default_slot_count =
+      options.credit_count != 0 ? 32 : std::min(32 + deferred_count, 1024U);
   const std::uint32_t slot_count = options.slot_count != 0 ? options.slot_count : default_slot_count;
   const std::size_t slot_limit = std::min(slot_count, limits.max_slots_per_session);
   const std::size_t credit_limit = std::min(

@@ -42,6 +42,8 @@ struct CreditHolder {
   bool is_answered = false;
   /// Set once a response that fits one datagram has reached the client.
   bool has_small_response = false;
+  /// Set once a PENDING has reached the client.
+  bool was_deferred = false;
   RangesInFlight pushed_ranges;
   /// An allowance counts as pulled.
   RangesInFlight pulled_ranges;

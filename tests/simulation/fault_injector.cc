@@ -273,7 +273,8 @@ void FaultInjector::restart_after_drain(Machine& server) {
   schedule_recovery([this, &server] {
     if (!server.is_draining) return;
     if (server.is_drained()) cluster_.count_event("cluster", "completed_drain");
-    if (server.is_drained() || (cluster_.may_lose_connections && random_.draw_event(0.5))) {
+    if (server.is_drained() ||
+        ((cluster_.may_lose_connections || !cluster_.hung_pairs.empty()) && random_.draw_event(0.5))) {
       restart_process(server, false);
     } else {
       restart_after_drain(server);

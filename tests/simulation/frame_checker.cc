@@ -268,6 +268,7 @@ void FrameChecker::record_delivered_answer(std::uint64_t sequence, AnswerKind ki
   call->is_answered |= is_final(kind);
   call->has_small_response |= kind == AnswerKind::kResponse;
   call->is_in_side_table |= !is_final(kind);
+  call->was_deferred |= kind == AnswerKind::kPending;
   // PENDING shows that the whole request has arrived and that the server has dropped the allowance.
   if (kind == AnswerKind::kPending && !call->has_pulled) {
     call->pushed_ranges.settle_all_ranges();

@@ -64,7 +64,7 @@ void LivenessChecker::check_calls_finish() {
 
 void LivenessChecker::wait_for_free_server_memory() {
   // The responses of a lost connection are freed when it expires; any other is acknowledged before that.
-  const bool may_need_expiry = cluster_.may_lose_connections ||
+  const bool may_need_expiry = cluster_.may_lose_connections || !cluster_.hung_pairs.empty() ||
                                std::any_of(cluster_.machines.begin(), cluster_.machines.end(),
                                            [](const Machine& machine) { return machine.generation > 0; });
   wait_for_zero({{"server_memory_bytes", &Statistics::server_memory_bytes}},

@@ -316,9 +316,6 @@ void Workload::handle_call(Process& server, ServerCall& server_call) {
     if (plan.answer == Answer::kThrow) throw std::runtime_error(CallHistory::get_error_text(*call));
     return;
   }
-  // A client ends the connection if a handler outlasts its abandoned call by the give_up_timeout.
-  const Duration give_up_timeout = call->session->client.machine->options.tuning.give_up_timeout;
-  cluster_.may_lose_connections |= plan.handler_delay >= give_up_timeout;
   if (plan.dispatch == Dispatch::kWithheld && withhold_response(server, *call, server_call)) return;
   check_deferral(server, *call);
   const TimePoint deadline = server_call.get_deadline();
@@ -334,8 +331,6 @@ void Workload::handle_call(Process& server, ServerCall& server_call) {
   } else if (plan.dispatch == Dispatch::kAfterCallChain) {
     if (!held_answers_.contains(call->index)) return answer();
     held_answers_[call->index] = answer;
-    cluster_.simulation.schedule_task(give_up_timeout,
-                                      [this, call] { cluster_.may_lose_connections |= !call->is_answered; });
   } else {
     cluster_.count_event("action", "nested_call");
     SessionRecord& session = draw_session(server);
