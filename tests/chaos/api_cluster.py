@@ -21,8 +21,12 @@ SERVER_FLAGS = {"first0": "--threads 3", "second0": "--threads 2 --small-limits"
                 "first1": "--threads 4 --small-limits", "second1": "--threads 1"}
 CLIENT_FLAGS = {"client": "--threads 2", "endpoint": "--threads 0 --small-limits", "python": ""}
 # The flags that a scenario's options set, except while the cluster recovers.
-WORKLOAD_FLAGS = {"abandons_calls", "overloads", "must_recover_while_hung"}
+WORKLOAD_FLAGS = {"abandons_calls", "overloads", "must_recover_while_hung", "inline_only"}
 RECOVERY_TIMEOUT_SECONDS = 5
+# The longest timeout with abandons_calls.
+MAX_CALL_TIMEOUT_SECONDS = 2
+# The give_up_timeout with short_give_up. Python has no such option, and keeps the default.
+GIVE_UP_SECONDS = {"client": 2, "endpoint": 2, "python": 30}
 # A message expires after 9/8 of its timeout, which is at most 10 s.
 EXPIRY_TIMEOUT_SECONDS = 15
 # Covers the sequence windows, and the tracked responses of the backlog workloads.
@@ -71,8 +75,9 @@ class ApiNode(Node):
 
 
 class ApiCluster(Cluster):
-    """Two shards of two servers, and three clients. Its options are WORKLOAD_FLAGS, small_limits and backlog.
+    """Two shards of two servers, and three clients.
 
+    Its options are WORKLOAD_FLAGS, small_limits, backlog and short_give_up.
     The Python client runs only if the build has the Python package.
     """
 
@@ -103,6 +108,8 @@ class ApiCluster(Cluster):
             command = [str(program), *flags.split(), *(["--light"] if is_short else [])]
             if "backlog" in self._options and name != "python":
                 command.append("--backlog")
+            if "short_give_up" in self._options and name != "python":
+                command += ["--give-up-seconds", str(GIVE_UP_SECONDS[name])]
             tolerance_ns = WIDE_TOLERANCE_NS if is_short or name == "python" else STRICT_TOLERANCE_NS
             self._clients.append(self._start_node(name, index, command, tolerance_ns))
         self.wait_for_recovery("startup")
@@ -139,9 +146,15 @@ class ApiCluster(Cluster):
     def wait_for_recovery(self, cause: str) -> None:
         """Returns when every workload has had a success with a call that it submitted after this moment."""
         start_ns = time.monotonic_ns()
-        wait_until(lambda: all(client.read_progress()[1] > start_ns for client in self._clients),
-                   f"a success of every workload after the {cause} at {start_ns // 10**6} ms",
-                   PROGRESS_TIMEOUT_SECONDS if self._settings.short else RECOVERY_TIMEOUT_SECONDS)
+        for client in self._clients:
+            timeout = PROGRESS_TIMEOUT_SECONDS if self._settings.short else RECOVERY_TIMEOUT_SECONDS
+            if cause == "hang" and "short_give_up" in self._options:
+                # A call that waits for a task of the hung thread keeps its slot for this long.
+                timeout += MAX_CALL_TIMEOUT_SECONDS + 2 * GIVE_UP_SECONDS[client.name]
+            wait_until(lambda: client.read_progress()[1] > start_ns,
+                       f"a success of every workload of {client.name} after the {cause} at "
+                       f"{start_ns // 10**6} ms, with a limit of {timeout} s",
+                       round(timeout - (time.monotonic_ns() - start_ns) / 10**9, 3))
         name = f"max_recovery_ms_after_{cause}"
         duration_ms = (time.monotonic_ns() - start_ns) // 10**6
         self.measurements[name] = max(self.measurements.get(name, 0), duration_ms)

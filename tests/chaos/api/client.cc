@@ -67,7 +67,10 @@ void apply_flags(ClientContext& context) {
   context.overloads = context.has_flag("overloads");
   context.abandons_calls = context.has_flag("abandons_calls");
   context.must_recover_while_hung = context.has_flag("must_recover_while_hung");
+  context.is_inline_only = context.has_flag("inline_only");
   for (int index = 0; index < kShardCount; ++index) {
+    context.has_hung_stream.at(index) =
+        context.has_flag(fmt::format("hung-log-{}-{}", context.node_index, index));
     const bool is_reversed = context.has_flag(fmt::format("reversed-{}", index));
     if (context.has_reversed_addresses.at(index).exchange(is_reversed) != is_reversed)
       context.shard_names[index].set_addresses(context.list_addresses(index, is_reversed));
@@ -85,6 +88,7 @@ void run_client(ClientContext& context, std::uint32_t max_bytes, OwnerOptions ow
     owner_options.limits.max_response_memory_bytes = kMaxResponseMemoryBytes;
     owner_options.tuning.give_up_timeout = 1s;
   }
+  if (context.give_up_seconds > 0) owner_options.tuning.give_up_timeout = context.give_up_seconds * 1s;
   std::deque<Workload> workloads;
   Owner owner(owner_options);
   context.open_session = [&](const crpc::ServerName& name, const crpc::SessionOptions& options) {
@@ -110,7 +114,7 @@ void run_client(ClientContext& context, std::uint32_t max_bytes, OwnerOptions ow
     std::int64_t success_time = INT64_MAX;
     for (Workload& workload : workloads) {
       if (!workload.needs_thread()) workload.issue_calls();
-      success_time = std::min(success_time, workload.get_success_time());
+      if (workload.can_succeed()) success_time = std::min(success_time, workload.get_success_time());
     }
     context.progress->success_time = success_time;
     // One response of any legal size may exceed the limit.
@@ -133,6 +137,7 @@ int main(int argc, char** argv) try {
   context.add_flags(app);
   app.add_flag("--light", is_light, "Fewer calls and smaller messages, for sanitizers and small machines");
   app.add_flag("--backlog", context.has_backlog_profiles, "Workloads with few slots and long queues");
+  app.add_option("--give-up-seconds", context.give_up_seconds, "The give_up_timeout");
   CLI11_PARSE(app, argc, argv);
   context.records = context.map_records();
   context.progress = reinterpret_cast<chaos::ClientProgress*>(

@@ -121,7 +121,7 @@ class RecordingClient:
             self._progress[0] += 1
             call_id = self._region_id + self._progress[0]
         abandons_calls = (self._arguments.directory / "abandons_calls").exists()
-        avoids_tasks = (self._arguments.directory / "must_recover_while_hung").exists()
+        avoids_tasks = (self._arguments.directory / "inline_only").exists()
         record = RecordedCall(self._get_record(call_id), call_id,
                               METHODS_WITHOUT_TASKS if avoids_tasks else METHODS)
         deadline = time.monotonic() + (random.choice(SHORT_TIMEOUTS) if abandons_calls else 10)

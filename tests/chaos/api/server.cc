@@ -1,5 +1,6 @@
 // A server with every kind of handler, which records each run. SIGTERM drains it; SIGINT first requires that
 // it has released its resources.
+#include <fstream>
 #include <map>
 #include <mutex>
 #include <set>
@@ -41,6 +42,7 @@ class Service {
     is_stalling_ = options_.has_flag(fmt::format("stall-{}", options_.node_index));
     const bool must_hang = options_.has_flag(hang_flag_);
     must_recover_while_hung_ = options_.has_flag("must_recover_while_hung");
+    is_inline_only_ = options_.has_flag("inline_only");
     must_hang_ = must_hang;
     is_second_primary_ = options_.has_flag(fmt::format("promoted-{}", shard_index_));
   }
@@ -117,8 +119,22 @@ class Service {
   void block_thread(std::uint64_t call_id) {
     if (is_stalling_ && call_id % 200 == 0) std::this_thread::sleep_for(5ms + call_id / 200 % 16 * 1ms);
     if (!must_hang_ || has_hung_thread_.exchange(true)) return;
-    while (options_.has_flag(hang_flag_)) std::this_thread::sleep_for(5ms);
+    wait_for_hang_end();
     has_hung_thread_ = false;
+  }
+
+  /// While the flag is set, one stream handler hangs too. A file tells its writer, which cannot recover.
+  void block_stream(const std::string& name) {
+    if (!must_hang_ || has_hung_stream_.exchange(true)) return;
+    const std::filesystem::path path = options_.directory / fmt::format("hung-{}-{}", name, shard_index_);
+    std::ofstream(path).close();
+    wait_for_hang_end();
+    std::filesystem::remove(path);
+    has_hung_stream_ = false;
+  }
+
+  void wait_for_hang_end() const {
+    while (options_.has_flag(hang_flag_)) std::this_thread::sleep_for(5ms);
   }
 
   RequestHeader record_message(crpc::ByteView request) {
@@ -144,14 +160,19 @@ class Service {
   /// Each message must extend the log of its stream's name, and no later stream may have that name.
   crpc::StreamHandler accept_stream(const crpc::ServerCall& call) {
     const std::lock_guard lock(mutex_);
-    StreamLog& log = logs_[std::string(crpc::as_text(call.request()))];
-    const auto apply_message = [this, &log, stream_count = ++log.stream_count](crpc::StreamMessage& message) {
+    const std::string name(crpc::as_text(call.request()));
+    StreamLog& log = logs_[name];
+    const auto apply_message = [this, &log, name,
+                                stream_count = ++log.stream_count](crpc::StreamMessage& message) {
       const std::uint64_t call_id = decode_header(message.get_bytes()).call_id;
       if (call_id % 5003 == 0) return message.reject("requested rejection");
       const std::uint64_t position = record_message(message.get_bytes()).stream_position;
       if (call_id % 5009 == 0) throw std::runtime_error("requested exception");
-      // A hung handler blocks the successors of its stream, so that workload could not recover.
-      if (!must_recover_while_hung_) block_thread(call_id);
+      if (!must_recover_while_hung_) {
+        block_thread(call_id);
+      } else if (!is_inline_only_) {
+        block_stream(name);
+      }
       if (position != message.get_position() || position != log.length++ || stream_count != log.stream_count)
         records_[call_id].is_out_of_order = 1;
     };
@@ -183,7 +204,9 @@ class Service {
             const std::lock_guard task_lock(mutex_);
             calls.erase(record);
           }
-          if (header.call_id % 4 != 0) return send_response(call, header);
+          // Tasks never move, so new ones for the hung thread would block their sessions again and again.
+          if (header.call_id % 4 != 0 || (must_hang_ && must_recover_while_hung_))
+            return send_response(call, header);
           server_->post_task(
               header.call_id / 4 % options_.thread_count,
               [header, call = std::move(call)](crpc::Endpoint&) mutable { send_response(call, header); });
@@ -200,7 +223,9 @@ class Service {
   std::atomic<bool> is_stalling_;
   std::atomic<bool> must_hang_;
   std::atomic<bool> must_recover_while_hung_;
+  std::atomic<bool> is_inline_only_;
   std::atomic<bool> has_hung_thread_;
+  std::atomic<bool> has_hung_stream_;
   std::atomic<bool> is_second_primary_;
   std::mutex mutex_;
   std::map<std::pair<std::uint16_t, std::uint16_t>, std::set<const ApiCall*>> deferred_calls_;

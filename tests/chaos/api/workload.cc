@@ -30,9 +30,8 @@ bool Workload::await_capacity() {
 
 void Workload::issue_batch() {
   if (is_pin_broken_.exchange(false)) replace_session();
-  // While the harness waits for a success, random cancellations would decide whether a long call has one.
-  const bool cancels_calls = context_.abandons_calls && !context_.must_recover_while_hung;
-  if (cancels_calls && draw_integer(2000) == 0) {
+  const bool cancels_calls = context_.abandons_calls && !context_.is_inline_only;
+  if (cancels_calls && !context_.must_recover_while_hung && draw_integer(2000) == 0) {
     if (draw_integer(2) == 0) session_.close();
     replace_session();
   }
@@ -43,7 +42,7 @@ void Workload::issue_batch() {
   }
   if (cancels_calls && draw_integer(100) == 0) session_.cancel(last_call_id_);
   Method method = profile_.methods[draw_integer(profile_.methods.size())];
-  if (context_.must_recover_while_hung && (method == kDeferred || method == kWithheld || method == kForward))
+  if (context_.is_inline_only && (method == kDeferred || method == kWithheld || method == kForward))
     method = kInline;
   const int depth = profile_.depth * (context_.overloads && !needs_thread() ? 16 : 1);
   int count = std::min(depth - pending_count_, profile_.depth / 2 + 1);

@@ -29,6 +29,8 @@ struct Profile {
 /// What the workloads of a process share.
 struct ClientContext : ProcessOptions {
   bool has_backlog_profiles = false;
+  /// Zero selects the default.
+  int give_up_seconds = 0;
   ApiCall* records = nullptr;
   ClientProgress* progress = nullptr;
   std::vector<crpc::MutableServerName> shard_names;
@@ -36,8 +38,12 @@ struct ClientContext : ProcessOptions {
   std::atomic<bool>
       abandons_calls;  ///< Short timeouts, cancellations, closed sessions and superseded streams.
   std::atomic<bool> overloads;
-  /// A success on any server of the shard counts, and no call waits for a task of one server thread.
+  /// A success on any server of the shard counts, and no session is replaced, which could hide a blocked one.
   std::atomic<bool> must_recover_while_hung;
+  /// No call waits for a task of one server thread, and none is cancelled.
+  std::atomic<bool> is_inline_only;
+  /// By shard: the handler of this client's stream hangs, and the stream's successors wait for it.
+  std::array<std::atomic<bool>, kShardCount> has_hung_stream;
   std::array<std::atomic<bool>, kShardCount> has_reversed_addresses;
   std::atomic<std::int64_t> unresolved_count;
   std::atomic<std::uint16_t> session_count;
@@ -51,6 +57,9 @@ class Workload {
   bool needs_thread() const { return profile_.style == Style::kBlocking || profile_.floods_client; }
   /// Returns the submit time of the latest successful call.
   std::int64_t get_success_time() const { return success_time_; }
+  bool can_succeed() const {
+    return profile_.style != Style::kStream || !context_.has_hung_stream.at(shard_index_);
+  }
   void issue_calls();
 
  private:
