@@ -267,6 +267,7 @@ bool CallHistory::is_status_justified(const CallRecord& call, const CallResult& 
       (is_executed &&
        plan.response_bytes > std::min(kMaxAlwaysSmallBytes, message_limit - kTimingFrameBytes));
   const bool has_lost_resolution = plan.expects_resolution && result.execution == Execution::kExecuted;
+  const bool is_abandonment_allowed = can_be_abandoned && !has_lost_resolution;
   const bool is_resolution = call.completion.has_value();
   const auto has_own_error = [&] {
     return result.get_error_code() == (plan.answer == Answer::kReportUnknown ? 0 : ~call.index) &&
@@ -277,9 +278,9 @@ bool CallHistory::is_status_justified(const CallRecord& call, const CallResult& 
       return is_executed && plan.answer == Answer::kRespond &&
              std::max(plan.request_bytes, plan.response_bytes) <= message_limit;
     case Status::kTimeout:
-      return can_be_abandoned && !has_lost_resolution;
+      return is_abandonment_allowed;
     case Status::kCancelled:
-      return can_be_abandoned && !has_lost_resolution && (call.is_cancelled || is_resolution);
+      return is_abandonment_allowed && (call.is_cancelled || is_resolution);
     case Status::kQueueFull:
       return is_refused && !call.addressed_generation;
     case Status::kServerOverloaded:

@@ -1,0 +1,26 @@
+# Fault tests excused more than the documents do
+
+**Found by** a model review of the history. Each check below had been relaxed after a failure, or lost in a merge of two harnesses.
+
+| Check | What it missed | Now | Its own test |
+|---|---|---|---|
+| `hang` | Deferred calls, cancellations and hung stream handlers | All three run during the hang. The reduced workload stays as `hang-inline`. | |
+| `drain`, and every other API scenario | A stream could break with any status | Only the scenario's statuses, and `session_reset` | `test_scenario_rejects_unknown_outcomes_other_statuses_and_unexercised_checks` |
+| The relay | An expiry from the deadline on, also without feature `0x20` | From 9/8 of the budget, with the feature | `ReportsExpiryBeforeNineEighthsOfTheBudget`, `FeaturelessAuditorTest` |
+| The simulator's resets | A slow handler excused every lost connection of its seed | The call must be abandoned and unanswered for `give_up_timeout`. That excuses only its client and server. | |
+| The simulator's slots | 1,024 for a default session | 32, plus one per call with a PENDING | |
+| The ledger | The balance model skips every call that overlaps another of its account | `LinearizabilityCheck` covers those too | `OverlapTest` |
+
+**No stricter check found a bug of the library.** 30,000 simulator seeds passed. So did four runs of the ledger cluster with 9M calls, in which 21 expiry
+failures were all in time. The changed outcome that had led to the relay's exception did not recur; its record no longer exists, so it stays unexplained.
+Streams in `drain` broke only with `session_reset`.
+
+**`hang` has a longer limit than 5 s,** for a documented reason: a task of the hung thread never moves, so its call keeps a slot until its timeout and twice
+`give_up_timeout` have passed. The C++ clients set that to 2 s, which gives 11 s. The stream whose handler hangs need not recover, because its successor waits for the handler.
+The hung server posts no new tasks to other threads, since each one for the hung thread would block a session again.
+
+**With every call eligible for cancellation, `hang` failed 2 runs of 5** at a load average of 40 to 80. In both records the workloads of 4 MB calls had
+one or two successes in about 110 calls. One of them called the shard without a hang. Such a call took about 300 ms, and a cancellation came about every 100 ms, so chance decided. Half of
+the calls are now exempt. Three runs with 31 hangs then passed, with recovery within 2.7 s. The Python client was not part of these runs.
+
+**Limit.** `LinearizabilityCheck` tests necessary conditions by matching each update to a predecessor. A search for a complete order would be exponential on a popular account.
