@@ -262,12 +262,11 @@ bool CallHistory::is_status_justified(const CallRecord& call, const CallResult& 
   const bool is_executed = result.execution == Execution::kExecuted && call.is_answered;
   const bool is_refused = result.execution == Execution::kNotExecuted;
   // A call that is abandoned while it pulls a response of several datagrams is known to have run.
+  // If it expects a resolution, it must get the response as that.
   const bool can_be_abandoned =
       result.execution != Execution::kExecuted ||
-      (is_executed &&
+      (is_executed && !plan.expects_resolution &&
        plan.response_bytes > std::min(kMaxAlwaysSmallBytes, message_limit - kTimingFrameBytes));
-  const bool has_lost_resolution = plan.expects_resolution && result.execution == Execution::kExecuted;
-  const bool is_abandonment_allowed = can_be_abandoned && !has_lost_resolution;
   const bool is_resolution = call.completion.has_value();
   const auto has_own_error = [&] {
     return result.get_error_code() == (plan.answer == Answer::kReportUnknown ? 0 : ~call.index) &&
@@ -278,9 +277,9 @@ bool CallHistory::is_status_justified(const CallRecord& call, const CallResult& 
       return is_executed && plan.answer == Answer::kRespond &&
              std::max(plan.request_bytes, plan.response_bytes) <= message_limit;
     case Status::kTimeout:
-      return is_abandonment_allowed;
+      return can_be_abandoned;
     case Status::kCancelled:
-      return is_abandonment_allowed && (call.is_cancelled || is_resolution);
+      return can_be_abandoned && (call.is_cancelled || is_resolution);
     case Status::kQueueFull:
       return is_refused && !call.addressed_generation;
     case Status::kServerOverloaded:
