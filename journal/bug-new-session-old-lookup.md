@@ -5,7 +5,7 @@
 
 **Cause.** Peers are found by the text of the name. The session joined the existing peer, with its addresses and its connection, and its own lookup was dropped.
 
-**Fix.** If the session's lookup lacks the address that the peer uses, the session gets a new peer, which later sessions join, and the old peer looks its name up again.
+**Fix.** If the session's lookup lacks the address that the peer uses, the session gets [another peer](bug-dns-subset-repeats-handshakes.md). The old peer follows at its next background lookup.
 Copying the addresses into the old peer was rejected: a `ServerName` may have been resolved long ago, and a new peer verifies its first server with a fresh lookup.
 
 **Cost.** If a DNS server returns a different subset each time, sessions that are opened by text share fewer connections. Sessions with one `ServerName` share as before.

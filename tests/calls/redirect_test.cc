@@ -38,6 +38,22 @@ class RedirectTest : public SimulationTest {
     ASSERT_THAT(run_call(kCustom, ""), HasResponse(std::to_string(index)));
   }
 
+  void open_host_session(const RetryOptions& options = {}) {
+    simulation.set_dns_record("a.test:7400", {replicas[0]->get_address()});
+    host_name = simulation.resolve_name("a.test:7400");
+    session = make_retrying_session(client->get_endpoint().open_session(*host_name), options);
+  }
+
+  /// Replica 0 redirects to replica 1 and exits. Neither runs for the next 5 s.
+  void redirect_to_stopped_replica() {
+    replicas[1]->crash();
+    primary_index = 1;
+    EXPECT_EQ(run_call(kCustom, "").status, Status::kRedirected);
+    replicas[0]->crash();
+    simulation.run_for(5s);
+  }
+
+  std::optional<ServerName> host_name;
   std::array<testing::Node*, 3> replicas{};
   std::size_t primary_index = 0;
   std::size_t redirect_count = 0;
@@ -166,15 +182,80 @@ TEST_F(RedirectTest, LateRedirectDoesNotOverrideThatOfALaterAttempt) {
   EXPECT_EQ(replicas[1]->get_endpoint().get_statistics().datagrams_received, 0U);
 }
 
-TEST_F(RedirectTest, ChangedDnsRecordEndsARedirect) {
-  simulation.set_dns_record("a.test:7400", {replicas[0]->get_address()});
-  session =
-      make_retrying_session(client->get_endpoint().open_session(simulation.resolve_name("a.test:7400")));
+TEST_F(RedirectTest, RedirectOutlivesLookupsThatReturnOtherAddresses) {
+  open_host_session();
+  move_to_replica(1);
+  for (const std::size_t index : {2, 0, 2}) {
+    simulation.set_dns_record("a.test:7400", {replicas[index]->get_address()});
+    simulation.run_for(20s);
+    move_to_replica(1);
+  }
+  EXPECT_EQ(redirect_count, 1U);
+}
+
+TEST_F(RedirectTest, RedirectAppliesAlthoughALookupReturnedOtherAddressesDuringItsAttempt) {
+  open_host_session({.max_attempts = 1});
+  move_to_replica(0);
+  simulation.run_for(1s);  // Exceeds the minimum interval between lookups.
+  const TrackedCall& call = start_deferred_call();
+  simulation.set_dns_record("a.test:7400", {replicas[0]->get_address(), replicas[2]->get_address()});
+  host_name->start_refresh();
+  simulation.run_for(10ms);
+  ASSERT_EQ(host_name->get_addresses().size(), 2U);
+  deferred_calls.front().redirect(replicas[1]->get_address());
+  EXPECT_EQ(wait_for_completion(call).status, Status::kRedirected);
+  simulation.run_for(1us);
+  move_to_replica(1);
+}
+
+TEST_F(RedirectTest, SessionReturnsToAChangedDnsRecordWhenTheAddressIsSilent) {
+  open_host_session();
   move_to_replica(1);
   simulation.set_dns_record("a.test:7400", {replicas[2]->get_address()});
-  simulation.run_for(20s);
+  replicas[0]->crash();
+  replicas[1]->crash();
+  EXPECT_EQ(run_call(kCustom, "", {.timeout = 10ms}).execution, Execution::kUnknown);
   move_to_replica(2);
-  EXPECT_EQ(replicas[1]->get_endpoint().get_statistics().handlers_run, 1U);
+}
+
+TEST_F(RedirectTest, LateTargetIsReachedAfterTheRedirectingServerExits) {
+  open_retrying_session({.max_attempts = 1});
+  redirect_to_stopped_replica();
+  restart_replica(1);
+  move_to_replica(1);
+}
+
+TEST_F(RedirectTest, TargetThatRefusedTheConnectionConfirmsNoLaterProcess) {
+  open_retrying_session({.max_attempts = 1});
+  replicas[1]->get_endpoint().start_drain();
+  primary_index = 1;
+  EXPECT_EQ(run_call(kCustom, "").status, Status::kRedirected);
+  replicas[0]->crash();
+  simulation.run_for(100s);
+  restart_replica(0);
+  restart_replica(1);
+  move_to_replica(0);
+  EXPECT_EQ(replicas[1]->get_endpoint().get_statistics().handlers_run, 0U);
+}
+
+TEST_F(RedirectTest, ReleasedSessionStopsConnectingToASilentTarget) {
+  open_retrying_session({.max_attempts = 1});
+  redirect_to_stopped_replica();
+  session = plain_session = {};
+  simulation.run_for(60s);
+  EXPECT_EQ(get_client_statistics().client_connections, 0U);
+  const std::uint64_t datagram_count = get_client_statistics().datagrams_sent;
+  simulation.run_for(60s);
+  EXPECT_EQ(get_client_statistics().datagrams_sent, datagram_count);
+}
+
+TEST_F(RedirectTest, HostNameSessionWithoutAServiceNameCallsNoLateUnlistedProcess) {
+  open_host_session({.max_attempts = 1});
+  redirect_to_stopped_replica();
+  restart_replica(1);
+  EXPECT_EQ(run_call(kCustom, "", {.timeout = 2s}).execution, Execution::kNotExecuted);
+  simulation.set_dns_record("a.test:7400", {replicas[1]->get_address()});
+  EXPECT_THAT(run_call(kCustom, "", {.timeout = 20s}), HasResponse("1"));
 }
 
 TEST_F(RedirectTest, RedirectWithoutAServiceNameConfirmsNoLaterProcess) {

@@ -115,6 +115,19 @@ TEST_F(VerificationTest, NewSessionUsesItsOwnLookup) {
   EXPECT_EQ(second.get_endpoint().get_statistics().server_connections, 1U);
 }
 
+TEST_F(VerificationTest, SessionsShareConnectionsIfLookupsReturnSubsets) {
+  start_shard(first, "first");
+  start_shard(second, "second");
+  // The sessions are opened within the minimum interval between background lookups.
+  for (int index = 0; index < 20; ++index) {
+    const bool is_first = index % 2 == 0;
+    set_record(is_first ? first : second);
+    open_host_session();
+    EXPECT_THAT(run_call(kCustom, ""), HasResponse(is_first ? "first" : "second"));
+  }
+  EXPECT_EQ(get_client_statistics().handshakes_completed, 2U);
+}
+
 TEST_F(VerificationTest, PinnedSessionStaysFailedWhenItsServerReturns) {
   const MutableServerName name({first.get_address()});
   open_session(name, {.pin_incarnation = true});

@@ -22,7 +22,8 @@ constexpr Duration kMinTrialDuration = std::chrono::milliseconds(20);
 }  // namespace
 
 void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
-  if (peer_.queued_count == 0 && !peer_.routes.is_redirect_expiring()) return set_state(State::kClosed);
+  const bool awaits_target = peer_.routes.is_redirect_target_unidentified() && peer_.get_session_count() > 0;
+  if (peer_.queued_count == 0 && !awaits_target) return set_state(State::kClosed);
   if (receive_horizon < handshake_.get_hello_time()) return;
   const Route& route = handshake_.get_route();
   if (peer_.routes.get_route() != route) return set_state(State::kClosed);

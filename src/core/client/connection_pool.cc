@@ -23,6 +23,12 @@ bool contradicts_route(const ServerName& server, const RouteSelector& routes) {
   return std::find(addresses.begin(), addresses.end(), routes.get_route().address) == addresses.end();
 }
 
+/// Requires that `peers` holds `peer`.
+auto find_entry(std::multimap<std::string, Peer>& peers, const Peer& peer) {
+  return std::find_if(peers.lower_bound(peer.key), peers.end(),
+                      [&peer](const auto& entry) { return &entry.second == &peer; });
+}
+
 /// Makes the sessions that are pinned to a server other than `incarnation` fail even if that server returns.
 void invalidate_pinned_sessions(const Peer& peer, std::uint64_t incarnation) {
   for (const auto& session : peer.sessions) {
@@ -52,12 +58,11 @@ Peer& ConnectionPool::find_or_create_peer(const ServerName& server, const std::s
                                           std::uint32_t connection_index, bool follows_redirects) {
   const std::string key = fmt::format("{}={}#{}{}", server.to_string(), service_name, connection_index,
                                       follows_redirects ? ">" : "");
-  if (const auto entry = peers_.find(key); entry != peers_.end()) {
-    Peer& existing_peer = entry->second;
+  // The newest peer comes first, because an older one may have learned the service name of an old record.
+  const auto [begin, end] = peers_.equal_range(key);
+  for (auto entry = end; entry != begin;) {
+    Peer& existing_peer = (--entry)->second;
     if (follows_redirects || !contradicts_route(server, existing_peer.routes)) return existing_peer;
-    // Either lookup may be the outdated one. Each peer learns that from its own next lookup.
-    existing_peer.routes.get_name().start_refresh();
-    detach_peer(existing_peer);
   }
   const std::uint64_t id = ++last_peer_id_;
   // The subscription comes first, so that no change follows the selector's copy of the addresses unnoticed.
@@ -68,8 +73,10 @@ Peer& ConnectionPool::find_or_create_peer(const ServerName& server, const std::s
   }
   Peer& peer =
       peers_
-          .try_emplace(key, id, RouteSelector(server, context_.source_ports, context_.entropy), service_name)
-          .first->second;
+          .emplace(std::piecewise_construct, std::forward_as_tuple(key),
+                   std::forward_as_tuple(id, RouteSelector(server, context_.source_ports, context_.entropy),
+                                         service_name))
+          ->second;
   peer.key = key;
   peer.name_listener = std::move(listener);
   peers_by_id_[id] = &peer;
@@ -82,7 +89,7 @@ Peer* ConnectionPool::find_peer(std::uint64_t id) const {
 }
 
 void ConnectionPool::detach_peer(Peer& peer) {
-  auto node = peers_.extract(peer.key);
+  auto node = peers_.extract(find_entry(peers_, peer));
   node.key() = peer.key = std::to_string(peer.id);
   peers_.insert(std::move(node));
 }
@@ -126,7 +133,7 @@ void ConnectionPool::erase_unused_peer(Peer& peer) {
   if (peer.get_session_count() > 0 || !peer.connections.empty()) return;
   peer_timers_.move_timer(peer.id, peer.timer_time, TimePoint::max());
   peers_by_id_.erase(peer.id);
-  peers_.erase(peers_.find(peer.key));
+  peers_.erase(find_entry(peers_, peer));
 }
 
 void ConnectionPool::schedule_peer(Peer& peer, TimePoint now) {
@@ -331,8 +338,8 @@ void ConnectionPool::apply_redirect(Peer& peer, const Address& address, const At
                                     TimePoint now) {
   peer.routes.apply_redirect(address, attempt_start, !peer.verifier.get_service_name().empty(), now);
   update_route(peer, now);
-  if (!peer.routes.is_redirect_expiring()) return;
-  // The next call may come after the expiry, so the process at `address` is identified now.
+  if (!peer.routes.is_redirect_target_unidentified()) return;
+  // By the next call another process may have `address`, so the target is identified now.
   if (peer.connection == nullptr) {
     update_connection(connections_.create_object(context_, queues_, peer), now);
   } else if (peer.connection->get_channel() != nullptr) {
@@ -354,7 +361,7 @@ void ConnectionPool::run_peer_timers(TimePoint now) {
     if (!id) break;
     Peer& peer = *find_peer(*id);
     peer_timers_.move_timer(*id, peer.timer_time, TimePoint::max());
-    send_route_probes(context_, peer.routes.run_timer(now), peer,
+    send_route_probes(context_, peer.routes.run_timer(peer.connection != nullptr, now), peer,
                       peer.connection != nullptr ? peer.connection->get_handshake().get_key_id()
                                                  : context_.key_ring.get_key_ids().front());
     update_route(peer, now);

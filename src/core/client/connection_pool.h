@@ -93,8 +93,8 @@ class ConnectionPool {
 
   CoreContext& context_;
   CallQueues& queues_;
-  /// By Peer::key.
-  std::map<std::string, Peer> peers_;
+  /// By Peer::key, then by age. A host name has several peers if its lookups return different addresses.
+  std::multimap<std::string, Peer> peers_;
   std::unordered_map<std::uint64_t, Peer*> peers_by_id_;
   std::uint64_t last_peer_id_ = 0;
   ConnectionScheduler scheduler_;

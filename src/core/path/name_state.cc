@@ -1,7 +1,5 @@
 #include "core/path/name_state.h"
 
-#include <algorithm>
-
 namespace crpc::detail {
 
 std::vector<Address> NameState::get_addresses() const {
@@ -12,7 +10,9 @@ std::vector<Address> NameState::get_addresses() const {
 void NameState::set_addresses(std::vector<Address> addresses) {
   const Lock lock(mutex_);
   addresses_ = std::move(addresses);
-  notify_listeners(true);
+  notify_listeners();
+  // This comes last, so that a call which starts after the new count cannot go to the old addresses.
+  change_number_ = ++change_count;
 }
 
 bool NameState::has_changed_since(std::uint64_t earlier_count) const {
@@ -74,11 +74,8 @@ void NameState::finish_lookup(std::uint64_t lookup_number, std::vector<Address> 
                               std::string error_message) {
   Lock lock(mutex_);
   --running_count_;
-  bool has_changed = false;
   if (!addresses.empty() && lookup_number > succeeded_number_) {
     succeeded_number_ = lookup_number;
-    has_changed =
-        !std::is_permutation(addresses.begin(), addresses.end(), addresses_.begin(), addresses_.end());
     addresses_ = std::move(addresses);
   }
   if (lookup_number > ended_number_) {
@@ -86,16 +83,14 @@ void NameState::finish_lookup(std::uint64_t lookup_number, std::vector<Address> 
     error_message_ = std::move(error_message);
   }
   if (lookup_number == started_number_) lookup_time_ = resolver_->get_time();
-  notify_listeners(has_changed);
+  notify_listeners();
   if (requested_number_ > started_number_ && can_start_lookup()) start_lookup(lock);
 }
 
-void NameState::notify_listeners(bool has_changed) {
+void NameState::notify_listeners() {
   for (const auto& entry : listeners_) {
     if (const auto listener = entry.lock()) (*listener)();
   }
-  // This comes last, so that a call which starts after the new count cannot go to the old addresses.
-  if (has_changed) change_number_ = ++change_count;
 }
 
 }  // namespace crpc::detail

@@ -59,8 +59,8 @@ class NameState : public std::enable_shared_from_this<NameState> {
   /// Returns null for a single, fixed address.
   static NameState* find_state(const ServerName& name) { return name.state_.get(); }
 
-  /// Counts the changes of all names of the process: each set_addresses, and each lookup that returns another
-  /// set of addresses.
+  /// Counts the calls of set_addresses on all names of the process. A lookup is no change, because a DNS
+  /// server may answer each with another subset of one record set.
   static std::uint64_t get_change_count() { return change_count; }
   /// True if this name has changed since get_change_count returned `earlier_count`.
   bool has_changed_since(std::uint64_t earlier_count) const;
@@ -85,7 +85,7 @@ class NameState : public std::enable_shared_from_this<NameState> {
 
   /// These two need `mutex_`.
   bool can_start_lookup();
-  void notify_listeners(bool has_changed);
+  void notify_listeners();
   /// Unlocks `lock`.
   void start_lookup(Lock& lock);
   void finish_lookup(std::uint64_t lookup_number, std::vector<Address> addresses, std::string error_message);
@@ -98,7 +98,7 @@ class NameState : public std::enable_shared_from_this<NameState> {
   mutable std::mutex mutex_;
   std::vector<Address> addresses_;
   std::vector<std::weak_ptr<const Listener>> listeners_;
-  /// The value of `change_count` after the latest change of `addresses_`.
+  /// The value of `change_count` after the latest set_addresses.
   std::uint64_t change_number_ = 0;
   /// The process of the lookups in `running_count_`. They never end in a child.
   ForkDetector lookup_process_;

@@ -17,12 +17,13 @@ namespace crpc::detail {
 /// ones. The addresses of a host name have no order of preference, because DNS servers rotate them.
 ///
 /// A redirect overrides the name for as long as the first process that answers at its address does, and the
-/// name does not change.
+/// application does not replace the list.
 class RouteSelector {
  public:
   /// The mean time between the lookups of a peer that has been used, and the longest in an outage.
   static constexpr Duration kRefreshInterval = std::chrono::seconds(10);
-  /// Without a service name, a redirect vouches only for a process that answers within this time.
+  /// Without a service name, a redirect vouches only for a process that answers within this time. For
+  /// literal addresses, the time is extended while the handshake continues.
   static constexpr Duration kRedirectTimeout = std::chrono::seconds(1);
 
   /// `ports` and `entropy` outlive the selector.
@@ -36,10 +37,9 @@ class RouteSelector {
   bool has_host_name() const;
   /// True if the name has an address other than that of the route.
   bool has_other_address() const;
-  /// True if the route is that of a redirect which expires unless a server answers there.
-  bool is_redirect_expiring() const {
-    return redirect_incarnation_ == 0U && redirect_expiry_time_ != TimePoint::max();
-  }
+  /// True if the route is that of a redirect whose target has not answered, and no service name identifies
+  /// it. The peer then connects even without calls, until the target or an address of the name answers.
+  bool is_redirect_target_unidentified() const { return redirect_incarnation_ == 0U && is_redirect_unnamed_; }
   /// True if the application's latest list has the route's address as its first.
   bool is_chosen_by_application() const { return has_replaced_list_ && route_.address == first_address_; }
   /// True if `incarnation` has answered the search on the current route. A connection that stays silent
@@ -65,13 +65,14 @@ class RouteSelector {
   /// Resolves a host name again, at intervals that grow while the route fails.
   void refresh_name(TimePoint now) const;
   /// Call it after a lookup or a replacement of the list. Changes to the first address of the name if the
-  /// current one is gone, or if a list has a new first one. Any change of the name also ends a redirect.
+  /// current one is gone, or if a list has a new first one. A new list also ends a redirect.
   void apply_addresses();
 
   /// Returns the time of the next run_timer, or TimePoint::max() if there is nothing to do.
   TimePoint compute_timer_time(TimePoint now) const;
-  /// May change the route. Returns the probes to send, valid until the next call.
-  std::span<const RouteProbe> run_timer(TimePoint now);
+  /// May change the route. `is_connecting` is whether the peer has a connection or a handshake. Returns the
+  /// probes to send, valid until the next call.
+  std::span<const RouteProbe> run_timer(bool is_connecting, TimePoint now);
 
   /// Returns the probe of a current round with `nonce`, or null.
   RouteProbe* find_probe(const ProbeNonce& nonce);
@@ -82,7 +83,7 @@ class RouteSelector {
   }
   void leave_unlisted_address(const std::vector<Address>& addresses);
   void end_redirect();
-  void end_expired_redirect(TimePoint now);
+  void end_expired_redirect(bool is_connecting, TimePoint now);
   bool has_name_changed_since(const AttemptStart& attempt_start) const;
 
   std::unique_ptr<RouteSearch> failure_search_;
@@ -96,9 +97,10 @@ class RouteSelector {
   std::uint64_t incarnation_ = 0;
   /// Set while the route is that of a redirect. It is zero until a server has answered there.
   std::optional<std::uint64_t> redirect_incarnation_;
-  /// These two are of the latest redirect that was applied.
-  AttemptStart redirect_attempt_start_;
+  /// These three are of the latest redirect that was applied.
+  TimePoint redirect_attempt_time_;
   TimePoint redirect_expiry_time_;
+  bool is_redirect_unnamed_ = false;
   bool has_replaced_list_ = false;
 };
 
