@@ -17,11 +17,12 @@ Calls with much longer timeouts do not count, so their backlog shortens no other
 | 2M calls/s for 5 s, on shared cores at a load average of 80 | Worst lateness | Failed calls to the healthy server, of 5,000 |
 |---|---|---|
 | Before, 1 run | 157 ms | 2,663 |
-| After, 4 runs | 7 to 21 ms | 0 to 14 |
+| After, 7 runs, at a load average of up to 140 | 7 to 21 ms | 0 to 60 |
 | After, 3 runs while test suites also ran | 20 to 29 ms | 2 to 215 |
 
 **Cost.** Two counters per queued call, and one comparison per call from the ring. With a large backlog, `timeout` and `not_executed` can come early. Plain
-sessions under the same load now refuse 0.5 to 2% of their calls, which used to time out.
+sessions under the same load refuse about 1% of their calls, against 0 to 0.6% before. They nearly saturate the thread, so a first version that summed 29 counters
+per call failed 26 to 203 calls to the healthy server, against 0 to 12 before. With a mask of the nonzero counters it failed 2 to 15, against 0 to 25.
 
 **Limits.** An `Endpoint` knows the cost only after its first 256 failures, so its first backlog fails at the deadlines and not before. A `Client` assumes 1 us
 until then. Only the call with the earliest deadline is examined, so a stream of queued calls with short timeouts can delay the early expiry of others.

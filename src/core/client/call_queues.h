@@ -68,7 +68,7 @@ class CallQueues {
   bool is_over_expiry_limit(const ClientSession& session, std::size_t call_count) const {
     const CallList& queue = session.queue.empty() ? session.large_queue : session.queue;
     return expiry_planner_.has_backlog() && !queue.empty() &&
-           expiry_planner_.is_over_limit(queue.front(), call_count, context_.clock->get_recent_time());
+           expiry_planner_.is_over_limit(queue.front(), call_count, *context_.clock);
   }
   ExpiryPlanner& get_expiry_planner() { return expiry_planner_; }
   /// Returns a number that changes whenever a call leaves a queue.

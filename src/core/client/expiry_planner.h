@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <numeric>
 #include <utility>
 
 #include "core/client/call.h"
+#include "util/clock.h"
 
 namespace crpc::detail {
 
@@ -16,11 +16,14 @@ namespace crpc::detail {
 class ExpiryPlanner {
  public:
   void add_call(const Call& call) {
-    ++call_counts_[get_timeout_class(call)];
+    const std::size_t index = get_timeout_class(call);
+    ++call_counts_[index];
+    class_mask_ |= std::uint64_t{1} << index;
     ++total_count_;
   }
   void remove_call(const Call& call) {
-    --call_counts_[get_timeout_class(call)];
+    const std::size_t index = get_timeout_class(call);
+    if (--call_counts_[index] == 0) class_mask_ &= ~(std::uint64_t{1} << index);
     --total_count_;
   }
   bool has_backlog() const { return total_count_ > kExemptCallCount; }
@@ -45,9 +48,9 @@ class ExpiryPlanner {
 
   /// True if the session whose first queued call is `call` must not queue `call_count` more. A session whose
   /// queue moves is not limited, because its calls will not expire there.
-  bool is_over_limit(const Call& call, std::size_t call_count, TimePoint now) const {
-    return now - call.submit_time > get_timeout(call) / kStallDivisor &&
-           predict_duration(call, call_count) > get_timeout(call) / kLimitDivisor;
+  bool is_over_limit(const Call& call, std::size_t call_count, const Clock& clock) const {
+    return predict_duration(call, call_count) > get_timeout(call) / kLimitDivisor &&
+           clock.get_recent_time() - call.submit_time > get_timeout(call) / kStallDivisor;
   }
 
  private:
@@ -70,13 +73,17 @@ class ExpiryPlanner {
   /// Returns the time to fail the queued calls and `added_count` more. Calls with much longer timeouts than
   /// that of `call` do not count, so that their backlog does not affect it.
   Duration predict_duration(const Call& call, std::size_t added_count) const {
-    const std::size_t count = std::accumulate(
-        call_counts_.begin(), call_counts_.begin() + get_timeout_class(call) + 2, added_count);
+    std::size_t count = added_count;
+    const std::uint64_t counted_classes = (std::uint64_t{4} << get_timeout_class(call)) - 1;
+    for (std::uint64_t mask = class_mask_ & counted_classes; mask != 0; mask &= mask - 1)
+      count += call_counts_[std::countr_zero(mask)];
     return failure_cost_ * static_cast<std::int64_t>(count - std::min(count, kExemptCallCount));
   }
 
   /// By the bit width of the timeout in nanoseconds, which is at most 63.
-  std::array<std::size_t, 65> call_counts_{};
+  std::array<std::size_t, 64> call_counts_{};
+  /// Has a bit for each nonzero element of `call_counts_`.
+  std::uint64_t class_mask_ = 0;
   std::size_t total_count_ = 0;
   Duration failure_cost_{};
   Duration last_cost_ = Duration::max();
