@@ -21,7 +21,7 @@ struct ShardOptions {
   /// Makes this process answer only what that standby has stored too.
   std::optional<crpc::Address> standby{};
   std::uint32_t shard_index = 0;
-  /// Promotes this process if it cannot show that it is the primary. Nothing is checked.
+  /// Promotes this process at its start. Nothing is checked.
   bool force_primary = false;
 };
 

@@ -19,20 +19,17 @@ void Shard::assume_role() {
         is_replica || role_entry_.step() != JournalEntry::PROMOTION || !is_own_role || !is_same_primary;
     peers_.insert(*options_.primary);
   } else {
-    const bool is_foreign = is_replica || !is_own_role;
-    const auto is_standby_changed = [&] {
-      return (role_entry_.step() == JournalEntry::STANDBY_CHANGE ? role_entry_.peer_address() : "") !=
-             (options_.standby ? options_.standby->to_string() : "");
-    };
-    if (options_.force_primary && (is_foreign || role_entry_.step() == JournalEntry::DEPOSITION ||
-                                   is_standby_changed() || !dropped_standbys_.empty())) {
+    if (options_.force_primary) {
       commit_role(JournalEntry::PROMOTION, std::nullopt);
-    } else if (is_foreign) {
+    } else if (is_replica || !is_own_role) {
       throw crpc::Error("the journal " + options_.journal_path + " was written by " +
                         (is_replica ? "a standby" : "the primary at " + role_entry_.address()) +
                         ", so this process needs --standby-of");
     }
-    if (role_entry_.step() != JournalEntry::DEPOSITION && is_standby_changed())
+    const std::string last_standby =
+        role_entry_.step() == JournalEntry::STANDBY_CHANGE ? role_entry_.peer_address() : "";
+    if (role_entry_.step() != JournalEntry::DEPOSITION &&
+        last_standby != (options_.standby ? options_.standby->to_string() : ""))
       commit_role(JournalEntry::STANDBY_CHANGE, options_.standby);
   }
   if (is_standby_) return;

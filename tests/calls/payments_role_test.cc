@@ -253,6 +253,23 @@ TEST_F(KnownIssuePaymentsRoleTest, SecondGatewayKeepsAFormerStandbyFromBeingProm
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_promoted) << "lacks a confirmed debit", "lacks a confirmed debit");
 }
 
+TEST_F(KnownIssuePaymentsRoleTest, BackupWithItsOwnOlderPromotionAnswersNoReadWhileCutOff) {
+  fail_over();
+  const std::string backup_path = back_up_journal(standby);
+  lose_disk(primary);
+  pair_shards(standby, primary);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+  ASSERT_TRUE(promote_standby(primary).is_ok());
+  ASSERT_TRUE(move_shard(0, primary).is_ok());
+
+  restore_journal(standby, backup_path);
+  simulation.partition_nodes(primary, standby);
+  pair_shards(primary, standby);
+  simulation.run_for(3s);
+  const bool is_answered = read_own_total(standby).is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered) << "a stale total", "a stale total");
+}
+
 class PaymentsShardTest : public ::testing::Test, public Deployment {
  protected:
   PaymentsShardTest() : Deployment(1) {}

@@ -73,6 +73,16 @@ TEST_F(PaymentsUpgradeTest, StandbyOfTheFirstReleaseGetsNoEntry) {
             crpc::Status::kUnknownMethod);
 }
 
+TEST_F(PaymentsUpgradeTest, ForcedStandbyDeposesItsPrimary) {
+  crpc::testing::Node& standby = add_shard(0);
+  get_options(standby).force_primary = true;
+  start_on_fixture(standby, "standby0");
+  get_options(*shards[0]).standby = standby.get_address();
+  shards[0]->restart();
+  simulation.run_for(3s);
+  EXPECT_EQ(read_own_total(*shards[0]).status, crpc::Status::kRedirected);
+}
+
 TEST_F(PaymentsUpgradeTest, ShortShardListIsNotRecorded) {
   const std::vector complete_addresses = shard_addresses;
   for (const std::size_t shard_count : {2, 1}) {

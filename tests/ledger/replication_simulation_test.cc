@@ -371,6 +371,23 @@ TEST_F(ReplicationReplacement, PollWithoutAStatusDoesNotStopItLater) {
   EXPECT_EQ(look_up_account(), crpc::Status::kOk);
 }
 
+TEST_F(ReplicationReplacement, ServerThatNeverServedStaysStoppedAfterThePollsEnd) {
+  poll_from_backup("");
+  guard.start_serving();
+  simulation.run_for(2 * StandaloneGuard::kResumeDelay);
+  EXPECT_EQ(look_up_account(), crpc::Status::kUnavailable);
+}
+
+TEST_F(ReplicationReplacement, ServerThatHasServedResumesAfterThePollsEnd) {
+  guard.start_serving();
+  for (int poll_count = 0; poll_count < 15; ++poll_count) {
+    poll_from_backup("");
+    ASSERT_EQ(look_up_account(), crpc::Status::kUnavailable);
+  }
+  simulation.run_for(StandaloneGuard::kResumeDelay);
+  EXPECT_EQ(look_up_account(), crpc::Status::kOk);
+}
+
 using KnownIssueReplicationReplacement = ReplicationReplacement;
 
 TEST_F(KnownIssueReplicationReplacement, RefusesCallsBeforeALatePoll) {

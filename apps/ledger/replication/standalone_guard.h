@@ -17,6 +17,8 @@ class StandaloneGuard {
 
   /// How long a server waits for such a poll before it serves. A replica repeats its HELLO within 48 ms.
   static constexpr crpc::Duration kStartDelay = std::chrono::milliseconds(200);
+  /// A server that has served may hold the only copy of its own ledger, so it resumes this long after a poll.
+  static constexpr crpc::Duration kResumeDelay = std::chrono::seconds(10);
   static constexpr const char* kRefusal =
       "a replica that holds a ledger has this address as its peer; restart this server with --replicate-to "
       "or --backup-of";
@@ -24,14 +26,13 @@ class StandaloneGuard {
   explicit StandaloneGuard(std::function<void(std::string_view message)> log) : log_(std::move(log)) {}
 
   void register_methods(crpc::Endpoint& endpoint) {
-    endpoint.register_method(kStatusMethod, [this](crpc::ServerCall call) {
+    endpoint.register_method(kStatusMethod, [this, &endpoint](crpc::ServerCall call) {
       // A replica gets data only from its peer's address, so an empty one may just have a wrong flag.
       // The first release's poll does not tell, so it counts only while this server has nothing to lose.
       const bool has_data = call.request().size() == sizeof(ReplicaStatus)
                                 ? load_value<ReplicaStatus>(call.request()).data_state != DataState::kEmpty
                                 : get_state() == State::kStarting;
-      if (has_data && state_.exchange(State::kRefusing) != State::kRefusing)
-        log_(fmt::format("refusing calls: {}", kRefusal));
+      if (has_data) start_refusing(endpoint);
       call.respond(crpc::ByteView());
     });
   }
@@ -44,8 +45,21 @@ class StandaloneGuard {
   State get_state() const { return state_.load(std::memory_order_relaxed); }
 
  private:
+  void start_refusing(crpc::Endpoint& endpoint) {
+    const std::uint64_t poll_count = ++poll_count_;
+    const State previous_state = state_.exchange(State::kRefusing);
+    if (previous_state != State::kRefusing) log_(fmt::format("refusing calls: {}", kRefusal));
+    if (previous_state == State::kServing) has_served_ = true;
+    if (!has_served_) return;
+    endpoint.schedule_task(kResumeDelay, [this, poll_count] {
+      if (poll_count == poll_count_) state_ = State::kServing;
+    });
+  }
+
   std::function<void(std::string_view message)> log_;
   std::atomic<State> state_{State::kStarting};
+  std::atomic<bool> has_served_{false};
+  std::atomic<std::uint64_t> poll_count_{0};
 };
 
 }  // namespace ledger
