@@ -70,5 +70,34 @@ TEST_F(DrainTest, StatisticsAreServedMeanwhileAndDoNotProlongIt) {
   EXPECT_LT(measure_drain(), 10ms);
 }
 
+TEST_F(DrainTest, StopLeavesNoUnknownOutcomeOnAConnectionThatInspectsTheServer) {
+  // The ordinary call is submitted at each step of the inspection, and the server stops at each later step.
+  for (Duration submit_delay{}; submit_delay <= 120us; submit_delay += 10us) {
+    for (Duration stop_delay{}; stop_delay <= 120us; stop_delay += 10us) {
+      start_nodes();
+      measure_drain();
+      submit_call(kStatisticsMethod, "", {.timeout = 10ms});
+      simulation.run_for(submit_delay);
+      const TrackedCall& call = submit_call(kEcho, "a", {.timeout = 10ms});
+      simulation.run_for(stop_delay);
+      server->stop();
+      ASSERT_EQ(wait_for_completion(call).execution, Execution::kNotExecuted)
+          << "submit_delay " << submit_delay.count() << " ns, stop_delay " << stop_delay.count() << " ns";
+      client->stop();
+    }
+  }
+}
+
+TEST_F(DrainTest, ConcurrentStatisticsCallsAreServedBeforeAnOrdinaryCallIsRefused) {
+  server->get_endpoint().register_method(kStatisticsMethod,
+                                         [](ServerCall call) { call.respond(as_bytes("a")); });
+  measure_drain();
+  const TrackedCall& first_call = submit_call(kStatisticsMethod, "");
+  const TrackedCall& second_call = submit_call(kStatisticsMethod, "");
+  EXPECT_THAT(run_call(kEcho, "a"), match_refusal(Status::kServerDraining, ""));
+  EXPECT_THAT(wait_for_completion(first_call), HasResponse("a"));
+  EXPECT_THAT(wait_for_completion(second_call), HasResponse("a"));
+}
+
 }  // namespace
 }  // namespace crpc::test

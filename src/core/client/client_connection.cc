@@ -208,9 +208,12 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   link_->scheduler.detect_idle_flows();
 
   if ((ack->flags & AckHeader::kRetireFlag) != 0) {
-    if (!awaits_inspection_ || get_call_count() + peer_.queued_count == 0) start_retirement();
-  } else if (peer_.routes.is_searching()) {
-    report_route_progress();
+    if (!awaits_inspection_ || get_call_count() > link_->exchange.get_unsent_count() ||
+        get_call_count() + peer_.queued_count == 0)
+      start_retirement();
+  } else {
+    awaits_inspection_ = false;
+    if (peer_.routes.is_searching()) report_route_progress();
   }
   if (is_comparing_ports_ || link_->flows.get_path_loss_rate() > PortComparison::kMinLossRate) [[unlikely]]
     compare_source_ports(now);
@@ -320,6 +323,7 @@ bool ClientConnection::needs_validation(TimePoint now) const {
 // While the server may be gone, calls stay in their queues, and a session is not pinned to it.
 bool ClientConnection::can_admit_queued_call(TimePoint now) const {
   return has_queued_calls() && can_take_call() && is_validated(now) &&
+         (!awaits_inspection_ || get_call_count() == 0) &&
          (peer_.parallel_connections.empty() || is_due_for_queued_call());
 }
 
@@ -333,6 +337,7 @@ void ClientConnection::admit_queued_calls(TimePoint now) {
     const bool is_in_turn = peer_.large_ready_sessions.empty();
     ClientSession& session = is_in_turn ? peer_.ready_sessions.front() : peer_.large_ready_sessions.front();
     DetachedCall& call = session.select_next_call();
+    if (awaits_inspection_ && !is_inspection_method(call.method)) return start_retirement();
     if (session.is_pinned && session.pinned_incarnation == 0) session.pinned_incarnation = link_->incarnation;
     if (session.is_pinned && session.pinned_incarnation != link_->incarnation) {
       queues_.fail_queued_call(
@@ -412,8 +417,8 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
     send_close(now);
   } else if (needs_validation(now)) {
     send_probe(false, now);
-  } else if (link_->scheduler.send_due_small_batch(is_validated(now), now)) {
-    awaits_inspection_ = false;
+  } else {
+    link_->scheduler.send_due_small_batch(is_validated(now), now);
   }
 }
 
@@ -512,7 +517,6 @@ TransferSet::Demand ClientConnection::get_bulk_demand(TimePoint now) const {
 }
 
 void ClientConnection::send_bulk_batch(std::size_t max_pull_bytes, TimePoint now) {
-  awaits_inspection_ = false;
   link_->scheduler.send_bulk_batch(max_pull_bytes, now);
 }
 

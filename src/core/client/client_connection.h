@@ -82,8 +82,9 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   [[gnu::always_inline]] const Call* try_submit_call(const NewCall& call) {
     const ClientSession& session = call.session;
     const Submission& submission = call.submission;
-    if (state_ != State::kEstablished || session.used_slot_count >= session.slot_limit ||
-        !peer_.ready_sessions.empty() || !link_->exchange.has_room() ||
+    if (state_ != State::kEstablished || awaits_inspection_ ||
+        session.used_slot_count >= session.slot_limit || !peer_.ready_sessions.empty() ||
+        !link_->exchange.has_room() ||
         !link_->exchange.is_small_call(submission.method, submission.request.size(),
                                        call.options.metadata.get_bytes().size()) ||
         (session.is_pinned && session.pinned_incarnation != link_->incarnation)) [[unlikely]] {
@@ -265,7 +266,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// It is in Peer::parallel_connections.
   bool is_parallel_ = peer_.connection != nullptr;
   bool requests_parallel_connection_ = false;
-  /// The connection was opened with HelloPurpose::kInspect, and has transmitted no call yet.
+  /// The connection was opened with HelloPurpose::kInspect, and has had no ack without the retire flag. A
+  /// drain does not wait for such a connection, so it carries one inspection call and no other.
   bool awaits_inspection_ = false;
   bool has_hung_call_ = false;
   bool is_comparing_ports_ = false;

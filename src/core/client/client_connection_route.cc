@@ -42,7 +42,7 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
     if (connection->link_ && connection->handshake_.get_route() == route && !connection->is_silent())
       predecessor = connection->get_channel();
   }
-  awaits_inspection_ = !peer_.ready_sessions.empty() &&
+  awaits_inspection_ = !peer_.ready_sessions.empty() && peer_.large_ready_sessions.empty() &&
                        is_inspection_method(peer_.ready_sessions.front().get_ready_call()->method);
   const Duration silence_duration = handshake_.get_silence_duration();
   silent_peer_entry_.set_silent(true);
