@@ -9,4 +9,7 @@ from the old ledger until it reaches the primary.
 
 **Why it is open.** To refuse it is to refuse lookups whenever the primary is down, which the release answers and programs may rely on.
 
+**Failed attempt.** A backup that refuses lookups while its primary is unavailable passes the test below. But the only copy of a ledger can then not be read, and
+the fault test `Replication.StoppingPrimaryFirstCompletesARestartedBackup`, which reads a confirmed update from it, fails. A complete fix would also need a lease, for a paused backup.
+
 **Test.** `KnownIssue.BackupThatIsCutOffFromAnotherLedgerRefusesLookups`, an expected failure.

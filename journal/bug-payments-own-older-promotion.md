@@ -1,13 +1,20 @@
-# Payments, open: a standby on a backup of its own earlier promotion serves while it is cut off
+# Payments, partly open: a standby on a backup of its own earlier promotion served while it was cut off
 
 **Found by** a model tester, as a lead.
 
-**How it shows.** B replaces A, and its journal is backed up. A later replaces B. B restarts on that backup with `--standby-of A` while A is unreachable,
-and acts as a primary until it reaches A. It answers stale totals, and serves a gateway that restarts with its address. A running gateway's receipt stops it.
+**How it showed.** B replaces A, and its journal is backed up. A later replaces B. B restarts on that backup with `--standby-of A` while A is unreachable,
+and acts as a primary until it reaches A. It answered stale totals, and it serves a gateway that restarts with its address.
 
 **Cause.** Its flags and its journal are those of a promoted standby that restarts after its primary died, which the release keeps a primary.
 
-**Why it is open.** It could be refused, but only together with that ordinary restart: after every failover, a restart of the new primary and the gateway would
-need new flags. `PaymentsUpgradeTest.PromotedStandbyStaysThePrimaryWithItsOldFlags` requires the released behaviour. An empty journal is always safe for a standby.
+**Fix.** Such a process answers no read until A has answered with a journal and no higher epoch, or a gateway has called it. A promotion moves the
+gateway, so a gateway that still calls B has seen none.
 
-**Test.** `KnownIssuePaymentsRoleTest.BackupWithItsOwnOlderPromotionAnswersNoReadWhileCutOff`, an expected failure.
+**Cost.** After such a restart, reads wait for the gateway's next call, which comes within a second.
+
+**Failed attempt.** Accepting only a gateway with a receipt also refuses one that restarted with B's outdated address. But that gateway is, call for call, the one
+of an ordinary failover in which both it and B then crash. Three of five seeds of `ResultsAreFinalAndExplainTheBalancesAcrossFailovers` never recovered, and
+`PromotedStandbyStaysThePrimaryWithItsOldFlags` failed. That case stays open. An empty journal is always safe for a standby.
+
+**Tests.** `PaymentsRoleTest.BackupWithItsOwnOlderPromotionAnswersNoReadWhileCutOff`, and the expected failure
+`KnownIssuePaymentsRoleTest.BackupWithItsOwnOlderPromotionRefusesAGatewayWithItsOldAddress`.

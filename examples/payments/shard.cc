@@ -192,6 +192,11 @@ void Shard::admit_call(crpc::ServerCall& call, bool is_initialization) {
   if (!dropped_standbys_.empty())
     return call.refuse("the former standby " + dropped_standbys_.begin()->to_string() +
                        " may have been promoted; start it, or pass --force-primary if it was not");
+  if (is_gateway) is_promotion_unconfirmed_ = false;
+  if (is_promotion_unconfirmed_)
+    return call.refuse("the promotion in the journal may be an old backup's: neither a gateway nor " +
+                       options_.primary->to_string() +
+                       " has confirmed it; remove --standby-of if it is current");
 
   // Only a gateway routes by the shard count. Other callers read the total of whatever the journal holds.
   if (shard_count_ == 0 && !is_initialization && (is_gateway || balances_.empty()))

@@ -101,6 +101,9 @@ class Shard {
   std::uint64_t min_entry_count_ = 0;
   /// The peers other than the standby that this process has not yet tried to reach.
   std::set<crpc::Address> unasked_peers_;
+  /// The process started with --standby-of on a journal with its own promotion, which a later one may have
+  /// superseded. Neither that primary nor a gateway has shown otherwise.
+  bool is_promotion_unconfirmed_ = false;
 
   // The journal determines the rest.
   /// Zero before the INITIALIZATION.

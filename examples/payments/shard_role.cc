@@ -17,6 +17,7 @@ void Shard::assume_role() {
         role_entry_.address().empty() || role_entry_.peer_address() == options_.primary->to_string();
     is_standby_ =
         is_replica || role_entry_.step() != JournalEntry::PROMOTION || !is_own_role || !is_same_primary;
+    is_promotion_unconfirmed_ = !is_standby_;
     peers_.insert(*options_.primary);
   } else {
     if (options_.force_primary) {
@@ -65,7 +66,10 @@ crpc::Task<> Shard::watch_peer(crpc::Session session, crpc::Address peer) {
     lock.lock();
     if (result.is_ok()) yield_to_peer(result.get_response(), peer);
     // An empty journal proves nothing: it may have replaced that of a promoted process.
-    if (result.is_ok() && result.get_response().entry_count() > 0) dropped_standbys_.erase(peer);
+    if (result.is_ok() && result.get_response().entry_count() > 0) {
+      dropped_standbys_.erase(peer);
+      if (peer == options_.primary) is_promotion_unconfirmed_ = false;
+    }
     unasked_peers_.erase(peer);
   }
 }

@@ -31,6 +31,22 @@ class PaymentsRoleTest : public ::testing::Test, public Deployment {
     EXPECT_TRUE(move_shard(0, standby).is_ok());
   }
 
+  /// After a failover and a failback, the standby starts on a backup from between the two.
+  void restart_cut_off_standby_on_its_own_promotion() {
+    fail_over();
+    const std::string backup_path = back_up_journal(standby);
+    lose_disk(primary);
+    pair_shards(standby, primary);
+    ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+    ASSERT_TRUE(promote_standby(primary).is_ok());
+    ASSERT_TRUE(move_shard(0, primary).is_ok());
+
+    restore_journal(standby, backup_path);
+    simulation.partition_nodes(primary, standby);
+    pair_shards(primary, standby);
+    simulation.run_for(3s);
+  }
+
   crpc::testing::Node& primary = *shards[0];
   crpc::testing::Node& standby = *standbys[0];
 };
@@ -105,6 +121,19 @@ TEST_F(PaymentsRoleTest, BackupWithItsOwnOlderPromotionBecomesAStandby) {
   EXPECT_FALSE(read_own_total(standby).is_ok());
   EXPECT_TRUE(run_transfer(make_transfer(3, 0, 1, 5)).is_ok());
   EXPECT_EQ(read_balances(), (Balances{-805, 805, 0}));
+}
+
+TEST_F(PaymentsRoleTest, BackupWithItsOwnOlderPromotionAnswersNoReadWhileCutOff) {
+  restart_cut_off_standby_on_its_own_promotion();
+  EXPECT_THAT(read_own_total(standby).error_message, HasSubstr("may be an old backup's"));
+}
+
+TEST_F(PaymentsRoleTest, PromotedStandbyThatRestartsAnswersReadsOnceTheGatewayHasCalled) {
+  primary.crash();
+  fail_over();
+  standby.restart();
+  simulation.run_for(5s);
+  EXPECT_EQ(read_own_total(standby).get_response().amount(), -100);
 }
 
 TEST_F(PaymentsRoleTest, EmptyProcessThatWasNeverPromotedDeposesNoPrimary) {
@@ -253,21 +282,12 @@ TEST_F(KnownIssuePaymentsRoleTest, SecondGatewayKeepsAFormerStandbyFromBeingProm
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_promoted) << "lacks a confirmed debit", "lacks a confirmed debit");
 }
 
-TEST_F(KnownIssuePaymentsRoleTest, BackupWithItsOwnOlderPromotionAnswersNoReadWhileCutOff) {
-  fail_over();
-  const std::string backup_path = back_up_journal(standby);
-  lose_disk(primary);
-  pair_shards(standby, primary);
-  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
-  ASSERT_TRUE(promote_standby(primary).is_ok());
-  ASSERT_TRUE(move_shard(0, primary).is_ok());
-
-  restore_journal(standby, backup_path);
-  simulation.partition_nodes(primary, standby);
-  pair_shards(primary, standby);
-  simulation.run_for(3s);
-  const bool is_answered = read_own_total(standby).is_ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered) << "a stale total", "a stale total");
+TEST_F(KnownIssuePaymentsRoleTest, BackupWithItsOwnOlderPromotionRefusesAGatewayWithItsOldAddress) {
+  restart_cut_off_standby_on_its_own_promotion();
+  shard_addresses[0] = standby.get_address();
+  gateway->restart();
+  const bool is_confirmed = try_transfer(make_transfer(3, 0, 1, 700));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
 }
 
 class PaymentsShardTest : public ::testing::Test, public Deployment {
