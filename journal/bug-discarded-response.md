@@ -12,6 +12,7 @@
 
 **Cost.** While another response of the estimated size would not fit, every call of that method is refused, also one whose response would be small. The server cannot
 tell those apart before the handler runs. If crashed clients hold the memory for their resolutions, that lasts until their connections expire. Other methods are served.
+`KnownIssueExhaustedMemory.SmallCallsSucceedWhileAPausedClientHoldsMemory` shows it: 64 s, where the release discarded a response and recovered within 3 s.
 
 **Tests.** `ResponseAdmissionTest` in `tests/core/response_admission_test.cc`. Two tests of `ExhaustedMemory` asserted the expiry; they now assert that no response is
 discarded, and that the refusals end when the memory returns.

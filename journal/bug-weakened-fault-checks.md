@@ -22,5 +22,6 @@ The hung server posts no new tasks to other threads, since each one for the hung
 **With every call eligible for cancellation, `hang` failed 2 runs of 5** at a load average of 40 to 80. In both records the workloads of 4 MB calls had
 one or two successes in about 110 calls. One of them called the shard without a hang. Such a call took about 300 ms, and a cancellation came about every 100 ms, so chance decided. Half of
 the calls are now exempt. Three runs with 31 hangs then passed, with recovery within 2.7 s. The Python client was not part of these runs.
+A model reviewer found that only the workloads of one 4 MB call at a time need the exemption, so the others lost it again.
 
 **Limit.** `LinearizabilityCheck` tests necessary conditions by matching each update to a predecessor. A search for a complete order would be exponential on a popular account.

@@ -26,7 +26,7 @@ RECOVERY_TIMEOUT_SECONDS = 5
 # The longest timeout with abandons_calls.
 MAX_CALL_TIMEOUT_SECONDS = 2
 # The give_up_timeout with short_give_up. Python has no such option, and keeps the default.
-GIVE_UP_SECONDS = {"client": 2, "endpoint": 2, "python": 30}
+GIVE_UP_SECONDS = {"client": 2, "endpoint": 1, "python": 30}
 # A message expires after 9/8 of its timeout, which is at most 10 s.
 EXPIRY_TIMEOUT_SECONDS = 15
 # Covers the sequence windows, and the tracked responses of the backlog workloads.

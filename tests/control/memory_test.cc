@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -148,6 +149,15 @@ TEST_F(ExhaustedMemory, RefusalsEndWhenTheMemoryReturns) {
   paused_client.resume();
   EXPECT_GT(measure_goodput(1s, 2s), 70);
   EXPECT_EQ(count_failures(), 0);
+}
+
+using KnownIssueExhaustedMemory = ExhaustedMemory;
+
+TEST_F(KnownIssueExhaustedMemory, SmallCallsSucceedWhileAPausedClientHoldsMemory) {
+  add_open_loop_clients(1, 100, {});
+  const double goodput = measure_goodput(3s, 2s);
+  ASSERT_GT(measure_goodput(65s, 2s), 70);  // The paused client's connection has expired.
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 70) << "the method is refused", "the method is refused");
 }
 
 TEST_F(ExhaustedMemory, NoResponseIsDiscarded) {

@@ -126,9 +126,10 @@ void Workload::issue_call(Method method) {
   };
   const crpc::CallId id = call_id % 8 == 0 ? session_.call(method, request, options, callback)
                                            : session_.call(method, request.get_view(), options, callback);
-  // A cancellation comes about every 100 ms, so on a busy host no long call would succeed if all were
+  // A cancellation comes about every 100 ms, so on a busy host no lone 4 MB call would succeed if all were
   // eligible.
-  if (!context_.must_recover_while_hung || draw_integer(2) == 0) last_call_id_ = id;
+  if (!context_.must_recover_while_hung || profile_.depth > 1 || needs_thread() || draw_integer(2) == 0)
+    last_call_id_ = id;
   context_.records[call_id].return_time = get_time_ns();
 }
 
