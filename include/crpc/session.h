@@ -38,6 +38,9 @@ class [[nodiscard]] CallAwaitable : public detail::ResultAwaiter {
         !options.metadata.empty() || stop_token.stop_possible()) [[unlikely]]
       create_extension(options, stop_token);
   }
+  /// Copies `request`. If that fails, awaiting the object gives Status::kResourceExhausted.
+  CallAwaitable(std::shared_ptr<detail::SessionBackend> backend, MethodSelector method, ByteView request,
+                const CallOptions& options, const std::stop_token& stop_token);
 
   bool await_suspend(std::coroutine_handle<> coroutine);
   [[nodiscard]] CallResult await_resume() {
@@ -109,7 +112,7 @@ class Session {
   /// call is not submitted.
   CallAwaitable call(MethodSelector method, ByteView request, const CallOptions& options,
                      const std::stop_token& stop_token) const {
-    return {share_backend(), method, Buffer::copy_from(request), options, stop_token};
+    return {share_backend(), method, request, options, stop_token};
   }
   CallAwaitable call(MethodSelector method, const Buffer& request, const CallOptions& options,
                      const std::stop_token& stop_token) const {

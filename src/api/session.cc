@@ -1,5 +1,8 @@
 #include "crpc/session.h"
 
+#include <new>
+
+#include "api/allocation_refusal.h"
 #include "api/resolution_state.h"
 #include "api/result_awaiter.h"
 
@@ -13,7 +16,20 @@ struct CallAwaitable::Extension {
   std::stop_token stop_token;
   std::shared_ptr<StopRegistration> stop_registration;
   std::shared_ptr<detail::ResolutionState> resolution;
+  bool has_allocation_failed = false;
 };
+
+CallAwaitable::CallAwaitable(std::shared_ptr<detail::SessionBackend> backend, MethodSelector method,
+                             ByteView request, const CallOptions& options, const std::stop_token& stop_token)
+    : CallAwaitable(std::move(backend), method, Buffer(), options, stop_token) {
+  try {
+    storage_ = Buffer::copy_from(request);
+    request_ = storage_.get_view();
+  } catch (const std::bad_alloc&) {
+    if (!extension_) create_extension(options, stop_token);
+    extension_->has_allocation_failed = true;
+  }
+}
 
 void CallAwaitable::ExtensionDeleter::operator()(Extension* extension) const noexcept { delete extension; }
 
@@ -32,6 +48,7 @@ void CallAwaitable::submit_extended_call(CallCallback&& callback) {
     extension.resolution = detail::ResolutionState::track_call(backend_, extension.options);
     set_response_space({});
   }
+  if (extension.has_allocation_failed) return callback.invoke(detail::kAllocationRefusal);
   if (!extension.stop_token.stop_possible()) {
     backend_->submit_call(make_submission(), extension.options, std::move(callback));
     return;

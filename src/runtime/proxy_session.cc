@@ -1,5 +1,8 @@
 #include "runtime/proxy_session.h"
 
+#include <new>
+
+#include "api/allocation_refusal.h"
 #include "endpoint/endpoint_session.h"
 #include "runtime/refusal_delivery.h"
 #include "runtime/result_waiter.h"
@@ -24,7 +27,13 @@ class ProxySession final : public SessionBackend, public OverloadGate {
     if (is_closed_.load(std::memory_order_relaxed)) {
       return thread_->refuse_call(submission.method, Status::kClosed, {"the session was closed"}, callback);
     }
-    return thread_->submit_call(*target_, submission, options, std::move(callback));
+    try {
+      return thread_->submit_call(*target_, submission, options, std::move(callback));
+    } catch (const std::bad_alloc&) {
+      if (!callback) throw;  // NOLINT(bugprone-use-after-move): only a submitted call takes it.
+      return thread_->refuse_call(submission.method, kAllocationRefusal.status, kAllocationRefusal.error,
+                                  callback);
+    }
   }
 
   CallResult call_blocking(const Submission& submission, const CallOptions& options) override {

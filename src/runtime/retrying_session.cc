@@ -1,5 +1,7 @@
 #include <mutex>
+#include <new>
 
+#include "api/allocation_refusal.h"
 #include "core/path/name_state.h"
 #include "endpoint/event_loop.h"
 #include "runtime/endpoint_thread.h"
@@ -30,15 +32,22 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
       if (const CallId id = gate->try_refuse_without_retry(submission.method, options, callback))
         return RetriedCallTable::make_unlisted_id(id);
     }
-    std::unique_lock lock(mutex_);
-    const auto [spare_call, serial_number] = calls_.take_spare_call();
-    lock.unlock();
-    const CallPointer call = RetriedCallTable::activate_call(*spare_call, serial_number);
-    call->session = shared_from_this();
+    CallPointer call;
+    const TimePoint now = get_time();
+    try {
+      std::unique_lock lock(mutex_);
+      const auto [spare_call, serial_number] = calls_.take_spare_call();
+      lock.unlock();
+      call = RetriedCallTable::activate_call(*spare_call, serial_number);
+      call->session = shared_from_this();
+      call->store_arguments(submission, options, now);
+    } catch (const std::bad_alloc&) {
+      if (call) remove_call(*call);
+      deliver_refusal(std::move(callback), kAllocationRefusal);
+      return RetriedCallTable::make_unlisted_id(0);
+    }
     const CallId id = call->id;
     try {
-      const TimePoint now = get_time();
-      call->store_arguments(submission, options, now);
       call->callback = std::move(callback);
       start_attempt(call, now);
     } catch (...) {

@@ -3,6 +3,8 @@
 #include "core/address_space_limit.h"
 #include "core/allocation_hooks.h"
 #include "core/simulation_fixture.h"
+#include "crpc/retry.h"
+#include "crpc/task.h"
 #include "util/large_block_pool.h"
 
 namespace crpc::test {
@@ -58,6 +60,42 @@ TEST_F(AllocationFailureTest, ClientPullsAResponseOnceItCanStoreIt) {
   EXPECT_EQ(get_client_statistics().response_memory_bytes, 0U);
   max_allocation_bytes = SIZE_MAX;
   EXPECT_THAT(wait_for_completion(call), HasResponse(payload));
+}
+
+TEST_F(AllocationFailureTest, UnallocatableResponseBlocksNoOtherAndEnds) {
+  const TrackedCall& call = start_deferred_call();
+  fail_large_allocations();
+  deferred_calls.front().respond(payload_buffer);
+  EXPECT_THAT(wait_for_completion(call), HasError(Status::kTimeout, Execution::kUnknown, ""));
+  const std::string small_payload = make_payload(3000);
+  EXPECT_THAT(run_call(kEcho, small_payload), HasResponse(small_payload));
+
+  simulation.run_for(Tuning().give_up_timeout - 2s);
+  EXPECT_THAT(call.resolutions, IsEmpty());
+  simulation.run_for(2s);
+  EXPECT_THAT(call.resolutions,
+              ElementsAre(HasError(Status::kResponseTooLarge, Execution::kExecuted, "could not allocate")));
+  EXPECT_EQ(get_client_statistics().slots_in_use, 0U);
+}
+
+TEST_F(AllocationFailureTest, EveryKindOfSessionRefusesARequestThatItCannotCopy) {
+  const Endpoint listener({.listen = "127.0.0.1:0", .credentials = key});
+  Client threaded_client({.credentials = key});
+  const Session proxy_session = threaded_client.open_session(listener.get_local_address());
+  const auto await_call = [](const Session& caller, ByteView request,
+                             std::vector<CallResult>& results) -> Task<> {
+    results.push_back(co_await caller.call(kEcho, request));
+  };
+  const auto is_refused = match_refusal(Status::kResourceExhausted, "could not allocate");
+  fail_large_allocations();
+  for (const Session& caller : {session, proxy_session}) {
+    EXPECT_THAT(caller.call_blocking(kEcho, as_bytes(payload)), is_refused);
+    EXPECT_THAT(make_retrying_session(caller).call_blocking(kEcho, as_bytes(payload)), is_refused);
+  }
+  std::vector<CallResult> results;
+  spawn_task(await_call(session, as_bytes(payload), results));
+  simulation.run_for(1ms);
+  EXPECT_THAT(results, ElementsAre(is_refused));
 }
 
 TEST_F(AllocationFailureTest, SubmissionIsRefusedAtEachOfItsAllocations) {

@@ -140,6 +140,8 @@ struct Transfer {
   RangeScheduler scheduler;
   /// Empty while the endpoint has no memory for `response_bytes`.
   std::optional<Reassembly> response;
+  /// Since then, the process has had no memory for `response`, although the endpoint's limit had room.
+  std::optional<TimePoint> allocation_failure_time;
   std::uint32_t response_bytes = 0;
   /// The allowance that is in flight with the end of the request.
   std::uint32_t allowance_bytes = 0;

@@ -168,6 +168,22 @@ void CallExchange::expire_calls(const CallSelector& explain_timeout, TimePoint n
   calls_.window.advance_watermark();
 }
 
+void CallExchange::run_transfer_timers(TimePoint receive_horizon) {
+  transfers_.run_timers(receive_horizon);
+  if (!transfers_.is_awaiting_memory()) return;
+  for (auto next = calls_.detached_calls.begin(); next != calls_.detached_calls.end();) {
+    DetachedCall& call = *next++;
+    if (call.state != CallState::kPulling || !call.transfer->allocation_failure_time ||
+        receive_horizon - *call.transfer->allocation_failure_time < context_.options.tuning.give_up_timeout)
+      continue;
+    const CallError error{
+        Status::kResponseTooLarge,
+        {"the client could not allocate the {value} bytes of the response", call.transfer->response_bytes}};
+    releases_.release_call(call.sequence, call.transfer->response_bytes, receive_horizon);
+    finish_call(call, describe_error(call, error), receive_horizon);
+  }
+}
+
 void CallExchange::return_unsent_calls() {
   transfers_.visit_unsent_calls(
       [this](DetachedCall& call) { queues_.enqueue_call(remove_unsent_transfer(call), true); });

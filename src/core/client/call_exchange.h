@@ -147,7 +147,7 @@ class CallExchange {
     return std::min(transfers_.get_timer_time(), poller_.get_timer_time(probe_timeout));
   }
   void run_timers(TimePoint receive_horizon, Duration probe_timeout) {
-    if (receive_horizon >= transfers_.get_timer_time()) transfers_.run_timers(receive_horizon);
+    if (receive_horizon >= transfers_.get_timer_time()) run_transfer_timers(receive_horizon);
     poller_.run_timer(receive_horizon, probe_timeout);
   }
   TimePoint get_min_deadline() const {
@@ -188,6 +188,8 @@ class CallExchange {
   }
 
  private:
+  /// Also ends the calls whose responses could not be allocated for the give_up_timeout.
+  void run_transfer_timers(TimePoint receive_horizon);
   void acquire_slot(const Call& call) {
     ++call_count_;
     queues_.acquire_slot(call);

@@ -80,24 +80,28 @@ void TransferSet::schedule_transfer(DetachedCall& call) {
 }
 
 void TransferSet::allocate_responses(TimePoint now) {
-  while (!pulls_awaiting_memory_.empty()) {
-    DetachedCall& call = pulls_awaiting_memory_.front();
-    if (!try_allocate_response(*call.transfer)) {
-      allocation_retry_time_ = now + kAllocationRetryInterval;
+  allocation_retry_time_ = now + kAllocationRetryInterval;
+  for (auto next = pulls_awaiting_memory_.begin(); next != pulls_awaiting_memory_.end();) {
+    DetachedCall& call = *next++;
+    if (try_allocate_response(*call.transfer)) {
+      schedule_transfer(call);
+    } else if (!call.transfer->allocation_failure_time) {
       return;
     }
-    schedule_transfer(call);
   }
   response_memory_.cancel_wait();
-  allocation_retry_time_ = TimePoint::max();
+  if (pulls_awaiting_memory_.empty()) allocation_retry_time_ = TimePoint::max();
 }
 
 bool TransferSet::try_allocate_response(Transfer& transfer) {
   if (!response_memory_.try_charge_bytes(transfer.response_bytes)) return false;
   try {
     transfer.response.emplace(transfer.response_bytes, 0);
+    transfer.allocation_failure_time.reset();
   } catch (const std::bad_alloc&) {
     response_memory_.refund_bytes(transfer.response_bytes);
+    if (!transfer.allocation_failure_time)
+      transfer.allocation_failure_time = context_.clock->get_recent_time();
   }
   return transfer.response.has_value();
 }
