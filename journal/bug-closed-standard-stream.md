@@ -9,8 +9,8 @@ never issued.
 way, and receive the library's warnings.
 
 **Fix.** When the library is loaded, it opens a placeholder (`O_PATH`) for each closed descriptor from 0 to 2. Reads and writes on it fail
-with `EBADF`, as before. That covers the ledger, the `crpc` tool, the payments journal and applications. For a process that closes standard
-error later, the default log writes nothing to a descriptor 2 with `FD_CLOEXEC`, which every descriptor of the library has.
+with `EBADF`, as before. That covers the ledger, the `crpc` tool, the payments journal and applications. A rule about `FD_CLOEXEC` for a process that closes standard
+error later [was removed again](bug-default-log-loses-messages.md).
 
 **Cost.** None.
 

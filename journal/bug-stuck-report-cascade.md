@@ -18,7 +18,7 @@ the lock of stdio. `crpc-ledger` discards a diagnostic line if standard error is
 | `O_NONBLOCK` on standard error | It changes the stream for the application and for every process that shares it. |
 | Queue every message to an application's callback | It changes the documented thread of the callback, and a simulation would not replay. |
 
-**Cost.** A default log line appears a moment after the event, so a crash right then can lose it. `exit` waits up to 1 s for a blocked
+**Cost.** A crash right after an event lost its log line, [until the log wrote directly again](bug-default-log-loses-messages.md). `exit` waits up to 1 s for a blocked
 standard error.
 
 **Tests.** `BlockedOutputTest` and `LogQueueTest` in `tests/runtime/blocked_output_test.cc`.

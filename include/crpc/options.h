@@ -75,7 +75,7 @@ struct EndpointOptions {
   Limits limits{};
   Tuning tuning{};
   FaultOptions faults{};
-  /// If empty, a background thread writes warnings and errors to standard error.
+  /// If empty, warnings and errors go to standard error, without waiting for its reader.
   LogCallback log{};
   Interceptor interceptor{};
   /// Names what this server holds, such as "balances/shard-7": up to 64 letters, digits and ._:/-. A session

@@ -6,8 +6,8 @@
 
 namespace crpc::detail {
 
-/// Queues a warning or an error for standard error. It never blocks, throws or raises a signal, whatever the
-/// state of that stream.
+/// Writes a warning or an error to standard error, and queues what does not fit there. It never waits for a
+/// reader, throws or raises a signal, whatever the state of that stream.
 void log_to_standard_error(LogLevel level, std::string_view message) noexcept;
 
 }  // namespace crpc::detail

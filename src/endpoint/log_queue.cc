@@ -33,6 +33,7 @@ void LogQueue::post_message(LogLevel level, std::string_view message) noexcept {
     ++discarded_count_;
   }
   start_delivery();
+  has_backlog_ = has_thread_;
 }
 
 void LogQueue::flush_messages(Duration timeout) {
@@ -81,6 +82,7 @@ void LogQueue::deliver_messages() {
       log_(level, message);
     }
     lock.lock();
+    has_backlog_ = has_work();
   }
   has_thread_ = false;
   condition_.notify_all();  // Under the mutex, because the waiter may destroy this object.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -28,6 +29,8 @@ class LogQueue {
 
   /// Never waits for the callback.
   void post_message(LogLevel level, std::string_view message) noexcept;
+  /// True while the thread has messages for which the callback has not returned.
+  bool has_backlog() const { return has_backlog_.load(); }
   /// Waits up to `timeout` until the thread has delivered every message and ended.
   void flush_messages(Duration timeout);
 
@@ -41,6 +44,7 @@ class LogQueue {
   std::condition_variable condition_;
   std::deque<std::pair<LogLevel, std::string>> messages_;
   std::size_t discarded_count_ = 0;
+  std::atomic<bool> has_backlog_{false};
   bool has_thread_ = false;
   bool is_flushing_ = false;
 };

@@ -1,7 +1,6 @@
 #include "util/fork_detector.h"
 
 #include <fmt/format.h>
-#include <poll.h>
 #include <pthread.h>
 #include <unistd.h>
 
@@ -26,11 +25,9 @@ void ForkDetector::throw_inherited_error(std::string_view class_name) {
 
 void exit_forked_child() noexcept {
   // The parent may be waiting for this process.
-  if (pollfd output{STDERR_FILENO, POLLOUT, 0}; poll(&output, 1, 0) == 1 && output.revents == POLLOUT) {
-    write_standard_error(
-        {"crpc: error: a child process returned from the handler, callback or task that called "
-         "fork: it must call exec or _exit there\n"});
-  }
+  try_write_standard_error(
+      {"crpc: error: a child process returned from the handler, callback or task that called "
+       "fork: it must call exec or _exit there\n"});
   _exit(EXIT_FAILURE);
 }
 

@@ -244,7 +244,7 @@ class PaymentsTest(unittest.TestCase):
             if redirection:
                 for descriptor in range(3):
                     self.assertEqual(os.readlink(f"/proc/{self.servers['shard1'].pid}/fd/{descriptor}"),
-                                     "/dev/null")
+                                     "/proc/self")
             self.assertIsNone(self.servers["shard1"].poll())
 
         command = [sys.argv[1], "frontend", ADDRESSES["gateway"], "--key-file", "frontend.key"]

@@ -1,12 +1,17 @@
 // A closed, full or blocked standard error, and a log callback that blocks.
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <filesystem>
 
+#include "endpoint/default_log.h"
 #include "endpoint/log_queue.h"
 #include "runtime/loopback_fixture.h"
+#include "util/file_descriptor.h"
 
 namespace crpc::test {
 namespace {
@@ -59,11 +64,57 @@ TEST_F(BlockedOutputTest, DefaultLogDoesNotWriteToAFileThatReusedItsDescriptor) 
   const std::string path =
       ::testing::TempDir() + "crpc-reused-descriptor-" + std::getenv("CRPC_TEST_PARENT_ID");
   const auto reuse_descriptor = [&] {
-    dup3(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC, 0666), STDERR_FILENO, O_CLOEXEC);
+    std::fclose(stderr);
+    dup2(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC, 0666), STDERR_FILENO);
   };
   EXPECT_EXIT((reuse_descriptor(), log_errors_and_exit(1)), ::testing::ExitedWithCode(0), "");
   EXPECT_EQ(std::filesystem::file_size(path), 0U);
   std::filesystem::remove(path);
+}
+
+TEST_F(BlockedOutputTest, DefaultLogWritesToADescriptorWithCloseOnExec) {
+  EXPECT_EXIT((fcntl(STDERR_FILENO, F_SETFD, FD_CLOEXEC), log_errors_and_exit(1)),
+              ::testing::ExitedWithCode(0), "expected by the test\n");
+}
+
+TEST_F(BlockedOutputTest, DefaultLogIsWrittenBeforeAnAbort) {
+  EXPECT_DEATH((log_errors(1), std::abort()), "expected by the test\n");
+}
+
+TEST_F(BlockedOutputTest, DefaultLogIsReadableAtOnceFromEachKindOfStream) {
+  std::array<int, 2> pipe_ends{};
+  std::array<int, 2> socket_ends{};
+  ASSERT_EQ(pipe(pipe_ends.data()), 0);
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, socket_ends.data()), 0);
+  const std::string path = fmt::format("{}crpc-log-fifo-{}", ::testing::TempDir(), getpid());
+  ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
+  const std::array fifo_ends{open(path.c_str(), O_RDONLY | O_NONBLOCK), open(path.c_str(), O_WRONLY)};
+  std::filesystem::remove(path);
+  const detail::FileDescriptor original_output(dup(STDERR_FILENO));
+  for (const auto& ends : {pipe_ends, socket_ends, fifo_ends}) {
+    const detail::FileDescriptor input(ends[0]);
+    const detail::FileDescriptor output(ends[1]);
+    dup2(output.get(), STDERR_FILENO);
+    detail::log_to_standard_error(LogLevel::kWarning, "text");
+    int byte_count = 0;
+    ioctl(input.get(), FIONREAD, &byte_count);
+    dup2(original_output.get(), STDERR_FILENO);
+    EXPECT_EQ(byte_count, std::ssize(std::string_view("crpc: warning: text\n")));
+  }
+}
+
+TEST_F(BlockedOutputTest, DefaultLogContinuesAPartialLineInOrder) {
+  const detail::FileDescriptor original_output(dup(STDERR_FILENO));
+  const detail::FileDescriptor input(redirect_standard_error());
+  const std::string long_message(static_cast<std::size_t>(2 * fcntl(input.get(), F_GETPIPE_SZ)), 'x');
+  detail::log_to_standard_error(LogLevel::kWarning, long_message);
+  detail::log_to_standard_error(LogLevel::kError, "second");
+  const std::string expected_text = "crpc: warning: " + long_message + "\ncrpc: error: second\n";
+  std::string text;
+  for (std::array<char, 4096> block{}; text.size() < expected_text.size();)
+    text.append(block.data(), static_cast<std::size_t>(read(input.get(), block.data(), block.size())));
+  dup2(original_output.get(), STDERR_FILENO);
+  EXPECT_TRUE(text == expected_text);
 }
 
 TEST_F(BlockedOutputTest, ReportOfAStuckThreadBlocksNoOtherThread) {
