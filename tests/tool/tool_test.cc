@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/wait.h>
 
@@ -90,6 +91,45 @@ TEST_F(ToolTest, EmptyValueIsNeitherIgnoredNorReplacedByTheNextArgument) {
   EXPECT_EQ(echo_count, 0U);
   EXPECT_EQ(run_on_server("call", "1 --text= --json").parse_json()["response_bytes"], 0);
   EXPECT_EQ(run_on_server("call", "1 --text=a= --json").parse_json()["response_text"], "a=");
+}
+
+TEST_F(ToolTest, OptionIsNotTakenAsTheValueOfAnother) {
+  create_server();
+  server->start();
+  for (const char* options :
+       {"--text --service=other", "--text --service other", "--text -o file", "-o --json"}) {
+    const ToolResult result = run_on_server("call", fmt::format("1 {}", options));
+    EXPECT_EQ(result.exit_code, 2) << options;
+  }
+  EXPECT_THAT(run_on_server("call", "1 --text --json").error_output, HasSubstr("write --text=--json"));
+  EXPECT_EQ(echo_count, 0U);
+  EXPECT_EQ(run_on_server("call", "1 --json --text=--service=a").parse_json()["response_text"],
+            "--service=a");
+  EXPECT_EQ(run_on_server("call", "1 --text -5 --json").parse_json()["response_text"], "-5");
+}
+
+TEST_F(ToolTest, ClosedStandardStreamAsAFileSendsNoCall) {
+  create_server();
+  server->start();
+  EXPECT_THAT(run_on_server("call", "1 --input - <&-").error_output, HasSubstr("cannot read standard input"));
+  for (const char* options : {"--input - <&-", "--input /dev/stdin <&-", "--output /dev/stdout >&-"})
+    EXPECT_EQ(run_on_server("call", fmt::format("1 {}", options)).exit_code, 2) << options;
+  EXPECT_EQ(echo_count, 0U);
+  EXPECT_EQ(run_on_server("call", "1 --input - </dev/null").exit_code, 0);
+}
+
+TEST_F(ToolTest, StandardInputIsReadFromItsCurrentOffset) {
+  create_server();
+  server->start();
+  std::ofstream(directory / "input") << "header,request";
+  const int descriptor = open((directory / "input").c_str(), O_RDONLY);
+  ASSERT_EQ(lseek(descriptor, 7, SEEK_SET), 7);
+  const int original_input = dup(STDIN_FILENO);
+  dup2(descriptor, STDIN_FILENO);
+  EXPECT_EQ(run_on_server("call", "1 --input -").output, "request\n");
+  dup2(original_input, STDIN_FILENO);
+  close(original_input);
+  close(descriptor);
 }
 
 TEST_F(ToolTest, NumberWithALeadingZeroIsDecimal) {

@@ -1,6 +1,8 @@
 #include "commands.h"
 
 #include <fmt/format.h>
+#include <poll.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <boost/algorithm/hex.hpp>
@@ -84,17 +86,26 @@ std::unique_ptr<std::FILE, FileCloser> open_file(const std::string& path, const 
 }
 
 std::string read_request_file(const std::string& path) {
-  const auto file = open_file(path == "-" ? "/dev/stdin" : path, "rb");
+  // Opening /dev/stdin would fail for a socket, and restart a file at offset 0.
+  const auto file = path == "-" ? nullptr : open_file(path, "rb");
+  const int descriptor = file ? fileno(file.get()) : STDIN_FILENO;
+  const std::string name = file ? path : "standard input";
   std::string request;
   std::vector<char> block(std::size_t{1} << 16);
-  while (const std::size_t size = std::fread(block.data(), 1, block.size(), file.get())) {
-    if (request.size() + size > kMaxMessageBytes) {
-      throw crpc::Error(
-          fmt::format("{} exceeds the largest possible request, {} bytes", path, kMaxMessageBytes));
+  while (const ssize_t size = read(descriptor, block.data(), block.size())) {
+    if (size < 0) {
+      if (errno != EAGAIN && errno != EINTR) throw make_file_error("read", name);
+      pollfd input{descriptor, POLLIN, 0};
+      poll(&input, 1, -1);
+      continue;
     }
-    request.append(block.data(), size);
+    const std::string_view part(block.data(), static_cast<std::size_t>(size));
+    if (request.size() + part.size() > kMaxMessageBytes) {
+      throw crpc::Error(
+          fmt::format("{} exceeds the largest possible request, {} bytes", name, kMaxMessageBytes));
+    }
+    request += part;
   }
-  if (std::ferror(file.get()) != 0) throw make_file_error("read", path);
   return request;
 }
 

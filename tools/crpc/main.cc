@@ -64,6 +64,31 @@ std::vector<std::string> list_arguments(int argc, char** argv) {
   return arguments;
 }
 
+/// Returns the option of any command that `argument` names, as in `-k`, `--key-file` or `--key-file=FILE`.
+const CLI::Option* find_option(const CLI::App& app, const std::string& argument) {
+  if (!argument.starts_with('-')) return nullptr;
+  for (const CLI::App* command : app.get_subcommands({})) {
+    if (const CLI::Option* option = command->get_option_no_throw(argument.substr(0, argument.find('='))))
+      return option;
+  }
+  return nullptr;
+}
+
+/// Throws if an option is directly followed by another instead of its value, as after an unquoted empty shell
+/// variable. CLI11 would take the second option as that value.
+void check_option_values(const CLI::App& app, const std::vector<std::string>& arguments) {
+  for (std::size_t index = 0; index + 1 < arguments.size(); ++index) {
+    const std::string& argument = arguments[index];
+    const CLI::Option* option = find_option(app, argument);
+    if (option != nullptr && option->get_items_expected_min() > 0 &&
+        argument.find('=') == std::string::npos && find_option(app, arguments[index + 1]) != nullptr) {
+      throw crpc::Error(
+          fmt::format("{0} needs a value, but the option {1} follows; write {0}={1} to pass it as the value",
+                      option->get_name(), arguments[index + 1]));
+    }
+  }
+}
+
 CLI::App* add_command(CLI::App& app, const std::string& name, const std::string& description,
                       Arguments& arguments) {
   CLI::App* command = app.add_subcommand(name, description);
@@ -148,6 +173,7 @@ int run_command(int argc, char** argv, Arguments& arguments) {
   } catch (const CLI::ParseError& error) {
     throw crpc::Error(fmt::format("{}; see --help", error.what()));
   }
+  check_option_values(app, {argv + 1, argv + argc});
   if (*ping) return run_ping(arguments);
   if (*call) return run_call(arguments);
   if (*stats) return run_stats(arguments);
