@@ -271,13 +271,31 @@ void ClientThread::notify_on_capacity(SessionTarget& target, std::size_t request
                                       const std::function<void()>& callback) {
   // When the task runs, the calls that filled the ring have left it.
   const bool is_posted = post_after_calls([this, &target, request_bytes, callback] {
-    if (!target.session) return callback();
-    target.session.notify_on_capacity(request_bytes, [this, target = target.shared_from_this(), callback] {
-      set_queue_full(*target, false);
-      callback();
-    });
+    wait_for_capacity({target.shared_from_this(), request_bytes, callback});
   });
   if (!is_posted) callback();
+}
+
+void ClientThread::wait_for_capacity(CapacityWaiter waiter) {
+  if (is_ring_blocked(*waiter.target)) return ring_waiters_.push_back(std::move(waiter));
+  if (!waiter.target->session) return waiter.callback();
+  waiter.target->session.notify_on_capacity(waiter.request_bytes, [this, waiter]() mutable {
+    set_queue_full(*waiter.target, false);
+    if (is_ring_blocked(*waiter.target)) return ring_waiters_.push_back(std::move(waiter));
+    waiter.callback();
+  });
+}
+
+bool ClientThread::is_ring_blocked(const SessionTarget& target) const {
+  return ring_.has_skipped_records() && !ring_.has_room(RecordRing::kMaxRecordBytes, SIZE_MAX) &&
+         !target.is_closed && !is_finishing_;
+}
+
+bool ClientThread::resume_ring_waiters() {
+  const std::size_t waiter_count = ring_waiters_.size();
+  for (CapacityWaiter& waiter : std::exchange(ring_waiters_, {}))
+    loop_.get_context().run_callback([&] { wait_for_capacity(std::move(waiter)); });
+  return ring_waiters_.size() < waiter_count;
 }
 
 // If the first free entry ended the refusals, most of the calls that then enter the ring would be refused
@@ -392,7 +410,8 @@ bool ClientThread::forward_calls(TimePoint now) {
     retry_debt_.fetch_sub(static_cast<std::int64_t>(call_count), std::memory_order_relaxed);
   const std::size_t task_count = ordered_tasks_.size();
   if (task_count > 0) run_ordered_tasks();
-  return call_count > 0 || ordered_tasks_.size() < task_count;
+  const bool has_resumed = !ring_waiters_.empty() && resume_ring_waiters();
+  return call_count > 0 || ordered_tasks_.size() < task_count || has_resumed;
 }
 
 // A call that overflows a connection which only waits for this thread shows that the thread is behind. Calls

@@ -78,6 +78,12 @@ class ClientThread final : public EndpointThread, private CallSource {
     std::mutex mutex;
     StatisticsTable<MethodStatistics> methods;
   };
+  struct CapacityWaiter {
+    std::shared_ptr<SessionTarget> target;
+    std::size_t request_bytes;
+    std::function<void()> callback;
+  };
+
   struct OrderedTask {
     std::uint64_t ring_position;
     std::function<void()> task;
@@ -115,6 +121,12 @@ class ClientThread final : public EndpointThread, private CallSource {
   /// Returns the number of records that it took from the ring, and whether a limit stopped it.
   std::pair<std::size_t, bool> forward_batches(TimePoint now);
   void run_ordered_tasks();
+  /// Runs the callback of `waiter` once the ring and the session's queue have room.
+  void wait_for_capacity(CapacityWaiter waiter);
+  /// True while the ring refuses the calls of `target` until a preempted producer commits its record.
+  bool is_ring_blocked(const SessionTarget& target) const;
+  /// Returns true if any waiter has left `ring_waiters_`.
+  bool resume_ring_waiters();
   /// Sets SessionTarget::is_queue_full until the queue has room again, if it has none.
   void check_queue_limit(SessionTarget& target);
   void set_queue_full(SessionTarget& target, bool is_full);
@@ -162,6 +174,7 @@ class ClientThread final : public EndpointThread, private CallSource {
   TimePoint next_skip_time_;
   RingDeadlineIndex deadline_index_;
   std::deque<OrderedTask> ordered_tasks_;
+  std::vector<CapacityWaiter> ring_waiters_;
   bool is_finishing_ = false;
 };
 

@@ -42,11 +42,15 @@ class PreemptedSubmitterTest : public LoopbackTest {
   }
 
   void TearDown() override {
+    if (submitter_.joinable()) release_submitter();
+    LoopbackTest::TearDown();
+  }
+
+  void release_submitter() {
     EXPECT_EQ(results.get_count(), 0U);
     blocker.release_thread();
     submitter_.join();
     EXPECT_THAT(results.take_value(), HasResponse("preempted"));
-    LoopbackTest::TearDown();
   }
 
   pid_t endpoint_thread_id = 0;
@@ -61,6 +65,24 @@ TEST_F(PreemptedSubmitterTest, DelaysNoCallOfAnotherThread) {
   std::atomic<bool> has_capacity{false};
   session.notify_on_capacity(1, [&] { has_capacity = true; });
   EXPECT_TRUE(wait_until([&] { return has_capacity.load(); }));
+}
+
+TEST_F(PreemptedSubmitterTest, CapacityIsReportedOnlyAfterTheCommitOrAClose) {
+  const std::string request(1400, 'a');
+  CallResult result = call_text(kEcho, request);
+  while (result.is_ok()) result = call_text(kEcho, request);
+  ASSERT_EQ(result.status, Status::kQueueFull);
+  const auto notification_count = std::make_shared<std::atomic<int>>(0);
+  const Session other_session = client->open_session(server->get_local_address().to_string());
+  for (const Session& target : {session, other_session})
+    target.notify_on_capacity(request.size(), [notification_count] { ++*notification_count; });
+  for (int index = 0; index < 10; ++index) client->run_on_endpoints([](Endpoint&, std::size_t) {});
+  EXPECT_EQ(*notification_count, 0);
+  other_session.close();
+  EXPECT_TRUE(wait_until([&] { return *notification_count == 1; }));
+  release_submitter();
+  EXPECT_TRUE(wait_until([&] { return *notification_count == 2; }));
+  EXPECT_THAT(call_text(kEcho, request), HasResponse(request));
 }
 
 // A thread that only yields never gives its core to a submitter of lower real-time priority.
