@@ -4,7 +4,7 @@ namespace crpc::test {
 namespace {
 
 /// The callback of each call to a dead server takes 2 us of the client's thread.
-class BacklogExpiryTest : public SimulationTest {
+class FirstBacklogTest : public SimulationTest {
  public:
   void SetUp() override {
     start_nodes();
@@ -12,11 +12,6 @@ class BacklogExpiryTest : public SimulationTest {
     testing::Node& dead_server = add_server();
     dead_session = client->open_session(dead_server, {.max_queued_calls = 200'000});
     dead_server.crash();
-    // These show the endpoint what a failure costs.
-    submit_to_dead_server(1000, 1ms);
-    wait_for_dead_calls();
-    max_lateness = Duration::min();
-    min_lateness = Duration::max();
   }
 
   void submit_to_dead_server(int call_count, Duration timeout) {
@@ -47,6 +42,46 @@ class BacklogExpiryTest : public SimulationTest {
   Duration max_lateness = Duration::min();
   Duration min_lateness = Duration::max();
 };
+
+class BacklogExpiryTest : public FirstBacklogTest {
+ public:
+  void SetUp() override {
+    FirstBacklogTest::SetUp();
+    // These show the endpoint what a failure costs.
+    submit_to_dead_server(1000, 1ms);
+    wait_for_dead_calls();
+    max_lateness = Duration::min();
+    min_lateness = Duration::max();
+  }
+};
+
+TEST_F(FirstBacklogTest, FinishesByItsDeadline) {
+  submit_to_dead_server(40'000, 1s);
+  wait_for_dead_calls();
+  EXPECT_EQ(refused_count, 0);
+  EXPECT_LT(max_lateness, 5ms);
+  EXPECT_GE(min_lateness, -500ms);
+}
+
+TEST_F(FirstBacklogTest, QueueThatIsServedLosesNoCall) {
+  constexpr int kCallCount = 16'000;
+  int ok_count = 0;
+  const auto run_burst = [&](Duration timeout) {
+    const TimePoint start_time = client->get_endpoint().get_time();
+    ok_count = 0;
+    outstanding_count = kCallCount;
+    for (int index = 0; index < kCallCount; ++index) {
+      session.call(kEcho, ByteView(), {.timeout = timeout}, [&](const CallResult& result) {
+        --outstanding_count;
+        ok_count += result.is_ok() ? 1 : 0;
+      });
+    }
+    wait_for_dead_calls();
+    return client->get_endpoint().get_time() - start_time;
+  };
+  run_burst(run_burst(10s) * 3 / 2);
+  EXPECT_EQ(ok_count, kCallCount);
+}
 
 TEST_F(BacklogExpiryTest, BurstIsQueuedAndFinishesByItsDeadline) {
   submit_to_dead_server(40'000, 1s);

@@ -89,7 +89,7 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   update_readiness(session);
 }
 
-void CallQueues::dequeue_call(DetachedCall& call) {
+void CallQueues::remove_from_queue(DetachedCall& call) {
   ClientSession& session = *call.session;
   CRPC_ASSERT(call.state == CallState::kQueued && session.queued_count > 0);
   unlink_element<QueueTag>(call);

@@ -47,7 +47,11 @@ class CallQueues {
 
   /// Adds a call that holds no slot to its session's queue: at the back, or at the front if `is_returned`.
   void enqueue_call(DetachedCall& call, bool is_returned);
-  void dequeue_call(DetachedCall& call);
+  /// Removes a call that takes a slot from its session's queue.
+  void dequeue_call(DetachedCall& call) {
+    if (expiry_planner_.has_backlog()) call.session->dequeue_time = context_.clock->get_recent_time();
+    remove_from_queue(call);
+  }
   /// Returns the queued call with the earliest deadline, or null.
   DetachedCall* find_earliest_call() {
     if (is_ordered_call_earliest()) return &ordered_deadlines_.front();
@@ -61,8 +65,9 @@ class CallQueues {
   TimePoint get_next_expiry_time() const {
     if (!expiry_planner_.has_backlog()) [[likely]]
       return get_next_deadline();
-    return expiry_planner_.get_expiry_time(is_ordered_call_earliest() ? ordered_deadlines_.front()
-                                                                      : *other_deadlines_.begin());
+    const DetachedCall& call =
+        is_ordered_call_earliest() ? ordered_deadlines_.front() : *other_deadlines_.begin();
+    return expiry_planner_.get_expiry_time(call, call.session->dequeue_time);
   }
   /// True if the thread could not fail the queued calls in time with `call_count` more of `session`.
   bool is_over_expiry_limit(const ClientSession& session, std::size_t call_count) const {
@@ -133,7 +138,7 @@ class CallQueues {
   /// deliver_failures, so this is safe while a packet is being written.
   void fail_call(DetachedCall& call, const CallError& error) { failures_.push_back({&call, error}); }
   void fail_queued_call(DetachedCall& call, const CallError& error) {
-    dequeue_call(call);
+    remove_from_queue(call);
     fail_call(call, error);
   }
   void fail_queued_calls(Peer& peer, const CallError& error);
@@ -151,6 +156,8 @@ class CallQueues {
   bool has_unreferenced_sessions() const { return !unreferenced_sessions_.empty(); }
 
  private:
+  void remove_from_queue(DetachedCall& call);
+
   /// With more calls in flight the thread is rarely idle, so copying their responses would gain nothing.
   static constexpr std::uint64_t kMaxSlotsForPostponing = 128;
 
