@@ -1,5 +1,9 @@
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <fstream>
 
+#include "crpc/builtin_methods.h"
 #include "ledger/ledger_fixture.h"
 #include "workload/bulk.h"
 
@@ -28,6 +32,50 @@ TEST_F(Serve, RollingRestartUnderLoadLeavesNoUnknownOutcome) {
     digest += server.stop_process()["balance_digest"].get<std::uint64_t>();
   EXPECT_EQ(results["executions"]["unknown"], 0) << results["error_examples"];
   EXPECT_EQ(results["balance_digest"], digest);
+}
+
+TEST_F(Serve, FullStandardOutputDoesNotDisableSignals) {
+  const std::string path = directory / "output";
+  ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
+  const Descriptor output(open(path.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC), "open");
+  while (write(output.get_number(), "x", 1) == 1) {
+  }
+  const auto start_process = [&](const Arguments& arguments) {
+    return ChildProcess(
+        "/bin/sh", join_arguments({"-c", R"(exec "$@" 3>&1 >"$0")", path, LEDGER_EXECUTABLE}, arguments));
+  };
+  const auto is_answering = [](crpc::Endpoint& endpoint, const std::string& address) {
+    return endpoint.open_session(address).call_blocking(crpc::kPingMethod, crpc::ByteView()).is_ok();
+  };
+  const std::string address = make_listen_address();
+  const std::string key_path = directory / "key";
+  ChildProcess server = start_process({"serve", "--listen", address, "--key-file", key_path});
+  ASSERT_TRUE(wait_until([&] { return is_answering(client, address); }));
+
+  const auto new_key = crpc::ClusterKey::generate();
+  std::filesystem::remove(key_path);
+  new_key.save_file(key_path);
+  server.send_signal(SIGUSR1);
+  server.send_signal(SIGHUP);
+  crpc::Endpoint new_client({.credentials = new_key});
+  ASSERT_TRUE(wait_until([&] { return is_answering(new_client, address); }));
+
+  // The end of descriptor 3 shows that a process has exited.
+  ChildProcess load =
+      start_process({"load", "--servers", address, "--key-file", key_path, "--seconds=0.1",
+                     "--warmup-seconds=0", "--rate=1000", "--quiet", "--history", directory / "history"});
+  ASSERT_TRUE(wait_until([&] {
+    std::error_code error;
+    return std::filesystem::file_size(directory / "history", error) > 1000 && !error;
+  }));
+  ASSERT_TRUE(wait_until([&] {
+    load.send_signal(SIGTERM);
+    return load.has_output();
+  }));
+  EXPECT_NE(load.wait_for_exit(), 0);
+  server.send_signal(SIGTERM);
+  ASSERT_TRUE(wait_until([&] { return server.has_output(); }));
+  EXPECT_EQ(server.wait_for_exit(), 0);
 }
 
 TEST_F(Serve, SighupReplacesTheKeyButKeepsItIfTheFileIsInvalid) {

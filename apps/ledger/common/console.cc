@@ -5,13 +5,15 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <iostream>
 
 #include "common/clock.h"
+#include "common/line_writer.h"
 #include "workload/latency_summary.h"
 
 namespace ledger {
 namespace {
+
+constexpr crpc::Duration kFlushTimeout = std::chrono::seconds(2);
 
 sigset_t make_control_signal_set() {
   sigset_t signals;
@@ -23,7 +25,18 @@ sigset_t make_control_signal_set() {
 
 }  // namespace
 
-void print_line(std::string_view line) { std::cout << fmt::format("{}\n", line) << std::flush; }
+void post_line(std::string_view line) { LineWriter::get_instance().post_line(line); }
+
+bool flush_lines() { return LineWriter::get_instance().wait_until_written(kFlushTimeout); }
+
+void print_line(std::string_view line) {
+  post_line(line);
+  while (!flush_lines()) {
+    if (const int signal_number = wait_for_signal({}); is_termination_signal(signal_number))
+      throw crpc::Error(
+          fmt::format("signal {} ended the wait for standard output, which is full", signal_number));
+  }
+}
 
 void log_message(std::string_view message) {
   if (pollfd output{STDERR_FILENO, POLLOUT, 0}; poll(&output, 1, 0) != 1 || output.revents != POLLOUT) return;

@@ -7,7 +7,12 @@
 
 namespace ledger {
 
-/// Writes a line to standard output and flushes it. A closed pipe does not end the process.
+/// Queues a line for standard output, and never blocks. A closed pipe does not end the process.
+void post_line(std::string_view line);
+/// Waits up to 2 s for the queued lines. Returns false if some are still unwritten.
+bool flush_lines();
+/// As post_line, and waits until the line is written. Throws crpc::Error if standard output stays full and a
+/// termination signal arrives.
 void print_line(std::string_view line);
 /// Writes a line to standard error, with the program's name. Discards it if that output is full, because the
 /// caller may be the thread that serves calls or handles signals.

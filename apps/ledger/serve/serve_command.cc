@@ -24,7 +24,7 @@ void reload_key_file(const ServeCommand& command, LedgerServer& server) try {
     return log_message("SIGHUP ignored: --insecure has no key file to reload");
   const auto credentials = crpc::Credentials::load_file(command.endpoint.key_file);
   server.set_credentials(credentials);
-  print_line(
+  post_line(
       fmt::format("reloaded {} keys from {}", credentials.get_keys().size(), command.endpoint.key_file));
 } catch (const crpc::Error& error) {
   log_message(fmt::format("keeping the previous keys: {}", error.what()));
@@ -37,7 +37,7 @@ int handle_next_signal(const ServeCommand& command, LedgerServer& server, crpc::
   if (signal_number == SIGUSR1) {
     nlohmann::json statistics = server.collect_statistics();
     statistics["ready"] = server.check_readiness();
-    print_line(statistics.dump());
+    post_line(statistics.dump());
   }
   return signal_number;
 }
@@ -77,7 +77,8 @@ int shut_down_server(const ServeCommand& command, LedgerServer& server, bool is_
   statistics["ready"] = is_ready;
   statistics["drained"] = is_drained && is_exit_safe;
   statistics["balance_digest"] = server.compute_balance_digest();
-  print_line(statistics.dump());
+  post_line(statistics.dump());
+  if (!flush_lines()) log_message("exiting without the final statistics: standard output is full");
   return is_exit_safe ? 0 : 1;
 }
 
@@ -89,7 +90,7 @@ int run_serve(const ServeCommand& command) {
   LedgerServer server(command);
   const crpc::TimePoint deadline = read_clock() + kSynchronizationWait;
   while (server.is_waiting_for_backup() && read_clock() < deadline) std::this_thread::sleep_for(1ms);
-  print_line("listening on " + server.get_address().to_string());
+  post_line("listening on " + server.get_address().to_string());
 
   int signal_number = 0;
   while (signal_number != SIGTERM && signal_number != SIGINT && signal_number != SIGQUIT)
