@@ -29,5 +29,19 @@ TEST(DeadlineQueue, ReturnsTheEndpointsOfOverdueCallsInOrder) {
   EXPECT_EQ(queue.take_overdue_call(second_deadline), std::nullopt);
 }
 
+TEST(DeadlineQueue, ReportsADeadlineUntilItsCallsAreTaken) {
+  const crpc::TimePoint deadline{std::chrono::seconds(1)};
+  DeadlineQueue queue;
+  queue.add_call(0);
+  queue.add_call(1);
+  queue.set_deadline(deadline);
+  EXPECT_FALSE(queue.has_deadline_before(deadline - crpc::Duration(1)));
+  for (std::uint32_t index = 0; index < 2; ++index) {
+    EXPECT_TRUE(queue.has_deadline_before(deadline));
+    EXPECT_EQ(queue.take_overdue_call(deadline), index);
+  }
+  EXPECT_FALSE(queue.has_deadline_before(crpc::TimePoint::max()));
+}
+
 }  // namespace
 }  // namespace ledger

@@ -23,6 +23,10 @@ class DeadlineQueue {
     if (number >= first_number_) endpoint_indices_[number - first_number_] = kCompleted;
   }
 
+  /// True if take_overdue_call has not yet passed a call whose deadline is at or before `time`.
+  bool has_deadline_before(crpc::TimePoint time) const {
+    return !groups_.empty() && groups_.front().deadline <= time;
+  }
   /// Removes the earliest call if it is overdue, and returns the index of its endpoint.
   std::optional<std::uint32_t> take_overdue_call(crpc::TimePoint now) {
     while (!groups_.empty()) {

@@ -19,6 +19,8 @@ constexpr std::size_t kMaxOutstandingPings = 256;
 constexpr crpc::Duration kErrorBackoff = 1ms;
 /// How long after the end a generator that is behind schedule still issues arrivals.
 constexpr crpc::Duration kCatchUpTimeout = 100ms;
+/// While a call is overdue by more than this, arrivals wait.
+constexpr crpc::Duration kMaxExpiryDelay = 1ms;
 /// Bounds the reaction time to a signal.
 constexpr crpc::Duration kMaxWait = 50ms;
 
@@ -189,7 +191,9 @@ void LoadThread::run_until(crpc::TimePoint time) {
 }
 
 crpc::TimePoint LoadThread::run_iteration(crpc::TimePoint now, crpc::TimePoint wake_time) {
-  const bool has_arrivals = next_arrival_time_ <= now;
+  // Each new call lengthens a poll that the overdue calls of other endpoints wait for.
+  const bool has_late_call = deadlines_ && deadlines_->has_deadline_before(now - kMaxExpiryDelay);
+  const bool has_arrivals = next_arrival_time_ <= now && !has_late_call;
   std::int64_t arrival_count = has_arrivals ? issue_due_calls(now) : 0;
   completion_count_ = 0;
   const bool has_polled = poll_next_endpoint(now, std::min(wake_time, next_arrival_time_));
