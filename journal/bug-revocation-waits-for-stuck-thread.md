@@ -11,8 +11,7 @@ kept serving the removed key.
 in order. Whichever thread runs a socket next applies them. The call does not wait for a stuck thread. A removed key's grace period
 counts from the call, so a socket that a handler held gets no new one.
 
-The caller still waits for a blocked thread of a `Client`, or of a server with one thread. Nothing else waits: the other threads have the
-keys, and the blocked one serves nobody.
+A blocked thread of a `Client`, or of a server with one thread, [was fixed later](bug-key-change-waits-for-blocked-thread.md).
 
 **Cost.** None on the data path.
 

@@ -51,7 +51,8 @@ class Client {
   /// Status::kClosed, its other members throw Error, and its destructor runs no callback.
   bool is_inherited() const;
 
-  /// Calls Endpoint::set_credentials on every thread. Blocking.
+  /// As Endpoint::set_credentials on every thread. Calls that are submitted after it has returned use the new
+  /// keys. It blocks until their connections are ready, for at most 0.5 s, also if a thread is blocked.
   void set_credentials(const Credentials& credentials);
 
   /// Runs `task(endpoint, thread_index)` on each endpoint thread in turn and rethrows its exception.

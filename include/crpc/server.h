@@ -82,7 +82,8 @@ class Server {
   /// first, or if a silent client has not acknowledged an outcome. Call stop next. Blocking.
   bool drain(SaturatingDuration timeout);
 
-  /// As Endpoint::set_credentials on every thread. Blocking, but with several threads not for a stuck one.
+  /// As Endpoint::set_credentials on every thread. It blocks for at most 0.5 s. A blocked thread applies
+  /// the keys before it reads another datagram.
   void set_credentials(const Credentials& credentials);
 
   /// Runs `task(endpoint, thread_index)` on each endpoint thread in turn and rethrows its exception. Before

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <iterator>
+#include <map>
 #include <vector>
 
 #include "crpc/statistics_table.h"
@@ -64,6 +66,8 @@ struct KeyRing::State {
   std::vector<KeyId> ids;
   std::vector<Contexts> contexts;       ///< Parallel to `ids`.
   std::vector<std::string_view> names;  ///< Parallel to `ids`, or empty if insecure.
+  /// Of the keys of all replaced rings.
+  std::map<KeyId, std::string_view> earlier_names;
 };
 
 KeyRing::KeyRing(const Credentials& credentials) : state_(std::make_unique<State>()) {
@@ -87,6 +91,11 @@ KeyRing::KeyRing(const Credentials& credentials) : state_(std::make_unique<State
   }
 }
 
+KeyRing::KeyRing(const Credentials& credentials, const KeyRing& previous) : KeyRing(credentials) {
+  state_->earlier_names = previous.state_->earlier_names;
+  for (const KeyId id : previous.get_key_ids()) state_->earlier_names[id] = previous.get_name(id);
+}
+
 KeyRing::KeyRing(KeyRing&&) noexcept = default;
 KeyRing& KeyRing::operator=(KeyRing&&) noexcept = default;
 KeyRing::~KeyRing() = default;
@@ -98,6 +107,21 @@ bool KeyRing::has_key(KeyId id) const { return std::ranges::find(state_->ids, id
 std::string_view KeyRing::get_name(KeyId id) const {
   const auto index = static_cast<std::size_t>(std::ranges::find(state_->ids, id) - state_->ids.begin());
   return index < state_->names.size() ? state_->names[index] : "";
+}
+
+std::optional<std::string_view> KeyRing::find_last_name(KeyId id) const {
+  if (has_key(id)) return get_name(id);
+  const auto entry = state_->earlier_names.find(id);
+  return entry != state_->earlier_names.end() ? std::optional(entry->second) : std::nullopt;
+}
+
+bool KeyRing::has_same_names(const KeyRing& other) const {
+  const auto list_names = [](const KeyRing& ring) {
+    std::vector<std::string_view> names;
+    std::ranges::unique_copy(ring.state_->names, std::back_inserter(names));
+    return names;
+  };
+  return list_names(*this) == list_names(other);
 }
 
 ControlTag KeyRing::compute_tag(KeyId id, ByteView message) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "crpc/credentials.h"
@@ -19,6 +20,8 @@ class KeyRing {
  public:
   /// A repeated key counts once. Throws Error if `credentials` is empty or two keys have the same id.
   explicit KeyRing(const Credentials& credentials);
+  /// As above. The ring replaces `previous`, and remembers the names of the keys that it drops.
+  KeyRing(const Credentials& credentials, const KeyRing& previous);
   KeyRing(KeyRing&&) noexcept;
   KeyRing& operator=(KeyRing&&) noexcept;
   ~KeyRing();
@@ -28,6 +31,10 @@ class KeyRing {
   bool has_key(KeyId id) const;
   /// Returns ClusterKey::name, valid until the process exits, or "" if `id` is not in the ring.
   std::string_view get_name(KeyId id) const;
+  /// As get_name, but a key that only a replaced ring had keeps its last name.
+  std::optional<std::string_view> find_last_name(KeyId id) const;
+  /// True if both rings list the same names in the same order. Adjacent keys of one name count once.
+  bool has_same_names(const KeyRing& other) const;
 
   /// Returns the truncated HMAC-SHA256 of `message`. `id` is in the ring or is kInsecureKeyId, which
   /// gives a zero-padded CRC32C in any ring.

@@ -109,6 +109,18 @@ void EventLoop::post_task(std::function<void()> task) {
   waker_->publish_and_wake([&] { tasks_.post_task(std::move(task)); });
 }
 
+void EventLoop::post_urgent_task(std::function<void()> task) {
+  waker_->publish_and_wake([&] { urgent_tasks_.post_task(std::move(task)); });
+}
+
+bool EventLoop::run_urgent_tasks(TimePoint now) {
+  bool has_work = false;
+  for (; urgent_tasks_.get_next_deadline() <= now; has_work = true) {
+    for (const TaskQueue::Task& task : urgent_tasks_.take_due_tasks(now)) context_.run_callback(task);
+  }
+  return has_work;
+}
+
 bool EventLoop::post_continuation(std::function<void()> continuation) {
   if (!is_shut_down_) continuations_.push_back(std::move(continuation));
   return !is_shut_down_;
@@ -152,15 +164,17 @@ Duration EventLoop::get_batch_delay() const {
   return server_ ? server_->get_batch_delay() : pool_thread_->get_pool().get_batch_delay();
 }
 
-void EventLoop::set_own_credentials(const Credentials& credentials) {
-  context_.key_ring = KeyRing(credentials);
+void EventLoop::set_own_credentials(const Credentials& credentials, TimePoint change_time) {
+  context_.key_ring = KeyRing(credentials, context_.key_ring);
   options_.credentials = credentials;
   client_.handle_key_change();
-  if (server_) server_->handle_key_change(get_time());
+  if (server_) server_->handle_key_change(change_time);
 }
 
 void EventLoop::set_credentials(const Credentials& credentials) {
-  set_own_credentials(credentials);
+  // The caller cannot wait for the end of the overlap, and its next call must not have an old identity.
+  if (!KeyRing(credentials).has_same_names(context_.key_ring)) client_.end_key_overlap();
+  set_own_credentials(credentials, get_time());
   if (pool_thread_) {
     pool_thread_->post_to_home_sockets(
         [credentials, now = get_time()](PooledSocket& socket) { socket.set_credentials(credentials, now); });
@@ -184,8 +198,10 @@ bool EventLoop::poll_once() {
   const std::uint64_t previous_call_count = count_calls();
   bool has_work = run_continuations();
   TimePoint now = has_work ? context_.clock->get_time() : start_time;
+  has_work |= run_urgent_tasks(now);
   has_work |= receive_datagrams(now);
   if (call_source_ != nullptr) has_work |= call_source_->forward_calls(now);
+  has_work |= run_urgent_tasks(now);  // A callback may have blocked since the first check.
   if (tasks_.get_next_deadline() <= now) {
     if (server_) server_->end_reply();
     context_.writer.flush_batches();
@@ -254,7 +270,7 @@ TimePoint EventLoop::get_next_deadline() const {
   return std::min(
       {client_.get_next_deadline(), server_ ? server_->get_next_deadline() : TimePoint::max(),
        pool_thread_ ? pool_thread_->get_next_deadline() : TimePoint::max(), tasks_.get_next_deadline(),
-       transport_->get_next_deadline(), memory_trimmer_.get_trim_time(),
+       urgent_tasks_.get_next_deadline(), transport_->get_next_deadline(), memory_trimmer_.get_trim_time(),
        is_socket_exposed_ ? transport_->get_source_port_poll_time(poll_time_) : TimePoint::max()});
 }
 

@@ -52,6 +52,9 @@ class EventLoop {
   }
   /// See Endpoint::post_task.
   void post_task(std::function<void()> task);
+  /// As post_task, but `task` runs before the loop reads a datagram or transmits a call that arrives after
+  /// this call.
+  void post_urgent_task(std::function<void()> task);
   /// See SessionBackend::post_continuation.
   bool post_continuation(std::function<void()> continuation);
   /// Runs `task` at `time` or when the endpoint is destroyed. Returns nothing, and discards `task`, if that
@@ -73,8 +76,9 @@ class EventLoop {
   /// Completes every call. Callbacks can still use the owner meanwhile.
   void shut_down();
 
-  /// As Endpoint::set_credentials, without the validation and the sockets of a pool.
-  void set_own_credentials(const Credentials& credentials);
+  /// As Endpoint::set_credentials, without the validation and the sockets of a pool, and always with a key
+  /// overlap. The grace period of a dropped key starts at `change_time`.
+  void set_own_credentials(const Credentials& credentials, TimePoint change_time);
 
   ClientEngine& get_client() { return client_; }
   /// Returns null unless the endpoint is a thread of a multi-threaded server.
@@ -89,6 +93,8 @@ class EventLoop {
   void validate_server(const ServerName& server) const;
   /// Returns whether there were any.
   bool run_continuations();
+  /// Returns whether there were any.
+  bool run_urgent_tasks(TimePoint now);
   /// Returns whether any datagram arrived.
   bool receive_datagrams(TimePoint now);
 
@@ -118,6 +124,7 @@ class EventLoop {
   BatchReceiver receiver_;
   CallSource* call_source_ = nullptr;
   TaskQueue tasks_;
+  TaskQueue urgent_tasks_;
   std::vector<std::function<void()>> continuations_;
   IntrusiveList<EndpointSession, EndpointSession> sessions_;
 

@@ -88,6 +88,13 @@ bool EndpointThread::post_task(EndpointTask task) {
   return accepts_tasks_;
 }
 
+bool EndpointThread::post_urgent_task(EndpointTask task) {
+  const std::lock_guard lock(mutex_);
+  if (accepts_tasks_)
+    EventLoop::get_loop(*endpoint_).post_urgent_task([this, task = std::move(task)] { task(*endpoint_); });
+  return accepts_tasks_;
+}
+
 void EndpointThread::add_statistics(Statistics& total) const {
   const std::lock_guard lock(mutex_);
   total += endpoint_ ? endpoint_->get_statistics() : *final_statistics_;

@@ -49,6 +49,8 @@ class EndpointThread : public std::enable_shared_from_this<EndpointThread> {
   /// Returns false after request_stop or fork. Otherwise `task` runs, in order, if the thread is ever
   /// started.
   bool post_task(EndpointTask task);
+  /// As post_task, for EventLoop::post_urgent_task. Requires !is_inherited().
+  bool post_urgent_task(EndpointTask task);
   virtual void add_statistics(Statistics& total) const;
 
  protected:

@@ -59,8 +59,8 @@ class ThreadGroup {
   /// Before start, for the threads of a multi-threaded Server.
   void set_socket_pool(const std::shared_ptr<SocketPool>& pool) { pool_ = pool; }
 
-  /// A blocked thread delays the change on no other thread or socket. It does not wait for a stuck thread of
-  /// a pool.
+  /// A blocked thread delays the change on no other thread or socket. It waits for the end of each thread's
+  /// key overlap, but ends the overlap instead if that takes as long as a thread needs to count as stuck.
   void set_credentials(const Credentials& credentials);
   Statistics get_statistics() const;
   std::vector<ConnectionInfo> list_connections();

@@ -47,8 +47,53 @@ TEST_F(StuckThreadTest, DelaysNoRevocationAndDoesNotRestoreOlderKeys) {
   EXPECT_EQ(count_successes(third_key, kTestTimeout), 16);
 }
 
-TEST_F(StuckThreadTest, SocketOfABlockedHandlerGetsNoNewGracePeriodForARevokedKey) {
-  create_server({.thread_count = 2, .log = [](LogLevel, std::string_view) {}});
+/// Only the server names the keys, so the client cannot tell that they are different identities.
+class ClientKeyChangeTest : public LoopbackTest {
+ protected:
+  void SetUp() override {
+    create_server();
+    server->set_credentials(Credentials({{key.bytes, "old"}, {new_key.bytes, "new"}}));
+    server->register_method(kCustom, [](ServerCall call) { call.respond(as_bytes(call.get_identity())); });
+    start_and_connect();
+    ASSERT_THAT(call_text(kCustom, ""), HasResponse("old"));
+  }
+
+  const ClusterKey new_key = ClusterKey::generate();
+};
+
+TEST_F(ClientKeyChangeTest, NextCallHasTheNewIdentity) {
+  for (int round = 0; round < 10; ++round) {
+    client->set_credentials(Credentials({new_key, key}));
+    ASSERT_THAT(call_text(kCustom, ""), HasResponse("new"));
+    client->set_credentials(Credentials({key, new_key}));
+    ASSERT_THAT(call_text(kCustom, ""), HasResponse("old"));
+  }
+}
+
+TEST_F(ClientKeyChangeTest, BlockedClientThreadAppliesTheKeysBeforeLaterCalls) {
+  session.call(kEcho, ByteView{}, kCallOptions, [this](const CallResult&) { blocker.block_thread(); });
+  blocker.wait_until_blocked();
+  client->set_credentials(Credentials({new_key, key}));
+  submit_text(kCustom, "");
+  blocker.release_thread();
+  EXPECT_THAT(results.take_value(), HasResponse("new"));
+}
+
+TEST_F(ClientKeyChangeTest, BlockedServerThreadAppliesARenameBeforeLaterCalls) {
+  server->post_task(0, [this](Endpoint&) { blocker.block_thread(); });
+  blocker.wait_until_blocked();
+  submit_text(kCustom, "");
+  server->set_credentials(ClusterKey{key.bytes, "renamed"});
+  blocker.release_thread();
+  EXPECT_THAT(results.take_value(), HasResponse("renamed"));
+}
+
+class BlockedHandlerTest : public StuckThreadTest, public ::testing::WithParamInterface<std::uint32_t> {};
+
+INSTANTIATE_TEST_SUITE_P(ThreadCounts, BlockedHandlerTest, ::testing::Values(1, 2));
+
+TEST_P(BlockedHandlerTest, SocketOfABlockedHandlerGetsNoNewGracePeriodForARevokedKey) {
+  create_server({.thread_count = GetParam(), .log = [](LogLevel, std::string_view) {}});
   server->register_method(kCustom, [this](ServerCall call) {
     blocker.block_thread();
     call.respond(ByteView{});

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <cstring>
 
 #include "core/simulation_fixture.h"
@@ -102,6 +104,52 @@ TEST_F(RotationTest, CallsDoNotWaitForTheConnectionWithTheNewKey) {
     ASSERT_THAT(wait_for_completion(calls[index]), HasResponse("a"));
   EXPECT_EQ(get_client_statistics().handshakes_completed, 2U);
   EXPECT_EQ(get_client_statistics().client_connections, 1U);
+}
+
+class IdentityChangeTest : public SimulationTest {
+ public:
+  IdentityChangeTest() {
+    simulation.set_default_link({.latency = 5ms});
+    const auto register_methods = [](Endpoint& endpoint) {
+      endpoint.register_method(kCustom, [](ServerCall call) { call.respond(as_bytes(call.get_identity())); });
+    };
+    server = &simulation.add_server(register_methods, {.credentials = Credentials({admin_key, reader_key})});
+  }
+
+  void start_client(const ClusterKey& first_key) {
+    client = &add_client({.credentials = first_key});
+    session = client->open_session(*server);
+  }
+
+  const ClusterKey admin_key{{std::byte{1}}, "admin"};
+  const ClusterKey reader_key{{std::byte{2}}, "reader"};
+};
+
+TEST_F(IdentityChangeTest, NextCallHasTheIdentityOfTheNewFirstKey) {
+  start_client(admin_key);
+  ASSERT_THAT(run_call(kCustom, ""), HasResponse("admin"));
+  client->set_credentials(Credentials({reader_key, admin_key}));
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("reader"));
+}
+
+TEST_F(IdentityChangeTest, HandshakeInProgressDoesNotKeepTheOldKey) {
+  start_client(admin_key);
+  submit_call(kCustom, "");
+  simulation.run_for(1ms);
+  client->set_credentials(Credentials({reader_key, admin_key}));
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("reader"));
+}
+
+using KnownIssueIdentityChangeTest = IdentityChangeTest;
+
+TEST_F(KnownIssueIdentityChangeTest, EndpointWithUnnamedKeysChangesItsIdentityAtOnce) {
+  start_client(ClusterKey{admin_key.bytes});
+  ASSERT_THAT(run_call(kCustom, ""), HasResponse("admin"));
+  client->set_credentials(Credentials({ClusterKey{reader_key.bytes}, ClusterKey{admin_key.bytes}}));
+  const CallResult result = run_call(kCustom, "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("reader")) << "old identity", "old identity");
+  simulation.run_for(20ms);
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("reader"));
 }
 
 TEST_F(RotationTest, ConnectionWithTheNewKeyKeepsTheWindows) {

@@ -228,14 +228,15 @@ void ClientEngine::notify_capacity_waiters() {
 void ClientEngine::handle_key_change() { has_key_change_ = true; }
 
 bool ClientEngine::has_commands() const {
-  return has_key_change_ || !abandonments_.empty() || !refused_calls_.empty() || queues_.has_failures() ||
-         queues_.has_unreferenced_sessions() ||
+  return has_key_change_ || ends_key_overlap_ || !abandonments_.empty() || !refused_calls_.empty() ||
+         queues_.has_failures() || queues_.has_unreferenced_sessions() ||
          (!capacity_waiters_.empty() && checked_dequeue_count_ != queues_.get_dequeue_count());
 }
 
 void ClientEngine::run_commands(TimePoint now) {
-  if (std::exchange(has_key_change_, false)) {
-    connections_.handle_key_change(now);
+  if (has_key_change_ || ends_key_overlap_) {
+    if (std::exchange(has_key_change_, false)) connections_.handle_key_change(now);
+    if (std::exchange(ends_key_overlap_, false)) connections_.cancel_successions(now);
     expire_calls(now);  // The retiring connections may have returned overdue calls to the queues.
   }
   if (!abandonments_.empty()) abandon_calls(now);

@@ -36,7 +36,12 @@ class ClientEngine {
   bool is_over_expiry_limit(const ClientSession& session) const {
     return queues_.is_over_expiry_limit(session, 1);
   }
+  /// Starts the *key overlap*: a connection that does not use the first key takes new calls until its
+  /// successor is ready.
   void handle_key_change();
+  bool has_key_overlap() const { return has_key_change_ || connections_.has_successor(); }
+  /// No call that is still untransmitted uses a connection that is being replaced.
+  void end_key_overlap() { ends_key_overlap_ = true; }
 
   /// Runs deadlines, commands and transmissions. Every datagram that arrived before `receive_horizon`
   /// has been handled. Returns whether there was work.
@@ -86,6 +91,7 @@ class ClientEngine {
   bool is_shut_down_ = false;
   bool is_delivering_refusal_ = false;
   bool has_key_change_ = false;
+  bool ends_key_overlap_ = false;
   std::vector<Abandonment> abandonments_;
   std::vector<RefusedCall> refused_calls_;
   std::vector<CapacityWaiter> capacity_waiters_;

@@ -246,8 +246,10 @@ ServerVerifier::Verdict ConnectionPool::verify_server(ClientConnection& connecti
 
 void ConnectionPool::accept_welcome(ClientConnection& connection, const ReceivedWelcome& received,
                                     TimePoint now) {
-  // The key of a held WELCOME may have left the ring. The next connection repeats the handshake.
-  if (!context_.key_ring.has_key(received.welcome.header.key_id)) return connection.start_retirement();
+  // The keys may have changed since the HELLO. The next connection repeats the handshake.
+  const KeyId key_id = received.welcome.header.key_id;
+  if (!context_.key_ring.has_key(key_id) || connection.get_handshake().is_key_outdated(key_id))
+    return connection.start_retirement();
   const ServerVerifier::Verdict verdict =
       verify_server(connection, received.welcome.incarnation, received.service_name, now);
   Peer& peer = connection.get_peer();
@@ -474,6 +476,21 @@ void ConnectionPool::handle_key_change(TimePoint now) {
     successor.start_succession();
     update_connection(successor, now);
   }
+}
+
+bool ConnectionPool::has_successor() const {
+  return std::ranges::any_of(peers_, [](const auto& entry) {
+    return std::ranges::any_of(entry.second.parallel_connections, &ClientConnection::is_successor);
+  });
+}
+
+// The end of a successor retires its predecessor.
+void ConnectionPool::cancel_successions(TimePoint now) {
+  connections_.visit_objects([&](ClientConnection& connection) {
+    if (!connection.is_successor()) return;
+    connection.start_retirement();
+    update_connection(connection, now);
+  });
 }
 
 void ConnectionPool::close_connections(const CallError& error, TimePoint now) {

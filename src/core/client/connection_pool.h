@@ -57,6 +57,10 @@ class ConnectionPool {
   void apply_redirect(Peer& peer, const Address& address, const AttemptStart& attempt_start, TimePoint now);
   /// Replaces the connections that do not use the first key of the ring.
   void handle_key_change(TimePoint now);
+  /// True while a connection that handle_key_change replaces still takes new calls.
+  bool has_successor() const;
+  /// Retires those connections now, so that new calls wait for a handshake.
+  void cancel_successions(TimePoint now);
   /// Closes every connection and fails every call.
   void close_connections(const CallError& error, TimePoint now);
   void list_connections(std::vector<ConnectionInfo>& output, TimePoint now) const;

@@ -57,9 +57,12 @@ class Handshake {
   /// Makes the next HELLO use the first key of the ring.
   void restart_key_search() {
     key_id_ = kInsecureKeyId;
+    is_search_restarted_ = true;
     rejected_key_count_ = 0;
     authentication_hint_ = nullptr;
   }
+  /// True if a WELCOME under `key_id` answers a HELLO from before a key change, which preferred another key.
+  bool is_key_outdated(KeyId key_id) const { return is_search_restarted_ && key_id != get_key_id(); }
   /// Asks which incarnation listens on the route.
   void ask_incarnation();
 
@@ -104,6 +107,7 @@ class Handshake {
   /// See Peer::key_id.
   KeyId key_id_;
   std::size_t rejected_key_count_ = 0;
+  bool is_search_restarted_ = false;
   bool is_hello_padded_ = false;
   bool has_answer_from_other_server_ = false;
   /// From an unauthenticated notice, so it only explains a timeout and never causes a failure.
