@@ -18,8 +18,11 @@ namespace {
 constexpr Duration kIdleSpinDuration = std::chrono::microseconds(50);
 /// Lets workers start while the endpoint still decodes a long GSO batch.
 constexpr std::size_t kMaxBatchCalls = 64;
+/// Limits the time that calls and continuations grant each other.
+constexpr Duration kMaxTurnDuration = std::chrono::milliseconds(100);
 
 thread_local WorkerPool* current_pool = nullptr;
+thread_local std::size_t current_worker_index = 0;
 
 /// Reads the clock of the call's endpoint, which is virtual in a simulation.
 TimePoint read_time(const ServerCall& call) { return call.get_deadline() - call.get_remaining_time(); }
@@ -103,12 +106,14 @@ void WorkerPool::stop() {
     const std::lock_guard lock(mutex_);
     is_stopped_ = true;
     batches.swap(queue_);
+    std::ranges::move(std::exchange(continuations_, {}), std::back_inserter(batches));
+    has_continuations_.store(false, std::memory_order_relaxed);
     trim_queue();
   }
   condition_.notify_all();
   for (const std::shared_ptr<Batch>& batch : batches) {
     while (QueuedCall* queued = batch->claim_call())
-      batch->task ? batch->task(false) : refuse_after_stop(queued->call);
+      batch->continuation ? batch->continuation(std::nullopt) : refuse_after_stop(queued->call);
   }
   for (std::jthread& thread : threads_) {
     if (thread.get_id() == std::this_thread::get_id()) thread.detach();  // Its handler has called exit.
@@ -120,13 +125,20 @@ bool WorkerPool::is_current() const { return current_pool == this; }
 
 WorkerPool* WorkerPool::get_current() { return current_pool; }
 
-bool WorkerPool::post_task(std::function<void(bool)> task) {
+bool WorkerPool::yield_worker(const ServerCall& call, Continuation continuation) {
+  const TimePoint now = read_time(call);
+  Worker& worker = workers_[current_worker_index];
+  worker.call_turn_end = now + std::min(now - worker.previous_start_time, kMaxTurnDuration);
+  worker.previous_handler = nullptr;
   auto batch = std::make_shared<Batch>();
   batch->calls.emplace_back();
-  batch->task = std::move(task);
+  batch->continuation = std::move(continuation);
+  batch->clock_call = &call;
+  batch->enqueue_time = now;
   std::unique_lock lock(mutex_);
   if (is_stopped_) return false;
-  queue_.push_back(std::move(batch));
+  continuations_.push_back(std::move(batch));
+  has_continuations_.store(true, std::memory_order_relaxed);
   unlock_and_wake(lock);
   return true;
 }
@@ -148,8 +160,9 @@ void WorkerPool::enqueue_calls(std::vector<QueuedCall>& calls) {
 
   std::unique_lock lock(mutex_);
   const bool is_stopped = is_stopped_;
+  trim_queue();
   const std::size_t queued_count =
-      trim_queue() ? batched_call_count_ - queue_.front()->count_claimed_calls() : 0;
+      queue_.empty() ? 0 : batched_call_count_ - queue_.front()->count_claimed_calls();
   const std::size_t accepted_count =
       is_stopped ? 0 : std::min(calls.size(), max_queued_calls_ - queued_count);
   for (QueuedCall& queued : std::span(calls).first(accepted_count)) batch->calls.push_back(std::move(queued));
@@ -171,15 +184,27 @@ void WorkerPool::enqueue_calls(std::vector<QueuedCall>& calls) {
 
 bool WorkerPool::trim_queue() {
   if (!queue_.empty() && queue_.front()->count_claimed_calls() == queue_.front()->calls.size()) {
-    if (!queue_.front()->task) batched_call_count_ -= queue_.front()->calls.size();
+    batched_call_count_ -= queue_.front()->calls.size();
     queue_.pop_front();
   }
-  has_queued_calls_.store(!queue_.empty(), std::memory_order_relaxed);
-  return !queue_.empty();
+  const bool has_work = !queue_.empty() || !continuations_.empty();
+  has_queued_calls_.store(has_work, std::memory_order_relaxed);
+  return has_work;
 }
 
-WorkerPool::QueuedCall* WorkerPool::dequeue_call(std::shared_ptr<Batch>& batch) {
-  if (QueuedCall* queued = batch ? batch->claim_call() : nullptr) return queued;
+std::shared_ptr<WorkerPool::Batch> WorkerPool::select_batch(const Worker& worker) {
+  if (continuations_.empty() ||
+      (!queue_.empty() && read_time(*continuations_.front()->clock_call) < worker.call_turn_end))
+    return queue_.front();
+  std::shared_ptr<Batch> batch = std::move(continuations_.front());
+  continuations_.pop_front();
+  has_continuations_.store(!continuations_.empty(), std::memory_order_relaxed);
+  return batch;
+}
+
+WorkerPool::QueuedCall* WorkerPool::dequeue_call(const Worker& worker, std::shared_ptr<Batch>& batch) {
+  const bool continues_batch = batch && !has_continuations_.load(std::memory_order_relaxed);
+  if (QueuedCall* queued = continues_batch ? batch->claim_call() : nullptr) return queued;
   batch.reset();
   std::unique_lock lock(mutex_);
   if (!trim_queue() && !is_wake_pending_) {
@@ -194,7 +219,7 @@ WorkerPool::QueuedCall* WorkerPool::dequeue_call(std::shared_ptr<Batch>& batch) 
   QueuedCall* queued = nullptr;
   while (queued == nullptr && !is_stopped_) {
     if (trim_queue()) {
-      batch = queue_.front();
+      batch = select_batch(worker);
       queued = batch->claim_call();
     } else {
       ++idle_worker_count_;
@@ -218,7 +243,12 @@ void WorkerPool::unlock_and_wake(std::unique_lock<std::mutex>& lock) {
 void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, const Batch& batch) {
   Worker& worker = workers_[worker_index];
   WorkerHandler* previous = std::exchange(worker.previous_handler, nullptr);
-  if (batch.task) return batch.task(true);
+  if (batch.continuation) {
+    const TimePoint now = read_time(*batch.clock_call);
+    const TimePoint wait_start = std::max(std::exchange(worker.previous_start_time, now), batch.enqueue_time);
+    return batch.continuation(previous != nullptr ? std::min(now - wait_start, kMaxTurnDuration)
+                                                  : Duration::zero());
+  }
   ServerCall call = std::move(queued.call);
   WorkerHandler& target = queued.handlers[worker_index];
   const TimePoint enqueue_time = batch.enqueue_time;
@@ -246,15 +276,18 @@ void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, con
 
 void WorkerPool::run_queued_call(std::size_t worker_index) {
   current_pool = this;
+  current_worker_index = worker_index;
   std::shared_ptr<Batch> batch;
-  if (QueuedCall* queued = dequeue_call(batch)) dispatch_call(worker_index, *queued, *batch);
+  if (QueuedCall* queued = dequeue_call(workers_[worker_index], batch))
+    dispatch_call(worker_index, *queued, *batch);
 }
 
 void WorkerPool::run_worker(std::size_t worker_index) {
   ExitDetector::watch_current_thread();
   current_pool = this;
+  current_worker_index = worker_index;
   std::shared_ptr<Batch> batch;
-  while (QueuedCall* queued = dequeue_call(batch)) {
+  while (QueuedCall* queued = dequeue_call(workers_[worker_index], batch)) {
     dispatch_call(worker_index, *queued, *batch);
   }
 }

@@ -6,6 +6,7 @@
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -36,9 +37,15 @@ class WorkerPool {
   bool is_current() const;
   /// Returns the pool of the calling worker, or null on any other thread.
   static WorkerPool* get_current();
-  /// Runs `task(true)` on a worker after the calls that are queued now, or `task(false)` in stop. Returns
-  /// false, and discards `task`, after stop. Tasks do not count against the queue's limit.
-  bool post_task(std::function<void(bool)> task);
+  /// Continues the work of the calling worker. Its argument is the time for which it may keep its new worker
+  /// from other work, or nullopt in stop.
+  using Continuation = std::function<void(std::optional<Duration>)>;
+  /// For a worker of this pool. Queued calls get this worker for as long as it has run the yielding work.
+  /// Then continuations get it for as long as its last call took, so neither kind starves the other. They do
+  /// not count against the queue's limit. `call` serves as the clock until `continuation` runs. Returns
+  /// false, and discards `continuation`, after stop.
+  bool yield_worker(const ServerCall& call, Continuation continuation);
+  /// Continuations included.
   bool has_queued_calls() const { return has_queued_calls_.load(std::memory_order_relaxed); }
 
   /// For a Host, which runs the workers instead of calling start. Requires has_queued_calls.
@@ -55,7 +62,10 @@ class WorkerPool {
     QueueDelayLimiter limiter;
     /// The handler of the previous call, or null if that was refused.
     WorkerHandler* previous_handler = nullptr;
+    /// Of the previous call or continuation.
     TimePoint previous_start_time;
+    /// Until this time, queued calls go before continuations.
+    TimePoint call_turn_end;
   };
 
   struct QueuedCall {
@@ -76,7 +86,8 @@ class WorkerPool {
 
     std::vector<QueuedCall> calls;
     /// If set, `calls` has one empty element, and the worker that claims it runs this instead.
-    std::function<void(bool)> task;
+    Continuation continuation;
+    const ServerCall* clock_call = nullptr;
     TimePoint enqueue_time;
     std::atomic<std::size_t> next_index{0};
   };
@@ -86,10 +97,13 @@ class WorkerPool {
   /// Empties `calls`. Refuses those that exceed the queue's limit, or all after stop.
   void enqueue_calls(std::vector<QueuedCall>& calls);
   /// Blocks until it can claim a call, and sets `batch` to the call's owner. Returns null after stop.
-  QueuedCall* dequeue_call(std::shared_ptr<Batch>& batch);
-  /// Removes the oldest batch if all its calls are claimed, and returns whether a call is queued.
-  /// Requires the mutex.
+  QueuedCall* dequeue_call(const Worker& worker, std::shared_ptr<Batch>& batch);
+  /// Removes the oldest batch if all its calls are claimed, and returns whether a call or continuation is
+  /// queued. Requires the mutex.
   bool trim_queue();
+  /// Returns the oldest batch or continuation, whichever has its turn on `worker`. Requires the mutex and a
+  /// trim_queue that returned true.
+  std::shared_ptr<Batch> select_batch(const Worker& worker);
   /// Releases `lock`, and wakes a worker if a call is queued and no other worker is about to wake.
   void unlock_and_wake(std::unique_lock<std::mutex>& lock);
   /// Runs or refuses a claimed call.
@@ -106,7 +120,8 @@ class WorkerPool {
   std::condition_variable condition_;
   /// Only the first batch has claimed calls.
   std::deque<std::shared_ptr<Batch>> queue_;
-  /// The calls of `queue_`, claimed ones included, but not its tasks.
+  std::deque<std::shared_ptr<Batch>> continuations_;
+  /// The calls of `queue_`, claimed ones included.
   std::size_t batched_call_count_ = 0;
   std::size_t idle_worker_count_ = 0;
   /// A worker is spinning or was notified, and will look at the queue.
@@ -114,6 +129,8 @@ class WorkerPool {
   bool is_stopped_ = false;
   /// Lets the spinning worker poll without the mutex.
   alignas(64) std::atomic<bool> has_queued_calls_{false};
+  /// Every worker reads it before each call.
+  alignas(64) std::atomic<bool> has_continuations_{false};
 };
 
 }  // namespace crpc::detail

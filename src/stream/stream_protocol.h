@@ -11,6 +11,9 @@ namespace crpc::detail {
 /// The metadata entry that holds the StreamHeader. In the request it would force a copy of a large message.
 inline constexpr std::string_view kStreamMetadataKey = "crpc-stream";
 inline constexpr std::size_t kMaxStreamNameBytes = 255;
+/// The message of the `unavailable` refusal that ends an opening's wait for the earlier stream.
+inline constexpr std::string_view kOpenAgainMessage =
+    "the earlier stream with this name has ended; open again";
 
 enum class StreamCallKind : std::uint8_t { kOpen = 1, kMessage = 2, kBatch = 3, kProbe = 4, kClose = 5 };
 

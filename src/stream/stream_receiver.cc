@@ -17,20 +17,20 @@ constexpr std::size_t kMaxStreamErrorBytes = 400;
 constexpr Duration kTimeSlice = std::chrono::microseconds(100);
 constexpr const char* kServerStoppedMessage = "the server has stopped";
 
-/// Continues a coroutine at the end of the queue of `pool`. The result is false if the pool has stopped.
+/// See WorkerPool::yield_worker. The result is the argument of its continuation.
 struct WorkerYield : std::suspend_always {
   // NOLINTBEGIN(readability-identifier-naming): the language prescribes these names.
   bool await_suspend(std::coroutine_handle<> handle) {
-    return pool->post_task([this, handle](bool is_running) {
-      has_worker = is_running;
+    return WorkerPool::get_current()->yield_worker(*call, [this, handle](std::optional<Duration> duration) {
+      turn_duration = duration;
       handle.resume();
     });
   }
-  bool await_resume() const { return has_worker; }
+  std::optional<Duration> await_resume() const { return turn_duration; }
   // NOLINTEND(readability-identifier-naming)
 
-  WorkerPool* pool = nullptr;
-  bool has_worker = false;
+  const ServerCall* call = nullptr;
+  std::optional<Duration> turn_duration{};
 };
 
 const StreamHeader* find_header(const ServerCall& call) {
@@ -43,15 +43,16 @@ TimePoint read_endpoint_time() {
   return endpoint != nullptr ? endpoint->get_time() : TimePoint{};
 }
 
-/// True on a worker for which other work has waited for kTimeSlice. `slice_start` is TimePoint::max() until
-/// work waits, and again after a result of true. `call` serves as the clock.
-bool take_worker_yield(const ServerCall& call, TimePoint& slice_start) {
+TimePoint read_call_time(const ServerCall& call) { return call.get_deadline() - call.get_remaining_time(); }
+
+/// True on a worker for which other work waits at `slice_end`. That is TimePoint::max() until work first
+/// waits. `call` serves as the clock.
+bool is_worker_yield_due(const ServerCall& call, TimePoint& slice_end) {
   const WorkerPool* const pool = WorkerPool::get_current();
   if (pool == nullptr || !pool->has_queued_calls()) return false;
-  const TimePoint now = call.get_deadline() - call.get_remaining_time();
-  const bool is_due = slice_start != TimePoint::max() && now - slice_start >= kTimeSlice;
-  slice_start = is_due ? TimePoint::max() : std::min(slice_start, now);
-  return is_due;
+  const TimePoint now = read_call_time(call);
+  if (slice_end == TimePoint::max()) slice_end = now + kTimeSlice;
+  return now >= slice_end;
 }
 
 /// Returns zero if `batch` is malformed.
@@ -214,13 +215,13 @@ void StreamReceiver::add_chunk(Lock& lock, const StreamPointer& stream, ServerCa
 
 Task<> StreamReceiver::apply_chunks(std::shared_ptr<StreamReceiver> self, StreamPointer stream) {
   TimePoint slice_start = read_endpoint_time();
-  TimePoint worker_slice_start = TimePoint::max();
+  TimePoint worker_slice_end = TimePoint::max();
   while (!stream->is_ending) {
     Lock lock(self->mutex_);
     const Chunk chunk = std::move(stream->chunks.extract(stream->applied_position).mapped());
     const ServerCall& oldest_call = stream->waiting_calls.front().call;
     lock.unlock();
-    std::optional<Ending> failure = co_await apply_chunk(*stream, chunk, oldest_call, worker_slice_start);
+    std::optional<Ending> failure = co_await apply_chunk(*stream, chunk, oldest_call, worker_slice_end);
 
     lock.lock();
     self->reorder_bytes_ -= chunk.reorder_bytes;
@@ -253,18 +254,19 @@ Task<> StreamReceiver::apply_chunks(std::shared_ptr<StreamReceiver> self, Stream
 
 Task<std::optional<StreamReceiver::Ending>> StreamReceiver::apply_chunk(Stream& stream, const Chunk& chunk,
                                                                         const ServerCall& oldest_call,
-                                                                        TimePoint& slice_start) {
+                                                                        TimePoint& slice_end) {
   StreamMessage message(chunk.bytes);
   ByteView remaining_bytes = chunk.bytes.get_view();
   message.position_ = stream.applied_position;
   try {
     for (std::uint64_t index = 0; index < chunk.message_count && !stream.is_ending; ++index) {
-      // Other streams, and the probes and the close of this one, wait in the same queue.
-      if (take_worker_yield(oldest_call, slice_start)) {
-        WorkerYield yield{.pool = WorkerPool::get_current()};
-        const bool has_worker = co_await yield;
-        if (!has_worker)
+      // Other streams, and the probes and the close of this one, need a worker too.
+      if (is_worker_yield_due(oldest_call, slice_end)) {
+        WorkerYield yield{.call = &oldest_call};
+        const std::optional<Duration> turn_duration = co_await yield;
+        if (!turn_duration)
           co_return Ending{.status = Status::kSessionReset, .error_message = kServerStoppedMessage};
+        slice_end = read_call_time(oldest_call) + std::max(*turn_duration, kTimeSlice);
         if (stream.is_ending) co_return std::nullopt;
       }
       const ForkGuard fork_guard;
@@ -308,8 +310,7 @@ void StreamReceiver::remove_stream(Stream& stream) {
   for (WaitingCall& waiting : stream.waiting_calls)
     send_reply(waiting.call, stream.id, stream.applied_position, stream.ending);
   // The writer's retry runs the acceptor where MethodOptions::dispatch says, which need not be this thread.
-  if (stream.waiting_open)
-    stream.waiting_open.refuse("the earlier stream with this name has ended; open again");
+  if (stream.waiting_open) stream.waiting_open.refuse(kOpenAgainMessage);
 }
 
 void StreamReceiver::end_streams_if(const std::function<bool(Stream&)>& predicate, const Ending& ending) {

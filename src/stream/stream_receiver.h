@@ -42,7 +42,7 @@ class StreamReceiver : public std::enable_shared_from_this<StreamReceiver> {
     }
     /// A dropped key keeps its last identity.
     void update_identity(const KeyRing& key_ring) {
-      if (key_ring.has_key(key_id)) identity = key_ring.get_name(key_id);
+      identity = key_ring.find_last_name(key_id).value_or(identity);
     }
 
     KeyId key_id = kInsecureKeyId;
@@ -115,7 +115,7 @@ class StreamReceiver : public std::enable_shared_from_this<StreamReceiver> {
   /// Returns why the stream must end, if the handler rejects a message or throws.
   /// `oldest_call` is the first of `waiting_calls`, and serves as the clock.
   static Task<std::optional<Ending>> apply_chunk(Stream& stream, const Chunk& chunk,
-                                                 const ServerCall& oldest_call, TimePoint& slice_start);
+                                                 const ServerCall& oldest_call, TimePoint& slice_end);
   /// Removes `stream` at once and returns true, unless it is running. Then its running thread removes it
   /// after the current message. Releases `lock`.
   bool end_stream(Lock& lock, const StreamPointer& stream, Ending ending);

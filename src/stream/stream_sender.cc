@@ -52,7 +52,15 @@ Task<StreamWriter> StreamSender::open_stream(std::shared_ptr<StreamSender> self)
   if (has_endpoint)
     self->stream_id_ = draw_random<std::uint64_t>(EventLoop::get_current().get_context().entropy);
   const StreamChunk request{StreamCallKind::kOpen, 0, self->name_};
-  const CallResult result = co_await self->run_timed_call(request, self->timeout_);
+  const SessionBackend& backend = self->session_.get_backend();
+  const TimePoint deadline = add_saturating(backend.get_time(), self->timeout_);
+  CallResult result = co_await self->run_timed_call(request, self->timeout_);
+  // This is a step of the protocol, so it must not depend on the attempts or the budget of retries.
+  while (result.status == Status::kUnavailable && result.get_error_message() == kOpenAgainMessage) {
+    const Duration remaining_time = deadline - backend.get_time();
+    if (remaining_time <= Duration::zero()) break;
+    result = co_await self->run_timed_call(request, remaining_time);
+  }
   if (const StreamReply* reply = self->parse_reply(result)) {
     self->window_.set_start_position(reply->applied_position);
     const Duration idle_timeout =
@@ -134,7 +142,7 @@ void StreamSender::advance_stream() {
     ++outstanding_call_count_;
     calls.push_back(send_chunk(shared_from_this(), std::move(*chunk)));
   }
-  if (phase_ == Phase::kFlushing && outstanding_call_count_ == 0) {
+  if (phase_ == Phase::kFlushing && !has_pending_chunk()) {
     phase_ = Phase::kClosing;
     calls.push_back(send_close(shared_from_this()));
   }
@@ -149,6 +157,7 @@ void StreamSender::advance_stream() {
 }
 
 std::optional<StreamChunk> StreamSender::take_due_chunk() {
+  if (is_awaiting_capacity_) return std::nullopt;
   if (refused_chunks_.empty()) return window_.take_chunk();
   if (refused_chunks_.begin()->first > window_.get_confirmed_position()) return std::nullopt;
   return std::move(refused_chunks_.extract(refused_chunks_.begin()).mapped());
@@ -182,11 +191,14 @@ Task<> StreamSender::send_chunk(std::shared_ptr<StreamSender> self, StreamChunk 
   const CallResult result = co_await self->start_call(chunk, Duration::max(), stop_token);
   lock.lock();
   --self->outstanding_call_count_;
-  if (may_overtake && result.status == Status::kServerOverloaded &&
+  const bool is_queue_full = result.status == Status::kQueueFull;
+  if ((is_queue_full || (may_overtake && result.status == Status::kServerOverloaded)) &&
       result.execution == Execution::kNotExecuted && self->status_ == Status::kOk &&
       self->phase_ != Phase::kEnded) {
     self->refused_chunks_.emplace(chunk.position, chunk);
+    const bool needs_notification = is_queue_full && !std::exchange(self->is_awaiting_capacity_, true);
     lock.unlock();
+    if (needs_notification) self->resume_on_capacity(chunk.bytes.size());
     co_return self->advance_stream();
   }
   const StreamReply* reply = self->parse_reply(result);
@@ -198,6 +210,15 @@ Task<> StreamSender::send_chunk(std::shared_ptr<StreamSender> self, StreamChunk 
     self->unapplied_position_ = std::min(self->unapplied_position_, chunk.position);
   lock.unlock();
   self->advance_stream();
+}
+
+void StreamSender::resume_on_capacity(std::size_t request_bytes) {
+  session_.notify_on_capacity(request_bytes, [self = shared_from_this()] {
+    std::unique_lock lock(self->mutex_);
+    self->is_awaiting_capacity_ = false;
+    lock.unlock();
+    self->advance_stream();
+  });
 }
 
 Task<> StreamSender::send_probe(std::shared_ptr<StreamSender> self) {
@@ -244,7 +265,7 @@ Task<> StreamSender::run_watchdog(std::shared_ptr<StreamSender> self, Duration i
     std::unique_lock lock(self->mutex_);
     const StreamPosition position = self->window_.get_confirmed_position();
     stall_time = awaited_position == position ? stall_time + interval : Duration::zero();
-    awaited_position = self->outstanding_call_count_ > 0 ? std::optional(position) : std::nullopt;
+    awaited_position = self->has_pending_chunk() ? std::optional(position) : std::nullopt;
     silence_time = std::exchange(self->has_new_reply_, false) ? Duration::zero() : silence_time + interval;
     if (!is_running) {
       self->break_stream(Status::kClosed, "the endpoint was destroyed");

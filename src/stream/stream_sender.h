@@ -52,11 +52,14 @@ class StreamSender : public std::enable_shared_from_this<StreamSender> {
 
   /// Starts the calls that are due, and runs the callbacks whose positions are confirmed.
   void advance_stream();
+  /// Clears `is_awaiting_capacity_` once the session's queue can take `request_bytes`.
+  void resume_on_capacity(std::size_t request_bytes);
 
   // These need mutex_.
   /// Makes the endpoint's thread call advance_stream. Returns false if the endpoint is gone. The caller then
   /// calls advance_stream itself, whose calls complete at once as closed.
   bool post_advance();
+  bool has_pending_chunk() const { return outstanding_call_count_ > 0 || !refused_chunks_.empty(); }
   /// Returns the chunk that is to be sent now, if any.
   std::optional<StreamChunk> take_due_chunk();
   const StreamReply* parse_reply(const CallResult& result) const;
@@ -85,10 +88,12 @@ class StreamSender : public std::enable_shared_from_this<StreamSender> {
   std::string error_message_;
   std::uint32_t error_code_ = 0;
   std::uint32_t outstanding_call_count_ = 0;
-  /// Chunks that the server refused for overload before their predecessors were confirmed, by position. Each
-  /// is sent again once they are, so that it needs no space in the reorder buffer. No later chunk starts
-  /// meanwhile.
+  /// By position, the chunks that the session's queue refused, or the server for overload before their
+  /// predecessors were confirmed. Each is sent again once they are, so that it needs no space in the reorder
+  /// buffer. No later chunk starts meanwhile.
   std::map<StreamPosition, StreamChunk> refused_chunks_;
+  /// No chunk starts until the session's queue has room.
+  bool is_awaiting_capacity_ = false;
   bool is_advance_posted_ = false;
   bool is_probe_outstanding_ = false;
   /// Whether the server has replied since the watchdog last ran.

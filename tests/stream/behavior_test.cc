@@ -336,6 +336,43 @@ TEST_F(StreamTest, NewStreamEndsTheEarlierOneAfterItsKeyWasRenamed) {
   }
 }
 
+TEST_F(StreamTest, NewStreamEndsTheEarlierOneAfterItsKeyWasRenamedAndDropped) {
+  handler_time = 10ms;
+  const ClusterKey first_key{{std::byte{1}}, "primary"};
+  const ClusterKey second_key{{std::byte{2}}, "primary"};
+  testing::Node& server = add_server({}, {.credentials = ClusterKey{first_key.bytes}});
+  const auto open_log = [&](const ClusterKey& client_key) {
+    const Session session = simulation.add_client({.credentials = client_key}).open_session(server);
+    return sync_wait(open_stream(session, kStream, {.name = "log"}));
+  };
+  const StreamWriter first_writer = open_log(first_key);
+  write_texts(first_writer, {"a", "b", "c", "d"});
+  simulation.run_for(15ms);
+  server.set_credentials(Credentials({first_key, second_key}));
+  server.set_credentials(second_key);
+  const StreamWriter second_writer = open_log(second_key);
+  write_texts(second_writer, {"x"});
+  EXPECT_TRUE(sync_wait(second_writer.close()).is_ok());
+  simulation.run_for(100ms);
+  EXPECT_THAT(log, ElementsAre("a", "b", "x"));
+}
+
+TEST_F(StreamTest, ReopeningNeedsNoRetryBudget) {
+  handler_time = 4s;
+  const Session session = client.open_session(add_server());
+  write_texts(sync_wait(open_stream(session, kStream, {.name = "log"})), {"a", "b"});
+  on_open = [](ServerCall& call) { call.refuse("busy"); };
+  std::uint64_t retry_count = 0;
+  do {
+    retry_count = client.get_endpoint().get_statistics().calls_retried;
+    EXPECT_FALSE(sync_wait(open_stream(session, kStream, {.timeout = 8ms})).is_open());
+  } while (client.get_endpoint().get_statistics().calls_retried != retry_count);
+  on_open = {};
+  ASSERT_THAT(log, ElementsAre());
+  const StreamWriter writer = sync_wait(open_stream(session, kStream, {.name = "log"}));
+  EXPECT_EQ(writer.try_write(as_bytes("x")), 1U) << writer.get_progress().error_message;
+}
+
 TEST_F(StreamTest, NewStreamWaitsForTheEarlierHandlerUntilItsTimeout) {
   handler_time = 4s;
   const testing::Node& server = add_server();
@@ -394,6 +431,68 @@ TEST_F(StreamTest, BackloggedStreamsShareTheWorkers) {
     EXPECT_TRUE(progress.is_ok()) << progress.error_message;
   }
   EXPECT_EQ(applied_count, kStreamCount * kMessageCount);
+}
+
+TEST_F(StreamTest, StreamAndQueuedCallsShareTheTimeOfAWorker) {
+  using Costs = std::pair<Duration, Duration>;
+  for (const auto& [message_cost, call_cost] : {Costs(1ms, 1ms), Costs(200us, 10ms), Costs(10ms, 200us)}) {
+    Duration stream_time{};
+    Duration call_time{};
+    testing::Node& server = simulation.add_service(
+        [&, costs = Costs(message_cost, call_cost)](Server& started_server, Client& own_client) {
+          const auto block_worker = [timer_session =
+                                         own_client.open_session(started_server.get_local_address())](
+                                        Duration duration, Duration& total_time) {
+            sync_wait([](Session session, Duration delay) -> Task<> { co_await sleep_for(session, delay); }(
+                                                              timer_session, duration));
+            total_time += duration;
+          };
+          const auto apply_slowly = [=, &stream_time](StreamMessage&) {
+            block_worker(costs.first, stream_time);
+          };
+          register_stream(started_server, kStream,
+                          [apply_slowly](ServerCall&) { return StreamHandler(apply_slowly); },
+                          {.dispatch = Dispatch::kWorkerPool});
+          const auto answer_slowly = [=, &call_time](ServerCall call) {
+            block_worker(costs.second, call_time);
+            call.respond(ByteView{});
+          };
+          started_server.register_method(kStream + 1, answer_slowly, {.dispatch = Dispatch::kWorkerPool});
+          return nullptr;
+        },
+        {.worker_thread_count = 1});
+    const StreamWriter writer = open_writer(server);
+    write_texts(writer, std::vector(3000, std::string("a")));
+    simulation.run_for(1ms);
+    const Session session = client.open_session(server, {.slot_count = 1024});
+    for (int count = 0; count < 1024; ++count)
+      session.call(kStream + 1, ByteView{}, {.timeout = 100s}, [](const CallResult& /*result*/) {});
+    simulation.run_for(300ms);
+    EXPECT_GE(stream_time, 90ms) << message_cost.count();
+    EXPECT_GE(call_time, 90ms) << message_cost.count();
+    server.crash();
+  }
+}
+
+TEST_F(StreamTest, FullClientQueueAppliesBackpressureInsteadOfBreakingTheStream) {
+  constexpr std::size_t kMessageBytes = 100'000;
+  const testing::Node& server = simulation.add_service([](Server& started_server, Client&) {
+    register_stream(started_server, kStream, [](ServerCall&) {
+      return StreamHandler([](StreamMessage&) -> Task<> { co_await sleep_for(50ms); });
+    });
+    return nullptr;
+  });
+  const Session session = simulation.add_client({.limits = {.max_queued_bytes = 2 * kMessageBytes}})
+                              .open_session(server, {.slot_count = 8});
+  std::vector<StreamWriter> writers;
+  while (writers.size() < 12) writers.push_back(sync_wait(open_stream(session, kStream)));
+  for (const StreamWriter& writer : writers)
+    write_texts(writer, std::vector(20, std::string(kMessageBytes, 'a')));
+  for (const StreamWriter& writer : writers) {
+    const StreamProgress progress = sync_wait(writer.close());
+    EXPECT_TRUE(progress.is_ok()) << progress.error_message;
+    EXPECT_EQ(progress.confirmed_position, 20U);
+  }
 }
 
 TEST_F(StreamTest, RefusalsAtTheReorderLimitDoNotBreakTheStream) {
