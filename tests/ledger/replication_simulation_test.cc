@@ -388,6 +388,26 @@ TEST_F(ReplicationReplacement, ServerThatHasServedResumesAfterThePollsEnd) {
   EXPECT_EQ(look_up_account(), crpc::Status::kOk);
 }
 
+TEST(ReplicationStandalone, PollStopsANamedServerUnlessItExpectsAnotherName) {
+  for (const std::string expected_name : {"", "balances/7", "balances/8"}) {
+    SCOPED_TRACE(expected_name);
+    AccountTable accounts(kSimulatedAccountCount, false);
+    StandaloneGuard guard([](auto) {}, true);
+    crpc::testing::Simulation simulation;
+    const crpc::testing::Node& server = simulation.add_server(
+        [&](crpc::Endpoint& endpoint) { guard.register_methods(endpoint); }, {.service_name = "balances/7"});
+    Replica backup(accounts, {Role::kBackup, server.get_address(), 1, expected_name});
+    backup.merge_chunk({}, true);
+    backup.query_peer(simulation.add_client({.log = [](auto, auto) {}}).get_endpoint(),
+                      [&](const PeerReport& report) { backup.apply_peer_report(report); });
+    simulation.run_for(1s);
+    guard.start_serving();
+    const bool is_other_service = expected_name == "balances/8";
+    EXPECT_EQ(guard.get_state() == StandaloneGuard::State::kServing, is_other_service);
+    EXPECT_EQ(backup.get_pair_state() == PairState::kPeerUnavailable, is_other_service);
+  }
+}
+
 using KnownIssueReplicationReplacement = ReplicationReplacement;
 
 TEST_F(KnownIssueReplicationReplacement, RefusesCallsBeforeALatePoll) {

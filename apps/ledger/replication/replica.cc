@@ -43,11 +43,10 @@ void Replica::query_other_service(crpc::Endpoint& endpoint, PeerReport report,
                                   std::function<void(const PeerReport&)> callback) const {
   endpoint.open_session(options_.peer_address)
       .call(
-          kStatusMethod, view_value(get_status()), {.timeout = kPeerTimeout},
+          kUnnamedStatusMethod, view_value(get_status()), {.timeout = kPeerTimeout},
           [this, report = std::move(report), callback = std::move(callback)](const crpc::CallResult& result) {
             if (result.status == crpc::Status::kClosed) return;
-            const bool is_standalone = result.is_ok() && result.response().empty();
-            callback(is_standalone ? make_peer_report(result) : report);
+            callback(result.is_ok() ? make_peer_report(result) : report);
           });
 }
 

@@ -23,10 +23,11 @@ class StandaloneGuard {
       "a replica that holds a ledger has this address as its peer; restart this server with --replicate-to "
       "or --backup-of";
 
-  explicit StandaloneGuard(std::function<void(std::string_view message)> log) : log_(std::move(log)) {}
+  explicit StandaloneGuard(std::function<void(std::string_view message)> log, bool has_service_name = false)
+      : log_(std::move(log)), has_service_name_(has_service_name) {}
 
   void register_methods(crpc::Endpoint& endpoint) {
-    endpoint.register_method(kStatusMethod, [this, &endpoint](crpc::ServerCall call) {
+    const auto answer_poll = [this, &endpoint](crpc::ServerCall call) {
       // A replica gets data only from its peer's address, so an empty one may just have a wrong flag.
       // The first release's poll does not tell, so it counts only while this server has nothing to lose.
       const bool has_data = call.request().size() == sizeof(ReplicaStatus)
@@ -34,7 +35,10 @@ class StandaloneGuard {
                                 : get_state() == State::kStarting;
       if (has_data) start_refusing(endpoint);
       call.respond(crpc::ByteView());
-    });
+    };
+    endpoint.register_method(kStatusMethod, answer_poll);
+    // The sender of this poll expects another name. A server that states its own is no replacement.
+    if (!has_service_name_) endpoint.register_method(kUnnamedStatusMethod, answer_poll);
   }
 
   /// Does nothing after a poll by a replica with data.
@@ -57,6 +61,7 @@ class StandaloneGuard {
   }
 
   std::function<void(std::string_view message)> log_;
+  bool has_service_name_;
   std::atomic<State> state_{State::kStarting};
   std::atomic<bool> has_served_{false};
   std::atomic<std::uint64_t> poll_count_{0};

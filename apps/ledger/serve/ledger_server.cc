@@ -45,7 +45,7 @@ LedgerServer::LedgerServer(const ServeCommand& command)
       endpoint_options_(make_endpoint_options(command.endpoint, command.process)),
       accounts_(command.account_count, command.process.thread_count > 1),
       replica_(create_replica(command, accounts_)),
-      guard_(log_message),
+      guard_(log_message, !command.endpoint.service_name.empty()),
       threads_(command.process.thread_count) {
   if (!command.execution_log_path.empty()) execution_log_.emplace(command.execution_log_path);
   for (ThreadState& thread : threads_) {
