@@ -53,13 +53,15 @@ crpc::ClientOptions make_client_options(const Arguments& arguments, const std::s
 }
 
 /// Keeps a journal or a socket from getting the number of a closed standard descriptor, and with it the
-/// output. A write to a closed descriptor or a broken pipe then fails, and does not end the process.
+/// output. A write to a closed descriptor or a broken pipe, or beyond the file size limit, then fails, and
+/// does not end the process.
 bool protect_standard_descriptors() {
   int descriptor = 0;
   do {
     descriptor = open("/dev/null", O_RDONLY);
   } while (descriptor >= 0 && descriptor <= STDERR_FILENO);
-  return close(descriptor) == 0 && std::signal(SIGPIPE, SIG_IGN) != SIG_ERR;
+  return close(descriptor) == 0 && std::signal(SIGPIPE, SIG_IGN) != SIG_ERR &&
+         std::signal(SIGXFSZ, SIG_IGN) != SIG_ERR;
 }
 
 void flush_output() {

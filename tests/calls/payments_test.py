@@ -275,6 +275,14 @@ class PaymentsTest(unittest.TestCase):
         self.assertEqual(self.check_next_result(), "ok")
         self.check_shards()
 
+    def test_shard_reports_a_file_size_limit(self) -> None:
+        self.stop_server("shard1")
+        command = ["sh", "-c", 'ulimit -f 0 && exec "$@"', "sh", sys.argv[1],
+                   *format_shard_arguments("shard1", *SHARD_FLAGS["shard1"], "--force-primary")]
+        process = subprocess.run(command, cwd=self.directory, text=True, capture_output=True, timeout=60)
+        self.assertEqual(process.returncode, 1)
+        self.assertIn("cannot write the journal", process.stderr)
+
     def test_frontend_rejects_malformed_numbers(self) -> None:
         for line in ["1 0 1 2.50", "1 -1 1 250 00", "1 0 1 4294967546 00", "1 0 1 1 000 00"]:
             command = [sys.argv[1], "frontend", ADDRESSES["gateway"], "--key-file", "frontend.key"]
