@@ -7,10 +7,10 @@ and acts as a primary until it reaches A. It answered stale totals, and it serve
 
 **Cause.** Its flags and its journal are those of a promoted standby that restarts after its primary died, which the release keeps a primary.
 
-**Fix.** Such a process answers no read until A has answered with a journal and no higher epoch, or a gateway has called it. A promotion moves the
+**Fix.** Such a process answers no read until a gateway has called it, [like any restarted shard](bug-payments-read-before-gateway.md). A promotion moves the
 gateway, so a gateway that still calls B has seen none.
 
-**Cost.** After such a restart, reads wait for the gateway's next call, which comes within a second.
+**Cost.** After such a restart, reads wait for the gateway's next call, which comes every 100 ms.
 
 **Failed attempt.** Accepting only a gateway with a receipt also refuses one that restarted with B's outdated address. But that gateway is, call for call, the one
 of an ordinary failover in which both it and B then crash. Three of five seeds of `ResultsAreFinalAndExplainTheBalancesAcrossFailovers` never recovered, and

@@ -56,15 +56,16 @@ Gateway::Gateway(crpc::Server& server, crpc::Client& client,
 crpc::Task<> Gateway::initialize_shard(const ShardRoute& shard) const {
   const crpc::CallOptions options;
   std::string logged_error;
-  while (shard.copy_receipt().entry_count() == 0) {
+  for (bool is_running = true; is_running;
+       is_running = co_await crpc::sleep_for(shard.session, kHeartbeatInterval)) {
     // Every shard list has a shard 0, so its journal decides the count, and all shards record the same one.
-    auto result = co_await call_shard(shards_[0], ShardService::kInitializeShard, Query(), options);
-    if (result.is_ok()) result = co_await call_shard(shard, ShardService::kInitializeShard, Query(), options);
+    const ShardRoute& first_shard = shard.copy_receipt().entry_count() == 0 ? shards_[0] : shard;
+    auto result = co_await call_shard(first_shard, ShardService::kInitializeShard, Query(), options);
+    if (result.is_ok() && &first_shard != &shard)
+      result = co_await call_shard(shard, ShardService::kInitializeShard, Query(), options);
     if (result.status == crpc::Status::kWrongService &&
         std::exchange(logged_error, result.error_message) != result.error_message)
       std::cerr << result.error_message + '\n';
-    const bool is_running = co_await crpc::sleep_for(shard.session, std::chrono::milliseconds(100));
-    if (!is_running) co_return;
   }
 }
 

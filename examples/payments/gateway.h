@@ -49,7 +49,7 @@ class Gateway {
                                                      crpc::Method<Request, Response> method, Request request,
                                                      crpc::CallOptions options,
                                                      std::stop_token stop_token = {}) const;
-  /// Repeats InitializeShard until the shard has answered some call.
+  /// Repeats InitializeShard, which is also the heartbeat, until the client is destroyed.
   crpc::Task<> initialize_shard(const ShardRoute& shard) const;
   /// One failure cancels the calls to the other shards.
   crpc::Task<std::optional<std::int64_t>> fetch_total(const ShardRoute& shard, crpc::CallOptions options,

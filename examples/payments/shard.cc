@@ -76,6 +76,9 @@ Shard::Shard(crpc::Server& server, crpc::Client& client, ShardOptions options)
   // A task can change `peers_`, so the loop uses a copy.
   for (const crpc::Address& peer : std::set(peers_))
     crpc::spawn_task(watch_peer(crpc::make_retrying_session(open_session(peer), retry_options), peer));
+  // A journal of the first release stays readable until the gateway is upgraded too.
+  if (shard_count_ == 0 && !options_.primary)
+    crpc::spawn_task(skip_verification(open_session(server.get_local_address())));
 }
 
 void Shard::initialize_shard(const Query& /*query*/, crpc::TypedCall<Receipt> call) {
@@ -85,6 +88,10 @@ void Shard::initialize_shard(const Query& /*query*/, crpc::TypedCall<Receipt> ca
     entry.set_step(JournalEntry::INITIALIZATION);
     entry.set_shard_index(options_.shard_index);
     entry.set_shard_count(read_count(call.get_call(), kShardCountKey));
+    if (role_entry_.step() == JournalEntry::PROMOTION && role_entry_.address().empty()) {
+      entry.set_address(address_);
+      if (options_.primary) entry.set_peer_address(options_.primary->to_string());
+    }
     commit_entry(entry);
   };
   respond_after_transaction(call, run_transaction(call.get_call(), initialize_once, true));
@@ -164,7 +171,11 @@ std::optional<Receipt> Shard::run_transaction(crpc::ServerCall& call, const std:
   // A standby that has stored a new entry was not promoted before this call. A read has no such proof.
   if (receipt.entry_count() > previous_entry_count) return receipt;
   const ReplicaState standby = fetch_peer_state();
-  if (standby.is_standby() && standby.entry_count() >= receipt.entry_count()) return receipt;
+  lock.lock();
+  if (standby.is_standby() && standby.writer_id() == process_id_ &&
+      compare_journal(standby) == JournalComparison::kCurrent &&
+      standby.receipt().entry_count() >= receipt.entry_count())
+    return receipt;
   call.refuse("the standby is unavailable or promoted");
   return std::nullopt;
 }
@@ -187,26 +198,27 @@ void Shard::admit_call(crpc::ServerCall& call, bool is_initialization) {
   if (!journal_.contains_receipt(missing_receipt_))
     return call.refuse("the journal lacks confirmed entries: entry " +
                        std::to_string(missing_receipt_.entry_count()) + " is missing or differs");
+  if (!newer_peers_.empty())
+    return call.refuse(newer_peers_.begin()->to_string() +
+                       " has entries that this journal lacks; continue with the newest journal");
   // A promotion moves the gateway, so one that has called this shard before and still does has seen none.
   if (receipt.entry_count() > 0) dropped_standbys_.clear();
   if (!dropped_standbys_.empty())
     return call.refuse("the former standby " + dropped_standbys_.begin()->to_string() +
                        " may have been promoted; start it, or pass --force-primary if it was not");
-  if (is_gateway) is_promotion_unconfirmed_ = false;
-  if (is_promotion_unconfirmed_)
-    return call.refuse("the promotion in the journal may be an old backup's: neither a gateway nor " +
-                       options_.primary->to_string() +
-                       " has confirmed it; remove --standby-of if it is current");
+  if (!is_gateway && !is_journal_verified_)
+    return call.refuse("the journal may be an old backup's: no gateway has called since the shard started");
 
   // Only a gateway routes by the shard count. Other callers read the total of whatever the journal holds.
   if (shard_count_ == 0 && !is_initialization && (is_gateway || balances_.empty()))
     return call.refuse("no gateway has initialized the journal");
   const std::uint64_t shard_count = read_count(call, kShardCountKey);
   if (is_gateway && !matches_shard_count(shard_count)) {
-    call.refuse("the journal is not that of shard " + std::to_string(options_.shard_index) + " of " +
-                    std::to_string(shard_count) + "; check --shards, --index and --journal",
-                crpc::Status::kWrongService);
+    return call.refuse("the journal is not that of shard " + std::to_string(options_.shard_index) + " of " +
+                           std::to_string(shard_count) + "; check --shards, --index and --journal",
+                       crpc::Status::kWrongService);
   }
+  is_journal_verified_ = true;
 }
 
 bool Shard::matches_shard_count(std::uint32_t shard_count) const {
@@ -266,10 +278,15 @@ void Shard::apply_entry(const JournalEntry& entry, std::size_t entry_count) {
                         std::to_string(entry.shard_index()) + ", but --index is " +
                         std::to_string(options_.shard_index));
     shard_count_ = entry.shard_count();
+    if (!entry.address().empty()) {
+      role_entry_.set_address(entry.address());
+      role_entry_.set_peer_address(entry.peer_address());
+    }
   } else {
     if (entry.step() == JournalEntry::PROMOTION || entry.step() == JournalEntry::NO_STEP) {
       ++epoch_;
       peers_.clear();
+      newer_peers_.clear();
       dropped_standbys_.clear();
     } else if (role_entry_.step() == JournalEntry::STANDBY_CHANGE && !role_entry_.peer_address().empty() &&
                shard_count_ != 0) {

@@ -47,6 +47,16 @@ class Shard {
   /// The source account and the transfer id.
   using TransferKey = std::pair<std::uint32_t, std::uint64_t>;
 
+  /// What a peer's journal says of this process's.
+  enum class JournalComparison : std::uint8_t {
+    /// The peer has a lower epoch, or only entries that are here too.
+    kCurrent,
+    /// The peer has the same epoch, and entries that are not here.
+    kLacksEntries,
+    /// The peer has a higher epoch.
+    kSuperseded,
+  };
+
   static TransferKey get_key(const TransferRequest& transfer) {
     return {transfer.source_account(), transfer.transfer_id()};
   }
@@ -67,13 +77,17 @@ class Shard {
   void commit_role(JournalEntry::Step step, const std::optional<crpc::Address>& peer);
   void apply_entry(const JournalEntry& entry, std::size_t entry_count);
   ReplicaState get_state() const;
+  JournalComparison compare_journal(const ReplicaState& peer_state) const;
+  void apply_peer_state(const ReplicaState& state, const crpc::Address& peer);
 
   // Which process is the primary.
   void assume_role();
   /// Exchanges states with `peer` until the client is destroyed.
   crpc::Task<> watch_peer(crpc::Session session, crpc::Address peer);
-  /// Ends this process's time as the primary if `state` shows a newer promotion.
-  void yield_to_peer(const ReplicaState& state, const crpc::Address& peer);
+  /// Ends this process's time as the primary.
+  void yield_to_peer(const crpc::Address& peer);
+  /// Sets `is_journal_verified_` once a running gateway has had the time to call.
+  crpc::Task<> skip_verification(crpc::Session session);
   /// Asks the process that `options_` names. Blocks, and returns an empty state if it does not answer.
   ReplicaState fetch_peer_state();
 
@@ -101,9 +115,11 @@ class Shard {
   std::uint64_t min_entry_count_ = 0;
   /// The peers other than the standby that this process has not yet tried to reach.
   std::set<crpc::Address> unasked_peers_;
-  /// The process started with --standby-of on a journal with its own promotion, which a later one may have
-  /// superseded. Neither that primary nor a gateway has shown otherwise.
-  bool is_promotion_unconfirmed_ = false;
+  /// The peers whose latest answer showed entries that the journal lacks.
+  std::set<crpc::Address> newer_peers_;
+  /// Any start may be on an old backup, so only a gateway is answered until the journal has been compared
+  /// with a gateway's latest receipt.
+  bool is_journal_verified_ = false;
 
   // The journal determines the rest.
   /// Zero before the INITIALIZATION.

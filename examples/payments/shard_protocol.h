@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <string>
 #include <string_view>
 
@@ -10,6 +11,9 @@ namespace payments {
 inline constexpr std::string_view kShardCountKey = "shard-count";
 inline constexpr std::string_view kMinEntryCountKey = "min-entry-count";
 inline constexpr std::string_view kChecksumKey = "journal-checksum";
+
+/// How often a gateway calls each shard. A restarted shard answers other callers only after such a call.
+inline constexpr std::chrono::milliseconds kHeartbeatInterval{100};
 
 /// Servers state their service name and sessions expect it, so a wrong address reaches no other shard.
 inline std::string get_shard_service_name(std::size_t shard_index) {

@@ -17,11 +17,11 @@ void Shard::assume_role() {
         role_entry_.address().empty() || role_entry_.peer_address() == options_.primary->to_string();
     is_standby_ =
         is_replica || role_entry_.step() != JournalEntry::PROMOTION || !is_own_role || !is_same_primary;
-    is_promotion_unconfirmed_ = !is_standby_;
     peers_.insert(*options_.primary);
   } else {
     if (options_.force_primary) {
       commit_role(JournalEntry::PROMOTION, std::nullopt);
+      is_journal_verified_ = true;
     } else if (is_replica || !is_own_role) {
       throw crpc::Error("the journal " + options_.journal_path + " was written by " +
                         (is_replica ? "a standby" : "the primary at " + role_entry_.address()) +
@@ -49,11 +49,20 @@ void Shard::commit_role(JournalEntry::Step step, const std::optional<crpc::Addre
 ReplicaState Shard::get_state() const {
   ReplicaState state;
   state.set_epoch(epoch_);
-  state.set_entry_count(journal_.get_entries().size());
+  *state.mutable_receipt() = journal_.make_receipt(journal_.get_entries().size());
   state.set_role_entry_count(role_entry_count_);
   state.set_is_standby(is_standby_);
   state.set_process_id(process_id_);
+  state.set_writer_id(writer_id_);
   return state;
+}
+
+Shard::JournalComparison Shard::compare_journal(const ReplicaState& peer_state) const {
+  if (peer_state.epoch() > epoch_) return JournalComparison::kSuperseded;
+  // The entries that only a deposed primary has were never confirmed.
+  if (peer_state.epoch() < epoch_ || journal_.contains_receipt(peer_state.receipt()))
+    return JournalComparison::kCurrent;
+  return JournalComparison::kLacksEntries;
 }
 
 crpc::Task<> Shard::watch_peer(crpc::Session session, crpc::Address peer) {
@@ -64,22 +73,34 @@ crpc::Task<> Shard::watch_peer(crpc::Session session, crpc::Address peer) {
     lock.unlock();
     const auto result = co_await ShardClient(session).exchange_state(state);
     lock.lock();
-    if (result.is_ok()) yield_to_peer(result.get_response(), peer);
-    // An empty journal proves nothing: it may have replaced that of a promoted process.
-    if (result.is_ok() && result.get_response().entry_count() > 0) {
-      dropped_standbys_.erase(peer);
-      if (peer == options_.primary) is_promotion_unconfirmed_ = false;
-    }
+    if (result.is_ok()) apply_peer_state(result.get_response(), peer);
     unasked_peers_.erase(peer);
   }
 }
 
-void Shard::yield_to_peer(const ReplicaState& state, const crpc::Address& peer) {
+void Shard::apply_peer_state(const ReplicaState& state, const crpc::Address& peer) {
+  switch (compare_journal(state)) {
+    case JournalComparison::kCurrent:
+      newer_peers_.erase(peer);
+      // An empty journal proves nothing: it may have replaced that of a promoted process.
+      if (state.receipt().entry_count() > 0) dropped_standbys_.erase(peer);
+      return;
+    case JournalComparison::kLacksEntries:
+      // If the primary of --standby-of has continued this very journal, the promotion in it is that one's.
+      if (peer == options_.primary && !state.is_standby() &&
+          state.prefix_receipt().entry_count() == journal_.get_entries().size() &&
+          journal_.contains_receipt(state.prefix_receipt()))
+        return yield_to_peer(peer);
+      if (!is_standby_ && newer_peers_.insert(peer).second)
+        std::cerr << "refusing calls: " + peer.to_string() + " has entries that this journal lacks\n";
+      return;
+    case JournalComparison::kSuperseded:
+      return yield_to_peer(peer);
+  }
+}
+
+void Shard::yield_to_peer(const crpc::Address& peer) {
   if (is_standby_ || role_entry_.step() == JournalEntry::DEPOSITION) return;
-  // A PROMOTION that names no address is a copy if the process that --standby-of names is a primary with it.
-  const bool is_copy =
-      options_.primary && role_entry_.address().empty() && !state.is_standby() && state.epoch() == epoch_;
-  if (state.epoch() <= epoch_ && !is_copy) return;
   std::cerr << "this process is not the primary: " + peer.to_string() + " knows of a newer one\n";
   if (options_.primary) {
     is_standby_ = true;
@@ -93,6 +114,12 @@ void Shard::yield_to_peer(const ReplicaState& state, const crpc::Address& peer) 
   }
 }
 
+crpc::Task<> Shard::skip_verification(crpc::Session session) {
+  const bool is_running = co_await crpc::sleep_for(session, 5 * kHeartbeatInterval);
+  const std::lock_guard lock(mutex_);
+  if (is_running) is_journal_verified_ = true;
+}
+
 ReplicaState Shard::fetch_peer_state() {
   const auto result = peer_client_->exchange_state_blocking({});
   return result.is_ok() ? result.get_response() : ReplicaState();
@@ -103,7 +130,10 @@ void Shard::exchange_state(const ReplicaState& primary, crpc::TypedCall<ReplicaS
   // A standby that lacks its primary's last STANDBY_CHANGE may lack confirmed entries after it.
   if (is_standby_ && primary.epoch() >= epoch_)
     min_entry_count_ = std::max(min_entry_count_, primary.role_entry_count());
-  call.respond(get_state());
+  ReplicaState state = get_state();
+  if (primary.receipt().entry_count() < journal_.get_entries().size())
+    *state.mutable_prefix_receipt() = journal_.make_receipt(primary.receipt().entry_count());
+  call.respond(state);
 }
 
 void Shard::promote_standby(const Receipt& latest_receipt, crpc::TypedCall<Receipt> call) {
@@ -120,6 +150,7 @@ void Shard::promote_standby(const Receipt& latest_receipt, crpc::TypedCall<Recei
     return call.fail(error.what());  // As after the deletion of its journal.
   }
   is_standby_ = false;
+  is_journal_verified_ = true;
   call.respond({});
 }
 

@@ -270,6 +270,89 @@ TEST_F(PaymentsRoleTest, PrimaryThatContinuedAloneServesARestartedGateway) {
   EXPECT_TRUE(try_transfer(make_transfer(3, 0, 1, 5)));
 }
 
+TEST_F(PaymentsRoleTest, FormerStandbyWithEntriesThatThePrimaryLacksStopsIt) {
+  const std::string backup_path = back_up_journal(primary);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+  gateway->crash();
+  restore_journal(primary, backup_path);
+  gateway->start();
+  // The role entries make the restored journal shorter than the standby's, then as long, then longer.
+  for (int start_count = 0; start_count < 3; ++start_count) {
+    if (start_count == 0) {
+      restart_without_standby();
+    } else {
+      pair_shards(primary, add_shard(0));
+    }
+    EXPECT_FALSE(try_transfer(make_transfer(3, 0, 1, 700))) << start_count;
+    EXPECT_THAT(read_own_total(primary).error_message, HasSubstr("has entries that this journal lacks"));
+  }
+  get_options(primary).force_primary = true;
+  primary.restart();
+  EXPECT_TRUE(try_transfer(make_transfer(3, 0, 1, 700)));
+}
+
+TEST_F(PaymentsRoleTest, FormerStandbyWithoutNewerEntriesLetsThePrimaryServe) {
+  gateway->crash();
+  restart_without_standby();
+  gateway->start();
+  EXPECT_TRUE(try_transfer(make_transfer(2, 0, 1, 700)));
+}
+
+TEST_F(PaymentsRoleTest, PromotedStandbyOnAnOldBackupYieldsToNoStandby) {
+  fail_over();
+  const std::string backup_path = back_up_journal(standby);
+  lose_disk(primary);
+  pair_shards(standby, primary);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+  gateway->crash();
+  restore_journal(standby, backup_path);
+  get_options(standby).standby.reset();
+  get_options(standby).primary = primary.get_address();
+  standby.start();
+  gateway->start();
+  EXPECT_FALSE(try_transfer(make_transfer(3, 0, 1, 700)));
+  EXPECT_THAT(read_own_total(standby).error_message, HasSubstr("has entries that this journal lacks"));
+}
+
+TEST_F(PaymentsRoleTest, DeposedPrimaryAnswersNoReadThroughTheStandbyOfAnother) {
+  primary.pause();
+  fail_over();
+  crpc::testing::Node& third = add_shard(0);
+  pair_shards(standby, third);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+  ASSERT_TRUE(promote_standby(third, get_latest_receipt(0)).is_ok());
+  ASSERT_TRUE(move_shard(0, third).is_ok());
+  lose_disk(standby);
+  pair_shards(third, standby);
+  ASSERT_TRUE(run_transfer(make_transfer(3, 0, 1, 5)).is_ok());
+
+  // Some of the reads are admitted before the old primary learns of the broken stream and the higher epoch.
+  simulation.run_for(3s);
+  simulation.set_link(primary, standby, {.latency = 10ms});
+  primary.resume();
+  std::vector<crpc::Task<bool>> reads;
+  reads.reserve(40);
+  for (int index = 0; index < 40; ++index) {
+    reads.push_back([](crpc::Session session, crpc::Duration delay) -> crpc::Task<bool> {
+      std::ignore = co_await crpc::sleep_for(session, delay);
+      const auto total = co_await ShardClient(session).get_total({});
+      co_return total.is_ok();
+    }(open_operator_session(primary), index * 1ms));
+  }
+  EXPECT_THAT(crpc::sync_wait(crpc::when_all(std::move(reads))), ::testing::Each(false));
+}
+
+TEST_F(PaymentsRoleTest, PrimaryOnAnOldJournalAnswersNoReadThroughAnEmptyStandby) {
+  const std::string backup_path = back_up_journal(primary);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+  simulation.partition_nodes(*gateway, primary);
+  lose_disk(standby);
+  restore_journal(primary, backup_path);
+  pair_shards(primary, standby);
+  simulation.run_for(3s);
+  EXPECT_THAT(read_own_total(primary).error_message, HasSubstr("no gateway has called"));
+}
+
 using KnownIssuePaymentsRoleTest = PaymentsRoleTest;
 
 TEST_F(KnownIssuePaymentsRoleTest, SecondGatewayKeepsAFormerStandbyFromBeingPromoted) {
@@ -315,6 +398,23 @@ TEST_F(PaymentsShardTest, ShardOnAnOldJournalReversesNoDecline) {
   restore_journal(*shards[0], backup_path);
   shards[0]->start();
   EXPECT_FALSE(try_transfer(make_transfer(2, 0, 1, 5)));
+}
+
+TEST_F(PaymentsShardTest, RestartedShardAnswersNoReadBeforeTheGatewayHasCalled) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  const std::string backup_path = back_up_journal(*shards[0]);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+  restore_journal(*shards[0], backup_path);
+  for (crpc::testing::Node* shard : {shards[0], shards[1]}) {
+    simulation.partition_nodes(*gateway, *shard);
+    shard->restart();
+  }
+  simulation.run_for(3s);
+  EXPECT_THAT(read_total(0).error_message, HasSubstr("no gateway has called"));
+  simulation.heal_partitions();
+  simulation.run_for(3s);
+  EXPECT_THAT(read_total(0).error_message, HasSubstr("lacks confirmed entries"));
+  EXPECT_EQ(read_total(1).get_response().amount(), 800);
 }
 
 using KnownIssuePaymentsShardTest = PaymentsShardTest;

@@ -1,5 +1,8 @@
 // The example's binary of commit 5f3382d wrote the files in payments_journals/. Shard 0 of 3 failed over to
 // `promoted0`, which replicated to `standby0` and then continued alone. Its last debit, of 100, is pending.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
 #include "calls/payments_deployment.h"
 
 namespace payments {
@@ -19,6 +22,18 @@ class PaymentsUpgradeTest : public ::testing::Test, public Deployment {
   void start_on_fixture(crpc::testing::Node& shard, const std::string& name) {
     restore_journal(shard, PAYMENTS_JOURNALS + name);
     shard.start();
+  }
+
+  /// Starts `first` and then `second`, each with the other in --standby-of.
+  void start_with_mutual_flags(crpc::testing::Node& first, crpc::testing::Node& second) {
+    first.crash();
+    second.crash();
+    get_options(first).primary = second.get_address();
+    get_options(second).primary = first.get_address();
+    for (crpc::testing::Node* shard : {&first, &second}) {
+      shard->start();
+      simulation.run_for(3s);
+    }
   }
 
   void check_history() {
@@ -42,6 +57,58 @@ TEST_F(PaymentsUpgradeTest, PromotedStandbyStaysThePrimaryWithItsOldFlags) {
   get_options(*shards[0]).primary = old_primary.get_address();
   shards[0]->restart();
   check_history();
+}
+
+TEST_F(PaymentsUpgradeTest, CopyOfTheJournalDeposesNoPrimaryInEitherStartOrder) {
+  crpc::testing::Node& primary = *shards[0];
+  crpc::testing::Node& copy = add_shard(0);
+  // The journals are equal until the gateway calls one of the processes.
+  start_on_fixture(copy, "promoted0");
+  start_with_mutual_flags(copy, primary);
+  EXPECT_THAT(read_own_total(copy).error_message, ::testing::HasSubstr("no gateway has called"));
+  check_history();
+  const std::string upgraded_backup_path = back_up_journal(primary);
+  ASSERT_TRUE(run_transfer(make_transfer(6, 0, 1, 600)).is_ok());
+
+  for (const std::string& backup_path : {std::string(PAYMENTS_JOURNALS "promoted0"), upgraded_backup_path}) {
+    for (const auto& [first, second] : {std::pair(&copy, &primary), std::pair(&primary, &copy)}) {
+      gateway->crash();
+      restore_journal(copy, backup_path);
+      start_with_mutual_flags(*first, *second);
+      gateway->start();
+      EXPECT_EQ(run_transfer(make_transfer(7, 0, 1, 600)).error_code, INSUFFICIENT_FUNDS);
+      EXPECT_EQ(read_own_total(primary).get_response().amount(), -910);
+      EXPECT_EQ(read_own_total(copy).status, crpc::Status::kRedirected);
+    }
+  }
+}
+
+TEST_F(PaymentsUpgradeTest, BackupAfterTheUpgradeIsAStandbyWhileItsPrimaryIsDown) {
+  check_history();
+  crpc::testing::Node& copy = add_shard(0);
+  restore_journal(copy, back_up_journal(*shards[0]));
+  shards[0]->crash();
+  get_options(copy).primary = shards[0]->get_address();
+  copy.start();
+  EXPECT_EQ(read_own_total(copy).status, crpc::Status::kRedirected);
+}
+
+TEST_F(PaymentsUpgradeTest, BackupFromBeforeTheUpgradeAnswersNoReadWhileTheGatewayRuns) {
+  check_history();
+  start_on_fixture(*shards[1], "shard1");
+  std::ignore = read_own_total(*shards[1]);  // Finds the connection reset.
+  EXPECT_THAT(read_total(1).error_message, ::testing::HasSubstr("lacks confirmed entries"));
+}
+
+using KnownIssuePaymentsUpgradeTest = PaymentsUpgradeTest;
+
+TEST_F(KnownIssuePaymentsUpgradeTest, BackupFromBeforeTheUpgradeAnswersNoReadWithoutTheGateway) {
+  check_history();
+  simulation.partition_nodes(*gateway, *shards[1]);
+  start_on_fixture(*shards[1], "shard1");
+  std::ignore = read_own_total(*shards[1]);  // Finds the connection reset.
+  const bool is_answered = read_total(1).is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered) << "a stale total", "a stale total");
 }
 
 TEST_F(PaymentsUpgradeTest, StandbyCatchesUpAndIsPromoted) {
