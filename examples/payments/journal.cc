@@ -52,6 +52,21 @@ bool is_torn_write(const std::string& tail) {
          (newline_index == tail.size() - 1 && tail.find('\0') != std::string::npos);
 }
 
+/// Returns whether `entry` was written after `previous_entry`, in any of the forms that a copy can have.
+bool is_successor(const JournalEntry& entry, JournalEntry previous_entry) {
+  previous_entry = normalize_entry(previous_entry);
+  std::vector steps{previous_entry.step()};
+  if (previous_entry.step() == JournalEntry::PROMOTION) steps.push_back(JournalEntry::NO_STEP);
+  for (const JournalEntry::Step step : steps) {
+    previous_entry.set_step(step);
+    for (const bool is_replica : {false, true}) {
+      previous_entry.set_is_replica(is_replica);
+      if (entry.previous_checksum() == compute_checksum(format_entry(previous_entry))) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 JournalEntry normalize_entry(JournalEntry entry) {
@@ -79,9 +94,14 @@ void Journal::read_entries() {
   check_success(input.is_open(), "read");
   // A line without its newline sets eof.
   for (std::string line; std::getline(input, line) && !input.eof() && is_intact(line);) {
-    if (!google::protobuf::TextFormat::ParseFromString(remove_checksum(line), &entries_.emplace_back()))
+    JournalEntry entry;
+    if (!google::protobuf::TextFormat::ParseFromString(remove_checksum(line), &entry))
       throw crpc::Error("the journal " + path_ + " has an unknown entry at byte " +
                         std::to_string(size_bytes_));
+    if (entries_.empty() ? entry.previous_checksum() != 0 : !is_successor(entry, entries_.back()))
+      throw crpc::Error("the journal " + path_ + " is corrupt at byte " + std::to_string(size_bytes_) +
+                        ": the entry does not follow the previous line");
+    entries_.push_back(std::move(entry));
     size_bytes_ += line.size() + 1;
   }
   check_success(!input.bad(), "read");
@@ -113,8 +133,9 @@ bool Journal::contains_receipt(const Receipt& receipt) const {
          receipt.checksum() == make_receipt(receipt.entry_count()).checksum();
 }
 
-void Journal::append_entry(const JournalEntry& entry) {
+void Journal::append_entry(JournalEntry entry) {
   check_file();
+  if (!entry.is_replica()) entry.set_previous_checksum(get_last_checksum());
   const std::string line = prepend_checksum(format_entry(entry)) + '\n';
   const int descriptor = fileno(file_.get());
   has_failed_ = std::fputs(line.c_str(), file_.get()) < 0 || fdatasync(descriptor) != 0;
@@ -126,7 +147,7 @@ void Journal::append_entry(const JournalEntry& entry) {
   }
   check_success(!has_failed_, "write");
   size_bytes_ += line.size();
-  entries_.push_back(entry);
+  entries_.push_back(std::move(entry));
 }
 
 void Journal::check_file() const {

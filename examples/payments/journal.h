@@ -25,8 +25,9 @@ class Journal {
   /// Identifies the first `entry_count` entries. A standby's copy of them gives the same receipt.
   Receipt make_receipt(std::size_t entry_count) const;
   bool contains_receipt(const Receipt& receipt) const;
-  /// Returns once `entry` is on disk. After a failed write, this and every later call throw crpc::Error.
-  void append_entry(const JournalEntry& entry);
+  /// Sets `previous_checksum` unless `entry` is a replica, and returns once it is on disk. After a failed
+  /// write, this and every later call throw crpc::Error.
+  void append_entry(JournalEntry entry);
   /// Throws crpc::Error if a write has failed, or the file was deleted, replaced or resized while open.
   void check_file() const;
 

@@ -70,11 +70,10 @@ Shard::Shard(crpc::Server& server, crpc::Client& client, ShardOptions options)
   const crpc::RetryOptions retry_options{.resolution_timeout = crpc::Duration::zero()};
   if (const auto& peer = options_.standby ? options_.standby : options_.primary)
     peer_client_.emplace(crpc::make_retrying_session(open_session(*peer), retry_options));
-  if (is_standby_) return;
   if (options_.standby)
     replicator_.emplace(open_session(*options_.standby), process_id_, journal_.get_entries());
-  // A task can change `peers_`, so the loop uses a copy.
-  for (const crpc::Address& peer : std::set(peers_))
+  // A task can change `peers_`, so the loop uses a copy. A standby shows its journal to its primary.
+  for (const crpc::Address& peer : is_standby_ ? std::set{*options_.primary} : peers_)
     crpc::spawn_task(watch_peer(crpc::make_retrying_session(open_session(peer), retry_options), peer));
   // A journal of the first release stays readable until the gateway is upgraded too.
   if (shard_count_ == 0 && !options_.primary)
@@ -182,8 +181,10 @@ std::optional<Receipt> Shard::run_transaction(crpc::ServerCall& call, const std:
 
 void Shard::admit_call(crpc::ServerCall& call, bool is_initialization) {
   if (is_standby_) return call.redirect(*options_.primary);
-  if (role_entry_.step() == JournalEntry::DEPOSITION)
+  if (role_entry_.step() == JournalEntry::DEPOSITION) {
+    if (role_entry_.peer_address().empty()) return call.refuse("this primary was deposed by a promotion");
     return call.redirect(crpc::Address::resolve(role_entry_.peer_address()));
+  }
   if (!unasked_peers_.empty())
     return call.refuse("the shard is asking its former peers for a newer promotion");
   if (replicator_ && !replicator_->is_connected()) return call.refuse("the standby is unavailable");
@@ -199,8 +200,8 @@ void Shard::admit_call(crpc::ServerCall& call, bool is_initialization) {
     return call.refuse("the journal lacks confirmed entries: entry " +
                        std::to_string(missing_receipt_.entry_count()) + " is missing or differs");
   if (!newer_peers_.empty())
-    return call.refuse(newer_peers_.begin()->to_string() +
-                       " has entries that this journal lacks; continue with the newest journal");
+    return call.refuse("the journal lacks entries that " + newer_peers_.begin()->to_string() +
+                       " has; continue with the newest journal");
   // A promotion moves the gateway, so one that has called this shard before and still does has seen none.
   if (receipt.entry_count() > 0) dropped_standbys_.clear();
   if (!dropped_standbys_.empty())
@@ -243,11 +244,11 @@ bool Shard::matches_shard_count(std::uint32_t shard_count) const {
   });
 }
 
-void Shard::commit_entry(JournalEntry entry) {
-  entry.set_previous_checksum(journal_.get_last_checksum());
+void Shard::commit_entry(const JournalEntry& entry) {
   journal_.append_entry(entry);
-  apply_entry(entry, journal_.get_entries().size());
-  if (replicator_) replicator_->add_entry(entry);
+  const std::vector<JournalEntry>& entries = journal_.get_entries();
+  apply_entry(entries.back(), entries.size());
+  if (replicator_) replicator_->add_entry(entries.back());
 }
 
 void Shard::commit_step(JournalEntry::Step step, const TransferRequest& transfer) {

@@ -41,7 +41,7 @@ class Shard {
   void list_pending_transfers(const Query& query, crpc::TypedCall<TransferList> call);
   void get_total(const Query& query, crpc::TypedCall<Total> call);
   void promote_standby(const Receipt& latest_receipt, crpc::TypedCall<Receipt> call);
-  void exchange_state(const ReplicaState& primary, crpc::TypedCall<ReplicaState> call);
+  void exchange_state(const ReplicaState& caller, crpc::TypedCall<ReplicaState> call);
 
  private:
   /// The source account and the transfer id.
@@ -72,7 +72,7 @@ class Shard {
   /// Returns whether the journal's transfers are those of this shard in a deployment of `shard_count` shards.
   bool matches_shard_count(std::uint32_t shard_count) const;
   /// Writes an entry to the journal, and only then applies it.
-  void commit_entry(JournalEntry entry);
+  void commit_entry(const JournalEntry& entry);
   void commit_step(JournalEntry::Step step, const TransferRequest& transfer);
   void commit_role(JournalEntry::Step step, const std::optional<crpc::Address>& peer);
   void apply_entry(const JournalEntry& entry, std::size_t entry_count);
@@ -84,8 +84,8 @@ class Shard {
   void assume_role();
   /// Exchanges states with `peer` until the client is destroyed.
   crpc::Task<> watch_peer(crpc::Session session, crpc::Address peer);
-  /// Ends this process's time as the primary.
-  void yield_to_peer(const crpc::Address& peer);
+  /// Ends this process's time as the primary. `peer` is nullopt for a caller, whose address is unknown.
+  void yield_to_peer(const std::optional<crpc::Address>& peer);
   /// Sets `is_journal_verified_` once a running gateway has had the time to call.
   crpc::Task<> skip_verification(crpc::Session session);
   /// Asks the process that `options_` names. Blocks, and returns an empty state if it does not answer.
@@ -109,7 +109,7 @@ class Shard {
   bool has_caught_up_ = false;
   /// The `process_id_` of the primary whose stream this standby accepted last.
   std::string writer_id_;
-  /// A gateway's receipt that the journal lacks. The shard refuses calls while that is so.
+  /// A gateway's or a peer's receipt that the journal lacks. The shard refuses calls while that is so.
   Receipt missing_receipt_;
   /// What a primary has said of the journal's length. A shorter journal is not current.
   std::uint64_t min_entry_count_ = 0;

@@ -99,9 +99,13 @@ void Shard::apply_peer_state(const ReplicaState& state, const crpc::Address& pee
   }
 }
 
-void Shard::yield_to_peer(const crpc::Address& peer) {
-  if (is_standby_ || role_entry_.step() == JournalEntry::DEPOSITION) return;
-  std::cerr << "this process is not the primary: " + peer.to_string() + " knows of a newer one\n";
+void Shard::yield_to_peer(const std::optional<crpc::Address>& peer) {
+  if (is_standby_) return;
+  // A second DEPOSITION only adds the address to redirect to.
+  if (role_entry_.step() == JournalEntry::DEPOSITION && (!peer || !role_entry_.peer_address().empty()))
+    return;
+  std::cerr << "this process is not the primary: " + (peer ? peer->to_string() : "a caller") +
+                   " knows of a newer one\n";
   if (options_.primary) {
     is_standby_ = true;
     return;
@@ -125,14 +129,22 @@ ReplicaState Shard::fetch_peer_state() {
   return result.is_ok() ? result.get_response() : ReplicaState();
 }
 
-void Shard::exchange_state(const ReplicaState& primary, crpc::TypedCall<ReplicaState> call) {
+void Shard::exchange_state(const ReplicaState& caller, crpc::TypedCall<ReplicaState> call) {
   const std::lock_guard lock(mutex_);
-  // A standby that lacks its primary's last STANDBY_CHANGE may lack confirmed entries after it.
-  if (is_standby_ && primary.epoch() >= epoch_)
-    min_entry_count_ = std::max(min_entry_count_, primary.role_entry_count());
+  const std::size_t entry_count = journal_.get_entries().size();
+  const JournalComparison comparison = compare_journal(caller);
+  if (is_standby_) {
+    // A standby that lacks its primary's last STANDBY_CHANGE may lack confirmed entries after it.
+    if (caller.epoch() >= epoch_) min_entry_count_ = std::max(min_entry_count_, caller.role_entry_count());
+  } else if (comparison == JournalComparison::kSuperseded) {
+    yield_to_peer(std::nullopt);  // An old journal may not name the caller, so watch_peer may never ask it.
+  } else if (comparison == JournalComparison::kLacksEntries && caller.receipt().entry_count() > entry_count) {
+    // This lasts until a restart, so a process that has merely started on an empty journal does not count.
+    missing_receipt_ = caller.receipt();
+  }
   ReplicaState state = get_state();
-  if (primary.receipt().entry_count() < journal_.get_entries().size())
-    *state.mutable_prefix_receipt() = journal_.make_receipt(primary.receipt().entry_count());
+  if (caller.receipt().entry_count() < entry_count)
+    *state.mutable_prefix_receipt() = journal_.make_receipt(caller.receipt().entry_count());
   call.respond(state);
 }
 

@@ -77,6 +77,18 @@ TEST_F(PaymentsJournalTest, DamageThatNoTornWriteExplainsIsAnErrorAndKeepsTheFil
   }
 }
 
+TEST_F(PaymentsJournalTest, MissingRepeatedOrReorderedLineIsAnErrorAndKeepsTheFile) {
+  std::vector<std::string> lines;
+  for (std::size_t size = 0; lines.size() < 3; size += lines.back().size())
+    lines.push_back(append_debit(static_cast<std::int32_t>(lines.size()) + 1).substr(size));
+  for (const std::string& content : {lines[1] + lines[2], lines[0] + lines[2], lines[0] + lines[1] + lines[1],
+                                     lines[0] + lines[2] + lines[1]}) {
+    std::ofstream(path) << content;
+    EXPECT_THAT([&] { read_amounts(); }, ThrowsMessage<crpc::Error>(HasSubstr("does not follow"))) << content;
+    EXPECT_EQ(std::filesystem::file_size(path), content.size());
+  }
+}
+
 TEST_F(PaymentsJournalTest, FileThatIsDeletedReplacedOrTruncatedTakesNoEntry) {
   const auto expect_failed_append = [&](const std::function<void()>& change_file, const char* message) {
     append_debit(100);

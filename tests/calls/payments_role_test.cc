@@ -284,7 +284,7 @@ TEST_F(PaymentsRoleTest, FormerStandbyWithEntriesThatThePrimaryLacksStopsIt) {
       pair_shards(primary, add_shard(0));
     }
     EXPECT_FALSE(try_transfer(make_transfer(3, 0, 1, 700))) << start_count;
-    EXPECT_THAT(read_own_total(primary).error_message, HasSubstr("has entries that this journal lacks"));
+    EXPECT_THAT(read_own_total(primary).error_message, HasSubstr("the journal lacks"));
   }
   get_options(primary).force_primary = true;
   primary.restart();
@@ -311,7 +311,7 @@ TEST_F(PaymentsRoleTest, PromotedStandbyOnAnOldBackupYieldsToNoStandby) {
   standby.start();
   gateway->start();
   EXPECT_FALSE(try_transfer(make_transfer(3, 0, 1, 700)));
-  EXPECT_THAT(read_own_total(standby).error_message, HasSubstr("has entries that this journal lacks"));
+  EXPECT_THAT(read_own_total(standby).error_message, HasSubstr("the journal lacks"));
 }
 
 TEST_F(PaymentsRoleTest, DeposedPrimaryAnswersNoReadThroughTheStandbyOfAnother) {
@@ -351,6 +351,29 @@ TEST_F(PaymentsRoleTest, PrimaryOnAnOldJournalAnswersNoReadThroughAnEmptyStandby
   pair_shards(primary, standby);
   simulation.run_for(3s);
   EXPECT_THAT(read_own_total(primary).error_message, HasSubstr("no gateway has called"));
+}
+
+TEST_F(PaymentsRoleTest, OldPrimaryThatNamesNoPeerIsDeposedByItsSuccessor) {
+  lose_disk(primary);
+  fail_over();
+  restart_without_standby();
+  simulation.run_for(3s);
+  standby.crash();
+  primary.restart();
+  shard_addresses[0] = primary.get_address();
+  gateway->restart();
+  EXPECT_FALSE(try_transfer(make_transfer(2, 0, 1, 1000)));
+  EXPECT_THAT(read_own_total(primary).error_message, HasSubstr("was deposed"));
+}
+
+TEST_F(PaymentsRoleTest, PrimaryThatNamesNoPeerIsStoppedByItsLongerStandby) {
+  gateway->crash();
+  lose_disk(primary);
+  restart_without_standby();
+  simulation.run_for(3s);
+  gateway->start();
+  EXPECT_FALSE(try_transfer(make_transfer(2, 0, 1, 1000)));
+  EXPECT_THAT(read_own_total(primary).error_message, HasSubstr("lacks confirmed entries"));
 }
 
 using KnownIssuePaymentsRoleTest = PaymentsRoleTest;
