@@ -13,4 +13,4 @@ between taking submitted calls and transmitting them. The grace period counts fr
 against 5.3 before, within a spread of 4.4 to 7.3.
 
 **Tests.** `ClientKeyChangeTest.BlockedClientThreadAppliesTheKeysBeforeLaterCalls`, `BlockedServerThreadAppliesARenameBeforeLaterCalls`, and
-`BlockedHandlerTest.SocketOfABlockedHandlerGetsNoNewGracePeriodForARevokedKey` with one thread.
+`StuckThreadTest.OnlyThreadOfAServerGetsNoNewGracePeriodForARevokedKey`.

@@ -88,12 +88,26 @@ TEST_F(ClientKeyChangeTest, BlockedServerThreadAppliesARenameBeforeLaterCalls) {
   EXPECT_THAT(results.take_value(), HasResponse("renamed"));
 }
 
-class BlockedHandlerTest : public StuckThreadTest, public ::testing::WithParamInterface<std::uint32_t> {};
+TEST_F(StuckThreadTest, OnlyThreadOfAServerGetsNoNewGracePeriodForARevokedKey) {
+  create_server();
+  server->start();
+  Endpoint endpoint({.credentials = key});
+  session = endpoint.open_session(server->get_local_address());
+  ASSERT_TRUE(call_text(kEcho, "").is_ok());
+  server->post_task(0, [this](Endpoint&) { blocker.block_thread(); });
+  blocker.wait_until_blocked();
+  submit_text(kEcho, "");
+  transmit_calls(endpoint);
+  server->set_credentials(ClusterKey::generate());
+  std::this_thread::sleep_for(600ms);  // Longer than the grace period of a removed key.
+  blocker.release_thread();
+  while (results.get_count() < 1) endpoint.run_once();
+  EXPECT_THAT(results.take_value(), IsRefusal(Status::kAuthenticationFailed));
+  session = {};
+}
 
-INSTANTIATE_TEST_SUITE_P(ThreadCounts, BlockedHandlerTest, ::testing::Values(1, 2));
-
-TEST_P(BlockedHandlerTest, SocketOfABlockedHandlerGetsNoNewGracePeriodForARevokedKey) {
-  create_server({.thread_count = GetParam(), .log = [](LogLevel, std::string_view) {}});
+TEST_F(StuckThreadTest, SocketOfABlockedHandlerGetsNoNewGracePeriodForARevokedKey) {
+  create_server({.thread_count = 2, .log = [](LogLevel, std::string_view) {}});
   server->register_method(kCustom, [this](ServerCall call) {
     blocker.block_thread();
     call.respond(ByteView{});
