@@ -38,6 +38,21 @@ TEST_F(ExecutionLogTest, ClosedStandardOutputOverwritesNoEntry) {
   EXPECT_THAT(read_call_ids(), testing::ElementsAre(1, 2));
 }
 
+TEST_F(ExecutionLogTest, FileSizeLimitRefusesCallsAndKeepsTheServerRunning) {
+  const auto original_handler = std::signal(SIGXFSZ, SIG_DFL);
+  ChildProcess server("/bin/sh",
+                      {"-c", R"(ulimit -f 1; exec "$0" "$@")", LEDGER_EXECUTABLE, "serve", "--listen",
+                       make_listen_address(), "--key-file", directory / "key", "--execution-log", log_path});
+  std::signal(SIGXFSZ, original_handler);
+  const crpc::CallResult result =
+      client.open_session(server.read_listen_address())
+          .call_blocking(kAccountMethod, MessageEncoder().encode_fields(Request{}, kHeaderBytes),
+                         {.timeout = kTestTimeout});
+  EXPECT_THAT(result.get_error_message(), testing::HasSubstr("cannot extend the execution log"));
+  server.send_signal(SIGTERM);
+  EXPECT_EQ(server.wait_for_exit(), 0);
+}
+
 TEST_F(ExecutionLogTest, ServerContinuesAfterATruncation) {
   ServerProcess server = start_server({"--execution-log", log_path});
   call_with_id(server.get_address(), 1);

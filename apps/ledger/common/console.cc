@@ -51,7 +51,7 @@ std::string format_latency(double microseconds) {
 
 void block_signals() {
   sigset_t signals = make_control_signal_set();
-  sigaddset(&signals, SIGPIPE);
+  for (const int signal_number : {SIGPIPE, SIGXFSZ}) sigaddset(&signals, signal_number);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 

@@ -20,7 +20,7 @@ void log_message(std::string_view message);
 /// Returns text such as "85.2 us", "1.30 ms" or "infinite".
 std::string format_latency(double microseconds);
 
-/// Blocks SIGINT, SIGTERM, SIGQUIT, SIGHUP, SIGUSR1 and SIGPIPE. Call it before any thread starts.
+/// Blocks SIGINT, SIGTERM, SIGQUIT, SIGHUP, SIGUSR1, SIGPIPE and SIGXFSZ. Call it before any thread starts.
 void block_signals();
 /// Returns the number of a pending SIGINT, SIGTERM, SIGQUIT, SIGHUP or SIGUSR1, or 0 after `timeout`.
 int wait_for_signal(crpc::Duration timeout);
