@@ -24,7 +24,7 @@ Calls with much longer timeouts do not count, so their backlog shortens no other
 sessions under the same load refuse about 1% of their calls, against 0 to 0.6% before. They nearly saturate the thread, so a first version that summed 29 counters
 per call failed 26 to 203 calls to the healthy server, against 0 to 12 before. With a mask of the nonzero counters it failed 2 to 15, against 0 to 25.
 
-**Limits.** The first backlog, whose cost is unknown, needed [a second fix](bug-first-backlog-late.md). Only the call with the earliest deadline is examined, so a stream of queued calls with short timeouts can delay the early expiry of others.
+**Withdrawn.** The early expiry [failed calls that could still succeed](bug-backlog-expires-early.md), and was replaced.
 
 **Failed attempt.** The endpoint's thread also refused the calls that were already in the ring. Each refusal cost as much as an expiry, but did not count against the
 limit, so the thread stayed saturated: 37 to 47 ms late, and 1,482 to 2,677 failed calls. It now queues them, and only the submitters refuse.

@@ -21,9 +21,11 @@ struct Client::State {
                                                       std::uint32_t connection_index) {
     const std::lock_guard lock(mutex);
     const std::size_t next_index = thread_indexes.size() % threads.get_threads().size();
-    const std::size_t index =
-        thread_indexes.try_emplace({server.to_string(), connection_index}, next_index).first->second;
-    return std::static_pointer_cast<detail::ClientThread>(threads.get_threads()[index]);
+    const auto [entry, is_new] =
+        thread_indexes.try_emplace({server.to_string(), connection_index}, next_index);
+    auto thread = std::static_pointer_cast<detail::ClientThread>(threads.get_threads()[entry->second]);
+    if (is_new && thread_indexes.size() > threads.get_threads().size()) thread->expect_several_peers();
+    return thread;
   }
 
   detail::ThreadGroup threads;

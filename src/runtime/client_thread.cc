@@ -28,9 +28,6 @@ constexpr Duration kSkipInterval = std::chrono::microseconds(50);
 /// How long the endpoint thread sleeps before it checks the records of preempted producers again.
 constexpr Duration kCommitCheckInterval = std::chrono::microseconds(200);
 
-/// The time to fail a queued call of a retrying session, whose state another thread has written.
-constexpr Duration kTypicalFailureCost = std::chrono::microseconds(1);
-
 constexpr ErrorText kClientDestroyed{"the session's Client was destroyed"};
 
 constinit thread_local RecentTimeCache submission_clock;
@@ -96,7 +93,6 @@ ClientThread::ClientThread(const EndpointOptions& options, std::size_t ring_byte
   static_assert(sizeof(CallRecord) + sizeof(CallExtension) + kMaxInlineRequestBytes + kMaxMetadataBytes <=
                 RecordRing::kMaxRecordBytes);
   loop_.set_call_source(*this);
-  engine_.get_expiry_planner().set_initial_cost(kTypicalFailureCost);
 }
 
 CallId ClientThread::submit_call(SessionTarget& target, const Submission& submission,
@@ -156,7 +152,7 @@ CallId ClientThread::refuse_for_full_queue(const SessionTarget& target, MethodId
   return refuse_call(
       method, Status::kQueueFull,
       {"the client's queue is full: max_queued_calls is {value} for the session and {limit} for "
-       "the endpoint; a stalled queue holds only the calls that it can complete by their deadlines",
+       "the endpoint; a stalled queue takes calls only as fast as the thread can fail them",
        target.options.max_queued_calls, limits_.max_queued_calls},
       callback, is_retry_exhausted);
 }
@@ -250,6 +246,10 @@ CallId ClientThread::enqueue_call(SessionTarget& target, const Submission& submi
     wait_number_.compare_exchange_strong(wait_number, 0);
   }
   return id;
+}
+
+void ClientThread::expect_several_peers() {
+  post_task([this](Endpoint&) { engine_.expect_several_peers(); });
 }
 
 void ClientThread::cancel_call(SessionTarget& target, CallId id) {

@@ -52,6 +52,9 @@ class ClientThread final : public EndpointThread, private CallSource {
   CallId refuse_call(MethodId method, Status status, const ErrorText& error, CallCallback& callback,
                      bool is_retry_exhausted = false);
 
+  /// The endpoint learns of a session only with its first call, which another server's backlog could refuse.
+  void expect_several_peers();
+
   void cancel_call(SessionTarget& target, CallId id);
   void notify_on_capacity(SessionTarget& target, std::size_t request_bytes,
                           const std::function<void()>& callback);

@@ -215,10 +215,6 @@ TEST_F(ProgressTest, EachOfManyQueuedCallsTimesOutAtItsDeadline) {
   constexpr std::uint32_t kCallCount = 250'000;
   start_nodes({}, {}, {.max_queued_calls = kCallCount});
   server->pause();
-  // These show the endpoint that a failure takes no time, so it need not fail any call early.
-  constexpr std::uint32_t kSampleCount = 1000;
-  for (std::uint32_t index = 0; index < kSampleCount; ++index) submit_call(kEcho, "", {.timeout = 1ms});
-  wait_until([&] { return get_client_statistics().calls_failed == kSampleCount; });
   Duration max_error{};
   for (std::uint32_t index = 0; index < kCallCount; ++index) {
     const Duration timeout = 1s + index * 7919 % 100'000 * 1us;
@@ -227,7 +223,7 @@ TEST_F(ProgressTest, EachOfManyQueuedCallsTimesOutAtItsDeadline) {
                    max_error = std::max(max_error, std::chrono::abs(simulation.get_time() - deadline));
                  });
   }
-  wait_until([&] { return get_client_statistics().calls_failed == kSampleCount + kCallCount; });
+  wait_until([&] { return get_client_statistics().calls_failed == kCallCount; });
   EXPECT_LT(max_error, 1us);
 }
 

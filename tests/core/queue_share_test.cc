@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "core/simulation_fixture.h"
 
 namespace crpc::test {
@@ -28,6 +30,17 @@ TEST_F(QueueShareTest, DeadServerLeavesBytesToOtherServers) {
 
 TEST_F(QueueShareTest, DeadServerLeavesCallsToOtherServers) {
   expect_healthy_server_to_be_served({.max_queued_calls = 990}, "max_queued_calls is 990");
+}
+
+using KnownIssueQueueShareTest = SimulationTest;
+
+TEST_F(KnownIssueQueueShareTest, SessionOpenedBehindAFullQueueIsServed) {
+  start_nodes({}, {.limits = {.max_queued_calls = 990}});
+  server->crash();
+  while (submit_call(kEcho, "a").completions.empty()) ASSERT_LT(calls.size(), 1000U);
+  session = client->open_session(add_server());
+  const auto& completion = wait_for_completion(submit_call(kEcho, "a"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(completion, HasResponse("a")), "queue is full");
 }
 
 }  // namespace

@@ -147,6 +147,22 @@ TEST_F(ClientTest, RingBoundsTheBytesOfLargeRequests) {
   EXPECT_THAT(call_text(kEcho, request), HasResponse(request));
 }
 
+TEST_F(ClientTest, DeadServerLeavesRoomForTheFirstCallOfAnotherSession) {
+  start_and_connect({.limits = {.max_queued_calls = 90}});
+  const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = key});
+  const Session silent_session = client->open_session(silent_server.get_local_address());
+  client->run_on_endpoints([](Endpoint&, std::size_t) {});
+  std::atomic<bool> is_full{false};
+  for (int index = 0; index < 100; ++index) {
+    silent_session.call(kEcho, ByteView(), kCallOptions, [&](const CallResult& result) {
+      if (result.status == Status::kQueueFull) is_full = true;
+    });
+  }
+  EXPECT_TRUE(wait_until([&] { return is_full.load(); }));
+  EXPECT_THAT(call_text(kEcho, "a"), HasResponse("a"));
+  client.reset();
+}
+
 TEST_F(ClientTest, TimeoutIncludesTheTimeInTheRing) {
   start_and_connect();
   block_client_thread();

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <sys/wait.h>
 
 #include <filesystem>
@@ -145,6 +146,24 @@ TEST_F(ToolTest, StatsKeepsTheEscapesOfPrometheusText) {
   server->start();
   ASSERT_EQ(run_on_server("call", "3").exit_code, 0);
   EXPECT_THAT(run_on_server("stats", "").output, HasSubstr(R"(name="a \"b\" \\ \\t")"));
+}
+
+using KnownIssueToolTest = ToolTest;
+
+TEST_F(KnownIssueToolTest, StatsAnswersAtTheMemoryLimit) {
+  create_server({.limits = {.max_server_memory_bytes = 1 << 20}});
+  start_and_connect();
+  const std::string request(1000, 'a');
+  std::atomic<bool> is_full{false};
+  for (int index = 0; index < 1000; ++index) {
+    session.call(kDefer, as_bytes(request), kCallOptions, [&](const CallResult& result) {
+      if (result.status == Status::kServerOverloaded) is_full = true;
+    });
+  }
+  EXPECT_TRUE(wait_until([&] { return is_full.load(); }));
+  const ToolResult result = run_on_server("stats", "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_code, 0) << result.error_output, "max_server_memory_bytes");
+  client.reset();
 }
 
 TEST_F(ToolTest, KeygenCreatesAPrivateFileAndNeverOverwrites) {

@@ -70,6 +70,7 @@ void CallQueues::update_readiness(ClientSession& session) {
 void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   CRPC_ASSERT(call.state == CallState::kQueued && !call.is_transmitted);
   ClientSession& session = *call.session;
+  if (has_backlog() && !is_returned) expiry_limiter_.add_call(call);
   if (call.request_bytes > kMaxSmallMessageBytes) {
     insert_by_rank(session.large_queue, call, [](const Call& element) { return element.priority; });
   } else {
@@ -80,7 +81,6 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   } else {
     insert_call(other_deadlines_, call);
   }
-  expiry_planner_.add_call(call);
   ++session.queued_count;
   ++session.peer->queued_count;
   session.peer->queued_bytes += call.request_bytes;
@@ -99,7 +99,6 @@ void CallQueues::remove_from_queue(DetachedCall& call) {
   if (call.extras != nullptr) prefetch_for_write(call.extras, sizeof(CallExtras));
   unlink_element<DeadlineTag>(call);
   erase_call(other_deadlines_, call);
-  expiry_planner_.remove_call(call);
   if (--session.queued_count == 0) session.overload_detector.record_short_queue();
   --session.peer->queued_count;
   session.peer->queued_bytes -= call.request_bytes;
@@ -180,7 +179,7 @@ void CallQueues::deliver_failures(TimePoint now) {
     release_session(*call->session);
     destroy_call(*call);
   }
-  expiry_planner_.record_failures(failures_.size(), context_.clock->get_time() - start_time);
+  expiry_limiter_.record_failures(failures_.size(), context_.clock->get_time() - start_time);
   failures_.clear();
 }
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "core/client/call_errors.h"
-#include "core/client/expiry_planner.h"
+#include "core/client/expiry_limiter.h"
 #include "core/client/peer.h"
 #include "core/core_context.h"
 #include "crpc/detail/session_backend.h"
@@ -49,7 +49,7 @@ class CallQueues {
   void enqueue_call(DetachedCall& call, bool is_returned);
   /// Removes a call that takes a slot from its session's queue.
   void dequeue_call(DetachedCall& call) {
-    if (expiry_planner_.has_backlog()) call.session->dequeue_time = context_.clock->get_recent_time();
+    if (has_backlog()) call.session->dequeue_time = context_.clock->get_recent_time();
     remove_from_queue(call);
   }
   /// Returns the queued call with the earliest deadline, or null.
@@ -61,21 +61,11 @@ class CallQueues {
     return std::min(ordered_deadlines_.empty() ? TimePoint::max() : ordered_deadlines_.front().deadline,
                     get_earliest_deadline(other_deadlines_));
   }
-  /// Returns when the earliest call is to fail, which with a large backlog precedes its deadline.
-  TimePoint get_next_expiry_time() const {
-    if (!expiry_planner_.has_backlog()) [[likely]]
-      return get_next_deadline();
-    const DetachedCall& call =
-        is_ordered_call_earliest() ? ordered_deadlines_.front() : *other_deadlines_.begin();
-    return expiry_planner_.get_expiry_time(call, call.session->dequeue_time);
+  bool has_backlog() const { return statistics_.queued_calls > ExpiryLimiter::kExemptCallCount; }
+  /// True if the queue of `session` is stalled, and the thread could not fail further calls in time.
+  bool is_over_expiry_limit(const ClientSession& session) const {
+    return has_backlog() && expiry_limiter_.is_over_limit(session, context_.clock->get_recent_time());
   }
-  /// True if the thread could not fail the queued calls in time with `call_count` more of `session`.
-  bool is_over_expiry_limit(const ClientSession& session, std::size_t call_count) const {
-    const CallList& queue = session.queue.empty() ? session.large_queue : session.queue;
-    return expiry_planner_.has_backlog() && !queue.empty() &&
-           expiry_planner_.is_over_limit(queue.front(), call_count, *context_.clock);
-  }
-  ExpiryPlanner& get_expiry_planner() { return expiry_planner_; }
   /// Returns a number that changes whenever a call leaves a queue.
   std::uint64_t get_dequeue_count() const { return dequeue_count_; }
 
@@ -218,7 +208,7 @@ class CallQueues {
   std::uint64_t dequeue_count_ = 0;
   /// A direct-mapped cache of Statistics::client_methods.
   std::array<CachedMethod, 256> method_cache_;
-  ExpiryPlanner expiry_planner_;
+  ExpiryLimiter expiry_limiter_;
 };
 
 }  // namespace crpc::detail

@@ -10,8 +10,11 @@ namespace {
 constexpr CallError kSessionClosed{Status::kClosed, {"the session was closed"}};
 constexpr CallError kAllocationFailed{Status::kResourceExhausted,
                                       {"the client could not allocate memory for the call (std::bad_alloc)"}};
-/// Between two such groups, the thread serves its other calls.
-constexpr std::size_t kMaxEarlyExpiriesPerPoll = 256;
+/// Between two such groups of a backlog, the thread serves its other calls.
+constexpr std::size_t kMaxExpiriesPerPoll = 256;
+/// A thread that polls this much after an expiry was due has been paused.
+constexpr Duration kMinPauseDuration = std::chrono::milliseconds(20);
+constexpr Duration kCapacityCheckInterval = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -27,11 +30,12 @@ std::optional<CallError> ClientEngine::check_admission(const ClientSession& sess
                                                        std::size_t request_bytes,
                                                        std::size_t call_count) const {
   const std::optional<CallError> error = check_limits(session, request_bytes, call_count);
-  if (error || !queues_.is_over_expiry_limit(session, call_count)) return error;
-  return CallError{Status::kQueueFull,
-                   {"the client's session queue is stalled, and the thread could not complete more than its "
-                    "{value} queued calls by their deadlines",
-                    context_.statistics.queued_calls}};
+  if (error || !queues_.is_over_expiry_limit(session)) return error;
+  return CallError{
+      Status::kQueueFull,
+      {"the client's session queue is stalled, and the thread could not fail further calls by their "
+       "deadlines: {value} are queued",
+       context_.statistics.queued_calls}};
 }
 
 std::optional<CallError> ClientEngine::check_limits(const ClientSession& session, std::size_t request_bytes,
@@ -50,9 +54,9 @@ std::optional<CallError> ClientEngine::check_limits(const ClientSession& session
                       session.options.max_queued_calls}};
   }
   // A server leaves a part of what it holds free, so that a slow or dead one blocks no other.
+  const bool is_shared = expects_several_peers_ || connections_.get_peer_count() > 1;
   const auto count_reserved = [&](std::size_t held_amount) {
-    return connections_.get_peer_count() > 1 ? held_amount / static_cast<std::size_t>(Quota::Share::kMost)
-                                             : 0;
+    return is_shared ? held_amount / static_cast<std::size_t>(Quota::Share::kMost) : 0;
   };
   if (context_.statistics.queued_calls + call_count + count_reserved(session.peer->queued_count) >
       limits.max_queued_calls) {
@@ -191,16 +195,19 @@ void ClientEngine::abandon_calls(TimePoint now) {
 }
 
 bool ClientEngine::expire_calls(TimePoint now) {
-  const bool has_expired = queues_.get_next_expiry_time() <= now;
-  for (std::size_t count = 0; (count < kMaxEarlyExpiriesPerPoll ? queues_.get_next_expiry_time()
-                                                                : queues_.get_next_deadline()) <= now;
-       ++count) {
+  const TimePoint first_deadline = queues_.get_next_deadline();
+  if (first_deadline > now) return false;
+  // After a pause, one poll finishes every overdue call.
+  const bool was_paused =
+      now - std::max(first_deadline, std::exchange(last_expiry_time_, now)) > kMinPauseDuration;
+  const std::size_t max_count = queues_.has_backlog() && !was_paused ? kMaxExpiriesPerPoll : SIZE_MAX;
+  for (std::size_t count = 0; count < max_count && queues_.get_next_deadline() <= now; ++count) {
     DetachedCall& call = *queues_.find_earliest_call();
     ClientConnection* connection = call.session->peer->connection;
     queues_.fail_queued_call(
         call, connection != nullptr ? connection->record_timeout(call) : describe_queue_timeout(call));
   }
-  return has_expired;
+  return true;
 }
 
 void ClientEngine::notify_on_capacity(ClientSession& session, std::size_t request_bytes,
@@ -212,10 +219,15 @@ void ClientEngine::notify_on_capacity(ClientSession& session, std::size_t reques
 
 void ClientEngine::notify_capacity_waiters() {
   checked_dequeue_count_ = queues_.get_dequeue_count();
+  capacity_check_time_ = TimePoint::max();
   std::vector<CapacityWaiter> waiters = std::exchange(capacity_waiters_, {});
   std::erase_if(waiters, [this](const CapacityWaiter& waiter) {
     const auto error = check_admission(*waiter.session, waiter.request_bytes, waiter.call_count);
-    if (error && error->status == Status::kQueueFull) return false;
+    if (error && error->status == Status::kQueueFull) {
+      if (is_over_expiry_limit(*waiter.session))
+        capacity_check_time_ = context_.clock->get_recent_time() + kCapacityCheckInterval;
+      return false;
+    }
     context_.run_callback(waiter.callback);
     queues_.release_session(*waiter.session);
     return true;
@@ -248,6 +260,7 @@ void ClientEngine::run_commands(TimePoint now) {
 }
 
 bool ClientEngine::run_pending_work(TimePoint receive_horizon, TimePoint now) {
+  if (now >= capacity_check_time_) checked_dequeue_count_.reset();
   const bool has_work = expire_calls(now) || has_commands();
   const auto finish_callbacks = [this] {
     // A request in a sealed batch must not leave after its call has completed.
@@ -271,7 +284,7 @@ bool ClientEngine::run_pending_work(TimePoint receive_horizon, TimePoint now) {
 
 TimePoint ClientEngine::get_next_deadline() const {
   if (has_commands()) return TimePoint{};
-  return std::min({connections_.get_next_wake_time(), queues_.get_next_expiry_time(),
+  return std::min({connections_.get_next_wake_time(), queues_.get_next_deadline(), capacity_check_time_,
                    queues_.get_slabs().get_trim_time()});
 }
 

@@ -15,7 +15,6 @@ class ClientEngine {
       : context_(context), queues_(context), connections_(context, queues_, max_pulled_bytes) {}
 
   ConnectionPool& get_connections() { return connections_; }
-  ExpiryPlanner& get_expiry_planner() { return queues_.get_expiry_planner(); }
 
   /// Takes a new session, and keeps it at least until release_session. Throws Error.
   void open_session(std::shared_ptr<ClientSession> session, const ServerName& server,
@@ -32,12 +31,14 @@ class ClientEngine {
   /// Returns why `session` cannot queue `call_count` calls with `request_bytes` in total now.
   std::optional<CallError> check_admission(const ClientSession& session, std::size_t request_bytes,
                                            std::size_t call_count = 1) const;
-  /// True if check_admission refuses the calls of `session` because of ExpiryPlanner::is_over_limit.
+  /// True if check_admission refuses the calls of `session` because of ExpiryLimiter::is_over_limit.
   bool is_over_expiry_limit(const ClientSession& session) const {
-    return queues_.is_over_expiry_limit(session, 1);
+    return queues_.is_over_expiry_limit(session);
   }
   /// Starts the *key overlap*: a connection that does not use the first key takes new calls until its
   /// successor is ready.
+  /// Shares the queue's limits among servers from now on, also while only one has an open session.
+  void expect_several_peers() { expects_several_peers_ = true; }
   void handle_key_change();
   bool has_key_overlap() const { return has_key_change_ || connections_.has_successor(); }
   /// No call that is still untransmitted uses a connection that is being replaced.
@@ -90,6 +91,7 @@ class ClientEngine {
   std::uint64_t overflow_count_ = 0;
   bool is_shut_down_ = false;
   bool is_delivering_refusal_ = false;
+  bool expects_several_peers_ = false;
   bool has_key_change_ = false;
   bool ends_key_overlap_ = false;
   std::vector<Abandonment> abandonments_;
@@ -97,6 +99,10 @@ class ClientEngine {
   std::vector<CapacityWaiter> capacity_waiters_;
   /// CallQueues::get_dequeue_count when the waiters were last checked. Empty forces a check.
   std::optional<std::uint64_t> checked_dequeue_count_;
+  /// When to check the waiters again, because time alone lifts the expiry limit.
+  TimePoint capacity_check_time_ = TimePoint::max();
+  /// When expire_calls last found an overdue call.
+  TimePoint last_expiry_time_;
 };
 
 inline constexpr CallError kCallCancelled{Status::kCancelled, {"the call was cancelled"}};

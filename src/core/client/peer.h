@@ -107,7 +107,7 @@ struct alignas(64) ClientSession : SessionBackend {
   std::uint32_t used_shared_credit_count = 0;
   /// When a transfer last stopped sending for lack of a shared credit.
   TimePoint credit_wait_time;
-  /// When a call last left the queue for a slot while ExpiryPlanner::has_backlog held.
+  /// When a call last left the queue for a slot while CallQueues::has_backlog held.
   TimePoint dequeue_time;
   /// Zero until a pinned session transmits a call, and kLostIncarnation once its peer has met another server.
   std::uint64_t pinned_incarnation = 0;

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "core/client/peer.h"
+#include "util/clock.h"
+
+namespace crpc::detail {
+
+/// Admits calls to stalled queues no faster than the thread can later fail them. Queueing a call costs less
+/// than failing it, so the thread would otherwise fall ever further behind their deadlines.
+class ExpiryLimiter {
+ public:
+  /// This many calls fail within a few milliseconds, so a shorter backlog is not limited.
+  static constexpr std::size_t kExemptCallCount = 2048;
+
+  /// Completing `call_count` failed calls, with their callbacks, took `duration`.
+  void record_failures(std::size_t call_count, Duration duration) {
+    sample_duration_ += duration;
+    sample_call_count_ += static_cast<std::int64_t>(call_count);
+    if (sample_call_count_ < kSampleCallCount) return;
+    const Duration cost = std::exchange(sample_duration_, {}) / std::exchange(sample_call_count_, 0);
+    // The lower of two samples excludes one that spans a preemption.
+    failure_cost_ = std::min(cost, std::exchange(last_cost_, cost));
+  }
+
+  /// `call` is about to enter the queue of its session.
+  void add_call(const Call& call) {
+    if (find_stalled_call(*call.session, call.submit_time) == nullptr) return;
+    // The thread has other work while it fails calls.
+    busy_time_ = std::max(busy_time_, call.submit_time) + failure_cost_ * 3 / 2;
+  }
+
+  /// True if `session` must not queue another call at `now`.
+  bool is_over_limit(const ClientSession& session, TimePoint now) const {
+    const Call* const call = busy_time_ > now ? find_stalled_call(session, now) : nullptr;
+    return call != nullptr && busy_time_ - now > get_tolerance(*call);
+  }
+
+ private:
+  static constexpr std::int64_t kSampleCallCount = 256;
+  static constexpr Duration kTypicalFailureCost = std::chrono::microseconds(1);
+
+  /// Returns both how long a queue must stand to be stalled, and how much work may then accumulate.
+  static Duration get_tolerance(const Call& call) {
+    return (std::max(call.deadline, call.submit_time) - call.submit_time) / 10;
+  }
+  /// Returns the first queued call of `session`, or null if its queue moves: its calls do not expire there.
+  static const Call* find_stalled_call(const ClientSession& session, TimePoint now) {
+    const CallList& queue = session.queue.empty() ? session.large_queue : session.queue;
+    if (queue.empty()) return nullptr;
+    const Call& call = queue.front();
+    return now - std::max(call.submit_time, session.dequeue_time) > get_tolerance(call) ? &call : nullptr;
+  }
+
+  /// When the thread would be done if it failed each call to a stalled queue at its submission.
+  TimePoint busy_time_;
+  Duration failure_cost_ = kTypicalFailureCost;
+  Duration last_cost_ = Duration::max();
+  Duration sample_duration_{};
+  std::int64_t sample_call_count_ = 0;
+};
+
+}  // namespace crpc::detail
