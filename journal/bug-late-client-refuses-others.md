@@ -6,12 +6,17 @@ which took 20 ms of their 1 s, failed with `server_overloaded`.
 **Cause.** The server cannot see the application's queue, so it takes late answers as evidence of one. The first client alone thus confirmed an overload
 of the method. The limit then admitted only half of the measured throughput, which on an idle server is the offered load and not the capacity.
 
-**Fix.** The rule that transfers already had now covers deferred calls: a connection is refused only after one of its own calls has taken over half of
-its timeout, until one finishes in a quarter. A real queue delays every connection, so each is limited after its first answer.
+**Fix.** A call is limited only once a late call of the current overload has taken half of its timeout. With equal timeouts that holds from the start, so they behave as before.
 
-Two other rules were considered and not built. Ending the overload at a fast answer comes too late for a burst, whose calls all arrive before it.
-Refusing only timeouts below the longest latency fails as soon as the late client's calls are the longer ones.
+**Failed attempts.**
 
-**Cost.** During a real overload, a new connection is not limited until its first slow answer. Sessions that share a connection share the verdict.
+- Limiting a connection only while its own deferred calls were slow passed the test. Two model testers then showed that fast answers of any other method cleared that flag, so an
+  overloaded method's goodput fell to zero. With 4,000 connections it was zero for 3 s, until each had had a slow answer.
+- Comparing with the latest late call, instead of the longest, let one call that arrived just before its deadline lift the limit.
 
-**Test.** `FeasibleLoad.LateCallsOfOneClientRefuseNoCallOfAnother`.
+**Cost.** A client with a long timeout fills the queue to half of that timeout before its first refusal.
+
+**Still open.** If the late client's calls take over half of the other's timeout, the server sees what a queue of that length would show it, and refuses the bursts.
+
+**Tests.** `FeasibleLoad.LateCallsOfOneClientRefuseNoCallOfAnother`, `FastMethodDoesNotEndTheLimitOfAnOverloadedOne`, and the expected failure
+`KnownIssueFeasibleLoad.LongLateCallsOfOneClientRefuseNoCallOfAnother`.

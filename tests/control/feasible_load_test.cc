@@ -1,5 +1,7 @@
 // A server refuses nothing that it could do in time, whatever came before and whatever other clients do.
 
+#include <gtest/gtest-spi.h>
+
 #include "control/control_fixture.h"
 #include "crpc/sleep.h"
 #include "crpc/task.h"
@@ -56,22 +58,65 @@ INSTANTIATE_TEST_SUITE_P(, BurstsAfterSpike, ::testing::Values(500ms, 250ms), []
   return "Every" + std::to_string(instance.param / 1ms) + "Ms";
 });
 
-using FeasibleLoad = ControlTest;
+class FeasibleLoad : public ControlTest {
+ protected:
+  /// One client's calls take a fifth longer than `late_timeout`. Another makes 2,000 calls of 20 ms in
+  /// bursts. Returns how many of those succeed.
+  std::uint64_t count_successes_beside_late_client(Duration late_timeout, Duration burst_period) {
+    constexpr std::uint32_t kSlowRequestBytes = 64;
+    server = &simulation.add_server([=](Endpoint& endpoint) {
+      endpoint.register_method(kSizedMethod, [&endpoint, late_timeout](ServerCall call) {
+        const Duration delay = call.request().size() == kSlowRequestBytes ? late_timeout * 6 / 5 : 20ms;
+        respond_after(endpoint, delay, std::move(call));
+      });
+    });
+    add_open_loop_clients(1, 50, {kSlowRequestBytes, 32, {.timeout = late_timeout}});
+    CallStream& stream = add_client();
+    stream.start_bursts(last_client->get_endpoint(), 200, burst_period);
+    simulation.run_for(10 * burst_period - 100ms);
+    return stream.ok_count;
+  }
+};
 
 TEST_F(FeasibleLoad, LateCallsOfOneClientRefuseNoCallOfAnother) {
-  constexpr std::uint32_t kSlowRequestBytes = 64;
-  server = &simulation.add_server([](Endpoint& endpoint) {
-    endpoint.register_method(kSizedMethod, [&endpoint](ServerCall call) {
-      const Duration delay = call.request().size() == kSlowRequestBytes ? 60ms : 20ms;
-      respond_after(endpoint, delay, std::move(call));
-    });
-  });
-  add_open_loop_clients(1, 50, {kSlowRequestBytes, 32, {.timeout = 50ms}});
-  CallStream& stream = add_client();
-  stream.start_bursts(last_client->get_endpoint(), 200, 500ms);
-  simulation.run_for(4900ms);
+  EXPECT_EQ(count_successes_beside_late_client(50ms, 500ms), 2000U);
   EXPECT_GT(workload.streams.front().failure_count, 200U);
-  EXPECT_EQ(stream.ok_count, 2000U);
+}
+
+using KnownIssueFeasibleLoad = FeasibleLoad;
+
+TEST_F(KnownIssueFeasibleLoad, LongLateCallsOfOneClientRefuseNoCallOfAnother) {
+  const std::uint64_t ok_count = count_successes_beside_late_client(500ms, 1s);
+  ASSERT_EQ(workload.streams.back().unknown_count, 0U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ok_count, 2000U) << "slow calls count as a queue",
+                          "slow calls count as a queue");
+}
+
+TEST_F(FeasibleLoad, FastMethodDoesNotEndTheLimitOfAnOverloadedOne) {
+  constexpr MethodId kFastMethod = kSizedMethod + 1;
+  TimePoint idle_time;
+  server = &simulation.add_server([&idle_time](Endpoint& endpoint) {
+    endpoint.register_method(kSizedMethod, [&endpoint, &idle_time](ServerCall call) {
+      idle_time = std::max(idle_time, endpoint.get_time()) + 2ms;
+      respond_after(endpoint, idle_time - endpoint.get_time(), std::move(call));
+    });
+    endpoint.register_method(
+        kFastMethod, [&endpoint](ServerCall call) { respond_after(endpoint, 10us, std::move(call)); });
+  });
+  add_open_loop_clients(1, 1000, {64, 32, {.timeout = 200ms}});
+  const Session fast_session = last_client->open_session(*server);
+  const auto run_with_fast_calls = [&](int call_count) {
+    for (int index = 0; index < call_count; ++index) {
+      fast_session.call(kFastMethod, Buffer::copy_from(std::array<std::byte, 16>{}), {},
+                        [](const CallResult&) {});
+      simulation.run_for(500us);
+    }
+  };
+  run_with_fast_calls(2000);
+  const std::uint64_t first_ok_count = workload.streams.front().ok_count;
+  run_with_fast_calls(4000);
+  // The backend finishes 1,000 calls in those 2 s.
+  EXPECT_GT(workload.streams.front().ok_count - first_ok_count, 900U);
 }
 
 TEST_F(FeasibleLoad, OnlyTransferOfAServerSurvivesASlowStart) {

@@ -115,6 +115,22 @@ TEST_F(ProgressTest, LostProbesOnLongPathDoNotLetTheConnectionExpire) {
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }
 
+TEST_F(ProgressTest, UploadThatEndsInTheGracePeriodSurvivesADroppedKey) {
+  start_nodes({.hardware = {.ingress_bits_per_second = 100e6}});
+  const std::string request = make_payload(std::size_t{4} << 20);
+  const TrackedCall& call = submit_call(kDefer, request, {.timeout = 10s});
+  simulation.run_for(100ms);
+  ASSERT_THAT(deferred_calls, IsEmpty());
+  const ClusterKey new_key{{std::byte{1}}};
+  server->set_credentials(new_key);
+  client->set_credentials(new_key);
+  simulation.run_for(1s);
+  ASSERT_EQ(deferred_calls.size(), 1U);
+  EXPECT_TRUE(as_text(deferred_calls[0].request()) == request);
+  deferred_calls[0].respond(as_bytes("a"));
+  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+}
+
 TEST_F(ProgressTest, UploadOutlastsKeyRotation) {
   start_nodes({.hardware = {.ingress_bits_per_second = 100e6}});
   const std::string request = make_payload(std::size_t{16} << 20);

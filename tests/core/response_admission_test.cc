@@ -67,6 +67,17 @@ TEST_F(ResponseAdmissionTest, PushedRequestIsCheckedAgainWhenItIsComplete) {
   EXPECT_THAT(wait_for_completion(call), match_refusal(Status::kServerOverloaded, ""));
 }
 
+TEST_F(ResponseAdmissionTest, ResponseOverTheMessageLimitRefusesNoLaterCall) {
+  retain_responses(kDefer, 1);
+  constexpr MethodId kSized = kCustom + 1;
+  const std::vector<std::byte> oversized_response(Limits().max_message_bytes + 1);
+  server->get_endpoint().register_method(kSized, [&](ServerCall call) {
+    call.respond(call.request().empty() ? ByteView(oversized_response) : call.request());
+  });
+  EXPECT_EQ(run_call(kSized, "").status, Status::kResponseTooLarge);
+  EXPECT_THAT(run_call(kSized, "a"), HasResponse("a"));
+}
+
 using KnownIssueResponseAdmission = ResponseAdmissionTest;
 
 TEST_F(KnownIssueResponseAdmission, BurstOfDeferredCallsLosesNoResponse) {

@@ -60,8 +60,9 @@ bool TrackedTransfer::record_range(std::size_t end_offset, TimePoint now) {
   if (!is_active()) return false;
   end_offset = std::clamp(end_offset, reported_offset_, parameters_.message_bytes);
   const bool is_complete = end_offset == parameters_.message_bytes;
-  connection_.is_slow =
-      update_slowness(connection_.is_slow, now - parameters_.start_time, get_timeout(), is_complete);
+  const Duration elapsed = now - parameters_.start_time;
+  if (elapsed > get_timeout() / 2) connection_.is_slow = true;
+  if (is_complete && elapsed < get_timeout() / 4) connection_.is_slow = false;
   // The backlog's lock is too costly for every fragment.
   if (!is_complete && end_offset - reported_offset_ < kMaxShortTransferBytes / 8) return false;
   backlog_.record_progress(end_offset - std::exchange(reported_offset_, end_offset), get_timeout(), now);

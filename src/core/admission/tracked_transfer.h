@@ -35,12 +35,6 @@ class TransferBacklog {
   BacklogLimiter limiter_;
 };
 
-/// A connection becomes slow when a call has taken over half of its timeout, and stays so until one finishes
-/// in a quarter.
-inline bool update_slowness(bool was_slow, Duration elapsed, Duration timeout, bool is_finished) {
-  return elapsed > timeout / 2 || (was_slow && !(is_finished && elapsed < timeout / 4));
-}
-
 /// What admission control knows about the transfers of one connection.
 struct ConnectionTransfers {
   /// Long transfers that are incomplete.

@@ -71,8 +71,10 @@ void CallExchange::set_state(DetachedCall& call, CallState state) {
   transfers_.stop_transfer(call);
   if (state > CallState::kPushing) call.message = {};
   const bool was_deferred = call.is_deferred();
+  const bool had_added_slot = call.adds_slot();
   call.state = state;
-  if (call.is_deferred() != was_deferred) CallQueues::count_deferred_call(call, !was_deferred);
+  if (call.is_deferred() != was_deferred || call.adds_slot() != had_added_slot)
+    CallQueues::count_deferred_call(call, was_deferred, had_added_slot);
 }
 
 void CallExchange::release_resources(DetachedCall& call) {
@@ -137,7 +139,7 @@ void CallExchange::abandon_call(DetachedCall& call, const CallError& error, Time
     completion.execution = Execution::kUnknown;
   if (completion.execution == Execution::kUnknown) {
     erase_call(deadlines_, call);
-    if (call.state != CallState::kPulling) query_call(call);
+    call.state == CallState::kPulling ? transfers_.demote_pull(call) : query_call(call);
     report_outcome(call, completion, false, now);
     return;
   }

@@ -80,11 +80,13 @@ class CallQueues {
     --statistics_.slots_in_use;
     if (call.session->queued_count > 0) update_readiness(*call.session);
   }
-  /// `call` has become deferred, or has ceased to be.
-  static void count_deferred_call(const Call& call, bool is_deferred) {
+  /// `call` has changed its state. The parameters are its is_deferred and adds_slot from before.
+  static void count_deferred_call(const DetachedCall& call, bool was_deferred, bool had_added_slot) {
     ClientSession& session = *call.session;
-    is_deferred ? ++session.deferred_count : --session.deferred_count;
-    if (call.request_bytes > kMaxSmallMessageBytes) {
+    if (call.adds_slot() != had_added_slot)
+      had_added_slot ? --session.deferred_count : ++session.deferred_count;
+    if (const bool is_deferred = call.is_deferred();
+        is_deferred != was_deferred && call.request_bytes > kMaxSmallMessageBytes) {
       is_deferred ? ++session.deferred_large_count : --session.deferred_large_count;
       is_deferred ? session.deferred_large_bytes += call.request_bytes
                   : session.deferred_large_bytes -= call.request_bytes;

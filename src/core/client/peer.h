@@ -93,7 +93,7 @@ struct alignas(64) ClientSession : SessionBackend {
   /// Its `slot_count` and `credit_count` are the upper limits, and not zero.
   SessionOptions options;
   std::uint32_t base_slot_count = 0;
-  /// Calls for which DetachedCall::is_deferred holds.
+  /// Calls for which DetachedCall::adds_slot holds.
   std::uint32_t deferred_count = 0;
   ReadyHook ready_hook;
   ReadyHook large_ready_hook;
@@ -101,7 +101,7 @@ struct alignas(64) ClientSession : SessionBackend {
   /// Requests of more than kMaxSmallMessageBytes, by descending priority.
   CallList large_queue;
   std::uint32_t large_request_count = 0;
-  /// The part of them that is in `deferred_count`, and the sum of its request sizes.
+  /// The part of them that waits for a handler, and the sum of its request sizes.
   std::uint32_t deferred_large_count = 0;
   std::uint64_t deferred_large_bytes = 0;
   std::uint32_t used_shared_credit_count = 0;

@@ -13,6 +13,8 @@ constexpr std::uint32_t kOldestTransferPeriod = 8;
 /// Short transfers go first until they have moved this much more than the long ones of their priority. Beyond
 /// it the two kinds take turns, so a saturating stream leaves a long transfer half of the connection.
 constexpr std::size_t kMaxOvertakingBytes = 4 * kMaxShortTransferBytes;
+/// Below that of every priority, and even like those of long transfers.
+constexpr int kResolutionRank = 2 * static_cast<int>(Priority::kLow) - 2;
 constexpr Duration kAllocationRetryInterval = std::chrono::milliseconds(1);
 
 /// Makes room for a PUSH with the start of `byte_count` bytes.
@@ -57,6 +59,12 @@ void TransferSet::start_transfer(DetachedCall& call, const RangeScheduler& sched
       scheduler.get_unsent_bytes() +
       (call.state == CallState::kPushing ? predictor_.predict_transfer_bytes(call.method) : 0);
   call.transfer->rank = 2 * static_cast<int>(call.priority) + (byte_count <= kMaxShortTransferBytes ? 1 : 0);
+  if (call.is_completed) return demote_pull(call);
+  schedule_transfer(call);
+}
+
+void TransferSet::demote_pull(DetachedCall& call) {
+  call.transfer->rank = kResolutionRank;
   schedule_transfer(call);
 }
 

@@ -26,6 +26,9 @@ class TransferSet {
   void start_push(DetachedCall& call);
   /// `call` has entered kPulling because of `frame`.
   void start_pull(DetachedCall& call, const DataFrame& frame, TimePoint now);
+  /// `call` has completed and only its resolution needs the response. Calls that can still meet their
+  /// deadlines go first.
+  void demote_pull(DetachedCall& call);
   /// `call` leaves its state. Its byte ranges in flight keep their credits.
   void stop_transfer(DetachedCall& call);
   void release_credits(DetachedCall& call) { set_shared_credits(call, 0); }

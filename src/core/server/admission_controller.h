@@ -101,8 +101,7 @@ class AdmissionController {
         return RefusalReason::kOverloaded;
       if (is_call_late(method, time_remaining)) return RefusalReason::kDeadlineExpired;
     }
-    if (!method.admit_deferred_call(connection.has_slow_deferral, time_remaining, now_))
-      return RefusalReason::kHandlerBacklog;
+    if (!method.admit_deferred_call(time_remaining, now_)) return RefusalReason::kHandlerBacklog;
     return method.large_response_bytes == 0 ? RefusalReason::kNone : check_pull(connection, method);
   }
   /// True if a new call of `method` is expected to find memory for its large response.

@@ -55,10 +55,13 @@ inline void CallDispatcher::count_deferred_reply(const DeferredCall& call, Statu
   --target.deferred_call_count;
   if (status == Status::kOk) {
     target.deferral_limiter.record_progress(1, target.latest_time_remaining, now);
+    if (!target.deferral_limiter.is_overloaded(now)) target.late_answer_latency = {};
+    if (now >= call.deadline)
+      target.late_answer_latency = std::max(target.late_answer_latency, now - call.lifetime.arrival_time);
     target.deferral_limiter.record_lateness(now >= call.deadline, now);
   }
   if (const Reply* reply = call.get_reply(); reply != nullptr && reply->status == Status::kOk)
-    target.record_response(reply->payload.size());
+    target.record_response(reply->payload.size(), context_.options.limits.max_message_bytes);
   ServerMethodStatistics& statistics = *target.statistics;
   statistics.count_calls(status);
   if (call.sample_time != TimePoint{})
@@ -105,8 +108,7 @@ inline RefusalReason CallDispatcher::check_admission(const CallParameters& param
 bool CallDispatcher::admit_after_deferral(RegisteredMethod& target, const CallParameters& parameters) {
   return call_.continue_after_deferral() && !is_at_deferral_limit(parameters.method) &&
          (target.large_response_bytes == 0 || admission_.has_response_memory(get_connection(), target)) &&
-         target.admit_deferred_call(get_connection().has_slow_deferral, parameters.get_remaining_time(),
-                                    admission_.get_time());
+         target.admit_deferred_call(parameters.get_remaining_time(), admission_.get_time());
 }
 
 void CallDispatcher::refuse_call(std::uint64_t sequence, SequenceState& state, RefusalReason reason) {
@@ -339,11 +341,6 @@ void CallDispatcher::send_deferred_replies(TimePoint now) {
     // Only the end of its connection frees the entry of a running call.
     if (ServerConnection* connection = connections_.find_connection(call->connection_id)) {
       CRPC_ASSERT(call->entry->running_call == call);
-      if (status == Status::kOk) {
-        connection->has_slow_deferral =
-            update_slowness(connection->has_slow_deferral, now - call->lifetime.arrival_time,
-                            call->deadline - call->lifetime.arrival_time, true);
-      }
       if (replies_.get_connection() != connection) replies_.begin_reply(*connection);
       status = outcomes_.record_reply(call->sequence, call->entry,
                                       reply != nullptr ? *reply : make_missing_reply(call->exception_message),

@@ -15,7 +15,8 @@ void InlineCall::send_reply(const Reply& reply) {
     progress_ = Progress::kAnswered;
     const Status status = outcomes_.record_reply(sequence_, entry_, reply, start_time_, get_lifetime());
     target_->statistics->count_calls(status);
-    if (reply.status == Status::kOk) target_->record_response(reply.payload.size());
+    if (reply.status == Status::kOk)
+      target_->record_response(reply.payload.size(), context_.options.limits.max_message_bytes);
   }
 }
 

@@ -21,15 +21,19 @@ struct RegisteredMethod {
     inline_time = smooth_handler_time(inline_time, sample);
     max_run_calls = static_cast<std::size_t>(kClockInterval / std::max(inline_time, Duration(1))) + 1;
   }
-  void record_response(std::size_t payload_bytes) {
-    if (payload_bytes <= kMaxSmallMessageBytes) return;
+  /// A response over `max_message_bytes` is never stored, so it predicts no need for memory.
+  void record_response(std::size_t payload_bytes, std::size_t max_message_bytes) {
+    if (payload_bytes <= kMaxSmallMessageBytes || payload_bytes > max_message_bytes) return;
     large_response_bytes = std::max(large_response_bytes, payload_bytes);
   }
-  bool admit_deferred_call(bool has_slow_deferral, Duration time_remaining, TimePoint now) {
+  /// An overload of calls with much shorter timeouts refuses no call that could wait as long as they did.
+  bool admit_deferred_call(Duration time_remaining, TimePoint now) {
+    if (deferral_limiter.is_overloaded(now) && late_answer_latency >= time_remaining / 2 &&
+        !deferral_limiter.admit_work(
+            BacklogLimiter::compute_rate(static_cast<double>(deferred_call_count), time_remaining), now))
+      return false;
     latest_time_remaining = time_remaining;
-    return !has_slow_deferral || !deferral_limiter.is_overloaded(now) ||
-           deferral_limiter.admit_work(
-               BacklogLimiter::compute_rate(static_cast<double>(deferred_call_count), time_remaining), now);
+    return true;
   }
 
   /// Both belong to the running thread; see MethodSet.
@@ -44,8 +48,10 @@ struct RegisteredMethod {
   std::size_t large_response_bytes = 0;
   /// Its deferred calls, which wait in a queue of the application.
   std::size_t deferred_call_count = 0;
-  /// Of the latest call. It stands for the timeouts of the deferred calls, which do not keep theirs.
+  /// Of the latest admitted call. It stands for the timeouts of the deferred calls, which do not keep theirs.
   Duration latest_time_remaining{};
+  /// The longest time from arrival to answer among the deferred calls that were late in the current overload.
+  Duration late_answer_latency{};
   BacklogLimiter deferral_limiter;
 };
 

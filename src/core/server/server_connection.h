@@ -33,9 +33,6 @@ struct ServerConnection : ListHook<ExpiryTag> {
   bool has_thread_pool_feature : 1 = false;
   bool has_discard_feature : 1 = false;
   bool has_bulk_delay_feature : 1 = false;
-  /// A deferred call took over half of its timeout, and none has finished in a quarter since. Otherwise the
-  /// connection's calls do not wait behind the late ones of others, and are not refused for them.
-  bool has_slow_deferral : 1 = false;
   /// That packet pushed or pulled a byte range.
   bool is_highest_packet_bulk = false;
   /// Packets that were received since the latest reply left.

@@ -1,0 +1,74 @@
+// One session offers more large messages than a link or a backend carries.
+
+#include "control/control_fixture.h"
+#include "crpc/retry.h"
+
+namespace crpc::testing {
+namespace {
+
+class LargeMessageOverload : public ControlTest {
+ protected:
+  /// The client's link carries 500 Mbit/s.
+  Session open_session_on_slow_link() {
+    start_server({});
+    last_client = &simulation.add_client({.hardware = {.ingress_bits_per_second = 500e6}});
+    return last_client->open_session(*server);
+  }
+  CallStream& start_calls(const Session& session, const CallShape& shape, double calls_per_second) {
+    CallStream& stream = workload.add_stream(session, shape);
+    stream.start_open_loop(*last_client, calls_per_second, workload.random);
+    return stream;
+  }
+};
+
+// The link carries about 900 responses per second.
+TEST_F(LargeMessageOverload, ShortResponsesKeepTheLinkUseful) {
+  start_calls(open_session_on_slow_link(), {32, 64 << 10}, 1400);
+  EXPECT_GT(measure_goodput(3s, 2s), 700);
+}
+
+// The link carries 14 responses per second. Each attempt of a retrying session awaits its resolution.
+TEST_F(LargeMessageOverload, RetryingSessionRecoversAfterASpike) {
+  const Session session = make_retrying_session(open_session_on_slow_link());
+  start_calls(session, {32, 4'000'000}, 10);
+  simulation.run_for(1s);
+  CallStream& spike = start_calls(session, {32, 4'000'000}, 50);
+  simulation.run_for(2s);
+  spike.stop_calls();
+  EXPECT_GT(measure_goodput(2s, 4s), 5);
+}
+
+TEST_F(LargeMessageOverload, RetryingSessionKeepsTheLinkUseful) {
+  start_calls(make_retrying_session(open_session_on_slow_link()), {32, 4'000'000}, 60);
+  EXPECT_GT(measure_goodput(4s, 4s), 8);
+}
+
+// The backend finishes 20 calls per second.
+TEST_F(LargeMessageOverload, DeferredMethodKeepsItsGoodputWithLongRequests) {
+  TimePoint idle_time;
+  server = &simulation.add_server([&idle_time](Endpoint& endpoint) {
+    endpoint.register_method(kSizedMethod, [&endpoint, &idle_time](ServerCall call) {
+      idle_time = std::max(idle_time, endpoint.get_time()) + 50ms;
+      respond_after(endpoint, idle_time - endpoint.get_time(), std::move(call));
+    });
+  });
+  add_open_loop_clients(1, 100, {1'000'000, 32});
+  EXPECT_GT(measure_goodput(5s, 4s), 14);
+}
+
+TEST_F(LargeMessageOverload, ResponsesOfDeferredCallsLeaveSlotsToSmallCalls) {
+  constexpr MethodId kDeferredMethod = kSizedMethod + 1;
+  const Session session = open_session_on_slow_link();
+  server->get_endpoint().register_method(kDeferredMethod, [this](ServerCall call) {
+    respond_after(server->get_endpoint(), 200ms, std::move(call));
+  });
+  const CallStream& small_calls = start_calls(session, {32, 32, {.timeout = 100ms}}, 1000);
+  CallStream& burst = workload.add_stream(session, {3000, 200'000, {.timeout = 10s}, kDeferredMethod});
+  for (int count = 0; count < 200; ++count) burst.issue_call();
+  simulation.run_for(2s);
+  EXPECT_EQ(burst.ok_count, 200U);
+  EXPECT_EQ(small_calls.failure_count, 0U);
+}
+
+}  // namespace
+}  // namespace crpc::testing
