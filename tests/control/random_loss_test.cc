@@ -92,6 +92,41 @@ TEST_F(SaturatedServerUnderLoss, ManyClientsSendFewProbes) {
   EXPECT_LT(record_value("probe_fraction", probe_count / workload.sum_counts(&CallStream::ok_count)), 0.02);
 }
 
+/// Returns the most request datagrams that one burst of 32 calls of 1,000 bytes has in flight at 1% loss.
+std::size_t measure_max_burst_datagrams(std::uint32_t credit_count) {
+  constexpr std::uint32_t kCallCount = 32;
+  constexpr std::uint32_t kRequestBytes = 1000;
+  constexpr Duration kLatency = 5ms;
+  Star star;
+  star.start_server({.latency = kLatency, .faults = kStandardLoss});
+  CallStream& stream =
+      star.add_client({kRequestBytes, 32}, {.slot_count = kCallCount, .credit_count = credit_count});
+  std::size_t datagram_count = 0;
+  std::size_t max_count = 0;
+  star.simulation.set_send_filter([&](const Datagram& datagram) {
+    datagram_count += datagram.bytes.size() > kRequestBytes ? 1 : 0;
+    return Verdict::kForward;
+  });
+  for (int burst = 0; burst < 100; ++burst) {
+    datagram_count = 0;
+    for (std::uint32_t index = 0; index < kCallCount; ++index) stream.issue_call();
+    // No retransmission or probe leaves within the first round trip.
+    star.simulation.run_for(kLatency);
+    if (burst >= 10) max_count = std::max(max_count, datagram_count);
+    star.simulation.run_for(200ms);
+  }
+  star.simulation.set_send_filter({});
+  EXPECT_EQ(star.count_failures(), 0);
+  EXPECT_EQ(star.last_client->get_endpoint().get_statistics().shared_credits_in_use, 0U);
+  return max_count;
+}
+
+TEST(BurstCopies, TakeSharedCredits) {
+  EXPECT_EQ(measure_max_burst_datagrams(32), 32U);
+  EXPECT_EQ(measure_max_burst_datagrams(40), 40U);
+  EXPECT_GT(measure_max_burst_datagrams(0), 50U);
+}
+
 class ReorderingWindow : public ::testing::Test {
  protected:
   static constexpr Duration kRtt = 1ms;

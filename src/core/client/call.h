@@ -122,6 +122,8 @@ struct Call {
   bool is_transmitted : 1 = false;
   /// The callback has run. The call stays until the server resolves it.
   bool is_completed : 1 = false;
+  /// A redundant copy of its request holds a shared credit, until the server answers.
+  bool has_copy_credit : 1 = false;
   /// CallQueues::report_outcome frees it with the final outcome.
   CallExtras* extras = nullptr;
   CallCallback callback;

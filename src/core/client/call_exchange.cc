@@ -226,7 +226,10 @@ bool CallExchange::is_blocking_session(TimePoint min_credit_wait_time) const {
            call.session->credit_wait_time >= min_credit_wait_time;
   };
   return std::any_of(calls_.detached_calls.begin(), calls_.detached_calls.end(), holds_awaited_credits) ||
-         calls_.has_transmitted_call([](const Call& call) { return call.session->is_waiting_for_slot(); });
+         calls_.has_transmitted_call([&](const Call& call) {
+           return call.session->is_waiting_for_slot() ||
+                  (call.has_copy_credit && call.session->credit_wait_time >= min_credit_wait_time);
+         });
 }
 
 bool CallExchange::is_hung_call_blocking_session() const {
@@ -357,6 +360,7 @@ void CallExchange::handle_pending(DetachedCall& call, TimePoint now) {
   call.stall_detector.record_progress();
   delays_.begin_deferral(call, now);
   // The whole request has arrived, and the server has dropped the allowance.
+  release_copy_credit(call);
   if (call.transfer) {
     call.transfer->allowance_bytes = 0;
     transfers_.release_credits(call);
@@ -580,6 +584,31 @@ void CallExchange::write_probe_frames(PacketBuilder& builder) {
       const DetachedCall* call = calls_.find_detached_call(item.sequence);
       if (call != nullptr && call->state == CallState::kQuerying && !write_query(builder, *call)) return;
     }
+  }
+}
+
+bool CallExchange::try_acquire_copy_credit(Call& call) {
+  if (call.state != CallState::kRequested || call.has_copy_credit ||
+      call.session->get_free_shared_credits() == 0)
+    return false;
+  call.has_copy_credit = true;
+  ++call.session->used_shared_credit_count;
+  ++context_.statistics.shared_credits_in_use;
+  return true;
+}
+
+void CallExchange::write_request_copies(PacketBuilder& builder, std::size_t call_count) {
+  const std::uint64_t end = calls_.window.get_end();
+  std::uint64_t first =
+      std::max(calls_.window.get_watermark(), end - std::min<std::uint64_t>(end, call_count));
+  while (first < end) {
+    Range run{first, first};
+    while (run.end < end && try_acquire_copy_credit(calls_.window[run.end])) ++run.end;
+    const Range unwritten{write_requests(builder, run, Transmission::kProbe), run.end};
+    for (std::uint64_t sequence = unwritten.begin; sequence < unwritten.end; ++sequence)
+      release_copy_credit(calls_.window[sequence]);
+    if (unwritten.begin < unwritten.end) return;
+    first = run.end + 1;
   }
 }
 

@@ -129,11 +129,9 @@ class CallExchange {
   }
   /// Writes copies of the oldest unanswered requests and queries. The probe's ack settles the originals.
   void write_probe_frames(PacketBuilder& builder);
-  /// Writes copies of the unanswered requests among the latest `call_count`.
-  void write_request_copies(PacketBuilder& builder, std::size_t call_count) {
-    const std::uint64_t end = calls_.window.get_end();
-    write_requests(builder, {end - std::min<std::uint64_t>(end, call_count), end}, Transmission::kProbe);
-  }
+  /// Writes copies of the unanswered requests among the latest `call_count`. Each takes a shared credit of
+  /// its session, and is omitted if none is free.
+  void write_request_copies(PacketBuilder& builder, std::size_t call_count);
   /// Returns when a frame other than a new request must leave.
   TimePoint get_flush_time() const {
     if (!lost_requests_.empty()) return TimePoint{};
@@ -195,9 +193,19 @@ class CallExchange {
     queues_.acquire_slot(call);
   }
   /// Returns the slot of `call`, which then is no longer this object's.
-  void release_slot(const Call& call) {
+  void release_slot(Call& call) {
     --call_count_;
+    release_copy_credit(call);
     queues_.release_slot(call);
+  }
+  /// Returns false if the request of `call` is not to be copied.
+  bool try_acquire_copy_credit(Call& call);
+  void release_copy_credit(Call& call) {
+    if (!call.has_copy_credit) [[likely]]
+      return;
+    call.has_copy_credit = false;
+    --call.session->used_shared_credit_count;
+    --context_.statistics.shared_credits_in_use;
   }
   [[gnu::always_inline]] void report_outcome(Call& call, const Completion& completion, bool is_final,
                                              TimePoint now) {
