@@ -245,6 +245,22 @@ TransferSet::Demand TransferSet::get_demand() const {
 }
 
 void TransferSet::write_frames(PacketBuilder& builder, std::size_t max_pull_bytes) {
+  // A request that fits an entry is pushed only for its allowance, and its response may be small. Behind a
+  // higher priority it therefore leaves at once, without an allowance, as a small call would.
+  const int min_priority = transfers_.back().transfer->rank / 2;
+  const auto first = std::find_if(transfers_.begin(), transfers_.end(), [&](const DetachedCall& call) {
+    return call.transfer->rank / 2 == min_priority || count_sendable_bytes(call) > 0;
+  });
+  if (first->transfer->rank / 2 > min_priority) {
+    std::size_t no_pull_budget = 0;
+    for (auto next = first; next != transfers_.end();) {
+      DetachedCall& call = *next++;
+      if (call.state == CallState::kPushing && call.priority < first->priority &&
+          call.get_entry_bytes() <= sizeof(RequestEntry) + channel_.get_small_message_limit() &&
+          !write_ranges(builder, call, no_pull_budget))
+        break;
+    }
+  }
   std::size_t pull_budget = max_pull_bytes;
   if (++batch_count_ % kOldestTransferPeriod == 0) {
     const auto is_older = [](const Call& left, const Call& right) {
