@@ -78,6 +78,25 @@ TEST_F(AllocationFailureTest, UnallocatableResponseBlocksNoOtherAndEnds) {
   EXPECT_EQ(get_client_statistics().slots_in_use, 0U);
 }
 
+TEST_F(AllocationFailureTest, WaitForTheMemoryLimitDoesNotCountAsAFailedAllocation) {
+  start_nodes({}, {.limits = {.max_response_memory_bytes = 1 << 20}});
+  const TrackedCall& call = start_deferred_call("", {.timeout = 1h});
+  const TrackedCall& slow_call = start_deferred_call("", {.timeout = 1h});
+  fail_large_allocations();
+  deferred_calls.front().respond(payload_buffer);
+  simulation.run_for(10ms);
+  // The second response now holds the limit for longer than the give_up_timeout.
+  simulation.set_link(*server, *client, {.latency = 2s});
+  deferred_calls.back().respond(as_bytes(payload).first(kLargeBytes - 4096));
+  wait_until([&] { return get_client_statistics().response_memory_bytes > 0; });
+  max_allocation_bytes = SIZE_MAX;
+  simulation.run_for(Tuning().give_up_timeout + 1s);
+  ASSERT_THAT(slow_call.completions, IsEmpty());
+  simulation.set_link(*server, *client, {});
+  simulation.run_for(60s);
+  EXPECT_THAT(call.completions, ElementsAre(HasResponse(payload)));
+}
+
 TEST_F(AllocationFailureTest, EveryKindOfSessionRefusesARequestThatItCannotCopy) {
   const Endpoint listener({.listen = "127.0.0.1:0", .credentials = key});
   Client threaded_client({.credentials = key});

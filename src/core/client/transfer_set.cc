@@ -102,14 +102,13 @@ void TransferSet::allocate_responses(TimePoint now) {
 }
 
 bool TransferSet::try_allocate_response(Transfer& transfer) {
+  const std::optional<TimePoint> failure_time = std::exchange(transfer.allocation_failure_time, std::nullopt);
   if (!response_memory_.try_charge_bytes(transfer.response_bytes)) return false;
   try {
     transfer.response.emplace(transfer.response_bytes, 0);
-    transfer.allocation_failure_time.reset();
   } catch (const std::bad_alloc&) {
     response_memory_.refund_bytes(transfer.response_bytes);
-    if (!transfer.allocation_failure_time)
-      transfer.allocation_failure_time = context_.clock->get_recent_time();
+    transfer.allocation_failure_time = failure_time.value_or(context_.clock->get_recent_time());
   }
   return transfer.response.has_value();
 }
