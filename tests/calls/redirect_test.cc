@@ -76,6 +76,20 @@ TEST_F(RedirectTest, PlainSessionReportsTheAddressAndStays) {
   EXPECT_EQ(TypedResult<int>(kCustom, result).get_redirect_address(), address);
 }
 
+TEST_F(RedirectTest, RedirectKeepsTheSlotLimit) {
+  for (const auto& [slot_count, expected_count] : {std::pair(0U, 32U), {100U, 100U}}) {
+    open_retrying_session({}, {.slot_count = slot_count});
+    move_to_replica(1);
+    for (int index = 0; index < 2000; ++index) submit_call(kCustom, "", {.timeout = 10s});
+    std::uint64_t max_used_count = 0;
+    wait_until([&] {
+      max_used_count = std::max<std::uint64_t>(max_used_count, get_client_statistics().slots_in_use);
+      return !calls.back().completions.empty();
+    });
+    EXPECT_EQ(max_used_count, expected_count);
+  }
+}
+
 TEST_F(RedirectTest, PinnedSessionStays) {
   open_retrying_session({}, {.pin_incarnation = true});
   primary_index = 1;

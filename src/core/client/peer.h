@@ -90,8 +90,11 @@ struct alignas(64) ClientSession : SessionBackend {
   bool is_closed = false;
   std::uint8_t large_selection_count = 0;
 
-  /// Its `slot_count` and `credit_count` are the upper limits, and not zero.
+  /// A zero `slot_count` or `credit_count` stays zero, because a redirect opens a session with these options.
   SessionOptions options;
+  /// The upper limits that `options` imply.
+  std::uint32_t max_slots = 0;
+  std::uint32_t max_credits = 0;
   std::uint32_t base_slot_count = 0;
   /// Calls for which DetachedCall::adds_slot holds.
   std::uint32_t deferred_count = 0;
@@ -177,16 +180,15 @@ inline void ClientSession::attach_session(Peer& owner, std::uint32_t session_ind
   is_pinned = session_options.pin_incarnation;
   options = session_options;
   base_slot_count = options.slot_count != 0 ? options.slot_count : kDefaultSlotCount;
-  if (options.slot_count == 0)
-    options.slot_count = options.credit_count == 0 ? kMaxDefaultSlotCount : base_slot_count;
-  if (options.credit_count == 0) options.credit_count = options.slot_count + kDefaultSharedCreditCount;
+  max_slots = options.slot_count == 0 && options.credit_count == 0 ? kMaxDefaultSlotCount : base_slot_count;
+  max_credits = options.credit_count != 0 ? options.credit_count : max_slots + kDefaultSharedCreditCount;
   update_slot_limit();
 }
 
 inline std::uint32_t ClientSession::get_max_slot_count() const {
   const std::uint32_t spare_credit_count =
       peer->max_credits - std::min(peer->max_credits, kDefaultSharedCreditCount);
-  return std::min({options.slot_count, peer->max_slots, std::max(base_slot_count, spare_credit_count)});
+  return std::min({max_slots, peer->max_slots, std::max(base_slot_count, spare_credit_count)});
 }
 
 inline void ClientSession::update_slot_limit() {
@@ -196,7 +198,7 @@ inline void ClientSession::update_slot_limit() {
 }
 
 inline std::uint32_t ClientSession::get_free_shared_credits() const {
-  const std::uint32_t shared_limit = std::min(options.credit_count, peer->max_credits) - get_max_slot_count();
+  const std::uint32_t shared_limit = std::min(max_credits, peer->max_credits) - get_max_slot_count();
   return shared_limit - std::min(shared_limit, used_shared_credit_count);
 }
 
