@@ -1,4 +1,4 @@
-#include <set>
+#include <map>
 
 #include "core/simulation_fixture.h"
 
@@ -14,8 +14,11 @@ class ParallelConnectionsTest : public SimulationTest {
       endpoint.register_method(kCustom, [this, node](ServerCall call) {
         std::size_t index = 0;
         while (&(*node)->get_endpoint(index) != Endpoint::get_current()) ++index;
-        (*node)->consume_cpu_time(call.request().size() == kBlockingRequestBytes ? 8s : handler_time, index);
-        EXPECT_TRUE(executed_requests.emplace(as_text(call.request())).second) << "a handler ran twice";
+        const bool is_blocking =
+            call.request().size() == kBlockingRequestBytes || as_text(call.request()) == blocking_request;
+        (*node)->consume_cpu_time(is_blocking ? 8s : handler_time, index);
+        EXPECT_TRUE(executed_requests.emplace(as_text(call.request()), *node).second)
+            << "a handler ran twice";
         last_server = *node;
         call.respond(call.request());
       });
@@ -34,7 +37,7 @@ class ParallelConnectionsTest : public SimulationTest {
   /// Makes one call, and further ones for as long as `is_looping` is set.
   void submit_next_call(const Session& caller) {
     const std::string request = std::to_string(++call_count);
-    caller.call(kCustom, as_bytes(request), {.timeout = 100ms},
+    caller.call(kCustom, as_bytes(request), {.timeout = call_timeout},
                 [this, caller, request](const CallResult& result) {
                   ++completion_count;
                   if (result.is_ok()) {
@@ -69,11 +72,15 @@ class ParallelConnectionsTest : public SimulationTest {
   static constexpr std::size_t kBlockingRequestBytes = 5000;
 
   Duration handler_time = 100us;
+  Duration call_timeout = 100ms;
+  /// The handler of this request blocks its thread too.
+  std::optional<std::string> blocking_request;
   bool is_looping = false;
   std::size_t call_count = 0;
   std::size_t completion_count = 0;
   std::size_t success_count = 0;
-  std::set<std::string> executed_requests;
+  /// The server of each request.
+  std::map<std::string, const testing::Node*> executed_requests;
   std::vector<std::string> refused_requests;
   const testing::Node* last_server = nullptr;
 };
@@ -115,6 +122,22 @@ TEST_F(ParallelConnectionsTest, BlockedFirstConnectionHoldsUpNoOtherAndIsReplace
   EXPECT_GT(get_client_statistics().handshakes_completed, handshake_count);
   EXPECT_GT(count_successes(100ms), 100ms / handler_time);
   stop_closed_loop();
+}
+
+TEST_F(ParallelConnectionsTest, BlockedParallelConnectionReturnsItsUntransmittedCalls) {
+  // A small request goes to any connection, so several rounds block one other than the first.
+  for (int round = 0; round < 6; ++round) {
+    connect_client(4, {.slot_count = 1024});
+    call_timeout = 600ms;
+    refused_requests.clear();
+    start_closed_loop(1000);
+    simulation.run_for(300ms + round * 7ms);
+    ASSERT_EQ(get_client_statistics().client_connections, 4U);
+    blocking_request = std::to_string(call_count + 1);
+    simulation.run_for(800ms);
+    stop_closed_loop();
+    EXPECT_EQ(refused_requests.size(), 0U) << "round " << round;
+  }
 }
 
 TEST_F(ParallelConnectionsTest, ConnectionsFollowTheLoadWithoutOscillating) {
@@ -182,6 +205,36 @@ TEST_F(ParallelConnectionsTest, AllConnectionsLeaveAReplacedServer) {
   }
   stop_closed_loop();
   EXPECT_EQ(success_count, call_count);
+}
+
+TEST_F(ParallelConnectionsTest, NoCallAfterSetAddressesRunsOnTheReplacedServer) {
+  for (int round = 0; round < 8; ++round) {
+    connect_client(8);
+    const testing::Node& successor = add_slow_server(8);
+    const MutableServerName name({server->get_address()});
+    session = client->get_endpoint().open_session(name, {.slot_count = 1024});
+    start_closed_loop(64);
+    simulation.run_for(200ms + round * 13us);
+    ASSERT_EQ(get_client_statistics().client_connections, 8U);
+    const std::size_t old_call_count = call_count;
+    const auto replace_address = [&] {
+      name.set_addresses({successor.get_address()});
+      const std::size_t first_number = call_count + 1;
+      for (int index = 0; index < 200; ++index) submit_next_call(session);
+      return first_number;
+    };
+    std::size_t first_number = old_call_count;
+    if (round % 2 == 0) {
+      first_number = replace_address();
+    } else {
+      session.call(kEcho, ByteView{}, {}, [&](const CallResult&) { first_number = replace_address(); });
+    }
+    simulation.run_for(20ms);
+    stop_closed_loop();
+    ASSERT_GT(first_number, old_call_count);
+    for (std::size_t number = first_number; number <= call_count; ++number)
+      ASSERT_EQ(executed_requests.at(std::to_string(number)), &successor) << "round " << round;
+  }
 }
 
 TEST_F(ParallelConnectionsTest, OutcomesAreTrueUnderLossPausesAndRestarts) {

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "core/client/client_connection.h"
 #include "crpc/builtin_methods.h"
 #include "wire/frame_decoder.h"
@@ -87,8 +89,10 @@ bool ClientConnection::detect_route_change() {
 void ClientConnection::report_route_progress() {
   if (peer_.routes.get_route() != handshake_.get_route()) return;
   // Only a completed search shows a silent connection that its thread is stuck, and lets it retire.
-  const ClientConnection* const first = peer_.connection;
-  if (first == nullptr || first == this || !first->link_ || !first->is_silent())
+  const auto awaits_search = [this](const ClientConnection* other) {
+    return other != nullptr && other != this && other->link_ && other->is_silent();
+  };
+  if (!awaits_search(peer_.connection) && std::ranges::none_of(peer_.parallel_connections, awaits_search))
     peer_.routes.record_progress();
   context_.path_errors.record_delivery(link_->channel.address);
 }
