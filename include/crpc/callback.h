@@ -57,7 +57,13 @@ bool may_hide_state(const Callable& /*callable*/) {
 }
 template <class Result, class... Parameters>
 bool may_hide_state(const std::function<Result(Parameters...)>& function) {
-  return function.template target<Result (*)(Parameters...)>() == nullptr;
+  if constexpr (ErasedFunction<std::function<Result(Parameters...)>>) {
+    // The pointer's signature may differ from the holder's. In the Itanium C++ ABI, "P" starts a pointer
+    // type.
+    return function.target_type().name()[0] != 'P';
+  } else {  // RTTI is disabled.
+    return function.template target<Result (*)(Parameters...)>() == nullptr;
+  }
 }
 
 /// True for a null function pointer or an empty holder.

@@ -54,6 +54,18 @@ TEST_P(HandlerStateTest, SeveralThreadsAcceptAFunctionPointer) {
   EXPECT_THAT(call_text(kCustom, "a"), HasResponse("a"));
 }
 
+void respond_without_exception(ServerCall call) noexcept { call.respond(call.request()); }
+void respond_by_reference(ServerCall&& call) { call.respond(call.request()); }
+
+TEST_P(HandlerStateTest, SeveralThreadsAcceptAFunctionPointerOfAnotherSignature) {
+  create_server({.thread_count = 4});
+  server->register_method(100, std::function<void(ServerCall)>(respond_without_exception), GetParam());
+  server->register_method(101, std::function<void(ServerCall)>(respond_by_reference), GetParam());
+  start_and_connect();
+  EXPECT_THAT(call_text(100, "a"), HasResponse("a"));
+  EXPECT_THAT(call_text(101, "b"), HasResponse("b"));
+}
+
 INSTANTIATE_TEST_SUITE_P(AllDispatches, HandlerStateTest,
                          ::testing::Values(Dispatch::kInline, Dispatch::kWorkerPool), get_dispatch_name);
 
