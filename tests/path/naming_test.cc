@@ -172,6 +172,27 @@ TEST_F(ServiceNameTest, SessionKeepsTheFirstNameAndALaterSessionMeetsTheNewOne) 
   EXPECT_EQ(run_call(kCustom, "").status, Status::kWrongService);
 }
 
+TEST_F(ServiceNameTest, ReopenedSessionInheritsNoNameFromAnIdleSession) {
+  std::vector<Session> old_sessions;
+  for (testing::Node* node : {&first, &second}) {
+    start_shard(*node, "a", Naming::kNamed);
+    set_record(*node);
+    open_host_session();
+    ASSERT_THAT(run_call(kCustom, ""), HasResponse("a"));
+    old_sessions.push_back(session);
+  }
+  testing::Node& third = add_server();
+  start_shard(third, "b", Naming::kNamed);
+  set_record(third);
+  simulation.run_for(20s);
+  ASSERT_EQ(run_call(kCustom, "").status, Status::kWrongService);
+
+  open_host_session();
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("b"));
+  session = old_sessions.front();
+  EXPECT_EQ(run_call(kCustom, "").status, Status::kWrongService);
+}
+
 TEST_F(ServiceNameTest, FirstCallAfterAnIdlePeriodUsesTheCorrectedRecord) {
   start_shard(first, "b", Naming::kNamed);
   start_shard(second, "a", Naming::kNamed);
@@ -370,6 +391,21 @@ TEST_F(MutableNameTest, SlotsOfADeadPrimaryAreFreeWithin100Ms) {
     EXPECT_THAT(run_call(kCustom, ""), HasResponse("primary"));
   }
   EXPECT_EQ(second.get_endpoint().get_statistics().handlers_run, 3U);
+}
+
+TEST_F(MutableNameTest, FailbackAfterAnEarlierReplacementKeepsTheCallsOfAPausedStandby) {
+  name.set_addresses({first.get_address(), second.get_address()});
+  first.crash();
+  run_call(kCustom, "", {.timeout = 2s});  // Detects the crash.
+  ASSERT_THAT(run_call(kCustom, "", {.timeout = 2s}), HasResponse("standby"));
+  start_shard(first, "primary");
+  second.pause();
+  const TrackedCall& call = submit_call(kCustom, "", {.timeout = 10s});
+  for (int count = 0; count < 8; ++count) submit_call(kCustom, "", {.timeout = 10s});
+  simulation.run_for(1s);
+  second.resume();
+  EXPECT_THAT(wait_for_completion(call), HasResponse("standby"));
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("primary"));
 }
 
 TEST_F(MutableNameTest, NamesWithEqualListsStayIndependent) {

@@ -239,8 +239,13 @@ ServerVerifier::Verdict ConnectionPool::verify_server(ClientConnection& connecti
   if (peer.verifier.accepts_service(service_name)) return verdict;
   const bool is_refused = verdict == ServerVerifier::Verdict::kRefused;
   connection.handle_wrong_service(is_refused, now);
-  // A later session has met no service yet.
-  if (is_refused && peer.verifier.is_service_name_learned()) detach_peer(peer);
+  if (!is_refused || !peer.verifier.is_service_name_learned()) return verdict;
+  // A later session has met no service yet, so it must join no peer of the name that has learned another one.
+  std::vector<Peer*> outdated_peers;
+  for (auto [entry, end] = peers_.equal_range(peer.key); entry != end; ++entry) {
+    if (!entry->second.verifier.accepts_service(service_name)) outdated_peers.push_back(&entry->second);
+  }
+  for (Peer* outdated_peer : outdated_peers) detach_peer(*outdated_peer);
   return verdict;
 }
 

@@ -26,7 +26,11 @@ bool RouteSelector::has_host_name() const {
 }
 
 void RouteSelector::change_route(Route route, std::uint64_t incarnation) {
-  if (route.address != route_.address) redirect_incarnation_.reset();
+  if (route.address != route_.address) {
+    redirect_incarnation_.reset();
+    // A later return to the first address is not the application's choice.
+    if (route_.address == first_address_) has_replaced_list_ = false;
+  }
   route_ = std::move(route);
   incarnation_ = incarnation;
   failure_search_.reset();

@@ -40,7 +40,8 @@ class RouteSelector {
   /// True if the route is that of a redirect whose target has not answered, and no service name identifies
   /// it. The peer then connects even without calls, until the target or an address of the name answers.
   bool is_redirect_target_unidentified() const { return redirect_incarnation_ == 0U && is_redirect_unnamed_; }
-  /// True if the application's latest list has the route's address as its first.
+  /// True if the application's latest list has the route's address as its first, and the route has not left
+  /// it since.
   bool is_chosen_by_application() const { return has_replaced_list_ && route_.address == first_address_; }
   /// True if `incarnation` has answered the search on the current route. A connection that stays silent
   /// nevertheless is on a thread of that server that hangs.
