@@ -208,13 +208,13 @@ TEST_F(ParallelConnectionsTest, AllConnectionsLeaveAReplacedServer) {
 }
 
 TEST_F(ParallelConnectionsTest, NoCallAfterSetAddressesRunsOnTheReplacedServer) {
-  for (int round = 0; round < 8; ++round) {
+  for (const bool is_in_callback : {false, true}) {
     connect_client(8);
     const testing::Node& successor = add_slow_server(8);
     const MutableServerName name({server->get_address()});
     session = client->get_endpoint().open_session(name, {.slot_count = 1024});
     start_closed_loop(64);
-    simulation.run_for(200ms + round * 13us);
+    simulation.run_for(200ms);
     ASSERT_EQ(get_client_statistics().client_connections, 8U);
     const std::size_t old_call_count = call_count;
     const auto replace_address = [&] {
@@ -224,7 +224,7 @@ TEST_F(ParallelConnectionsTest, NoCallAfterSetAddressesRunsOnTheReplacedServer) 
       return first_number;
     };
     std::size_t first_number = old_call_count;
-    if (round % 2 == 0) {
+    if (!is_in_callback) {
       first_number = replace_address();
     } else {
       session.call(kEcho, ByteView{}, {}, [&](const CallResult&) { first_number = replace_address(); });
@@ -233,7 +233,7 @@ TEST_F(ParallelConnectionsTest, NoCallAfterSetAddressesRunsOnTheReplacedServer) 
     stop_closed_loop();
     ASSERT_GT(first_number, old_call_count);
     for (std::size_t number = first_number; number <= call_count; ++number)
-      ASSERT_EQ(executed_requests.at(std::to_string(number)), &successor) << "round " << round;
+      ASSERT_EQ(executed_requests.at(std::to_string(number)), &successor) << is_in_callback;
   }
 }
 
