@@ -46,7 +46,9 @@ struct Channel {
   std::uint8_t thread_index = 0;
   bool uses_gso = true;
   /// For a client: the server has kFingerprintFeature.
-  bool sends_fingerprints = false;
+  bool sends_fingerprints : 1 = false;
+  /// For a client: the server has kYieldFeature.
+  bool has_yield_feature : 1 = false;
   LocalAddress local_address;
 
   /// Applies the result of the handshake.

@@ -25,9 +25,11 @@ inline constexpr std::uint8_t kThreadPoolFeature = 0x08;
 inline constexpr std::uint8_t kDiscardFeature = 0x20;
 /// The server accepts FingerprintFrame.
 inline constexpr std::uint8_t kFingerprintFeature = 0x40;
+/// In the ack of a packet with byte ranges, AckHeader::batch_delay_us can be kYieldInterval.
+inline constexpr std::uint8_t kYieldFeature = 0x80;
 /// One bit per optional feature. A connection uses those that both peers set.
 inline constexpr std::uint8_t kSupportedFeatures =
-    kServiceNameFeature | kBulkDelayFeature | kThreadPoolFeature | kDiscardFeature | kFingerprintFeature;
+    kServiceNameFeature | kBulkDelayFeature | kThreadPoolFeature | kDiscardFeature | kFingerprintFeature | kYieldFeature;
 
 enum class DatagramType : std::uint8_t {
   kHello = 0x01,

@@ -31,8 +31,9 @@ void start_simultaneous_clients(Star& star, double bits_per_second, std::size_t 
 }
 
 // The link carries 14 of the responses within the timeout.
-TEST(KnownIssue, OneBurstOfResponsesFinishesMostOfWhatFits) {
+TEST(KnownIssue, OneBurstOfResponsesOnALongPathFinishesMostOfWhatFits) {
   Star star(true, 1);
+  star.simulation.set_default_link({.latency = 10ms});
   star.start_inline_server(0s);
   Node& client = star.simulation.add_client(
       {.thread_count = 50, .hardware = {.ingress_bits_per_second = 100e6, .ingress_queue_bytes = 250'000}});
@@ -43,8 +44,7 @@ TEST(KnownIssue, OneBurstOfResponsesFinishesMostOfWhatFits) {
   }
   const double ok_count = star.measure_goodput(0s, 1s);
   ASSERT_EQ(star.get_server_statistics().calls_refused, 0U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(ok_count, 8) << "equal shares make all responses late",
-                          "equal shares make all responses late");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(ok_count, 8) << "windows adapt too slowly", "windows adapt too slowly");
 }
 
 // All outstanding calls together need 23 ms of the link.

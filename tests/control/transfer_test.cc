@@ -130,17 +130,56 @@ TEST_P(TransferOverload, StalledTransfersDoNotBlockNewOnes) {
   EXPECT_EQ(stream.failure_count, 0U);
 }
 
-/// For what needs a refusal after the first bytes, which a response cannot get.
-using PushOverload = TransferOverload;
-
-TEST_P(PushOverload, OneBurstFinishesMostOfWhatFits) {
+TEST_P(TransferOverload, OneBurstFinishesMostOfWhatFits) {
   share_link(50);
   for (CallStream& stream : workload.streams) stream.issue_call();
   EXPECT_GE(measure_goodput(0s, 1s), 8);
   EXPECT_LT(compute_unknown_ratio(), 0.6);
 }
 
-INSTANTIATE_TEST_SUITE_P(, PushOverload, ::testing::Values(true));
+using PullOverload = TransferOverload;
+
+TEST_P(PullOverload, YieldingResponsesFinishIfTheLinkGetsFaster) {
+  share_link(50);
+  for (CallStream& stream : workload.streams) stream.issue_call();
+  simulation.run_for(500ms);
+  last_client->set_ingress_rate(1e9);
+  simulation.run_for(500ms);
+  EXPECT_EQ(workload.sum_counts(&CallStream::ok_count), 50);
+}
+
+TEST_P(PullOverload, YieldingResponsesDoNotDelayShortTransfersOfTheirConnections) {
+  // Further calls of kSizedMethod are refused for the size of its responses.
+  constexpr MethodId kUploadMethod = 2;
+  share_link(50);
+  server->get_endpoint().register_method(kUploadMethod, [](ServerCall call) { respond_with_requested_size(call); });
+  for (CallStream& stream : workload.streams) stream.issue_call();
+  simulation.run_for(500ms);
+  for (std::size_t index = 0; index < 50; ++index) {
+    CallStream& stream = workload.add_stream(last_client->get_endpoint(index).open_session(server->get_address()),
+                                             {3000, 32, {.timeout = 40ms}, kUploadMethod});
+    stream.issue_call();
+    simulation.run_for(2ms);
+  }
+  simulation.run_for(40ms);
+  EXPECT_EQ(count_failures(), 0);
+}
+
+// Each client has its own link, so neither response gains if the other one yields.
+TEST_P(PullOverload, ResponseDoesNotKeepYieldingToOneWithAnotherBottleneck) {
+  for (const std::size_t recovered_index : {0U, 1U}) {
+    Star star;
+    star.start_inline_server(0s);
+    star.client_options.hardware = {.ingress_bits_per_second = 2e6};
+    for (int index = 0; index < 2; ++index) star.add_client(make_shape()).issue_call();
+    star.simulation.run_for(700ms);
+    star.clients[recovered_index]->set_ingress_rate(1e9);
+    star.simulation.run_for(300ms);
+    EXPECT_EQ(star.workload.streams[recovered_index].ok_count, 1U);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, PullOverload, ::testing::Values(false));
 INSTANTIATE_TEST_SUITE_P(, TransferOverload, ::testing::Bool(),
                          [](const auto& instance) { return instance.param ? "Push" : "Pull"; });
 

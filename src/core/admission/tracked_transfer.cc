@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "core/congestion/ack_sample.h"
+#include "core/congestion/bulk_delay_controller.h"
 #include "core/transfer/message.h"
 
 namespace crpc::detail {
@@ -40,6 +42,26 @@ void TransferBacklog::record_progress(std::size_t byte_count, Duration timeout, 
   if (limiter_.record_progress(static_cast<double>(byte_count), timeout, now))
     limiter_.record_lateness(
         update_demand(now) > limiter_.get_throughput() && !limiter_.is_throughput_growing(), now);
+}
+
+bool TransferBacklog::add_late_response(double rate, double needed_rate) {
+  const std::lock_guard lock(mutex_);
+  const bool is_prioritized = rate_deficit_ <= 0;
+  rate_deficit_ += (is_prioritized ? needed_rate : 0) - rate;
+  if (is_prioritized) ++prioritized_count_;
+  return is_prioritized;
+}
+
+void TransferBacklog::remove_prioritized_response() {
+  const std::lock_guard lock(mutex_);
+  if (--prioritized_count_ > 0) return;
+  rate_deficit_ = 0;
+  yield_end_time_.store({}, std::memory_order_relaxed);
+}
+
+void TransferBacklog::extend_yield_time(TimePoint end_time) {
+  const std::lock_guard lock(mutex_);
+  yield_end_time_.store(std::max(get_yield_end_time(), end_time), std::memory_order_relaxed);
 }
 
 TrackedTransfer::TrackedTransfer(const Parameters& parameters, TransferBacklog& backlog,
@@ -81,8 +103,38 @@ bool TrackedTransfer::check_infeasibility(TimePoint now) {
   return is_infeasible;
 }
 
+void TrackedTransfer::update_priority(TimePoint now) {
+  // Covers the rounds in which the windows adapt, and unequal shares.
+  constexpr double kRateMargin = 1.35;
+  // A smaller increase of the mean rate does not show that the yielding responses share its bottleneck.
+  constexpr double kMinRateGain = 1.1;
+  if (!is_active() || priority_ == Priority::kYielding) return;
+  first_progress_time_ = std::min(first_progress_time_, now);
+  const Duration elapsed = now - first_progress_time_;
+  const double rate = BacklogLimiter::compute_rate(static_cast<double>(reported_offset_), elapsed);
+  if (priority_ == Priority::kPrioritized) {
+    if (rate > kMinRateGain * late_rate_) backlog_.extend_yield_time(now + get_timeout() / 8);
+    return;
+  }
+
+  const Duration time_remaining = parameters_.lifetime.deadline - now;
+  // With less time remaining, the needed rate has no bound.
+  if (std::min(elapsed, time_remaining) < get_timeout() / 4) return;
+  const double needed_rate = BacklogLimiter::compute_rate(
+      static_cast<double>(parameters_.message_bytes - reported_offset_), time_remaining);
+  if (rate >= needed_rate || !check_infeasibility(now)) return;
+  late_rate_ = rate;
+  const double kept_rate = BacklogLimiter::compute_rate(kDatagramBytes, compute_yield_gap(get_timeout() / 4));
+  const bool is_prioritized = backlog_.add_late_response(std::max(0.0, rate - kept_rate), kRateMargin * needed_rate);
+  priority_ = is_prioritized ? Priority::kPrioritized : Priority::kYielding;
+  if (is_prioritized) backlog_.extend_yield_time(now + get_timeout() / 4);
+}
+
 void TrackedTransfer::leave_backlog() {
   if (!std::exchange(is_active_, false)) return;
+  if (std::exchange(priority_, Priority::kNormal) == Priority::kPrioritized)
+    backlog_.remove_prioritized_response();
+  connection_.is_yielding = false;
   backlog_.remove_demand({get_expiry_time(), this});
   --connection_.active_count;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/intrusive/set.hpp>
 #include <cstdint>
 #include <map>
@@ -25,6 +26,14 @@ class TransferBacklog {
   bool is_too_long(double timeout_fraction, TimePoint now);
   void record_progress(std::size_t byte_count, Duration timeout, TimePoint now);
 
+  /// A late response moves at `rate` and needs `needed_rate`, in bytes per second. Returns true if it is
+  /// prioritized, until remove_prioritized_response. Otherwise it must yield its rate to those that are.
+  bool add_late_response(double rate, double needed_rate);
+  void remove_prioritized_response();
+  /// Responses yield until `end_time` at least, unless no prioritized response remains.
+  void extend_yield_time(TimePoint end_time);
+  TimePoint get_yield_end_time() const { return yield_end_time_.load(std::memory_order_relaxed); }
+
  private:
   /// Returns the sum of the demands that have not expired. Requires the lock.
   double update_demand(TimePoint now);
@@ -33,6 +42,11 @@ class TransferBacklog {
   std::map<Key, std::int64_t> demands_;
   std::int64_t total_demand_ = 0;
   BacklogLimiter limiter_;
+  std::size_t prioritized_count_ = 0;
+  /// Changes under the lock.
+  std::atomic<TimePoint> yield_end_time_{};
+  /// What the prioritized responses need beyond their own rates and those of the yielding ones.
+  double rate_deficit_ = 0;
 };
 
 /// What admission control knows about the transfers of one connection.
@@ -43,6 +57,8 @@ struct ConnectionTransfers {
   /// Otherwise the connection does not share the bottleneck of the late transfers, and is not refused for
   /// them.
   bool is_slow = false;
+  /// The latest byte range was of a response that yields the link to others.
+  bool is_yielding = false;
 };
 
 /// For how long the client needs the large messages of a call.
@@ -93,15 +109,26 @@ class TrackedTransfer
   /// True if it will miss its deadline at its rate so far, and so will the others unless some leave.
   /// That makes its connection slow.
   bool check_infeasibility(TimePoint now);
+  /// A response cannot be refused. If it will miss its deadline at its rate so far in an overload, it is
+  /// either prioritized or yields the link to those that are. Call it after record_range.
+  void update_priority(TimePoint now);
+  bool is_yielding(TimePoint now) const { return priority_ == Priority::kYielding && now < backlog_.get_yield_end_time(); }
   void leave_backlog();
 
  private:
+  enum class Priority : std::uint8_t { kNormal, kPrioritized, kYielding };
+
   Duration get_timeout() const { return parameters_.lifetime.deadline - parameters_.start_time; }
 
   Parameters parameters_;
   TransferBacklog& backlog_;
   ConnectionTransfers& connection_;
   bool is_active_ = false;
+  Priority priority_ = Priority::kNormal;
+  /// Of the first update_priority. Until then the response may have waited for others of its connection.
+  TimePoint first_progress_time_ = TimePoint::max();
+  /// Its mean rate when it left Priority::kNormal, in bytes per second.
+  double late_rate_ = 0;
   /// The bytes up to here count as progress of the backlog.
   std::size_t reported_offset_ = 0;
 };

@@ -48,6 +48,7 @@ ClientConnection::Link::Link(CoreContext& context, CallQueues& queues, const Pee
       is_translated(welcome.owns_address == 0),
       validity_period(Duration(std::chrono::milliseconds(std::uint32_t{welcome.idle_timeout_ms})) / 2) {
   channel.sends_fingerprints = (welcome.features & kFingerprintFeature) != 0;
+  channel.has_yield_feature = (welcome.features & kYieldFeature) != 0;
   // Probes keep a connection alive, so several must leave before the server's idle timeout.
   recovery.set_max_probe_timeout(
       std::max<Duration>(validity_period / kProbesPerValidityPeriod, std::chrono::milliseconds(1)));

@@ -75,6 +75,14 @@ class TransferSet {
   /// Includes the calls that are between their request and their response.
   std::size_t count_calls() const { return transfer_count_; }
   bool empty() const { return transfers_.empty(); }
+  /// Returns the sequence of the first transfer, if that is a response of over kMaxShortTransferBytes.
+  std::optional<std::uint64_t> find_first_long_pull() const {
+    if (empty()) return std::nullopt;
+    const DetachedCall& call = transfers_.front();
+    if (call.state != CallState::kPulling || call.transfer->response_bytes <= kMaxShortTransferBytes)
+      return std::nullopt;
+    return call.sequence;
+  }
   /// Returns the response bytes that were pulled and are expected to arrive.
   std::size_t get_pulled_bytes() const { return pulled_bytes_; }
   std::size_t get_reply_fragment_bytes() const;

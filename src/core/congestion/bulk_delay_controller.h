@@ -11,6 +11,11 @@ namespace crpc::detail {
 /// Transfers yield to a host's queue down to 250 MB/s, about a tenth of a thread. A queue that outlasts that
 /// has another cause.
 inline constexpr Duration kMaxBulkTimePerByte{4};
+/// With kYieldFeature, this is no interval: it asks the response that the client pulls to yield the link.
+inline constexpr Duration kYieldInterval = std::chrono::microseconds(UINT16_MAX);
+
+/// Returns the time between the batches of a yielding response. `max_wait` is a quarter of its timeout.
+inline Duration compute_yield_gap(Duration max_wait) { return std::min(kYieldInterval, max_wait / 4); }
 
 /// Selects the interval that each transfer leaves per full GSO batch, so that transfers do not queue in one
 /// socket, ahead of small calls. Smaller windows would do that too, but with short batches, which cost a host

@@ -113,12 +113,15 @@ class AdmissionController {
   /// Starts to track the large request or response that `entry` now holds.
   void track_transfer(ServerConnection& connection, SideEntry& entry, const CallLifetime& lifetime);
   /// The client has pushed or pulled a byte range of `entry`. Returns false if that is a request that must be
-  /// refused, so that others finish. A response cannot be.
-  bool record_range(const SideEntry& entry, std::size_t end_offset) {
+  /// refused, so that others finish. A response cannot be, and yields the link instead.
+  bool record_range(ServerConnection& connection, const SideEntry& entry, std::size_t end_offset) {
+    connection.transfers.is_yielding = entry.transfer && entry.transfer->is_yielding(now_);
     if (!entry.transfer || !entry.transfer->is_active()) return true;
     has_transfer_range_ = true;
-    return !(entry.transfer->record_range(end_offset, now_) && entry.request &&
-             entry.transfer->check_infeasibility(now_));
+    if (!entry.transfer->record_range(end_offset, now_)) return true;
+    if (entry.request) return !entry.transfer->check_infeasibility(now_);
+    if (connection.has_yield_feature) entry.transfer->update_priority(now_);
+    return true;
   }
   TimePoint get_transfer_expiry_time() const { return transfers_.get_expiry_time(); }
   /// Takes expired transfers out of their backlogs, until it finds a discardable one. Returns that, or null.

@@ -224,7 +224,7 @@ void CallDispatcher::handle_frame(const PushFrame& frame) {
     ++statistics_.datagrams_malformed;
     return;
   }
-  if (!admission_.record_range(*entry, std::size_t{frame.offset} + frame.payload_bytes)) {
+  if (!admission_.record_range(get_connection(), *entry, std::size_t{frame.offset} + frame.payload_bytes)) {
     count_refusal(frame.parameters.method, RefusalReason::kTransferBacklog);
     return refuse_transfer(*entry, RefusalReason::kTransferBacklog);
   }
@@ -293,7 +293,7 @@ void CallDispatcher::handle_frame(const PullFrame& frame) {
   const Range range{offset, offset + take_pull_budget(frame.byte_count)};
   record_transfer_bytes(range.size());
   replies_.write_range(frame.sequence, response, range, entry == nullptr);
-  if (entry != nullptr) admission_.record_range(*entry, range.end);
+  if (entry != nullptr) admission_.record_range(get_connection(), *entry, range.end);
 }
 
 void CallDispatcher::expire_transfers(TimePoint now) {

@@ -172,6 +172,7 @@ void ConnectionTable::accept_connection(const ReceivedHello& received, TimePoint
   connection.has_thread_pool_feature = (hello.features & kThreadPoolFeature) != 0;
   connection.has_bulk_delay_feature = (hello.features & kBulkDelayFeature) != 0;
   connection.has_discard_feature = (hello.features & kDiscardFeature) != 0;
+  connection.has_yield_feature = (hello.features & kYieldFeature) != 0;
   const std::size_t thread_count = group_ ? group_->get_thread_count() : 1;
 
   const Welcome welcome{

@@ -88,8 +88,10 @@ void ReplyWriter::reserve_bytes(std::size_t byte_count) {
 
 Duration ReplyWriter::get_next_interval() const {
   if (!connection_->is_highest_packet_bulk) return batch_delay_.get_next_interval();
-  return context_.server_bulk_delay.get_next_interval(
+  if (connection_->transfers.is_yielding) return kYieldInterval;
+  const Duration interval = context_.server_bulk_delay.get_next_interval(
       std::min(batch_delay_.get_delay(), kMaxBulkTimePerByte * std::int64_t{kMaxBatchBytes}));
+  return std::min(interval, kYieldInterval - std::chrono::microseconds(1));
 }
 
 // The header is written when its datagram is complete, so it acknowledges only packets whose answers are in

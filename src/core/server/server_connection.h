@@ -33,6 +33,7 @@ struct ServerConnection : ListHook<ExpiryTag> {
   bool has_thread_pool_feature : 1 = false;
   bool has_discard_feature : 1 = false;
   bool has_bulk_delay_feature : 1 = false;
+  bool has_yield_feature : 1 = false;
   /// That packet pushed or pulled a byte range.
   bool is_highest_packet_bulk = false;
   /// Packets that were received since the latest reply left.
