@@ -76,17 +76,6 @@ TEST(KnownIssue, TwoThousandClientsWithShortTimeoutsFailNoCallBelowCapacity) {
                           "calls fail below capacity");
 }
 
-// At 1% loss, about one seed in twenty fails a call. More loss makes that frequent.
-TEST(KnownIssue, LossBesideBurstsFailsNoCallWithAShortTimeout) {
-  Scenario scenario = get_named_scenario("bursts-beside-light-client", 1);
-  scenario.link.faults.loss = 0.08;
-  const double failure_fraction = compute_mean_failure_fraction(scenario, 8);
-  scenario.groups.pop_back();
-  ASSERT_LE(compute_mean_failure_fraction(scenario, 8), kMaxFailureFraction);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(failure_fraction, kMaxFailureFraction) << "a repeated call waits again",
-                          "a repeated call waits again");
-}
-
 // As Incast.RepeatedWavesDoNotSlowDown, with more loss, so that every seed has consecutive losses.
 TEST(KnownIssue, ConsecutiveLossesDoNotDelayTheEndOfAWave) {
   constexpr Duration kWireTime = Duration(300 * 2 * 1212 * 8);

@@ -35,6 +35,16 @@ TEST(OverloadScenario, BurstsOfOtherClientsFailNoCallWithAShortTimeout) {
   expect_goals_to_be_met("bursts-beside-light-client");
 }
 
+// A call that loses datagrams waits in the server several times. At 1% loss few seeds have such a call.
+TEST(OverloadScenario, LossBesideBurstsFailsNoCallWithAShortTimeout) {
+  Scenario scenario = get_named_scenario("bursts-beside-light-client", 1);
+  scenario.link.faults.loss = 0.08;
+  double failure_fraction = 0;
+  for (scenario.seed = 1; scenario.seed <= 8; ++scenario.seed)
+    failure_fraction += score_scenario(scenario).failure_fraction / 8;
+  EXPECT_LE(failure_fraction, kMaxFailureFraction);
+}
+
 // Among so many clients, the one with the short timeout uses more than an equal share.
 TEST(OverloadScenario, BurstsOfManyClientsFailNoCallWithAShortTimeout) {
   Scenario scenario = make_empty_scenario();

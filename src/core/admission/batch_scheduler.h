@@ -58,6 +58,11 @@ class BatchScheduler {
   /// About the shortest timeout of recent calls.
   Duration short_timeout_{};
   TimePoint short_timeout_end_time_;
+  /// A shorter timeout gives priority.
+  Duration urgent_timeout_{};
+  /// What a read has interrupted of the oldest batches' half. Until that is served, only batches that are due
+  /// within `urgent_timeout_` overtake.
+  Duration oldest_time_remaining_{};
   const Clock& clock_;
   std::size_t max_bytes_;
   PostponedQueue queue_;
