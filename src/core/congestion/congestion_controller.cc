@@ -33,8 +33,6 @@ constexpr double kMaxFullGrowthLossRate = kMaxRandomLossRate / 2;
 /// Below this many bytes in the network, a flow has too few rounds to end an overflow in small steps.
 constexpr double kSparseBytes = 3 * kDatagramBytes;
 
-constexpr double kProbeRateFactor = 0.66;
-
 /// A flow that uses this part of its window counts as cwnd-limited for kLimitedRounds, and its window may
 /// grow.
 constexpr double kLimitedFraction = 0.5;
@@ -200,8 +198,22 @@ bool CongestionController::measure_round(const AckSample& sample) {
   return was_idle;
 }
 
+// The mean rate of senders that start together needs many rounds to fall to an equal share, and the queue
+// overflows meanwhile. The client count is known at once, and is at most twice the true one.
+double CongestionController::compute_max_start_share(const AckSample& sample) const {
+  if (traffic_class_ != TrafficClass::kSmall || !is_incast() || !is_lossy()) return 1;
+  const double share = 2.0 / sample.client_count;
+  const double packet_interval = kDatagramBytes / (share * decode_rate(sample.load.total_rate));
+  // If the timeout allows for many retransmissions, the higher rate ends a short burst sooner.
+  return packet_interval > to_microseconds(sample.max_wait / 4) ? share : 1;
+}
+
 void CongestionController::update_share(const AckSample& sample) {
   share_.fraction = compute_unit_share(sample.load);
+  if (start_rounds_remaining_ > 0) {
+    --start_rounds_remaining_;
+    share_.fraction = std::min(share_.fraction, compute_max_start_share(sample));
+  }
 
   // The load lags behind a flow that has just started, and lacks one that is not cwnd-limited.
   const double rate =
@@ -258,7 +270,12 @@ bool CongestionController::is_accelerating() const { return short_queue_rounds_ 
 
 double CongestionController::compute_rate_factor(bool is_window_used) {
   const double growth = prober_.is_probing() && !is_accelerating() ? 0 : compute_growth(is_window_used);
-  const bool has_queue = get_own_queue_bytes() > share_.fraction * kBaseTargetBytes;
+  const bool is_sparse = rate_ * (base_rtt_ + delay_) < kSparseBytes;
+  // The senders of an incast may all have measured their base round-trip times behind the full queue.
+  const bool is_base_rtt_unverified =
+      traffic_class_ == TrafficClass::kSmall && is_sparse && is_incast() && !prober_.has_ever_joined();
+  const double queue_bytes = is_base_rtt_unverified ? rate_ * (base_rtt_ + delay_) : get_own_queue_bytes();
+  const bool has_queue = queue_bytes > share_.fraction * kBaseTargetBytes;
   const double loss_rate = losses_.get_current_rate();
   if (loss_rate <= (has_queue ? kOverflowLossRate : kMaxRandomLossRate)) {
     const double max_growth =
@@ -268,7 +285,7 @@ double CongestionController::compute_rate_factor(bool is_window_used) {
 
   short_queue_rounds_ = 0;
   const double factor = std::max(0.5, 1 + std::min(growth, -loss_rate));
-  if (rate_ * (base_rtt_ + delay_) >= kSparseBytes) return factor;
+  if (!is_sparse) return factor;
   // The loss rate applies to the mean rate. Fast senders thus yield at once, and the cuts of a sender that
   // happens to lose often do not compound.
   const double allowed_rate = compute_allowed_rate(delay_ + std::max(host_delay_, smoothed_host_delay_));

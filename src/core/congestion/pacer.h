@@ -7,6 +7,9 @@
 
 namespace crpc::detail {
 
+/// The part of its rate that a flow keeps during an RTT probe.
+inline constexpr double kProbeRateFactor = 0.66;
+
 struct SendLimits {
   /// A datagram may leave while fewer bytes than this are in flight. Never zero.
   std::size_t window_bytes = 0;
@@ -35,12 +38,8 @@ class Pacer {
     max_bytes_in_flight_ = std::max(max_bytes_in_flight_, bytes_in_flight_);
     const TimePoint start_time = std::max(departure_time_, now - kTimerGranularity);
     departure_time_ = start_time + compute_gap(limits.send_gap_ns_per_byte, cost_bytes);
-    if (now < limits.probe_end_time) [[unlikely]] {
-      // A limit at the end of the RTT probe itself would release all senders at once.
-      const TimePoint probe_time = start_time + compute_bounded_gap(limits.probe_gap_ns_per_byte, cost_bytes);
-      departure_time_ =
-          std::max(departure_time_, std::min(probe_time, now + 2 * (limits.probe_end_time - now)));
-    }
+    if (now < limits.probe_end_time) [[unlikely]]
+      departure_time_ = std::max(departure_time_, compute_probe_departure_time(cost_bytes, start_time, now));
     return cost_bytes;
   }
   void release_packet(std::size_t cost_bytes) { bytes_in_flight_ -= cost_bytes; }
@@ -48,15 +47,19 @@ class Pacer {
   void apply_ack_gap(std::size_t acked_bytes, TimePoint now) {
     if (limits.ack_gap_ns_per_byte == 0) return;
     const Duration gap =
-        compute_bounded_gap(limits.ack_gap_ns_per_byte, std::min(acked_bytes, 2 * limits.window_bytes));
+        compute_ack_gap(std::min(acked_bytes, 2 * limits.window_bytes));
     departure_time_ = std::max(departure_time_, now + gap / 2 + add_jitter(gap / 2));
   }
   /// After an idle period the flow waits for a random part of its ack gap, because the senders of an incast
   /// often resume together.
   void apply_restart_gap(TimePoint now) {
     const Duration gap =
-        compute_bounded_gap(limits.ack_gap_ns_per_byte, static_cast<std::size_t>(kDatagramBytes));
+        compute_ack_gap(static_cast<std::size_t>(kDatagramBytes));
     departure_time_ = std::max(departure_time_, now + add_jitter(gap) - gap / 2);
+  }
+  /// Returns the mean gap that follows the ack of `byte_count` bytes.
+  Duration compute_ack_gap(std::size_t byte_count) const {
+    return compute_bounded_gap(limits.ack_gap_ns_per_byte, byte_count);
   }
   std::size_t take_max_bytes_in_flight() { return std::exchange(max_bytes_in_flight_, 0); }
   /// Returns 0.5 to 1.5 times `duration`.
@@ -81,6 +84,17 @@ class Pacer {
   }
   Duration compute_bounded_gap(double ns_per_byte, std::size_t byte_count) const {
     return std::min(compute_gap(ns_per_byte, byte_count), limits.max_gap);
+  }
+  TimePoint compute_probe_departure_time(std::size_t cost_bytes, TimePoint start_time, TimePoint now) {
+    const Duration gap = compute_bounded_gap(limits.probe_gap_ns_per_byte, cost_bytes);
+    // A limit at the end of the RTT probe itself would release all senders at once.
+    if (limits.ack_gap_ns_per_byte == 0)
+      return std::min(start_time + gap, now + 2 * (limits.probe_end_time - now));
+    // An incast has gaps far longer than its queue. The part of a gap after the RTT probe passes at the full
+    // rate, so that the senders together never exceed that.
+    const TimePoint time = start_time + gap / 2 + add_jitter(gap / 2);
+    const Duration excess = time - std::min(time, limits.probe_end_time);
+    return time - std::chrono::duration_cast<Duration>((1 - kProbeRateFactor) * excess);
   }
 
   std::minstd_rand jitter_source_;

@@ -30,7 +30,7 @@ class RttProber {
   /// The flow slows down until the returned end of the probe that has just started. Otherwise the delay may
   /// be its own queue, so the probe can only lower the floor.
   TimePoint join_probe() {
-    has_joined_ = true;
+    has_joined_ = has_ever_joined_ = true;
     is_floor_provisional_ = false;
     return end_time_;
   }
@@ -53,6 +53,8 @@ class RttProber {
     if (std::exchange(is_floor_provisional_, false)) floor_ = 0;
   }
 
+  /// Until this is true, the base round-trip time may include a queue that has never emptied.
+  bool has_ever_joined() const { return has_ever_joined_; }
   double get_floor() const { return floor_; }
   /// Returns the floor without the delay that every sample of the latest period had.
   double get_jitter() const { return std::max(0.0, floor_ - standing_delay_); }
@@ -75,6 +77,7 @@ class RttProber {
   unsigned period_ticks_ = 0;
   bool follows_path_;
   bool is_floor_provisional_ = false;
+  bool has_ever_joined_ = false;
 
   // Of the current probe.
   bool has_joined_ = false;

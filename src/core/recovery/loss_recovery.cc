@@ -17,6 +17,9 @@ constexpr Duration kProbeSpacing = std::chrono::microseconds(2);
 /// samples show. The first probe waits for this part of that delay too, since a needless one costs as much as
 /// a batch.
 constexpr int kProbeMarginDivisor = 6;
+/// The first probe waits for at least this part of the ack gap. A sender of an incast has too few samples to
+/// see the queue grow, and the copies in the probes of all senders would overflow it.
+constexpr int kAckGapDivisor = 4;
 /// A longer delay comes from a pause or a clock jump. As a first sample it would stall every timer.
 constexpr Duration kMaxDelaySample = std::chrono::milliseconds(250);
 constexpr int kMaxPeerOrder = 13;
@@ -29,8 +32,9 @@ void LossRecovery::record_packet(TrafficClass traffic_class, std::size_t cost_by
       {now, TimePoint::max(), 0, static_cast<std::uint32_t>(cost_bytes), traffic_class, false});
   // The server does not answer an empty probe that its reply has overtaken.
   if (cost_bytes > 0) last_awaited_packet_number_ = first_packet_number_ + packets_.size() - 1;
-  if (probe_time_ == TimePoint::max())
-    probe_time_ = now + get_probe_interval() + get_batch_delay(TrafficClass::kSmall) / kProbeMarginDivisor;
+  if (probe_time_ != TimePoint::max()) return;
+  probe_time_ = now + std::max(get_probe_interval() + get_batch_delay(TrafficClass::kSmall) / kProbeMarginDivisor,
+                               flows_[traffic_class].get_pacer().compute_ack_gap(cost_bytes) / kAckGapDivisor);
 }
 
 Duration LossRecovery::get_max_probe_interval() const {
