@@ -33,12 +33,17 @@ void LossRecovery::record_packet(TrafficClass traffic_class, std::size_t cost_by
   // The server does not answer an empty probe that its reply has overtaken.
   if (cost_bytes > 0) last_awaited_packet_number_ = first_packet_number_ + packets_.size() - 1;
   if (probe_time_ != TimePoint::max()) return;
-  probe_time_ = now + std::max(get_probe_interval() + get_batch_delay(TrafficClass::kSmall) / kProbeMarginDivisor,
+  probe_time_ = now + std::max(get_first_probe_interval() + get_batch_delay(TrafficClass::kSmall) / kProbeMarginDivisor,
                                flows_[traffic_class].get_pacer().compute_ack_gap(cost_bytes) / kAckGapDivisor);
 }
 
 Duration LossRecovery::get_max_probe_interval() const {
   return std::max({kMaxProbeBackoff, std::ranges::min(max_waits_), 2 * rtt_.get_base_rtt()});
+}
+
+// With few samples, the PTO reflects a queue long after it has gone, and can exceed the calls' timeout.
+Duration LossRecovery::get_first_probe_interval() const {
+  return std::min(get_probe_interval(), std::max(std::ranges::min(max_waits_), 2 * rtt_.get_latest_rtt()));
 }
 
 bool LossRecovery::record_probe(TimePoint now, Duration min_backoff) {
@@ -110,7 +115,7 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, Time
     if ((ack.flags & AckHeader::kDelayFlag) != 0) record_rtt_sample(packet, ack, arrival_time, now);
   }
   const bool has_unacked_packets = acked < last_awaited_packet_number_;
-  probe_time_ = has_unacked_packets ? arrival_time + get_probe_interval() : TimePoint::max();
+  probe_time_ = has_unacked_packets ? arrival_time + get_first_probe_interval() : TimePoint::max();
 }
 
 void LossRecovery::record_rtt_sample(const SentPacket& packet, const AckHeader& ack, TimePoint arrival_time,

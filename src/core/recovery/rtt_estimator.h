@@ -19,6 +19,7 @@ class RttEstimator {
   /// `network_rtt` is `rtt` less the time spent in the server. Returns true if the round-trip time has
   /// collapsed, because a stall or a slowdown has ended. Smoothing would take 50 samples to forget that.
   bool record_sample(Duration rtt, Duration network_rtt, TimePoint now) {
+    latest_ = rtt;
     const bool is_first = current_minimum_ == Duration::max();
     const bool has_collapsed = !is_first && smoothed_ > compute_stall_duration(rtt);
     if (is_first) {
@@ -55,6 +56,7 @@ class RttEstimator {
   }
 
   Duration get_smoothed_rtt() const { return smoothed_; }
+  Duration get_latest_rtt() const { return latest_; }
   Duration get_base_rtt() const { return std::min({current_minimum_, previous_minimum_, smoothed_}); }
   Duration get_probe_timeout() const {
     return smoothed_ + smoothed_ / 4 + 4 * variation_ + kTimerGranularity;
@@ -67,6 +69,7 @@ class RttEstimator {
 
   Duration smoothed_;
   Duration variation_;
+  Duration latest_ = smoothed_;
   /// The smoothed round-trip time before a collapse that is not confirmed yet, or zero.
   Duration collapsed_rtt_{};
   TimePoint collapse_time_;
