@@ -33,7 +33,6 @@ class CongestionController {
   /// The flow has no calls.
   void record_idle_state() {
     has_been_idle_ = true;
-    start_rounds_remaining_ = 0;
     is_idle_while_limited_ = rate_code_ != 0;
   }
   /// The flow has calls. Returns true if they continue an incast after an idle period.
@@ -73,7 +72,7 @@ class CongestionController {
   /// Returns true if the flow was idle for most of the round, except between synchronized bursts that
   /// overflow a queue.
   bool measure_round(const AckSample& sample);
-  /// Returns the limit of LinkShare::fraction in the first rounds.
+  /// Returns the limit of LinkShare::fraction in the first lossy rounds of an incast.
   double compute_max_start_share(const AckSample& sample) const;
   void update_share(const AckSample& sample);
   void update_cwnd_limited_state(bool was_idle, double used_bytes);
