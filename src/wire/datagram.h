@@ -28,8 +28,9 @@ inline constexpr std::uint8_t kFingerprintFeature = 0x40;
 /// In the ack of a packet with byte ranges, AckHeader::batch_delay_us can be kYieldInterval.
 inline constexpr std::uint8_t kYieldFeature = 0x80;
 /// One bit per optional feature. A connection uses those that both peers set.
-inline constexpr std::uint8_t kSupportedFeatures =
-    kServiceNameFeature | kBulkDelayFeature | kThreadPoolFeature | kDiscardFeature | kFingerprintFeature | kYieldFeature;
+inline constexpr std::uint8_t kSupportedFeatures = kServiceNameFeature | kBulkDelayFeature |
+                                                   kThreadPoolFeature | kDiscardFeature |
+                                                   kFingerprintFeature | kYieldFeature;
 
 enum class DatagramType : std::uint8_t {
   kHello = 0x01,

@@ -46,6 +46,18 @@ class Star {
     }
   }
 
+  /// Starts a server and 300 clients at once, each with `depth` calls of 272 bytes and a timeout of 100 ms,
+  /// at 1% loss.
+  void start_simultaneous_clients(double bits_per_second, std::size_t depth,
+                                  const std::string& service_name = {}) {
+    simulation.set_default_link({.faults = kStandardLoss});
+    server = &simulation.add_server(
+        register_sized_method,
+        {.hardware = {.ingress_bits_per_second = bits_per_second}, .service_name = service_name});
+    for (int index = 0; index < 300; ++index)
+      add_client({272, 32, {.timeout = 100ms}}, {.service_name = service_name}).start_closed_loop(depth);
+  }
+
   /// Returns the successful calls per second.
   double measure_goodput(Duration warmup, Duration duration) {
     workload.measure_interval(warmup, duration);

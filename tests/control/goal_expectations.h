@@ -25,4 +25,12 @@ inline void expect_goals_to_be_met(std::string_view name) {
   expect_goals_to_be_met(get_named_scenario(name, get_test_seed()));
 }
 
+/// Returns the mean of Score::failure_fraction over the seeds from 1 to `seed_count`.
+inline double compute_mean_failure_fraction(Scenario scenario, std::uint64_t seed_count) {
+  double sum = 0;
+  for (scenario.seed = 1; scenario.seed <= seed_count; ++scenario.seed)
+    sum += score_scenario(scenario).failure_fraction;
+  return sum / static_cast<double>(seed_count);
+}
+
 }  // namespace crpc::testing

@@ -29,6 +29,38 @@ TEST_F(IncastTransient, SimultaneousStartOnASlowLinkSettlesQuickly) {
   EXPECT_LT(workload.sum_counts(&CallStream::failure_count), 150);
 }
 
+TEST_F(IncastTransient, SimultaneousStartOnASlowLinkDropsLittle) {
+  start_simultaneous_clients(250e6, 8);
+  workload.measure_interval(0s, 500ms);
+  EXPECT_LT(record_value("drop_ratio", compute_drop_ratio(0.25)), 0.15);
+}
+
+TEST_F(IncastTransient, EndOfAnRttProbeDoesNotOverflowTheQueue) {
+  start_simultaneous_clients(250e6, 8);
+  workload.measure_interval(1s, 2s);
+  EXPECT_LT(record_value("drop_count", count_queue_drops()), 100);
+  EXPECT_EQ(count_failures(), 0);
+}
+
+// The client count exceeds the number of senders twentyfold.
+TEST_F(IncastTransient, LightClientsDoNotThrottleTheSendersThatStartBesideThem) {
+  start_server({.faults = kStandardLoss}, {.ingress_bits_per_second = 250e6});
+  add_open_loop_clients(1000, 20'000, {32, 32, {.timeout = 100ms}});
+  simulation.run_for(200ms);
+  for (int index = 0; index < 50; ++index) add_client({272, 32, {.timeout = 100ms}}).start_closed_loop(16);
+  EXPECT_GT(measure_goodput(0s, 200ms), 100'000);
+  EXPECT_EQ(count_failures(), 0);
+}
+
+// Every sender takes its first round-trip sample behind the full queue.
+TEST(Incast, DropsEndAfterSimultaneousHandshakesWithALongServiceName) {
+  Star star(true, 1);
+  star.start_simultaneous_clients(100e6, 1, std::string(64, 's'));
+  const double ok_count = star.measure_goodput(1s, 1s);
+  EXPECT_GT(ok_count, 25'000);
+  EXPECT_LT(star.count_queue_drops(), 0.02 * ok_count);
+}
+
 TEST_F(IncastTransient, SendersWithOneShortCallEachSlowDownToo) {
   add_clients(100e6);
   for (CallStream& stream : workload.streams) stream.start_closed_loop(1);

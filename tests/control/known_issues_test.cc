@@ -4,31 +4,11 @@
 #include <gtest/gtest-spi.h>
 
 #include "control/control_fixture.h"
-#include "control/simulator/named_scenarios.h"
-#include "control/simulator/score.h"
-#include "control/simulator/shapes.h"
+#include "control/goal_expectations.h"
+#include "core/congestion/link_load.h"
 
 namespace crpc::testing {
 namespace {
-
-/// Returns the mean of Score::failure_fraction over the seeds from 1 to `seed_count`.
-double compute_mean_failure_fraction(Scenario scenario, std::uint64_t seed_count) {
-  double sum = 0;
-  for (scenario.seed = 1; scenario.seed <= seed_count; ++scenario.seed)
-    sum += score_scenario(scenario).failure_fraction;
-  return Star::record_value("failure_fraction", sum / static_cast<double>(seed_count));
-}
-
-/// Starts 300 clients at once, each with `depth` calls of 272 bytes and a timeout of 100 ms, at 1% loss.
-void start_simultaneous_clients(Star& star, double bits_per_second, std::size_t depth,
-                                const std::string& service_name = {}) {
-  star.simulation.set_default_link({.faults = kStandardLoss});
-  star.server = &star.simulation.add_server(
-      register_sized_method,
-      {.hardware = {.ingress_bits_per_second = bits_per_second}, .service_name = service_name});
-  for (int index = 0; index < 300; ++index)
-    star.add_client({272, 32, {.timeout = 100ms}}, {.service_name = service_name}).start_closed_loop(depth);
-}
 
 // The link carries 14 of the responses within the timeout.
 TEST(KnownIssue, OneBurstOfResponsesOnALongPathFinishesMostOfWhatFits) {
@@ -50,22 +30,13 @@ TEST(KnownIssue, OneBurstOfResponsesOnALongPathFinishesMostOfWhatFits) {
 // All outstanding calls together need 23 ms of the link.
 TEST(KnownIssue, IncastOnASlowLinkTimesNoCallOut) {
   Star star(true, 1);
-  start_simultaneous_clients(star, 250e6, 8);
+  star.start_simultaneous_clients(250e6, 8);
   ASSERT_GT(star.measure_goodput(0s, 500ms), 80'000);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(star.count_failures(), 0) << "the senders overflow the queue",
                           "the senders overflow the queue");
 }
 
-TEST(KnownIssue, DropsEndAfterSimultaneousHandshakesWithALongServiceName) {
-  Star star(true, 1);
-  start_simultaneous_clients(star, 100e6, 1, std::string(64, 's'));
-  const double ok_count = star.measure_goodput(1s, 1s);
-  ASSERT_GT(ok_count, 25'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(star.count_queue_drops(), 0.02 * ok_count)
-                              << "the base RTT includes the full queue",
-                          "the base RTT includes the full queue");
-}
-
+// A lost HELLO is repeated after 2 ms, and two losses of one call take as long.
 TEST(KnownIssue, TwoThousandClientsWithShortTimeoutsFailNoCallBelowCapacity) {
   Scenario scenario = make_cpu_load_scenario({.peer_count = 2000, .timeout = 2ms, .load_factor = 0.9});
   scenario.warmup = 200ms;
@@ -74,6 +45,60 @@ TEST(KnownIssue, TwoThousandClientsWithShortTimeoutsFailNoCallBelowCapacity) {
   ASSERT_LT(failure_fraction, 0.5);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(failure_fraction, kMaxFailureFraction) << "calls fail below capacity",
                           "calls fail below capacity");
+}
+
+// A model of 100,000 connections, of which each makes a call every few seconds: with a hundredth of the
+// connections, each batch costs the server 25 times as much.
+// The calls need 15% of its time.
+TEST(KnownIssue, ManySparseConnectionsRecoverFromAPause) {
+  constexpr int kClientCount = 1000;
+  Star star(true, 1);
+  star.start_inline_server(0s, {.hardware = {.cpu_per_batch = 100us}});
+  for (int index = 0; index < kClientCount; ++index) {
+    star.add_client().issue_call();
+    star.simulation.run_for(1ms);
+  }
+  for (std::size_t index = 0; index < kClientCount; ++index)
+    star.workload.streams[index].start_open_loop(*star.clients[index], 1.5, star.workload.random);
+  ASSERT_GT(star.measure_goodput(0s, 1s), 1300);
+  ASSERT_EQ(star.count_failures(), 0);
+  star.server->pause();
+  star.simulation.run_for(200ms);
+  star.server->resume();
+  star.workload.measure_interval(1500ms, 500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(star.count_failures(), 0) << "probes keep the queue full",
+                          "probes keep the queue full");
+}
+
+/// Keeps 7 ms of other traffic in the queue before `server`, except during the RTT probes of its clients.
+void schedule_cross_traffic(Simulation& simulation, Node& server) {
+  constexpr Duration kProbePeriod = 4096 * detail::kLoadClockTick;
+  constexpr Duration kEmptyDuration = 40ms;
+  const Duration phase = (server.get_endpoint().get_time().time_since_epoch() + 5ms) % kProbePeriod;
+  const Duration target_delay = std::min<Duration>((phase - kEmptyDuration) / 2, 7ms);
+  for (Duration delay{}; delay < target_delay;)
+    delay = simulation.inject_cross_traffic(server, 1500).value_or(target_delay);
+  simulation.schedule_task(100us, [&] { schedule_cross_traffic(simulation, server); });
+}
+
+// The calls need 7% of the link. Real CUBIC flows sometimes leave the queue that short in every RTT probe.
+TEST(KnownIssue, SmallCallsSucceedBehindAQueueThatEmptiesDuringRttProbes) {
+  Star star(true, 1);
+  star.start_server({}, {.ingress_bits_per_second = 1e9, .ingress_queue_bytes = 1'000'000});
+  schedule_cross_traffic(star.simulation, *star.server);
+  Node& client = star.simulation.add_client();
+  for (int index = 0; index < 64; ++index) {
+    star.workload.add_stream(client.open_session(*star.server), {272, 272})
+        .start_open_loop(client, 31000.0 / 64, star.workload.random);
+  }
+  ASSERT_GT(star.measure_goodput(0s, 300ms), 29'000);
+  // The backlog of a pause keeps the flow cwnd-limited until its next RTT probe.
+  client.pause();
+  star.simulation.run_for(200ms);
+  client.resume();
+  ASSERT_GT(star.measure_goodput(1500ms, 500ms), 5000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(star.count_failures(), 0) << "the delay floor is too low",
+                          "the delay floor is too low");
 }
 
 // As Incast.RepeatedWavesDoNotSlowDown, with more loss, so that every seed has consecutive losses.

@@ -39,10 +39,15 @@ TEST(OverloadScenario, BurstsOfOtherClientsFailNoCallWithAShortTimeout) {
 TEST(OverloadScenario, LossBesideBurstsFailsNoCallWithAShortTimeout) {
   Scenario scenario = get_named_scenario("bursts-beside-light-client", 1);
   scenario.link.faults.loss = 0.08;
-  double failure_fraction = 0;
-  for (scenario.seed = 1; scenario.seed <= 8; ++scenario.seed)
-    failure_fraction += score_scenario(scenario).failure_fraction / 8;
-  EXPECT_LE(failure_fraction, kMaxFailureFraction);
+  EXPECT_LE(compute_mean_failure_fraction(scenario, 8), kMaxFailureFraction);
+}
+
+// Each client has few round-trip samples, and took the first behind the handshakes of the others.
+TEST(OverloadScenario, QueueThatHasEndedDoesNotDelayProbesBeyondTheTimeout) {
+  Scenario scenario = make_cpu_load_scenario({.peer_count = 2000, .timeout = 20ms, .load_factor = 0.9});
+  scenario.warmup = 200ms;
+  scenario.duration = 200ms;
+  EXPECT_LE(compute_mean_failure_fraction(scenario, 2), kMaxFailureFraction);
 }
 
 // Among so many clients, the one with the short timeout uses more than an equal share.

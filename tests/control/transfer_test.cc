@@ -152,12 +152,14 @@ TEST_P(PullOverload, YieldingResponsesDoNotDelayShortTransfersOfTheirConnections
   // Further calls of kSizedMethod are refused for the size of its responses.
   constexpr MethodId kUploadMethod = 2;
   share_link(50);
-  server->get_endpoint().register_method(kUploadMethod, [](ServerCall call) { respond_with_requested_size(call); });
+  server->get_endpoint().register_method(kUploadMethod,
+                                         [](ServerCall call) { respond_with_requested_size(call); });
   for (CallStream& stream : workload.streams) stream.issue_call();
   simulation.run_for(500ms);
   for (std::size_t index = 0; index < 50; ++index) {
-    CallStream& stream = workload.add_stream(last_client->get_endpoint(index).open_session(server->get_address()),
-                                             {3000, 32, {.timeout = 40ms}, kUploadMethod});
+    CallStream& stream =
+        workload.add_stream(last_client->get_endpoint(index).open_session(server->get_address()),
+                            {3000, 32, {.timeout = 40ms}, kUploadMethod});
     stream.issue_call();
     simulation.run_for(2ms);
   }

@@ -67,12 +67,14 @@ void BatchScheduler::serve_batches(TimePoint read_time, const BatchHandler& hand
   const bool is_active = now < active_end_time_ && queue_.get_oldest_arrival_time() <= now - kMinQueueDelay;
   const TimePoint end_time =
       is_active ? now + std::max(kSliceDuration, oldest_time_remaining_ + priority_time) : TimePoint::max();
-  // An urgent batch in the socket would wait for both halves. A resumed half must shrink before the next read.
+  // An urgent batch in the socket would wait for both halves. A resumed half must shrink before the next
+  // read.
   const TimePoint next_read_time =
       is_active && short_timeout_ < urgent_timeout_
           ? std::max(start_time + kMaxReadInterval, is_resumed ? now + 2 * priority_time : now)
           : end_time;
-  while (!queue_.empty() && (now < std::min(end_time, next_read_time) || queue_.get_byte_count() > max_bytes_))
+  while (!queue_.empty() &&
+         (now < std::min(end_time, next_read_time) || queue_.get_byte_count() > max_bytes_))
     serve_batch(queue_.take_oldest_batch());
   oldest_time_remaining_ = queue_.empty() ? Duration::zero() : end_time - std::min(end_time, now);
 }

@@ -54,7 +54,9 @@ class PostponedQueue {
   }
   bool has_priority_batch() const { return !priorities_.empty(); }
   /// Returns TimePoint::max() if no batch has priority.
-  TimePoint get_first_due_time() const { return priorities_.empty() ? TimePoint::max() : priorities_.top().first; }
+  TimePoint get_first_due_time() const {
+    return priorities_.empty() ? TimePoint::max() : priorities_.top().first;
+  }
 
   /// `due_time` orders the batches that have priority, and is TimePoint::max() for the others.
   /// `previous_serial` is the latest result for the connection, or any value if there was none.

@@ -125,7 +125,8 @@ void TrackedTransfer::update_priority(TimePoint now) {
   if (rate >= needed_rate || !check_infeasibility(now)) return;
   late_rate_ = rate;
   const double kept_rate = BacklogLimiter::compute_rate(kDatagramBytes, compute_yield_gap(get_timeout() / 4));
-  const bool is_prioritized = backlog_.add_late_response(std::max(0.0, rate - kept_rate), kRateMargin * needed_rate);
+  const bool is_prioritized =
+      backlog_.add_late_response(std::max(0.0, rate - kept_rate), kRateMargin * needed_rate);
   priority_ = is_prioritized ? Priority::kPrioritized : Priority::kYielding;
   if (is_prioritized) backlog_.extend_yield_time(now + get_timeout() / 4);
 }

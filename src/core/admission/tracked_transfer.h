@@ -112,7 +112,9 @@ class TrackedTransfer
   /// A response cannot be refused. If it will miss its deadline at its rate so far in an overload, it is
   /// either prioritized or yields the link to those that are. Call it after record_range.
   void update_priority(TimePoint now);
-  bool is_yielding(TimePoint now) const { return priority_ == Priority::kYielding && now < backlog_.get_yield_end_time(); }
+  bool is_yielding(TimePoint now) const {
+    return priority_ == Priority::kYielding && now < backlog_.get_yield_end_time();
+  }
   void leave_backlog();
 
  private:

@@ -174,7 +174,8 @@ Duration SendScheduler::get_bulk_interval(TimePoint now) const {
 
 TimePoint SendScheduler::get_bulk_time() const {
   if (!flows_.has_bulk_flow()) return TimePoint{};
-  const TimePoint time = std::max(flows_.get_pacer(TrafficClass::kBulk).get_departure_time(), next_bulk_time_);
+  const TimePoint time =
+      std::max(flows_.get_pacer(TrafficClass::kBulk).get_departure_time(), next_bulk_time_);
   const bool is_yielding =
       yielding_sequence_ && yielding_sequence_ == exchange_.get_transfers().find_first_long_pull();
   return is_yielding ? std::max(time, yield_end_time_) : time;

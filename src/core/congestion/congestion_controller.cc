@@ -40,7 +40,8 @@ constexpr double kLimitedRounds = 8;
 constexpr double kMaxSmoothingWeight = 0.5;
 constexpr double kSmoothingBytes = 11200;
 
-/// Most clients of a server may be no senders of the incast, so their count lowers a share by at most this factor.
+/// Most clients of a server may be no senders of the incast, so their count lowers a share by at most this
+/// factor.
 constexpr double kMaxStartShareDivisor = 3;
 
 constexpr double kInitialWindow = 11200;
@@ -207,7 +208,9 @@ double CongestionController::compute_max_start_share(const AckSample& sample) co
   const double share = 2.0 / sample.client_count;
   const double packet_interval = kDatagramBytes / (share * decode_rate(sample.load.total_rate));
   // If the timeout allows for many retransmissions, the higher rate ends a short burst sooner.
-  return packet_interval > to_microseconds(sample.max_wait / 4) ? std::max(share, share_.fraction / kMaxStartShareDivisor) : 1;
+  return packet_interval > to_microseconds(sample.max_wait / 4)
+             ? std::max(share, share_.fraction / kMaxStartShareDivisor)
+             : 1;
 }
 
 void CongestionController::update_share(const AckSample& sample) {

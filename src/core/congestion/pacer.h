@@ -46,15 +46,13 @@ class Pacer {
   /// The gap is random, so that the senders of an incast do not stay synchronized.
   void apply_ack_gap(std::size_t acked_bytes, TimePoint now) {
     if (limits.ack_gap_ns_per_byte == 0) return;
-    const Duration gap =
-        compute_ack_gap(std::min(acked_bytes, 2 * limits.window_bytes));
+    const Duration gap = compute_ack_gap(std::min(acked_bytes, 2 * limits.window_bytes));
     departure_time_ = std::max(departure_time_, now + gap / 2 + add_jitter(gap / 2));
   }
   /// After an idle period the flow waits for a random part of its ack gap, because the senders of an incast
   /// often resume together.
   void apply_restart_gap(TimePoint now) {
-    const Duration gap =
-        compute_ack_gap(static_cast<std::size_t>(kDatagramBytes));
+    const Duration gap = compute_ack_gap(static_cast<std::size_t>(kDatagramBytes));
     departure_time_ = std::max(departure_time_, now + add_jitter(gap) - gap / 2);
   }
   /// Returns the mean gap that follows the ack of `byte_count` bytes.
