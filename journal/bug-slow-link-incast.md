@@ -3,9 +3,31 @@
 **Found by** a model tester. 300 senders with 8 calls each and a timeout of 100 ms, behind a 64 KB queue at 250 Mbit/s and 1% loss, had 31 to 86
 timeouts in 3 s, although all outstanding calls need only 23 ms of the link.
 
-**Cause.** In virtual time, the first windows overflow the queue for about 0.3 s, and 40 to 140 calls time out. Later clusters of 100 to 300 drops fail no
-call there, but do on real sockets. With 1,000 senders, whose calls need 77 ms, 36% fail.
+## Causes and fixes
 
-**Status.** Open. The 53% goodput of `incast/64k-10g` does not show in virtual time, which reaches 98.6%.
+1. **The end of each RTT probe overflowed the queue.** The gaps of 21 ms that began in the probe were cut short, and overlapped the gaps of 14 ms that followed it: twice
+   the link's rate for 3 ms. The rest of such a gap now passes at the full rate, and the gap has jitter.
+2. **Probes multiplied that overflow.** The PTO had followed the empty queue down, so every sender sent a copy as the queue returned. The first probe now waits for a quarter of the
+   ack gap. Drops in 2 s of virtual time fell from about 400 to at most 3.
+3. **The start took 0.2 s to reach equal shares.** Senders follow their mean rate, which each smooths over eight datagrams, and 25% were dropped meanwhile. In its first nine lossy
+   rounds a sender now takes the share that the server's client count implies, down to a third of the mean. Timeouts in virtual time fell from 40 to 140 to 6 to 26.
 
-**Test.** `KnownIssue.IncastOnASlowLinkTimesNoCallOut`.
+@INCAST@
+
+**Cost.** A sender of an incast repairs a tail loss after a quarter of its gap instead of one PTO: about 3.5 ms instead of 1 ms here.
+
+## Failed attempts
+
+- The client count without the limit of a third left no timeout on 27 of 30 seeds. But 50 senders that started beside 1,000 light clients then failed over 1,000 calls, instead of at most 2.
+- The lower share at every timeout made the first wave of `RepeatedWavesDoNotSlowDown` late on most seeds. It now needs a gap of over a sixteenth of the timeout.
+- Ending the lower share at a flow's first idle moment had no effect on real sockets, where the load generator connects before it starts.
+- No copies at all in the probes of an incast ended the drops too, but multiplied the timeouts of the start by up to six.
+
+## Tests
+
+`IncastTransient.EndOfAnRttProbeDoesNotOverflowTheQueue`, `SimultaneousStartOnASlowLinkDropsLittle` and `LightClientsDoNotThrottleTheSendersThatStartBesideThem`.
+
+## Still open
+
+A few calls of the first 0.1 s time out: `KnownIssue.IncastOnASlowLinkTimesNoCallOut`. With 1,000 senders, whose calls need 77 ms of their 100, a large part still fails:
+a gap may be at most a quarter of the timeout, and equal shares need 47 ms. The 53% goodput of `incast/64k-10g` does not show in virtual time, which reaches 98.6%; it was not examined again.
