@@ -11,7 +11,7 @@ Such clients cannot share a datagram among calls, so the server's capacity is be
 
 **Fix.** The first probe leaves after at most a quarter of the timeout, or twice the latest round trip if that is longer.
 
-| Failed calls of 2,000 clients, two seeds, 1% loss, virtual time | Calls | Before | After |
+| Failed calls of 2,000 clients, two seeds, 1% loss, from 0.2 to 0.4 s of virtual time | Calls | Before | After |
 |---|---|---|---|
 | 20 ms, 90% load | 22,300 | 30 | 0 |
 | 3 ms, 80% load | 18,800 | 15 | 2 |
@@ -21,10 +21,13 @@ Such clients cannot share a datagram among calls, so the server's capacity is be
 
 **Test.** `OverloadScenario.QueueThatHasEndedDoesNotDelayProbesBeyondTheTimeout`.
 
-## Open: timeouts of 2 or 3 ms
+## Open: short overloads at 90% load
 
-A lost HELLO is repeated after 2 ms, which fails a connection's first call. Two losses of one call can take as long. At 90% load, one seed of five also had short overloads, which failed 1.5%.
-The test is `KnownIssue.TwoThousandClientsWithShortTimeoutsFailNoCallBelowCapacity`.
+After a warm-up of 1.5 s, a queue that arises by chance still becomes an overload of up to 75 ms. In 200 ms of three seeds, 0 to 3.7% of the calls failed with a timeout of 2 ms
+(0 to 4.1% before the fix), and 0 to 9.3% with 20 ms (0 to 7.2% before). None failed with 100 ms, or with 3 ms at 80% load. Probes probably lengthen that queue, as below; this was not isolated.
+A lost HELLO also fails a first call with such a timeout, because it is repeated only after 2 ms.
+
+**Test.** `KnownIssue.TwoThousandClientsWithShortTimeoutsFailNoCallBelowCapacity`.
 
 ## Open: 100,000 connections
 

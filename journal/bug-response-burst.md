@@ -24,7 +24,7 @@ A first version came from a model developer who was cut off. A second one kept i
 | 50 x 800 KB, 100 Mbit/s, virtual time | 14 | 0 | 8 |
 | The same, and 1 Gbit/s from 0.5 s on | 50 | 50 | 50 |
 
-**Cost.** One feature bit. A late response whose own link recovers can lose up to 5/16 of its timeout to yielding.
+**Cost.** One feature bit, so a burst still fails as a whole if either side has an earlier release. A late response whose own link recovers can lose up to 5/16 of its timeout to yielding.
 
 **Failed attempt.** Telling a yielding flow a sixteenth of the link's mean rate needed no change of the client. Its window then took too long to grow again: when
 the link got faster after 0.5 s, as few as 28 of 50 responses arrived, instead of all.

@@ -7,7 +7,8 @@ through 100 Mbit/s and a 64 KB queue. About 14% of the datagrams are then droppe
 loss for random. An RTT probe would correct the base, but the first comes only after about 4 s.
 
 **Fix.** Until it has joined an RTT probe, a sender of small calls in an incast, with under three datagrams in the network, counts its whole round trip as queue. Loss then slows
-it from 4% on. In virtual time the drops fell from 16% to 1.7% of the calls, and no call fails after the first 0.1 s. It was not measured on real sockets.
+it from 4% on. In virtual time the drops fell from 16% to 1.7% of the calls, and no call fails after the first 0.1 s. The bug did not show on real sockets,
+with 400 clients in one process: 1.1% were dropped before, and 0.75% after.
 
 **Cost.** None measured: at 6% random loss, 30 to 300 senders kept their rates on round trips of 20 us to 4 ms.
 

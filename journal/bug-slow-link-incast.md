@@ -12,7 +12,12 @@ timeouts in 3 s, although all outstanding calls need only 23 ms of the link.
 3. **The start took 0.2 s to reach equal shares.** Senders follow their mean rate, which each smooths over eight datagrams, and 25% were dropped meanwhile. In its first nine lossy
    rounds a sender now takes the share that the server's client count implies, down to a third of the mean. Timeouts in virtual time fell from 40 to 140 to 6 to 26.
 
-@INCAST@
+| Real sockets, three alternating runs of the tester's script | Timeouts | Queue drops | Goodput |
+|---|---|---|---|
+| Before | 34, 49 and 69 | 3.7 to 6.9% | 212 to 218 Mbit/s |
+| After | 0, 0 and 1 | 1.1 to 2.4% | 218 to 219 Mbit/s |
+
+With this and the other fixes of control, `crpc-simulate-control` met its targets in 230 of 240 scenarios on 30 new seeds, against 228 before.
 
 **Cost.** A sender of an incast repairs a tail loss after a quarter of its gap instead of one PTO: about 3.5 ms instead of 1 ms here.
 

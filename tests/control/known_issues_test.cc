@@ -10,21 +10,26 @@
 namespace crpc::testing {
 namespace {
 
-// The link carries 14 of the responses within the timeout.
-TEST(KnownIssue, OneBurstOfResponsesOnALongPathFinishesMostOfWhatFits) {
+/// Returns how many of `client_count` simultaneous responses finish. The link carries 14 within the timeout.
+double count_responses_on_long_path(std::size_t client_count) {
   Star star(true, 1);
   star.simulation.set_default_link({.latency = 10ms});
   star.start_inline_server(0s);
   Node& client = star.simulation.add_client(
-      {.thread_count = 50, .hardware = {.ingress_bits_per_second = 100e6, .ingress_queue_bytes = 250'000}});
-  for (std::size_t index = 0; index < 50; ++index) {
+      {.thread_count = client_count,
+       .hardware = {.ingress_bits_per_second = 100e6, .ingress_queue_bytes = 250'000}});
+  for (std::size_t index = 0; index < client_count; ++index) {
     star.workload
         .add_stream(client.get_endpoint(index).open_session(star.server->get_address()), {32, 800'000, {}})
         .issue_call();
   }
-  const double ok_count = star.measure_goodput(0s, 1s);
-  ASSERT_EQ(star.get_server_statistics().calls_refused, 0U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(ok_count, 8) << "windows adapt too slowly", "windows adapt too slowly");
+  return star.measure_goodput(0s, 1s);
+}
+
+TEST(KnownIssue, OneBurstOfResponsesOnALongPathFinishesMostOfWhatFits) {
+  ASSERT_EQ(count_responses_on_long_path(8), 8);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(count_responses_on_long_path(50), 8) << "windows adapt too slowly",
+                          "windows adapt too slowly");
 }
 
 // All outstanding calls together need 23 ms of the link.
@@ -36,12 +41,16 @@ TEST(KnownIssue, IncastOnASlowLinkTimesNoCallOut) {
                           "the senders overflow the queue");
 }
 
-// A lost HELLO is repeated after 2 ms, and two losses of one call take as long.
+// At 90% load, a queue that arises by chance becomes an overload.
 TEST(KnownIssue, TwoThousandClientsWithShortTimeoutsFailNoCallBelowCapacity) {
-  Scenario scenario = make_cpu_load_scenario({.peer_count = 2000, .timeout = 2ms, .load_factor = 0.9});
-  scenario.warmup = 200ms;
-  scenario.duration = 200ms;
-  const double failure_fraction = compute_mean_failure_fraction(scenario, 2);
+  const auto compute_failure_fraction = [](Duration timeout) {
+    Scenario scenario = make_cpu_load_scenario({.peer_count = 2000, .timeout = timeout, .load_factor = 0.9});
+    scenario.warmup = 1500ms;
+    scenario.duration = 200ms;
+    return compute_mean_failure_fraction(scenario, 1);
+  };
+  ASSERT_LE(compute_failure_fraction(100ms), kMaxFailureFraction);
+  const double failure_fraction = compute_failure_fraction(2ms);
   ASSERT_LT(failure_fraction, 0.5);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(failure_fraction, kMaxFailureFraction) << "calls fail below capacity",
                           "calls fail below capacity");
