@@ -24,6 +24,8 @@ A first version came from a model developer who was cut off. A second one kept i
 | 50 x 800 KB, 100 Mbit/s, virtual time | 14 | 0 | 8 |
 | The same, and 1 Gbit/s from 0.5 s on | 50 | 50 | 50 |
 
+On a saturated machine, three runs of the tester's script finished 1, 38 and 39 of 150. The first was not examined.
+
 **Cost.** One feature bit, so a burst still fails as a whole if either side has an earlier release. A late response whose own link recovers can lose up to 5/16 of its timeout to yielding.
 
 **Failed attempt.** Telling a yielding flow a sixteenth of the link's mean rate needed no change of the client. Its window then took too long to grow again: when

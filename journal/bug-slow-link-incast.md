@@ -17,6 +17,8 @@ timeouts in 3 s, although all outstanding calls need only 23 ms of the link.
 | Before | 34, 49 and 69 | 3.7 to 6.9% | 212 to 218 Mbit/s |
 | After | 0, 0 and 1 | 1.1 to 2.4% | 218 to 219 Mbit/s |
 
+On a saturated machine, three runs still had 8, 12 and 72 timeouts, some after the start; two runs without the fix had 38 and 46.
+
 With this and the other fixes of control, `crpc-simulate-control` met its targets in 230 of 240 scenarios on 30 new seeds, against 228 before.
 
 **Cost.** A sender of an incast repairs a tail loss after a quarter of its gap instead of one PTO: about 3.5 ms instead of 1 ms here.
