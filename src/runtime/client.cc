@@ -4,10 +4,10 @@
 
 #include <algorithm>
 #include <bit>
-#include <map>
 
 #include "runtime/host.h"
 #include "runtime/proxy_session.h"
+#include "runtime/server_numbering.h"
 #include "runtime/thread_group.h"
 
 namespace crpc {
@@ -20,11 +20,12 @@ struct Client::State {
   std::shared_ptr<detail::ClientThread> assign_thread(const ServerName& server,
                                                       std::uint32_t connection_index) {
     const std::lock_guard lock(mutex);
-    const std::size_t next_index = thread_indexes.size() % threads.get_threads().size();
-    const auto [entry, is_new] =
-        thread_indexes.try_emplace({server.to_string(), connection_index}, next_index);
-    auto thread = std::static_pointer_cast<detail::ClientThread>(threads.get_threads()[entry->second]);
-    if (is_new && thread_indexes.size() > threads.get_threads().size()) thread->expect_several_peers();
+    const std::size_t next_number = numbering.get_next_number();
+    const std::size_t number = numbering.assign_number(server, connection_index);
+    const std::size_t thread_count = threads.get_threads().size();
+    auto thread =
+        std::static_pointer_cast<detail::ClientThread>(threads.get_threads()[number % thread_count]);
+    if (number == next_number && number >= thread_count) thread->expect_several_peers();
     return thread;
   }
 
@@ -32,7 +33,7 @@ struct Client::State {
   detail::Host* host = nullptr;
   bool is_ipv4_only = false;
   std::mutex mutex;
-  std::map<std::pair<std::string, std::uint32_t>, std::size_t> thread_indexes;
+  detail::ServerNumbering numbering;
 };
 
 Client::Client(const ClientOptions& options) : state_(std::make_unique<State>(options)) {

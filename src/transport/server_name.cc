@@ -108,7 +108,7 @@ std::string ServerName::to_string() const { return state_ ? state_->get_text() :
 
 MutableServerName::MutableServerName(std::vector<Address> addresses)
     : ServerName(std::make_shared<detail::NameState>(
-          make_unique_text(), validate_mutable_addresses(std::move(addresses)), nullptr)) {}
+          make_unique_text(), validate_mutable_addresses(std::move(addresses)), nullptr, true)) {}
 
 void MutableServerName::set_addresses(std::vector<Address> addresses) const {
   detail::NameState* const state = detail::NameState::find_state(*this);

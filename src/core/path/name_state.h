@@ -49,9 +49,11 @@ class NameState : public std::enable_shared_from_this<NameState> {
   };
 
   /// `resolver` is null unless `text` has a host name, whose lookup has just returned `addresses`.
-  NameState(std::string text, std::vector<Address> addresses, std::shared_ptr<Resolver> resolver)
+  NameState(std::string text, std::vector<Address> addresses, std::shared_ptr<Resolver> resolver,
+            bool is_mutable = false)
       : text_(std::move(text)),
         resolver_(std::move(resolver)),
+        is_mutable_(is_mutable),
         addresses_(std::move(addresses)),
         lookup_time_(resolver_ ? resolver_->get_time() : TimePoint{}) {}
 
@@ -67,6 +69,8 @@ class NameState : public std::enable_shared_from_this<NameState> {
 
   const std::string& get_text() const { return text_; }
   bool has_resolver() const { return resolver_ != nullptr; }
+  /// True for the state of a MutableServerName, whose text is unique.
+  bool is_mutable() const { return is_mutable_; }
   std::vector<Address> get_addresses() const;
   void set_addresses(std::vector<Address> addresses);
   /// The subscription ends with the lifetime of `listener`.
@@ -94,6 +98,7 @@ class NameState : public std::enable_shared_from_this<NameState> {
 
   const std::string text_;
   const std::shared_ptr<Resolver> resolver_;
+  const bool is_mutable_;
 
   mutable std::mutex mutex_;
   std::vector<Address> addresses_;
