@@ -13,3 +13,5 @@ rejected: with several streams, each turn would lengthen the next.
 the pool's mutex for each call. Without streams, five alternating runs on a loaded machine showed no loss: a median of 1.8 million worker-pool calls per second against 1.6.
 
 **Test.** `StreamTest.StreamAndQueuedCallsShareTheTimeOfAWorker`.
+
+A [balance of run time](bug-slow-calls-time-out-streams.md) has replaced these turns.

@@ -18,8 +18,8 @@ namespace {
 constexpr Duration kIdleSpinDuration = std::chrono::microseconds(50);
 /// Lets workers start while the endpoint still decodes a long GSO batch.
 constexpr std::size_t kMaxBatchCalls = 64;
-/// Limits the time that calls and continuations grant each other.
-constexpr Duration kMaxTurnDuration = std::chrono::milliseconds(100);
+/// Limits the time for which continuations go first after a long call.
+constexpr Duration kMaxContinuationCredit = std::chrono::seconds(1);
 
 thread_local WorkerPool* current_pool = nullptr;
 thread_local std::size_t current_worker_index = 0;
@@ -113,7 +113,7 @@ void WorkerPool::stop() {
   condition_.notify_all();
   for (const std::shared_ptr<Batch>& batch : batches) {
     while (QueuedCall* queued = batch->claim_call())
-      batch->continuation ? batch->continuation(std::nullopt) : refuse_after_stop(queued->call);
+      batch->continuation ? batch->continuation(false) : refuse_after_stop(queued->call);
   }
   for (std::jthread& thread : threads_) {
     if (thread.get_id() == std::this_thread::get_id()) thread.detach();  // Its handler has called exit.
@@ -126,15 +126,13 @@ bool WorkerPool::is_current() const { return current_pool == this; }
 WorkerPool* WorkerPool::get_current() { return current_pool; }
 
 bool WorkerPool::yield_worker(const ServerCall& call, Continuation continuation) {
-  const TimePoint now = read_time(call);
   Worker& worker = workers_[current_worker_index];
-  worker.call_turn_end = now + std::min(now - worker.previous_start_time, kMaxTurnDuration);
+  worker.uncharged_work = WorkKind::kContinuation;  // Also if the yielding work began as a call.
   worker.previous_handler = nullptr;
   auto batch = std::make_shared<Batch>();
   batch->calls.emplace_back();
   batch->continuation = std::move(continuation);
   batch->clock_call = &call;
-  batch->enqueue_time = now;
   std::unique_lock lock(mutex_);
   if (is_stopped_) return false;
   continuations_.push_back(std::move(batch));
@@ -192,23 +190,36 @@ bool WorkerPool::trim_queue() {
   return has_work;
 }
 
-std::shared_ptr<WorkerPool::Batch> WorkerPool::select_batch(const Worker& worker) {
-  if (continuations_.empty() ||
-      (!queue_.empty() && read_time(*continuations_.front()->clock_call) < worker.call_turn_end))
+std::shared_ptr<WorkerPool::Batch> WorkerPool::select_batch(Worker& worker) {
+  const WorkKind work = std::exchange(worker.uncharged_work, WorkKind::kNone);
+  if (continuations_.empty()) {
+    worker.call_credit = Duration::zero();
     return queue_.front();
+  }
+  const TimePoint now = read_time(*continuations_.front()->clock_call);
+  const Duration run_time = now - worker.previous_start_time;
+  if (work == WorkKind::kCall) {
+    worker.call_credit = std::max(worker.call_credit - run_time, -kMaxContinuationCredit);
+  } else if (work == WorkKind::kContinuation) {
+    // Calls earn no credit for time in which none was queued.
+    const Duration call_wait = queue_.empty() ? Duration::zero() : now - queue_.front()->enqueue_time;
+    worker.call_credit = std::min(worker.call_credit + run_time, call_wait);
+  }
+  if (!queue_.empty() && worker.call_credit > Duration::zero()) return queue_.front();
   std::shared_ptr<Batch> batch = std::move(continuations_.front());
   continuations_.pop_front();
   has_continuations_.store(!continuations_.empty(), std::memory_order_relaxed);
   return batch;
 }
 
-WorkerPool::QueuedCall* WorkerPool::dequeue_call(const Worker& worker, std::shared_ptr<Batch>& batch) {
+WorkerPool::QueuedCall* WorkerPool::dequeue_call(Worker& worker, std::shared_ptr<Batch>& batch) {
   const bool continues_batch = batch && !has_continuations_.load(std::memory_order_relaxed);
   if (QueuedCall* queued = continues_batch ? batch->claim_call() : nullptr) return queued;
   batch.reset();
   std::unique_lock lock(mutex_);
   if (!trim_queue() && !is_wake_pending_) {
     thread_local AdaptiveSpinner spinner;
+    worker.uncharged_work = WorkKind::kNone;
     is_wake_pending_ = true;
     lock.unlock();
     spinner.spin_until(kIdleSpinDuration,
@@ -222,6 +233,7 @@ WorkerPool::QueuedCall* WorkerPool::dequeue_call(const Worker& worker, std::shar
       batch = select_batch(worker);
       queued = batch->claim_call();
     } else {
+      worker.uncharged_work = WorkKind::kNone;
       ++idle_worker_count_;
       condition_.wait(lock);
       --idle_worker_count_;
@@ -244,10 +256,9 @@ void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, con
   Worker& worker = workers_[worker_index];
   WorkerHandler* previous = std::exchange(worker.previous_handler, nullptr);
   if (batch.continuation) {
-    const TimePoint now = read_time(*batch.clock_call);
-    const TimePoint wait_start = std::max(std::exchange(worker.previous_start_time, now), batch.enqueue_time);
-    return batch.continuation(previous != nullptr ? std::min(now - wait_start, kMaxTurnDuration)
-                                                  : Duration::zero());
+    worker.previous_start_time = read_time(*batch.clock_call);
+    worker.uncharged_work = WorkKind::kContinuation;
+    return batch.continuation(true);
   }
   ServerCall call = std::move(queued.call);
   WorkerHandler& target = queued.handlers[worker_index];
@@ -270,6 +281,7 @@ void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, con
   } else {
     worker.previous_handler = &target;
     worker.previous_start_time = now;
+    worker.uncharged_work = WorkKind::kCall;
     run_handler(target.handler, std::move(call));
   }
 }
@@ -280,6 +292,7 @@ void WorkerPool::run_queued_call(std::size_t worker_index) {
   std::shared_ptr<Batch> batch;
   if (QueuedCall* queued = dequeue_call(workers_[worker_index], batch))
     dispatch_call(worker_index, *queued, *batch);
+  if (!has_queued_calls()) workers_[worker_index].uncharged_work = WorkKind::kNone;
 }
 
 void WorkerPool::run_worker(std::size_t worker_index) {

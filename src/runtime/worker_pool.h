@@ -6,7 +6,6 @@
 #include <deque>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <thread>
 #include <vector>
 
@@ -37,13 +36,11 @@ class WorkerPool {
   bool is_current() const;
   /// Returns the pool of the calling worker, or null on any other thread.
   static WorkerPool* get_current();
-  /// Continues the work of the calling worker. Its argument is the time for which it may keep its new worker
-  /// from other work, or nullopt in stop.
-  using Continuation = std::function<void(std::optional<Duration>)>;
-  /// For a worker of this pool. Queued calls get this worker for as long as it has run the yielding work.
-  /// Then continuations get it for as long as its last call took, so neither kind starves the other. They do
-  /// not count against the queue's limit. `call` serves as the clock until `continuation` runs. Returns
-  /// false, and discards `continuation`, after stop.
+  /// Continues the work of the calling worker. Its argument is false in stop.
+  using Continuation = std::function<void(bool)>;
+  /// For a worker of this pool. Continuations run in FIFO order, and share each worker's time equally with
+  /// queued calls. They do not count against the queue's limit. `call` serves as the clock until
+  /// `continuation` runs. Returns false, and discards `continuation`, after stop.
   bool yield_worker(const ServerCall& call, Continuation continuation);
   /// Continuations included.
   bool has_queued_calls() const { return has_queued_calls_.load(std::memory_order_relaxed); }
@@ -57,6 +54,8 @@ class WorkerPool {
     Duration handler_time{};
   };
 
+  enum class WorkKind { kNone, kCall, kContinuation };
+
   /// Each worker applies admission control by itself, so that no state is shared.
   struct alignas(64) Worker {
     QueueDelayLimiter limiter;
@@ -64,8 +63,10 @@ class WorkerPool {
     WorkerHandler* previous_handler = nullptr;
     /// Of the previous call or continuation.
     TimePoint previous_start_time;
-    /// Until this time, queued calls go before continuations.
-    TimePoint call_turn_end;
+    /// The work since `previous_start_time` that `call_credit` does not include yet.
+    WorkKind uncharged_work = WorkKind::kNone;
+    /// The run time of continuations minus that of calls. A call runs next if it is positive.
+    Duration call_credit{};
   };
 
   struct QueuedCall {
@@ -97,13 +98,13 @@ class WorkerPool {
   /// Empties `calls`. Refuses those that exceed the queue's limit, or all after stop.
   void enqueue_calls(std::vector<QueuedCall>& calls);
   /// Blocks until it can claim a call, and sets `batch` to the call's owner. Returns null after stop.
-  QueuedCall* dequeue_call(const Worker& worker, std::shared_ptr<Batch>& batch);
+  QueuedCall* dequeue_call(Worker& worker, std::shared_ptr<Batch>& batch);
   /// Removes the oldest batch if all its calls are claimed, and returns whether a call or continuation is
   /// queued. Requires the mutex.
   bool trim_queue();
-  /// Returns the oldest batch or continuation, whichever has its turn on `worker`. Requires the mutex and a
-  /// trim_queue that returned true.
-  std::shared_ptr<Batch> select_batch(const Worker& worker);
+  /// Returns the oldest batch or continuation, whichever kind had less time on `worker`. Requires the mutex
+  /// and a trim_queue that returned true.
+  std::shared_ptr<Batch> select_batch(Worker& worker);
   /// Releases `lock`, and wakes a worker if a call is queued and no other worker is about to wake.
   void unlock_and_wake(std::unique_lock<std::mutex>& lock);
   /// Runs or refuses a claimed call.

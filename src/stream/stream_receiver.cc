@@ -21,16 +21,16 @@ constexpr const char* kServerStoppedMessage = "the server has stopped";
 struct WorkerYield : std::suspend_always {
   // NOLINTBEGIN(readability-identifier-naming): the language prescribes these names.
   bool await_suspend(std::coroutine_handle<> handle) {
-    return WorkerPool::get_current()->yield_worker(*call, [this, handle](std::optional<Duration> duration) {
-      turn_duration = duration;
+    return WorkerPool::get_current()->yield_worker(*call, [this, handle](bool is_running) {
+      has_worker = is_running;
       handle.resume();
     });
   }
-  std::optional<Duration> await_resume() const { return turn_duration; }
+  bool await_resume() const { return has_worker; }
   // NOLINTEND(readability-identifier-naming)
 
   const ServerCall* call = nullptr;
-  std::optional<Duration> turn_duration{};
+  bool has_worker = false;
 };
 
 const StreamHeader* find_header(const ServerCall& call) {
@@ -263,10 +263,10 @@ Task<std::optional<StreamReceiver::Ending>> StreamReceiver::apply_chunk(Stream& 
       // Other streams, and the probes and the close of this one, need a worker too.
       if (is_worker_yield_due(oldest_call, slice_end)) {
         WorkerYield yield{.call = &oldest_call};
-        const std::optional<Duration> turn_duration = co_await yield;
-        if (!turn_duration)
+        const bool has_worker = co_await yield;
+        if (!has_worker)
           co_return Ending{.status = Status::kSessionReset, .error_message = kServerStoppedMessage};
-        slice_end = read_call_time(oldest_call) + std::max(*turn_duration, kTimeSlice);
+        slice_end = read_call_time(oldest_call) + kTimeSlice;
         if (stream.is_ending) co_return std::nullopt;
       }
       const ForkGuard fork_guard;
