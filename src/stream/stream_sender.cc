@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kMaxCloseTimeout = std::chrono::seconds(1);
 /// Lets a call report its timeout before it is cancelled.
 constexpr Duration kCancellationDelay = std::chrono::milliseconds(1);
+/// A server may refuse with Status::kQueueFull too, and the client's queue then has capacity at once.
+constexpr Duration kQueueFullBackoff = std::chrono::milliseconds(10);
 /// Probes per StreamOptions::timeout and per StreamLimits::idle_timeout.
 constexpr int kProbesPerTimeout = 4;
 
@@ -198,7 +200,10 @@ Task<> StreamSender::send_chunk(std::shared_ptr<StreamSender> self, StreamChunk 
     self->refused_chunks_.emplace(chunk.position, chunk);
     const bool needs_notification = is_queue_full && !std::exchange(self->is_awaiting_capacity_, true);
     lock.unlock();
-    if (needs_notification) self->resume_on_capacity(chunk.bytes.size());
+    if (needs_notification) {
+      co_await sleep_for(self->session_, kQueueFullBackoff, stop_token);
+      self->resume_on_capacity(chunk.bytes.size());
+    }
     co_return self->advance_stream();
   }
   const StreamReply* reply = self->parse_reply(result);

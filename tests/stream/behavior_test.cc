@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -474,6 +475,45 @@ TEST_F(StreamTest, StreamAndQueuedCallsShareTheTimeOfAWorker) {
   }
 }
 
+TEST_F(StreamTest, SlowCallsTimeOutNoLightlyLoadedStream) {
+  const testing::Node& server = simulation.add_service(
+      [](Server& started_server, Client& own_client) {
+        const auto block_worker =
+            [timer_session = own_client.open_session(started_server.get_local_address())](Duration duration) {
+              sync_wait([](Session session, Duration delay) -> Task<> { co_await sleep_for(session, delay); }(
+                                                                timer_session, duration));
+            };
+        const auto apply_message = [=](StreamMessage&) { block_worker(1ms); };
+        register_stream(started_server, kStream, [=](ServerCall&) { return StreamHandler(apply_message); },
+                        {.dispatch = Dispatch::kWorkerPool});
+        const auto answer_slowly = [=](ServerCall call) {
+          block_worker(200ms);
+          call.respond(ByteView{});
+        };
+        started_server.register_method(kStream + 1, answer_slowly, {.dispatch = Dispatch::kWorkerPool});
+        return nullptr;
+      },
+      {.worker_thread_count = 1});
+  std::vector<StreamWriter> writers;
+  while (writers.size() < 60) writers.push_back(open_writer(server));
+  const auto repeat_call = [](Session session) -> Task<> {
+    const CallOptions options{.timeout = 20s};
+    for (int count = 0; count < 25; ++count)
+      EXPECT_TRUE((co_await session.call(kStream + 1, ByteView{}, options)).is_ok());
+  };
+  for (int count = 0; count < 2; ++count) spawn_task(repeat_call(client.open_session(server)));
+  for (int second = 0; second < 8; ++second) {
+    for (const StreamWriter& writer : writers) write_texts(writer, {"a", "b", "c"});
+    simulation.run_for(1s);
+  }
+  simulation.run_for(1s);
+  for (const StreamWriter& writer : writers) {
+    const StreamProgress progress = writer.get_progress();
+    EXPECT_EQ(progress.confirmed_position, 24U) << progress.error_message;
+  }
+  simulation.run_for(10s);
+}
+
 TEST_F(StreamTest, FullClientQueueAppliesBackpressureInsteadOfBreakingTheStream) {
   constexpr std::size_t kMessageBytes = 100'000;
   const testing::Node& server = simulation.add_service([](Server& started_server, Client&) {
@@ -493,6 +533,56 @@ TEST_F(StreamTest, FullClientQueueAppliesBackpressureInsteadOfBreakingTheStream)
     EXPECT_TRUE(progress.is_ok()) << progress.error_message;
     EXPECT_EQ(progress.confirmed_position, 20U);
   }
+}
+
+TEST_F(StreamTest, WriterBacksOffIfTheServerRefusesWithQueueFull) {
+  bool is_refusing = false;
+  std::size_t refusal_count = 0;
+  ServerOptions options;
+  options.interceptor = [&](ServerCall& call) {
+    if (!is_refusing) return;
+    ++refusal_count;
+    call.refuse("a nested call was refused", Status::kQueueFull);
+  };
+  const testing::Node& server = add_server({}, options);
+  const StreamWriter writer = open_writer(server);
+  is_refusing = true;
+  write_texts(writer, {"a"});
+  // An exhausted retry budget leaves each call one attempt.
+  const Session session = make_retrying_session(client.open_session(server));
+  for (int count = 0; count < 200; ++count) session.call(kStream, ByteView{}, {}, [](const CallResult&) {});
+  simulation.run_for(3s);
+  EXPECT_LT(refusal_count, 2000U);
+  is_refusing = false;
+  EXPECT_TRUE(sync_wait(writer.close()).is_ok());
+  EXPECT_THAT(log, ElementsAre("a"));
+}
+
+using KnownIssueOfStreams = StreamTest;
+
+TEST_F(KnownIssueOfStreams, SmallCallsLeaveQueueSpaceForAStream) {
+  constexpr std::size_t kMessageBytes = 100'000;
+  const testing::Node& server = simulation.add_service([](Server& started_server, Client&) {
+    register_stream(started_server, kStream,
+                    [](ServerCall&) { return StreamHandler([](StreamMessage&) {}); });
+    started_server.register_method(kStream + 1, [](ServerCall call) -> Task<> {
+      co_await sleep_for(10ms);
+      call.respond(ByteView{});
+    });
+    return nullptr;
+  });
+  testing::Node& caller = simulation.add_client({.limits = {.max_queued_bytes = 2 * kMessageBytes}});
+  const StreamWriter writer = sync_wait(open_stream(caller.open_session(server), kStream, {.timeout = 1s}));
+  const Session session = caller.open_session(server, {.slot_count = 8});
+  const Buffer request = Buffer::copy_from(as_bytes(std::string(5000, 'a')));
+  for (int step = 0; step < 2000; ++step) {
+    for (int count = 0; count < (step == 0 ? 100 : 8); ++count)
+      session.call(kStream + 1, request, {.timeout = 10s}, [](const CallResult&) {});
+    if (step == 1) write_texts(writer, {std::string(kMessageBytes, 'a')});
+    simulation.run_for(1ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(writer.get_progress().status, Status::kTimeout) << "the stream starves",
+                          "the stream starves");
 }
 
 TEST_F(StreamTest, RefusalsAtTheReorderLimitDoNotBreakTheStream) {
