@@ -107,8 +107,11 @@ class Shard {
   bool is_standby_ = false;
   /// Whether this standby has held its primary's whole journal since it started. Its disk may be old.
   bool has_caught_up_ = false;
-  /// The `process_id_` of the primary whose stream this standby accepted last.
+  /// The `process_id_` of the primary whose stream this standby accepted last. Empty once a caller has
+  /// shown a higher epoch than that primary's.
   std::string writer_id_;
+  /// The highest epoch that a caller or a writer has shown this standby. A lower one is not current.
+  std::uint64_t min_epoch_ = 0;
   /// A gateway's or a peer's receipt that the journal lacks. The shard refuses calls while that is so.
   Receipt missing_receipt_;
   /// What a primary has said of the journal's length. A shorter journal is not current.

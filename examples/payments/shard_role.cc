@@ -12,11 +12,10 @@ void Shard::assume_role() {
   const bool is_own_role = role_entry_.address().empty() || role_entry_.address() == address_;
   if (options_.primary) {
     // A promoted standby stays the primary when it restarts with the same flags. A copy of its journal does
-    // not, and a forced promotion, which names no peer, had other flags.
-    const bool is_same_primary =
-        role_entry_.address().empty() || role_entry_.peer_address() == options_.primary->to_string();
-    is_standby_ =
-        is_replica || role_entry_.step() != JournalEntry::PROMOTION || !is_own_role || !is_same_primary;
+    // not, and a forced promotion, which names no peer, had other flags. The peer's address is not
+    // compared, because the host name in --standby-of may resolve to another one by now.
+    const bool is_forced = !role_entry_.address().empty() && role_entry_.peer_address().empty();
+    is_standby_ = is_replica || role_entry_.step() != JournalEntry::PROMOTION || !is_own_role || is_forced;
     peers_.insert(*options_.primary);
   } else {
     if (options_.force_primary) {
@@ -136,6 +135,10 @@ void Shard::exchange_state(const ReplicaState& caller, crpc::TypedCall<ReplicaSt
   if (is_standby_) {
     // A standby that lacks its primary's last STANDBY_CHANGE may lack confirmed entries after it.
     if (caller.epoch() >= epoch_) min_entry_count_ = std::max(min_entry_count_, caller.role_entry_count());
+    if (caller.epoch() > min_epoch_) {
+      min_epoch_ = caller.epoch();
+      writer_id_.clear();  // Its epoch is lower, so its entries and its reads are no longer confirmed.
+    }
   } else if (comparison == JournalComparison::kSuperseded) {
     yield_to_peer(std::nullopt);  // An old journal may not name the caller, so watch_peer may never ask it.
   } else if (comparison == JournalComparison::kLacksEntries && caller.receipt().entry_count() > entry_count) {
@@ -154,7 +157,8 @@ void Shard::promote_standby(const Receipt& latest_receipt, crpc::TypedCall<Recei
   if (is_standby_ && !has_caught_up_) return call.fail("the standby has not caught up since it started");
   if (role_entry_.step() == JournalEntry::DEPOSITION) return call.fail("the standby's primary was deposed");
   if (!journal_.contains_receipt(latest_receipt)) missing_receipt_ = latest_receipt;
-  if (journal_.get_entries().size() < min_entry_count_ || !journal_.contains_receipt(missing_receipt_))
+  if (epoch_ < min_epoch_ || journal_.get_entries().size() < min_entry_count_ ||
+      !journal_.contains_receipt(missing_receipt_))
     return call.fail("the standby has not caught up: its primary has continued without it");
   try {
     if (is_standby_) commit_role(JournalEntry::PROMOTION, options_.primary);

@@ -9,19 +9,23 @@ crpc::StreamHandler Shard::accept_journal(crpc::ServerCall& call) {
   const std::size_t primary_entry_count =
       std::stoull(std::string(call.get_metadata().find(kEntryCountKey).value()));
   const std::string writer_id(call.get_metadata().find(kProcessIdKey).value());
-  // A former primary may still have this address in --replicate-to.
-  const bool is_from_primary = options_.primary && fetch_peer_state().process_id() == writer_id;
+  const ReplicaState primary = options_.primary ? fetch_peer_state() : ReplicaState();
   const std::lock_guard lock(mutex_);
   const std::size_t entry_count = journal_.get_entries().size();
   if (!is_standby_) {
     call.fail("the standby was promoted, or started without --standby-of");
-  } else if (!is_from_primary) {
+  } else if (primary.process_id() != writer_id) {
+    // A former primary may still have this address in --replicate-to.
     call.fail("this process does not answer at the standby's --standby-of, " + options_.primary->to_string());
+  } else if (primary.epoch() < min_epoch_) {
+    call.fail("this process has epoch " + std::to_string(primary.epoch()) +
+              ", but the standby knows of a promotion to epoch " + std::to_string(min_epoch_));
   } else if (entry_count > primary_entry_count) {
     call.fail("the standby's journal is longer than the primary's");
   }
   if (!call) return {};
   writer_id_ = writer_id;
+  min_epoch_ = primary.epoch();
   // The stream starts with the last entry that is already here, to compare it.
   return {[=, this](crpc::StreamMessage& message) { receive_entry(message, writer_id, primary_entry_count); },
           std::max<std::size_t>(entry_count, 1) - 1};
@@ -35,7 +39,7 @@ void Shard::receive_entry(crpc::StreamMessage& message, const std::string& write
   const std::lock_guard lock(mutex_);
   // This keeps the old primary from confirming anything more.
   if (!is_standby_) return message.reject("the standby is a primary now");
-  if (writer_id != writer_id_) return message.reject("the primary has restarted");
+  if (writer_id != writer_id_) return message.reject("the primary has restarted or was deposed");
   if (message.get_position() == journal_.get_entries().size()) {
     entry.set_is_replica(true);
     journal_.append_entry(entry);

@@ -47,6 +47,29 @@ class PaymentsRoleTest : public ::testing::Test, public Deployment {
     simulation.run_for(3s);
   }
 
+  /// The primary stays paused during two promotions. Its standby ends up crashed, with its original flags and
+  /// an empty journal. Returns the new primary.
+  crpc::testing::Node& fail_over_twice() {
+    primary.pause();
+    fail_over();
+    crpc::testing::Node& third = add_shard(0);
+    pair_shards(standby, third);
+    EXPECT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+    lose_disk(standby);
+    EXPECT_TRUE(promote_standby(third, get_latest_receipt(0)).is_ok());
+    EXPECT_TRUE(move_shard(0, third).is_ok());
+    get_options(standby).standby.reset();
+    get_options(standby).primary = primary.get_address();
+    return third;
+  }
+
+  /// Returns whether the first primary confirms an overdraft for a gateway that restarts with its address.
+  bool try_overdraft_on_old_primary() {
+    shard_addresses[0] = primary.get_address();
+    gateway->restart();
+    return try_transfer(make_transfer(3, 0, 1, 700));
+  }
+
   crpc::testing::Node& primary = *shards[0];
   crpc::testing::Node& standby = *standbys[0];
 };
@@ -134,6 +157,36 @@ TEST_F(PaymentsRoleTest, PromotedStandbyThatRestartsAnswersReadsOnceTheGatewayHa
   standby.restart();
   simulation.run_for(5s);
   EXPECT_EQ(read_own_total(standby).get_response().amount(), -100);
+}
+
+TEST_F(PaymentsRoleTest, PromotedStandbyStaysThePrimaryWhenStandbyOfResolvesToAnotherAddress) {
+  primary.crash();
+  fail_over();
+  crpc::testing::Node& replacement = add_shard(0);
+  replacement.crash();
+  get_options(standby).primary = replacement.get_address();
+  standby.restart();
+  simulation.run_for(3s);
+  EXPECT_TRUE(try_transfer(make_transfer(2, 0, 1, 5)));
+  EXPECT_EQ(read_own_total(standby).get_response().amount(), -105);
+}
+
+TEST_F(PaymentsRoleTest, BackupWithItsOwnOlderPromotionBecomesTheStandbyOfAThirdProcess) {
+  primary.crash();
+  fail_over();
+  const std::string backup_path = back_up_journal(standby);
+  crpc::testing::Node& third = add_shard(0);
+  pair_shards(standby, third);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+  ASSERT_TRUE(promote_standby(third, get_latest_receipt(0)).is_ok());
+  ASSERT_TRUE(move_shard(0, third).is_ok());
+
+  restore_journal(standby, backup_path);
+  pair_shards(third, standby);
+  std::ignore = read_own_total(third);  // Finds the connection reset.
+  EXPECT_FALSE(read_own_total(standby).is_ok());
+  EXPECT_TRUE(run_transfer(make_transfer(3, 0, 1, 5)).is_ok());
+  EXPECT_EQ(read_balances(), (Balances{-805, 805, 0}));
 }
 
 TEST_F(PaymentsRoleTest, EmptyProcessThatWasNeverPromotedDeposesNoPrimary) {
@@ -376,7 +429,40 @@ TEST_F(PaymentsRoleTest, PrimaryThatNamesNoPeerIsStoppedByItsLongerStandby) {
   EXPECT_THAT(read_own_total(primary).error_message, HasSubstr("lacks confirmed entries"));
 }
 
+TEST_F(PaymentsRoleTest, StandbyRejectsAPrimaryWithALowerEpochThanACaller) {
+  fail_over_twice();
+  standby.start();
+  simulation.run_for(3s);
+  primary.resume();
+  simulation.run_for(3s);
+  EXPECT_EQ(std::filesystem::file_size(get_options(standby).journal_path), 0);
+  EXPECT_FALSE(read_own_total(primary).is_ok());
+  EXPECT_FALSE(try_overdraft_on_old_primary());
+}
+
+TEST_F(PaymentsRoleTest, CallerWithAHigherEpochEndsAnOpenJournalStream) {
+  simulation.partition_nodes(fail_over_twice(), standby);
+  standby.start();
+  primary.resume();
+  simulation.run_for(3s);
+  ASSERT_GT(std::filesystem::file_size(get_options(standby).journal_path), 0);
+  simulation.heal_partitions();
+  simulation.run_for(3s);
+  EXPECT_FALSE(read_own_total(primary).is_ok());
+  EXPECT_FALSE(try_overdraft_on_old_primary());
+  EXPECT_FALSE(promote_standby(standby).is_ok());
+}
+
 using KnownIssuePaymentsRoleTest = PaymentsRoleTest;
+
+TEST_F(KnownIssuePaymentsRoleTest, EmptyStandbyThatIsCutOffFromTheNewPrimaryRejectsTheOldOne) {
+  simulation.partition_nodes(fail_over_twice(), standby);
+  standby.start();
+  primary.resume();
+  simulation.run_for(3s);
+  const bool is_confirmed = try_overdraft_on_old_primary();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
+}
 
 TEST_F(KnownIssuePaymentsRoleTest, SecondGatewayKeepsAFormerStandbyFromBeingPromoted) {
   // What a second gateway still holds if it is cut off from the primary from now on.
