@@ -36,5 +36,34 @@ TEST_P(SmallCallPriority, DoesNotAwaitATransferAfterALargeResponseOfItsMethod) {
 
 INSTANTIATE_TEST_SUITE_P(, SmallCallPriority, ::testing::Bool());
 
+using FastRequests = ControlTest;
+
+// The link carries about 27 of the 75 responses per second, and all of the requests.
+TEST_F(FastRequests, AreIndependentOfAnOverloadOfResponses) {
+  constexpr std::size_t kClientCount = 8;
+  constexpr HardwareOptions kLink{.ingress_bits_per_second = 250e6, .ingress_queue_bytes = 250'000};
+  constexpr Duration kInterval = 3s;
+  server = &simulation.add_server(register_both_methods, {.hardware = kLink});
+  Node& client = simulation.add_client({.thread_count = kClientCount, .hardware = kLink});
+  for (std::size_t index = 0; index < kClientCount; ++index) {
+    Endpoint& endpoint = client.get_endpoint(index);
+    workload.add_stream(endpoint.open_session(server->get_address()), {32, 1'000'000, {.timeout = 500ms}})
+        .start_open_loop(endpoint, 75.0 / kClientCount, workload.random);
+    workload
+        .add_stream(endpoint.open_session(server->get_address()),
+                    {80'000, 32, {.timeout = 2s, .priority = Priority::kHigh}, kOtherMethod})
+        .start_bursts(endpoint, 1, 160ms);
+  }
+  workload.measure_interval(2s, kInterval);
+  std::uint64_t response_count = 0;
+  std::uint64_t failed_request_count = 0;
+  for (std::size_t index = 0; index < workload.streams.size(); index += 2) {
+    response_count += workload.streams[index].ok_count;
+    failed_request_count += workload.streams[index + 1].failure_count;
+  }
+  EXPECT_GT(record_value("response_goodput", static_cast<double>(response_count) / (kInterval / 1.0s)), 22);
+  EXPECT_EQ(failed_request_count, 0U);
+}
+
 }  // namespace
 }  // namespace crpc::testing

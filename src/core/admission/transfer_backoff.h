@@ -1,42 +1,58 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "crpc/types.h"
+#include "wire/entries.h"
 
 namespace crpc::detail {
 
 /// Spaces the new transfers of a connection from a refusal until the server admits one. Small calls are not
 /// delayed.
+///
+/// The server limits each direction separately, so calls with a large request have one state, and calls with
+/// only a large response another. Each `request_bytes` selects the state.
 class TransferBackoff {
  public:
-  bool is_active() const { return refusal_count_ > 0; }
-  bool is_blocking() const { return end_time_ != TimePoint::max(); }
-  /// Returns when expire_backoff lets the next transfer start, or TimePoint::max() if one may now.
-  TimePoint get_end_time() const { return end_time_; }
+  bool is_active(std::size_t request_bytes) const {
+    return states_[get_index(request_bytes)].refusal_count > 0;
+  }
+  bool is_blocking(std::size_t request_bytes) const {
+    return states_[get_index(request_bytes)].end_time != TimePoint::max();
+  }
+  /// Returns when expire_backoff next lets a transfer start, or TimePoint::max() if all may now.
+  TimePoint get_end_time() const { return std::min(states_[0].end_time, states_[1].end_time); }
   /// The transfers that were submitted before this time are not to be sent. Otherwise a queue of them with
   /// long timeouts would block its session for minutes.
-  TimePoint get_cutoff_time() const { return cutoff_time_; }
+  TimePoint get_cutoff_time(std::size_t request_bytes) const {
+    return states_[get_index(request_bytes)].cutoff_time;
+  }
 
-  void record_refusal(Duration timeout, TimePoint now) {
+  void record_refusal(std::size_t request_bytes, Duration timeout, TimePoint now) {
+    State& state = states_[get_index(request_bytes)];
     // The transfers that left together count once.
-    if (std::exchange(has_new_transfer_, false) || !is_active())
-      refusal_count_ = std::min(refusal_count_ + 1, kAttemptCount);
-    interval_ = std::min(timeout / kAttemptCount, kMaxInterval);
-    end_time_ = now + interval_;
-    if (refusal_count_ == kAttemptCount) cutoff_time_ = now - interval_;
+    if (std::exchange(state.has_new_transfer, false) || !is_active(request_bytes))
+      state.refusal_count = std::min(state.refusal_count + 1, kAttemptCount);
+    state.interval = std::min(timeout / kAttemptCount, kMaxInterval);
+    state.end_time = now + state.interval;
+    if (state.refusal_count == kAttemptCount) state.cutoff_time = now - state.interval;
   }
-  void record_admission() {
-    refusal_count_ = 0;
-    end_time_ = TimePoint::max();
+  void record_admission(std::size_t request_bytes) {
+    State& state = states_[get_index(request_bytes)];
+    state.refusal_count = 0;
+    state.end_time = TimePoint::max();
   }
-  void record_new_transfer(TimePoint now) {
-    has_new_transfer_ = is_active();
-    if (is_active()) end_time_ = now + interval_;
+  void record_new_transfer(std::size_t request_bytes, TimePoint now) {
+    State& state = states_[get_index(request_bytes)];
+    state.has_new_transfer = is_active(request_bytes);
+    if (state.has_new_transfer) state.end_time = now + state.interval;
   }
   void expire_backoff(TimePoint now) {
-    if (now >= end_time_) end_time_ = TimePoint::max();
+    for (State& state : states_) {
+      if (now >= state.end_time) state.end_time = TimePoint::max();
+    }
   }
 
  private:
@@ -44,11 +60,19 @@ class TransferBackoff {
   static constexpr int kAttemptCount = 8;
   static constexpr Duration kMaxInterval = std::chrono::milliseconds(100);
 
-  TimePoint end_time_ = TimePoint::max();
-  TimePoint cutoff_time_;
-  Duration interval_{};
-  int refusal_count_ = 0;
-  bool has_new_transfer_ = false;
+  struct State {
+    TimePoint end_time = TimePoint::max();
+    TimePoint cutoff_time;
+    Duration interval{};
+    int refusal_count = 0;
+    bool has_new_transfer = false;
+  };
+
+  static std::size_t get_index(std::size_t request_bytes) {
+    return request_bytes > kMaxSmallMessageBytes ? 1 : 0;
+  }
+
+  std::array<State, 2> states_;
 };
 
 }  // namespace crpc::detail

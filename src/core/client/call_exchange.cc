@@ -298,7 +298,7 @@ bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answ
   if (kind == AnswerKind::kReceiving || kind == AnswerKind::kWaiting) {
     if (DetachedCall* call = calls_.find_detached_call(sequence)) {
       calls_.release_sequence(*call);
-      transfers_.get_backoff().record_admission();
+      transfers_.get_backoff().record_admission(call->request_bytes);
     }
     return false;
   }
@@ -317,7 +317,8 @@ bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answ
     return false;
   }
   has_small_call_ |= !call->transfer;
-  if (call->transfer && kind != AnswerKind::kRefusal) transfers_.get_backoff().record_admission();
+  if (call->transfer && kind != AnswerKind::kRefusal)
+    transfers_.get_backoff().record_admission(call->request_bytes);
   record_outcome(*call, 0, now);
   record_refusal(*call, answer, now);
   finish_call(*call, describe_answer(*call, answer), now);
@@ -340,9 +341,9 @@ void CallExchange::record_refusal(const Call& call, const AnswerEntry& answer, T
                             now);
   }
   if ((reason == RefusalReason::kTransferBacklog || is_large_request)) {
-    transfers_.get_backoff().record_refusal(call.deadline - call.submit_time, now);
+    transfers_.get_backoff().record_refusal(call.request_bytes, call.deadline - call.submit_time, now);
     transfers_.visit_unsent_calls([this](DetachedCall& unsent_call) {
-      if (unsent_call.submit_time < transfers_.get_backoff().get_cutoff_time())
+      if (unsent_call.submit_time < transfers_.get_backoff().get_cutoff_time(unsent_call.request_bytes))
         queues_.fail_call(remove_unsent_transfer(unsent_call), kTransfersRefused);
     });
   }

@@ -75,7 +75,7 @@ class CallExchange {
   void shed_oldest_calls(Duration smoothed_rtt, TimePoint now);
   /// Returns an error if the untransmitted `call` is a transfer that has waited through lasting refusals.
   std::optional<CallError> check_transfer_backlog(const Call& call) const {
-    if (call.submit_time >= transfers_.get_backoff().get_cutoff_time() ||
+    if (call.submit_time >= transfers_.get_backoff().get_cutoff_time(call.request_bytes) ||
         is_small_call(call.method, call.request_bytes, call.metadata_bytes)) [[likely]]
       return std::nullopt;
     return kTransfersRefused;

@@ -33,7 +33,7 @@ void TransferSet::start_push(DetachedCall& call) {
 }
 
 void TransferSet::start_pull(DetachedCall& call, const DataFrame& frame, TimePoint now) {
-  backoff_.record_admission();
+  backoff_.record_admission(call.request_bytes);
   const std::size_t size = frame.response_bytes;
   start_transfer(call, {{0, size}, 0});
   Transfer& transfer = *call.transfer;
@@ -224,7 +224,9 @@ bool TransferSet::settle_range(DetachedCall& call, const SentItem& item, std::si
 std::size_t TransferSet::count_sendable_bytes(const DetachedCall& call) const {
   const Transfer& transfer = *call.transfer;
   const bool is_pull = call.state == CallState::kPulling;
-  if (!call.has_sequence() && (calls_.count_free_sequences() == 0 || backoff_.is_blocking())) return 0;
+  if (!call.has_sequence() &&
+      (calls_.count_free_sequences() == 0 || backoff_.is_blocking(call.request_bytes)))
+    return 0;
   const RangeScheduler& scheduler = transfer.scheduler;
   if (scheduler.get_lost_bytes() > 0 || scheduler.get_unsent_bytes() == 0 || transfer.awaits_admission)
     return scheduler.get_lost_bytes();
@@ -346,10 +348,10 @@ void TransferSet::write_push(PacketBuilder& builder, DetachedCall& call, std::si
     call.is_transmitted = true;
     ++context_.statistics.calls_transmitted;
     add_duration(call.session->peer->statistics->queue_nanoseconds, builder.get_time() - call.submit_time);
-    backoff_.record_new_transfer(builder.get_time());
+    backoff_.record_new_transfer(call.request_bytes, builder.get_time());
     // A refusal is likely, so only a few bytes leave until the server has answered them.
-    call.transfer->awaits_admission = backoff_.is_active();
-    if (backoff_.is_active()) max_bytes = std::min(max_bytes, kMinFragmentBytes);
+    call.transfer->awaits_admission = backoff_.is_active(call.request_bytes);
+    if (call.transfer->awaits_admission) max_bytes = std::min(max_bytes, kMinFragmentBytes);
   }
   BatchWriter& writer = builder.get_writer();
   Transfer& transfer = *call.transfer;

@@ -1,0 +1,18 @@
+# Fast requests lifted the limit of large responses, and failed with them
+
+**Found by** a model tester, on a 1 Gbit/s link without faults. Eight clients asked for 2.7 times the capacity in responses of 1 MB, and sent requests of 80 KB with
+`Priority::kHigh` on the same connections. The responses' goodput fell from 105/s to about 5/s. With normal priority, 40% of the requests failed instead.
+
+**Cause.** The server limits each direction separately, but two states covered both. Each fast request cleared the flag that marks its connection as slow, so the
+server admitted more responses, and it ended the client's `TransferBackoff`, which released the waiting calls at that very moment. Conversely, refusals of
+responses made the client fail its waiting requests.
+
+**Fix.** Both states are kept per direction. The shedding of calls whose responses time out, which was added just before, had ended the collapse in the tester's script,
+but 42% of the requests then failed. Now none does, and about 830 responses arrive in 8 s, as with the requests on another connection.
+
+**Attempts.** The server's half alone left 39% of the requests failing. The client's half alone kept little over half of the goodput in simulation. Fast responses of another
+method do not lift the limit in simulation, at either priority, so the states are not kept per priority.
+
+**Test.** `FastRequests.AreIndependentOfAnOverloadOfResponses`.
+
+**Cost.** One more flag per server connection, and 32 bytes per client connection. The requests that now succeed take their share of the connection: the responses' goodput is 2 to 5% lower in that script.
