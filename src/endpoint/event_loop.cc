@@ -210,10 +210,12 @@ bool EventLoop::poll_once() {
   }
   if (server_) has_work |= server_->run_pending_work(receiver_.get_horizon());
   if (has_work) {
+    run_urgent_tasks(now);  // So may a task or a handler.
     context_.writer.flush_batches();
     now = context_.clock->get_time();
   }
-  has_work |= client_.run_pending_work(receiver_.get_horizon(), now);
+  has_work |=
+      client_.run_pending_work(receiver_.get_horizon(), now, [this] { run_urgent_tasks(TimePoint{}); });
   context_.writer.flush_batches();
 
   waker_->watch_source_ports(transport_->get_source_port_descriptor());

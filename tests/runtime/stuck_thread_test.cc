@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "crpc/sleep.h"
 #include "runtime/loopback_fixture.h"
 
 namespace crpc::test {
@@ -54,6 +55,10 @@ class ClientKeyChangeTest : public LoopbackTest {
     create_server();
     server->set_credentials(Credentials({{key.bytes, "old"}, {new_key.bytes, "new"}}));
     server->register_method(kCustom, [](ServerCall call) { call.respond(as_bytes(call.get_identity())); });
+    server->register_method(kCustom + 1, [](ServerCall call) -> Task<> {
+      co_await sleep_for(300ms);
+      call.respond(ByteView{});
+    });
     start_and_connect();
     ASSERT_THAT(call_text(kCustom, ""), HasResponse("old"));
   }
@@ -75,6 +80,43 @@ TEST_F(ClientKeyChangeTest, BlockedClientThreadAppliesTheKeysBeforeLaterCalls) {
   blocker.wait_until_blocked();
   client->set_credentials(Credentials({new_key, key}));
   submit_text(kCustom, "");
+  blocker.release_thread();
+  EXPECT_THAT(results.take_value(), HasResponse("new"));
+}
+
+TEST_F(ClientKeyChangeTest, CallOfABlockedTaskUsesTheNewKey) {
+  client->run_on_endpoints([this](Endpoint& endpoint, std::size_t) {
+    endpoint.schedule_task(1ms, [this] {
+      blocker.block_thread();
+      submit_text(kCustom, "");
+    });
+  });
+  blocker.wait_until_blocked();
+  client->set_credentials(new_key);
+  blocker.release_thread();
+  EXPECT_THAT(results.take_value(), HasResponse("new"));
+}
+
+TEST_F(ClientKeyChangeTest, CallOfABlockedTimeoutCallbackUsesTheNewKey) {
+  const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = key});
+  const Session silent_session = client->open_session(silent_server.get_local_address());
+  silent_session.call(kEcho, ByteView{}, {.timeout = 50ms}, [this](const CallResult&) {
+    blocker.block_thread();
+    submit_text(kCustom, "");
+  });
+  blocker.wait_until_blocked();
+  client->set_credentials(new_key);
+  blocker.release_thread();
+  EXPECT_THAT(results.take_value(), HasResponse("new"));
+}
+
+TEST_F(ClientKeyChangeTest, CallAfterTheTimeoutOfATransmittedCallUsesTheNewKey) {
+  session.call(kCustom + 1, ByteView{}, {.timeout = 100ms}, [this](const CallResult&) {
+    blocker.block_thread();
+    submit_text(kCustom, "");
+  });
+  blocker.wait_until_blocked();
+  client->set_credentials(new_key);
   blocker.release_thread();
   EXPECT_THAT(results.take_value(), HasResponse("new"));
 }

@@ -245,12 +245,14 @@ bool ClientEngine::has_commands() const {
          (!capacity_waiters_.empty() && checked_dequeue_count_ != queues_.get_dequeue_count());
 }
 
+void ClientEngine::run_key_commands(TimePoint now) {
+  if (!has_key_change_ && !ends_key_overlap_) return;
+  if (std::exchange(has_key_change_, false)) connections_.handle_key_change(now);
+  if (std::exchange(ends_key_overlap_, false)) connections_.cancel_successions(now);
+  expire_calls(now);  // The retiring connections may have returned overdue calls to the queues.
+}
+
 void ClientEngine::run_commands(TimePoint now) {
-  if (has_key_change_ || ends_key_overlap_) {
-    if (std::exchange(has_key_change_, false)) connections_.handle_key_change(now);
-    if (std::exchange(ends_key_overlap_, false)) connections_.cancel_successions(now);
-    expire_calls(now);  // The retiring connections may have returned overdue calls to the queues.
-  }
   if (!abandonments_.empty()) abandon_calls(now);
   queues_.deliver_failures(now);
   for (RefusedCall& refused_call : std::exchange(refused_calls_, {})) deliver_refusal(refused_call);
@@ -259,18 +261,25 @@ void ClientEngine::run_commands(TimePoint now) {
     connections_.destroy_session(*session, now);
 }
 
-bool ClientEngine::run_pending_work(TimePoint receive_horizon, TimePoint now) {
+bool ClientEngine::run_pending_work(TimePoint receive_horizon, TimePoint now,
+                                    const std::function<void()>& apply_key_changes) {
   if (now >= capacity_check_time_) checked_dequeue_count_.reset();
   const bool has_work = expire_calls(now) || has_commands();
-  const auto finish_callbacks = [this] {
+  // Returns whether a key change is pending. That may destroy connections, so not inside run_connections.
+  const auto finish_callbacks = [this, &apply_key_changes] {
     // A request in a sealed batch must not leave after its call has completed.
     context_.writer.flush_batches();
     run_commands(context_.clock->get_time());
     // A failure callback may have cancelled calls or closed its session. Those calls must not leave.
     if (!abandonments_.empty()) run_commands(context_.clock->get_time());
+    apply_key_changes();  // A callback may have blocked.
+    return has_key_change_ || ends_key_overlap_;
   };
   if (has_work) {
-    finish_callbacks();
+    context_.writer.flush_batches();
+    do {
+      run_key_commands(context_.clock->get_time());
+    } while (finish_callbacks());
     now = context_.clock->get_time();
   }
   const bool has_connection_work = connections_.run_connections(receive_horizon, now, finish_callbacks);
@@ -294,7 +303,10 @@ void ClientEngine::shut_down() {
   checked_dequeue_count_.reset();
   queues_.run_postponed_callbacks(now);
   connections_.close_connections(kEndpointDestroyed, now);
-  while (has_commands()) run_commands(now);
+  while (has_commands()) {
+    run_key_commands(now);
+    run_commands(now);
+  }
 }
 
 }  // namespace crpc::detail

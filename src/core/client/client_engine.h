@@ -45,8 +45,10 @@ class ClientEngine {
   void end_key_overlap() { ends_key_overlap_ = true; }
 
   /// Runs deadlines, commands and transmissions. Every datagram that arrived before `receive_horizon`
-  /// has been handled. Returns whether there was work.
-  bool run_pending_work(TimePoint receive_horizon, TimePoint now);
+  /// has been handled. `apply_key_changes` runs between callbacks and transmissions. Returns whether there
+  /// was work.
+  bool run_pending_work(TimePoint receive_horizon, TimePoint now,
+                        const std::function<void()>& apply_key_changes);
   TimePoint get_next_deadline() const;
   /// Returns how many calls were queued or refused while their connection was waiting for a poll.
   std::uint64_t get_overflow_count() const { return overflow_count_; }
@@ -82,6 +84,7 @@ class ClientEngine {
   void queue_call(const NewCall& call);
   bool expire_calls(TimePoint now);
   bool has_commands() const;
+  void run_key_commands(TimePoint now);
   void run_commands(TimePoint now);
   void notify_capacity_waiters();
 

@@ -396,7 +396,7 @@ void ConnectionPool::abandon_calls(Peer& peer, const CallExchange::CallSelector&
 }
 
 bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now,
-                                     const std::function<void()>& finish_callbacks) {
+                                     const std::function<bool()>& finish_callbacks) {
   update_receiving_connection(now);
   if (get_next_wake_time() > now) return false;
   if (peer_timers_.get_next_wake_time() <= now) [[unlikely]]
@@ -409,17 +409,16 @@ bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now,
     due_connections.push_back(connection);
   }
   if (ClientConnection* connection = scheduler_.take_due_backlog(now)) due_connections.push_back(connection);
-  // After a callback has replaced the addresses of a name, no call may leave until the next poll has moved
-  // it.
-  bool has_changed_name = false;
+  // After a callback has replaced the addresses of a name, or the keys have changed, no call may leave until
+  // the next poll has moved it.
+  bool is_transmit_postponed = false;
   const auto finish_callbacks_and_check_names = [&] {
-    finish_callbacks();
-    has_changed_name = peer_timers_.has_changed_peers();
+    is_transmit_postponed = finish_callbacks() || peer_timers_.has_changed_peers();
   };
   for (ClientConnection* connection : due_connections) {
     if (connection != due_connections.front()) now = context_.clock->get_time();
     if (connection->expire_calls(now)) finish_callbacks_and_check_names();
-    if (!has_changed_name) connection->poll_transmit(receive_horizon, now);
+    if (!is_transmit_postponed) connection->poll_transmit(receive_horizon, now);
     const bool is_closed = connection->get_state() == ClientConnection::State::kClosed;
     update_connection(*connection, now);
     if (is_closed) finish_callbacks_and_check_names();
@@ -437,7 +436,7 @@ bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now,
     finish_callbacks_and_check_names();
     now = context_.clock->get_time();
   }
-  if (has_changed_name) return true;
+  if (is_transmit_postponed) return true;
 
   for (std::size_t count = 0; count < kMaxConnectionsPerPoll; ++count) {
     ClientConnection* connection = scheduler_.take_pulling_connection();

@@ -43,9 +43,9 @@ class ConnectionPool {
 
   /// Serves a bounded number of connections, small frames before bulk. Returns whether there was work.
   /// `finish_callbacks` runs between callbacks and the next transmission, so that a call which they cancel
-  /// does not leave.
+  /// does not leave. If it returns true, nothing more is transmitted.
   bool run_connections(TimePoint receive_horizon, TimePoint now,
-                       const std::function<void()>& finish_callbacks);
+                       const std::function<bool()>& finish_callbacks);
   TimePoint get_next_wake_time() const {
     return std::min(scheduler_.get_next_wake_time(), peer_timers_.get_next_wake_time());
   }
