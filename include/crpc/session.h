@@ -59,6 +59,8 @@ class [[nodiscard]] CallAwaitable : public detail::ResultAwaiter {
   };
 
   void create_extension(const CallOptions& options, const std::stop_token& stop_token);
+  /// Makes awaiting this object give Status::kResourceExhausted.
+  void record_allocation_failure(const CallOptions& options, const std::stop_token& stop_token);
   void attach_resolution(CallResult& result);
   detail::Submission make_submission() const;
   void submit_extended_call(CallCallback&& callback);

@@ -4,6 +4,7 @@
 #include <concepts>
 #include <coroutine>
 #include <cstring>
+#include <new>
 #include <span>
 #include <string>
 #include <type_traits>
@@ -97,10 +98,17 @@ class EncodedMessage {
     if (size_ <= kInlineBytes) {
       Codec<Message>::encode_message(message, {inline_bytes_.data(), size_});
     } else {
-      buffer_ = Buffer(size_);
-      Codec<Message>::encode_message(message, {buffer_.data(), size_});
+      try {
+        buffer_ = Buffer(size_);
+        Codec<Message>::encode_message(message, {buffer_.data(), size_});
+      } catch (const std::bad_alloc&) {
+        buffer_ = Buffer();
+      }
     }
   }
+
+  /// True if encoding a large message threw std::bad_alloc. The object then has no bytes.
+  bool has_allocation_failed() const { return size_ > kInlineBytes && buffer_.empty(); }
 
   ByteView get_view() const {
     return size_ <= kInlineBytes ? ByteView(inline_bytes_.data(), size_) : buffer_.get_view();
@@ -143,6 +151,10 @@ inline std::string format_parse_error(const std::string& message_kind, MethodId 
   return "the " + message_kind + " of method " + std::to_string(method) + " (" +
          std::to_string(input.size()) + " bytes) does not parse as the method's " + message_kind + " type";
 }
+
+/// Completes a call whose request could not be encoded as Status::kResourceExhausted.
+CallId refuse_unallocated_call(const Session& session, CallCallback callback);
+CallResult refuse_unallocated_blocking_call(const Session& session, const CallOptions& options);
 
 [[noreturn]] void throw_missing_response(Status status, Execution execution,
                                          const std::string& error_message);
@@ -236,12 +248,19 @@ class [[nodiscard]] TypedResult {
 
   /// `storage` is null or holds exactly `response`.
   void decode_response(MethodId method, ByteView response, const Buffer* storage) {
-    if constexpr (!detail::CopiedMessage<Response>) {
-      response_bytes_ = storage != nullptr ? *storage : Buffer::copy_from(response);
-      response = response_bytes_.get_view();
-    }
-    if (Codec<Response>::decode_message(response, response_)) [[likely]]
+    try {
+      if constexpr (!detail::CopiedMessage<Response>) {
+        response_bytes_ = storage != nullptr ? *storage : Buffer::copy_from(response);
+        response = response_bytes_.get_view();
+      }
+      if (Codec<Response>::decode_message(response, response_)) [[likely]]
+        return;
+    } catch (const std::bad_alloc&) {
+      status = Status::kResponseTooLarge;
+      error_message = "the client could not allocate memory to decode the response (std::bad_alloc)";
       return;
+    } catch (...) {  // NOLINT(bugprone-empty-catch): reported below, like a result of false.
+    }
     status = Status::kInvalidMessage;
     error_message = detail::format_parse_error("response", method, response);
   }
@@ -265,7 +284,10 @@ class [[nodiscard]] TypedAwaitable {
   template <class Request>
   TypedAwaitable(const Session& session, MethodSelector method, const Request& request,
                  const CallOptions& options, const std::stop_token& stop_token)
-      : request_(request), awaitable_(session.call(method, request_.get_buffer(), options, stop_token)) {}
+      : request_(request), awaitable_(session.call(method, request_.get_buffer(), options, stop_token)) {
+    if (request_.has_allocation_failed()) [[unlikely]]
+      awaitable_.record_allocation_failure(options, stop_token);
+  }
 
   bool await_ready() const noexcept { return false; }
   bool await_suspend(std::coroutine_handle<> coroutine) {
@@ -350,7 +372,10 @@ struct Method {
     CallCallback decoder = [method = id, callback = std::move(callback)](const CallResult& result) mutable {
       callback(TypedResult<Response>(method, result));
     };
-    return detail::EncodedMessage(request).visit_bytes(
+    const detail::EncodedMessage message(request);
+    if (message.has_allocation_failed()) [[unlikely]]
+      return detail::refuse_unallocated_call(session, std::move(decoder));
+    return message.visit_bytes(
         [&](const auto& bytes) { return session.call(get_selector(), bytes, options, std::move(decoder)); });
   }
 
@@ -372,7 +397,10 @@ struct Method {
 
   TypedResult<Response> call_blocking(const Session& session, const Request& request,
                                       const CallOptions& options = {}) const {
-    return decode_result(detail::EncodedMessage(request).visit_bytes(
+    const detail::EncodedMessage message(request);
+    if (message.has_allocation_failed()) [[unlikely]]
+      return decode_result(detail::refuse_unallocated_blocking_call(session, options));
+    return decode_result(message.visit_bytes(
         [&](const auto& bytes) { return session.call_blocking(get_selector(), bytes, options); }));
   }
 

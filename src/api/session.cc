@@ -5,6 +5,7 @@
 #include "api/allocation_refusal.h"
 #include "api/resolution_state.h"
 #include "api/result_awaiter.h"
+#include "crpc/typed.h"
 
 namespace crpc {
 
@@ -26,9 +27,13 @@ CallAwaitable::CallAwaitable(std::shared_ptr<detail::SessionBackend> backend, Me
     storage_ = Buffer::copy_from(request);
     request_ = storage_.get_view();
   } catch (const std::bad_alloc&) {
-    if (!extension_) create_extension(options, stop_token);
-    extension_->has_allocation_failed = true;
+    record_allocation_failure(options, stop_token);
   }
+}
+
+void CallAwaitable::record_allocation_failure(const CallOptions& options, const std::stop_token& stop_token) {
+  if (!extension_) create_extension(options, stop_token);
+  extension_->has_allocation_failed = true;
 }
 
 void CallAwaitable::ExtensionDeleter::operator()(Extension* extension) const noexcept { delete extension; }
@@ -100,6 +105,24 @@ CallResult Session::submit_and_wait(const detail::Submission& submission, const 
   const auto resolution = detail::ResolutionState::track_call(share_backend(), tracked_options);
   CallResult result = backend_->call_blocking(submission, tracked_options);
   resolution->attach_to_result(result);
+  return result;
+}
+
+// A callback that repeats the call would recurse without bound if it ran inside the submission.
+CallId detail::refuse_unallocated_call(const Session& session, CallCallback callback) {
+  const auto deliver_refusal = [shared_callback = std::make_shared<CallCallback>(std::move(callback))] {
+    shared_callback->invoke(kAllocationRefusal);
+  };
+  if (!session.get_backend().post_continuation(deliver_refusal)) deliver_refusal();
+  return ~CallId{0};
+}
+
+CallResult detail::refuse_unallocated_blocking_call(const Session& session, const CallOptions& options) {
+  CallResult result(kAllocationRefusal);
+  if (options.track_resolution) {
+    const std::shared_ptr<SessionBackend> backend(std::make_shared<Session>(session), &session.get_backend());
+    std::make_shared<ResolutionState>(backend)->attach_to_result(result);
+  }
   return result;
 }
 

@@ -5,7 +5,20 @@
 #include "core/simulation_fixture.h"
 #include "crpc/retry.h"
 #include "crpc/task.h"
+#include "crpc/typed.h"
 #include "util/large_block_pool.h"
+
+namespace crpc::test {
+struct UndecodableMessage {};
+}  // namespace crpc::test
+
+template <>
+struct crpc::Codec<crpc::test::UndecodableMessage> : BytewiseCodec<test::UndecodableMessage> {
+  static bool decode_message(ByteView input, test::UndecodableMessage& /*message*/) {
+    if (as_text(input) == "bad_alloc") throw std::bad_alloc();
+    throw std::length_error("the length field is too large");
+  }
+};
 
 namespace crpc::test {
 namespace {
@@ -115,6 +128,45 @@ TEST_F(AllocationFailureTest, EveryKindOfSessionRefusesARequestThatItCannotCopy)
   spawn_task(await_call(session, as_bytes(payload), results));
   simulation.run_for(1ms);
   EXPECT_THAT(results, ElementsAre(is_refused));
+}
+
+TEST_F(AllocationFailureTest, TypedCallReportsAResponseThatItCannotDecode) {
+  static constexpr Method<std::string, UndecodableMessage> kMethod{kEcho};
+  for (const auto& [request, status] :
+       {std::pair("bad_alloc", Status::kResponseTooLarge), std::pair("other", Status::kInvalidMessage)}) {
+    std::vector<TypedResult<UndecodableMessage>> results;
+    kMethod.call(session, request, {},
+                 [&](TypedResult<UndecodableMessage> result) { results.push_back(std::move(result)); });
+    simulation.run_for(100ms);
+    ASSERT_EQ(results.size(), 1U);
+    results.push_back(kMethod.call_blocking(session, request));
+    for (const TypedResult<UndecodableMessage>& result : results) {
+      EXPECT_EQ(result.status, status);
+      EXPECT_EQ(result.execution, Execution::kExecuted);
+    }
+  }
+}
+
+TEST_F(AllocationFailureTest, TypedCallRefusesARequestThatItCannotEncode) {
+  static constexpr Method<std::string, std::string> kMethod{kEcho};
+  using Results = std::vector<TypedResult<std::string>>;
+  const auto await_call = [](const Session& caller, const std::string& request, Results& results) -> Task<> {
+    results.push_back(co_await kMethod.call(caller, request));
+  };
+  Results results;
+  fail_large_allocations();
+  results.push_back(kMethod.call_blocking(session, payload, {.track_resolution = true}));
+  EXPECT_EQ(results[0].resolution.wait_for_result(1s).status, Status::kResourceExhausted);
+  kMethod.call(session, payload, {},
+               [&](TypedResult<std::string> result) { results.push_back(std::move(result)); });
+  spawn_task(await_call(session, payload, results));
+  simulation.run_for(1ms);
+  ASSERT_EQ(results.size(), 3U);
+  for (const TypedResult<std::string>& result : results) {
+    EXPECT_EQ(result.status, Status::kResourceExhausted);
+    EXPECT_EQ(result.execution, Execution::kNotExecuted);
+  }
+  EXPECT_EQ(execution_count, 0U);
 }
 
 TEST_F(AllocationFailureTest, SubmissionIsRefusedAtEachOfItsAllocations) {
