@@ -1,15 +1,20 @@
-# Sixteen deferred large requests blocked all others of a session
+# Open: sixteen deferred large requests block all others of a session
 
 **Found by** two model testers, on real processes.
 
-**Symptom.** With 16 deferred calls of over 2,000 bytes, or one backlogged stream, every further such call of a default session timed out in its queue, although most slots were free.
+**Symptom.** With 16 deferred calls of over 2,000 bytes, or one backlogged stream, every further such call of a default session times out in its queue, although most slots are free.
 
-**Cause.** Large requests got half of the 32 base slots, and none of the slots that deferred calls add.
+**Cause.** Large requests get half of the 32 base slots, and none of the slots that deferred calls add.
 
-**Fix.** They also get the slots that their own deferrals have added. A fixed `slot_count` adds none, so half of it still goes to small calls.
+**Failed attempt.** They also got the slots that their own deferrals had added, those of over 66 KiB up to a total of 64 MiB. Model testers then found four regressions:
 
-**Cost.** The server holds the request of a deferred call. Without a bound, a backlog of 4 MiB requests for a slow worker would fill its memory and be refused, where it used
-to wait in the client. Requests of over 66 KiB therefore use the added slots only while the session's deferred large requests total at most 64 MiB. One session can so hold
-32 requests of 4 MiB in the server instead of 16.
+| Load | Effect |
+|---|---|
+| 200 requests of 3 KB with responses of 1 MB | [Their responses took every slot](bug-deferred-responses-take-all-slots.md) |
+| An overload with requests of 1 MB | [No goodput](bug-deferred-long-requests-collapse.md), and after a fix none for 4 s |
+| A spike of 2 s with requests of 3 KB | No goodput for 10 s, and 230 unknown outcomes instead of 19 |
+| 300 worker-pool calls of 3 KB with responses of 4 MB | Over half ran and lost their responses at the server's memory limit |
 
-**Tests.** `DeferredSlotTest` in `tests/core/deferred_slot_test.cc`.
+The 16 slots are what bounds a session's work and responses in the server. A lost response is worse than a wait, so the change was undone.
+
+**Tests.** `KnownIssueDeferredSlotTest.DeferredLargeRequestsBlockNoOtherLargeRequest`. `DeferredSlotTest.BurstOfLargeRequestsLosesNoResponse` fails with the attempt.

@@ -7,6 +7,6 @@ counted as a pause, the throughput as unknown, and the whole queue was admitted.
 
 **Fix.** Only admitted calls count. In virtual time, 17 to 19.5 of 20 calls per second succeed on 12 seeds, against none.
 
-**Cost.** The added slots let the first backlog grow to 64 MiB, so here goodput returns after about 4 s. The release lost none in this case.
+The added slots still cost the first 4 s, and were removed later. The correction of the limiter stays.
 
 **Test.** `LargeMessageOverload.DeferredMethodKeepsItsGoodputWithLongRequests`.

@@ -4,8 +4,6 @@
 
 **Cause.** A call lost its added slot when its response began, so 200 calls held 32 slots.
 
-**Fix.** A large request keeps its added slot until its response has arrived. Further large requests still wait for those responses.
-
-**Rejected.** Doing the same for small requests would let a session make the server retain 1,024 large responses. Their responses still hold the session's slots, as in the release.
+**Fix.** A first one let such a request keep its added slot until its response had arrived. The added slots were then removed altogether.
 
 **Test.** `LargeMessageOverload.ResponsesOfDeferredCallsLeaveSlotsToSmallCalls`.

@@ -65,7 +65,7 @@ TEST_F(LargeMessageOverload, ResponsesOfDeferredCallsLeaveSlotsToSmallCalls) {
   const CallStream& small_calls = start_calls(session, {32, 32, {.timeout = 100ms}}, 1000);
   CallStream& burst = workload.add_stream(session, {3000, 200'000, {.timeout = 10s}, kDeferredMethod});
   for (int count = 0; count < 200; ++count) burst.issue_call();
-  simulation.run_for(2s);
+  simulation.run_for(5s);
   EXPECT_EQ(burst.ok_count, 200U);
   EXPECT_EQ(small_calls.failure_count, 0U);
 }

@@ -113,6 +113,20 @@ TEST_F(BacklogExpiryTest, CapacityReturnsBeforeAnyCallExpires) {
   wait_for_dead_calls();
 }
 
+TEST_F(BacklogExpiryTest, SlowCallbacksOfAnEarlierOutageRefuseNoCall) {
+  for (int index = 0; index < 1000; ++index) {
+    dead_session.call(kEcho, ByteView(), {.timeout = 10ms + index * 200us},
+                      [this](const CallResult& /*result*/) { client->consume_cpu_time(100us, 0); });
+  }
+  simulation.run_for(2s);
+  for (int index = 0; index < 600; ++index) {
+    submit_to_dead_server(20, 1s);
+    simulation.run_for(1ms);
+  }
+  wait_for_dead_calls();
+  EXPECT_EQ(refused_count, 0);
+}
+
 TEST_F(BacklogExpiryTest, SmallBacklogDoesNotFailEarly) {
   submit_to_dead_server(2000, 1s);
   wait_for_dead_calls();

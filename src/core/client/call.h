@@ -179,11 +179,6 @@ struct DetachedCall : Call,
   bool is_deferred() const {
     return state == CallState::kPending || (state == CallState::kQuerying && pending_time != TimePoint{});
   }
-  /// A large request keeps its added slot during its response, or that would take the slots of small calls.
-  bool adds_slot() const {
-    return is_deferred() || (state == CallState::kPulling && pending_time != TimePoint{} &&
-                             request_bytes > kMaxSmallMessageBytes);
-  }
   bool has_sequence() const { return SetHook<SequenceTag>::is_linked(); }
   bool needs_query() const { return state == CallState::kQuerying || is_cancelled_in_handler(); }
 

@@ -71,10 +71,8 @@ void CallExchange::set_state(DetachedCall& call, CallState state) {
   transfers_.stop_transfer(call);
   if (state > CallState::kPushing) call.message = {};
   const bool was_deferred = call.is_deferred();
-  const bool had_added_slot = call.adds_slot();
   call.state = state;
-  if (call.is_deferred() != was_deferred || call.adds_slot() != had_added_slot)
-    CallQueues::count_deferred_call(call, was_deferred, had_added_slot);
+  if (call.is_deferred() != was_deferred) CallQueues::count_deferred_call(*call.session, !was_deferred);
 }
 
 void CallExchange::release_resources(DetachedCall& call) {
@@ -236,10 +234,9 @@ bool CallExchange::is_hung_call_blocking_session() const {
   return calls_.has_transmitted_call([](const Call& call) {
     ClientSession& session = *call.session;
     if (!call.is_cancelled_in_handler() || !session.is_waiting_for_slot()) return false;
-    // A deferred call that has added a slot takes none from the others.
+    // A deferred call that has added a slot takes none from the others, except from large requests.
     return session.slot_limit < session.base_slot_count + session.deferred_count ||
-           (call.request_bytes > kMaxSmallMessageBytes && !session.large_queue.empty() &&
-            session.deferred_large_bytes > kMaxDeferredRequestBytes);
+           (call.request_bytes > kMaxSmallMessageBytes && !session.large_queue.empty());
   });
 }
 

@@ -179,7 +179,7 @@ void CallQueues::deliver_failures(TimePoint now) {
     release_session(*call->session);
     destroy_call(*call);
   }
-  expiry_limiter_.record_failures(failures_.size(), context_.clock->get_time() - start_time);
+  expiry_limiter_.record_failures(failures_.size(), start_time, context_.clock->get_time());
   failures_.clear();
 }
 

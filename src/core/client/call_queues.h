@@ -80,17 +80,9 @@ class CallQueues {
     --statistics_.slots_in_use;
     if (call.session->queued_count > 0) update_readiness(*call.session);
   }
-  /// `call` has changed its state. The parameters are its is_deferred and adds_slot from before.
-  static void count_deferred_call(const DetachedCall& call, bool was_deferred, bool had_added_slot) {
-    ClientSession& session = *call.session;
-    if (call.adds_slot() != had_added_slot)
-      had_added_slot ? --session.deferred_count : ++session.deferred_count;
-    if (const bool is_deferred = call.is_deferred();
-        is_deferred != was_deferred && call.request_bytes > kMaxSmallMessageBytes) {
-      is_deferred ? ++session.deferred_large_count : --session.deferred_large_count;
-      is_deferred ? session.deferred_large_bytes += call.request_bytes
-                  : session.deferred_large_bytes -= call.request_bytes;
-    }
+  /// A call of `session` has become deferred, or has ceased to be.
+  static void count_deferred_call(ClientSession& session, bool is_deferred) {
+    is_deferred ? ++session.deferred_count : --session.deferred_count;
     session.update_slot_limit();
     if (session.queued_count > 0) update_readiness(session);
   }

@@ -15,21 +15,23 @@ class ExpiryLimiter {
   /// This many calls fail within a few milliseconds, so a shorter backlog is not limited.
   static constexpr std::size_t kExemptCallCount = 2048;
 
-  /// Completing `call_count` failed calls, with their callbacks, took `duration`.
-  void record_failures(std::size_t call_count, Duration duration) {
-    sample_duration_ += duration;
+  /// Completing `call_count` failed calls, with their callbacks, lasted from `start_time` to `now`.
+  void record_failures(std::size_t call_count, TimePoint start_time, TimePoint now) {
+    sample_duration_ += now - start_time;
     sample_call_count_ += static_cast<std::int64_t>(call_count);
     if (sample_call_count_ < kSampleCallCount) return;
     const Duration cost = std::exchange(sample_duration_, {}) / std::exchange(sample_call_count_, 0);
     // The lower of two samples excludes one that spans a preemption.
     failure_cost_ = std::min(cost, std::exchange(last_cost_, cost));
+    cost_expiry_time_ = now + kCostLifetime;
   }
 
   /// `call` is about to enter the queue of its session.
   void add_call(const Call& call) {
     if (find_stalled_call(*call.session, call.submit_time) == nullptr) return;
+    const Duration cost = call.submit_time < cost_expiry_time_ ? failure_cost_ : kTypicalFailureCost;
     // The thread has other work while it fails calls.
-    busy_time_ = std::max(busy_time_, call.submit_time) + failure_cost_ * 3 / 2;
+    busy_time_ = std::max(busy_time_, call.submit_time) + cost * 3 / 2;
   }
 
   /// True if `session` must not queue another call at `now`.
@@ -41,6 +43,8 @@ class ExpiryLimiter {
  private:
   static constexpr std::int64_t kSampleCallCount = 256;
   static constexpr Duration kTypicalFailureCost = std::chrono::microseconds(1);
+  /// The calls of a later stall may have other callbacks.
+  static constexpr Duration kCostLifetime = std::chrono::seconds(1);
 
   /// Returns both how long a queue must stand to be stalled, and how much work may then accumulate.
   static Duration get_tolerance(const Call& call) {
@@ -57,6 +61,7 @@ class ExpiryLimiter {
   /// When the thread would be done if it failed each call to a stalled queue at its submission.
   TimePoint busy_time_;
   Duration failure_cost_ = kTypicalFailureCost;
+  TimePoint cost_expiry_time_;
   Duration last_cost_ = Duration::max();
   Duration sample_duration_{};
   std::int64_t sample_call_count_ = 0;

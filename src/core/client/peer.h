@@ -20,9 +20,6 @@ class ClientConnection;
 struct Peer;
 
 inline constexpr std::uint32_t kDefaultSharedCreditCount = 1024;
-/// The server holds the requests of deferred calls. Beyond this sum, they add no slots for long requests,
-/// whose backlog would fill the server's memory.
-inline constexpr std::uint64_t kMaxDeferredRequestBytes = std::uint64_t{64} << 20;
 /// Equals the incarnation of no server, except with a probability of 2^-64.
 inline constexpr std::uint64_t kLostIncarnation = ~std::uint64_t{0};
 
@@ -42,23 +39,18 @@ struct alignas(64) ClientSession : SessionBackend {
   void update_slot_limit();
   std::uint32_t get_free_shared_credits() const;
 
-  /// Large requests leave half of the base slots to small calls; those of high priority leave one. They also
-  /// get the slots that their own deferrals have added.
-  bool has_slot_for_large_request(const Call& call) const {
+  /// Large requests leave half of the slots to small calls; those of high priority leave one.
+  bool has_slot_for_large_request(Priority priority) const {
     const std::uint32_t limit = std::min(slot_limit, base_slot_count);
-    const bool may_use_added_slots =
-        call.request_bytes <= kMaxShortTransferBytes || deferred_large_bytes <= kMaxDeferredRequestBytes;
-    const std::uint32_t added_count =
-        may_use_added_slots ? std::min(deferred_large_count, slot_limit - limit) : 0;
-    return large_request_count <
-           added_count + std::max(1U, call.priority == Priority::kHigh ? limit - 1 : limit / 2);
+    return large_request_count < std::max(1U, priority == Priority::kHigh ? limit - 1 : limit / 2);
   }
   bool is_waiting_for_slot() { return queued_count > 0 && get_ready_call() == nullptr; }
 
   /// Returns the queued call that can take a slot now, or null.
   DetachedCall* get_ready_call() {
     if (queued_count == 0 || used_slot_count >= slot_limit) return nullptr;
-    if (!large_queue.empty() && has_slot_for_large_request(large_queue.front())) return &large_queue.front();
+    if (!large_queue.empty() && has_slot_for_large_request(large_queue.front().priority))
+      return &large_queue.front();
     return queue.empty() ? nullptr : &queue.front();
   }
 
@@ -96,7 +88,7 @@ struct alignas(64) ClientSession : SessionBackend {
   std::uint32_t max_slots = 0;
   std::uint32_t max_credits = 0;
   std::uint32_t base_slot_count = 0;
-  /// Calls for which DetachedCall::adds_slot holds.
+  /// Calls for which DetachedCall::is_deferred holds.
   std::uint32_t deferred_count = 0;
   ReadyHook ready_hook;
   ReadyHook large_ready_hook;
@@ -104,9 +96,6 @@ struct alignas(64) ClientSession : SessionBackend {
   /// Requests of more than kMaxSmallMessageBytes, by descending priority.
   CallList large_queue;
   std::uint32_t large_request_count = 0;
-  /// The part of them that waits for a handler, and the sum of its request sizes.
-  std::uint32_t deferred_large_count = 0;
-  std::uint64_t deferred_large_bytes = 0;
   std::uint32_t used_shared_credit_count = 0;
   /// When a transfer last stopped sending for lack of a shared credit.
   TimePoint credit_wait_time;
