@@ -16,7 +16,7 @@ class ParallelConnectionsTest : public SimulationTest {
         while (&(*node)->get_endpoint(index) != Endpoint::get_current()) ++index;
         const bool is_blocking =
             call.request().size() == kBlockingRequestBytes || as_text(call.request()) == blocking_request;
-        (*node)->consume_cpu_time(is_blocking ? 8s : handler_time, index);
+        (*node)->consume_cpu_time(is_blocking ? blocking_time : handler_time, index);
         EXPECT_TRUE(executed_requests.emplace(as_text(call.request()), *node).second)
             << "a handler ran twice";
         last_server = *node;
@@ -72,6 +72,7 @@ class ParallelConnectionsTest : public SimulationTest {
   static constexpr std::size_t kBlockingRequestBytes = 5000;
 
   Duration handler_time = 100us;
+  Duration blocking_time = 8s;
   Duration call_timeout = 100ms;
   /// The handler of this request blocks its thread too.
   std::optional<std::string> blocking_request;
@@ -138,6 +139,39 @@ TEST_F(ParallelConnectionsTest, BlockedParallelConnectionReturnsItsUntransmitted
     stop_closed_loop();
     EXPECT_EQ(refused_requests.size(), 0U) << "round " << round;
   }
+}
+
+TEST_F(ParallelConnectionsTest, TransmittedCallsWaitForABlockedHandlerWhileOtherConnectionsProgress) {
+  for (int round = 0; round < 6; ++round) {
+    connect_client(4);
+    call_timeout = 5s;
+    blocking_time = 2500ms;
+    handler_time = 1ms;
+    start_closed_loop(200);
+    simulation.run_for(1s + round * 7ms);
+    ASSERT_EQ(get_client_statistics().client_connections, 4U);
+    blocking_request = std::to_string(call_count + 1);
+    simulation.run_for(3s);
+    stop_closed_loop();
+    ASSERT_EQ(success_count, call_count) << "round " << round;
+  }
+}
+
+TEST_F(ParallelConnectionsTest, BlockedConnectionReleasesItsSlotsIfNoOtherConnectionProgresses) {
+  connect_client(4);
+  start_closed_loop(200);
+  simulation.run_for(300ms);
+  ASSERT_EQ(get_client_statistics().client_connections, 4U);
+  const Session blocked_session = client->open_session(*server, {.slot_count = 1});
+  const auto statuses = std::make_shared<std::vector<Status>>();
+  const auto record_status = [statuses](const CallResult& result) { statuses->push_back(result.status); };
+  blocked_session.call(kCustom, Buffer(kBlockingRequestBytes), {.timeout = 20s}, record_status);
+  simulation.run_for(50ms);
+  blocked_session.call(kCustom, as_bytes("queued"), {.timeout = 20s}, record_status);
+  simulation.run_for(1s);
+  stop_closed_loop();
+  simulation.run_for(4s);
+  EXPECT_EQ(*statuses, (std::vector{Status::kSessionReset, Status::kOk}));
 }
 
 TEST_F(ParallelConnectionsTest, ConnectionsFollowTheLoadWithoutOscillating) {

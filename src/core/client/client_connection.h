@@ -233,6 +233,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// Moves the connection if another source port is less lossy.
   void compare_source_ports(TimePoint now);
   /// Tries other source ports to the server of a connection that its peer has left.
+  /// True if the server has acked a packet that another connection of the peer sent since `min_send_time`.
+  bool has_progress_on_other_connection(TimePoint min_send_time) const;
   void search_own_server(TimePoint now);
   void move_to_route(const Route& route, TimePoint now);
   void handle_path_frames(ByteView frames);
@@ -273,6 +275,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   bool is_comparing_ports_ = false;
   /// Consecutive probe timeouts although the server answers route probes.
   std::uint8_t stuck_probe_count_ = 0;
+  /// The peer had parallel connections when this one retired for its stuck thread.
+  bool had_parallel_connections_ = false;
   /// Set from a valid RESET until the server sends data again.
   const CallError* reset_error_ = nullptr;
   std::optional<Link> link_;

@@ -108,6 +108,7 @@ void ClientConnection::handle_silence(TimePoint now) {
         has_calls && routes.is_server_answering(link_->incarnation) ? stuck_probe_count_ + 1 : 0;
     if (stuck_probe_count_ == RouteSearch::kAttemptCount) {
       routes.record_progress();
+      had_parallel_connections_ = !peer_.parallel_connections.empty();
       start_retirement();
     }
     return;
@@ -119,13 +120,23 @@ void ClientConnection::handle_silence(TimePoint now) {
       routes.is_chosen_by_application() && routes.get_route().address != link_->channel.address;
   const Duration excess_silence =
       link_->recovery.get_silence_duration() - (is_replaced ? kReplacedSilence : kSupersededSilence);
-  if (excess_silence >= Duration::zero()) {
+  // A session with more calls than slots always waits for one, although its other connections serve it.
+  const bool awaits_handler = is_stuck && !is_replaced && had_parallel_connections_ &&
+                              has_progress_on_other_connection(now - kSupersededSilence);
+  if (excess_silence >= Duration::zero() && !awaits_handler) {
     preemption_ =
         Preemption{now - excess_silence, is_stuck && !is_replaced ? kThreadStuck : kSuperseded, false};
     check_preemption(now);
     if (state_ == State::kClosed) return;
   }
   search_own_server(now);
+}
+
+bool ClientConnection::has_progress_on_other_connection(TimePoint min_send_time) const {
+  return std::ranges::any_of(peer_.connections, [&](const ClientConnection* other) {
+    return other != this && other->link_ && other->link_->incarnation == link_->incarnation &&
+           other->link_->recovery.get_acked_send_time() >= min_send_time;
+  });
 }
 
 void ClientConnection::compare_source_ports(TimePoint now) {
