@@ -181,6 +181,23 @@ TEST_P(PullOverload, ResponseDoesNotKeepYieldingToOneWithAnotherBottleneck) {
   }
 }
 
+TEST_P(PullOverload, ResponseDoesNotYieldToOneWithALongerTimeout) {
+  start_inline_server(0s);
+  last_client = &simulation.add_client(
+      {.thread_count = 2, .hardware = {.ingress_bits_per_second = 15e6, .ingress_queue_bytes = 250'000}});
+  const auto issue_call = [this](std::size_t thread_index, const CallShape& shape) {
+    workload.add_stream(last_client->get_endpoint(thread_index).open_session(server->get_address()), shape)
+        .issue_call();
+  };
+  issue_call(0, make_shape(16'000'000, 8s));
+  simulation.run_for(2300ms);
+  issue_call(1, make_shape(1'000'000, 1s));
+  simulation.run_for(400ms);
+  last_client->set_ingress_rate(100e6);
+  simulation.run_for(600ms);
+  EXPECT_EQ(workload.streams[1].ok_count, 1U);
+}
+
 INSTANTIATE_TEST_SUITE_P(, PullOverload, ::testing::Values(false));
 INSTANTIATE_TEST_SUITE_P(, TransferOverload, ::testing::Bool(),
                          [](const auto& instance) { return instance.param ? "Push" : "Pull"; });

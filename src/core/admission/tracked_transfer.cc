@@ -44,12 +44,14 @@ void TransferBacklog::record_progress(std::size_t byte_count, Duration timeout, 
         update_demand(now) > limiter_.get_throughput() && !limiter_.is_throughput_growing(), now);
 }
 
-bool TransferBacklog::add_late_response(double rate, double needed_rate) {
+bool TransferBacklog::add_late_response(double rate, double needed_rate, Duration timeout) {
   const std::lock_guard lock(mutex_);
   const bool is_prioritized = rate_deficit_ <= 0;
   rate_deficit_ += (is_prioritized ? needed_rate : 0) - rate;
-  if (is_prioritized) ++prioritized_count_;
-  return is_prioritized;
+  if (!is_prioritized) return false;
+  ++prioritized_count_;
+  max_prioritized_timeout_.store(std::max(get_max_prioritized_timeout(), timeout), std::memory_order_relaxed);
+  return true;
 }
 
 void TransferBacklog::remove_prioritized_response() {
@@ -57,6 +59,7 @@ void TransferBacklog::remove_prioritized_response() {
   if (--prioritized_count_ > 0) return;
   rate_deficit_ = 0;
   yield_end_time_.store({}, std::memory_order_relaxed);
+  max_prioritized_timeout_.store({}, std::memory_order_relaxed);
 }
 
 void TransferBacklog::extend_yield_time(TimePoint end_time) {
@@ -126,7 +129,7 @@ void TrackedTransfer::update_priority(TimePoint now) {
   late_rate_ = rate;
   const double kept_rate = BacklogLimiter::compute_rate(kDatagramBytes, compute_yield_gap(get_timeout() / 4));
   const bool is_prioritized =
-      backlog_.add_late_response(std::max(0.0, rate - kept_rate), kRateMargin * needed_rate);
+      backlog_.add_late_response(std::max(0.0, rate - kept_rate), kRateMargin * needed_rate, get_timeout());
   priority_ = is_prioritized ? Priority::kPrioritized : Priority::kYielding;
   if (is_prioritized) backlog_.extend_yield_time(now + get_timeout() / 4);
 }

@@ -28,11 +28,15 @@ class TransferBacklog {
 
   /// A late response moves at `rate` and needs `needed_rate`, in bytes per second. Returns true if it is
   /// prioritized, until remove_prioritized_response. Otherwise it must yield its rate to those that are.
-  bool add_late_response(double rate, double needed_rate);
+  bool add_late_response(double rate, double needed_rate, Duration timeout);
   void remove_prioritized_response();
   /// Responses yield until `end_time` at least, unless no prioritized response remains.
   void extend_yield_time(TimePoint end_time);
   TimePoint get_yield_end_time() const { return yield_end_time_.load(std::memory_order_relaxed); }
+  /// Returns the longest timeout of a prioritized response, since there was none.
+  Duration get_max_prioritized_timeout() const {
+    return max_prioritized_timeout_.load(std::memory_order_relaxed);
+  }
 
  private:
   /// Returns the sum of the demands that have not expired. Requires the lock.
@@ -43,8 +47,9 @@ class TransferBacklog {
   std::int64_t total_demand_ = 0;
   BacklogLimiter limiter_;
   std::size_t prioritized_count_ = 0;
-  /// Changes under the lock.
+  /// These change under the lock.
   std::atomic<TimePoint> yield_end_time_{};
+  std::atomic<Duration> max_prioritized_timeout_{};
   /// What the prioritized responses need beyond their own rates and those of the yielding ones.
   double rate_deficit_ = 0;
 };
@@ -114,7 +119,9 @@ class TrackedTransfer
   /// either prioritized or yields the link to those that are. Call it after record_range.
   void update_priority(TimePoint now);
   bool is_yielding(TimePoint now) const {
-    return priority_ == Priority::kYielding && now < backlog_.get_yield_end_time();
+    // The yield time scales with the timeouts of the prioritized responses, so it could exceed a shorter one.
+    return priority_ == Priority::kYielding && now < backlog_.get_yield_end_time() &&
+           backlog_.get_max_prioritized_timeout() <= get_timeout() * 5 / 4;
   }
   void leave_backlog();
 
