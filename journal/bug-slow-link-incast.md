@@ -11,6 +11,7 @@ timeouts in 3 s, although all outstanding calls need only 23 ms of the link.
    ack gap. Drops in 2 s of virtual time fell from about 400 to at most 3.
 3. **The start took 0.2 s to reach equal shares.** Senders follow their mean rate, which each smooths over eight datagrams, and 25% were dropped meanwhile. In its first nine lossy
    rounds a sender now takes the share that the server's client count implies, down to a third of the mean. Timeouts in virtual time fell from 40 to 140 to 6 to 26.
+   **This rule was removed again,** because it [failed feasible waves](bug-incast-first-wave.md). The figures below include it.
 
 | Real sockets, three alternating runs of the tester's script | Timeouts | Queue drops | Goodput |
 |---|---|---|---|
@@ -32,9 +33,9 @@ With this and the other fixes of control, `crpc-simulate-control` met its target
 
 ## Tests
 
-`IncastTransient.EndOfAnRttProbeDoesNotOverflowTheQueue`, `SimultaneousStartOnASlowLinkDropsLittle` and `LightClientsDoNotThrottleTheSendersThatStartBesideThem`.
+`IncastTransient.EndOfAnRttProbeDoesNotOverflowTheQueue` and `LightClientsDoNotThrottleTheSendersThatStartBesideThem`.
 
 ## Still open
 
-A few calls of the first 0.1 s time out: `KnownIssue.IncastOnASlowLinkTimesNoCallOut`. With 1,000 senders, whose calls need 77 ms of their 100, a large part still fails:
+Tens of calls time out at the start: `KnownIssue.IncastOnASlowLinkTimesNoCallOut` and `SimultaneousStartOnASlowLinkDropsLittle`. With 1,000 senders, whose calls need 77 ms of their 100, a large part still fails:
 a gap may be at most a quarter of the timeout, and equal shares need 47 ms. The 53% goodput of `incast/64k-10g` does not show in virtual time, which reaches 98.6%; it was not examined again.

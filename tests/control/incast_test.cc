@@ -29,10 +29,19 @@ TEST_F(IncastTransient, SimultaneousStartOnASlowLinkSettlesQuickly) {
   EXPECT_LT(workload.sum_counts(&CallStream::failure_count), 150);
 }
 
-TEST_F(IncastTransient, SimultaneousStartOnASlowLinkDropsLittle) {
-  start_simultaneous_clients(250e6, 8);
-  workload.measure_interval(0s, 500ms);
-  EXPECT_LT(record_value("drop_ratio", compute_drop_ratio(0.25)), 0.15);
+// The link carries the wave in under half of the timeout.
+TEST_F(IncastTransient, FirstWaveOnASlowLinkTimesNoCallOut) {
+  add_clients(250e6);
+  for (CallStream& stream : workload.streams) {
+    stream.issue_call();
+    simulation.run_for(100us);
+  }
+  simulation.run_for(200ms);
+  for (CallStream& stream : workload.streams) {
+    for (int index = 0; index < 16; ++index) stream.issue_call();
+  }
+  simulation.run_for(200ms);
+  EXPECT_EQ(workload.sum_counts(&CallStream::ok_count), 17 * kPeerCount);
 }
 
 TEST_F(IncastTransient, EndOfAnRttProbeDoesNotOverflowTheQueue) {

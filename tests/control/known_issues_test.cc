@@ -41,6 +41,18 @@ TEST(KnownIssue, IncastOnASlowLinkTimesNoCallOut) {
                           "the senders overflow the queue");
 }
 
+TEST(KnownIssue, SimultaneousStartOnASlowLinkDropsLittle) {
+  Star star(true, 1);
+  star.start_simultaneous_clients(250e6, 8);
+  star.workload.measure_interval(0s, 500ms);
+  // Four requests share a datagram.
+  const double datagram_count = 0.25 * star.workload.sum_counts(&CallStream::ok_count);
+  const double drop_ratio = star.count_queue_drops() / datagram_count;
+  ASSERT_LT(drop_ratio, 0.28);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(drop_ratio, 0.15) << "the shares converge slowly",
+                          "the shares converge slowly");
+}
+
 // At 90% load, a queue that arises by chance becomes an overload.
 TEST(KnownIssue, TwoThousandClientsWithShortTimeoutsFailNoCallBelowCapacity) {
   const auto compute_failure_fraction = [](Duration timeout) {

@@ -40,10 +40,6 @@ constexpr double kLimitedRounds = 8;
 constexpr double kMaxSmoothingWeight = 0.5;
 constexpr double kSmoothingBytes = 11200;
 
-/// Most clients of a server may be no senders of the incast, so their count lowers a share by at most this
-/// factor.
-constexpr double kMaxStartShareDivisor = 3;
-
 constexpr double kInitialWindow = 11200;
 /// The clients of a server share this for their initial windows.
 constexpr double kSharedInitialWindow = 44800;
@@ -202,23 +198,8 @@ bool CongestionController::measure_round(const AckSample& sample) {
   return was_idle;
 }
 
-// The mean rate of senders that start together needs many rounds to fall to an equal share, and the queue
-// overflows meanwhile. The client count is known at once, and is at most twice the true one.
-double CongestionController::compute_max_start_share(const AckSample& sample) const {
-  const double share = 2.0 / sample.client_count;
-  const double packet_interval = kDatagramBytes / (share * decode_rate(sample.load.total_rate));
-  // If the timeout allows for many retransmissions, the higher rate ends a short burst sooner.
-  return packet_interval > to_microseconds(sample.max_wait / 4)
-             ? std::max(share, share_.fraction / kMaxStartShareDivisor)
-             : 1;
-}
-
 void CongestionController::update_share(const AckSample& sample) {
   share_.fraction = compute_unit_share(sample.load);
-  if (start_rounds_remaining_ > 0 && traffic_class_ == TrafficClass::kSmall && is_incast() && is_lossy()) {
-    --start_rounds_remaining_;
-    share_.fraction = std::min(share_.fraction, compute_max_start_share(sample));
-  }
 
   // The load lags behind a flow that has just started, and lacks one that is not cwnd-limited.
   const double rate =

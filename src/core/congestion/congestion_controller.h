@@ -72,8 +72,6 @@ class CongestionController {
   /// Returns true if the flow was idle for most of the round, except between synchronized bursts that
   /// overflow a queue.
   bool measure_round(const AckSample& sample);
-  /// Returns the limit of LinkShare::fraction in the first lossy rounds of an incast.
-  double compute_max_start_share(const AckSample& sample) const;
   void update_share(const AckSample& sample);
   void update_cwnd_limited_state(bool was_idle, double used_bytes);
   void update_target(const AckSample& sample);
@@ -106,8 +104,6 @@ class CongestionController {
   bool has_been_idle_ = false;
   bool is_idle_while_limited_ = false;
   bool has_resumed_ = false;
-  /// compute_max_start_share applies for this many more rounds.
-  std::uint8_t start_rounds_remaining_ = 9;
   TimePoint ack_time_;
   Duration smoothed_rtt_{};
   Round round_;
