@@ -89,8 +89,11 @@ class Pacer {
     if (limits.ack_gap_ns_per_byte == 0)
       return std::min(start_time + gap, now + 2 * (limits.probe_end_time - now));
     // An incast has gaps far longer than its queue. The part of a gap after the RTT probe passes at the full
-    // rate, so that the senders together never exceed that.
-    const TimePoint time = start_time + gap / 2 + add_jitter(gap / 2);
+    // rate, so that the senders together never exceed that. A flow that has delivered nothing would compute
+    // an unlimited gap.
+    const Duration incast_gap =
+        std::min(gap, 4 * (compute_ack_gap(cost_bytes) + (limits.probe_end_time - now)));
+    const TimePoint time = start_time + incast_gap / 2 + add_jitter(incast_gap / 2);
     const Duration excess = time - std::min(time, limits.probe_end_time);
     return time - std::chrono::duration_cast<Duration>((1 - kProbeRateFactor) * excess);
   }
