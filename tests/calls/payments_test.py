@@ -277,7 +277,8 @@ class PaymentsTest(unittest.TestCase):
 
     def test_shard_reports_a_file_size_limit(self) -> None:
         self.stop_server("shard1")
-        command = ["sh", "-c", 'ulimit -f 0 && exec "$@"', "sh", sys.argv[1],
+        # Before main, ThreadSanitizer writes a file to TMPDIR if that directory exists.
+        command = ["sh", "-c", 'ulimit -f 0 && TMPDIR=missing exec "$@"', "sh", sys.argv[1],
                    *format_shard_arguments("shard1", *SHARD_FLAGS["shard1"], "--force-primary")]
         process = subprocess.run(command, cwd=self.directory, text=True, capture_output=True, timeout=60)
         self.assertEqual(process.returncode, 1)
