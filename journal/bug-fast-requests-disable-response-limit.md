@@ -13,6 +13,9 @@ but 42% of the requests then failed. Now none does, and about 830 responses arri
 **Attempts.** The server's half alone left 39% of the requests failing. The client's half alone kept little over half of the goodput in simulation. Fast responses of another
 method do not lift the limit in simulation, at either priority, so the states are not kept per priority.
 
-**Test.** `FastRequests.AreIndependentOfAnOverloadOfResponses`.
+**The server's half was undone.** Another model tester sent requests of 200 KB with responses of 1 MB through one queue for both directions: 272 to 406 calls succeeded, against 563 to 692 in
+the release. Letting either flag limit the requests gave 217 to 405. So the server has one flag again, and the responses' goodput stays open. The requests still succeed.
 
-**Cost.** One more flag per server connection, and 32 bytes per client connection. The requests that now succeed take their share of the connection: the responses' goodput is 2 to 5% lower in that script.
+**Test.** `KnownIssueFastRequests.AreIndependentOfAnOverloadOfResponses`, whose assertion on the requests passes.
+
+**Cost.** 32 bytes per client connection.

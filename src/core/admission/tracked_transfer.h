@@ -60,9 +60,8 @@ struct ConnectionTransfers {
   std::uint16_t active_count = 0;
   /// One took over half of its timeout or found the memory full, and none has finished in a quarter since.
   /// Otherwise the connection does not share the bottleneck of the late transfers, and is not refused for
-  /// them. Each direction has a bottleneck of its own.
-  bool has_slow_request = false;
-  bool has_slow_response = false;
+  /// them.
+  bool is_slow = false;
   /// The latest byte range was of a response that yields the link to others.
   bool is_yielding = false;
 };
@@ -129,9 +128,6 @@ class TrackedTransfer
   enum class Priority : std::uint8_t { kNormal, kPrioritized, kYielding };
 
   Duration get_timeout() const { return parameters_.lifetime.deadline - parameters_.start_time; }
-  bool& get_slow_flag() const {
-    return parameters_.is_response ? connection_.has_slow_response : connection_.has_slow_request;
-  }
 
   Parameters parameters_;
   TransferBacklog& backlog_;

@@ -57,9 +57,9 @@ bool AdmissionController::has_memory_share(const ServerConnection& connection,
                                       Quota::Share::kHalf);
 }
 
-RefusalReason AdmissionController::check_backlog(bool is_connection_slow, TransferBacklog& backlog,
+RefusalReason AdmissionController::check_backlog(const ServerConnection& connection, TransferBacklog& backlog,
                                                  std::size_t message_bytes, double expected_demand) const {
-  return message_bytes <= kMaxShortTransferBytes || !is_connection_slow ||
+  return message_bytes <= kMaxShortTransferBytes || !connection.transfers.is_slow ||
                  backlog.admit_transfer(expected_demand, now_)
              ? RefusalReason::kNone
              : RefusalReason::kTransferBacklog;
@@ -67,10 +67,10 @@ RefusalReason AdmissionController::check_backlog(bool is_connection_slow, Transf
 
 RefusalReason AdmissionController::check_push(ServerConnection& connection, std::size_t message_bytes) {
   if (!has_memory_share(connection, SideTable::kCallReserveBytes + message_bytes)) {
-    connection.transfers.has_slow_request = true;
+    connection.transfers.is_slow = true;
     return RefusalReason::kMemoryLimit;
   }
-  return check_backlog(connection.transfers.has_slow_request, shared_state_.pushes, message_bytes);
+  return check_backlog(connection, shared_state_.pushes, message_bytes);
 }
 
 // No later call would find more memory than one on an empty server. Deferred calls count only when memory is
@@ -84,13 +84,12 @@ bool AdmissionController::has_response_memory(const ServerConnection& connection
 
 RefusalReason AdmissionController::check_pull(ServerConnection& connection, RegisteredMethod& method) {
   if (!has_response_memory(connection, method)) {
-    connection.transfers.has_slow_response = true;
+    connection.transfers.is_slow = true;
     return RefusalReason::kTransferBacklog;
   }
   // The responses of deferred calls are not in the backlog yet.
   const auto expected_bytes = static_cast<double>(method.deferred_call_count * method.large_response_bytes);
-  return check_backlog(connection.transfers.has_slow_response, shared_state_.pulls,
-                       method.large_response_bytes,
+  return check_backlog(connection, shared_state_.pulls, method.large_response_bytes,
                        BacklogLimiter::compute_rate(expected_bytes, method.latest_time_remaining));
 }
 

@@ -136,8 +136,8 @@ class AdmissionController {
   /// Returns whether a call that has waited too long is refused. If so, `connection` has a retry time.
   bool refuse_for_overload(ServerConnection& connection, const RegisteredMethod& method);
   RefusalReason check_pull(ServerConnection& connection, RegisteredMethod& method);
-  RefusalReason check_backlog(bool is_connection_slow, TransferBacklog& backlog, std::size_t message_bytes,
-                              double expected_demand = 0) const;
+  RefusalReason check_backlog(const ServerConnection& connection, TransferBacklog& backlog,
+                              std::size_t message_bytes, double expected_demand = 0) const;
   bool has_memory_share(const ServerConnection& connection, std::size_t message_bytes) const;
 
   TimePoint now_;
