@@ -149,6 +149,22 @@ TEST_F(DefaultSlotsTest, SlotsForDeferredCallsLeaveALowCreditLimitToLargeMessage
   EXPECT_TRUE(run_call(kEcho, make_payload(1'000'000), {.timeout = 500ms}).is_ok());
 }
 
+TEST_F(DefaultSlotsTest, LowSlotLimitOfTheServerAddsNoSharedCredits) {
+  server = &add_server({.limits = {.max_slots_per_session = 7}});
+  client = &add_client();
+  session = client->open_session(*server);
+  simulation.set_default_link({.latency = 5ms});
+  const TrackedCall& call = submit_call(kEcho, make_payload(16'000'000), {.timeout = 10s});
+  std::uint64_t max_credit_count = 0;
+  wait_until([&] {
+    max_credit_count =
+        std::max<std::uint64_t>(max_credit_count, get_client_statistics().shared_credits_in_use);
+    return execution_count == 1;
+  });
+  EXPECT_EQ(max_credit_count, 1024U);
+  EXPECT_TRUE(wait_for_completion(call).is_ok());
+}
+
 TEST_F(DefaultSlotsTest, QueueHoldsTheCallsOfAShortPause) {
   start_nodes();
   connect_session();

@@ -314,8 +314,11 @@ void FaultInjector::inject_clock_jump(Machine& machine) {
   cluster_.write_trace("m{} advances its clock by {} ns", machine.index, jump.count());
   machine.node->advance_clock(jump);
   machine.clock_offset += jump;
-  for (TimePoint& stall_end : machine.stall_ends)
-    stall_end = std::max(stall_end + jump, cluster_.get_local_time(machine));
+  // A thread that is ahead of its machine has already run the current poll, without the jump.
+  for (std::size_t index = 0; index < machine.stall_ends.size(); ++index) {
+    machine.stall_ends[index] = machine.node->is_running() ? machine.node->get_endpoint(index).get_time()
+                                                           : cluster_.get_local_time(machine);
+  }
 }
 
 void FaultInjector::inject_idle_period(Machine& /*machine*/) {

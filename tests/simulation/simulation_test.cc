@@ -30,6 +30,10 @@ TEST(SimulationRegressionTest, StallOfABusyThreadEndsByItsOwnClock) {
   EXPECT_EQ(run_seed(910069529).violation, "");
 }
 
+TEST(SimulationRegressionTest, ClockJumpReachesABusyThreadAfterItsPoll) {
+  EXPECT_EQ(run_seed(810226246).violation, "");
+}
+
 TEST(SimulationReplayTest, SeedDeterminesEveryDatagram) {
   std::uint64_t previous_digest = 0;
   for (std::uint64_t seed = 1; seed <= 50; ++seed) {

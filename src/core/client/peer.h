@@ -84,9 +84,8 @@ struct alignas(64) ClientSession : SessionBackend {
 
   /// A zero `slot_count` or `credit_count` stays zero, because a redirect opens a session with these options.
   SessionOptions options;
-  /// The upper limits that `options` imply.
+  /// The upper limit that `options` imply.
   std::uint32_t max_slots = 0;
-  std::uint32_t max_credits = 0;
   std::uint32_t base_slot_count = 0;
   /// Calls for which DetachedCall::is_deferred holds.
   std::uint32_t deferred_count = 0;
@@ -170,7 +169,6 @@ inline void ClientSession::attach_session(Peer& owner, std::uint32_t session_ind
   options = session_options;
   base_slot_count = options.slot_count != 0 ? options.slot_count : kDefaultSlotCount;
   max_slots = options.slot_count == 0 && options.credit_count == 0 ? kMaxDefaultSlotCount : base_slot_count;
-  max_credits = options.credit_count != 0 ? options.credit_count : max_slots + kDefaultSharedCreditCount;
   update_slot_limit();
 }
 
@@ -187,7 +185,10 @@ inline void ClientSession::update_slot_limit() {
 }
 
 inline std::uint32_t ClientSession::get_free_shared_credits() const {
-  const std::uint32_t shared_limit = std::min(max_credits, peer->max_credits) - get_max_slot_count();
+  const std::uint32_t slot_count = get_max_slot_count();
+  const std::uint32_t credit_count =
+      options.credit_count != 0 ? options.credit_count : slot_count + kDefaultSharedCreditCount;
+  const std::uint32_t shared_limit = std::min(credit_count, peer->max_credits) - slot_count;
   return shared_limit - std::min(shared_limit, used_shared_credit_count);
 }
 
