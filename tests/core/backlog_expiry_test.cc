@@ -53,6 +53,20 @@ class BacklogExpiryTest : public SimulationTest {
     wait_for_dead_calls();
     for (const TrackedCall* call : healthy_calls) ASSERT_THAT(wait_for_completion(*call), HasResponse("a"));
   }
+  void run_outage_with_slow_callbacks() {
+    for (int index = 0; index < 1000; ++index) {
+      dead_session.call(kEcho, ByteView(), {.timeout = 10ms + index * 200us},
+                        [this](const CallResult& /*result*/) { client->consume_cpu_time(100us, 0); });
+    }
+    simulation.run_for(2s);
+  }
+  void run_outage_at_a_low_rate() {
+    for (int index = 0; index < 600; ++index) {
+      submit_to_dead_server(20, 1s);
+      simulation.run_for(1ms);
+    }
+    wait_for_dead_calls();
+  }
 
   Session dead_session;
   int outstanding_count = 0;
@@ -114,16 +128,15 @@ TEST_F(BacklogExpiryTest, CapacityReturnsBeforeAnyCallExpires) {
 }
 
 TEST_F(BacklogExpiryTest, SlowCallbacksOfAnEarlierOutageRefuseNoCall) {
-  for (int index = 0; index < 1000; ++index) {
-    dead_session.call(kEcho, ByteView(), {.timeout = 10ms + index * 200us},
-                      [this](const CallResult& /*result*/) { client->consume_cpu_time(100us, 0); });
-  }
-  simulation.run_for(2s);
-  for (int index = 0; index < 600; ++index) {
-    submit_to_dead_server(20, 1s);
-    simulation.run_for(1ms);
-  }
-  wait_for_dead_calls();
+  run_outage_with_slow_callbacks();
+  run_outage_at_a_low_rate();
+  EXPECT_EQ(refused_count, 0);
+}
+
+TEST_F(BacklogExpiryTest, FastCallbacksCompleteNoSampleOfAnEarlierOutage) {
+  run_outage_with_slow_callbacks();
+  submit_to_dead_server(50, 20ms);
+  run_outage_at_a_low_rate();
   EXPECT_EQ(refused_count, 0);
 }
 

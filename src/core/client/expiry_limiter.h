@@ -17,10 +17,16 @@ class ExpiryLimiter {
 
   /// Completing `call_count` failed calls, with their callbacks, lasted from `start_time` to `now`.
   void record_failures(std::size_t call_count, TimePoint start_time, TimePoint now) {
+    if (start_time >= sample_expiry_time_) {
+      sample_duration_ = {};
+      sample_call_count_ = 0;
+      sample_expiry_time_ = now + kCostLifetime;
+    }
     sample_duration_ += now - start_time;
     sample_call_count_ += static_cast<std::int64_t>(call_count);
     if (sample_call_count_ < kSampleCallCount) return;
-    const Duration cost = std::exchange(sample_duration_, {}) / std::exchange(sample_call_count_, 0);
+    const Duration cost = sample_duration_ / sample_call_count_;
+    sample_expiry_time_ = {};
     // The lower of two samples excludes one that spans a preemption.
     failure_cost_ = std::min(cost, std::exchange(last_cost_, cost));
     cost_expiry_time_ = now + kCostLifetime;
@@ -43,7 +49,7 @@ class ExpiryLimiter {
  private:
   static constexpr std::int64_t kSampleCallCount = 256;
   static constexpr Duration kTypicalFailureCost = std::chrono::microseconds(1);
-  /// The calls of a later stall may have other callbacks.
+  /// Of a cost and of an incomplete sample: the calls of a later stall may have other callbacks.
   static constexpr Duration kCostLifetime = std::chrono::seconds(1);
 
   /// Returns both how long a queue must stand to be stalled, and how much work may then accumulate.
@@ -63,6 +69,7 @@ class ExpiryLimiter {
   Duration failure_cost_ = kTypicalFailureCost;
   TimePoint cost_expiry_time_;
   Duration last_cost_ = Duration::max();
+  TimePoint sample_expiry_time_;
   Duration sample_duration_{};
   std::int64_t sample_call_count_ = 0;
 };
