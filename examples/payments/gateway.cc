@@ -17,20 +17,28 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
                                                             crpc::Method<Request, Response> method,
                                                             Request request, crpc::CallOptions options,
                                                             std::stop_token stop_token) const {
-  const Receipt receipt = shard.copy_receipt();
+  std::unique_lock lock(shard.mutex);
+  const Receipt receipt = shard.latest_receipt;
+  const std::uint64_t promotion_entry_count = shard.get_promotion_entry_count();
+  lock.unlock();
   crpc::Metadata metadata(options.metadata);
   metadata.set(kShardCountKey, std::to_string(shards_.size()));
   metadata.set(kMinEntryCountKey, std::to_string(receipt.entry_count()));
   metadata.set(kChecksumKey, std::to_string(receipt.checksum()));
+  metadata.set(kPromotionEntryCountKey, std::to_string(promotion_entry_count));
   options.metadata = metadata;
   auto result = co_await method.call(shard.session, request, options, stop_token);
-  if (result.is_ok()) {
-    const std::lock_guard lock(shard.mutex);
-    if (result.get_response().entry_count() > shard.latest_receipt.entry_count()) {
-      shard.latest_receipt.set_entry_count(result.get_response().entry_count());
-      shard.latest_receipt.set_checksum(result.get_response().checksum());
-    }
+  lock.lock();
+  if (!result.is_ok() || result.get_response().entry_count() <= shard.latest_receipt.entry_count())
+    co_return result;
+  if (shard.get_promotion_entry_count() > promotion_entry_count) {
+    // The shard has not checked that the standby of this promotion has the new entries.
+    crpc::TypedResult<Response> unknown_result;
+    unknown_result.error_message = "a promotion began during the call";
+    co_return unknown_result;
   }
+  shard.latest_receipt.set_entry_count(result.get_response().entry_count());
+  shard.latest_receipt.set_checksum(result.get_response().checksum());
   co_return result;
 }
 
@@ -118,12 +126,23 @@ void Gateway::move_shard(const ShardAddress& request, crpc::TypedCall<Receipt> c
 
 void Gateway::get_latest_receipt(const ShardAddress& request, crpc::TypedCall<Receipt> call) const {
   if (request.shard_index() >= shards_.size()) return call.fail("shard_index names no shard");
-  const Receipt receipt = shards_[request.shard_index()].copy_receipt();
+  const ShardRoute& shard = shards_[request.shard_index()];
+  const std::lock_guard lock(shard.mutex);
+  const Receipt& receipt = shard.latest_receipt;
   if (receipt.entry_count() == 0)
     return call.fail(
         "the shard has not answered since the gateway started, so its standby may lack confirmed transfers; "
         "restart the primary, or the process with the newest journal with --force-primary");
+  shard.pending_promotions.insert(receipt.entry_count());
   call.respond(receipt);
+}
+
+void Gateway::finish_promotion(const Promotion& promotion, crpc::TypedCall<Receipt> call) const {
+  if (promotion.shard_index() >= shards_.size()) return call.fail("shard_index names no shard");
+  const ShardRoute& shard = shards_[promotion.shard_index()];
+  const std::lock_guard lock(shard.mutex);
+  shard.pending_promotions.extract(promotion.entry_count());  // Another promotion may have the same count.
+  call.respond({});
 }
 
 crpc::Task<std::optional<std::int64_t>> Gateway::fetch_total(const ShardRoute& shard,

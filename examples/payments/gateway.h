@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <mutex>
+#include <set>
 
 #include "payments.crpc.h"
 #include "shard_protocol.h"
@@ -22,6 +23,7 @@ class Gateway {
   crpc::Task<> transfer_funds(const TransferRequest& transfer, crpc::TypedCall<Receipt> call) const;
   void move_shard(const ShardAddress& request, crpc::TypedCall<Receipt> call) const;
   void get_latest_receipt(const ShardAddress& request, crpc::TypedCall<Receipt> call) const;
+  void finish_promotion(const Promotion& promotion, crpc::TypedCall<Receipt> call) const;
   crpc::Task<> get_total(const Query& query, crpc::TypedCall<Total> call) const;
 
  private:
@@ -34,12 +36,19 @@ class Gateway {
       return latest_receipt;
     }
 
+    /// Returns the value of kPromotionEntryCountKey. The caller holds `mutex`.
+    std::uint64_t get_promotion_entry_count() const {
+      return pending_promotions.empty() ? 0 : *pending_promotions.rbegin();
+    }
+
     crpc::MutableServerName server_name;
     /// Follows redirects, such as that of a standby to its primary.
     crpc::Session session;
     mutable std::mutex mutex;
     /// Has the highest `entry_count` of the shard's answers. A journal without it has lost confirmed entries.
     mutable Receipt latest_receipt;
+    /// The `entry_count` of each answer to GetLatestReceipt that no FinishPromotion has followed.
+    mutable std::multiset<std::uint64_t> pending_promotions;
   };
 
   const ShardRoute& get_shard(std::uint32_t account) const { return shards_[account % shards_.size()]; }

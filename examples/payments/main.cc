@@ -149,6 +149,14 @@ void run_frontend(const Arguments& arguments) {
 void run_promotion(const Arguments& arguments) {
   crpc::Client client(make_client_options(arguments, arguments.key_path));
   const crpc::CallOptions options{.timeout = std::chrono::seconds(30)};
+  const crpc::Session standby =
+      client.open_session(arguments.address, {.service_name = get_shard_service_name(arguments.shard_index)});
+  // An unanswered promotion keeps the primary from continuing alone, so none begins for a dead standby.
+  const crpc::CallResult ping = standby.call_blocking(crpc::kPingMethod, crpc::ByteView(), options);
+  if (!ping.is_ok())
+    throw crpc::Error("nothing is promoted, because the standby failed: " +
+                      std::string(ping.get_error_message()));
+
   ShardAddress request;
   request.set_shard_index(arguments.shard_index);
   request.set_address(arguments.address);
@@ -158,14 +166,21 @@ void run_promotion(const Arguments& arguments) {
   if (!receipt.is_ok())
     throw crpc::Error("nothing is promoted, because the gateway failed: " + receipt.error_message);
 
-  const ShardClient standby(client.open_session(
-      arguments.address, {.service_name = get_shard_service_name(arguments.shard_index)}));
-  const auto promotion = standby.promote_standby_blocking(receipt.get_response(), options);
-  if (!promotion.is_ok()) throw crpc::Error(promotion.error_message);
+  const auto result = ShardClient(standby).promote_standby_blocking(receipt.get_response(), options);
+  if (result.execution == crpc::Execution::kUnknown)
+    throw crpc::Error("the standby may be promoted; repeat this command: " + result.error_message);
+  if (result.is_ok()) {
+    const auto move = gateway.move_shard_blocking(request, options);
+    if (!move.is_ok())
+      throw crpc::Error("the standby is promoted, but the gateway failed: " + move.error_message);
+  }
 
-  const auto move = gateway.move_shard_blocking(request, options);
-  if (!move.is_ok())
-    throw crpc::Error("the standby is promoted, but the gateway failed: " + move.error_message);
+  Promotion promotion;
+  promotion.set_shard_index(arguments.shard_index);
+  promotion.set_entry_count(receipt.get_response().entry_count());
+  // If this fails, the promotion stays pending, which loses nothing.
+  std::ignore = gateway.finish_promotion_blocking(promotion, options);
+  if (!result.is_ok()) throw crpc::Error(result.error_message);
 }
 
 /// Reads a shard's total, and shows that its key cannot debit.

@@ -202,7 +202,15 @@ void Shard::admit_call(crpc::ServerCall& call, bool is_initialization) {
   if (!newer_peers_.empty())
     return call.refuse("the journal lacks entries that " + newer_peers_.begin()->to_string() +
                        " has; continue with the newest journal");
-  // A promotion moves the gateway, so one that has called this shard before and still does has seen none.
+  // The standby of that receipt may be promoted at any time, and gets no entry after a STANDBY_CHANGE.
+  const std::uint64_t promotion_entry_count = read_count(call, kPromotionEntryCountKey);
+  if (promotion_entry_count > 0 && epoch_entry_count_ <= promotion_entry_count &&
+      promotion_entry_count < role_entry_count_)
+    return call.refuse(
+        "the standby changed during a promotion; repeat promote, or stop that standby and pass "
+        "--force-primary");
+  // A finished promotion moves the gateway, so one that has called this shard before and still does has seen
+  // none.
   if (receipt.entry_count() > 0) dropped_standbys_.clear();
   if (!dropped_standbys_.empty())
     return call.refuse("the former standby " + dropped_standbys_.begin()->to_string() +
@@ -219,7 +227,9 @@ void Shard::admit_call(crpc::ServerCall& call, bool is_initialization) {
                            std::to_string(shard_count) + "; check --shards, --index and --journal",
                        crpc::Status::kWrongService);
   }
-  is_journal_verified_ = true;
+  // Until the gateway has a receipt of the STANDBY_CHANGE, it allows the promotion of the former standby.
+  if (role_entry_.step() != JournalEntry::STANDBY_CHANGE || receipt.entry_count() >= role_entry_count_)
+    is_journal_verified_ = true;
 }
 
 bool Shard::matches_shard_count(std::uint32_t shard_count) const {
@@ -286,6 +296,7 @@ void Shard::apply_entry(const JournalEntry& entry, std::size_t entry_count) {
   } else {
     if (entry.step() == JournalEntry::PROMOTION || entry.step() == JournalEntry::NO_STEP) {
       ++epoch_;
+      epoch_entry_count_ = entry_count;
       peers_.clear();
       newer_peers_.clear();
       dropped_standbys_.clear();

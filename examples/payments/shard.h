@@ -128,6 +128,8 @@ class Shard {
   /// Zero before the INITIALIZATION.
   std::uint32_t shard_count_ = 0;
   std::uint64_t epoch_ = 0;
+  /// The journal's length after the last PROMOTION.
+  std::uint64_t epoch_entry_count_ = 0;
   /// The last PROMOTION, STANDBY_CHANGE or DEPOSITION, and the journal's length after it.
   JournalEntry role_entry_;
   std::uint64_t role_entry_count_ = 0;

@@ -156,6 +156,9 @@ void Shard::promote_standby(const Receipt& latest_receipt, crpc::TypedCall<Recei
   if (!options_.primary) return call.fail("this process was not started as a standby");
   if (is_standby_ && !has_caught_up_) return call.fail("the standby has not caught up since it started");
   if (role_entry_.step() == JournalEntry::DEPOSITION) return call.fail("the standby's primary was deposed");
+  // Every journal contains the empty receipt, which the first release's `promote` sends.
+  if (latest_receipt.entry_count() == 0)
+    return call.fail("the request has no receipt of the gateway; use the promote command of this version");
   if (!journal_.contains_receipt(latest_receipt)) missing_receipt_ = latest_receipt;
   if (epoch_ < min_epoch_ || journal_.get_entries().size() < min_entry_count_ ||
       !journal_.contains_receipt(missing_receipt_))

@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <filesystem>
+#include <fstream>
 #include <random>
 
 #include "payments/frontend.h"
@@ -124,9 +125,23 @@ class Deployment {
                                std::filesystem::copy_options::overwrite_existing);
   }
 
-  /// Without `latest_receipt`, only the standby's own checks apply.
+  /// Returns the receipt of the first entry in the journal of `shard`, or an empty one if it has none.
+  Receipt read_first_receipt(const crpc::testing::Node& shard) {
+    std::ifstream input(get_options(shard).journal_path);
+    std::string line;
+    if (!std::getline(input, line).good()) return {};
+    const std::string path = directory_.get_file_path("first_entry");
+    std::ofstream(path) << line << '\n';
+    return Journal(path).make_receipt(1);
+  }
+
+  /// Only the standby's own checks apply.
+  crpc::TypedResult<Receipt> promote_standby(const crpc::testing::Node& standby) {
+    return promote_standby(standby, read_first_receipt(standby));
+  }
+
   crpc::TypedResult<Receipt> promote_standby(const crpc::testing::Node& standby,
-                                             const Receipt& latest_receipt = {}) {
+                                             const Receipt& latest_receipt) {
     return ShardClient(crpc::make_retrying_session(operator_->open_session(standby)))
         .promote_standby_blocking(latest_receipt);
   }

@@ -75,10 +75,11 @@ class PaymentsRoleTest : public ::testing::Test, public Deployment {
 };
 
 TEST_F(PaymentsRoleTest, StandbyWithADeletedJournalIsNotPromoted) {
+  const Receipt receipt = read_first_receipt(standby);
   std::filesystem::remove(get_options(standby).journal_path);
   continue_without_standby();
   primary.crash();
-  EXPECT_THAT(promote_standby(standby).error_message, HasSubstr("cannot find the journal"));
+  EXPECT_THAT(promote_standby(standby, receipt).error_message, HasSubstr("cannot find the journal"));
   EXPECT_EQ(read_own_total(standby).status, crpc::Status::kRedirected);
 }
 
@@ -108,6 +109,49 @@ TEST_F(PaymentsRoleTest, GatewayKeepsAFormerStandbyFromBeingPromoted) {
   primary.crash();
   EXPECT_THAT(promote_standby(standby, get_latest_receipt(0)).error_message,
               HasSubstr("continued without it"));
+}
+
+TEST_F(PaymentsRoleTest, RequestWithoutAReceiptPromotesNoStandby) {
+  continue_without_standby();
+  primary.crash();
+  EXPECT_THAT(promote_standby(standby, Receipt()).error_message, HasSubstr("has no receipt"));
+  EXPECT_EQ(read_own_total(standby).status, crpc::Status::kRedirected);
+}
+
+TEST_F(PaymentsRoleTest, PrimaryThatDropsItsStandbyDuringAPromotionConfirmsNothing) {
+  const Receipt receipt = get_latest_receipt(0);
+  EXPECT_TRUE(try_transfer(make_transfer(2, 0, 1, 5)));
+  simulation.partition_nodes(primary, standby);
+  restart_without_standby();
+  EXPECT_FALSE(try_transfer(make_transfer(3, 0, 1, 700)));
+  EXPECT_FALSE(read_own_total(primary).is_ok());
+  ASSERT_TRUE(promote_standby(standby, receipt).is_ok());
+  EXPECT_FALSE(try_transfer(make_transfer(3, 0, 1, 700)));
+  ASSERT_TRUE(move_shard(0, standby).is_ok());
+  simulation.run_for(3s);
+  EXPECT_TRUE(try_transfer(make_transfer(3, 0, 1, 700)));
+  EXPECT_EQ(read_balances(), (Balances{-805, 805, 0}));
+}
+
+TEST_F(PaymentsRoleTest, AnswerThatArrivesAfterAPromotionBeganConfirmsNothing) {
+  simulation.partition_nodes(primary, standby);
+  simulation.partition_nodes(primary, *gateway);
+  restart_without_standby();
+  simulation.run_for(3s);
+  // The primary's first answer is to the debit, and is still in flight when the gateway returns its receipt.
+  const auto result = submit_transfer(make_transfer(2, 0, 1, 700));
+  simulation.run_for(10ms);
+  simulation.heal_partitions();
+  simulation.partition_nodes(primary, standby);
+  simulation.set_link(primary, *gateway, {.latency = 50ms});
+  const std::string& path = get_options(primary).journal_path;
+  const std::uintmax_t size = std::filesystem::file_size(path);
+  ASSERT_TRUE(simulation.run_until([&] { return std::filesystem::file_size(path) > size; }));
+  ASSERT_TRUE(promote_standby(standby, get_latest_receipt(0)).is_ok());
+  simulation.run_for(3s);
+  EXPECT_FALSE(result->has_value());
+  EXPECT_FALSE(read_own_total(primary).is_ok());
+  EXPECT_EQ(read_total(1).get_response().amount(), 100);
 }
 
 TEST_F(PaymentsRoleTest, StandbyOnABackupWithAPromotionCatchesUp) {
@@ -466,7 +510,10 @@ TEST_F(KnownIssuePaymentsRoleTest, EmptyStandbyThatIsCutOffFromTheNewPrimaryReje
 
 TEST_F(KnownIssuePaymentsRoleTest, SecondGatewayKeepsAFormerStandbyFromBeingPromoted) {
   // What a second gateway still holds if it is cut off from the primary from now on.
-  const Receipt stale_receipt = get_latest_receipt(0);
+  const Total total = read_own_total(primary).get_response();
+  Receipt stale_receipt;
+  stale_receipt.set_entry_count(total.entry_count());
+  stale_receipt.set_checksum(total.checksum());
   ASSERT_GT(stale_receipt.entry_count(), 0);
   continue_without_standby();
   primary.crash();

@@ -197,6 +197,16 @@ class PaymentsTest(unittest.TestCase):
         self.assertEqual(promotion.returncode, 1)
         self.assertIn("its primary has continued without it", promotion.stderr)
 
+    def test_primary_continues_alone_after_a_refused_promotion(self) -> None:
+        self.confirm_transfer()
+        self.stop_server("shard0")
+        self.restart_server("standby0")
+        self.assertIn("has not caught up", self.run_promotion().stderr)
+        self.stop_server("standby0")
+        self.servers["shard0"] = self.start_process(format_shard_arguments("shard0", "--index", "0"),
+                                                    subprocess.DEVNULL)
+        self.confirm_transfer()
+
     def test_shard_does_not_start_on_the_journal_of_another_process(self) -> None:
         self.confirm_transfer()
         for name in ADDRESSES:
