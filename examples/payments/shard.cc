@@ -75,6 +75,7 @@ Shard::Shard(crpc::Server& server, crpc::Client& client, ShardOptions options)
   // A task can change `peers_`, so the loop uses a copy. A standby shows its journal to its primary.
   for (const crpc::Address& peer : is_standby_ ? std::set{*options_.primary} : peers_)
     crpc::spawn_task(watch_peer(crpc::make_retrying_session(open_session(peer), retry_options), peer));
+  if (is_in_start_delay_) crpc::spawn_task(end_start_delay(open_session(server.get_local_address())));
   // A journal of the first release stays readable until the gateway is upgraded too.
   if (shard_count_ == 0 && !options_.primary)
     crpc::spawn_task(skip_verification(open_session(server.get_local_address())));
@@ -217,6 +218,8 @@ void Shard::admit_call(crpc::ServerCall& call, bool is_initialization) {
                        " may have been promoted; start it, or pass --force-primary if it was not");
   if (!is_gateway && !is_journal_verified_)
     return call.refuse("the journal may be an old backup's: no gateway has called since the shard started");
+  if (is_in_start_delay_ && receipt.entry_count() == 0 && !is_journal_verified_)
+    return call.refuse("the journal may be an old backup's: the shard is waiting for a standby's call");
 
   // Only a gateway routes by the shard count. Other callers read the total of whatever the journal holds.
   if (shard_count_ == 0 && !is_initialization && (is_gateway || balances_.empty()))

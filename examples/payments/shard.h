@@ -23,6 +23,9 @@ struct ShardOptions {
   std::uint32_t shard_index = 0;
   /// Promotes this process at its start. Nothing is checked.
   bool force_primary = false;
+  /// How long after its start a shard refuses a gateway without a receipt. An old journal may not name the
+  /// standby, which calls within this time.
+  crpc::Duration start_delay = std::chrono::milliseconds(500);
 };
 
 /// Holds balances, which start at zero. Only the identity "gateway" may change them. Must outlive its server
@@ -88,6 +91,7 @@ class Shard {
   void yield_to_peer(const std::optional<crpc::Address>& peer);
   /// Sets `is_journal_verified_` once a running gateway has had the time to call.
   crpc::Task<> skip_verification(crpc::Session session);
+  crpc::Task<> end_start_delay(crpc::Session session);
   /// Asks the process that `options_` names. Blocks, and returns an empty state if it does not answer.
   ReplicaState fetch_peer_state();
 
@@ -123,6 +127,7 @@ class Shard {
   /// Any start may be on an old backup, so only a gateway is answered until the journal has been compared
   /// with a gateway's latest receipt.
   bool is_journal_verified_ = false;
+  bool is_in_start_delay_ = options_.start_delay > crpc::Duration::zero();
 
   // The journal determines the rest.
   /// Zero before the INITIALIZATION.

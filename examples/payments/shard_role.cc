@@ -123,6 +123,12 @@ crpc::Task<> Shard::skip_verification(crpc::Session session) {
   if (is_running) is_journal_verified_ = true;
 }
 
+crpc::Task<> Shard::end_start_delay(crpc::Session session) {
+  const bool is_running = co_await crpc::sleep_for(session, options_.start_delay);
+  const std::lock_guard lock(mutex_);
+  if (is_running) is_in_start_delay_ = false;
+}
+
 ReplicaState Shard::fetch_peer_state() {
   const auto result = peer_client_->exchange_state_blocking({});
   return result.is_ok() ? result.get_response() : ReplicaState();

@@ -45,8 +45,9 @@ class Deployment {
   using Balances = std::array<std::int64_t, kShardCount>;
   using Result = std::optional<crpc::TypedResult<Receipt>>;
 
-  explicit Deployment(std::uint64_t seed, bool has_standbys = false)
-      : random(seed), simulation({.seed = seed}) {
+  explicit Deployment(std::uint64_t seed, bool has_standbys = false,
+                      crpc::Duration start_delay = ShardOptions().start_delay)
+      : start_delay_(start_delay), random(seed), simulation({.seed = seed}) {
     for (std::size_t index = 0; index < kShardCount; ++index) {
       shards.push_back(&add_shard(index));
       shard_addresses.push_back(shards.back()->get_address());
@@ -79,6 +80,7 @@ class Deployment {
     ShardProcess& process = processes_.emplace_back();
     process.options.journal_path = directory_.get_file_path("journal" + std::to_string(processes_.size()));
     process.options.shard_index = index;
+    process.options.start_delay = start_delay_;
     process.node = &simulation.add_service(
         [&process](crpc::Server& server, crpc::Client& client) {
           return std::make_shared<Shard>(server, client, process.options);
@@ -249,6 +251,7 @@ class Deployment {
   const crpc::ClusterKey frontend_key_{{std::byte{2}}, "frontend"};
   const crpc::ClusterKey shard_key_{{std::byte{3}}, "shard"};
   const crpc::ClusterKey operator_key_{{std::byte{4}}, "operator"};
+  const crpc::Duration start_delay_;
   TemporaryDirectory directory_;
   std::deque<ShardProcess> processes_;
   crpc::testing::Node* operator_ = nullptr;

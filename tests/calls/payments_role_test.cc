@@ -573,6 +573,26 @@ TEST_F(PaymentsShardTest, RestartedShardAnswersNoReadBeforeTheGatewayHasCalled) 
   EXPECT_EQ(read_total(1).get_response().amount(), 800);
 }
 
+TEST(PaymentsRestoreTest, JournalFromBeforeTheStandbyServesNoRestartedGateway) {
+  // The downtime decides how soon after the start the standby's next call arrives.
+  for (auto downtime = 0ms; downtime < 40s; downtime += downtime < 3s ? 70ms : 2870ms) {
+    Deployment deployment(1);
+    crpc::testing::Node& primary = *deployment.shards[0];
+    ASSERT_TRUE(deployment.run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+    const std::string backup_path = deployment.back_up_journal(primary);
+    deployment.pair_shards(primary, deployment.add_shard(0));
+    ASSERT_TRUE(deployment.run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+    deployment.restore_journal(primary, backup_path);
+    deployment.get_options(primary).standby.reset();
+    deployment.gateway->crash();
+    deployment.simulation.run_for(downtime);
+    primary.start();
+    deployment.gateway->start();
+    EXPECT_FALSE(deployment.try_transfer(make_transfer(3, 0, 1, 700))) << downtime.count() << " ms";
+    EXPECT_THAT(deployment.read_own_total(primary).error_message, HasSubstr("lacks confirmed entries"));
+  }
+}
+
 using KnownIssuePaymentsShardTest = PaymentsShardTest;
 
 TEST_F(KnownIssuePaymentsShardTest, RestartedGatewayDetectsAnOldJournal) {

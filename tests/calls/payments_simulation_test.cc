@@ -15,6 +15,9 @@ using Balances = Deployment::Balances;
 class PaymentsCrashTest : public ::testing::TestWithParam<std::uint64_t> {};
 class PaymentsSimulationTest : public ::testing::TestWithParam<std::uint64_t> {};
 
+/// With a delay, most crashes would hit a shard that still refuses every call.
+constexpr crpc::Duration kNoStartDelay{};
+
 /// Crashes one node before datagram number `step` of a transfer. Returns false if the transfer has fewer.
 bool check_crash_at_step(Deployment& deployment, crpc::testing::Node& node, std::size_t step,
                          bool crashes_frontend) {
@@ -47,7 +50,7 @@ TEST_P(PaymentsCrashTest, CrashAtEveryStepKeepsTheSumOfBalances) {
       for (std::size_t step = 0; !HasFailure(); ++step) {
         SCOPED_TRACE(::testing::Message() << "node_index " << node_index << ", step " << step
                                           << ", crashes_frontend " << crashes_frontend);
-        Deployment deployment(GetParam() * 1000 + step);
+        Deployment deployment(GetParam() * 1000 + step, false, kNoStartDelay);
         const std::array nodes{deployment.shards[0], deployment.shards[1], deployment.gateway};
         if (!check_crash_at_step(deployment, *nodes[node_index], step, crashes_frontend)) break;
         torn_write_count += deployment.torn_write_count;
@@ -73,7 +76,7 @@ void fail_over_shard(Deployment& deployment, std::uint32_t index,
 }
 
 void check_history_under_faults(std::uint64_t seed, bool has_standbys) {
-  Deployment deployment(seed, has_standbys);
+  Deployment deployment(seed, has_standbys, kNoStartDelay);
   std::mt19937_64& random = deployment.random;
   deployment.simulation.set_default_link({.faults = {.loss = 0.05}});
   std::vector nodes = deployment.shards;
@@ -153,7 +156,7 @@ TEST(PaymentsTest, DeclineStaysFinalAfterFundsArrive) {
 }
 
 TEST(PaymentsTest, RestartedFrontendReportsRefusedTransferAsUnknown) {
-  Deployment deployment(1);
+  Deployment deployment(1, false, kNoStartDelay);
   const TransferRequest transfer = make_transfer(1, 0, 1, 250);
   deployment.shards[1]->crash();
   deployment.submit_transfer(transfer);

@@ -1,0 +1,15 @@
+# Payments: a restored primary confirmed transfers before its standby called
+
+**Found by** a model tester.
+
+**How it showed.** A primary restarted with the journal and flags from before its standby was added, and the gateway restarted with it. It confirmed a
+debit beyond the overdraft limit, although the standby was reachable.
+
+**Cause.** That journal names no peer, so only the standby's own call, every 250 ms, shows it to be old. A gateway without a receipt was admitted before it.
+
+**Fix.** A shard refuses such a gateway for its first 0.5 s, unless the operator has promoted it. A standby that is cut off for longer is
+as good as none: `KnownIssuePaymentsShardTest.RestartedGatewayDetectsAnOldJournal`.
+
+**Cost.** When a shard and the gateway start together, the first transfer waits 0.5 s. Three crash tests turn the delay off, so that their crashes still hit transfers.
+
+**Test.** `PaymentsRestoreTest.JournalFromBeforeTheStandbyServesNoRestartedGateway`.
