@@ -388,6 +388,67 @@ TEST_F(ReplicationReplacement, ServerThatHasServedResumesAfterThePollsEnd) {
   EXPECT_EQ(look_up_account(), crpc::Status::kOk);
 }
 
+class ReplicationStartDelay : public ReplicationReplacement {
+ protected:
+  crpc::CallId submit_call(crpc::Duration timeout) {
+    return session.call(kAccountMethod, MessageEncoder().encode_fields(Request(), kHeaderBytes),
+                        {.timeout = timeout},
+                        [this](const crpc::CallResult& result) { ++status_counts[result.status]; });
+  }
+  void start_serving_after(crpc::Duration delay) {
+    simulation.run_for(delay);
+    guard.start_serving();
+    simulation.run_for(2s);
+  }
+
+  crpc::Session session = client.open_session(server, {.slot_count = 32});
+  std::map<crpc::Status, int> status_counts;
+};
+
+TEST_F(ReplicationStartDelay, CallWithAShortTimeoutIsRefused) {
+  submit_call(100ms);
+  start_serving_after(StandaloneGuard::kStartDelay);
+  EXPECT_EQ(status_counts[crpc::Status::kServerDraining], 1);
+  EXPECT_EQ(handler.get_run_count(), 0);
+}
+
+TEST_F(ReplicationStartDelay, CallIsRefusedBeforeItsDeadlineIfTheStartIsLate) {
+  submit_call(1s);
+  start_serving_after(2s);
+  EXPECT_EQ(status_counts[crpc::Status::kServerDraining], 1);
+  EXPECT_EQ(handler.get_run_count(), 0);
+}
+
+TEST_F(ReplicationStartDelay, CallThatExpiredDuringAPauseDoesNotRun) {
+  submit_call(1s);
+  simulation.run_for(50ms);
+  server.pause();
+  start_serving_after(0s);
+  server.resume();
+  simulation.run_for(1s);
+  EXPECT_EQ(handler.get_run_count(), 0);
+}
+
+TEST_F(ReplicationStartDelay, CancelledCallDoesNotRun) {
+  const crpc::CallId call_id = submit_call(1s);
+  simulation.run_for(50ms);
+  session.cancel(call_id);
+  start_serving_after(150ms);
+  EXPECT_EQ(handler.get_run_count(), 0);
+}
+
+using KnownIssueReplicationStartDelay = ReplicationStartDelay;
+
+TEST_F(KnownIssueReplicationStartDelay, HeldCallsOverflowNoQueue) {
+  for (crpc::Duration time{}; time < StandaloneGuard::kStartDelay; time += 1ms) {
+    for (int index = 0; index < 100; ++index) submit_call(1s);
+    simulation.run_for(1ms);
+  }
+  start_serving_after(0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status_counts[crpc::Status::kQueueFull], 0) << "an overflow",
+                          "an overflow");
+}
+
 TEST(ReplicationStandalone, PollStopsANamedServerUnlessItExpectsAnotherName) {
   for (const std::string expected_name : {"", "balances/7", "balances/8"}) {
     SCOPED_TRACE(expected_name);
@@ -415,6 +476,15 @@ TEST_F(KnownIssueReplicationReplacement, RefusesCallsBeforeALatePoll) {
   const crpc::Status status = look_up_account();
   poll_from_backup("");
   ASSERT_EQ(look_up_account(), crpc::Status::kUnavailable);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, crpc::Status::kOk) << "a new ledger", "a new ledger");
+}
+
+TEST_F(KnownIssueReplicationReplacement, PollOfANamedReplicaOfTheFirstReleaseStopsIt) {
+  // That release does not repeat its poll without the name.
+  const crpc::Session session = client.open_session(server, {.service_name = "balances/7"});
+  ASSERT_EQ(session.call_blocking(kStatusMethod, crpc::ByteView()).status, crpc::Status::kWrongService);
+  guard.start_serving();
+  const crpc::Status status = look_up_account();
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, crpc::Status::kOk) << "a new ledger", "a new ledger");
 }
 

@@ -1,6 +1,18 @@
 #include "serve/account_handler.h"
 
 namespace ledger {
+namespace {
+
+bool can_wait_for_start(const crpc::ServerCall& call) {
+  return !call.is_cancelled() && call.get_remaining_time() > StandaloneGuard::kStartDelay;
+}
+
+/// A restart then gives one status from the predecessor's drain until this server's start.
+void refuse_during_start(crpc::ServerCall& call) {
+  call.refuse("the server is starting", crpc::Status::kServerDraining);
+}
+
+}  // namespace
 
 AccountHandler::AccountHandler(AccountTable& accounts, Replica* replica, ExecutionLog* execution_log,
                                crpc::Duration handler_time, StandaloneGuard* guard)
@@ -79,9 +91,12 @@ void AccountHandler::handle_call(crpc::ServerCall& call) {
 
 void AccountHandler::hold_call(crpc::ServerCall& call) {
   if (guard_->get_state() == StandaloneGuard::State::kRefusing) return call.refuse(StandaloneGuard::kRefusal);
+  if (!can_wait_for_start(call)) return refuse_during_start(call);
   crpc::Endpoint::get_current()->schedule_task(
-      std::chrono::milliseconds(10),
-      [this, deferred = std::make_shared<crpc::ServerCall>(std::move(call))] { handle_call(*deferred); });
+      std::chrono::milliseconds(10), [this, deferred = std::make_shared<crpc::ServerCall>(std::move(call))] {
+        if (!can_wait_for_start(*deferred)) return refuse_during_start(*deferred);
+        handle_call(*deferred);
+      });
 }
 
 void AccountHandler::reject_request(crpc::ServerCall& call) {
