@@ -186,7 +186,9 @@ void run_promotion(const Arguments& arguments) {
 /// Reads a shard's total, and shows that its key cannot debit.
 void run_analytics(const Arguments& arguments) {
   crpc::Client client(make_client_options(arguments, arguments.key_path));
-  const ShardClient shard(crpc::make_retrying_session(client.open_session(arguments.address)));
+  // The attempts outlast ShardOptions::start_delay.
+  const ShardClient shard(
+      crpc::make_retrying_session(client.open_session(arguments.address), {.max_attempts = 14}));
   const crpc::CallOptions options{.timeout = std::chrono::seconds(30)};
   const auto total = shard.get_total_blocking({}, options);
   if (!total.is_ok()) throw crpc::Error(total.error_message);

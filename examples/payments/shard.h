@@ -23,8 +23,8 @@ struct ShardOptions {
   std::uint32_t shard_index = 0;
   /// Promotes this process at its start. Nothing is checked.
   bool force_primary = false;
-  /// How long after its start a shard refuses a gateway without a receipt. An old journal may not name the
-  /// standby, which calls within this time.
+  /// How long after its start a shard refuses a journal stream, and a gateway without a receipt. A process
+  /// that an old journal does not name calls within this time.
   crpc::Duration start_delay = std::chrono::milliseconds(500);
 };
 

@@ -22,6 +22,8 @@ crpc::StreamHandler Shard::accept_journal(crpc::ServerCall& call) {
               ", but the standby knows of a promotion to epoch " + std::to_string(min_epoch_));
   } else if (entry_count > primary_entry_count) {
     call.fail("the standby's journal is longer than the primary's");
+  } else if (is_in_start_delay_) {
+    call.fail("the standby has just started, and is waiting for the call of a newer primary");
   }
   if (!call) return {};
   writer_id_ = writer_id;

@@ -497,6 +497,17 @@ TEST_F(PaymentsRoleTest, CallerWithAHigherEpochEndsAnOpenJournalStream) {
   EXPECT_FALSE(promote_standby(standby).is_ok());
 }
 
+TEST_F(PaymentsRoleTest, EmptyStandbyWaitsForTheCallOfANewerPrimary) {
+  const crpc::testing::Node& third = fail_over_twice();
+  primary.resume();
+  simulation.run_for(3s);
+  // As if `third` had called just before the start.
+  simulation.partition_nodes(third, standby);
+  simulation.schedule_task(200ms, [this] { simulation.heal_partitions(); });
+  standby.start();
+  EXPECT_FALSE(try_overdraft_on_old_primary());
+}
+
 using KnownIssuePaymentsRoleTest = PaymentsRoleTest;
 
 TEST_F(KnownIssuePaymentsRoleTest, EmptyStandbyThatIsCutOffFromTheNewPrimaryRejectsTheOldOne) {
