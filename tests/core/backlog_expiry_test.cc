@@ -80,6 +80,7 @@ using KnownIssueBacklogTest = BacklogExpiryTest;
 TEST_F(KnownIssueBacklogTest, BurstToADeadServerFinishesByItsDeadline) {
   submit_to_dead_server(40'000, 1s);
   wait_for_dead_calls();
+  EXPECT_LT(max_lateness, 85ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_lateness, 5ms), "max_lateness");
 }
 
@@ -138,6 +139,36 @@ TEST_F(BacklogExpiryTest, FastCallbacksCompleteNoSampleOfAnEarlierOutage) {
   submit_to_dead_server(50, 20ms);
   run_outage_at_a_low_rate();
   EXPECT_EQ(refused_count, 0);
+}
+
+TEST_F(BacklogExpiryTest, ExcessRateToADeadServerRefusesNoCallOfAShortQueue) {
+  simulation.set_default_link({.latency = 5ms});
+  for (int index = 0; index < 300; ++index) {
+    submit_to_dead_server(1000, 400ms);
+    if (index % 50 == 0) {
+      for (int count = 0; count < 40; ++count) submit_call(kEcho, "a", {.timeout = 70ms});
+    }
+    if (index % 50 == 9) submit_call(kEcho, "a", {.timeout = 70ms});
+    simulation.run_for(1ms);
+  }
+  for (const TrackedCall& call : calls) ASSERT_NE(wait_for_completion(call).status, Status::kQueueFull);
+  wait_for_dead_calls();
+  EXPECT_GT(refused_count, 0);
+}
+
+TEST_F(BacklogExpiryTest, ExcessRateOverManySessionsIsRefused) {
+  testing::Node& dead_server = add_server();
+  std::vector<Session> sessions(400);
+  for (Session& element : sessions) element = client->open_session(dead_server);
+  dead_server.crash();
+  for (std::size_t index = 0; index < 250'000; ++index) {
+    dead_session = sessions[index % sessions.size()];
+    submit_to_dead_server(1, 100ms);
+    if (index % 1000 == 0) simulation.run_for(1ms);
+  }
+  wait_for_dead_calls();
+  EXPECT_GT(refused_count, 100'000);
+  EXPECT_LT(max_lateness, 25ms);
 }
 
 TEST_F(BacklogExpiryTest, SmallBacklogDoesNotFailEarly) {
