@@ -24,3 +24,4 @@ Waiting for the background thread was rejected: on a busy machine each line woul
 is its standard error: the kernel cannot tell that from a redirection. A crash loses the lines that wait for a full output.
 
 **Tests.** `BlockedOutputTest.DefaultLog*`. `DefaultLogDoesNotWriteToAFileThatReusedItsDescriptor` required the loss with `FD_CLOEXEC`; it now reuses the descriptor after `fclose`.
+The case of `close(2)` stays open, as `KnownIssueBlockedOutputTest.DefaultLogSkipsAFileThatIsOpenedAfterClose`.

@@ -66,6 +66,7 @@ TEST_F(KnownIssueFastRequests, AreIndependentOfAnOverloadOfResponses) {
   EXPECT_EQ(failed_request_count, 0U);
   const double goodput =
       record_value("response_goodput", static_cast<double>(response_count) / (kInterval / 1.0s));
+  EXPECT_GT(goodput, 11);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 22) << "the limit is lifted", "the limit is lifted");
 }
 

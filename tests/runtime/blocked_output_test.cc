@@ -1,6 +1,7 @@
 // A closed, full or blocked standard error, and a log callback that blocks.
 
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -42,6 +43,22 @@ class BlockedOutputTest : public LoopbackTest {
       endpoint.poll();
     }
   }
+
+  /// Returns how many bytes a child process logs into a file that gets descriptor 2 after `close_stream`.
+  std::uintmax_t count_bytes_logged_after(void (*close_stream)()) const {
+    // The child process runs this line too, and inherits the variable.
+    setenv("CRPC_TEST_PARENT_ID", std::to_string(getpid()).c_str(), /*overwrite=*/0);
+    const std::string path =
+        ::testing::TempDir() + "crpc-reused-descriptor-" + std::getenv("CRPC_TEST_PARENT_ID");
+    const auto reuse_descriptor = [&] {
+      close_stream();
+      dup2(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC, 0666), STDERR_FILENO);
+    };
+    EXPECT_EXIT((reuse_descriptor(), log_errors_and_exit(1)), ::testing::ExitedWithCode(0), "");
+    const std::uintmax_t byte_count = std::filesystem::file_size(path);
+    std::filesystem::remove(path);
+    return byte_count;
+  }
 };
 
 TEST_F(BlockedOutputTest, DefaultLogIsWrittenBeforeExit) {
@@ -59,17 +76,14 @@ TEST_F(BlockedOutputTest, DefaultLogRaisesNoSigpipe) {
 }
 
 TEST_F(BlockedOutputTest, DefaultLogDoesNotWriteToAFileThatReusedItsDescriptor) {
-  // The child process runs this line too, and inherits the variable.
-  setenv("CRPC_TEST_PARENT_ID", std::to_string(getpid()).c_str(), /*overwrite=*/0);
-  const std::string path =
-      ::testing::TempDir() + "crpc-reused-descriptor-" + std::getenv("CRPC_TEST_PARENT_ID");
-  const auto reuse_descriptor = [&] {
-    std::fclose(stderr);
-    dup2(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC, 0666), STDERR_FILENO);
-  };
-  EXPECT_EXIT((reuse_descriptor(), log_errors_and_exit(1)), ::testing::ExitedWithCode(0), "");
-  EXPECT_EQ(std::filesystem::file_size(path), 0U);
-  std::filesystem::remove(path);
+  EXPECT_EQ(count_bytes_logged_after([] { std::fclose(stderr); }), 0U);
+}
+
+using KnownIssueBlockedOutputTest = BlockedOutputTest;
+
+TEST_F(KnownIssueBlockedOutputTest, DefaultLogSkipsAFileThatIsOpenedAfterClose) {
+  const std::uintmax_t byte_count = count_bytes_logged_after([] { close(STDERR_FILENO); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(byte_count, 0U), "byte_count");
 }
 
 TEST_F(BlockedOutputTest, DefaultLogWritesToADescriptorWithCloseOnExec) {
