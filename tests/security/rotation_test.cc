@@ -224,6 +224,22 @@ TEST_F(RotationTest, RestartWithOnlyNewKeyIsDetected) {
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }
 
+TEST_F(RotationTest, RestartWithoutAnyKeyOfTheClientFailsAuthentication) {
+  start_nodes();
+  connect_session();
+  server->crash();
+  server->set_credentials(new_key);
+  server->start();
+  for (int index = 0; index < 40; ++index) submit_call(kEcho, "a");
+  simulation.run_for(2s);
+  const CallResult result = run_call(kEcho, "a");
+  EXPECT_EQ(result.status, Status::kAuthenticationFailed);
+  EXPECT_EQ(result.execution, Execution::kNotExecuted);
+  client->set_credentials(new_key);
+  simulation.run_for(2s);
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+}
+
 TEST_F(RotationTest, ResetReachesClientAlthoughUnknownKeyMatchesItsHint) {
   const auto compute_hint = [](const ClusterKey& cluster_key) {
     return static_cast<std::uint8_t>(detail::KeyRing(cluster_key).get_key_ids().front());

@@ -218,14 +218,14 @@ bool CallExchange::has_live_call() const {
   });
 }
 
-bool CallExchange::is_blocking_session(TimePoint min_credit_wait_time) const {
+bool CallExchange::is_blocking_session(TimePoint min_credit_wait_time, bool counts_slots) const {
   const auto holds_awaited_credits = [&](const DetachedCall& call) {
     return call.transfer && call.transfer->shared_credit_count > 0 &&
            call.session->credit_wait_time >= min_credit_wait_time;
   };
   return std::any_of(calls_.detached_calls.begin(), calls_.detached_calls.end(), holds_awaited_credits) ||
          calls_.has_transmitted_call([&](const Call& call) {
-           return call.session->is_waiting_for_slot() ||
+           return (counts_slots && call.session->is_waiting_for_slot()) ||
                   (call.has_copy_credit && call.session->credit_wait_time >= min_credit_wait_time);
          });
 }

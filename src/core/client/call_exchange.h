@@ -172,9 +172,9 @@ class CallExchange {
   /// True if a transmitted call is not completed, if the server has yet to acknowledge its cancellation, or
   /// if it awaits its resolution from a handler that is not hung.
   bool has_live_call() const;
-  /// True if a session waits for a slot while one of its transmitted calls holds one here, or has waited for
-  /// credits since `min_credit_wait_time` while one holds shared credits.
-  bool is_blocking_session(TimePoint min_credit_wait_time) const;
+  /// True if a session has waited for credits since `min_credit_wait_time` while one of its transmitted calls
+  /// holds shared credits here. With `counts_slots`, also if it waits for a slot while such a call holds one.
+  bool is_blocking_session(TimePoint min_credit_wait_time, bool counts_slots) const;
   /// True if a session waits for a slot that a cancelled call holds until its handler answers.
   bool is_hung_call_blocking_session() const;
   /// Returns when the server confirmed the earliest such cancellation, after a nonzero measure_hang_duration.

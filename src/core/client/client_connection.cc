@@ -119,6 +119,9 @@ void ClientConnection::handle_notice(const Notice& notice, const Address& source
     set_state(State::kClosed);
   } else if (link_ && notice.reason == NoticeReason::kIncarnation && notice.value != link_->incarnation) {
     abort_connection(kServerRestarted, now);
+  } else if (link_ && notice.reason == NoticeReason::kKeyNotAccepted && is_silent()) {
+    // The notice is unauthenticated, so the transmitted calls stay. The next handshake reports the cause.
+    start_retirement();
   }
 }
 
@@ -466,7 +469,7 @@ void ClientConnection::check_preemption(TimePoint now) {
   preemption_check_time_ = now;
   if (preemption_->is_for_hung_calls) {
     if (link_->exchange.is_hung_call_blocking_session()) close_immediately(preemption_->error, now);
-  } else if (link_->exchange.is_blocking_session(preemption_->start_time)) {
+  } else if (link_->exchange.is_blocking_session(preemption_->start_time, preemption_->is_for_slots)) {
     abort_connection(preemption_->error, now);
   }
 }

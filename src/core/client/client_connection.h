@@ -199,6 +199,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
     CallError error;
     /// Otherwise the server is silent, and every call counts.
     bool is_for_hung_calls;
+    /// Otherwise only a wait for credits ends the connection.
+    bool is_for_slots = true;
     /// When check_preemption is due, or TimePoint::max().
     TimePoint check_time = start_time;
   };
@@ -232,9 +234,9 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   void handle_silence(TimePoint now);
   /// Moves the connection if another source port is less lossy.
   void compare_source_ports(TimePoint now);
-  /// Tries other source ports to the server of a connection that its peer has left.
   /// True if the server has acked a packet that another connection of the peer sent since `min_send_time`.
   bool has_progress_on_other_connection(TimePoint min_send_time) const;
+  /// Tries other source ports to the server of a connection that its peer has left.
   void search_own_server(TimePoint now);
   void move_to_route(const Route& route, TimePoint now);
   void handle_path_frames(ByteView frames);

@@ -123,9 +123,9 @@ void ClientConnection::handle_silence(TimePoint now) {
   // A session with more calls than slots always waits for one, although its other connections serve it.
   const bool awaits_handler = is_stuck && !is_replaced && had_parallel_connections_ &&
                               has_progress_on_other_connection(now - kSupersededSilence);
-  if (excess_silence >= Duration::zero() && !awaits_handler) {
-    preemption_ =
-        Preemption{now - excess_silence, is_stuck && !is_replaced ? kThreadStuck : kSuperseded, false};
+  if (excess_silence >= Duration::zero()) {
+    preemption_ = Preemption{now - excess_silence, is_stuck && !is_replaced ? kThreadStuck : kSuperseded,
+                             false, !awaits_handler};
     check_preemption(now);
     if (state_ == State::kClosed) return;
   }

@@ -35,10 +35,10 @@ class ClientEngine {
   bool is_over_expiry_limit(const ClientSession& session) const {
     return queues_.is_over_expiry_limit(session);
   }
-  /// Starts the *key overlap*: a connection that does not use the first key takes new calls until its
-  /// successor is ready.
   /// Shares the queue's limits among servers from now on, also while only one has an open session.
   void expect_several_peers() { expects_several_peers_ = true; }
+  /// Starts the *key overlap*: a connection that does not use the first key takes new calls until its
+  /// successor is ready.
   void handle_key_change();
   bool has_key_overlap() const { return has_key_change_ || connections_.has_successor(); }
   /// No call that is still untransmitted uses a connection that is being replaced.
