@@ -6,6 +6,7 @@
 #include "api/resolution_state.h"
 #include "api/result_awaiter.h"
 #include "crpc/typed.h"
+#include "runtime/refusal_delivery.h"
 
 namespace crpc {
 
@@ -53,7 +54,7 @@ void CallAwaitable::submit_extended_call(CallCallback&& callback) {
     extension.resolution = detail::ResolutionState::track_call(backend_, extension.options);
     set_response_space({});
   }
-  if (extension.has_allocation_failed) return callback.invoke(detail::kAllocationRefusal);
+  if (extension.has_allocation_failed) return callback.invoke(detail::get_allocation_refusal(*backend_));
   if (!extension.stop_token.stop_possible()) {
     backend_->submit_call(make_submission(), extension.options, std::move(callback));
     return;
@@ -110,15 +111,16 @@ CallResult Session::submit_and_wait(const detail::Submission& submission, const 
 
 // A callback that repeats the call would recurse without bound if it ran inside the submission.
 CallId detail::refuse_unallocated_call(const Session& session, CallCallback callback) {
-  const auto deliver_refusal = [shared_callback = std::make_shared<CallCallback>(std::move(callback))] {
-    shared_callback->invoke(kAllocationRefusal);
-  };
-  if (!session.get_backend().post_continuation(deliver_refusal)) deliver_refusal();
+  SessionBackend& backend = session.get_backend();
+  const auto shared_callback = std::make_shared<CallCallback>(std::move(callback));
+  const bool is_posted = backend.post_continuation(
+      [shared_callback, refusal = get_allocation_refusal(backend)] { shared_callback->invoke(refusal); });
+  if (!is_posted) deliver_refusal(std::move(*shared_callback), kClosedRefusal);
   return ~CallId{0};
 }
 
 CallResult detail::refuse_unallocated_blocking_call(const Session& session, const CallOptions& options) {
-  CallResult result(kAllocationRefusal);
+  CallResult result(get_allocation_refusal(session.get_backend()));
   if (options.track_resolution) {
     const std::shared_ptr<SessionBackend> backend(std::make_shared<Session>(session), &session.get_backend());
     std::make_shared<ResolutionState>(backend)->attach_to_result(result);

@@ -92,6 +92,13 @@ void EndpointSession::close_session() {
   if (redirected_session_) redirected_session_->close_session();
 }
 
+bool EndpointSession::has_closed() const {
+  EventLoop* const loop = get_loop();
+  if (loop == nullptr) return true;
+  const std::optional<CallError> error = loop->get_client().check_admission(*this, 0);
+  return error && error->status == Status::kClosed;
+}
+
 std::shared_ptr<RetryBudget> EndpointSession::share_retry_budget(double ratio, std::uint32_t burst) {
   if (get_owner() == nullptr || get_owner()->is_inherited()) return nullptr;
   return loop_handle_->retry_budgets.share_budget(peer->routes.get_name().to_string(), ratio, burst);

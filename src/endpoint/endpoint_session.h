@@ -30,6 +30,7 @@ class EndpointSession final : public ClientSession, public ListHook<EndpointSess
   void cancel_call(CallId id) override;
   void notify_on_capacity(std::size_t request_bytes, std::function<void()> callback) override;
   void close_session() override;
+  bool has_closed() const override;
   bool post_continuation(std::function<void()> continuation) override;
   void dispatch_task(const std::function<void()>& task) override { loop_handle_->dispatch_task(task); }
   std::shared_ptr<RetryBudget> share_retry_budget(double ratio, std::uint32_t burst) override;

@@ -52,6 +52,9 @@ class ClientThread final : public EndpointThread, private CallSource {
   CallId refuse_call(MethodId method, Status status, const ErrorText& error, CallCallback& callback,
                      bool is_retry_exhausted = false);
 
+  /// True if the thread takes no further call.
+  bool has_closed() const { return is_inherited() || ring_.is_closed(); }
+
   /// The endpoint learns of a session only with its first call, which another server's backlog could refuse.
   void expect_several_peers();
 

@@ -25,14 +25,14 @@ class ProxySession final : public SessionBackend, public OverloadGate {
     if (thread_->is_inherited()) [[unlikely]]
       return thread_->refuse_call(submission.method, Status::kClosed, kSessionInherited, callback);
     if (is_closed_.load(std::memory_order_relaxed)) {
-      return thread_->refuse_call(submission.method, Status::kClosed, {"the session was closed"}, callback);
+      return thread_->refuse_call(submission.method, Status::kClosed, kClosedRefusal.error, callback);
     }
     try {
       return thread_->submit_call(*target_, submission, options, std::move(callback));
     } catch (const std::bad_alloc&) {
       if (!callback) throw;  // NOLINT(bugprone-use-after-move): only a submitted call takes it.
-      return thread_->refuse_call(submission.method, kAllocationRefusal.status, kAllocationRefusal.error,
-                                  callback);
+      const Completion& refusal = get_allocation_refusal(*this);
+      return thread_->refuse_call(submission.method, refusal.status, refusal.error, callback);
     }
   }
 
@@ -64,6 +64,8 @@ class ProxySession final : public SessionBackend, public OverloadGate {
       if (target.session) target.session.close();
     });
   }
+
+  bool has_closed() const override { return is_closed_ || thread_->has_closed(); }
 
   bool admit_retry() override { return thread_->admit_retry(*target_); }
 

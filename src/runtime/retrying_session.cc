@@ -43,7 +43,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
       call->store_arguments(submission, options, now);
     } catch (const std::bad_alloc&) {
       if (call) remove_call(*call);
-      deliver_refusal(std::move(callback), kAllocationRefusal);
+      deliver_refusal(std::move(callback), get_allocation_refusal(backend_));
       return RetriedCallTable::make_unlisted_id(0);
     }
     const CallId id = call->id;
@@ -94,6 +94,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
   bool post_continuation(std::function<void()> continuation) override {
     return backend_.post_continuation(std::move(continuation));
   }
+  bool has_closed() const override { return backend_.has_closed(); }
   bool admit_retry() override { return current_backend_.load()->admit_retry(); }
   bool has_connection() const override { return current_backend_.load()->has_connection(); }
   void dispatch_task(const std::function<void()>& task) override { backend_.dispatch_task(task); }

@@ -169,6 +169,43 @@ TEST_F(AllocationFailureTest, TypedCallRefusesARequestThatItCannotEncode) {
   EXPECT_EQ(execution_count, 0U);
 }
 
+TEST_F(AllocationFailureTest, ClosedSessionReportsClosedForAnUnallocatableRequest) {
+  static constexpr Method<std::string, std::string> kMethod{kEcho};
+  const auto await_call = [](const Session& caller, const std::string& request,
+                             std::atomic<Status>& status) -> Task<> {
+    const TypedResult<std::string> result = co_await kMethod.call(caller, request);
+    status = result.status;
+  };
+  const Endpoint listener({.listen = "127.0.0.1:0", .credentials = key});
+  std::optional<Client> threaded_client(std::in_place, ClientOptions{.credentials = key});
+  const auto expect_closed = [&](const Session& plain_session) {
+    for (const Session& caller : {plain_session, make_retrying_session(plain_session)}) {
+      EXPECT_EQ(caller.call_blocking(kEcho, as_bytes(payload)).status, Status::kClosed);
+      EXPECT_EQ(kMethod.call_blocking(caller, payload).status, Status::kClosed);
+      std::atomic<Status> callback_status{Status::kOk};
+      std::atomic<Status> awaited_status{Status::kOk};
+      kMethod.call(caller, payload, {},
+                   [&](const TypedResult<std::string>& result) { callback_status = result.status; });
+      spawn_task(await_call(caller, payload, awaited_status));
+      while (callback_status == Status::kOk || awaited_status == Status::kOk) simulation.run_for(1us);
+      EXPECT_EQ(callback_status, Status::kClosed);
+      EXPECT_EQ(awaited_status, Status::kClosed);
+    }
+  };
+  const Session closed_session = threaded_client->open_session(listener.get_local_address());
+  const Session orphaned_session = threaded_client->open_session(listener.get_local_address());
+  const Session orphaned_endpoint_session =
+      Endpoint({.credentials = key}).open_session(listener.get_local_address());
+  fail_large_allocations();
+  for (const Session& caller : {session, closed_session}) {
+    caller.close();
+    expect_closed(caller);
+  }
+  threaded_client.reset();
+  expect_closed(orphaned_session);
+  expect_closed(orphaned_endpoint_session);
+}
+
 TEST_F(AllocationFailureTest, SubmissionIsRefusedAtEachOfItsAllocations) {
   Metadata metadata;
   metadata.set("key", "value");
