@@ -68,7 +68,7 @@ void EndpointThread::request_stop() {
   if (std::exchange(accepts_tasks_, false)) endpoint_->post_task([this] { is_running_ = false; });
 }
 
-void EndpointThread::join() {
+void EndpointThread::join(const ThreadJoiner& joiner) {
   if (std::exchange(is_joined_, true)) return;
   if (!thread_.joinable()) {
     destroy_endpoint();
@@ -76,7 +76,7 @@ void EndpointThread::join() {
     [[maybe_unused]] static const int error = std::atexit(join_last_orphaned_thread);
     previous_orphaned_thread_ = exchange_orphaned_thread(new OrphanedThread{{}, std::move(thread_)});
   } else {
-    thread_.join();
+    joiner.join_thread(thread_);
   }
 }
 

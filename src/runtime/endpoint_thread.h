@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "crpc/endpoint.h"
+#include "runtime/thread_joiner.h"
 #include "util/fork_detector.h"
 
 namespace crpc::detail {
@@ -44,7 +45,7 @@ class EndpointThread : public std::enable_shared_from_this<EndpointThread> {
   /// Ends the thread after the tasks that were posted before.
   void request_stop();
   /// Waits until the endpoint is destroyed. On the thread itself it returns at once.
-  void join();
+  void join(const ThreadJoiner& joiner = {});
 
   /// Returns false after request_stop or fork. Otherwise `task` runs, in order, if the thread is ever
   /// started.

@@ -125,6 +125,7 @@ Server::~Server() {
     detail::retain_inherited_object(state_.release());
   } else {
     stop();
+    if (detail::ThreadJoiner::has_abandoned_thread()) detail::retain_inherited_object(state_.release());
   }
 }
 

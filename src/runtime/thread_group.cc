@@ -62,7 +62,8 @@ void ThreadGroup::stop() {
     is_in_setup_ = false;
     for (const auto& thread : threads_) thread->request_stop();
   }
-  for (const auto& thread : threads_) thread->join();
+  const ThreadJoiner joiner;
+  for (const auto& thread : threads_) thread->join(joiner);
 }
 
 void ThreadGroup::run_on_endpoints(std::string_view function_name,

@@ -7,6 +7,7 @@
 #include "crpc/detail/fork_guard.h"
 #include "endpoint/event_loop.h"
 #include "runtime/adaptive_spinner.h"
+#include "runtime/thread_joiner.h"
 #include "util/exception_text.h"
 #include "util/exit_detector.h"
 #include "util/start_thread.h"
@@ -115,8 +116,13 @@ void WorkerPool::stop() {
     while (QueuedCall* queued = batch->claim_call())
       batch->continuation ? batch->continuation(false) : refuse_after_stop(queued->call);
   }
+  const ThreadJoiner joiner;
   for (std::jthread& thread : threads_) {
-    if (thread.get_id() == std::this_thread::get_id()) thread.detach();  // Its handler has called exit.
+    if (thread.get_id() == std::this_thread::get_id()) {
+      thread.detach();  // Its handler has called exit.
+    } else {
+      joiner.join_thread(thread);
+    }
   }
   threads_.clear();
 }

@@ -44,6 +44,12 @@ class ExitTest : public ::testing::Test {
         .is_ok();
   }
 
+  static void call_server_and_pause() {
+    const Session session = static_client->open_session(static_server->get_local_address());
+    session.call(kEcho, ByteView{}, kCallOptions, [](const CallResult&) {});
+    while (true) pause();
+  }
+
   static void exit_in_server_handler(Dispatch dispatch) {
     start_server(
         ClusterKey::generate(), [](ServerCall) { std::exit(kExpectedExitCode); }, dispatch);
@@ -94,6 +100,39 @@ TEST_F(ExitTest, CallbackOfAStaticClientCallsExit) {
         });
     is_submitted = true;
     while (true) pause();
+  });
+}
+
+TEST_F(ExitTest, CallbackCallsExitWhileAWorkerWaitsForItsThread) {
+  expect_exit([] {
+    start_server(
+        ClusterKey::generate(),
+        [](ServerCall) {
+          static std::atomic<bool> is_submitted{false};
+          const Session session = static_client->open_session(static_server->get_local_address());
+          session.call(kCustom, ByteView{}, kCallOptions, [](const CallResult&) {
+            if (wait_until([] { return is_submitted.load(); })) std::exit(kExpectedExitCode);
+          });
+          is_submitted = true;
+          while (true) (void)session.call_blocking(kCustom, ByteView{}, kCallOptions);
+        },
+        Dispatch::kWorkerPool);
+    call_server_and_pause();
+  });
+}
+
+TEST_F(ExitTest, WorkerCallsExitWhileAnEndpointThreadWaitsForItsLock) {
+  expect_exit([] {
+    start_server(
+        ClusterKey::generate(),
+        [](ServerCall) {
+          std::mutex mutex;
+          const std::lock_guard lock(mutex);
+          static_server->post_task(0, [&mutex](Endpoint&) { const std::lock_guard task_lock(mutex); });
+          std::exit(kExpectedExitCode);
+        },
+        Dispatch::kWorkerPool);
+    call_server_and_pause();
   });
 }
 
