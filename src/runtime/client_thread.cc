@@ -310,10 +310,21 @@ void ClientThread::check_queue_limit(SessionTarget& target) {
       std::min<std::size_t>(target.options.max_queued_calls, limits_.max_queued_calls);
   const auto end_refusals = [this, target = target.shared_from_this()] {
     target->has_capacity_waiter = false;
+    std::erase(waiting_targets_, target.get());
     set_queue_full(*target, false);
   };
   engine_.notify_on_capacity(session, 0, end_refusals,
                              std::clamp<std::size_t>(max_count / 8, 1, kMaxCallsPerPoll));
+  waiting_targets_.push_back(&target);
+}
+
+// The calls of other sessions may hold the room that check_queue_limit waits for until their deadlines.
+void ClientThread::resume_idle_sessions() {
+  for (SessionTarget* const target : waiting_targets_) {
+    const ClientSession* const session = is_queue_full(*target) ? find_session(*target) : nullptr;
+    if (session != nullptr && session->queued_count == 0 && !engine_.check_admission(*session, 0))
+      set_queue_full(*target, false);
+  }
 }
 
 void ClientThread::set_queue_full(SessionTarget& target, bool is_full) {
@@ -382,6 +393,7 @@ void ClientThread::add_statistics(Statistics& total) const {
 }
 
 Duration ClientThread::enable_wake() {
+  resume_idle_sessions();
   wait_number_.store(++wait_count_);
   if (!ring_.is_consumed_until(ring_.get_write_position())) return Duration::zero();
   return ring_.has_skipped_records() ? kCommitCheckInterval : Duration::max();
@@ -398,6 +410,7 @@ void ClientThread::finish_work() {
 }
 
 bool ClientThread::forward_calls(TimePoint now) {
+  resume_idle_sessions();
   const auto [call_count, has_backlog] = forward_batches(now);
   if (has_backlog) {
     now = loop_.get_time();

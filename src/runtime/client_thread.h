@@ -135,6 +135,8 @@ class ClientThread final : public EndpointThread, private CallSource {
   bool resume_ring_waiters();
   /// Sets SessionTarget::is_queue_full until the queue has room again, if it has none.
   void check_queue_limit(SessionTarget& target);
+  /// Clears SessionTarget::is_queue_full of each session that has no queued call and can queue one.
+  void resume_idle_sessions();
   void set_queue_full(SessionTarget& target, bool is_full);
   bool is_queue_full(const SessionTarget& target) const {
     return full_queue_count_.load(std::memory_order_relaxed) > 0 && target.is_queue_full.load();
@@ -181,6 +183,8 @@ class ClientThread final : public EndpointThread, private CallSource {
   RingDeadlineIndex deadline_index_;
   std::deque<OrderedTask> ordered_tasks_;
   std::vector<CapacityWaiter> ring_waiters_;
+  /// The targets with SessionTarget::has_capacity_waiter. That waiter owns a reference.
+  std::vector<SessionTarget*> waiting_targets_;
   bool is_finishing_ = false;
 };
 

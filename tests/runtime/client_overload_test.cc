@@ -130,6 +130,23 @@ TEST_F(ClientOverloadTest, SubmitterRefusesCallsWhileTheirQueueIsFull) {
   EXPECT_THAT(call_text(kEcho, "c"), HasResponse("c"));
 }
 
+TEST_F(ClientOverloadTest, IdleSessionAcceptsCallsBesideTheBacklogOfASilentServer) {
+  // The backlog leaves 8 entries free, which is less than an eighth of the limit.
+  start_and_connect({.limits = {.max_queued_calls = 72}});
+  const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = key});
+  const Session silent_session = client->open_session(silent_server.get_local_address());
+  session = client->open_session(server->get_local_address(), {.slot_count = 1});
+  submit_text(kDefer, "");
+  ServerCall deferred_call = deferred_calls.take_value();
+  for (int index = 0; index < 64; ++index)
+    silent_session.call(kEcho, ByteView{}, kCallOptions, [](const CallResult&) {});
+  for (int index = 0; index < 9; ++index) submit_text(kEcho, "a");
+  EXPECT_THAT(results.take_value(), IsRefusal(Status::kQueueFull));
+  deferred_call.respond(as_bytes("a"));
+  EXPECT_THAT(results.take_values(9), Each(HasResponse("a")));
+  EXPECT_THAT(call_text(kEcho, "b"), HasResponse("b"));
+}
+
 TEST_F(ClientOverloadTest, SessionsShareOneBudgetForRetriesOfRefusedSubmissions) {
   constexpr std::size_t kCallCount = 10'000;
   start_and_connect({.ring_bytes = 16384});
