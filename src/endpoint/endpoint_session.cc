@@ -101,7 +101,7 @@ bool EndpointSession::has_closed() const {
 
 std::shared_ptr<RetryBudget> EndpointSession::share_retry_budget(double ratio, std::uint32_t burst) {
   if (get_owner() == nullptr || get_owner()->is_inherited()) return nullptr;
-  return loop_handle_->retry_budgets.share_budget(peer->routes.get_name().to_string(), ratio, burst);
+  return loop_handle_->retry_budgets.share_budget(peer->routes.get_name(), ratio, burst);
 }
 
 std::shared_ptr<SessionBackend> EndpointSession::follow_redirect(const Address& address,

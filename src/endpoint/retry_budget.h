@@ -6,8 +6,11 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <tuple>
+
+#include "core/path/name_state.h"
 
 namespace crpc::detail {
 
@@ -38,22 +41,35 @@ class RetryBudget {
 /// new ones add retries. Thread-safe.
 class RetryBudgetTable {
  public:
-  std::shared_ptr<RetryBudget> share_budget(std::string server_name, double ratio, std::uint32_t burst) {
+  std::shared_ptr<RetryBudget> share_budget(const ServerName& server, double ratio, std::uint32_t burst) {
     const std::scoped_lock lock(mutex_);
     if (budgets_.size() > 2 * retained_count_) {
-      std::erase_if(budgets_, [](const auto& entry) {
-        return !entry.second || (entry.second.use_count() == 1 && entry.second->is_full());
-      });
+      std::erase_if(budgets_, [](const auto& entry) { return entry.second.is_erasable(); });
       retained_count_ = budgets_.size();
     }
-    std::shared_ptr<RetryBudget>& budget = budgets_[{std::move(server_name), ratio, burst}];
-    if (!budget) budget = std::make_shared<RetryBudget>(ratio, burst);
-    return budget;
+    Entry& entry = budgets_[{server.to_string(), ratio, burst}];
+    if (!entry.budget) {
+      entry.budget = std::make_shared<RetryBudget>(ratio, burst);
+      NameState* const state = NameState::find_state(server);
+      if (state != nullptr && state->is_mutable()) entry.mutable_name = state->weak_from_this();
+    }
+    return entry.budget;
   }
 
  private:
+  struct Entry {
+    /// No later name equals a destroyed MutableServerName.
+    bool is_erasable() const {
+      return !budget || (mutable_name && mutable_name->expired()) ||
+             (budget.use_count() == 1 && budget->is_full());
+    }
+
+    std::shared_ptr<RetryBudget> budget;
+    std::optional<std::weak_ptr<NameState>> mutable_name;
+  };
+
   std::mutex mutex_;
-  std::map<std::tuple<std::string, double, std::uint32_t>, std::shared_ptr<RetryBudget>> budgets_;
+  std::map<std::tuple<std::string, double, std::uint32_t>, Entry> budgets_;
   /// The size after the latest removal of unused budgets.
   std::size_t retained_count_ = 0;
 };

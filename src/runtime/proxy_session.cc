@@ -77,7 +77,7 @@ class ProxySession final : public SessionBackend, public OverloadGate {
 
   std::shared_ptr<RetryBudget> share_retry_budget(double ratio, std::uint32_t burst) override {
     if (thread_->is_inherited()) return nullptr;
-    return thread_->retry_budgets.share_budget(target_->server.to_string(), ratio, burst);
+    return thread_->retry_budgets.share_budget(target_->server, ratio, burst);
   }
 
   std::shared_ptr<SessionBackend> follow_redirect(const Address& address,
