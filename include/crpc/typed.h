@@ -9,7 +9,6 @@
 #include <string>
 #include <type_traits>
 #include <utility>
-#include <variant>
 
 #include "crpc/detail/plain_message.h"
 #include "crpc/method_id.h"
@@ -143,6 +142,9 @@ struct MethodName : std::string_view {
   requires std::convertible_to<const Text&, std::string_view>
   constexpr MethodName(const Text& text)  // NOLINT(google-explicit-constructor)
       : std::string_view(text), selector(MethodSelector::from_name(*this)) {}
+  constexpr MethodName(const char* text, std::size_t size) : MethodName(std::string_view(text, size)) {}
+  template <std::contiguous_iterator Iterator>
+  constexpr MethodName(Iterator first, Iterator last) : MethodName(std::string_view(first, last)) {}
 
   MethodSelector selector;
 };
@@ -272,8 +274,9 @@ class [[nodiscard]] TypedResult {
   }
 
   bool is_retry_exhausted_ = false;
-  /// What `response_` may refer to. Copies of this object share it.
-  std::conditional_t<detail::CopiedMessage<Response>, std::monostate, Buffer> response_bytes_;
+  /// What `response_` may refer to. Copies of this object share it. Its type must not depend on the Codec,
+  /// which may be declared later.
+  Buffer response_bytes_;
   Response response_{};
 };
 

@@ -9,6 +9,9 @@ struct TextView {
   std::string_view text;
 };
 
+// A TypedResult is a complete type before its Codec is declared.
+static_assert(std::is_nothrow_destructible_v<TypedResult<TextView>>);
+
 }  // namespace
 
 template <>
@@ -28,6 +31,7 @@ namespace {
 
 constexpr Method<TextView, TextView> kCustomView{kCustom};
 constexpr Method<TextView, TextView> kEchoView{kEcho};
+static_assert(Method<TextView, TextView>{kEcho, {"echo_view", 4}}.name == "echo");
 
 template <class Result>
 concept HasResponseGetter = requires {
