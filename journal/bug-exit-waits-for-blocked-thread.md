@@ -6,7 +6,7 @@
 `exit`. The process kept running, and kept its port.
 
 **Cause.** `exit` ran `~Server` on the client's thread, and that joined the worker, which waited for the client's thread. Any wait for
-the exiting thread has that effect: `sync_wait`, `run_on_endpoints`, or a lock of the application that the handler holds.
+the exiting thread has that effect: `sync_wait`, `run_on_endpoints`, `Server::stop`, or a lock that the handler holds.
 
 **Fix.** During `exit` from a handler, callback or task, `ThreadJoiner` limits the joins of each group of threads to 5 s. The state of a
 `Server` with a remaining thread stays allocated. Ending only the library's own waits would miss the application's locks, and not
@@ -15,4 +15,5 @@ joining at all would destroy static objects under every running handler.
 **Cost.** Such an exit takes 5 s for each group with a blocked thread. A handler that runs for longer than that is no longer awaited.
 Returning from `main`, and `exit` on any other thread, still wait without a limit.
 
-**Tests.** `ExitTest.CallbackCallsExitWhileAWorkerWaitsForItsThread` and `WorkerCallsExitWhileAnEndpointThreadWaitsForItsLock`.
+**Tests.** `ExitTest.CallbackCallsExitWhileAWorkerWaitsForItsThread`, `WorkerCallsExitWhileAnEndpointThreadWaitsForItsLock` and
+`HandlerCallsExitWhileAnotherThreadStopsTheServer`.

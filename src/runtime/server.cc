@@ -73,7 +73,7 @@ struct Server::State {
   const detail::LogQueue* log_queue = nullptr;
   Address address;
   /// Serializes start and stop.
-  std::mutex lifecycle_mutex;
+  std::timed_mutex lifecycle_mutex;
   std::atomic<bool> is_in_setup{true};
 };
 
@@ -184,8 +184,7 @@ void Server::stop() {
     throw Error("a Server must not be stopped or destroyed on one of its own threads");
   }
   if (state_->host != nullptr) state_->host->stop_server();
-  const std::lock_guard lock(state_->lifecycle_mutex);
-  state_->stop_threads();
+  if (const auto lock = detail::ThreadJoiner().lock_mutex(state_->lifecycle_mutex)) state_->stop_threads();
 }
 
 bool Server::drain(SaturatingDuration timeout) {

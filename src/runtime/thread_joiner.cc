@@ -35,4 +35,11 @@ void ThreadJoiner::join_thread(std::jthread& thread) const {
   retain_inherited_object(new std::jthread(std::move(thread)));
 }
 
+std::unique_lock<std::timed_mutex> ThreadJoiner::lock_mutex(std::timed_mutex& mutex) const {
+  if (!deadline_) return std::unique_lock(mutex);
+  std::unique_lock lock(mutex, *deadline_);
+  if (!lock) has_join_timed_out = true;
+  return lock;
+}
+
 }  // namespace crpc::detail

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <mutex>
 #include <optional>
 #include <thread>
 
@@ -14,6 +15,9 @@ class ThreadJoiner {
   static bool has_abandoned_thread();
 
   void join_thread(std::jthread& thread) const;
+  /// Locks a mutex that another thread holds while it joins the group. The result is unlocked after a
+  /// timeout.
+  std::unique_lock<std::timed_mutex> lock_mutex(std::timed_mutex& mutex) const;
 
  private:
   using Deadline = std::chrono::system_clock::time_point;

@@ -136,6 +136,20 @@ TEST_F(ExitTest, WorkerCallsExitWhileAnEndpointThreadWaitsForItsLock) {
   });
 }
 
+TEST_F(ExitTest, HandlerCallsExitWhileAnotherThreadStopsTheServer) {
+  expect_exit([] {
+    static std::atomic<bool> has_handler_started{false};
+    start_server(ClusterKey::generate(), [](ServerCall) {
+      has_handler_started = true;
+      if (wait_until([] { return !static_server->post_task(1, [](Endpoint&) {}); }))
+        std::exit(kExpectedExitCode);
+    });
+    const Session session = static_client->open_session(static_server->get_local_address());
+    session.call(kEcho, ByteView{}, kCallOptions, [](const CallResult&) {});
+    if (wait_until([] { return has_handler_started.load(); })) static_server->stop();
+  });
+}
+
 TEST_F(ExitTest, ForkedChildDoesNotJoinTheOrphanedThreadOfItsParent) {
 #if defined(__SANITIZE_THREAD__) || CRPC_HAS_FEATURE(thread_sanitizer)
   GTEST_SKIP() << "ThreadSanitizer does not support a new thread after the fork of a multi-threaded process";
