@@ -3,10 +3,10 @@
 #include <new>
 
 #include "api/allocation_refusal.h"
+#include "api/refusal_delivery.h"
 #include "api/resolution_state.h"
 #include "api/result_awaiter.h"
 #include "crpc/typed.h"
-#include "runtime/refusal_delivery.h"
 
 namespace crpc {
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <new>
 
+#include "api/refusal_delivery.h"
 #include "endpoint/event_loop.h"
-#include "runtime/refusal_delivery.h"
 #include "util/assert.h"
 #include "util/exception_text.h"
 #include "util/steady_clock.h"

@@ -3,8 +3,8 @@
 #include <new>
 
 #include "api/allocation_refusal.h"
+#include "api/refusal_delivery.h"
 #include "endpoint/endpoint_session.h"
-#include "runtime/refusal_delivery.h"
 #include "runtime/result_waiter.h"
 #include "util/assert.h"
 

@@ -2,11 +2,11 @@
 #include <new>
 
 #include "api/allocation_refusal.h"
+#include "api/refusal_delivery.h"
 #include "core/path/name_state.h"
 #include "endpoint/event_loop.h"
 #include "runtime/endpoint_thread.h"
 #include "runtime/proxy_session.h"
-#include "runtime/refusal_delivery.h"
 #include "runtime/result_waiter.h"
 #include "runtime/retried_call.h"
 #include "runtime/retry_policy.h"

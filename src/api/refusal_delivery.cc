@@ -1,4 +1,4 @@
-#include "runtime/refusal_delivery.h"
+#include "api/refusal_delivery.h"
 
 #include <exception>
 
