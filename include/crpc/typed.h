@@ -230,14 +230,17 @@ class [[nodiscard]] TypedResult {
     check_status();
     return response_;
   }
-  Response get_response() && requires detail::CopiedMessage<Response> || detail::PlainMessage<Response> {
+  // These two are templates, or Clang 14 would instantiate the Codec with this class.
+  template <std::same_as<Response> Message = Response>
+  requires detail::CopiedMessage<Message> || detail::PlainMessage<Message> Response get_response() && {
     check_status();
     return TypedResult(std::move(*this)).response_;
   }
   // The response may be a view, which would dangle: store the TypedResult in a variable, or add kCopiesInput
   // to the Codec.
-  void get_response() const&& requires(!detail::CopiedMessage<Response> &&
-                                       !detail::PlainMessage<Response>) = delete;
+  template <std::same_as<Response> Message = Response>
+  void get_response() const&& requires(!detail::CopiedMessage<Message> &&
+                                       !detail::PlainMessage<Message>) = delete;
 
  private:
   template <class>
