@@ -232,7 +232,7 @@ class [[nodiscard]] TypedResult {
   }
   // These two are templates, or Clang 14 would instantiate the Codec with this class.
   template <std::same_as<Response> Message = Response>
-  requires detail::CopiedMessage<Message> || detail::PlainMessage<Message> Response get_response() && {
+      Response get_response() && requires detail::CopiedMessage<Message> || detail::PlainMessage<Message> {
     check_status();
     return TypedResult(std::move(*this)).response_;
   }

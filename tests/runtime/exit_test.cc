@@ -29,8 +29,9 @@ class ExitTest : public ::testing::Test {
   }
 
   static void start_server(const ClusterKey& key, const Handler& handler,
-                           Dispatch dispatch = Dispatch::kInline) {
-    static_server.emplace(ServerOptions{.listen = "127.0.0.1:0", .thread_count = 2, .credentials = key});
+                           Dispatch dispatch = Dispatch::kInline, std::uint32_t thread_count = 2) {
+    static_server.emplace(
+        ServerOptions{.listen = "127.0.0.1:0", .thread_count = thread_count, .credentials = key});
     static_server->register_method(kEcho, handler, dispatch);
     static_server->start();
     static_client.emplace(ClientOptions{.credentials = key});
@@ -139,11 +140,13 @@ TEST_F(ExitTest, WorkerCallsExitWhileAnEndpointThreadWaitsForItsLock) {
 TEST_F(ExitTest, HandlerCallsExitWhileAnotherThreadStopsTheServer) {
   expect_exit([] {
     static std::atomic<bool> has_handler_started{false};
-    start_server(ClusterKey::generate(), [](ServerCall) {
+    const auto exit_after_stop = [](ServerCall) {
       has_handler_started = true;
-      if (wait_until([] { return !static_server->post_task(1, [](Endpoint&) {}); }))
+      if (wait_until([] { return !static_server->post_task(0, [](Endpoint&) {}); }))
         std::exit(kExpectedExitCode);
-    });
+    };
+    // The blocked stop would not join a second thread, which ThreadSanitizer reports as a leak.
+    start_server(ClusterKey::generate(), exit_after_stop, Dispatch::kInline, /*thread_count=*/1);
     const Session session = static_client->open_session(static_server->get_local_address());
     session.call(kEcho, ByteView{}, kCallOptions, [](const CallResult&) {});
     if (wait_until([] { return has_handler_started.load(); })) static_server->stop();
