@@ -302,11 +302,12 @@ void WorkerPool::run_queued_call(std::size_t worker_index) {
 }
 
 void WorkerPool::run_worker(std::size_t worker_index) {
-  ExitDetector::watch_current_thread();
   current_pool = this;
   current_worker_index = worker_index;
   std::shared_ptr<Batch> batch;
   while (QueuedCall* queued = dequeue_call(workers_[worker_index], batch)) {
+    // Its first call allocates, for which glibc maps 64 MiB. A worker that gets no call must not do that.
+    ExitDetector::watch_current_thread();
     dispatch_call(worker_index, *queued, *batch);
   }
 }

@@ -10,6 +10,12 @@
 
 namespace crpc::test {
 
+inline std::size_t read_mapped_bytes() {
+  std::size_t page_count = 0;
+  std::ifstream("/proc/self/statm") >> page_count;
+  return page_count * getpagesize();
+}
+
 /// Lets the process map only `free_bytes` more while it exists.
 class AddressSpaceLimit {
  public:
@@ -21,9 +27,7 @@ class AddressSpaceLimit {
 
   explicit AddressSpaceLimit(std::size_t free_bytes) {
     EXPECT_EQ(getrlimit(RLIMIT_AS, &original_limit_), 0);
-    std::size_t page_count = 0;
-    std::ifstream("/proc/self/statm") >> page_count;
-    const rlimit limit{page_count * getpagesize() + free_bytes, original_limit_.rlim_max};
+    const rlimit limit{read_mapped_bytes() + free_bytes, original_limit_.rlim_max};
     EXPECT_EQ(setrlimit(RLIMIT_AS, &limit), 0);
   }
   AddressSpaceLimit(const AddressSpaceLimit&) = delete;

@@ -1,8 +1,10 @@
 #include <gtest/gtest.h>
 
+#include <thread>
 #include <vector>
 
 #include "core/address_space_limit.h"
+#include "crpc/crpc.h"
 #include "util/large_block_pool.h"
 
 namespace crpc::test {
@@ -26,6 +28,27 @@ TEST(AddressSpaceTest, LargeBlocksLeaveRoomForSmallAllocations) {
     }
     for (void* block : blocks) pool.free_block(block, block_bytes);
   }
+}
+
+// A thread's first allocation makes glibc map an arena of 64 MiB.
+TEST(AddressSpaceTest, IdleWorkersMapOnlyTheirStacks) {
+  if (!AddressSpaceLimit::kIsSupported) GTEST_SKIP() << "sanitizers replace the allocator";
+  constexpr std::size_t kWorkerCount = 16;
+  pthread_attr_t attributes;
+  std::size_t stack_bytes = 0;
+  ASSERT_EQ(pthread_getattr_default_np(&attributes), 0);
+  ASSERT_EQ(pthread_attr_getstacksize(&attributes, &stack_bytes), 0);
+  pthread_attr_destroy(&attributes);
+  Server server({.listen = "127.0.0.1:0",
+                 .thread_count = 1,
+                 .credentials = ClusterKey::generate(),
+                 .worker_thread_count = kWorkerCount});
+  server.register_method(1, [](ServerCall call) { call.respond(call.request()); },
+                         {.dispatch = Dispatch::kWorkerPool});
+  const std::size_t initial_bytes = read_mapped_bytes();
+  server.start();
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  EXPECT_LT(read_mapped_bytes(), initial_bytes + (kWorkerCount + 1) * stack_bytes + (std::size_t{256} << 20));
 }
 
 }  // namespace
