@@ -212,7 +212,10 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
       call->options.on_resolution(resolution);
     };
     const bool must_report = call->options.on_resolution && !post_continuation(report_resolution);
-    if (call->callback) complete_call(*call, call->result->get_completion());
+    if (call->callback) {
+      EventLoop::get_current().get_context().run_callback(
+          [&] { complete_call(*call, call->result->get_completion()); });
+    }
     if (must_report) report_resolution();
   }
 

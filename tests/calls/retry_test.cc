@@ -258,6 +258,19 @@ TEST_F(RetryTest, CloseEndsEveryBackoffAlthoughCallbacksThrow) {
   client->crash();
 }
 
+TEST_F(RetryTest, DestructionReportsTheResolutionAlthoughTheCallbackThrows) {
+  start_retrying({.resolution_timeout = 10s});
+  std::vector<Execution> resolutions;
+  session.call(kDefer, ByteView{},
+               {.timeout = 10ms,
+                .on_resolution = [&](const CallResult& result) { resolutions.push_back(result.execution); }},
+               [](const CallResult& /*result*/) { throw Error("the callback failed"); });
+  simulation.run_for(50ms);
+  client->crash();
+  EXPECT_EQ(resolutions, std::vector{Execution::kUnknown});
+  EXPECT_THAT(log_text, HasSubstr("the callback failed"));
+}
+
 TEST_F(RetryTest, CancelCloseAndDestructionEndEveryPhase) {
   for (const std::string_view action : {"cancel", "close", "destroy"}) {
     start_retrying({.initial_backoff = 10s, .max_backoff = 10s, .resolution_timeout = 10s});
