@@ -2,6 +2,7 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include "core/path/name_state.h"
 #include "runtime/loopback_fixture.h"
 
 namespace crpc::test {
@@ -35,6 +36,23 @@ bool fork_child() {
 
 Task<CallResult> await_echo(Session session) {
   co_return co_await session.call(kEcho, ByteView{}, kCallOptions);
+}
+
+TEST_F(ForkTest, ChildReadsANameThatAnotherThreadWasChanging) {
+  const std::vector<Address> addresses = ServerName::resolve("127.0.0.1:7400").get_addresses();
+  detail::NameState name("name", addresses, nullptr, true);
+  std::atomic<bool> is_changing = false;
+  const auto listener = std::make_shared<const detail::NameState::Listener>([&] {
+    is_changing = true;
+    std::this_thread::sleep_for(200ms);
+  });
+  name.add_listener(listener);
+  const std::jthread thread([&] { name.set_addresses(addresses); });
+  ASSERT_TRUE(wait_until([&] { return is_changing.load(); }));
+  if (fork_child()) {
+    EXPECT_EQ(name.get_addresses(), addresses);
+    exit_child();
+  }
 }
 
 TEST_F(ForkTest, InheritedEndpointRefusesCallsAndTheParentGetsItsOwnResponse) {

@@ -3,12 +3,12 @@
 namespace crpc::detail {
 
 std::vector<Address> NameState::get_addresses() const {
-  const Lock lock(mutex_);
+  const Lock lock(mutex);
   return addresses_;
 }
 
 void NameState::set_addresses(std::vector<Address> addresses) {
-  const Lock lock(mutex_);
+  const Lock lock(mutex);
   addresses_ = std::move(addresses);
   notify_listeners();
   // This comes last, so that a call which starts after the new count cannot go to the old addresses.
@@ -16,12 +16,12 @@ void NameState::set_addresses(std::vector<Address> addresses) {
 }
 
 bool NameState::has_changed_since(std::uint64_t earlier_count) const {
-  const Lock lock(mutex_);
+  const Lock lock(mutex);
   return change_number_ > earlier_count;
 }
 
 void NameState::add_listener(const std::shared_ptr<const Listener>& listener) {
-  const Lock lock(mutex_);
+  const Lock lock(mutex);
   if (listeners_.size() == listeners_.capacity())
     std::erase_if(listeners_, [](const auto& entry) { return entry.expired(); });
   listeners_.push_back(listener);
@@ -29,20 +29,20 @@ void NameState::add_listener(const std::shared_ptr<const Listener>& listener) {
 
 void NameState::start_refresh(Duration min_interval) {
   if (!resolver_) return;
-  Lock lock(mutex_);
+  Lock lock(mutex);
   if (resolver_->get_time() >= lookup_time_ + min_interval && can_start_lookup()) start_lookup(lock);
 }
 
 std::uint64_t NameState::request_lookup() {
   if (!resolver_) return 0;
-  Lock lock(mutex_);
+  Lock lock(mutex);
   const std::uint64_t lookup_number = requested_number_ = started_number_ + 1;
   if (can_start_lookup()) start_lookup(lock);
   return lookup_number;
 }
 
 NameState::LookupStatus NameState::get_lookup_status(std::uint64_t min_lookup_number) const {
-  const Lock lock(mutex_);
+  const Lock lock(mutex);
   if (ended_number_ < min_lookup_number) return {};
   if (succeeded_number_ < min_lookup_number) return {.has_ended = true, .error_message = error_message_};
   return {.has_ended = true, .has_succeeded = true};
@@ -72,7 +72,7 @@ void NameState::start_lookup(Lock& lock) {
 
 void NameState::finish_lookup(std::uint64_t lookup_number, std::vector<Address> addresses,
                               std::string error_message) {
-  Lock lock(mutex_);
+  Lock lock(mutex);
   --running_count_;
   if (!addresses.empty() && lookup_number > succeeded_number_) {
     succeeded_number_ = lookup_number;

@@ -67,6 +67,9 @@ class NameState : public std::enable_shared_from_this<NameState> {
   /// True if this name has changed since get_change_count returned `earlier_count`.
   bool has_changed_since(std::uint64_t earlier_count) const;
 
+  /// Guards every name of the process. `fork` must hold it, so that a child can use its parent's names.
+  static std::mutex& get_mutex() { return mutex; }
+
   const std::string& get_text() const { return text_; }
   bool has_resolver() const { return resolver_ != nullptr; }
   /// True for the state of a MutableServerName, whose text is unique.
@@ -87,7 +90,7 @@ class NameState : public std::enable_shared_from_this<NameState> {
  private:
   using Lock = std::unique_lock<std::mutex>;
 
-  /// These two need `mutex_`.
+  /// These two need `mutex`.
   bool can_start_lookup();
   void notify_listeners();
   /// Unlocks `lock`.
@@ -100,7 +103,7 @@ class NameState : public std::enable_shared_from_this<NameState> {
   const std::shared_ptr<Resolver> resolver_;
   const bool is_mutable_;
 
-  mutable std::mutex mutex_;
+  static inline constinit std::mutex mutex;
   std::vector<Address> addresses_;
   std::vector<std::weak_ptr<const Listener>> listeners_;
   /// The value of `change_count` after the latest set_addresses.
