@@ -7,9 +7,13 @@ That session never queued more than 32 calls.
 
 **Cause.** `ExpiryLimiter` has one budget per endpoint, and the dead server used it up. Any queue that stood for a tenth of its timeout was then refused.
 
-**Fix.** Only a session whose queue has at least the mean length of the non-empty queues is refused. The longest queue still cannot grow, so the
-backlog stays bounded. A budget per session was rejected: 400 dead servers would each get the whole thread.
+**Fix.** A server that answers is exempt while its own backlog is within the 2,048 calls that are exempt on an endpoint. A budget per session was
+rejected: 400 dead servers would each get the whole thread.
 
-**Cost.** One counter, which changes when a queue becomes empty or non-empty.
+**Failed attempt.** The first fix exempted every queue below the mean length. Another model tester broke it both ways. With 1,000 dead sessions the mean was
+below the healthy queue. Beside one long queue, all others were exempt, and finished 2.7 s late instead of 0.13 s.
 
-**Tests.** `BacklogExpiryTest.ExcessRateToADeadServerRefusesNoCallOfAShortQueue`. `ExcessRateOverManySessionsIsRefused` checks the bound, and passed before the fix too.
+**Cost.** Two comparisons for a call that would be refused. Many servers that answer but stall can queue 2,048 calls each without that limit.
+
+**Tests.** `BacklogSessionCountTest.ExcessRateToADeadServerRefusesNoCallToAHealthyOne` and `BacklogExpiryTest.ExcessRateIsRefusedBesideALongerQueue`.
+`ExcessRateOverManySessionsIsRefused` checks the bound, and passed before the fix too.

@@ -9,8 +9,9 @@ instead of `authentication_failed`.
 during a handshake, so new calls stayed on the old connection until `give_up_timeout`.
 
 **Fix.** A silent connection retires when its key is rejected. New calls start a handshake, which reports the cause: after 2.4 s in the tester's script.
-The transmitted calls stay, so a forged notice ends none.
+The transmitted calls stay, so a forged notice ends none. A second model tester found that no handshake starts while those calls hold every slot,
+so a queued call now reports the rejection itself in that case.
 
 **Cost.** One handshake, if the notice came from another server or was forged.
 
-**Test.** `RotationTest.RestartWithoutAnyKeyOfTheClientFailsAuthentication`.
+**Tests.** `RotationTest.RestartWithoutAnyKeyOfTheClientFailsAuthentication` and `RejectedKeyIsReportedAlthoughTheOldConnectionHoldsEverySlot`.

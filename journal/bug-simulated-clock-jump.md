@@ -7,6 +7,7 @@ groups, was wrong: the call had been transmitted.
 call's deadline at 51.85 ms, when the thread had already run its poll up to 52.90 ms. A real thread would have seen the jump in that poll's check of the
 deadlines; the simulated one could not. It completed the call in its next poll, which read 32 batches from each of two sockets.
 
-**Fix.** After a jump, lateness counts from the thread's own clock, as it does after a stall. The tolerance is unchanged.
+**Fix.** The checker subtracts the part of each jump that follows the deadline on the thread's own clock. The tolerance is unchanged, and lateness from
+before a jump now counts too. The first replacement treated the jump as a stall up to the thread's time; a model tester found that less strict, and proposed this rule.
 
 **Test.** `SimulationRegressionTest.ClockJumpReachesABusyThreadAfterItsPoll`.

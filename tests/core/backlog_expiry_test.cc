@@ -39,6 +39,14 @@ class BacklogExpiryTest : public SimulationTest {
                         });
     }
   }
+  std::vector<Session> open_dead_sessions(std::size_t session_count) {
+    testing::Node& dead_server = add_server();
+    std::vector<Session> sessions(session_count);
+    for (Session& element : sessions)
+      element = client->open_session(dead_server, {.max_queued_calls = 200'000});
+    dead_server.crash();
+    return sessions;
+  }
   void wait_for_dead_calls() {
     wait_until([this] { return outstanding_count == 0; });
   }
@@ -141,10 +149,19 @@ TEST_F(BacklogExpiryTest, FastCallbacksCompleteNoSampleOfAnEarlierOutage) {
   EXPECT_EQ(refused_count, 0);
 }
 
-TEST_F(BacklogExpiryTest, ExcessRateToADeadServerRefusesNoCallOfAShortQueue) {
+class BacklogSessionCountTest : public BacklogExpiryTest,
+                                public ::testing::WithParamInterface<std::size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Sessions, BacklogSessionCountTest, ::testing::Values(1, 30'000));
+
+TEST_P(BacklogSessionCountTest, ExcessRateToADeadServerRefusesNoCallToAHealthyOne) {
+  const std::vector<Session> sessions = open_dead_sessions(GetParam());
   simulation.set_default_link({.latency = 5ms});
-  for (int index = 0; index < 300; ++index) {
-    submit_to_dead_server(1000, 400ms);
+  for (std::size_t index = 0; index < 300; ++index) {
+    for (std::size_t count = 0; count < 1000; ++count) {
+      dead_session = sessions[(1000 * index + count) % sessions.size()];
+      submit_to_dead_server(1, 400ms);
+    }
     if (index % 50 == 0) {
       for (int count = 0; count < 40; ++count) submit_call(kEcho, "a", {.timeout = 70ms});
     }
@@ -157,10 +174,7 @@ TEST_F(BacklogExpiryTest, ExcessRateToADeadServerRefusesNoCallOfAShortQueue) {
 }
 
 TEST_F(BacklogExpiryTest, ExcessRateOverManySessionsIsRefused) {
-  testing::Node& dead_server = add_server();
-  std::vector<Session> sessions(400);
-  for (Session& element : sessions) element = client->open_session(dead_server);
-  dead_server.crash();
+  const std::vector<Session> sessions = open_dead_sessions(400);
   for (std::size_t index = 0; index < 250'000; ++index) {
     dead_session = sessions[index % sessions.size()];
     submit_to_dead_server(1, 100ms);
@@ -168,6 +182,14 @@ TEST_F(BacklogExpiryTest, ExcessRateOverManySessionsIsRefused) {
   }
   wait_for_dead_calls();
   EXPECT_GT(refused_count, 100'000);
+  EXPECT_LT(max_lateness, 25ms);
+}
+
+TEST_F(BacklogExpiryTest, ExcessRateIsRefusedBesideALongerQueue) {
+  const Session long_session = open_dead_sessions(1).front();
+  for (int index = 0; index < 100'000; ++index)
+    long_session.call(kEcho, ByteView(), {.timeout = 60s}, [](const CallResult& /*result*/) {});
+  run_load(1000, 100ms);
   EXPECT_LT(max_lateness, 25ms);
 }
 

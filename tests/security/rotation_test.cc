@@ -240,6 +240,17 @@ TEST_F(RotationTest, RestartWithoutAnyKeyOfTheClientFailsAuthentication) {
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }
 
+TEST_F(RotationTest, RejectedKeyIsReportedAlthoughTheOldConnectionHoldsEverySlot) {
+  start_nodes({}, {}, {.slot_count = 1});
+  start_deferred_call();
+  server->crash();
+  server->set_credentials(new_key);
+  server->start();
+  simulation.run_for(3s);
+  EXPECT_THAT(run_call(kEcho, "a"),
+              HasError(Status::kAuthenticationFailed, Execution::kNotExecuted, "cluster key"));
+}
+
 TEST_F(RotationTest, ResetReachesClientAlthoughUnknownKeyMatchesItsHint) {
   const auto compute_hint = [](const ClusterKey& cluster_key) {
     return static_cast<std::uint8_t>(detail::KeyRing(cluster_key).get_key_ids().front());

@@ -186,8 +186,13 @@ void CallHistory::check_completion_time(const CallRecord& call, const CallResult
                             : cluster_.get_local_time(*client.machine);
   const Duration tolerance = 2 * get_longest_poll(client.machine->options.hardware);
   // The stall of one thread excuses no other.
-  const TimePoint stall_end = client.machine->stall_ends[client.machine->find_thread_index(*client.endpoint)];
-  const Duration lateness = now - std::max(call.deadline, stall_end);
+  const std::size_t thread_index = client.machine->find_thread_index(*client.endpoint);
+  const TimePoint due_time = std::max(call.deadline, client.machine->stall_ends[thread_index]);
+  Duration lateness = now - due_time;
+  for (const Machine::ClockJump& jump : client.machine->clock_jumps) {
+    if (jump.thread_index == thread_index && jump.end_time > due_time)
+      lateness -= jump.end_time - std::max(due_time, jump.start_time);
+  }
   cluster_.require(lateness <= tolerance, "deadline", "call {} completed {} ns after its deadline",
                    call.index, lateness.count());
   // Either side may refuse a call that has too little time left, but never abandons one early.

@@ -33,6 +33,13 @@ struct Machine {
   Duration clock_offset{};
   /// For each thread, the local time at the end of its last pause, clock jump or stall.
   std::vector<TimePoint> stall_ends{};
+  /// The times that the clock of a thread has skipped.
+  struct ClockJump {
+    std::size_t thread_index;
+    TimePoint start_time;
+    TimePoint end_time;
+  };
+  std::vector<ClockJump> clock_jumps{};
 
   /// Connections of this generation that a HELLO named as its predecessor. max_connections excludes them.
   std::set<std::uint64_t> replaced_connection_ids{};

@@ -316,8 +316,11 @@ void FaultInjector::inject_clock_jump(Machine& machine) {
   machine.clock_offset += jump;
   // A thread that is ahead of its machine has already run the current poll, without the jump.
   for (std::size_t index = 0; index < machine.stall_ends.size(); ++index) {
-    machine.stall_ends[index] = machine.node->is_running() ? machine.node->get_endpoint(index).get_time()
-                                                           : cluster_.get_local_time(machine);
+    const TimePoint machine_time = cluster_.get_local_time(machine);
+    const TimePoint end_time =
+        machine.node->is_running() ? machine.node->get_endpoint(index).get_time() : machine_time;
+    machine.clock_jumps.push_back({index, end_time - jump, end_time});
+    if (machine.stall_ends[index] + jump > machine_time) machine.stall_ends[index] += jump;
   }
 }
 

@@ -81,7 +81,7 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   } else {
     insert_call(other_deadlines_, call);
   }
-  if (session.queued_count++ == 0) ++queued_session_count_;
+  ++session.queued_count;
   ++session.peer->queued_count;
   session.peer->queued_bytes += call.request_bytes;
   ++statistics_.queued_calls;
@@ -99,10 +99,7 @@ void CallQueues::remove_from_queue(DetachedCall& call) {
   if (call.extras != nullptr) prefetch_for_write(call.extras, sizeof(CallExtras));
   unlink_element<DeadlineTag>(call);
   erase_call(other_deadlines_, call);
-  if (--session.queued_count == 0) {
-    --queued_session_count_;
-    session.overload_detector.record_short_queue();
-  }
+  if (--session.queued_count == 0) session.overload_detector.record_short_queue();
   --session.peer->queued_count;
   session.peer->queued_bytes -= call.request_bytes;
   --statistics_.queued_calls;

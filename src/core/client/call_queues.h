@@ -62,11 +62,9 @@ class CallQueues {
                     get_earliest_deadline(other_deadlines_));
   }
   bool has_backlog() const { return statistics_.queued_calls > ExpiryLimiter::kExemptCallCount; }
-  /// True if the queue of `session` is stalled, and the thread could not fail further calls in time. A queue
-  /// that is shorter than the mean is not the cause of that.
+  /// True if the queue of `session` is stalled, and the thread could not fail further calls in time.
   bool is_over_expiry_limit(const ClientSession& session) const {
-    return has_backlog() && (session.queued_count + 1) * queued_session_count_ > statistics_.queued_calls &&
-           expiry_limiter_.is_over_limit(session, context_.clock->get_recent_time());
+    return has_backlog() && expiry_limiter_.is_over_limit(session, context_.clock->get_recent_time());
   }
   /// Returns a number that changes whenever a call leaves a queue.
   std::uint64_t get_dequeue_count() const { return dequeue_count_; }
@@ -205,8 +203,6 @@ class CallQueues {
   /// A direct-mapped cache of Statistics::client_methods.
   std::array<CachedMethod, 256> method_cache_;
   ExpiryLimiter expiry_limiter_;
-  /// Sessions with a queued call.
-  std::size_t queued_session_count_ = 0;
 };
 
 }  // namespace crpc::detail

@@ -121,6 +121,7 @@ void ClientConnection::handle_notice(const Notice& notice, const Address& source
     abort_connection(kServerRestarted, now);
   } else if (link_ && notice.reason == NoticeReason::kKeyNotAccepted && is_silent()) {
     // The notice is unauthenticated, so the transmitted calls stay. The next handshake reports the cause.
+    has_key_rejection_ = true;
     start_retirement();
   }
 }

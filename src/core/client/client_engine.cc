@@ -16,6 +16,15 @@ constexpr std::size_t kMaxExpiriesPerPoll = 256;
 constexpr Duration kMinPauseDuration = std::chrono::milliseconds(20);
 constexpr Duration kCapacityCheckInterval = std::chrono::milliseconds(1);
 
+CallError record_queue_timeout(const Call& call) {
+  const Peer& peer = *call.session->peer;
+  if (peer.connection != nullptr) return peer.connection->record_timeout(call);
+  // Without a free slot, no handshake starts that could report this.
+  if (std::ranges::any_of(peer.connections, &ClientConnection::is_key_rejected))
+    return {Status::kAuthenticationFailed, {"the server no longer accepts this connection's cluster key"}};
+  return describe_queue_timeout(call);
+}
+
 }  // namespace
 
 void ClientEngine::open_session(std::shared_ptr<ClientSession> session, const ServerName& server,
@@ -30,7 +39,7 @@ std::optional<CallError> ClientEngine::check_admission(const ClientSession& sess
                                                        std::size_t request_bytes,
                                                        std::size_t call_count) const {
   const std::optional<CallError> error = check_limits(session, request_bytes, call_count);
-  if (error || !queues_.is_over_expiry_limit(session)) return error;
+  if (error || !is_over_expiry_limit(session)) return error;
   return CallError{
       Status::kQueueFull,
       {"the client's session queue is stalled, and the thread could not fail further calls by their "
@@ -203,9 +212,7 @@ bool ClientEngine::expire_calls(TimePoint now) {
   const std::size_t max_count = queues_.has_backlog() && !was_paused ? kMaxExpiriesPerPoll : SIZE_MAX;
   for (std::size_t count = 0; count < max_count && queues_.get_next_deadline() <= now; ++count) {
     DetachedCall& call = *queues_.find_earliest_call();
-    ClientConnection* connection = call.session->peer->connection;
-    queues_.fail_queued_call(
-        call, connection != nullptr ? connection->record_timeout(call) : describe_queue_timeout(call));
+    queues_.fail_queued_call(call, record_queue_timeout(call));
   }
   return true;
 }

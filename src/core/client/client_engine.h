@@ -32,8 +32,12 @@ class ClientEngine {
   std::optional<CallError> check_admission(const ClientSession& session, std::size_t request_bytes,
                                            std::size_t call_count = 1) const;
   /// True if check_admission refuses the calls of `session` because of ExpiryLimiter::is_over_limit.
+  /// The backlogs of other servers do not count against one that answers.
   bool is_over_expiry_limit(const ClientSession& session) const {
-    return queues_.is_over_expiry_limit(session);
+    if (!queues_.is_over_expiry_limit(session)) return false;
+    const Peer& peer = *session.peer;
+    return peer.queued_count > ExpiryLimiter::kExemptCallCount || peer.connection == nullptr ||
+           !peer.connection->is_server_answering();
   }
   /// Shares the queue's limits among servers from now on, also while only one has an open session.
   void expect_several_peers() { expects_several_peers_ = true; }

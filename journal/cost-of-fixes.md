@@ -1,0 +1,25 @@
+# What the bug fixes cost
+
+Commit 5f3382d against c593672, in three alternating runs of `bench/run CASE --runs 1` on a virtual machine with 32 vCPUs of an AMD EPYC (family 25).
+That host is slower than the one of the [published figures](../docs/performance.md), and both commits miss the 1 ms SLO on it. `server` and `gateway` ran for 10 s,
+the short cases and `loss` for 2 s, and the others for 3 s. The host was contended in the third run of 5f3382d.
+
+| Case | 5f3382d | c593672 |
+|---|---|---|
+| `server/full`, p99 in ms | 1.21, 1.31, 8.91 | 1.23, 1.21, 1.29 |
+| `gateway/slo`, p99 in ms | 1.08, 1.13, 1.16 | 1.18, 1.10, 1.18 |
+| `dense/7x1024`, million calls/s | 16.5, 14.3, 13.9 | 14.6, 14.4, 14.6 |
+| `fleet/server-core`, million calls/s | 1.82, 1.74, 1.78 | 2.01, 1.65, 1.77 |
+| `bulk/requests`, 4 MB at 1% loss, Gbit/s | 10.9, 10.5, 9.79 | 12.2, 10.7, 9.92 |
+| `loss/switched`, rate kept in the worst row | 93.9%, 94.2%, 89.0% | 94.8%, 96.3%, 82.1% |
+| `isolation/short`, p99 beside 8 senders on the calls' connection, us | 664, 606, 795 | 729, 745, 623 |
+| `incast/short`, goodput on 12 threads | 94.6%, 93.8%, 80.3% | 95.1%, 92.9%, 94.1% |
+| `overload/short`, 2.3 times the capacity with timeouts of 3 ms, thousand calls/s | 66.6, 61.1, 63.6 | 60.3, 62.9, 64.6 |
+| `recovery/short`, late failures | none | none |
+
+The ranges overlap in every row, so the published figures were kept. These runs cannot show a cost below about 10%.
+
+An earlier series, against 3175b3d, agreed in two runs. In the third, the candidate's vCPUs waited 105 s for the host: its saturated rates fell by 40 to 50%, the incast kept 42%,
+and 31% of the calls of `server/full` failed. Commit 5f3382d had no such run to compare with.
+
+Typed calls, the worker pool and streams were not measured.
