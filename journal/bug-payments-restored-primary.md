@@ -12,6 +12,6 @@ as good as none: `KnownIssuePaymentsShardTest.RestartedGatewayDetectsAnOldJourna
 [old primary's stream and the current one's call](bug-payments-standby-revives-old-primary.md), so it accepts no stream in that time.
 
 **Cost.** When a shard and the gateway start together, the first transfer waits 0.5 s. A standby's restart stops its primary for 0.5 s longer.
-Three crash tests turn the delay off, so that their crashes still hit transfers.
+The crash simulations run with the delay, and also without it, so that their crashes still hit transfers.
 
 **Tests.** `PaymentsRestoreTest.JournalFromBeforeTheStandbyServesNoRestartedGateway` and `PaymentsRoleTest.EmptyStandbyWaitsForTheCallOfANewerPrimary`.

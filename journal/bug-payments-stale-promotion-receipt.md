@@ -12,7 +12,7 @@ length, and a primary whose standby changed after it refuses. The gateway treats
 change of its standby only once the gateway has a receipt of it. `promote` pings the standby first, so a dead one leaves no pending promotion.
 
 **Cost.** After a `promote` that was killed, or whose standby died after the ping, the primary needs `--force-primary` to drop its standby. Reads after a change of the standby wait
-100 ms longer. A gateway that restarts forgets its pending promotions, and so is [a second gateway](bug-payments-second-gateway.md) to a `promote` that outlives it.
+100 ms longer. The fix missed [a restarted gateway](bug-payments-gateway-forgets-promotion.md) and [late answers](bug-payments-late-answer.md).
 
-**Tests.** `PaymentsRoleTest.PrimaryThatDropsItsStandbyDuringAPromotionConfirmsNothing`, `AnswerThatArrivesAfterAPromotionBeganConfirmsNothing`, and
+**Tests.** `PaymentsRoleTest.PrimaryThatDropsItsStandbyDuringAPromotionConfirmsNothing`, `PaymentsPromotionTest.AnswerThatArrivesAfterAPromotionBeganConfirmsNothing`, and
 `test_primary_continues_alone_after_a_refused_promotion` in payments_test.py.

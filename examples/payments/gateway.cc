@@ -5,6 +5,9 @@
 namespace payments {
 namespace {
 
+/// After this many heartbeats, the gateway asks the standby to revoke the token of a pending promotion.
+constexpr std::uint64_t kPromotionTimeoutHeartbeats = 100;
+
 /// A nested call inherits the deadline and the metadata, which includes the traceparent.
 crpc::CallOptions make_nested_options(const crpc::ServerCall& call) {
   return {.deadline = call.get_deadline(), .metadata = call.get_metadata()};
@@ -20,23 +23,30 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
   std::unique_lock lock(shard.mutex);
   const Receipt receipt = shard.latest_receipt;
   const std::uint64_t promotion_entry_count = shard.get_promotion_entry_count();
+  const std::uint64_t last_promotion_id = shard.last_promotion_id;
+  // Without a receipt, a promotion that the previous gateway process began may be pending.
+  const bool revokes_tokens =
+      receipt.entry_count() == 0 ||
+      (promotion_entry_count > 0 && shard.heartbeats_since_promotion >= kPromotionTimeoutHeartbeats);
   lock.unlock();
   crpc::Metadata metadata(options.metadata);
   metadata.set(kShardCountKey, std::to_string(shards_.size()));
   metadata.set(kMinEntryCountKey, std::to_string(receipt.entry_count()));
   metadata.set(kChecksumKey, std::to_string(receipt.checksum()));
   metadata.set(kPromotionEntryCountKey, std::to_string(promotion_entry_count));
+  metadata.set(kRevokeTokensKey, revokes_tokens ? "1" : "0");
   options.metadata = metadata;
   auto result = co_await method.call(shard.session, request, options, stop_token);
   lock.lock();
-  if (!result.is_ok() || result.get_response().entry_count() <= shard.latest_receipt.entry_count())
-    co_return result;
-  if (shard.get_promotion_entry_count() > promotion_entry_count) {
+  if (!result.is_ok()) co_return result;
+  if (shard.last_promotion_id != last_promotion_id) {
     // The shard has not checked that the standby of this promotion has the new entries.
     crpc::TypedResult<Response> unknown_result;
     unknown_result.error_message = "a promotion began during the call";
     co_return unknown_result;
   }
+  if (revokes_tokens) shard.pending_promotions.clear();
+  if (result.get_response().entry_count() <= shard.latest_receipt.entry_count()) co_return result;
   shard.latest_receipt.set_entry_count(result.get_response().entry_count());
   shard.latest_receipt.set_checksum(result.get_response().checksum());
   co_return result;
@@ -54,7 +64,8 @@ Gateway::Gateway(crpc::Server& server, crpc::Client& client,
       server, *this,
       {.transfer_funds = {.allowed_identities = {"frontend"}},
        .move_shard = {.dispatch = crpc::Dispatch::kWorkerPool, .allowed_identities = {"operator"}},
-       .get_latest_receipt = {.allowed_identities = {"operator"}}});
+       .get_latest_receipt = {.allowed_identities = {"operator"}},
+       .finish_promotion = {.allowed_identities = {"operator"}}});
   for (const ShardRoute& shard : shards_) {
     crpc::spawn_task(initialize_shard(shard));
     crpc::spawn_task(recover_transfers(shard));
@@ -74,6 +85,8 @@ crpc::Task<> Gateway::initialize_shard(const ShardRoute& shard) const {
     if (result.status == crpc::Status::kWrongService &&
         std::exchange(logged_error, result.error_message) != result.error_message)
       std::cerr << result.error_message + '\n';
+    const std::lock_guard lock(shard.mutex);
+    ++shard.heartbeats_since_promotion;
   }
 }
 
@@ -128,12 +141,14 @@ void Gateway::get_latest_receipt(const ShardAddress& request, crpc::TypedCall<Re
   if (request.shard_index() >= shards_.size()) return call.fail("shard_index names no shard");
   const ShardRoute& shard = shards_[request.shard_index()];
   const std::lock_guard lock(shard.mutex);
-  const Receipt& receipt = shard.latest_receipt;
+  Receipt receipt = shard.latest_receipt;
   if (receipt.entry_count() == 0)
     return call.fail(
         "the shard has not answered since the gateway started, so its standby may lack confirmed transfers; "
         "restart the primary, or the process with the newest journal with --force-primary");
-  shard.pending_promotions.insert(receipt.entry_count());
+  receipt.set_promotion_id(++shard.last_promotion_id);
+  shard.pending_promotions.emplace(receipt.promotion_id(), receipt.entry_count());
+  shard.heartbeats_since_promotion = 0;
   call.respond(receipt);
 }
 
@@ -141,7 +156,7 @@ void Gateway::finish_promotion(const Promotion& promotion, crpc::TypedCall<Recei
   if (promotion.shard_index() >= shards_.size()) return call.fail("shard_index names no shard");
   const ShardRoute& shard = shards_[promotion.shard_index()];
   const std::lock_guard lock(shard.mutex);
-  shard.pending_promotions.extract(promotion.entry_count());  // Another promotion may have the same count.
+  shard.pending_promotions.erase(promotion.promotion_id());
   call.respond({});
 }
 

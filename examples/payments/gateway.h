@@ -3,8 +3,9 @@
 #include <crpc/crpc.h>
 
 #include <deque>
+#include <map>
 #include <mutex>
-#include <set>
+#include <random>
 
 #include "payments.crpc.h"
 #include "shard_protocol.h"
@@ -38,7 +39,7 @@ class Gateway {
 
     /// Returns the value of kPromotionEntryCountKey. The caller holds `mutex`.
     std::uint64_t get_promotion_entry_count() const {
-      return pending_promotions.empty() ? 0 : *pending_promotions.rbegin();
+      return pending_promotions.empty() ? 0 : pending_promotions.rbegin()->second;
     }
 
     crpc::MutableServerName server_name;
@@ -47,8 +48,11 @@ class Gateway {
     mutable std::mutex mutex;
     /// Has the highest `entry_count` of the shard's answers. A journal without it has lost confirmed entries.
     mutable Receipt latest_receipt;
-    /// The `entry_count` of each answer to GetLatestReceipt that no FinishPromotion has followed.
-    mutable std::multiset<std::uint64_t> pending_promotions;
+    /// By `promotion_id`, the `entry_count` of each receipt with which a standby may still be promoted.
+    mutable std::map<std::uint64_t, std::uint64_t> pending_promotions;
+    /// Starts at a random value, so that a FinishPromotion for an earlier process matches nothing.
+    mutable std::uint64_t last_promotion_id = std::uint64_t{std::random_device()()} << 31U;
+    mutable std::uint64_t heartbeats_since_promotion = 0;
   };
 
   const ShardRoute& get_shard(std::uint32_t account) const { return shards_[account % shards_.size()]; }

@@ -152,10 +152,10 @@ void run_promotion(const Arguments& arguments) {
   const crpc::Session standby =
       client.open_session(arguments.address, {.service_name = get_shard_service_name(arguments.shard_index)});
   // An unanswered promotion keeps the primary from continuing alone, so none begins for a dead standby.
-  const crpc::CallResult ping = standby.call_blocking(crpc::kPingMethod, crpc::ByteView(), options);
-  if (!ping.is_ok())
-    throw crpc::Error("nothing is promoted, because the standby failed: " +
-                      std::string(ping.get_error_message()));
+  const auto token = ShardClient(standby).get_promotion_token_blocking({}, options);
+  // A standby of the first release has no tokens.
+  if (!token.is_ok() && token.status != crpc::Status::kUnknownMethod)
+    throw crpc::Error("nothing is promoted, because the standby failed: " + token.error_message);
 
   ShardAddress request;
   request.set_shard_index(arguments.shard_index);
@@ -166,7 +166,9 @@ void run_promotion(const Arguments& arguments) {
   if (!receipt.is_ok())
     throw crpc::Error("nothing is promoted, because the gateway failed: " + receipt.error_message);
 
-  const auto result = ShardClient(standby).promote_standby_blocking(receipt.get_response(), options);
+  Receipt standby_request = receipt.get_response();
+  if (token.is_ok()) standby_request.set_promotion_token(token.get_response().promotion_token());
+  const auto result = ShardClient(standby).promote_standby_blocking(standby_request, options);
   if (result.execution == crpc::Execution::kUnknown)
     throw crpc::Error("the standby may be promoted; repeat this command: " + result.error_message);
   if (result.is_ok()) {
@@ -177,7 +179,7 @@ void run_promotion(const Arguments& arguments) {
 
   Promotion promotion;
   promotion.set_shard_index(arguments.shard_index);
-  promotion.set_entry_count(receipt.get_response().entry_count());
+  promotion.set_promotion_id(receipt.get_response().promotion_id());
   // If this fails, the promotion stays pending, which loses nothing.
   std::ignore = gateway.finish_promotion_blocking(promotion, options);
   if (!result.is_ok()) throw crpc::Error(result.error_message);

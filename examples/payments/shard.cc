@@ -58,6 +58,7 @@ Shard::Shard(crpc::Server& server, crpc::Client& client, ShardOptions options)
                                   .settle_transfer = allow_only("gateway"),
                                   .list_pending_transfers = allow_only("gateway"),
                                   .get_total = {.dispatch = crpc::Dispatch::kWorkerPool},
+                                  .get_promotion_token = allow_only("operator"),
                                   .promote_standby = allow_only("operator"),
                                   .exchange_state = allow_only("shard")});
   crpc::register_stream(
@@ -169,13 +170,16 @@ std::optional<Receipt> Shard::run_transaction(crpc::ServerCall& call, const std:
   if (!replicator_) return receipt;
   replicator_->wait_for_standby();
   // A standby that has stored a new entry was not promoted before this call. A read has no such proof.
-  if (receipt.entry_count() > previous_entry_count) return receipt;
-  const ReplicaState standby = fetch_peer_state();
+  const bool has_written = receipt.entry_count() > previous_entry_count;
+  const bool revokes_tokens = call.get_identity() == "gateway" && read_count(call, kRevokeTokensKey) != 0;
+  if (has_written && !revokes_tokens) return receipt;
+  const ReplicaState standby = fetch_peer_state(revokes_tokens);
   lock.lock();
   if (standby.is_standby() && standby.writer_id() == process_id_ &&
       compare_journal(standby) == JournalComparison::kCurrent &&
       standby.receipt().entry_count() >= receipt.entry_count())
     return receipt;
+  if (has_written) throw crpc::Error("the standby has not revoked its promotion tokens");
   call.refuse("the standby is unavailable or promoted");
   return std::nullopt;
 }
@@ -206,14 +210,14 @@ void Shard::admit_call(crpc::ServerCall& call, bool is_initialization) {
   // The standby of that receipt may be promoted at any time, and gets no entry after a STANDBY_CHANGE.
   const std::uint64_t promotion_entry_count = read_count(call, kPromotionEntryCountKey);
   if (promotion_entry_count > 0 && epoch_entry_count_ <= promotion_entry_count &&
-      promotion_entry_count < role_entry_count_)
+      promotion_entry_count < drop_entry_count_)
     return call.refuse(
         "the standby changed during a promotion; repeat promote, or stop that standby and pass "
         "--force-primary");
-  // A finished promotion moves the gateway, so one that has called this shard before and still does has seen
-  // none.
-  if (receipt.entry_count() > 0) dropped_standbys_.clear();
-  if (!dropped_standbys_.empty())
+  // The gateway allows a dropped standby's promotion until it has a receipt of the drop. It gets that from
+  // InitializeShard. A gateway without any receipt may have missed a promotion.
+  if (receipt.entry_count() >= drop_entry_count_) dropped_standbys_.clear();
+  if (!dropped_standbys_.empty() && (!is_initialization || receipt.entry_count() == 0))
     return call.refuse("the former standby " + dropped_standbys_.begin()->to_string() +
                        " may have been promoted; start it, or pass --force-primary if it was not");
   if (!is_gateway && !is_journal_verified_)
@@ -306,10 +310,12 @@ void Shard::apply_entry(const JournalEntry& entry, std::size_t entry_count) {
     } else if (role_entry_.step() == JournalEntry::STANDBY_CHANGE && !role_entry_.peer_address().empty() &&
                shard_count_ != 0) {
       dropped_standbys_.insert(crpc::Address::resolve(role_entry_.peer_address()));
+      drop_entry_count_ = entry_count;
     }
     if (!entry.peer_address().empty()) peers_.insert(crpc::Address::resolve(entry.peer_address()));
     role_entry_ = entry;
     role_entry_count_ = entry_count;
+    ++revocation_count_;
     has_caught_up_ = false;  // The primary may have confirmed the entries that follow without this standby.
   }
 }

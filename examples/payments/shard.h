@@ -43,6 +43,7 @@ class Shard {
   void settle_transfer(const TransferRequest& transfer, crpc::TypedCall<Receipt> call);
   void list_pending_transfers(const Query& query, crpc::TypedCall<TransferList> call);
   void get_total(const Query& query, crpc::TypedCall<Total> call);
+  void get_promotion_token(const Query& query, crpc::TypedCall<Receipt> call);
   void promote_standby(const Receipt& latest_receipt, crpc::TypedCall<Receipt> call);
   void exchange_state(const ReplicaState& caller, crpc::TypedCall<ReplicaState> call);
 
@@ -80,6 +81,7 @@ class Shard {
   void commit_role(JournalEntry::Step step, const std::optional<crpc::Address>& peer);
   void apply_entry(const JournalEntry& entry, std::size_t entry_count);
   ReplicaState get_state() const;
+  std::string format_promotion_token() const { return process_id_ + '/' + std::to_string(revocation_count_); }
   JournalComparison compare_journal(const ReplicaState& peer_state) const;
   void apply_peer_state(const ReplicaState& state, const crpc::Address& peer);
 
@@ -93,7 +95,7 @@ class Shard {
   crpc::Task<> skip_verification(crpc::Session session);
   crpc::Task<> end_start_delay(crpc::Session session);
   /// Asks the process that `options_` names. Blocks, and returns an empty state if it does not answer.
-  ReplicaState fetch_peer_state();
+  ReplicaState fetch_peer_state(bool revokes_tokens = false);
 
   // The standby's side of the journal stream.
   crpc::StreamHandler accept_journal(crpc::ServerCall& call);
@@ -114,6 +116,8 @@ class Shard {
   /// The `process_id_` of the primary whose stream this standby accepted last. Empty once a caller has
   /// shown a higher epoch than that primary's.
   std::string writer_id_;
+  /// An increment revokes the promotion tokens that this process has returned.
+  std::uint64_t revocation_count_ = 0;
   /// The highest epoch that a caller or a writer has shown this standby. A lower one is not current.
   std::uint64_t min_epoch_ = 0;
   /// A gateway's or a peer's receipt that the journal lacks. The shard refuses calls while that is so.
@@ -143,6 +147,8 @@ class Shard {
   /// The standbys that were dropped after the last transfer step. Each may have been promoted before that,
   /// until it or a gateway shows otherwise.
   std::set<crpc::Address> dropped_standbys_;
+  /// The journal's length after the last entry that dropped a standby.
+  std::uint64_t drop_entry_count_ = 0;
   std::map<std::uint32_t, std::int64_t> balances_;
   /// The DEBIT or DECLINE of each transfer from an account of this shard.
   std::map<TransferKey, JournalEntry> decisions_;

@@ -13,6 +13,8 @@ inline constexpr std::string_view kMinEntryCountKey = "min-entry-count";
 inline constexpr std::string_view kChecksumKey = "journal-checksum";
 /// The `entry_count` of the latest Receipt with which a standby may still be promoted, or 0.
 inline constexpr std::string_view kPromotionEntryCountKey = "promotion-entry-count";
+/// If this is 1, the shard answers only after its standby has revoked its promotion tokens.
+inline constexpr std::string_view kRevokeTokensKey = "revoke-tokens";
 
 /// How often a gateway calls each shard. A restarted shard answers other callers only after such a call.
 inline constexpr std::chrono::milliseconds kHeartbeatInterval{100};

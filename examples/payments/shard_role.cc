@@ -65,12 +65,15 @@ Shard::JournalComparison Shard::compare_journal(const ReplicaState& peer_state) 
 }
 
 crpc::Task<> Shard::watch_peer(crpc::Session session, crpc::Address peer) {
-  using namespace std::chrono_literals;
-  for (bool is_running = true; is_running; is_running = co_await crpc::sleep_for(session, 250ms)) {
+  constexpr std::chrono::milliseconds kCallInterval{125};
+  for (bool is_running = true; is_running; is_running = co_await crpc::sleep_for(session, kCallInterval)) {
     std::unique_lock lock(mutex_);
     const ReplicaState state = get_state();
     lock.unlock();
-    const auto result = co_await ShardClient(session).exchange_state(state);
+    auto result = co_await ShardClient(session).exchange_state(state);
+    // The first call after the peer's restart fails, and the second must arrive within its `start_delay`.
+    if (result.status == crpc::Status::kServerRestarted)
+      result = co_await ShardClient(session).exchange_state(state);
     lock.lock();
     if (result.is_ok()) apply_peer_state(result.get_response(), peer);
     unasked_peers_.erase(peer);
@@ -129,8 +132,10 @@ crpc::Task<> Shard::end_start_delay(crpc::Session session) {
   if (is_running) is_in_start_delay_ = false;
 }
 
-ReplicaState Shard::fetch_peer_state() {
-  const auto result = peer_client_->exchange_state_blocking({});
+ReplicaState Shard::fetch_peer_state(bool revokes_tokens) {
+  ReplicaState request;
+  request.set_revokes_tokens(revokes_tokens);
+  const auto result = peer_client_->exchange_state_blocking(request);
   return result.is_ok() ? result.get_response() : ReplicaState();
 }
 
@@ -138,6 +143,7 @@ void Shard::exchange_state(const ReplicaState& caller, crpc::TypedCall<ReplicaSt
   const std::lock_guard lock(mutex_);
   const std::size_t entry_count = journal_.get_entries().size();
   const JournalComparison comparison = compare_journal(caller);
+  if (caller.revokes_tokens()) ++revocation_count_;
   if (is_standby_) {
     // A standby that lacks its primary's last STANDBY_CHANGE may lack confirmed entries after it.
     if (caller.epoch() >= epoch_) min_entry_count_ = std::max(min_entry_count_, caller.role_entry_count());
@@ -157,6 +163,13 @@ void Shard::exchange_state(const ReplicaState& caller, crpc::TypedCall<ReplicaSt
   call.respond(state);
 }
 
+void Shard::get_promotion_token(const Query& /*query*/, crpc::TypedCall<Receipt> call) {
+  const std::lock_guard lock(mutex_);
+  Receipt response;
+  response.set_promotion_token(format_promotion_token());
+  call.respond(response);
+}
+
 void Shard::promote_standby(const Receipt& latest_receipt, crpc::TypedCall<Receipt> call) {
   const std::lock_guard lock(mutex_);
   if (!options_.primary) return call.fail("this process was not started as a standby");
@@ -169,10 +182,17 @@ void Shard::promote_standby(const Receipt& latest_receipt, crpc::TypedCall<Recei
   if (epoch_ < min_epoch_ || journal_.get_entries().size() < min_entry_count_ ||
       !journal_.contains_receipt(missing_receipt_))
     return call.fail("the standby has not caught up: its primary has continued without it");
-  try {
-    if (is_standby_) commit_role(JournalEntry::PROMOTION, options_.primary);
-  } catch (const crpc::Error& error) {
-    return call.fail(error.what());  // As after the deletion of its journal.
+  if (is_standby_) {
+    if (latest_receipt.promotion_token() != format_promotion_token())
+      return call.fail("promotion_token was revoked after a restart or a timeout; repeat promote");
+    try {
+      journal_.check_file();
+    } catch (const crpc::Error& error) {
+      return call.fail(error.what());  // As after the deletion of its journal.
+    }
+    // The entry of a failed write may persist, so the outcome is unknown, and no more reads are confirmed.
+    writer_id_.clear();
+    commit_role(JournalEntry::PROMOTION, options_.primary);
   }
   is_standby_ = false;
   is_journal_verified_ = true;

@@ -142,8 +142,17 @@ class Deployment {
     return promote_standby(standby, read_first_receipt(standby));
   }
 
-  crpc::TypedResult<Receipt> promote_standby(const crpc::testing::Node& standby,
-                                             const Receipt& latest_receipt) {
+  /// Returns an empty token after a failure.
+  std::string fetch_promotion_token(const crpc::testing::Node& standby) {
+    const auto result = ShardClient(crpc::make_retrying_session(operator_->open_session(standby)))
+                            .get_promotion_token_blocking({});
+    return result.is_ok() ? result.get_response().promotion_token() : "";
+  }
+
+  /// Uses a new token unless `latest_receipt` has one.
+  crpc::TypedResult<Receipt> promote_standby(const crpc::testing::Node& standby, Receipt latest_receipt) {
+    if (latest_receipt.promotion_token().empty())
+      latest_receipt.set_promotion_token(fetch_promotion_token(standby));
     return ShardClient(crpc::make_retrying_session(operator_->open_session(standby)))
         .promote_standby_blocking(latest_receipt);
   }

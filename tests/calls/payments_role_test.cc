@@ -1,6 +1,9 @@
 // Wrong flags, and old, copied or empty journals.
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
+#include <sys/resource.h>
+
+#include <csignal>
 
 #include "calls/payments_deployment.h"
 
@@ -133,25 +136,112 @@ TEST_F(PaymentsRoleTest, PrimaryThatDropsItsStandbyDuringAPromotionConfirmsNothi
   EXPECT_EQ(read_balances(), (Balances{-805, 805, 0}));
 }
 
-TEST_F(PaymentsRoleTest, AnswerThatArrivesAfterAPromotionBeganConfirmsNothing) {
-  simulation.partition_nodes(primary, standby);
-  simulation.partition_nodes(primary, *gateway);
-  restart_without_standby();
-  simulation.run_for(3s);
-  // The primary's first answer is to the debit, and is still in flight when the gateway returns its receipt.
-  const auto result = submit_transfer(make_transfer(2, 0, 1, 700));
-  simulation.run_for(10ms);
-  simulation.heal_partitions();
-  simulation.partition_nodes(primary, standby);
-  simulation.set_link(primary, *gateway, {.latency = 50ms});
-  const std::string& path = get_options(primary).journal_path;
-  const std::uintmax_t size = std::filesystem::file_size(path);
-  ASSERT_TRUE(simulation.run_until([&] { return std::filesystem::file_size(path) > size; }));
-  ASSERT_TRUE(promote_standby(standby, get_latest_receipt(0)).is_ok());
-  simulation.run_for(3s);
-  EXPECT_FALSE(result->has_value());
+enum class AfterPromotion : std::uint8_t { kStayPending, kFinish, kRestartGateway };
+
+/// Promotes a dropped standby at each time up to the gateway's first receipt of the drop, so that some
+/// promotions begin while the primary's first answers are in flight.
+void check_answers_in_flight(AfterPromotion next_step) {
+  for (auto delay = 0ms; !::testing::Test::HasFailure(); delay += 20ms) {
+    SCOPED_TRACE(delay.count());
+    ASSERT_LT(delay, 5s);
+    Deployment deployment(1, true);
+    crpc::testing::Simulation& simulation = deployment.simulation;
+    crpc::testing::Node& primary = *deployment.shards[0];
+    const crpc::testing::Node& standby = *deployment.standbys[0];
+    ASSERT_TRUE(deployment.run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+    simulation.partition_nodes(primary, standby);
+    simulation.partition_nodes(primary, *deployment.gateway);
+    deployment.get_options(primary).standby.reset();
+    primary.restart();
+    simulation.run_for(3s);
+    const auto result = deployment.submit_transfer(make_transfer(2, 0, 1, 700));
+    simulation.run_for(10ms);
+    simulation.heal_partitions();
+    simulation.partition_nodes(primary, standby);
+    simulation.set_link(primary, *deployment.gateway, {.latency = 50ms});
+    // The old primary's answer must arrive before the new one's.
+    simulation.set_link(standby, *deployment.gateway, {.latency = 50ms});
+    simulation.run_for(delay);
+    const Receipt receipt = deployment.get_latest_receipt(0);
+    if (const auto promotion = deployment.promote_standby(standby, receipt); !promotion.is_ok()) {
+      EXPECT_THAT(promotion.error_message, HasSubstr("continued without it"));
+      EXPECT_GT(delay, 50ms);
+      return;
+    }
+    if (next_step == AfterPromotion::kFinish) {
+      ASSERT_TRUE(deployment.move_shard(0, standby).is_ok());
+      Promotion promotion;
+      promotion.set_promotion_id(receipt.promotion_id());
+      const GatewayClient gateway(deployment.open_operator_session(*deployment.gateway));
+      ASSERT_TRUE(gateway.finish_promotion_blocking(promotion).is_ok());
+      simulation.run_for(3s);
+      EXPECT_EQ(deployment.read_balances(), (Deployment::Balances{-800, 800, 0}));
+      continue;
+    }
+    if (next_step == AfterPromotion::kRestartGateway) deployment.gateway->restart();
+    simulation.run_for(3s);
+    EXPECT_FALSE(result->has_value());
+    EXPECT_FALSE(deployment.read_own_total(primary).is_ok());
+    EXPECT_EQ(deployment.read_total(1).get_response().amount(), 100);
+  }
+}
+
+TEST(PaymentsPromotionTest, AnswerThatArrivesAfterAPromotionBeganConfirmsNothing) {
+  check_answers_in_flight(AfterPromotion::kStayPending);
+}
+
+TEST(PaymentsPromotionTest, AnswerThatArrivesAfterAPromotionFinishedConfirmsNothing) {
+  check_answers_in_flight(AfterPromotion::kFinish);
+}
+
+TEST(PaymentsPromotionTest, DropThatNoGatewayHasSeenServesNoRestartedGateway) {
+  check_answers_in_flight(AfterPromotion::kRestartGateway);
+}
+
+TEST_F(PaymentsRoleTest, RestartedGatewayRevokesAPendingPromotion) {
+  const std::string token = fetch_promotion_token(standby);
+  Receipt receipt = get_latest_receipt(0);
+  receipt.set_promotion_token(token);
+  gateway->restart();
+  simulation.run_for(1s);
+  continue_without_standby();
+  EXPECT_THAT(promote_standby(standby, receipt).error_message, HasSubstr("was revoked"));
+}
+
+TEST_F(PaymentsRoleTest, AbandonedPromotionIsRevokedAndBlocksNoPrimary) {
+  const std::string token = fetch_promotion_token(standby);
+  Receipt receipt = get_latest_receipt(0);
+  receipt.set_promotion_token(token);
+  simulation.run_for(12s);
+  continue_without_standby();
+  EXPECT_THAT(promote_standby(standby, receipt).error_message, HasSubstr("was revoked"));
+}
+
+TEST_F(PaymentsRoleTest, AbandonedRepeatOfAPromotionBlocksNoNewStandby) {
+  fail_over();
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 5)).is_ok());
+  ASSERT_TRUE(request_latest_receipt(0).is_ok());
+  pair_shards(standby, add_shard(0));
+  EXPECT_TRUE(try_transfer(make_transfer(3, 0, 1, 5)));
+}
+
+TEST_F(PaymentsRoleTest, FrontendCannotFinishAPromotion) {
+  EXPECT_EQ(GatewayClient(frontend->open_session(*gateway)).finish_promotion_blocking({}).status,
+            crpc::Status::kPermissionDenied);
+}
+
+TEST_F(PaymentsRoleTest, FailedWriteOfAPromotionHasAnUnknownOutcome) {
+  const Receipt receipt = get_latest_receipt(0);
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  const rlimit zero_limit{0, original_limit.rlim_max};
+  const auto original_handler = std::signal(SIGXFSZ, SIG_IGN);
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &zero_limit), 0);
+  const auto result = promote_standby(standby, receipt);
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  std::ignore = std::signal(SIGXFSZ, original_handler);
+  EXPECT_EQ(result.execution, crpc::Execution::kUnknown);
   EXPECT_FALSE(read_own_total(primary).is_ok());
-  EXPECT_EQ(read_total(1).get_response().amount(), 100);
 }
 
 TEST_F(PaymentsRoleTest, StandbyOnABackupWithAPromotionCatchesUp) {
@@ -601,6 +691,27 @@ TEST(PaymentsRestoreTest, JournalFromBeforeTheStandbyServesNoRestartedGateway) {
     deployment.gateway->start();
     EXPECT_FALSE(deployment.try_transfer(make_transfer(3, 0, 1, 700))) << downtime.count() << " ms";
     EXPECT_THAT(deployment.read_own_total(primary).error_message, HasSubstr("lacks confirmed entries"));
+  }
+}
+
+TEST(PaymentsRestoreTest, DistantStandbyCallsWithinTheStartDelay) {
+  // The offset decides how soon after the standby's last call the primary restarts.
+  for (auto offset = 0ms; offset < 300ms; offset += 10ms) {
+    Deployment deployment(1);
+    crpc::testing::Node& primary = *deployment.shards[0];
+    ASSERT_TRUE(deployment.run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+    const std::string backup_path = deployment.back_up_journal(primary);
+    crpc::testing::Node& standby = deployment.add_shard(0);
+    deployment.simulation.set_link(primary, standby, {.latency = 50ms});
+    deployment.pair_shards(primary, standby);
+    ASSERT_TRUE(deployment.run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+    deployment.gateway->crash();
+    deployment.simulation.run_for(1s + offset);
+    deployment.restore_journal(primary, backup_path);
+    deployment.get_options(primary).standby.reset();
+    primary.start();
+    deployment.gateway->start();
+    EXPECT_FALSE(deployment.try_transfer(make_transfer(3, 0, 1, 700))) << offset.count() << " ms";
   }
 }
 

@@ -15,7 +15,7 @@ using Balances = Deployment::Balances;
 class PaymentsCrashTest : public ::testing::TestWithParam<std::uint64_t> {};
 class PaymentsSimulationTest : public ::testing::TestWithParam<std::uint64_t> {};
 
-/// With a delay, most crashes would hit a shard that still refuses every call.
+/// With a delay, most crashes hit a shard that still refuses every call, so the tests also run without it.
 constexpr crpc::Duration kNoStartDelay{};
 
 /// Crashes one node before datagram number `step` of a transfer. Returns false if the transfer has fewer.
@@ -43,21 +43,32 @@ bool check_crash_at_step(Deployment& deployment, crpc::testing::Node& node, std:
   return datagram_count > step;
 }
 
-TEST_P(PaymentsCrashTest, CrashAtEveryStepKeepsTheSumOfBalances) {
+/// Returns the number of torn writes.
+std::size_t check_crashes(std::uint64_t seed, crpc::Duration start_delay, std::size_t first_step,
+                          std::size_t stride) {
   std::size_t torn_write_count = 0;
   for (const bool crashes_frontend : {false, true}) {
     for (std::size_t node_index = 0; node_index < 3; ++node_index) {
-      for (std::size_t step = 0; !HasFailure(); ++step) {
+      for (std::size_t step = first_step; !::testing::Test::HasFailure(); step += stride) {
         SCOPED_TRACE(::testing::Message() << "node_index " << node_index << ", step " << step
                                           << ", crashes_frontend " << crashes_frontend);
-        Deployment deployment(GetParam() * 1000 + step, false, kNoStartDelay);
+        Deployment deployment(seed * 1000 + step, false, start_delay);
         const std::array nodes{deployment.shards[0], deployment.shards[1], deployment.gateway};
         if (!check_crash_at_step(deployment, *nodes[node_index], step, crashes_frontend)) break;
         torn_write_count += deployment.torn_write_count;
       }
     }
   }
-  EXPECT_GE(torn_write_count, 2U);
+  return torn_write_count;
+}
+
+TEST_P(PaymentsCrashTest, CrashAtEveryStepKeepsTheSumOfBalances) {
+  EXPECT_GE(check_crashes(GetParam(), kNoStartDelay, 0, 1), 2U);
+}
+
+TEST_P(PaymentsCrashTest, CrashAtEveryStepWithTheStartDelayKeepsTheSumOfBalances) {
+  // The delay adds many steps, so the five seeds divide them.
+  check_crashes(GetParam(), ShardOptions().start_delay, GetParam() - 1, 5);
 }
 
 /// Promotes a standby while its primary may still run. Then that primary either stays and redirects, or is
@@ -75,8 +86,8 @@ void fail_over_shard(Deployment& deployment, std::uint32_t index,
     deployment.simulation.run_for(10ms);
 }
 
-void check_history_under_faults(std::uint64_t seed, bool has_standbys) {
-  Deployment deployment(seed, has_standbys, kNoStartDelay);
+void check_history_under_faults(std::uint64_t seed, bool has_standbys, crpc::Duration start_delay) {
+  Deployment deployment(seed, has_standbys, start_delay);
   std::mt19937_64& random = deployment.random;
   deployment.simulation.set_default_link({.faults = {.loss = 0.05}});
   std::vector nodes = deployment.shards;
@@ -119,11 +130,13 @@ void check_history_under_faults(std::uint64_t seed, bool has_standbys) {
 }
 
 TEST_P(PaymentsSimulationTest, ResultsAreFinalAndExplainTheBalancesUnderOverlappingFaults) {
-  check_history_under_faults(GetParam(), false);
+  check_history_under_faults(GetParam(), false, kNoStartDelay);
+  check_history_under_faults(GetParam(), false, ShardOptions().start_delay);
 }
 
 TEST_P(PaymentsSimulationTest, ResultsAreFinalAndExplainTheBalancesAcrossFailovers) {
-  check_history_under_faults(GetParam(), true);
+  check_history_under_faults(GetParam(), true, kNoStartDelay);
+  check_history_under_faults(GetParam(), true, ShardOptions().start_delay);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PaymentsCrashTest, ::testing::Range<std::uint64_t>(1, 6));
