@@ -47,8 +47,11 @@ CallRecord& CallHistory::add_call(SessionRecord& session, CallPlan plan, TimePoi
       plan.request_bytes = kCallIndexBytes;
     }
   }
+  const Machine& server = *session.server;
+  const Duration skipped_grace =
+      server.clock_offset - server.key_retirement_clock_offset.value_or(server.clock_offset);
   return calls_.emplace_back(
-      CallRecord{index, &session, plan, deadline, cluster_.get_local_time(*session.server)});
+      CallRecord{index, &session, plan, deadline, cluster_.get_local_time(server) - skipped_grace});
 }
 
 CallRecord* CallHistory::find_call(MethodId method, ByteView request_prefix) {

@@ -75,7 +75,7 @@ struct CallRecord {
   CallPlan plan;
   /// On the client's clock.
   TimePoint deadline;
-  /// On the server's clock.
+  /// On the server's clock, without its jumps since it dropped a key that other machines still have.
   TimePoint submit_time;
   CallId id = 0;
   bool is_cancelled = false;

@@ -31,6 +31,8 @@ struct Machine {
   /// The generations that ended with an exit and not with a crash.
   std::set<std::uint32_t> exited_generations{};
   Duration clock_offset{};
+  /// `clock_offset` when the machine dropped the old key, until every machine has dropped it.
+  std::optional<Duration> key_retirement_clock_offset{};
   /// For each thread, the local time at the end of its last pause, clock jump or stall.
   std::vector<TimePoint> stall_ends{};
   /// The times that the clock of a thread has skipped.

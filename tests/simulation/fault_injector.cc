@@ -344,8 +344,12 @@ void FaultInjector::inject_key_rotation(Machine& /*machine*/) {
     machine.node->set_credentials(
         machine.options.credentials.emplace(phases[rotation_step_ / machine_count]));
     if (rotation_step_ == 2 * machine_count) cluster_.has_retired_key = true;
+    if (rotation_step_ >= 2 * machine_count) machine.key_retirement_clock_offset = machine.clock_offset;
     rotation_step_ = (rotation_step_ + 1) % (phases.size() * machine_count);
-    if (rotation_step_ == 0) cluster_.count_event("cluster", "completed_key_rotation");
+    if (rotation_step_ == 0) {
+      cluster_.count_event("cluster", "completed_key_rotation");
+      for (Machine& other : cluster_.machines) other.key_retirement_clock_offset.reset();
+    }
   }
 }
 

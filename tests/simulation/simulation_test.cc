@@ -34,6 +34,14 @@ TEST(SimulationRegressionTest, ClockJumpReachesABusyThreadAfterItsPoll) {
   EXPECT_EQ(run_seed(810226246).violation, "");
 }
 
+TEST(SimulationRegressionTest, DrainWaitsForAClientWhoseRequestAwaitsRetransmission) {
+  EXPECT_EQ(run_seed(830305009).violation, "");
+}
+
+TEST(SimulationRegressionTest, ClockJumpEndsTheGracePeriodOfAKey) {
+  EXPECT_EQ(run_seed(830750329).violation, "");
+}
+
 TEST(SimulationReplayTest, SeedDeterminesEveryDatagram) {
   std::uint64_t previous_digest = 0;
   for (std::uint64_t seed = 1; seed <= 50; ++seed) {

@@ -172,6 +172,11 @@ class CallExchange {
   /// True if a transmitted call is not completed, if the server has yet to acknowledge its cancellation, or
   /// if it awaits its resolution from a handler that is not hung.
   bool has_live_call() const;
+  bool has_unanswered_request() const {
+    return calls_.has_transmitted_call([](const Call& call) {
+      return call.state == CallState::kRequested || call.state == CallState::kPushing;
+    });
+  }
   /// True if a session has waited for credits since `min_credit_wait_time` while one of its transmitted calls
   /// holds shared credits here. With `counts_slots`, also if it waits for a slot while such a call holds one.
   bool is_blocking_session(TimePoint min_credit_wait_time, bool counts_slots) const;

@@ -20,6 +20,8 @@ constexpr Duration kYieldSilence = std::chrono::milliseconds(100);
 constexpr Duration kUnconfirmedGiveUpTimeout = std::chrono::seconds(2);
 /// A draining server stops waiting after DrainMonitor::kBusySilence, which is several times as long.
 constexpr Duration kRetiringKeepaliveInterval = std::chrono::milliseconds(500);
+/// If every transmission of a request was lost, that server waits only for DrainMonitor::kIdleSilence.
+constexpr Duration kLostRequestKeepaliveInterval = std::chrono::milliseconds(25);
 /// A check reads every call of the connection.
 constexpr Duration kMinPreemptionCheckInterval = std::chrono::milliseconds(1);
 /// Calls that one session moves out of its queue before the next ready session has its turn.
@@ -316,13 +318,16 @@ bool ClientConnection::is_validated(TimePoint now) const {
 }
 
 TimePoint ClientConnection::get_keepalive_time() const {
-  const Duration max_interval = state_ == State::kRetiring ? kRetiringKeepaliveInterval : Duration::max();
+  Duration max_interval = Duration::max();
+  if (state_ == State::kRetiring)
+    max_interval =
+        link_->exchange.has_unanswered_request() ? kLostRequestKeepaliveInterval : kRetiringKeepaliveInterval;
   return link_->recovery.get_acked_send_time() + std::min(link_->validity_period, max_interval);
 }
 
 bool ClientConnection::needs_validation(TimePoint now) const {
-  return (!is_validated(now) || now >= get_keepalive_time()) &&
-         link_->recovery.get_probe_time() == TimePoint::max() &&
+  return link_->recovery.get_probe_time() == TimePoint::max() &&
+         (!is_validated(now) || now >= get_keepalive_time()) &&
          (has_queued_calls() || get_call_count() > 0 || is_successor());
 }
 
