@@ -45,6 +45,12 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
     unknown_result.error_message = "a promotion began during the call";
     co_return unknown_result;
   }
+  if (result.get_response().entry_count() < receipt.entry_count()) {
+    // A shard of the first release does not compare its journal with the receipt.
+    crpc::TypedResult<Response> unknown_result;
+    unknown_result.error_message = "the shard's entry_count is below that of its latest receipt";
+    co_return unknown_result;
+  }
   if (revokes_tokens) shard.pending_promotions.clear();
   if (result.get_response().entry_count() <= shard.latest_receipt.entry_count()) co_return result;
   shard.latest_receipt.set_entry_count(result.get_response().entry_count());

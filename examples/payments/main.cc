@@ -153,8 +153,12 @@ void run_promotion(const Arguments& arguments) {
       client.open_session(arguments.address, {.service_name = get_shard_service_name(arguments.shard_index)});
   // An unanswered promotion keeps the primary from continuing alone, so none begins for a dead standby.
   const auto token = ShardClient(standby).get_promotion_token_blocking({}, options);
-  // A standby of the first release has no tokens.
-  if (!token.is_ok() && token.status != crpc::Status::kUnknownMethod)
+  // A standby of the first release has no tokens, and ignores the gateway's receipt.
+  if (token.status == crpc::Status::kUnknownMethod)
+    throw crpc::Error(
+        "nothing is promoted, because the standby cannot check that it has all confirmed transfers; "
+        "upgrade it, and restart the primary, or the process with the newest journal with --force-primary");
+  if (!token.is_ok())
     throw crpc::Error("nothing is promoted, because the standby failed: " + token.error_message);
 
   ShardAddress request;
@@ -167,7 +171,7 @@ void run_promotion(const Arguments& arguments) {
     throw crpc::Error("nothing is promoted, because the gateway failed: " + receipt.error_message);
 
   Receipt standby_request = receipt.get_response();
-  if (token.is_ok()) standby_request.set_promotion_token(token.get_response().promotion_token());
+  standby_request.set_promotion_token(token.get_response().promotion_token());
   const auto result = ShardClient(standby).promote_standby_blocking(standby_request, options);
   if (result.execution == crpc::Execution::kUnknown)
     throw crpc::Error("the standby may be promoted; repeat this command: " + result.error_message);

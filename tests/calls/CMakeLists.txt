@@ -15,4 +15,5 @@ add_test(NAME protoc_plugin COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_
                                     "-I$<JOIN:$<TARGET_PROPERTY:protobuf::libprotobuf,INTERFACE_INCLUDE_DIRECTORIES>,;-I>"
                             COMMAND_EXPAND_LISTS)
 add_test(NAME example.payments COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/payments_test.py
-                                       $<TARGET_FILE:crpc-example-payments> $<TARGET_FILE:crpc_tool>)
+                                       $<TARGET_FILE:crpc-example-payments> $<TARGET_FILE:crpc_tool>
+                                       $<TARGET_FILE:crpc-ledger>)

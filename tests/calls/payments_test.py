@@ -1,6 +1,6 @@
 """Runs examples/payments as separate processes under loss and restarts.
 
-Usage: payments_test.py EXAMPLE CRPC
+Usage: payments_test.py EXAMPLE CRPC LEDGER
 """
 
 import json
@@ -196,6 +196,20 @@ class PaymentsTest(unittest.TestCase):
         promotion = self.run_promotion()
         self.assertEqual(promotion.returncode, 1)
         self.assertIn("its primary has continued without it", promotion.stderr)
+
+    def test_standby_without_promotion_tokens_gets_no_promotion_request(self) -> None:
+        self.confirm_transfer()
+        self.stop_server("standby0")
+        # Like a standby of the first release, this server has no GetPromotionToken.
+        command = [sys.argv[3], "serve", "--listen", ADDRESSES["standby0"], "--key-file", "shard.keys",
+                   "--service", "payments/shard-0", "--accounts", "10"]
+        self.servers["standby0"] = subprocess.Popen(command, cwd=self.directory, text=True,
+                                                    stdout=subprocess.DEVNULL)
+        self.addCleanup(self.stop_server, "standby0")
+        self.run_tool("ping", "standby0")
+        promotion = self.run_promotion()
+        self.assertEqual(promotion.returncode, 1)
+        self.assertIn("nothing is promoted, because the standby cannot check", promotion.stderr)
 
     def test_primary_continues_alone_after_a_refused_promotion(self) -> None:
         self.confirm_transfer()

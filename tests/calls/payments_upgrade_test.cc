@@ -140,6 +140,22 @@ TEST_F(PaymentsUpgradeTest, StandbyOfTheFirstReleaseGetsNoEntry) {
             crpc::Status::kUnknownMethod);
 }
 
+TEST_F(PaymentsUpgradeTest, AnswerWithoutTheLatestReceiptConfirmsNothing) {
+  check_history();
+  // A shard of the first release ignores the gateway's receipt, and answers without one.
+  const crpc::testing::Node& old_shard = simulation.add_service(
+      [](crpc::Server& server, crpc::Client& /*client*/) {
+        server.register_method(ShardService::kDebitAccount.id,
+                               [](crpc::ServerCall call) { call.respond(crpc::ByteView()); });
+        return std::make_shared<int>();
+      },
+      {.credentials = crpc::ClusterKey{{std::byte{1}}, "gateway"}, .service_name = get_shard_service_name(0)},
+      {.credentials = crpc::ClusterKey{{std::byte{3}}, "shard"}});
+  ASSERT_TRUE(move_shard(0, old_shard).is_ok());
+  shards[0]->crash();
+  EXPECT_FALSE(try_transfer(make_transfer(9, 0, 1, 700)));
+}
+
 TEST_F(PaymentsUpgradeTest, ForcedStandbyDeposesItsPrimary) {
   crpc::testing::Node& standby = add_shard(0);
   get_options(standby).force_primary = true;
