@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/run_seed.h"
@@ -40,6 +41,11 @@ TEST(SimulationRegressionTest, DrainWaitsForAClientWhoseRequestAwaitsRetransmiss
 
 TEST(SimulationRegressionTest, ClockJumpEndsTheGracePeriodOfAKey) {
   EXPECT_EQ(run_seed(830750329).violation, "");
+}
+
+TEST(KnownIssueSimulationTest, SessionWithoutSharedCreditsResolvesItsCallsInTime) {
+  const std::string violation = run_seed(840527091).violation;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "has no resolution");
 }
 
 TEST(SimulationReplayTest, SeedDeterminesEveryDatagram) {
