@@ -1,7 +1,6 @@
 #include "crpc/buffer.h"
 
 #include <fmt/format.h>
-#include <pthread.h>
 
 #include <algorithm>
 
@@ -16,9 +15,10 @@ using detail::LargeBlockPool;
 constexpr std::size_t kMaxIdleBytes = std::size_t{256} << 20;
 constexpr std::size_t kMaxBufferBytes = std::size_t{1} << 40;
 
+detail::ForkMutex& get_pool_mutex() { return get_buffer_pool().get_mutex(); }
+
 [[gnu::constructor]] void register_fork_handlers() {
-  const auto unlock_pool = [] { get_buffer_pool().get_mutex().unlock(); };
-  pthread_atfork([] { get_buffer_pool().get_mutex().lock(); }, unlock_pool, unlock_pool);
+  detail::ForkMutex::register_fork_handlers<get_pool_mutex>();
 }
 
 }  // namespace

@@ -301,6 +301,9 @@ bool ClientThread::resume_ring_waiters() {
 // If the first free entry ended the refusals, most of the calls that then enter the ring would be refused
 // here.
 void ClientThread::check_queue_limit(SessionTarget& target) {
+  // Each poll reads these targets. The calls of further sessions pass the ring, and are refused here.
+  constexpr std::size_t kMaxWaitingTargetCount = 1024;
+  if (!target.has_capacity_waiter && waiting_targets_.size() == kMaxWaitingTargetCount) return;
   ClientSession& session = *find_session(target);
   const std::optional<CallError> error = engine_.check_admission(session, 0);
   if (!error || error->status != Status::kQueueFull) return;

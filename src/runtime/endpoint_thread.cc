@@ -36,6 +36,7 @@ std::jthread exchange_orphaned_thread(OrphanedThread* orphan) {
 void join_last_orphaned_thread() {
   std::jthread thread = exchange_orphaned_thread(nullptr);
   if (thread.get_id() == std::this_thread::get_id()) thread.detach();
+  if (thread.joinable()) ThreadJoiner().join_thread(thread);
 }
 
 }  // namespace

@@ -1,9 +1,9 @@
 #include <mutex>
 #include <new>
 
-#include "api/allocation_refusal.h"
 #include "api/refusal_delivery.h"
 #include "core/path/name_state.h"
+#include "crpc/typed.h"
 #include "endpoint/event_loop.h"
 #include "runtime/endpoint_thread.h"
 #include "runtime/proxy_session.h"
@@ -43,7 +43,7 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
       call->store_arguments(submission, options, now);
     } catch (const std::bad_alloc&) {
       if (call) remove_call(*call);
-      deliver_refusal(std::move(callback), get_allocation_refusal(backend_));
+      refuse_unallocated_call(session_, std::move(callback));
       return RetriedCallTable::make_unlisted_id(0);
     }
     const CallId id = call->id;

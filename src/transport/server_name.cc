@@ -2,7 +2,6 @@
 
 #include <dlfcn.h>
 #include <fmt/format.h>
-#include <pthread.h>
 #include <sched.h>
 #include <unistd.h>
 
@@ -18,8 +17,7 @@ namespace crpc {
 namespace {
 
 [[gnu::constructor]] void register_name_fork_handlers() {
-  const auto unlock_names = [] { detail::NameState::get_mutex().unlock(); };
-  pthread_atfork([] { detail::NameState::get_mutex().lock(); }, unlock_names, unlock_names);
+  detail::ForkMutex::register_fork_handlers<detail::NameState::get_mutex>();
 }
 
 /// A new thread inherits the affinity of its creator, which may be an endpoint thread that spins on one core.

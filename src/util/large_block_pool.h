@@ -3,7 +3,8 @@
 #include <array>
 #include <atomic>
 #include <cstddef>
-#include <mutex>
+
+#include "util/fork_mutex.h"
 
 namespace crpc::detail {
 
@@ -29,7 +30,7 @@ class LargeBlockPool {
   /// Returns the bytes that are allocated and not in use: cached blocks, and the tails of the others.
   std::size_t get_idle_bytes();
   /// For fork handlers, so that a child never inherits the mutex in the locked state.
-  std::mutex& get_mutex() { return mutex_; }
+  ForkMutex& get_mutex() { return mutex_; }
 
  private:
   /// Precedes each recycled block.
@@ -47,7 +48,7 @@ class LargeBlockPool {
   std::size_t max_idle_bytes_;
   /// Allocated since the headroom was last found free.
   std::atomic<std::size_t> unchecked_bytes_ = 0;
-  std::mutex mutex_;
+  ForkMutex mutex_;
   std::size_t idle_bytes_ = 0;
   std::array<Prefix*, 6> free_lists_{};
 };

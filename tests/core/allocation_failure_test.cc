@@ -169,6 +169,25 @@ TEST_F(AllocationFailureTest, TypedCallRefusesARequestThatItCannotEncode) {
   EXPECT_EQ(execution_count, 0U);
 }
 
+TEST_F(AllocationFailureTest, LoopRunsBetweenTheRefusalsOfARetryingSession) {
+  constexpr int kRefusalCount = 100;
+  const Session caller = make_retrying_session(session);
+  int refusal_count = 0;
+  const std::function<void()> submit_call = [&] {
+    caller.call(kEcho, as_bytes(payload), {}, [&](const CallResult& result) {
+      EXPECT_EQ(result.status, Status::kResourceExhausted);
+      if (++refusal_count < kRefusalCount) submit_call();
+    });
+  };
+  fail_large_allocations();
+  session.get_backend().post_continuation([&] {
+    submit_call();
+    EXPECT_LE(refusal_count, 1);
+  });
+  simulation.run_for(100ms);
+  EXPECT_EQ(refusal_count, kRefusalCount);
+}
+
 TEST_F(AllocationFailureTest, ClosedSessionReportsClosedForAnUnallocatableRequest) {
   static constexpr Method<std::string, std::string> kMethod{kEcho};
   const auto await_call = [](const Session& caller, const std::string& request,

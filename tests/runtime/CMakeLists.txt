@@ -1,3 +1,10 @@
 crpc_add_test(runtime_test)
 # misuse_test.cc makes eventfd fail.
 target_link_options(runtime_test PRIVATE LINKER:--wrap=eventfd)
+
+foreach(index 1 2)
+  add_library(linked_module_${index} MODULE linked_module.cc)
+  target_link_libraries(linked_module_${index} PRIVATE crpc::crpc)
+  add_dependencies(runtime_test linked_module_${index})
+  target_compile_definitions(runtime_test PRIVATE CRPC_MODULE_PATH_${index}="$<TARGET_FILE:linked_module_${index}>")
+endforeach()

@@ -147,6 +147,26 @@ TEST_F(ClientOverloadTest, IdleSessionAcceptsCallsBesideTheBacklogOfASilentServe
   EXPECT_THAT(call_text(kEcho, "b"), HasResponse("b"));
 }
 
+// Each poll checks the sessions whose calls the submitting threads refuse.
+TEST_F(ClientOverloadTest, SubmitterRefusesTheCallsOfABoundedNumberOfSessions) {
+  constexpr std::size_t kSessionCount = 1500;
+  const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = key});
+  client.emplace(ClientOptions{.credentials = key, .limits = {.max_queued_calls = 1}});
+  std::vector<Session> sessions(kSessionCount);
+  for (Session& caller : sessions) caller = client->open_session(silent_server.get_local_address());
+  sessions.front().call(kEcho, ByteView{}, kCallOptions, [](const CallResult&) {});
+  std::atomic<std::size_t> submitter_refusal_count = 0;
+  const auto record_result = [&, submitter_id = std::this_thread::get_id()](const CallResult& result) {
+    if (std::this_thread::get_id() == submitter_id) ++submitter_refusal_count;
+    results.add_value(result);
+  };
+  for (int round = 0; round < 2; ++round) {
+    for (const Session& caller : sessions) caller.call(kEcho, ByteView{}, kCallOptions, record_result);
+    EXPECT_THAT(results.take_values(kSessionCount), Each(IsRefusal(Status::kQueueFull)));
+  }
+  EXPECT_EQ(submitter_refusal_count, 1024U);
+}
+
 TEST_F(ClientOverloadTest, SessionsShareOneBudgetForRetriesOfRefusedSubmissions) {
   constexpr std::size_t kCallCount = 10'000;
   start_and_connect({.ring_bytes = 16384});

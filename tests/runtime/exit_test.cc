@@ -137,6 +137,31 @@ TEST_F(ExitTest, WorkerCallsExitWhileAnEndpointThreadWaitsForItsLock) {
   });
 }
 
+TEST_F(ExitTest, WorkerCallsExitWhileAnOrphanedThreadIsBlocked) {
+  expect_exit([] {
+    static std::atomic<bool> has_handler_started{false};
+    static std::atomic<bool> is_submitted{false};
+    static std::atomic<bool> is_orphaned{false};
+    start_server(
+        ClusterKey::generate(),
+        [](ServerCall) {
+          has_handler_started = true;
+          if (wait_until([] { return is_orphaned.load(); })) std::exit(kExpectedExitCode);
+        },
+        Dispatch::kWorkerPool);
+    const Session session = static_client->open_session(static_server->get_local_address());
+    session.call(kEcho, ByteView{}, kCallOptions, [](const CallResult&) {});
+    if (!wait_until([] { return has_handler_started.load(); })) return;
+    session.call(kCustom, ByteView{}, kCallOptions, [](const CallResult&) {
+      if (wait_until([] { return is_submitted.load(); })) static_client.reset();
+      is_orphaned = true;
+      while (true) pause();
+    });
+    is_submitted = true;
+    while (true) pause();
+  });
+}
+
 TEST_F(ExitTest, HandlerCallsExitWhileAnotherThreadStopsTheServer) {
   expect_exit([] {
     static std::atomic<bool> has_handler_started{false};

@@ -1,3 +1,4 @@
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -36,6 +37,15 @@ bool fork_child() {
 
 Task<CallResult> await_echo(Session session) {
   co_return co_await session.call(kEcho, ByteView{}, kCallOptions);
+}
+
+// GCC gives the modules one mutex of server names, for which each registers fork handlers.
+TEST_F(ForkTest, ReturnsWithTwoModulesThatLinkTheLibrary) {
+  if (!fork_child()) return;
+  for (const char* path : {CRPC_MODULE_PATH_1, CRPC_MODULE_PATH_2})
+    EXPECT_NE(dlopen(path, RTLD_NOW), nullptr) << path;
+  if (fork_child()) exit_child();
+  exit_child();
 }
 
 TEST_F(ForkTest, ChildReadsANameThatAnotherThreadWasChanging) {

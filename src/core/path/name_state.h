@@ -11,6 +11,7 @@
 #include "crpc/server_name.h"
 #include "crpc/types.h"
 #include "util/fork_detector.h"
+#include "util/fork_mutex.h"
 
 namespace crpc::detail {
 
@@ -68,7 +69,7 @@ class NameState : public std::enable_shared_from_this<NameState> {
   bool has_changed_since(std::uint64_t earlier_count) const;
 
   /// Guards every name of the process. `fork` must hold it, so that a child can use its parent's names.
-  static std::mutex& get_mutex() { return mutex; }
+  static ForkMutex& get_mutex() { return mutex; }
 
   const std::string& get_text() const { return text_; }
   bool has_resolver() const { return resolver_ != nullptr; }
@@ -103,7 +104,7 @@ class NameState : public std::enable_shared_from_this<NameState> {
   const std::shared_ptr<Resolver> resolver_;
   const bool is_mutable_;
 
-  static inline constinit std::mutex mutex;
+  static inline constinit ForkMutex mutex;
   std::vector<Address> addresses_;
   std::vector<std::weak_ptr<const Listener>> listeners_;
   /// The value of `change_count` after the latest set_addresses.
