@@ -12,5 +12,6 @@ Without that second rule, an unconfirmed debit let the primary serve a restarted
 
 **Cost.** One more heartbeat before the first transfer after a drop. Calls that overlap the start of a promotion are repeated.
 
-**Tests.** The three of `PaymentsPromotionTest`. The earlier test waited for a debit as the primary's first answer, which cannot occur now, so they try
-each start time of the promotion instead.
+**Tests.** The first three of `PaymentsPromotionTest`. The earlier test waited for a debit as the primary's first answer, which cannot occur now, so they try
+each start time of the promotion instead. `GatewayDiscardsTheLateAnswerOfEachTransferStep` covers debits, credits and settlements, and
+`PaymentsRoleTest.PrimaryAnswersNoReadBeforeTheGatewayHasAReceiptOfTheDrop` covers reads.

@@ -11,4 +11,4 @@ simulation crashes a process every 40 datagrams, and with that traffic one seed'
 
 **Cost.** Eight calls a second to each peer, instead of four. A peer whose call takes longer than the delay still counts as cut off.
 
-**Tests.** `PaymentsRestoreTest.DistantStandbyCallsWithinTheStartDelay`, with a round trip of 100 ms.
+**Tests.** `PaymentsRestoreTest.DistantStandbyCallsWithinTheStartDelay`, with a round trip of 50 ms. A longer one needed [a longer delay](bug-payments-start-delay-after-downtime.md).

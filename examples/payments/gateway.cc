@@ -5,8 +5,8 @@
 namespace payments {
 namespace {
 
-/// After this many heartbeats, the gateway asks the standby to revoke the token of a pending promotion.
-constexpr std::uint64_t kPromotionTimeoutHeartbeats = 100;
+/// After this time, the gateway asks the standby to revoke the token of a pending promotion.
+constexpr std::chrono::seconds kPromotionTimeout{10};
 
 /// A nested call inherits the deadline and the metadata, which includes the traceparent.
 crpc::CallOptions make_nested_options(const crpc::ServerCall& call) {
@@ -25,9 +25,8 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
   const std::uint64_t promotion_entry_count = shard.get_promotion_entry_count();
   const std::uint64_t last_promotion_id = shard.last_promotion_id;
   // Without a receipt, a promotion that the previous gateway process began may be pending.
-  const bool revokes_tokens =
-      receipt.entry_count() == 0 ||
-      (promotion_entry_count > 0 && shard.heartbeats_since_promotion >= kPromotionTimeoutHeartbeats);
+  const bool revokes_tokens = receipt.entry_count() == 0 ||
+                              (promotion_entry_count > 0 && shard.expired_promotion_id == last_promotion_id);
   lock.unlock();
   crpc::Metadata metadata(options.metadata);
   metadata.set(kShardCountKey, std::to_string(shards_.size()));
@@ -91,8 +90,6 @@ crpc::Task<> Gateway::initialize_shard(const ShardRoute& shard) const {
     if (result.status == crpc::Status::kWrongService &&
         std::exchange(logged_error, result.error_message) != result.error_message)
       std::cerr << result.error_message + '\n';
-    const std::lock_guard lock(shard.mutex);
-    ++shard.heartbeats_since_promotion;
   }
 }
 
@@ -146,7 +143,7 @@ void Gateway::move_shard(const ShardAddress& request, crpc::TypedCall<Receipt> c
 void Gateway::get_latest_receipt(const ShardAddress& request, crpc::TypedCall<Receipt> call) const {
   if (request.shard_index() >= shards_.size()) return call.fail("shard_index names no shard");
   const ShardRoute& shard = shards_[request.shard_index()];
-  const std::lock_guard lock(shard.mutex);
+  std::unique_lock lock(shard.mutex);
   Receipt receipt = shard.latest_receipt;
   if (receipt.entry_count() == 0)
     return call.fail(
@@ -154,8 +151,15 @@ void Gateway::get_latest_receipt(const ShardAddress& request, crpc::TypedCall<Re
         "restart the primary, or the process with the newest journal with --force-primary");
   receipt.set_promotion_id(++shard.last_promotion_id);
   shard.pending_promotions.emplace(receipt.promotion_id(), receipt.entry_count());
-  shard.heartbeats_since_promotion = 0;
+  lock.unlock();
+  crpc::spawn_task(expire_promotion(shard, receipt.promotion_id()));
   call.respond(receipt);
+}
+
+crpc::Task<> Gateway::expire_promotion(const ShardRoute& shard, std::uint64_t promotion_id) {
+  const bool is_running = co_await crpc::sleep_for(shard.session, kPromotionTimeout);
+  const std::lock_guard lock(shard.mutex);
+  if (is_running) shard.expired_promotion_id = std::max(shard.expired_promotion_id, promotion_id);
 }
 
 void Gateway::finish_promotion(const Promotion& promotion, crpc::TypedCall<Receipt> call) const {

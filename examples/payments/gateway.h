@@ -52,7 +52,8 @@ class Gateway {
     mutable std::map<std::uint64_t, std::uint64_t> pending_promotions;
     /// Starts at a random value, so that a FinishPromotion for an earlier process matches nothing.
     mutable std::uint64_t last_promotion_id = std::uint64_t{std::random_device()()} << 31U;
-    mutable std::uint64_t heartbeats_since_promotion = 0;
+    /// The highest `promotion_id` whose timeout has passed.
+    mutable std::uint64_t expired_promotion_id = 0;
   };
 
   const ShardRoute& get_shard(std::uint32_t account) const { return shards_[account % shards_.size()]; }
@@ -64,6 +65,7 @@ class Gateway {
                                                      std::stop_token stop_token = {}) const;
   /// Repeats InitializeShard, which is also the heartbeat, until the client is destroyed.
   crpc::Task<> initialize_shard(const ShardRoute& shard) const;
+  static crpc::Task<> expire_promotion(const ShardRoute& shard, std::uint64_t promotion_id);
   /// One failure cancels the calls to the other shards.
   crpc::Task<std::optional<std::int64_t>> fetch_total(const ShardRoute& shard, crpc::CallOptions options,
                                                       std::stop_source stop_source) const;

@@ -207,10 +207,7 @@ void Shard::admit_call(crpc::ServerCall& call, bool is_initialization) {
   if (!newer_peers_.empty())
     return call.refuse("the journal lacks entries that " + newer_peers_.begin()->to_string() +
                        " has; continue with the newest journal");
-  // The standby of that receipt may be promoted at any time, and gets no entry after a STANDBY_CHANGE.
-  const std::uint64_t promotion_entry_count = read_count(call, kPromotionEntryCountKey);
-  if (promotion_entry_count > 0 && epoch_entry_count_ <= promotion_entry_count &&
-      promotion_entry_count < drop_entry_count_)
+  if (is_blocked_by_promotion(call, is_initialization))
     return call.refuse(
         "the standby changed during a promotion; repeat promote, or stop that standby and pass "
         "--force-primary");
@@ -220,9 +217,10 @@ void Shard::admit_call(crpc::ServerCall& call, bool is_initialization) {
   if (!dropped_standbys_.empty() && (!is_initialization || receipt.entry_count() == 0))
     return call.refuse("the former standby " + dropped_standbys_.begin()->to_string() +
                        " may have been promoted; start it, or pass --force-primary if it was not");
-  if (!is_gateway && !is_journal_verified_)
+  const bool is_verified = is_journal_verified_ || (!is_gateway && allows_unverified_reads_);
+  if (!is_gateway && !is_verified)
     return call.refuse("the journal may be an old backup's: no gateway has called since the shard started");
-  if (is_in_start_delay_ && receipt.entry_count() == 0 && !is_journal_verified_)
+  if (is_in_gateway_delay_ && receipt.entry_count() == 0 && !is_verified)
     return call.refuse("the journal may be an old backup's: the shard is waiting for a standby's call");
 
   // Only a gateway routes by the shard count. Other callers read the total of whatever the journal holds.
@@ -237,6 +235,17 @@ void Shard::admit_call(crpc::ServerCall& call, bool is_initialization) {
   // Until the gateway has a receipt of the STANDBY_CHANGE, it allows the promotion of the former standby.
   if (role_entry_.step() != JournalEntry::STANDBY_CHANGE || receipt.entry_count() >= role_entry_count_)
     is_journal_verified_ = true;
+}
+
+bool Shard::is_blocked_by_promotion(const crpc::ServerCall& call, bool is_initialization) const {
+  // The standby of that receipt may be promoted at any time, and gets no entry after a STANDBY_CHANGE.
+  const std::uint64_t promotion_entry_count = read_count(call, kPromotionEntryCountKey);
+  const bool is_revocation = is_initialization && read_count(call, kRevokeTokensKey) != 0;
+  const auto is_promotable = [&](const auto& drop) {
+    // run_transaction answers a revocation only after the current standby has carried it out.
+    return promotion_entry_count < drop.second && (!is_revocation || drop.first != options_.standby);
+  };
+  return promotion_entry_count > 0 && std::ranges::any_of(drop_entry_counts_, is_promotable);
 }
 
 bool Shard::matches_shard_count(std::uint32_t shard_count) const {
@@ -303,14 +312,15 @@ void Shard::apply_entry(const JournalEntry& entry, std::size_t entry_count) {
   } else {
     if (entry.step() == JournalEntry::PROMOTION || entry.step() == JournalEntry::NO_STEP) {
       ++epoch_;
-      epoch_entry_count_ = entry_count;
+      drop_entry_counts_.clear();
       peers_.clear();
       newer_peers_.clear();
       dropped_standbys_.clear();
     } else if (role_entry_.step() == JournalEntry::STANDBY_CHANGE && !role_entry_.peer_address().empty() &&
                shard_count_ != 0) {
-      dropped_standbys_.insert(crpc::Address::resolve(role_entry_.peer_address()));
-      drop_entry_count_ = entry_count;
+      const crpc::Address standby = crpc::Address::resolve(role_entry_.peer_address());
+      dropped_standbys_.insert(standby);
+      drop_entry_counts_[standby] = drop_entry_count_ = entry_count;
     }
     if (!entry.peer_address().empty()) peers_.insert(crpc::Address::resolve(entry.peer_address()));
     role_entry_ = entry;

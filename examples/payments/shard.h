@@ -23,8 +23,8 @@ struct ShardOptions {
   std::uint32_t shard_index = 0;
   /// Promotes this process at its start. Nothing is checked.
   bool force_primary = false;
-  /// How long after its start a shard refuses a journal stream, and a gateway without a receipt. A process
-  /// that an old journal does not name calls within this time.
+  /// How long after its start a shard refuses a journal stream, so that a process that an old journal does
+  /// not name can call first. It refuses a gateway without a receipt for twice as long.
   crpc::Duration start_delay = std::chrono::milliseconds(500);
 };
 
@@ -73,6 +73,8 @@ class Shard {
   // The caller of these holds `mutex_`.
   /// Refuses or redirects `call` unless this process may answer it.
   void admit_call(crpc::ServerCall& call, bool is_initialization);
+  /// Returns whether the promotion that `call` reports as pending may promote a dropped standby.
+  bool is_blocked_by_promotion(const crpc::ServerCall& call, bool is_initialization) const;
   /// Returns whether the journal's transfers are those of this shard in a deployment of `shard_count` shards.
   bool matches_shard_count(std::uint32_t shard_count) const;
   /// Writes an entry to the journal, and only then applies it.
@@ -91,7 +93,7 @@ class Shard {
   crpc::Task<> watch_peer(crpc::Session session, crpc::Address peer);
   /// Ends this process's time as the primary. `peer` is nullopt for a caller, whose address is unknown.
   void yield_to_peer(const std::optional<crpc::Address>& peer);
-  /// Sets `is_journal_verified_` once a running gateway has had the time to call.
+  /// Sets `allows_unverified_reads_` once a running gateway has had the time to call.
   crpc::Task<> skip_verification(crpc::Session session);
   crpc::Task<> end_start_delay(crpc::Session session);
   /// Asks the process that `options_` names. Blocks, and returns an empty state if it does not answer.
@@ -116,6 +118,8 @@ class Shard {
   /// The `process_id_` of the primary whose stream this standby accepted last. Empty once a caller has
   /// shown a higher epoch than that primary's.
   std::string writer_id_;
+  /// Whether the write of a PROMOTION has failed. The next start may find that entry.
+  bool is_promotion_unknown_ = false;
   /// An increment revokes the promotion tokens that this process has returned.
   std::uint64_t revocation_count_ = 0;
   /// The highest epoch that a caller or a writer has shown this standby. A lower one is not current.
@@ -131,14 +135,15 @@ class Shard {
   /// Any start may be on an old backup, so only a gateway is answered until the journal has been compared
   /// with a gateway's latest receipt.
   bool is_journal_verified_ = false;
+  /// Exempts callers other than a gateway from that rule and from the start delay.
+  bool allows_unverified_reads_ = false;
   bool is_in_start_delay_ = options_.start_delay > crpc::Duration::zero();
+  bool is_in_gateway_delay_ = is_in_start_delay_;
 
   // The journal determines the rest.
   /// Zero before the INITIALIZATION.
   std::uint32_t shard_count_ = 0;
   std::uint64_t epoch_ = 0;
-  /// The journal's length after the last PROMOTION.
-  std::uint64_t epoch_entry_count_ = 0;
   /// The last PROMOTION, STANDBY_CHANGE or DEPOSITION, and the journal's length after it.
   JournalEntry role_entry_;
   std::uint64_t role_entry_count_ = 0;
@@ -149,6 +154,8 @@ class Shard {
   std::set<crpc::Address> dropped_standbys_;
   /// The journal's length after the last entry that dropped a standby.
   std::uint64_t drop_entry_count_ = 0;
+  /// The same for each standby that was dropped after the last PROMOTION.
+  std::map<crpc::Address, std::uint64_t> drop_entry_counts_;
   std::map<std::uint32_t, std::int64_t> balances_;
   /// The DEBIT or DECLINE of each transfer from an account of this shard.
   std::map<TransferKey, JournalEntry> decisions_;

@@ -123,13 +123,18 @@ void Shard::yield_to_peer(const std::optional<crpc::Address>& peer) {
 crpc::Task<> Shard::skip_verification(crpc::Session session) {
   const bool is_running = co_await crpc::sleep_for(session, 5 * kHeartbeatInterval);
   const std::lock_guard lock(mutex_);
-  if (is_running) is_journal_verified_ = true;
+  if (is_running) allows_unverified_reads_ = true;
 }
 
 crpc::Task<> Shard::end_start_delay(crpc::Session session) {
-  const bool is_running = co_await crpc::sleep_for(session, options_.start_delay);
-  const std::lock_guard lock(mutex_);
-  if (is_running) is_in_start_delay_ = false;
+  bool is_running = co_await crpc::sleep_for(session, options_.start_delay);
+  if (!is_running) co_return;
+  std::unique_lock lock(mutex_);
+  is_in_start_delay_ = false;
+  lock.unlock();
+  is_running = co_await crpc::sleep_for(session, options_.start_delay);
+  lock.lock();
+  if (is_running) is_in_gateway_delay_ = false;
 }
 
 ReplicaState Shard::fetch_peer_state(bool revokes_tokens) {
@@ -141,6 +146,9 @@ ReplicaState Shard::fetch_peer_state(bool revokes_tokens) {
 
 void Shard::exchange_state(const ReplicaState& caller, crpc::TypedCall<ReplicaState> call) {
   const std::lock_guard lock(mutex_);
+  // Any state would tell the primary that this process was not promoted.
+  if (is_promotion_unknown_)
+    return call.fail("the write of a promotion failed, and may persist; restart this process");
   const std::size_t entry_count = journal_.get_entries().size();
   const JournalComparison comparison = compare_journal(caller);
   if (caller.revokes_tokens()) ++revocation_count_;
@@ -192,7 +200,9 @@ void Shard::promote_standby(const Receipt& latest_receipt, crpc::TypedCall<Recei
     }
     // The entry of a failed write may persist, so the outcome is unknown, and no more reads are confirmed.
     writer_id_.clear();
+    is_promotion_unknown_ = true;
     commit_role(JournalEntry::PROMOTION, options_.primary);
+    is_promotion_unknown_ = false;
   }
   is_standby_ = false;
   is_journal_verified_ = true;

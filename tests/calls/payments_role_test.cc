@@ -73,6 +73,18 @@ class PaymentsRoleTest : public ::testing::Test, public Deployment {
     return try_transfer(make_transfer(3, 0, 1, 700));
   }
 
+  crpc::TypedResult<Receipt> promote_with_failing_write(const Receipt& receipt) {
+    rlimit original_limit{};
+    EXPECT_EQ(getrlimit(RLIMIT_FSIZE, &original_limit), 0);
+    const rlimit zero_limit{0, original_limit.rlim_max};
+    const auto original_handler = std::signal(SIGXFSZ, SIG_IGN);
+    EXPECT_EQ(setrlimit(RLIMIT_FSIZE, &zero_limit), 0);
+    auto result = promote_standby(standby, receipt);
+    EXPECT_EQ(setrlimit(RLIMIT_FSIZE, &original_limit), 0);
+    std::ignore = std::signal(SIGXFSZ, original_handler);
+    return result;
+  }
+
   crpc::testing::Node& primary = *shards[0];
   crpc::testing::Node& standby = *standbys[0];
 };
@@ -232,16 +244,108 @@ TEST_F(PaymentsRoleTest, FrontendCannotFinishAPromotion) {
 
 TEST_F(PaymentsRoleTest, FailedWriteOfAPromotionHasAnUnknownOutcome) {
   const Receipt receipt = get_latest_receipt(0);
-  rlimit original_limit{};
-  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &original_limit), 0);
-  const rlimit zero_limit{0, original_limit.rlim_max};
-  const auto original_handler = std::signal(SIGXFSZ, SIG_IGN);
-  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &zero_limit), 0);
-  const auto result = promote_standby(standby, receipt);
-  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &original_limit), 0);
-  std::ignore = std::signal(SIGXFSZ, original_handler);
+  const auto result = promote_with_failing_write(receipt);
   EXPECT_EQ(result.execution, crpc::Execution::kUnknown);
   EXPECT_FALSE(read_own_total(primary).is_ok());
+}
+
+TEST_F(PaymentsRoleTest, FailedWriteOfAPromotionIsNotRevoked) {
+  ASSERT_EQ(promote_with_failing_write(get_latest_receipt(0)).execution, crpc::Execution::kUnknown);
+  primary.restart();
+  simulation.run_for(15s);
+  standby.crash();
+  restart_without_standby();
+  EXPECT_FALSE(try_transfer(make_transfer(2, 0, 1, 700)));
+}
+
+TEST_F(PaymentsRoleTest, FailedWriteOfAPromotionLetsNoPrimaryServeARestartedGateway) {
+  ASSERT_EQ(promote_with_failing_write(get_latest_receipt(0)).execution, crpc::Execution::kUnknown);
+  gateway->restart();
+  restart_without_standby();
+  EXPECT_FALSE(try_transfer(make_transfer(2, 0, 1, 700)));
+}
+
+TEST_F(PaymentsRoleTest, PromotionWithAReceiptFromBeforeTheEpochBlocksADrop) {
+  simulation.partition_nodes(primary, *gateway);
+  get_options(primary).force_primary = true;
+  primary.restart();
+  simulation.run_for(3s);
+  const Receipt receipt = get_latest_receipt(0);
+  simulation.heal_partitions();
+  simulation.partition_nodes(primary, standby);
+  get_options(primary).force_primary = false;
+  restart_without_standby();
+  EXPECT_FALSE(try_transfer(make_transfer(2, 0, 1, 700)));
+  EXPECT_TRUE(promote_standby(standby, receipt).is_ok());
+}
+
+TEST_F(PaymentsRoleTest, ReaddedStandbyRevokesAnAbandonedPromotion) {
+  ASSERT_TRUE(request_latest_receipt(0).is_ok());
+  restart_without_standby();
+  get_options(primary).standby = standby.get_address();
+  primary.restart();
+  EXPECT_FALSE(try_transfer(make_transfer(2, 0, 1, 5)));
+  simulation.run_for(9s);
+  EXPECT_TRUE(try_transfer(make_transfer(2, 0, 1, 5)));
+}
+
+TEST_F(PaymentsRoleTest, OtherStandbyRevokesNoPromotion) {
+  const Receipt receipt = get_latest_receipt(0);
+  simulation.partition_nodes(primary, standby);
+  pair_shards(primary, add_shard(0));
+  simulation.run_for(15s);
+  EXPECT_FALSE(try_transfer(make_transfer(2, 0, 1, 5)));
+  EXPECT_TRUE(promote_standby(standby, receipt).is_ok());
+}
+
+TEST_F(PaymentsRoleTest, PromotionTimeoutIncludesTheDowntimeOfThePrimary) {
+  primary.crash();
+  const std::string token = fetch_promotion_token(standby);
+  Receipt receipt = get_latest_receipt(0);
+  receipt.set_promotion_token(token);
+  simulation.run_for(9s);
+  primary.start();
+  simulation.run_for(3s);
+  EXPECT_THAT(promote_standby(standby, receipt).error_message, HasSubstr("was revoked"));
+}
+
+TEST_F(PaymentsRoleTest, PrimaryAnswersNoReadBeforeTheGatewayHasAReceiptOfTheDrop) {
+  simulation.set_link(primary, *gateway, {.latency = 50ms});
+  restart_without_standby();
+  auto total = read_own_total(primary);
+  for (int attempt_count = 0; attempt_count < 1000 && !total.is_ok(); ++attempt_count) {
+    simulation.run_for(5ms);
+    total = read_own_total(primary);
+  }
+  ASSERT_TRUE(total.is_ok());
+  EXPECT_EQ(get_latest_receipt(0).entry_count(), total.get_response().entry_count());
+}
+
+TEST(PaymentsPromotionTest, GatewayDiscardsTheLateAnswerOfEachTransferStep) {
+  // The debit, the credit and the settlement are written to these shards.
+  constexpr std::array<std::uint32_t, 3> kShardIndices{0, 1, 0};
+  for (std::size_t late_step = 0; late_step < kShardIndices.size(); ++late_step) {
+    bool is_answered = false;
+    Deployment deployment(1, true);
+    crpc::testing::Simulation& simulation = deployment.simulation;
+    for (const crpc::testing::Node* shard : deployment.shards)
+      simulation.set_link(*shard, *deployment.gateway, {.latency = 50ms});
+    ASSERT_TRUE(deployment.run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+    crpc::spawn_task([](crpc::Session session, bool* has_result) -> crpc::Task<> {
+      const TransferRequest transfer = make_transfer(2, 0, 1, 5);
+      std::ignore = co_await GatewayClient(session).transfer_funds(transfer);
+      *has_result = true;
+    }(deployment.frontend->open_session(*deployment.gateway), &is_answered));
+    for (std::size_t step = 0; step <= late_step; ++step) {
+      const std::string& path = deployment.get_options(*deployment.shards[kShardIndices[step]]).journal_path;
+      const std::uintmax_t size_bytes = std::filesystem::file_size(path);
+      ASSERT_TRUE(simulation.run_until([&] { return std::filesystem::file_size(path) > size_bytes; }, 1s));
+    }
+    const Receipt receipt = deployment.get_latest_receipt(kShardIndices[late_step]);
+    ASSERT_TRUE(simulation.run_until([&] { return is_answered; }, 1s));
+    EXPECT_EQ(deployment.get_latest_receipt(kShardIndices[late_step]).entry_count(), receipt.entry_count())
+        << "step " << late_step;
+  }
 }
 
 TEST_F(PaymentsRoleTest, StandbyOnABackupWithAPromotionCatchesUp) {
@@ -713,6 +817,43 @@ TEST(PaymentsRestoreTest, DistantStandbyCallsWithinTheStartDelay) {
     deployment.gateway->start();
     EXPECT_FALSE(deployment.try_transfer(make_transfer(3, 0, 1, 700))) << offset.count() << " ms";
   }
+}
+
+TEST(PaymentsRestoreTest, DistantStandbyCallsWithinTheStartDelayAfterADowntime) {
+  // The downtime decides how far the standby's retransmissions have backed off.
+  for (auto downtime = 0ms; downtime < 3s; downtime += 50ms) {
+    Deployment deployment(1);
+    crpc::testing::Node& primary = *deployment.shards[0];
+    ASSERT_TRUE(deployment.run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+    const std::string backup_path = deployment.back_up_journal(primary);
+    crpc::testing::Node& standby = deployment.add_shard(0);
+    deployment.simulation.set_link(standby, primary, {.latency = 50ms});
+    deployment.simulation.set_link(primary, standby, {.latency = 50ms});
+    deployment.pair_shards(primary, standby);
+    ASSERT_TRUE(deployment.run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+    deployment.gateway->crash();
+    deployment.simulation.run_for(2s);
+    deployment.restore_journal(primary, backup_path);
+    deployment.get_options(primary).standby.reset();
+    // The partition also drops the ICMP errors.
+    deployment.simulation.partition_nodes(primary, standby);
+    deployment.simulation.run_for(downtime);
+    deployment.simulation.heal_partitions();
+    primary.start();
+    deployment.gateway->start();
+    EXPECT_FALSE(deployment.try_transfer(make_transfer(3, 0, 1, 700))) << downtime.count() << " ms";
+  }
+}
+
+TEST_F(PaymentsRoleTest, EmptyPrimaryWaitsTheWholeStartDelayForItsStandby) {
+  gateway->crash();
+  lose_disk(primary);
+  simulation.partition_nodes(primary, standby);
+  simulation.schedule_task(700ms, [this] { simulation.heal_partitions(); });
+  restart_without_standby();
+  gateway->start();
+  EXPECT_FALSE(try_transfer(make_transfer(2, 0, 1, 1000)));
+  EXPECT_EQ(std::filesystem::file_size(get_options(primary).journal_path), 0);
 }
 
 using KnownIssuePaymentsShardTest = PaymentsShardTest;
