@@ -7,13 +7,14 @@ That session never queued more than 32 calls.
 
 **Cause.** `ExpiryLimiter` has one budget per endpoint, and the dead server used it up. Any queue that stood for a tenth of its timeout was then refused.
 
-**Fix.** A server that answers is exempt while its own backlog is within the 2,048 calls that are exempt on an endpoint. A budget per session was
+**Fix.** A server that answers is exempt while its own backlog is within an equal share of the 2,048 calls that are exempt on an endpoint. A budget per session was
 rejected: 400 dead servers would each get the whole thread.
 
-**Failed attempt.** The first fix exempted every queue below the mean length. Another model tester broke it both ways. With 1,000 dead sessions the mean was
-below the healthy queue. Beside one long queue, all others were exempt, and finished 2.7 s late instead of 0.13 s.
+**Failed attempts.** The first fix exempted every queue below the mean length. Another model tester broke it both ways. With 1,000 dead sessions the mean was
+below the healthy queue. Beside one long queue, all others were exempt, and finished 2.7 s late instead of 0.13 s. The second gave each answering server
+all 2,048 calls; with 64 slow servers, a third tester saw the same lateness.
 
-**Cost.** Two comparisons for a call that would be refused. Many servers that answer but stall can queue 2,048 calls each without that limit.
+**Cost.** A count of the servers that have queued calls. If hundreds have, the share of a healthy one is a few calls.
 
-**Tests.** `BacklogSessionCountTest.ExcessRateToADeadServerRefusesNoCallToAHealthyOne` and `BacklogExpiryTest.ExcessRateIsRefusedBesideALongerQueue`.
+**Tests.** `BacklogSessionCountTest.ExcessRateToADeadServerRefusesNoCallToAHealthyOne`, `BacklogExpiryTest.ExcessRateIsRefusedBesideALongerQueue` and `ExcessRateToManyAnsweringServersIsRefused`.
 `ExcessRateOverManySessionsIsRefused` checks the bound, and passed before the fix too.

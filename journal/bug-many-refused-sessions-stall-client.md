@@ -6,8 +6,10 @@
 
 **Cause.** Each poll read every session whose calls the submitting threads refuse, and each removal searched that list.
 
-**Fix.** The list holds at most 1,024 sessions. The calls of further ones are refused on the `Client`'s thread.
+**Fix.** A session stores its index in that list, and a poll checks 1,024 sessions at a time, round-robin. The tester's script now has a worst lateness of 55 ms.
 
-**Cost.** Those refusals pass the ring.
+**Failed attempt.** Limiting the list to 1,024 sessions left the others without the expiry limit. Another model tester saw their calls finish 2.4 s late.
 
-**Test.** `ClientOverloadTest.SubmitterRefusesTheCallsOfABoundedNumberOfSessions`.
+**Cost.** 8 bytes per session. With many waiting sessions, an idle one resumes after several polls.
+
+**Test.** `ClientOverloadTest.SubmitterRefusesTheCallsOfEveryFullSession` fails with that attempt. Only the tester's script shows the quadratic time.

@@ -6,6 +6,6 @@
 
 **Cause.** The refusal ran inside the submission, so the thread never polled, and the calls that held the memory never ended.
 
-**Fix.** It is posted, as on other sessions. That costs one task per such refusal.
+**Fix.** On an endpoint thread it is posted, as on other sessions. That costs one task per such refusal.
 
 **Test.** `AllocationFailureTest.LoopRunsBetweenTheRefusalsOfARetryingSession`.

@@ -14,4 +14,7 @@ so a queued call now reports the rejection itself in that case.
 
 **Cost.** One handshake, if the notice came from another server or was forged.
 
+**Open.** A third model tester found that the rejection never expires: if that server stops, calls report it for up to 30 s. No fix was tried.
+`KnownIssueRotationTest.StoppedServerIsNotReportedAsARejectedKey` shows it.
+
 **Tests.** `RotationTest.RestartWithoutAnyKeyOfTheClientFailsAuthentication` and `RejectedKeyIsReportedAlthoughTheOldConnectionHoldsEverySlot`.

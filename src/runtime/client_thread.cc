@@ -301,9 +301,6 @@ bool ClientThread::resume_ring_waiters() {
 // If the first free entry ended the refusals, most of the calls that then enter the ring would be refused
 // here.
 void ClientThread::check_queue_limit(SessionTarget& target) {
-  // Each poll reads these targets. The calls of further sessions pass the ring, and are refused here.
-  constexpr std::size_t kMaxWaitingTargetCount = 1024;
-  if (!target.has_capacity_waiter && waiting_targets_.size() == kMaxWaitingTargetCount) return;
   ClientSession& session = *find_session(target);
   const std::optional<CallError> error = engine_.check_admission(session, 0);
   if (!error || error->status != Status::kQueueFull) return;
@@ -313,17 +310,22 @@ void ClientThread::check_queue_limit(SessionTarget& target) {
       std::min<std::size_t>(target.options.max_queued_calls, limits_.max_queued_calls);
   const auto end_refusals = [this, target = target.shared_from_this()] {
     target->has_capacity_waiter = false;
-    std::erase(waiting_targets_, target.get());
+    waiting_targets_.back()->waiting_index = target->waiting_index;
+    waiting_targets_[target->waiting_index] = waiting_targets_.back();
+    waiting_targets_.pop_back();
     set_queue_full(*target, false);
   };
   engine_.notify_on_capacity(session, 0, end_refusals,
                              std::clamp<std::size_t>(max_count / 8, 1, kMaxCallsPerPoll));
+  target.waiting_index = waiting_targets_.size();
   waiting_targets_.push_back(&target);
 }
 
 // The calls of other sessions may hold the room that check_queue_limit waits for until their deadlines.
 void ClientThread::resume_idle_sessions() {
-  for (SessionTarget* const target : waiting_targets_) {
+  for (std::size_t count = std::min<std::size_t>(waiting_targets_.size(), kMaxCallsPerPoll); count > 0;
+       --count) {
+    SessionTarget* const target = waiting_targets_[checked_target_count_++ % waiting_targets_.size()];
     const ClientSession* const session = is_queue_full(*target) ? find_session(*target) : nullptr;
     if (session != nullptr && session->queued_count == 0 && !engine_.check_admission(*session, 0))
       set_queue_full(*target, false);

@@ -31,6 +31,8 @@ struct SessionTarget : std::enable_shared_from_this<SessionTarget> {
   /// While this is set, the submitting threads refuse the session's calls.
   std::atomic<bool> is_queue_full{false};
   bool has_capacity_waiter = false;
+  /// The index in ClientThread::waiting_targets_, while `has_capacity_waiter` holds.
+  std::size_t waiting_index = 0;
   bool is_closed = false;
   ServerName server;
   SessionOptions options;
@@ -185,6 +187,8 @@ class ClientThread final : public EndpointThread, private CallSource {
   std::vector<CapacityWaiter> ring_waiters_;
   /// The targets with SessionTarget::has_capacity_waiter. That waiter owns a reference.
   std::vector<SessionTarget*> waiting_targets_;
+  /// resume_idle_sessions checks a bounded number of them at a time, round-robin.
+  std::size_t checked_target_count_ = 0;
   bool is_finishing_ = false;
 };
 

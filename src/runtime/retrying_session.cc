@@ -1,6 +1,7 @@
 #include <mutex>
 #include <new>
 
+#include "api/allocation_refusal.h"
 #include "api/refusal_delivery.h"
 #include "core/path/name_state.h"
 #include "crpc/typed.h"
@@ -43,7 +44,12 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
       call->store_arguments(submission, options, now);
     } catch (const std::bad_alloc&) {
       if (call) remove_call(*call);
-      refuse_unallocated_call(session_, std::move(callback));
+      if (has_own_thread() && !EndpointThread::is_any_current()) {
+        deliver_refusal(std::move(callback), get_allocation_refusal(backend_));
+      } else {
+        // A callback that repeats the call must let this thread poll, or no call frees its memory.
+        refuse_unallocated_call(session_, std::move(callback));
+      }
       return RetriedCallTable::make_unlisted_id(0);
     }
     const CallId id = call->id;

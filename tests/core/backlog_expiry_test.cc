@@ -61,6 +61,14 @@ class BacklogExpiryTest : public SimulationTest {
     wait_for_dead_calls();
     for (const TrackedCall* call : healthy_calls) ASSERT_THAT(wait_for_completion(*call), HasResponse("a"));
   }
+  void run_excess_load(const std::vector<Session>& sessions) {
+    for (std::size_t index = 0; index < 250'000; ++index) {
+      dead_session = sessions[index % sessions.size()];
+      submit_to_dead_server(1, 100ms);
+      if (index % 1000 == 0) simulation.run_for(1ms);
+    }
+    wait_for_dead_calls();
+  }
   void run_outage_with_slow_callbacks() {
     for (int index = 0; index < 1000; ++index) {
       dead_session.call(kEcho, ByteView(), {.timeout = 10ms + index * 200us},
@@ -175,12 +183,7 @@ TEST_P(BacklogSessionCountTest, ExcessRateToADeadServerRefusesNoCallToAHealthyOn
 
 TEST_F(BacklogExpiryTest, ExcessRateOverManySessionsIsRefused) {
   const std::vector<Session> sessions = open_dead_sessions(400);
-  for (std::size_t index = 0; index < 250'000; ++index) {
-    dead_session = sessions[index % sessions.size()];
-    submit_to_dead_server(1, 100ms);
-    if (index % 1000 == 0) simulation.run_for(1ms);
-  }
-  wait_for_dead_calls();
+  run_excess_load(sessions);
   EXPECT_GT(refused_count, 100'000);
   EXPECT_LT(max_lateness, 25ms);
 }
@@ -190,6 +193,17 @@ TEST_F(BacklogExpiryTest, ExcessRateIsRefusedBesideALongerQueue) {
   for (int index = 0; index < 100'000; ++index)
     long_session.call(kEcho, ByteView(), {.timeout = 60s}, [](const CallResult& /*result*/) {});
   run_load(1000, 100ms);
+  EXPECT_LT(max_lateness, 25ms);
+}
+
+TEST_F(BacklogExpiryTest, ExcessRateToManyAnsweringServersIsRefused) {
+  std::vector<Session> sessions(64);
+  for (Session& element : sessions) {
+    element = client->open_session(add_server(), {.slot_count = 1});
+    element.call(kDefer, ByteView(), {.timeout = 60s}, [](const CallResult& /*result*/) {});
+  }
+  simulation.run_for(10ms);
+  run_excess_load(sessions);
   EXPECT_LT(max_lateness, 25ms);
 }
 

@@ -41,7 +41,8 @@ void expect_ledger_to_work(const std::string& shell_prefix, const std::string& p
   EXPECT_GT(report["issued"], 0);
   EXPECT_EQ(report["ok"], report["issued"]);
   EXPECT_EQ(report["wrong_responses"], 0);
-  EXPECT_GT(report["bulk_bytes_per_second"], 0);
+  EXPECT_GT(report["bulk_issued"], 0);
+  EXPECT_EQ(report["bulk_ok"], report["bulk_issued"]);
 }
 
 TEST(Sandbox, LedgerWorksUnderQemuUser) { expect_ledger_to_work("", "qemu-$(uname -m)"); }

@@ -147,8 +147,8 @@ TEST_F(ClientOverloadTest, IdleSessionAcceptsCallsBesideTheBacklogOfASilentServe
   EXPECT_THAT(call_text(kEcho, "b"), HasResponse("b"));
 }
 
-// Each poll checks the sessions whose calls the submitting threads refuse.
-TEST_F(ClientOverloadTest, SubmitterRefusesTheCallsOfABoundedNumberOfSessions) {
+// Only these refusals apply the expiry limit to a Client.
+TEST_F(ClientOverloadTest, SubmitterRefusesTheCallsOfEveryFullSession) {
   constexpr std::size_t kSessionCount = 1500;
   const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = key});
   client.emplace(ClientOptions{.credentials = key, .limits = {.max_queued_calls = 1}});
@@ -164,7 +164,7 @@ TEST_F(ClientOverloadTest, SubmitterRefusesTheCallsOfABoundedNumberOfSessions) {
     for (const Session& caller : sessions) caller.call(kEcho, ByteView{}, kCallOptions, record_result);
     EXPECT_THAT(results.take_values(kSessionCount), Each(IsRefusal(Status::kQueueFull)));
   }
-  EXPECT_EQ(submitter_refusal_count, 1024U);
+  EXPECT_EQ(submitter_refusal_count, kSessionCount);
 }
 
 TEST_F(ClientOverloadTest, SessionsShareOneBudgetForRetriesOfRefusedSubmissions) {

@@ -251,6 +251,21 @@ TEST_F(RotationTest, RejectedKeyIsReportedAlthoughTheOldConnectionHoldsEverySlot
               HasError(Status::kAuthenticationFailed, Execution::kNotExecuted, "cluster key"));
 }
 
+using KnownIssueRotationTest = RotationTest;
+
+TEST_F(KnownIssueRotationTest, StoppedServerIsNotReportedAsARejectedKey) {
+  start_nodes({}, {}, {.slot_count = 1});
+  start_deferred_call();
+  server->crash();
+  server->set_credentials(new_key);
+  server->start();
+  simulation.run_for(3s);
+  server->crash();
+  simulation.run_for(10s);
+  const std::string status(to_string(run_call(kEcho, "a").status));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, "timeout"), "authentication_failed");
+}
+
 TEST_F(RotationTest, ResetReachesClientAlthoughUnknownKeyMatchesItsHint) {
   const auto compute_hint = [](const ClusterKey& cluster_key) {
     return static_cast<std::uint8_t>(detail::KeyRing(cluster_key).get_key_ids().front());

@@ -62,6 +62,10 @@ class CallQueues {
                     get_earliest_deadline(other_deadlines_));
   }
   bool has_backlog() const { return statistics_.queued_calls > ExpiryLimiter::kExemptCallCount; }
+  /// True if `peer` has more than an equal share of the calls that are exempt from the expiry limit.
+  bool has_backlog(const Peer& peer) const {
+    return peer.queued_count * queued_peer_count_ > ExpiryLimiter::kExemptCallCount;
+  }
   /// True if the queue of `session` is stalled, and the thread could not fail further calls in time.
   bool is_over_expiry_limit(const ClientSession& session) const {
     return has_backlog() && expiry_limiter_.is_over_limit(session, context_.clock->get_recent_time());
@@ -203,6 +207,8 @@ class CallQueues {
   /// A direct-mapped cache of Statistics::client_methods.
   std::array<CachedMethod, 256> method_cache_;
   ExpiryLimiter expiry_limiter_;
+  /// Peers with a queued call.
+  std::size_t queued_peer_count_ = 0;
 };
 
 }  // namespace crpc::detail

@@ -36,8 +36,7 @@ class ClientEngine {
   bool is_over_expiry_limit(const ClientSession& session) const {
     if (!queues_.is_over_expiry_limit(session)) return false;
     const Peer& peer = *session.peer;
-    return peer.queued_count > ExpiryLimiter::kExemptCallCount || peer.connection == nullptr ||
-           !peer.connection->is_server_answering();
+    return queues_.has_backlog(peer) || peer.connection == nullptr || !peer.connection->is_server_answering();
   }
   /// Shares the queue's limits among servers from now on, also while only one has an open session.
   void expect_several_peers() { expects_several_peers_ = true; }
