@@ -734,6 +734,28 @@ TEST_F(KnownIssuePaymentsRoleTest, BackupWithItsOwnOlderPromotionRefusesAGateway
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
 }
 
+TEST_F(KnownIssuePaymentsRoleTest, RepeatedPromotionBlocksNoDropOfTheNextStandby) {
+  ASSERT_TRUE(request_latest_receipt(0).is_ok());  // The request of a `promote` that is then killed.
+  primary.crash();
+  const Receipt receipt = get_latest_receipt(0);
+  ASSERT_TRUE(promote_standby(standby, receipt).is_ok());
+  ASSERT_TRUE(move_shard(0, standby).is_ok());
+  Promotion promotion;
+  promotion.set_promotion_id(receipt.promotion_id());
+  ASSERT_TRUE(GatewayClient(open_operator_session(*gateway)).finish_promotion_blocking(promotion).is_ok());
+
+  crpc::testing::Node& next_standby = add_shard(0);
+  pair_shards(standby, next_standby);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 5)).is_ok());
+  lose_disk(next_standby);
+  get_options(standby).standby.reset();
+  standby.restart();
+  simulation.run_for(15s);
+  const bool is_confirmed = try_transfer(make_transfer(3, 0, 1, 5));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_confirmed) << "a stale pending promotion",
+                          "a stale pending promotion");
+}
+
 class PaymentsShardTest : public ::testing::Test, public Deployment {
  protected:
   PaymentsShardTest() : Deployment(1) {}

@@ -111,6 +111,30 @@ TEST_F(KnownIssuePaymentsUpgradeTest, BackupFromBeforeTheUpgradeAnswersNoReadWit
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered) << "a stale total", "a stale total");
 }
 
+TEST_F(KnownIssuePaymentsUpgradeTest, ReadDoesNotShortenTheStartDelayOfAGateway) {
+  check_history();
+  crpc::testing::Node& primary = *shards[0];
+  crpc::testing::Node& standby = add_shard(0);
+  pair_shards(primary, standby);
+  ASSERT_TRUE(run_transfer(make_transfer(6, 0, 1, 600)).is_ok());
+  get_options(primary).standby.reset();
+  const auto try_overdraft = [&](bool reads_total) {
+    gateway->crash();
+    simulation.partition_nodes(primary, standby);
+    simulation.schedule_task(700ms, [this] { simulation.heal_partitions(); });
+    start_on_fixture(primary, "promoted0");
+    simulation.run_for(550ms);
+    // The first call finds the connection reset.
+    for (int call_count = 0; reads_total && call_count < 2; ++call_count)
+      std::ignore = read_own_total(primary);
+    gateway->start();
+    return try_transfer(make_transfer(7, 0, 1, 600));
+  };
+  ASSERT_FALSE(try_overdraft(false));
+  const bool is_confirmed = try_overdraft(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
+}
+
 TEST_F(PaymentsUpgradeTest, StandbyCatchesUpAndIsPromoted) {
   // The second is a copy of the primary's journal, with its promotion.
   for (const std::string name : {"standby0", "promoted0"}) {
@@ -154,6 +178,26 @@ TEST_F(PaymentsUpgradeTest, AnswerWithoutTheLatestReceiptConfirmsNothing) {
   ASSERT_TRUE(move_shard(0, old_shard).is_ok());
   shards[0]->crash();
   EXPECT_FALSE(try_transfer(make_transfer(9, 0, 1, 700)));
+}
+
+TEST_F(KnownIssuePaymentsUpgradeTest, DeclineWithoutTheLatestReceiptIsNotFinal) {
+  check_history();
+  const TransferRequest transfer = make_transfer(9, 0, 1, 600);
+  ASSERT_TRUE(run_transfer(transfer).is_ok());
+  // A shard of the first release ignores the gateway's receipt, and declines with an error code.
+  const crpc::testing::Node& old_shard = simulation.add_service(
+      [](crpc::Server& server, crpc::Client& /*client*/) {
+        server.register_method(ShardService::kDebitAccount.id, [](crpc::ServerCall call) {
+          call.fail("insufficient funds", INSUFFICIENT_FUNDS);
+        });
+        return std::make_shared<int>();
+      },
+      {.credentials = crpc::ClusterKey{{std::byte{1}}, "gateway"}, .service_name = get_shard_service_name(0)},
+      {.credentials = crpc::ClusterKey{{std::byte{3}}, "shard"}});
+  ASSERT_TRUE(move_shard(0, old_shard).is_ok());
+  shards[0]->crash();
+  const bool is_declined = run_transfer(transfer).error_code == INSUFFICIENT_FUNDS;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_declined) << "a false decline", "a false decline");
 }
 
 TEST_F(PaymentsUpgradeTest, ForcedStandbyDeposesItsPrimary) {
