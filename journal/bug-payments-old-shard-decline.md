@@ -1,11 +1,14 @@
-# Payments, open: the gateway forwards the decline of a stale shard of the first release
+# Payments: the gateway forwards the decline of a stale shard of the first release
 
 **Found by** a model tester. Commit 5f3382d has it too.
 
-**How it shows.** Such a shard takes over, through a restore or that release's `promote`. Resubmitting a confirmed transfer then returns `INSUFFICIENT_FUNDS`.
+**How it showed.** Such a shard takes over, through a restore or that release's `promote`. Resubmitting a confirmed transfer then returns `INSUFFICIENT_FUNDS`.
 
-**Cause.** That release declines with an error code, and `Gateway::call_shard` returns errors before it compares receipts.
+**Cause.** That release declines with an error code, and `Gateway::call_shard` returned errors before it compared receipts.
 
-**Not yet fixed.** No fix was tried.
+**Fix.** `INSUFFICIENT_FUNDS` and `TRANSFER_ID_REUSED` count as answers with an `entry_count` of 0, and pass the checks of any other answer. `INVALID_AMOUNT`
+does not depend on the journal.
 
-**Test.** `KnownIssuePaymentsUpgradeTest.DeclineWithoutTheLatestReceiptIsNotFinal`, an expected failure.
+**Cost.** None. A gateway that has no receipt of the shard still forwards its declines, as an upgrade needs.
+
+**Test.** `PaymentsUpgradeTest.DeclineWithoutTheLatestReceiptIsNotFinal`.

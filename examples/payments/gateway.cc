@@ -13,6 +13,13 @@ crpc::CallOptions make_nested_options(const crpc::ServerCall& call) {
   return {.deadline = call.get_deadline(), .metadata = call.get_metadata()};
 }
 
+template <class Response>
+crpc::TypedResult<Response> make_unknown_result(const std::string& error_message) {
+  crpc::TypedResult<Response> result;
+  result.error_message = error_message;
+  return result;
+}
+
 }  // namespace
 
 template <class Request, class Response>
@@ -37,22 +44,21 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
   options.metadata = metadata;
   auto result = co_await method.call(shard.session, request, options, stop_token);
   lock.lock();
-  if (!result.is_ok()) co_return result;
+  // A shard of the first release declines with an error code, which has no receipt.
+  const bool is_declined = result.error_code == INSUFFICIENT_FUNDS || result.error_code == TRANSFER_ID_REUSED;
+  if (!result.is_ok() && !is_declined) co_return result;
+  const std::uint64_t entry_count = is_declined ? 0 : result.get_response().entry_count();
   if (shard.last_promotion_id != last_promotion_id) {
     // The shard has not checked that the standby of this promotion has the new entries.
-    crpc::TypedResult<Response> unknown_result;
-    unknown_result.error_message = "a promotion began during the call";
-    co_return unknown_result;
+    co_return make_unknown_result<Response>("a promotion began during the call");
   }
-  if (result.get_response().entry_count() < receipt.entry_count()) {
+  if (entry_count < receipt.entry_count()) {
     // A shard of the first release does not compare its journal with the receipt.
-    crpc::TypedResult<Response> unknown_result;
-    unknown_result.error_message = "the shard's entry_count is below that of its latest receipt";
-    co_return unknown_result;
+    co_return make_unknown_result<Response>("the shard's entry_count is below that of its latest receipt");
   }
   if (revokes_tokens) shard.pending_promotions.clear();
-  if (result.get_response().entry_count() <= shard.latest_receipt.entry_count()) co_return result;
-  shard.latest_receipt.set_entry_count(result.get_response().entry_count());
+  if (entry_count <= shard.latest_receipt.entry_count()) co_return result;
+  shard.latest_receipt.set_entry_count(entry_count);
   shard.latest_receipt.set_checksum(result.get_response().checksum());
   co_return result;
 }
@@ -132,11 +138,15 @@ crpc::Task<> Gateway::recover_transfers(const ShardRoute& shard) const {
 
 void Gateway::move_shard(const ShardAddress& request, crpc::TypedCall<Receipt> call) const {
   if (request.shard_index() >= shards_.size()) return call.fail("shard_index names no shard");
+  const ShardRoute& shard = shards_[request.shard_index()];
   try {
-    shards_[request.shard_index()].server_name.set_addresses({crpc::Address::resolve(request.address())});
+    shard.server_name.set_addresses({crpc::Address::resolve(request.address())});
   } catch (const crpc::Error& error) {
     return call.fail(error.what());
   }
+  // A killed `promote` would block the drop of the new primary's standby, so the next call revokes it.
+  const std::lock_guard lock(shard.mutex);
+  shard.expired_promotion_id = shard.last_promotion_id;
   call.respond({});
 }
 

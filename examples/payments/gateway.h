@@ -52,7 +52,7 @@ class Gateway {
     mutable std::map<std::uint64_t, std::uint64_t> pending_promotions;
     /// Starts at a random value, so that a FinishPromotion for an earlier process matches nothing.
     mutable std::uint64_t last_promotion_id = std::uint64_t{std::random_device()()} << 31U;
-    /// The highest `promotion_id` whose timeout has passed.
+    /// The highest `promotion_id` whose timeout has passed, or that began before a MoveShard.
     mutable std::uint64_t expired_promotion_id = 0;
   };
 

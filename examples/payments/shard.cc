@@ -232,6 +232,7 @@ void Shard::admit_call(crpc::ServerCall& call, bool is_initialization) {
                            std::to_string(shard_count) + "; check --shards, --index and --journal",
                        crpc::Status::kWrongService);
   }
+  if (!is_gateway) return;
   // Until the gateway has a receipt of the STANDBY_CHANGE, it allows the promotion of the former standby.
   if (role_entry_.step() != JournalEntry::STANDBY_CHANGE || receipt.entry_count() >= role_entry_count_)
     is_journal_verified_ = true;

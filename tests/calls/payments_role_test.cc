@@ -734,7 +734,7 @@ TEST_F(KnownIssuePaymentsRoleTest, BackupWithItsOwnOlderPromotionRefusesAGateway
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
 }
 
-TEST_F(KnownIssuePaymentsRoleTest, RepeatedPromotionBlocksNoDropOfTheNextStandby) {
+TEST_F(PaymentsRoleTest, RepeatedPromotionBlocksNoDropOfTheNextStandby) {
   ASSERT_TRUE(request_latest_receipt(0).is_ok());  // The request of a `promote` that is then killed.
   primary.crash();
   const Receipt receipt = get_latest_receipt(0);
@@ -751,9 +751,7 @@ TEST_F(KnownIssuePaymentsRoleTest, RepeatedPromotionBlocksNoDropOfTheNextStandby
   get_options(standby).standby.reset();
   standby.restart();
   simulation.run_for(15s);
-  const bool is_confirmed = try_transfer(make_transfer(3, 0, 1, 5));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_confirmed) << "a stale pending promotion",
-                          "a stale pending promotion");
+  EXPECT_TRUE(try_transfer(make_transfer(3, 0, 1, 5)));
 }
 
 class PaymentsShardTest : public ::testing::Test, public Deployment {

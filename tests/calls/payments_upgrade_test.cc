@@ -111,7 +111,7 @@ TEST_F(KnownIssuePaymentsUpgradeTest, BackupFromBeforeTheUpgradeAnswersNoReadWit
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered) << "a stale total", "a stale total");
 }
 
-TEST_F(KnownIssuePaymentsUpgradeTest, ReadDoesNotShortenTheStartDelayOfAGateway) {
+TEST_F(PaymentsUpgradeTest, ReadDoesNotShortenTheStartDelayOfAGateway) {
   check_history();
   crpc::testing::Node& primary = *shards[0];
   crpc::testing::Node& standby = add_shard(0);
@@ -131,8 +131,7 @@ TEST_F(KnownIssuePaymentsUpgradeTest, ReadDoesNotShortenTheStartDelayOfAGateway)
     return try_transfer(make_transfer(7, 0, 1, 600));
   };
   ASSERT_FALSE(try_overdraft(false));
-  const bool is_confirmed = try_overdraft(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
+  EXPECT_FALSE(try_overdraft(true));
 }
 
 TEST_F(PaymentsUpgradeTest, StandbyCatchesUpAndIsPromoted) {
@@ -180,7 +179,7 @@ TEST_F(PaymentsUpgradeTest, AnswerWithoutTheLatestReceiptConfirmsNothing) {
   EXPECT_FALSE(try_transfer(make_transfer(9, 0, 1, 700)));
 }
 
-TEST_F(KnownIssuePaymentsUpgradeTest, DeclineWithoutTheLatestReceiptIsNotFinal) {
+TEST_F(PaymentsUpgradeTest, DeclineWithoutTheLatestReceiptIsNotFinal) {
   check_history();
   const TransferRequest transfer = make_transfer(9, 0, 1, 600);
   ASSERT_TRUE(run_transfer(transfer).is_ok());
@@ -196,8 +195,7 @@ TEST_F(KnownIssuePaymentsUpgradeTest, DeclineWithoutTheLatestReceiptIsNotFinal) 
       {.credentials = crpc::ClusterKey{{std::byte{3}}, "shard"}});
   ASSERT_TRUE(move_shard(0, old_shard).is_ok());
   shards[0]->crash();
-  const bool is_declined = run_transfer(transfer).error_code == INSUFFICIENT_FUNDS;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_declined) << "a false decline", "a false decline");
+  EXPECT_EQ(run_transfer(transfer).error_code, NO_ERROR_CODE);
 }
 
 TEST_F(PaymentsUpgradeTest, ForcedStandbyDeposesItsPrimary) {
