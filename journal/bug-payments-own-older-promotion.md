@@ -14,7 +14,10 @@ gateway, so a gateway that still calls B has seen none.
 
 **Failed attempt.** Accepting only a gateway with a receipt also refuses one that restarted with B's outdated address. But that gateway is, call for call, the one
 of an ordinary failover in which both it and B then crash. Three of five seeds of `ResultsAreFinalAndExplainTheBalancesAcrossFailovers` never recovered, and
-`PromotedStandbyStaysThePrimaryWithItsOldFlags` failed. That case stays open. An empty journal is always safe for a standby.
+`PromotedStandbyStaysThePrimaryWithItsOldFlags` failed.
 
-**Tests.** `PaymentsRoleTest.BackupWithItsOwnOlderPromotionAnswersNoReadWhileCutOff`, and the expected failure
-`KnownIssuePaymentsRoleTest.BackupWithItsOwnOlderPromotionRefusesAGatewayWithItsOldAddress`.
+**Second fix.** The gateway [stores its receipts](bug-payments-only-copy.md), which tells the two apart. A gateway that has lost them is still served. An empty
+journal is always safe for a standby.
+
+**Tests.** `PaymentsRoleTest.BackupWithItsOwnOlderPromotionAnswersNoReadWhileCutOff` and `BackupWithItsOwnOlderPromotionRefusesAGatewayWithItsOldAddress`, and
+the expected failure `KnownIssuePaymentsRoleTest.GatewayWithoutReceiptsDetectsAnOldPromotion`.

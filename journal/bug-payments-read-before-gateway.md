@@ -10,11 +10,11 @@
 substitute, because it may have started empty. This replaces the rule for [a promoted process that restarts](bug-payments-own-older-promotion.md). The gateway
 calls each shard every 100 ms, so that the refusals end within the 0.5 s for which a default retrying session repeats a call.
 
-**Limit.** A journal of 5f3382d that no gateway has initialized must stay readable during an upgrade, so it waits only 0.5 s for that call. A backup from before
-the upgrade therefore answers stale totals if the gateway is cut off for longer:
-`KnownIssuePaymentsUpgradeTest.BackupFromBeforeTheUpgradeAnswersNoReadWithoutTheGateway`.
+**During an upgrade.** A journal of 5f3382d stays readable until the gateway is upgraded. At first a timer of 0.5 s allowed that, so a backup from before the upgrade
+answered stale totals while the gateway was cut off. Now it takes the call of a gateway of 5f3382d, which has no metadata and comes every second. In 14 restarts
+under such a gateway, `analytics` had its total after at most 1.3 s.
 
 **Cost.** A restarted shard answers no read while the gateway is down. Ten more calls a second for each shard, and as many to its standby.
 
-**Tests.** `PaymentsShardTest.RestartedShardAnswersNoReadBeforeTheGatewayHasCalled`, `PaymentsRoleTest.PrimaryOnAnOldJournalAnswersNoReadThroughAnEmptyStandby`
-and `PaymentsUpgradeTest.BackupFromBeforeTheUpgradeAnswersNoReadWhileTheGatewayRuns`.
+**Tests.** `PaymentsShardTest.RestartedShardAnswersNoReadBeforeTheGatewayHasCalled`, `PaymentsRoleTest.PrimaryOnAnOldJournalAnswersNoReadThroughAnEmptyStandby`,
+`PaymentsUpgradeTest.BackupFromBeforeTheUpgradeAnswersNoReadWhileTheGatewayRuns` and `BackupFromBeforeTheUpgradeAnswersNoReadWithoutTheGateway`.

@@ -8,7 +8,7 @@ debit beyond the overdraft limit, although the standby was reachable.
 **Cause.** That journal names no peer, so only the standby's own call, every 250 ms, shows it to be old. A gateway without a receipt was admitted before it.
 
 **Fix.** A shard refuses such a gateway for its first 1 s, unless the operator has promoted it. A standby that is cut off for longer is
-as good as none: `KnownIssuePaymentsShardTest.RestartedGatewayDetectsAnOldJournal`. A starting standby had the same race, between an
+as good as none: only [the gateway's stored receipt](bug-payments-only-copy.md) can tell then. A starting standby had the same race, between an
 [old primary's stream and the current one's call](bug-payments-standby-revives-old-primary.md), so it accepts no stream in that time.
 
 **Cost.** When a shard and the gateway start together, the first transfer waits 1 s. A standby's restart stops its primary for 0.5 s longer.

@@ -8,7 +8,13 @@ In the same way, a gateway that `promote` did not move vouches for an old primar
 
 **Cause.** The standby and the second gateway have received exactly what they receive in an ordinary failover.
 
-**Why it is open.** To refuse it is to refuse every failover, or every restart without an unreachable standby. Telling the cases apart needs a quorum
-that stores the configuration, and the example elects nothing.
+**Why no fix exists.** Take one shard, whose primary P and gateway G1 are cut off from its standby S and gateway G2. The released README promises service in two executions:
+
+1. S and G2 have died. The operator deletes the journal of S, and restarts P without `--replicate-to`. P must confirm transfers through G1.
+2. P and G1 have died. `promote` through G2 must succeed.
+
+In the third, all four run, and the operator does both but deletes nothing. P and G1 see what they see in the first, and S and G2 what they see in the second. So P
+confirms transfers that the promoted S lacks. [Stored receipts](bug-payments-only-copy.md) do not help, because each gateway has its own. It takes a quorum
+that stores the configuration, which refuses one of the first two executions, or an operator who deletes the journal as the README says.
 
 **Test.** `KnownIssuePaymentsRoleTest.SecondGatewayKeepsAFormerStandbyFromBeingPromoted`, an expected failure.

@@ -12,7 +12,11 @@ primary, and cannot be promoted while its own epoch is lower.
 
 **Cost.** None on the data path.
 
-**Still open.** The epoch is in memory, and an empty journal has none. Until C's first poll reaches B after B's start, A and B cannot be told from
-a pair that never failed over: `KnownIssuePaymentsRoleTest.EmptyStandbyThatIsCutOffFromTheNewPrimaryRejectsTheOldOne`.
+**While C is cut off from B.** The epoch is in memory, and an empty journal has none, so A and B look like a pair that never failed over. The gateway can tell.
+It [stores its receipts](bug-payments-only-copy.md), so A refuses it after a restart too. And a promotion moves it, so a primary whose standby has restarted answers
+other callers only after a gateway's next call. The cost: after a standby's restart, reads wait for that call, and fail while the gateway is down.
 
-**Tests.** `PaymentsRoleTest.StandbyRejectsAPrimaryWithALowerEpochThanACaller` and `CallerWithAHigherEpochEndsAnOpenJournalStream`.
+**Still open.** A gateway with A's address that has lost its receipts: `KnownIssuePaymentsRoleTest.GatewayWithoutReceiptsDetectsAnOldPrimary`.
+
+**Tests.** `PaymentsRoleTest.StandbyRejectsAPrimaryWithALowerEpochThanACaller`, `CallerWithAHigherEpochEndsAnOpenJournalStream`,
+`EmptyStandbyThatIsCutOffFromTheNewPrimaryRejectsTheOldOne` and `PrimaryAnswersReadsAfterARestartOfItsStandby`.

@@ -29,6 +29,7 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
                                                             std::stop_token stop_token) const {
   std::unique_lock lock(shard.mutex);
   const Receipt receipt = shard.latest_receipt;
+  const Receipt& stored_receipt = shard.receipt_file.get_initial_receipt();
   const std::uint64_t promotion_entry_count = shard.get_promotion_entry_count();
   const std::uint64_t last_promotion_id = shard.last_promotion_id;
   // Without a receipt, a promotion that the previous gateway process began may be pending.
@@ -39,6 +40,8 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
   metadata.set(kShardCountKey, std::to_string(shards_.size()));
   metadata.set(kMinEntryCountKey, std::to_string(receipt.entry_count()));
   metadata.set(kChecksumKey, std::to_string(receipt.checksum()));
+  metadata.set(kStoredEntryCountKey, std::to_string(stored_receipt.entry_count()));
+  metadata.set(kStoredChecksumKey, std::to_string(stored_receipt.checksum()));
   metadata.set(kPromotionEntryCountKey, std::to_string(promotion_entry_count));
   metadata.set(kRevokeTokensKey, revokes_tokens ? "1" : "0");
   options.metadata = metadata;
@@ -52,23 +55,32 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
     // The shard has not checked that the standby of this promotion has the new entries.
     co_return make_unknown_result<Response>("a promotion began during the call");
   }
-  if (entry_count < receipt.entry_count()) {
+  if (entry_count < std::max(receipt.entry_count(), stored_receipt.entry_count())) {
     // A shard of the first release does not compare its journal with the receipt.
     co_return make_unknown_result<Response>("the shard's entry_count is below that of its latest receipt");
   }
   if (revokes_tokens) shard.pending_promotions.clear();
-  if (entry_count <= shard.latest_receipt.entry_count()) co_return result;
-  shard.latest_receipt.set_entry_count(entry_count);
-  shard.latest_receipt.set_checksum(result.get_response().checksum());
+  if (entry_count > shard.latest_receipt.entry_count()) {
+    shard.latest_receipt.set_entry_count(entry_count);
+    shard.latest_receipt.set_checksum(result.get_response().checksum());
+  }
+  const Receipt latest_receipt = shard.latest_receipt;
+  lock.unlock();
+  // Nothing may rest on this answer until the next gateway process would detect its loss. The write blocks
+  // the client's thread; a real gateway gives it to a thread of its own.
+  if (!shard.receipt_file.store_receipt(latest_receipt))
+    co_return make_unknown_result<Response>("the gateway cannot store the shard's receipt");
   co_return result;
 }
 
 Gateway::Gateway(crpc::Server& server, crpc::Client& client,
-                 const std::vector<crpc::Address>& shard_addresses) {
+                 const std::vector<crpc::Address>& shard_addresses,
+                 const std::filesystem::path& receipt_directory) {
   for (const crpc::Address& address : shard_addresses) {
     const crpc::SessionOptions options{.service_name = get_shard_service_name(shards_.size())};
     const crpc::MutableServerName server_name(std::vector{address});
-    shards_.emplace_back(server_name, crpc::make_retrying_session(client.open_session(server_name, options)));
+    shards_.emplace_back(server_name, crpc::make_retrying_session(client.open_session(server_name, options)),
+                         receipt_directory / ("shard-" + std::to_string(shards_.size())));
   }
   // Resolving a host name blocks, so move_shard runs on a worker.
   GatewayService::register_methods(

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "payments.crpc.h"
+#include "receipt_file.h"
 #include "shard_protocol.h"
 
 namespace payments {
@@ -15,11 +16,14 @@ namespace payments {
 inline const std::string kGatewayServiceName = "payments/gateway";
 
 /// Turns a transfer into a debit, a credit and a settlement. Account `n` is on shard
-/// `n % shard_addresses.size()`. The gateway has no disk: the source's shard records each pending transfer,
-/// and any gateway completes it. Must outlive its server and its client, whose threads run its coroutines.
+/// `n % shard_addresses.size()`. The gateway stores only receipts: the source's shard records each pending
+/// transfer, and any gateway completes it. Must outlive its server and its client, whose threads run its
+/// coroutines.
 class Gateway {
  public:
-  Gateway(crpc::Server& server, crpc::Client& client, const std::vector<crpc::Address>& shard_addresses);
+  /// Throws crpc::Error if it cannot use the files in `receipt_directory`.
+  Gateway(crpc::Server& server, crpc::Client& client, const std::vector<crpc::Address>& shard_addresses,
+          const std::filesystem::path& receipt_directory);
 
   crpc::Task<> transfer_funds(const TransferRequest& transfer, crpc::TypedCall<Receipt> call) const;
   void move_shard(const ShardAddress& request, crpc::TypedCall<Receipt> call) const;
@@ -29,8 +33,9 @@ class Gateway {
 
  private:
   struct ShardRoute {
-    ShardRoute(crpc::MutableServerName name, crpc::Session retrying_session)
-        : server_name(std::move(name)), session(std::move(retrying_session)) {}
+    ShardRoute(crpc::MutableServerName name, crpc::Session retrying_session,
+               const std::filesystem::path& receipt_path)
+        : server_name(std::move(name)), session(std::move(retrying_session)), receipt_file(receipt_path) {}
 
     Receipt copy_receipt() const {
       const std::lock_guard lock(mutex);
@@ -45,6 +50,7 @@ class Gateway {
     crpc::MutableServerName server_name;
     /// Follows redirects, such as that of a standby to its primary.
     crpc::Session session;
+    mutable ReceiptFile receipt_file;
     mutable std::mutex mutex;
     /// Has the highest `entry_count` of the shard's answers. A journal without it has lost confirmed entries.
     mutable Receipt latest_receipt;
@@ -57,7 +63,7 @@ class Gateway {
   };
 
   const ShardRoute& get_shard(std::uint32_t account) const { return shards_[account % shards_.size()]; }
-  /// Adds the metadata that the shard checks against its journal, and records the answer's receipt.
+  /// Adds the metadata that the shard checks against its journal, and stores the answer's receipt.
   template <class Request, class Response>
   crpc::Task<crpc::TypedResult<Response>> call_shard(const ShardRoute& shard,
                                                      crpc::Method<Request, Response> method, Request request,

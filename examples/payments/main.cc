@@ -26,6 +26,7 @@ struct Arguments {
   bool force_primary = false;
   std::string gateway_address;
   std::string shard_key_path;
+  std::string receipt_directory;
   std::vector<std::string> shard_addresses;
 };
 
@@ -107,7 +108,9 @@ void run_gateway(const Arguments& arguments) {
   std::optional<Gateway> gateway;
   crpc::Client client(make_client_options(arguments, arguments.shard_key_path));
   crpc::Server server(make_server_options(arguments, kGatewayServiceName));
-  gateway.emplace(server, client, shard_addresses);
+  gateway.emplace(
+      server, client, shard_addresses,
+      arguments.receipt_directory.empty() ? "receipts-" + arguments.address : arguments.receipt_directory);
   serve_until_signal(server, signals);
 }
 
@@ -192,9 +195,9 @@ void run_promotion(const Arguments& arguments) {
 /// Reads a shard's total, and shows that its key cannot debit.
 void run_analytics(const Arguments& arguments) {
   crpc::Client client(make_client_options(arguments, arguments.key_path));
-  // The attempts outlast ShardOptions::start_delay.
+  // The attempts outlast ShardOptions::start_delay, and the call interval of a gateway of the first release.
   const ShardClient shard(
-      crpc::make_retrying_session(client.open_session(arguments.address), {.max_attempts = 14}));
+      crpc::make_retrying_session(client.open_session(arguments.address), {.max_attempts = 16}));
   const crpc::CallOptions options{.timeout = std::chrono::seconds(30)};
   const auto total = shard.get_total_blocking({}, options);
   if (!total.is_ok()) throw crpc::Error(total.error_message);
@@ -238,6 +241,8 @@ int main(int argc, char** argv) {
   CLI::App* gateway = add_role("gateway", "Transfer funds between shards", payments::run_gateway);
   gateway->add_option("--shard-key-file", arguments.shard_key_path)->required();
   gateway->add_option("--shards", arguments.shard_addresses)->required();
+  gateway->add_option("--receipt-directory", arguments.receipt_directory,
+                      "Holds each shard's latest receipt; receipts-ADDRESS by default");
   add_role("frontend", "Submit the transfers on standard input to the gateway", payments::run_frontend);
   CLI::App* promote = add_role("promote", "Make a standby the primary", payments::run_promotion);
   promote->add_option("--index", arguments.shard_index)->required();

@@ -3,6 +3,7 @@
 #include <google/protobuf/util/message_differencer.h>
 #include <unistd.h>
 
+#include <iostream>
 #include <random>
 
 namespace payments {
@@ -11,6 +12,16 @@ namespace {
 /// Returns 0 if the call's metadata lacks `key`.
 std::uint64_t read_count(const crpc::ServerCall& call, std::string_view key) {
   return std::stoull(std::string(call.get_metadata().find(key).value_or("0")));
+}
+
+/// Returns an empty receipt unless the caller is a gateway.
+Receipt read_receipt(const crpc::ServerCall& call, std::string_view entry_count_key,
+                     std::string_view checksum_key) {
+  Receipt receipt;
+  if (call.get_identity() != "gateway") return receipt;
+  receipt.set_entry_count(read_count(call, entry_count_key));
+  receipt.set_checksum(read_count(call, checksum_key));
+  return receipt;
 }
 
 /// A wildcard address is the same on every machine, so the host name replaces it.
@@ -77,9 +88,6 @@ Shard::Shard(crpc::Server& server, crpc::Client& client, ShardOptions options)
   for (const crpc::Address& peer : is_standby_ ? std::set{*options_.primary} : peers_)
     crpc::spawn_task(watch_peer(crpc::make_retrying_session(open_session(peer), retry_options), peer));
   if (is_in_start_delay_) crpc::spawn_task(end_start_delay(open_session(server.get_local_address())));
-  // A journal of the first release stays readable until the gateway is upgraded too.
-  if (shard_count_ == 0 && !options_.primary)
-    crpc::spawn_task(skip_verification(open_session(server.get_local_address())));
 }
 
 void Shard::initialize_shard(const Query& /*query*/, crpc::TypedCall<Receipt> call) {
@@ -171,14 +179,20 @@ std::optional<Receipt> Shard::run_transaction(crpc::ServerCall& call, const std:
   replicator_->wait_for_standby();
   // A standby that has stored a new entry was not promoted before this call. A read has no such proof.
   const bool has_written = receipt.entry_count() > previous_entry_count;
-  const bool revokes_tokens = call.get_identity() == "gateway" && read_count(call, kRevokeTokensKey) != 0;
+  const bool is_gateway = call.get_identity() == "gateway";
+  const bool revokes_tokens = is_gateway && read_count(call, kRevokeTokensKey) != 0;
   if (has_written && !revokes_tokens) return receipt;
   const ReplicaState standby = fetch_peer_state(revokes_tokens);
   lock.lock();
   if (standby.is_standby() && standby.writer_id() == process_id_ &&
       compare_journal(standby) == JournalComparison::kCurrent &&
-      standby.receipt().entry_count() >= receipt.entry_count())
-    return receipt;
+      standby.receipt().entry_count() >= receipt.entry_count()) {
+    if (is_gateway || shard_count_ == 0 || (options_.force_primary && verified_standby_id_.empty()))
+      verified_standby_id_ = standby.process_id();
+    if (standby.process_id() == verified_standby_id_) return receipt;
+    call.refuse("the standby may have lost its promotion: no gateway has called since it started");
+    return std::nullopt;
+  }
   if (has_written) throw crpc::Error("the standby has not revoked its promotion tokens");
   call.refuse("the standby is unavailable or promoted");
   return std::nullopt;
@@ -195,11 +209,8 @@ void Shard::admit_call(crpc::ServerCall& call, bool is_initialization) {
   if (replicator_ && !replicator_->is_connected()) return call.refuse("the standby is unavailable");
 
   const bool is_gateway = call.get_identity() == "gateway";
-  Receipt receipt;
-  if (is_gateway) {
-    receipt.set_entry_count(read_count(call, kMinEntryCountKey));
-    receipt.set_checksum(read_count(call, kChecksumKey));
-  }
+  const Receipt receipt = read_receipt(call, kMinEntryCountKey, kChecksumKey);
+  check_stored_receipt(call);
   if (!journal_.contains_receipt(receipt)) missing_receipt_ = receipt;
   if (!journal_.contains_receipt(missing_receipt_))
     return call.refuse("the journal lacks confirmed entries: entry " +
@@ -217,11 +228,8 @@ void Shard::admit_call(crpc::ServerCall& call, bool is_initialization) {
   if (!dropped_standbys_.empty() && (!is_initialization || receipt.entry_count() == 0))
     return call.refuse("the former standby " + dropped_standbys_.begin()->to_string() +
                        " may have been promoted; start it, or pass --force-primary if it was not");
-  const bool is_verified = is_journal_verified_ || (!is_gateway && allows_unverified_reads_);
-  if (!is_gateway && !is_verified)
-    return call.refuse("the journal may be an old backup's: no gateway has called since the shard started");
-  if (is_in_gateway_delay_ && receipt.entry_count() == 0 && !is_verified)
-    return call.refuse("the journal may be an old backup's: the shard is waiting for a standby's call");
+  refuse_unverified_call(call, receipt);
+  if (!call) return;
 
   // Only a gateway routes by the shard count. Other callers read the total of whatever the journal holds.
   if (shard_count_ == 0 && !is_initialization && (is_gateway || balances_.empty()))
@@ -236,6 +244,28 @@ void Shard::admit_call(crpc::ServerCall& call, bool is_initialization) {
   // Until the gateway has a receipt of the STANDBY_CHANGE, it allows the promotion of the former standby.
   if (role_entry_.step() != JournalEntry::STANDBY_CHANGE || receipt.entry_count() >= role_entry_count_)
     is_journal_verified_ = true;
+}
+
+void Shard::check_stored_receipt(const crpc::ServerCall& call) {
+  const Receipt stored_receipt = read_receipt(call, kStoredEntryCountKey, kStoredChecksumKey);
+  if (!journal_.contains_receipt(stored_receipt) && journal_.contains_receipt(missing_receipt_)) {
+    std::cerr << "refusing calls: this journal lacks the receipt in the gateway's --receipt-directory\n";
+    missing_receipt_ = stored_receipt;
+  }
+}
+
+void Shard::refuse_unverified_call(crpc::ServerCall& call, const Receipt& receipt) {
+  const bool is_gateway = call.get_identity() == "gateway";
+  // A journal of the first release stays readable while a gateway of that release, without metadata, calls.
+  if (is_gateway)
+    allows_unverified_reads_ =
+        shard_count_ == 0 && !options_.primary && !call.get_metadata().find(kShardCountKey);
+  const bool is_verified =
+      is_journal_verified_ || (!is_gateway && allows_unverified_reads_ && !is_in_start_delay_);
+  if (!is_gateway && !is_verified)
+    return call.refuse("the journal may be an old backup's: no gateway has called since the shard started");
+  if (is_in_gateway_delay_ && receipt.entry_count() == 0 && !is_verified)
+    return call.refuse("the journal may be an old backup's: the shard is waiting for a standby's call");
 }
 
 bool Shard::is_blocked_by_promotion(const crpc::ServerCall& call, bool is_initialization) const {

@@ -73,6 +73,10 @@ class Shard {
   // The caller of these holds `mutex_`.
   /// Refuses or redirects `call` unless this process may answer it.
   void admit_call(crpc::ServerCall& call, bool is_initialization);
+  /// Sets `missing_receipt_` if the journal lacks the receipt that an earlier gateway process stored.
+  void check_stored_receipt(const crpc::ServerCall& call);
+  /// Refuses `call` while the shard waits for a gateway or a standby that could expose an old journal.
+  void refuse_unverified_call(crpc::ServerCall& call, const Receipt& receipt);
   /// Returns whether the promotion that `call` reports as pending may promote a dropped standby.
   bool is_blocked_by_promotion(const crpc::ServerCall& call, bool is_initialization) const;
   /// Returns whether the journal's transfers are those of this shard in a deployment of `shard_count` shards.
@@ -93,8 +97,6 @@ class Shard {
   crpc::Task<> watch_peer(crpc::Session session, crpc::Address peer);
   /// Ends this process's time as the primary. `peer` is nullopt for a caller, whose address is unknown.
   void yield_to_peer(const std::optional<crpc::Address>& peer);
-  /// Sets `allows_unverified_reads_` once a running gateway has had the time to call.
-  crpc::Task<> skip_verification(crpc::Session session);
   crpc::Task<> end_start_delay(crpc::Session session);
   /// Asks the process that `options_` names. Blocks, and returns an empty state if it does not answer.
   ReplicaState fetch_peer_state(bool revokes_tokens = false);
@@ -135,8 +137,11 @@ class Shard {
   /// Any start may be on an old backup, so only a gateway is answered until the journal has been compared
   /// with a gateway's latest receipt.
   bool is_journal_verified_ = false;
-  /// Exempts callers other than a gateway from that rule and from the start delay.
+  /// Exempts callers other than a gateway from that rule, after `start_delay`.
   bool allows_unverified_reads_ = false;
+  /// The standby's `process_id_` at a gateway's last call. A later process may have replaced a promoted one,
+  /// and a promotion moves the gateway, so other callers wait for its next call.
+  std::string verified_standby_id_;
   bool is_in_start_delay_ = options_.start_delay > crpc::Duration::zero();
   bool is_in_gateway_delay_ = is_in_start_delay_;
 

@@ -11,6 +11,10 @@ namespace payments {
 inline constexpr std::string_view kShardCountKey = "shard-count";
 inline constexpr std::string_view kMinEntryCountKey = "min-entry-count";
 inline constexpr std::string_view kChecksumKey = "journal-checksum";
+/// The Receipt that an earlier gateway process stored. Its file may be old, so a journal that lacks it is
+/// outdated, but one that has it need not be current.
+inline constexpr std::string_view kStoredEntryCountKey = "stored-entry-count";
+inline constexpr std::string_view kStoredChecksumKey = "stored-checksum";
 /// The `entry_count` of the latest Receipt with which a standby may still be promoted, or 0.
 inline constexpr std::string_view kPromotionEntryCountKey = "promotion-entry-count";
 /// If this is 1, the shard answers only after its standby has revoked its promotion tokens.

@@ -120,12 +120,6 @@ void Shard::yield_to_peer(const std::optional<crpc::Address>& peer) {
   }
 }
 
-crpc::Task<> Shard::skip_verification(crpc::Session session) {
-  const bool is_running = co_await crpc::sleep_for(session, 5 * kHeartbeatInterval);
-  const std::lock_guard lock(mutex_);
-  if (is_running) allows_unverified_reads_ = true;
-}
-
 crpc::Task<> Shard::end_start_delay(crpc::Session session) {
   bool is_running = co_await crpc::sleep_for(session, options_.start_delay);
   if (!is_running) co_return;

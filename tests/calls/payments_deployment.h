@@ -57,7 +57,7 @@ class Deployment {
     }
     gateway = &simulation.add_service(
         [this](crpc::Server& server, crpc::Client& client) {
-          return std::make_shared<Gateway>(server, client, shard_addresses);
+          return std::make_shared<Gateway>(server, client, shard_addresses, get_receipt_directory());
         },
         {.credentials = crpc::Credentials({frontend_key_, operator_key_}),
          .service_name = kGatewayServiceName},
@@ -108,6 +108,14 @@ class Deployment {
     shard.crash();
     ShardProcess& process = *find_process(shard);
     std::filesystem::resize_file(process.options.journal_path, process.published_bytes = 0);
+  }
+
+  std::string get_receipt_directory() const { return directory_.get_file_path("receipts"); }
+
+  /// Crashes the gateway and deletes its receipts, so that only the shards' own checks apply.
+  void lose_gateway_disk() const {
+    gateway->crash();
+    std::filesystem::remove_all(get_receipt_directory());
   }
 
   /// What `shard` starts with.

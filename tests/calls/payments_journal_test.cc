@@ -141,5 +141,29 @@ TEST_F(PaymentsJournalTest, NoEntryFollowsAPartialWrite) {
   EXPECT_THAT(read_amounts(), ElementsAre(100));
 }
 
+TEST(PaymentsReceiptFileTest, KeepsTheReceiptWithTheHighestEntryCount) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_file_path("receipts/shard-0");
+  Receipt receipt;
+  for (const std::uint64_t entry_count : {std::uint64_t{1}, UINT64_MAX, std::uint64_t{2}}) {
+    receipt.set_entry_count(entry_count);
+    receipt.set_checksum(static_cast<std::uint32_t>(entry_count));
+    EXPECT_TRUE(ReceiptFile(path).store_receipt(receipt));
+  }
+  const ReceiptFile file(path);
+  EXPECT_EQ(file.get_initial_receipt().entry_count(), UINT64_MAX);
+  EXPECT_EQ(file.get_initial_receipt().checksum(), UINT32_MAX);
+  EXPECT_THROW(ReceiptFile{path}, crpc::Error);  // `file` holds the lock.
+}
+
+TEST(PaymentsReceiptFileTest, OpensAfterATornFirstWriteButNotAfterOtherDamage) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_file_path("shard-0");
+  std::ofstream(path) << std::string(32, '\0');
+  EXPECT_EQ(ReceiptFile(path).get_initial_receipt().entry_count(), 0);
+  std::ofstream(path) << "12 34";
+  EXPECT_THROW(ReceiptFile{path}, crpc::Error);
+}
+
 }  // namespace
 }  // namespace payments

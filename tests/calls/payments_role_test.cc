@@ -13,6 +13,17 @@ namespace {
 using namespace std::chrono_literals;
 using ::testing::HasSubstr;
 
+void run_with_failing_writes(const std::function<void()>& operation) {
+  rlimit original_limit{};
+  EXPECT_EQ(getrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  const rlimit zero_limit{0, original_limit.rlim_max};
+  const auto original_handler = std::signal(SIGXFSZ, SIG_IGN);
+  EXPECT_EQ(setrlimit(RLIMIT_FSIZE, &zero_limit), 0);
+  operation();
+  EXPECT_EQ(setrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  std::ignore = std::signal(SIGXFSZ, original_handler);
+}
+
 class PaymentsRoleTest : public ::testing::Test, public Deployment {
  protected:
   PaymentsRoleTest() : Deployment(1, true) { EXPECT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok()); }
@@ -66,22 +77,22 @@ class PaymentsRoleTest : public ::testing::Test, public Deployment {
     return third;
   }
 
-  /// Returns whether the first primary confirms an overdraft for a gateway that restarts with its address.
+  /// Returns whether the first primary confirms an overdraft for a gateway that has lost its receipts.
   bool try_overdraft_on_old_primary() {
-    shard_addresses[0] = primary.get_address();
+    lose_gateway_disk();
+    return try_overdraft(primary);
+  }
+
+  /// Returns whether `shard` confirms an overdraft for a gateway that restarts with its address.
+  bool try_overdraft(const crpc::testing::Node& shard) {
+    shard_addresses[0] = shard.get_address();
     gateway->restart();
     return try_transfer(make_transfer(3, 0, 1, 700));
   }
 
   crpc::TypedResult<Receipt> promote_with_failing_write(const Receipt& receipt) {
-    rlimit original_limit{};
-    EXPECT_EQ(getrlimit(RLIMIT_FSIZE, &original_limit), 0);
-    const rlimit zero_limit{0, original_limit.rlim_max};
-    const auto original_handler = std::signal(SIGXFSZ, SIG_IGN);
-    EXPECT_EQ(setrlimit(RLIMIT_FSIZE, &zero_limit), 0);
-    auto result = promote_standby(standby, receipt);
-    EXPECT_EQ(setrlimit(RLIMIT_FSIZE, &original_limit), 0);
-    std::ignore = std::signal(SIGXFSZ, original_handler);
+    crpc::TypedResult<Receipt> result;
+    run_with_failing_writes([&] { result = promote_standby(standby, receipt); });
     return result;
   }
 
@@ -543,7 +554,8 @@ TEST_F(PaymentsRoleTest, OldPrimaryWithoutItsFlagRefusesARestartedGateway) {
   ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
   standby.crash();
   shard_addresses[0] = primary.get_address();
-  gateway->restart();
+  lose_gateway_disk();
+  gateway->start();
   for (int start_count = 0; start_count < 2; ++start_count) {
     restart_without_standby();
     EXPECT_FALSE(try_transfer(make_transfer(3, 0, 1, 700)));
@@ -564,7 +576,7 @@ TEST_F(PaymentsRoleTest, PrimaryThatContinuedAloneServesARestartedGateway) {
 TEST_F(PaymentsRoleTest, FormerStandbyWithEntriesThatThePrimaryLacksStopsIt) {
   const std::string backup_path = back_up_journal(primary);
   ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
-  gateway->crash();
+  lose_gateway_disk();
   restore_journal(primary, backup_path);
   gateway->start();
   // The role entries make the restored journal shorter than the standby's, then as long, then longer.
@@ -595,7 +607,7 @@ TEST_F(PaymentsRoleTest, PromotedStandbyOnAnOldBackupYieldsToNoStandby) {
   lose_disk(primary);
   pair_shards(standby, primary);
   ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
-  gateway->crash();
+  lose_gateway_disk();
   restore_journal(standby, backup_path);
   get_options(standby).standby.reset();
   get_options(standby).primary = primary.get_address();
@@ -652,13 +664,14 @@ TEST_F(PaymentsRoleTest, OldPrimaryThatNamesNoPeerIsDeposedByItsSuccessor) {
   standby.crash();
   primary.restart();
   shard_addresses[0] = primary.get_address();
-  gateway->restart();
+  lose_gateway_disk();
+  gateway->start();
   EXPECT_FALSE(try_transfer(make_transfer(2, 0, 1, 1000)));
   EXPECT_THAT(read_own_total(primary).error_message, HasSubstr("was deposed"));
 }
 
 TEST_F(PaymentsRoleTest, PrimaryThatNamesNoPeerIsStoppedByItsLongerStandby) {
-  gateway->crash();
+  lose_gateway_disk();
   lose_disk(primary);
   restart_without_standby();
   simulation.run_for(3s);
@@ -702,9 +715,31 @@ TEST_F(PaymentsRoleTest, EmptyStandbyWaitsForTheCallOfANewerPrimary) {
   EXPECT_FALSE(try_overdraft_on_old_primary());
 }
 
+TEST_F(PaymentsRoleTest, EmptyStandbyThatIsCutOffFromTheNewPrimaryRejectsTheOldOne) {
+  simulation.partition_nodes(fail_over_twice(), standby);
+  standby.start();
+  primary.resume();
+  simulation.run_for(3s);
+  EXPECT_THAT(read_own_total(primary).error_message, HasSubstr("may have lost its promotion"));
+  EXPECT_FALSE(try_overdraft(primary));
+  EXPECT_THAT(read_own_total(primary).error_message, HasSubstr("lacks confirmed entries"));
+}
+
+TEST_F(PaymentsRoleTest, PrimaryAnswersReadsAfterARestartOfItsStandby) {
+  standby.restart();
+  simulation.run_for(3s);
+  gateway->crash();
+  EXPECT_EQ(read_own_total(primary).get_response().amount(), -100);
+}
+
+TEST_F(PaymentsRoleTest, BackupWithItsOwnOlderPromotionRefusesAGatewayWithItsOldAddress) {
+  restart_cut_off_standby_on_its_own_promotion();
+  EXPECT_FALSE(try_overdraft(standby));
+}
+
 using KnownIssuePaymentsRoleTest = PaymentsRoleTest;
 
-TEST_F(KnownIssuePaymentsRoleTest, EmptyStandbyThatIsCutOffFromTheNewPrimaryRejectsTheOldOne) {
+TEST_F(KnownIssuePaymentsRoleTest, GatewayWithoutReceiptsDetectsAnOldPrimary) {
   simulation.partition_nodes(fail_over_twice(), standby);
   standby.start();
   primary.resume();
@@ -726,11 +761,10 @@ TEST_F(KnownIssuePaymentsRoleTest, SecondGatewayKeepsAFormerStandbyFromBeingProm
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_promoted) << "lacks a confirmed debit", "lacks a confirmed debit");
 }
 
-TEST_F(KnownIssuePaymentsRoleTest, BackupWithItsOwnOlderPromotionRefusesAGatewayWithItsOldAddress) {
+TEST_F(KnownIssuePaymentsRoleTest, GatewayWithoutReceiptsDetectsAnOldPromotion) {
   restart_cut_off_standby_on_its_own_promotion();
-  shard_addresses[0] = standby.get_address();
-  gateway->restart();
-  const bool is_confirmed = try_transfer(make_transfer(3, 0, 1, 700));
+  lose_gateway_disk();
+  const bool is_confirmed = try_overdraft(standby);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
 }
 
@@ -809,7 +843,7 @@ TEST(PaymentsRestoreTest, JournalFromBeforeTheStandbyServesNoRestartedGateway) {
     ASSERT_TRUE(deployment.run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
     deployment.restore_journal(primary, backup_path);
     deployment.get_options(primary).standby.reset();
-    deployment.gateway->crash();
+    deployment.lose_gateway_disk();
     deployment.simulation.run_for(downtime);
     primary.start();
     deployment.gateway->start();
@@ -829,7 +863,7 @@ TEST(PaymentsRestoreTest, DistantStandbyCallsWithinTheStartDelay) {
     deployment.simulation.set_link(primary, standby, {.latency = 50ms});
     deployment.pair_shards(primary, standby);
     ASSERT_TRUE(deployment.run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
-    deployment.gateway->crash();
+    deployment.lose_gateway_disk();
     deployment.simulation.run_for(1s + offset);
     deployment.restore_journal(primary, backup_path);
     deployment.get_options(primary).standby.reset();
@@ -851,7 +885,7 @@ TEST(PaymentsRestoreTest, DistantStandbyCallsWithinTheStartDelayAfterADowntime) 
     deployment.simulation.set_link(primary, standby, {.latency = 50ms});
     deployment.pair_shards(primary, standby);
     ASSERT_TRUE(deployment.run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
-    deployment.gateway->crash();
+    deployment.lose_gateway_disk();
     deployment.simulation.run_for(2s);
     deployment.restore_journal(primary, backup_path);
     deployment.get_options(primary).standby.reset();
@@ -866,7 +900,7 @@ TEST(PaymentsRestoreTest, DistantStandbyCallsWithinTheStartDelayAfterADowntime) 
 }
 
 TEST_F(PaymentsRoleTest, EmptyPrimaryWaitsTheWholeStartDelayForItsStandby) {
-  gateway->crash();
+  lose_gateway_disk();
   lose_disk(primary);
   simulation.partition_nodes(primary, standby);
   simulation.schedule_task(700ms, [this] { simulation.heal_partitions(); });
@@ -876,14 +910,48 @@ TEST_F(PaymentsRoleTest, EmptyPrimaryWaitsTheWholeStartDelayForItsStandby) {
   EXPECT_EQ(std::filesystem::file_size(get_options(primary).journal_path), 0);
 }
 
-using KnownIssuePaymentsShardTest = PaymentsShardTest;
-
-TEST_F(KnownIssuePaymentsShardTest, RestartedGatewayDetectsAnOldJournal) {
+TEST_F(PaymentsShardTest, RestartedGatewayDetectsAnOldJournal) {
   ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
   const std::string backup_path = back_up_journal(*shards[0]);
   ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
   restore_journal(*shards[0], backup_path);
   gateway->restart();
+  shards[0]->start();
+  EXPECT_FALSE(try_transfer(make_transfer(3, 0, 1, 700)));
+  EXPECT_THAT(read_own_total(*shards[0]).error_message, HasSubstr("lacks confirmed entries"));
+  EXPECT_TRUE(try_transfer(make_transfer(4, 1, 2, 5)));
+
+  // The README's procedure to accept the loss.
+  std::filesystem::remove(get_receipt_directory() + "/shard-0");
+  gateway->restart();
+  shards[0]->restart();
+  EXPECT_TRUE(try_transfer(make_transfer(3, 0, 1, 700)));
+}
+
+TEST_F(PaymentsShardTest, DebitIsNotCreditedUntilItsReceiptIsStored) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  simulation.set_link(*shards[0], *gateway, {.latency = 50ms});
+  const std::string& path = get_options(*shards[0]).journal_path;
+  const std::uintmax_t size_bytes = std::filesystem::file_size(path);
+  const auto result = submit_transfer(make_transfer(2, 0, 1, 700));
+  ASSERT_TRUE(simulation.run_until([&] { return std::filesystem::file_size(path) > size_bytes; }, 1s));
+  // A credit in this time would fail, and shard 1 would write nothing more.
+  run_with_failing_writes([&] { simulation.run_for(2s); });
+  EXPECT_FALSE(result->has_value());
+  simulation.run_for(2s);
+  EXPECT_TRUE(result->has_value() && result->value().is_ok());
+  EXPECT_EQ(read_balances(), (Balances{-800, 800, 0}));
+}
+
+using KnownIssuePaymentsShardTest = PaymentsShardTest;
+
+TEST_F(KnownIssuePaymentsShardTest, GatewayWithoutReceiptsDetectsAnOldJournal) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  const std::string backup_path = back_up_journal(*shards[0]);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+  restore_journal(*shards[0], backup_path);
+  lose_gateway_disk();
+  gateway->start();
   shards[0]->start();
   const bool is_confirmed = try_transfer(make_transfer(3, 0, 1, 700));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");

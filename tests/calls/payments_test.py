@@ -197,6 +197,23 @@ class PaymentsTest(unittest.TestCase):
         self.assertEqual(promotion.returncode, 1)
         self.assertIn("its primary has continued without it", promotion.stderr)
 
+    def test_restarted_gateway_detects_an_old_journal(self) -> None:
+        self.confirm_transfer()
+        backup = self.read_file("shard1.journal")
+        self.confirm_transfer()
+        self.stop_server("shard1")
+        (self.directory / "shard1.journal").write_text(backup)
+        self.restart_server("gateway")
+        self.start_server("shard1")
+        command = [sys.argv[1], "analytics", ADDRESSES["shard1"], "--key-file", "analytics.key"]
+        deadline = time.monotonic() + 60
+        error_output = ""
+        while "lacks confirmed entries" not in error_output:
+            self.assertLess(time.monotonic(), deadline)
+            process = subprocess.run(command, cwd=self.directory, text=True, capture_output=True)
+            self.assertEqual(process.stdout, "")
+            error_output = process.stderr
+
     def test_standby_without_promotion_tokens_gets_no_promotion_request(self) -> None:
         self.confirm_transfer()
         self.stop_server("standby0")

@@ -1,7 +1,6 @@
 // The example's binary of commit 5f3382d wrote the files in payments_journals/. Shard 0 of 3 failed over to
 // `promoted0`, which replicated to `standby0` and then continued alone. Its last debit, of 100, is pending.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "calls/payments_deployment.h"
 
@@ -36,6 +35,13 @@ class PaymentsUpgradeTest : public ::testing::Test, public Deployment {
     }
   }
 
+  /// Makes the call that such a gateway repeats every second. It has no metadata.
+  void call_as_first_release_gateway(const crpc::testing::Node& shard) {
+    crpc::testing::Node& caller =
+        simulation.add_client({.credentials = crpc::ClusterKey{{std::byte{1}}, "gateway"}});
+    EXPECT_FALSE(ShardClient(caller.open_session(shard)).list_pending_transfers_blocking({}).is_ok());
+  }
+
   void check_history() {
     gateway->restart();
     simulation.run_for(5s);
@@ -47,6 +53,7 @@ class PaymentsUpgradeTest : public ::testing::Test, public Deployment {
 };
 
 TEST_F(PaymentsUpgradeTest, JournalsOpenWholeAndThePendingTransferCompletes) {
+  for (const crpc::testing::Node* shard : shards) call_as_first_release_gateway(*shard);
   EXPECT_EQ(read_balances(), (Balances{-310, 250, -40}));
   check_history();
 }
@@ -100,15 +107,14 @@ TEST_F(PaymentsUpgradeTest, BackupFromBeforeTheUpgradeAnswersNoReadWhileTheGatew
   EXPECT_THAT(read_total(1).error_message, ::testing::HasSubstr("lacks confirmed entries"));
 }
 
-using KnownIssuePaymentsUpgradeTest = PaymentsUpgradeTest;
-
-TEST_F(KnownIssuePaymentsUpgradeTest, BackupFromBeforeTheUpgradeAnswersNoReadWithoutTheGateway) {
+TEST_F(PaymentsUpgradeTest, BackupFromBeforeTheUpgradeAnswersNoReadWithoutTheGateway) {
   check_history();
   simulation.partition_nodes(*gateway, *shards[1]);
   start_on_fixture(*shards[1], "shard1");
   std::ignore = read_own_total(*shards[1]);  // Finds the connection reset.
-  const bool is_answered = read_total(1).is_ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered) << "a stale total", "a stale total");
+  EXPECT_FALSE(read_total(1).is_ok());
+  simulation.run_for(10s);
+  EXPECT_THAT(read_total(1).error_message, ::testing::HasSubstr("no gateway has called"));
 }
 
 TEST_F(PaymentsUpgradeTest, ReadDoesNotShortenTheStartDelayOfAGateway) {
@@ -119,11 +125,12 @@ TEST_F(PaymentsUpgradeTest, ReadDoesNotShortenTheStartDelayOfAGateway) {
   ASSERT_TRUE(run_transfer(make_transfer(6, 0, 1, 600)).is_ok());
   get_options(primary).standby.reset();
   const auto try_overdraft = [&](bool reads_total) {
-    gateway->crash();
+    lose_gateway_disk();
     simulation.partition_nodes(primary, standby);
     simulation.schedule_task(700ms, [this] { simulation.heal_partitions(); });
     start_on_fixture(primary, "promoted0");
     simulation.run_for(550ms);
+    call_as_first_release_gateway(primary);
     // The first call finds the connection reset.
     for (int call_count = 0; reads_total && call_count < 2; ++call_count)
       std::ignore = read_own_total(primary);
@@ -139,7 +146,7 @@ TEST_F(PaymentsUpgradeTest, StandbyCatchesUpAndIsPromoted) {
   for (const std::string name : {"standby0", "promoted0"}) {
     crpc::testing::Node& primary = add_shard(0);
     crpc::testing::Node& standby = add_shard(0);
-    gateway->crash();
+    lose_gateway_disk();
     start_on_fixture(primary, "promoted0");
     start_on_fixture(standby, name);
     pair_shards(primary, standby);
@@ -157,6 +164,7 @@ TEST_F(PaymentsUpgradeTest, StandbyOfTheFirstReleaseGetsNoEntry) {
   crpc::testing::Node& standby = add_shard(0);
   pair_shards(*shards[0], standby);
   simulation.run_for(3s);
+  call_as_first_release_gateway(*shards[0]);
   ASSERT_TRUE(read_own_total(*shards[0]).is_ok());
   // Both sides use one method id, so a standby that lacks the old one is not sent it either.
   EXPECT_EQ(open_operator_session(standby).call_blocking(kFirstJournalStream, crpc::ByteView()).status,
@@ -195,6 +203,8 @@ TEST_F(PaymentsUpgradeTest, DeclineWithoutTheLatestReceiptIsNotFinal) {
       {.credentials = crpc::ClusterKey{{std::byte{3}}, "shard"}});
   ASSERT_TRUE(move_shard(0, old_shard).is_ok());
   shards[0]->crash();
+  EXPECT_EQ(run_transfer(transfer).error_code, NO_ERROR_CODE);
+  gateway->restart();
   EXPECT_EQ(run_transfer(transfer).error_code, NO_ERROR_CODE);
 }
 

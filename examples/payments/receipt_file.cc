@@ -1,0 +1,80 @@
+#include "receipt_file.h"
+
+#include <crpc/crpc.h>
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <iostream>
+#include <sstream>
+#include <utility>
+
+namespace payments {
+namespace {
+
+/// The record has a fixed size within one disk sector, so each write replaces it atomically.
+constexpr std::size_t kRecordBytes = 32;
+
+std::string format_record(std::uint64_t entry_count, std::uint32_t checksum) {
+  std::string record = std::to_string(entry_count) + ' ' + std::to_string(checksum);
+  record.resize(kRecordBytes - 1, ' ');
+  return record + '\n';
+}
+
+bool synchronize_path(const std::filesystem::path& path) {
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), "re"), fclose);
+  return file && fsync(fileno(file.get())) == 0;
+}
+
+}  // namespace
+
+ReceiptFile::ReceiptFile(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {
+  const auto check_success = [&](bool is_ok, const std::string& operation) {
+    if (!is_ok) throw crpc::Error(format_error(operation) + "; check --receipt-directory");
+  };
+  const std::filesystem::path directory = path_.parent_path();
+  check_success(mkdir(directory.c_str(), 0777) == 0 || errno == EEXIST, "create");
+  const int descriptor = open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666);
+  if (descriptor >= 0) file_.reset(fdopen(descriptor, "r+"));
+  check_success(file_ != nullptr, "open");
+  check_success(flock(descriptor, LOCK_EX | LOCK_NB) == 0, "lock");
+  // The previous process may have ended before its last fdatasync, and the names may not be on disk yet.
+  for (const std::filesystem::path& entry : {path_, directory, directory.parent_path()})
+    check_success(synchronize_path(entry), "synchronize");
+
+  std::string record(kRecordBytes + 1, '\0');
+  const ssize_t size_bytes = pread(descriptor, record.data(), record.size(), 0);
+  check_success(size_bytes >= 0, "read");
+  record.resize(size_bytes);
+  // An interrupted first write can leave zeros.
+  if (record.find_first_not_of('\0') == std::string::npos) return;
+  std::uint32_t checksum = 0;
+  std::istringstream(record) >> stored_entry_count_ >> checksum;
+  if (record != format_record(stored_entry_count_, checksum))
+    throw crpc::Error("the receipt file " + path_.string() + " is corrupt");
+  initial_receipt_.set_entry_count(stored_entry_count_);
+  initial_receipt_.set_checksum(checksum);
+}
+
+bool ReceiptFile::store_receipt(const Receipt& receipt) {
+  const std::lock_guard lock(mutex_);
+  if (receipt.entry_count() <= stored_entry_count_) return true;
+  const std::string record = format_record(receipt.entry_count(), receipt.checksum());
+  const int descriptor = fileno(file_.get());
+  if (pwrite(descriptor, record.data(), record.size(), 0) != std::ssize(record) ||
+      fdatasync(descriptor) != 0) {
+    if (!std::exchange(has_last_write_failed_, true)) std::cerr << format_error("write") + '\n';
+    return false;
+  }
+  has_last_write_failed_ = false;
+  stored_entry_count_ = receipt.entry_count();
+  return true;
+}
+
+std::string ReceiptFile::format_error(const std::string& operation) const {
+  const std::string cause = std::system_category().message(errno);
+  return "cannot " + operation + " the receipt file " + path_.string() + ": " + cause;
+}
+
+}  // namespace payments

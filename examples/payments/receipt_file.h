@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdio>
+#include <filesystem>
+#include <memory>
+#include <mutex>
+
+#include "payments.pb.h"
+
+namespace payments {
+
+/// Keeps one shard's latest Receipt for the gateway's next start. Thread-safe.
+class ReceiptFile {
+ public:
+  /// Opens or creates the file and its directory. Throws crpc::Error if that fails, the file is corrupt, or
+  /// another process uses it.
+  explicit ReceiptFile(const std::filesystem::path& path);
+
+  /// Returns what the file held when it was opened. The receipt of a new file is empty.
+  const Receipt& get_initial_receipt() const { return initial_receipt_; }
+  /// Returns true once `receipt`, or one with a higher `entry_count`, is on disk. Logs a failure.
+  bool store_receipt(const Receipt& receipt);
+
+ private:
+  /// Includes errno.
+  std::string format_error(const std::string& operation) const;
+
+  const std::filesystem::path path_;
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_{nullptr, fclose};
+  Receipt initial_receipt_;
+  std::mutex mutex_;
+  std::uint64_t stored_entry_count_ = 0;
+  bool has_last_write_failed_ = false;
+};
+
+}  // namespace payments
