@@ -7,6 +7,7 @@ grace period. Here the server dropped the key while the client's handshake under
 grace period within one round trip. A call that was submitted 15 us after the jump was refused, correctly, but did not look 500 ms old.
 
 **Fix.** A call's age includes the server's clock jumps since it dropped the key, until every machine has dropped it. Without such a jump the check is unchanged.
-A model tester found this looser than needed: after such a jump it does not ask which key the call used.
+A model tester found this looser than needed, because it did not ask which key the call used. The checker now also requires that the server dropped the key of the call's
+connection at least 500 ms earlier, which the original check did not.
 
 **Test.** `SimulationRegressionTest.ClockJumpEndsTheGracePeriodOfAKey`.

@@ -248,9 +248,11 @@ void CallHistory::check_execution(CallRecord& call, const CallResult& result) {
 // in flight during the retirement.
 bool CallHistory::is_overtaken_by_key_rotation(const CallRecord& call) const {
   if (!cluster_.has_retired_key) return false;
-  return call.addressed_generation
-             ? cluster_.get_local_time(*call.session->server) - call.submit_time >= 500ms
-             : call.session->client.endpoint->get_time() >= call.deadline;
+  if (!call.addressed_generation) return call.session->client.endpoint->get_time() >= call.deadline;
+  const Machine& server = *call.session->server;
+  const auto retirement = server.key_retirement_times.find(call.key_id);
+  return retirement != server.key_retirement_times.end() &&
+         cluster_.get_local_time(server) - std::max(call.submit_time, retirement->second) >= 500ms;
 }
 
 // The clocks of all machines start together, and only jump forward.

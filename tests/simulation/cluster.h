@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <deque>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -33,6 +34,8 @@ struct Machine {
   Duration clock_offset{};
   /// `clock_offset` when the machine dropped the old key, until every machine has dropped it.
   std::optional<Duration> key_retirement_clock_offset{};
+  /// The local times at which the machine dropped keys.
+  std::map<detail::KeyId, TimePoint> key_retirement_times{};
   /// For each thread, the local time at the end of its last pause, clock jump or stall.
   std::vector<TimePoint> stall_ends{};
   /// The times that the clock of a thread has skipped.

@@ -344,7 +344,11 @@ void FaultInjector::inject_key_rotation(Machine& /*machine*/) {
     machine.node->set_credentials(
         machine.options.credentials.emplace(phases[rotation_step_ / machine_count]));
     if (rotation_step_ == 2 * machine_count) cluster_.has_retired_key = true;
-    if (rotation_step_ >= 2 * machine_count) machine.key_retirement_clock_offset = machine.clock_offset;
+    if (rotation_step_ >= 2 * machine_count) {
+      machine.key_retirement_clock_offset = machine.clock_offset;
+      const detail::KeyId key_id = detail::KeyRing(Credentials(old_key_)).get_key_ids().front();
+      machine.key_retirement_times[key_id] = cluster_.get_local_time(machine);
+    }
     rotation_step_ = (rotation_step_ + 1) % (phases.size() * machine_count);
     if (rotation_step_ == 0) {
       cluster_.count_event("cluster", "completed_key_rotation");

@@ -85,6 +85,7 @@ FrameChecker::TransmittedCall* FrameChecker::add_call(std::uint64_t sequence, st
   cluster_.require(!record->addressed_generation, "identity",
                    "call {} was transmitted with a second connection or sequence", record->index);
   record->addressed_generation = server_generation_;
+  record->key_id = key_id_;
 
   const std::uint64_t window_end = watermark_ + (std::uint64_t{1} << delivered_window_order_);
   cluster_.require(sequence >= watermark_ && sequence < window_end, "window",

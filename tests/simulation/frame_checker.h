@@ -12,12 +12,13 @@ namespace crpc::simulation {
 class FrameChecker {
  public:
   FrameChecker(Cluster& cluster, CallHistory& history, CreditChecker& credits, std::size_t connection_index,
-               std::uint32_t server_generation)
+               std::uint32_t server_generation, detail::KeyId key_id)
       : cluster_(cluster),
         history_(history),
         credits_(credits),
         connection_index_(connection_index),
-        server_generation_(server_generation) {}
+        server_generation_(server_generation),
+        key_id_(key_id) {}
 
   std::uint32_t get_server_generation() const { return server_generation_; }
 
@@ -84,6 +85,7 @@ class FrameChecker {
   CreditChecker& credits_;
   std::size_t connection_index_;
   std::uint32_t server_generation_;
+  detail::KeyId key_id_;
   /// By sequence.
   std::map<std::uint64_t, TransmittedCall> calls_;
   /// By the number of their packet, until the server acknowledges it.

@@ -90,11 +90,12 @@ void WireChecker::check_control_reply(const testing::Datagram& datagram) {
   cluster_.require(
       traffic_keys_.insert(keys.send_key).second && traffic_keys_.insert(keys.receive_key).second, "nonce",
       "connection {} repeats a traffic key", connections_.size());
-  connections_.push_back({{datagram.destination},
-                          datagram.source,
-                          welcome.connection_id,
-                          FrameChecker(cluster_, history_, credits_, connections_.size(),
-                                       cluster_.get_machine(datagram.source).generation)});
+  connections_.push_back(
+      {{datagram.destination},
+       datagram.source,
+       welcome.connection_id,
+       FrameChecker(cluster_, history_, credits_, connections_.size(),
+                    cluster_.get_machine(datagram.source).generation, welcome.header.key_id)});
 }
 
 void WireChecker::check_data(const testing::Datagram& datagram) {
