@@ -1,4 +1,4 @@
-# Ledger, open: a named replica of the first release does not stop a replacement
+# Ledger: a named replica of the first release did not stop a replacement
 
 **Found by** a model tester.
 
@@ -8,8 +8,13 @@ updates on a new ledger for clients that expect no name.
 **Cause.** The poll of 5f3382d expects the name, so the handshake refuses it and the guard sees nothing. Only an upgraded replica
 [repeats it without the name](bug-ledger-replacement-without-service.md).
 
-**Why it is open.** That HELLO is the same as that of any client with `--service`, so counting it would let one stray client
-[disable a single server](bug-ledger-other-service-disabled.md). The server could ask the sender for its status, but the library does not report the sender of a
-refused handshake. That needs a new interface, which was not tried.
+**Fix.** The server counts such handshakes. One without a name that has refused any during its first 200 ms refuses account calls until it restarts.
 
-**Test.** `KnownIssueReplicationReplacement.PollOfANamedReplicaOfTheFirstReleaseStopsIt`, an expected failure.
+That HELLO is the same as that of any client with `--service`, which at first seemed to rule this out: a stray client must not
+[disable a single server](bug-ledger-other-service-disabled.md). But the rule spares a named server and one that has served, and a named client at that
+address is evidence of a forgotten flag too.
+
+**Cost.** One metric. To remove the name of a single server, its named clients must stop before it starts.
+
+**Tests.** `ReplicationReplacement.PollOfANamedReplicaOfTheFirstReleaseStopsIt`, and `ReplicationWithoutAName.*` on real processes. The tester's script with a replica of
+5f3382d confirmed 1,004 calls on a new ledger before the fix, and none after it.

@@ -455,13 +455,14 @@ TEST(ReplicationStandalone, PollStopsANamedServerUnlessItExpectsAnotherName) {
     AccountTable accounts(kSimulatedAccountCount, false);
     StandaloneGuard guard([](auto) {}, true);
     crpc::testing::Simulation simulation;
-    const crpc::testing::Node& server = simulation.add_server(
+    crpc::testing::Node& server = simulation.add_server(
         [&](crpc::Endpoint& endpoint) { guard.register_methods(endpoint); }, {.service_name = "balances/7"});
     Replica backup(accounts, {Role::kBackup, server.get_address(), 1, expected_name});
     backup.merge_chunk({}, true);
     backup.query_peer(simulation.add_client({.log = [](auto, auto) {}}).get_endpoint(),
                       [&](const PeerReport& report) { backup.apply_peer_report(report); });
     simulation.run_for(1s);
+    guard.check_handshakes(server.get_endpoint().get_statistics());
     guard.start_serving();
     const bool is_other_service = expected_name == "balances/8";
     EXPECT_EQ(guard.get_state() == StandaloneGuard::State::kServing, is_other_service);
@@ -479,13 +480,13 @@ TEST_F(KnownIssueReplicationReplacement, RefusesCallsBeforeALatePoll) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, crpc::Status::kOk) << "a new ledger", "a new ledger");
 }
 
-TEST_F(KnownIssueReplicationReplacement, PollOfANamedReplicaOfTheFirstReleaseStopsIt) {
+TEST_F(ReplicationReplacement, PollOfANamedReplicaOfTheFirstReleaseStopsIt) {
   // That release does not repeat its poll without the name.
   const crpc::Session session = client.open_session(server, {.service_name = "balances/7"});
   ASSERT_EQ(session.call_blocking(kStatusMethod, crpc::ByteView()).status, crpc::Status::kWrongService);
+  guard.check_handshakes(server.get_endpoint().get_statistics());
   guard.start_serving();
-  const crpc::Status status = look_up_account();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, crpc::Status::kOk) << "a new ledger", "a new ledger");
+  EXPECT_EQ(look_up_account(), crpc::Status::kUnavailable);
 }
 
 TEST(KnownIssue, BackupThatIsCutOffFromAnotherLedgerRefusesLookups) {

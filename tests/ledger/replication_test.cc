@@ -1,5 +1,7 @@
 #include <deque>
+#include <thread>
 
+#include "crpc/client.h"
 #include "ledger/ledger_fixture.h"
 #include "replication/protocol.h"
 
@@ -336,6 +338,26 @@ TEST_F(Replication, ReplacementWithoutItsFlagRefusesCalls) {
     EXPECT_EQ(read_balance(primary), kInitialBalance + kCredit.amount);
     EXPECT_EQ(read_balance(backup), kInitialBalance + kCredit.amount);
   }
+}
+
+using ReplicationWithoutAName = LedgerFixture;
+
+TEST_F(ReplicationWithoutAName, ReplacementRefusesCallsAfterAHandshakeThatExpectsAName) {
+  const std::string address = make_listen_address();
+  crpc::Client replica({.credentials = key});
+  const std::jthread poller([&](const std::stop_token& token) {
+    while (!token.stop_requested()) {
+      std::ignore = replica.open_session(address, {.service_name = "balances/7"})
+                        .call_blocking(kStatusMethod, crpc::ByteView(), {.timeout = kPeerTimeout});
+      std::this_thread::sleep_for(10ms);
+    }
+  });
+  // On a loaded machine, `poller` may miss a start.
+  EXPECT_TRUE(wait_until([&] {
+    const ServerProcess replacement = start_server({}, address);
+    return call_server(client, replacement, kCredit).get_error_message().find("--service") !=
+           std::string::npos;
+  }));
 }
 
 TEST_F(Replication, RolesProtectExistingData) {

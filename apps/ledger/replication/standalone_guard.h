@@ -20,8 +20,8 @@ class StandaloneGuard {
   /// A server that has served may hold the only copy of its own ledger, so it resumes this long after a poll.
   static constexpr crpc::Duration kResumeDelay = std::chrono::seconds(10);
   static constexpr const char* kRefusal =
-      "a replica that holds a ledger has this address as its peer; restart this server with --replicate-to "
-      "or --backup-of";
+      "a replica that holds a ledger has this address as its peer, or a caller expected a service name here; "
+      "restart this server with --replicate-to, --backup-of or --service";
 
   explicit StandaloneGuard(std::function<void(std::string_view message)> log, bool has_service_name = false)
       : log_(std::move(log)), has_service_name_(has_service_name) {}
@@ -41,6 +41,11 @@ class StandaloneGuard {
     if (!has_service_name_) endpoint.register_method(kUnnamedStatusMethod, answer_poll);
   }
 
+  /// Precedes start_serving. The poll of a named replica of the first release ends in the handshake.
+  void check_handshakes(const crpc::Statistics& statistics) {
+    if (has_service_name_ || statistics.wrong_service_handshakes == 0) return;
+    set_refusing_state();
+  }
   /// Does nothing after a poll by a replica with data.
   void start_serving() {
     State expected = State::kStarting;
@@ -49,11 +54,16 @@ class StandaloneGuard {
   State get_state() const { return state_.load(std::memory_order_relaxed); }
 
  private:
-  void start_refusing(crpc::Endpoint& endpoint) {
-    const std::uint64_t poll_count = ++poll_count_;
+  /// Returns the previous state.
+  State set_refusing_state() {
     const State previous_state = state_.exchange(State::kRefusing);
     if (previous_state != State::kRefusing) log_(fmt::format("refusing calls: {}", kRefusal));
-    if (previous_state == State::kServing) has_served_ = true;
+    return previous_state;
+  }
+
+  void start_refusing(crpc::Endpoint& endpoint) {
+    const std::uint64_t poll_count = ++poll_count_;
+    if (set_refusing_state() == State::kServing) has_served_ = true;
     if (!has_served_) return;
     endpoint.schedule_task(kResumeDelay, [this, poll_count] {
       if (poll_count == poll_count_) state_ = State::kServing;

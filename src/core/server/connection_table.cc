@@ -85,6 +85,7 @@ void ConnectionTable::handle_hello(ByteView datagram, const ReceivedBatch& batch
   } else if (needs_padding) {
     send_notice(received, NoticeReason::kNeedsPadding, 0);
   } else if (!expected_service->name.empty() && expected_service->name != service_name) {
+    ++context_.statistics.wrong_service_handshakes;
     send_notice(received, NoticeReason::kWrongService, 0);
   } else if (const std::size_t index = group_ ? group_->assign_socket(*hello, now) : socket_index_;
              index != socket_index_) {
