@@ -1,6 +1,7 @@
 """A call in progress."""
 
 from collections.abc import Callable, Coroutine, Mapping
+from itertools import starmap
 from typing import Any, Generic
 
 from . import _native
@@ -11,6 +12,8 @@ from ._result import CallResult, Response
 BytesLike = bytes | bytearray | memoryview
 Metadata = Mapping[str, str | bytes]
 CallCoroutine = Coroutine[Any, Any, CallResult[Response]]
+# Those of _native.Session.start_call.
+_CallArguments = tuple[int | str, BytesLike, float | None, float | None, int, Metadata | None, bool]
 
 
 class Call(ProcessLocal, Generic[Response]):
@@ -34,28 +37,33 @@ class Call(ProcessLocal, Generic[Response]):
         return CallResult(self._pending, self._decode_response)
 
 
-def wait_or_cancel_blocking(pending: _native.PendingResult,
-                            decode_response: Callable[[bytes], Response]) -> CallResult[Response]:
-    """Waits for a call, and cancels it if an exception such as KeyboardInterrupt ends the wait."""
+def submit_and_wait_blocking(session: _native.Session, arguments: _CallArguments,
+                             decode_response: Callable[[bytes], Response]) -> CallResult[Response]:
+    """Submits a call and waits for it. An exception such as KeyboardInterrupt cancels the call."""
+    submitted: list[_native.PendingResult] = []
     try:
-        return CallResult(pending, decode_response)
+        # Unlike an assignment, this runs no signal handler between the submission and the store.
+        submitted.extend(starmap(session.start_call, [arguments]))
+        return CallResult(submitted[0], decode_response)
     except BaseException:
-        pending.cancel_call()
+        if submitted:
+            submitted[0].cancel_call()
         raise
 
 
-async def _submit_and_wait(session: _native.Session, method: int | str, request: bytes, timeout: float | None,
-                           deadline: float | None, priority: int, metadata: Metadata | None,
-                           record_timing: bool,
+async def _submit_and_wait(session: _native.Session, arguments: _CallArguments,
                            decode_response: Callable[[bytes], Response]) -> CallResult[Response]:
+    """The asyncio form of submit_and_wait_blocking."""
     dispatcher = get_dispatcher()  # First, so that an Error always means that nothing was submitted.
-    pending = session.start_call(method, request, timeout, deadline, priority, metadata, record_timing)
+    submitted: list[_native.PendingResult] = []
     try:
-        await dispatcher.create_future(pending)
+        submitted.extend(starmap(session.start_call, [arguments]))
+        await dispatcher.create_future(submitted[0])
     except BaseException:
-        pending.cancel_call()
+        if submitted:
+            submitted[0].cancel_call()
         raise
-    return CallResult(pending, decode_response)
+    return CallResult(submitted[0], decode_response)
 
 
 def make_call_coroutine(session: _native.Session, method: int | str, request: BytesLike,
@@ -68,5 +76,5 @@ def make_call_coroutine(session: _native.Session, method: int | str, request: By
     """
     if metadata is not None and hasattr(metadata, "keys"):  # start_call reports any other type.
         metadata = dict(metadata)
-    return _submit_and_wait(session, method, _native.copy_request(request), timeout, deadline, priority,
-                            metadata, record_timing, decode_response)
+    arguments = method, _native.copy_request(request), timeout, deadline, priority, metadata, record_timing
+    return _submit_and_wait(session, arguments, decode_response)

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import Generic, TypeVar
 
 from . import _native
-from ._call import BytesLike, Call, CallCoroutine, Metadata, make_call_coroutine, wait_or_cancel_blocking
+from ._call import BytesLike, Call, CallCoroutine, Metadata, make_call_coroutine, submit_and_wait_blocking
 from ._enums import Priority
 from ._process_local import ProcessLocal
 from ._result import CallResult, Response
@@ -32,9 +32,8 @@ class Session(ProcessLocal):
         neither, the timeout is 1 s. Ctrl-C cancels the call, which may still have taken effect. With
         `record_timing`, the result has a `timing`.
         """
-        pending = self._native_session.start_call(method, request, timeout, deadline, priority, metadata,
-                                                  record_timing)
-        return wait_or_cancel_blocking(pending, bytes)
+        arguments = method, request, timeout, deadline, priority, metadata, record_timing
+        return submit_and_wait_blocking(self._native_session, arguments, bytes)
 
     def call(self, method: int | str, request: BytesLike, *, timeout: float | None = None,
              deadline: float | None = None, priority: Priority = Priority.NORMAL,
@@ -101,8 +100,9 @@ class BoundMethod(ProcessLocal, Generic[Request, Response]):
     def call_blocking(self, request: Request, *, timeout: float | None = None,
                       deadline: float | None = None, priority: Priority = Priority.NORMAL,
                       metadata: Metadata | None = None, record_timing: bool = False) -> CallResult[Response]:
-        pending = self._submit_request(request, timeout, deadline, priority, metadata, record_timing)
-        return wait_or_cancel_blocking(pending, self._decode_response)
+        encoded_request = self._encode_request(request)
+        arguments = self._method, encoded_request, timeout, deadline, priority, metadata, record_timing
+        return submit_and_wait_blocking(self._native_session, arguments, self._decode_response)
 
     def call(self, request: Request, *, timeout: float | None = None,
              deadline: float | None = None, priority: Priority = Priority.NORMAL,
@@ -114,12 +114,6 @@ class BoundMethod(ProcessLocal, Generic[Request, Response]):
     def start_call(self, request: Request, *, timeout: float | None = None,
                    deadline: float | None = None, priority: Priority = Priority.NORMAL,
                    metadata: Metadata | None = None, record_timing: bool = False) -> Call[Response]:
-        pending = self._submit_request(request, timeout, deadline, priority, metadata, record_timing)
+        pending = self._native_session.start_call(self._method, self._encode_request(request), timeout,
+                                                  deadline, priority, metadata, record_timing)
         return Call(pending, self._decode_response)
-
-    def _submit_request(self, request: Request, timeout: float | None, deadline: float | None,
-                        priority: Priority, metadata: Metadata | None,
-                        record_timing: bool) -> _native.PendingResult:
-        return self._native_session.start_call(
-            self._method, self._encode_request(request), timeout, deadline, priority, metadata,
-            record_timing)

@@ -57,6 +57,34 @@ def test_ctrl_c_interrupts_and_cancels_a_call(server: Server, statement: str) ->
         assert process.communicate("\n", LONG_TIMEOUT)[0] == "usable\n"
 
 
+@pytest.mark.parametrize("statement", [
+    f"session.call_blocking({ECHO}, b'', timeout=timeout)",
+    f"crpc.BoundMethod(session, {ECHO}, bytes, bytes).call_blocking(b'', timeout=timeout)",
+    f"asyncio.new_event_loop().run_until_complete(session.call({ECHO}, b'', timeout=timeout))"])
+def test_ctrl_c_during_the_submission_cancels_a_call(server: Server, statement: str) -> None:
+    with start_script(server, f"""
+        import _thread, asyncio, functools, signal, time
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+
+        class InterruptingTimeout:
+            # Its conversion makes SIGINT pending, and runs no bytecode that could handle it.
+            __float__ = staticmethod(functools.partial(
+                next, map({{None: 1000.0}}.get, map(_thread.interrupt_main, [signal.SIGINT]))))
+
+        timeout = InterruptingTimeout()
+        client = crpc.Client(credentials)
+        session = client.open_session({server.address!r}, slot_count=1)
+        session.start_call({HOLD}, b'', timeout=1000)
+        try:
+            {statement}
+        except KeyboardInterrupt:
+            while client.get_statistics()['calls_failed'] == 0:
+                time.sleep(0.01)
+            print('cancelled')
+    """) as process:
+        assert process.communicate("", LONG_TIMEOUT)[0] == "cancelled\n"
+
+
 def test_exit_closes_the_connection_while_daemon_threads_call(server: Server) -> None:
     with start_script(server, f"""
         import atexit, threading
@@ -175,3 +203,28 @@ def test_parent_and_child_use_the_inherited_event_loop(server: Server) -> None:
         print(loop.run_until_complete(held_task).response.decode())
     """) as process:
         assert sorted(process.communicate("", 3 * LONG_TIMEOUT)[0].split()) == ["2", "2", "Error", "held"]
+
+
+def test_result_of_the_parent_does_not_wake_the_inherited_event_loop(server: Server) -> None:
+    with start_script(server, f"""
+        import asyncio, os, selectors
+
+        selector = selectors.EpollSelector()
+        loop = asyncio.SelectorEventLoop(selector)
+        call = session.start_call({ECHO}, b'a', timeout={LONG_TIMEOUT})
+        call.wait_for_result_blocking()
+        tasks = [loop.create_task(call.wait_for_result()) for _ in range(2)]
+        loop.call_soon(loop.stop)
+        loop.run_forever()
+        read_descriptor, write_descriptor = os.pipe()
+        for _ in range(2):
+            if os.fork() == 0:
+                os.read(read_descriptor, 1)
+                loop.run_until_complete(asyncio.wait(tasks))
+                os.write(1, b'%d ' % len(selector.select(0)))
+                os._exit(0)
+            os.write(write_descriptor, b'x')
+            os.wait()
+        print(loop.run_until_complete(tasks[1]).response.decode())
+    """) as process:
+        assert process.communicate("", LONG_TIMEOUT)[0] == "0 0 a\n"
