@@ -63,8 +63,6 @@ CallResult EndpointSession::call_blocking(const Submission& submission, const Ca
   std::optional<CallResult> result;
   submit_call(submission, ordered_options,
               [&result](const CallResult& completed) { result.emplace(completed); });
-  // A caller that repeats a refused call must let the event loop run, or the refusals never end.
-  constexpr Duration kRefusalWait = std::chrono::microseconds(1);
   const bool is_refused = result.has_value();
   if (VirtualWaiter* waiter = find_virtual_waiter(loop)) {
     waiter->wait_until([&] { return result && !is_refused; }, is_refused ? kRefusalWait : Duration::max());

@@ -69,7 +69,11 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     const ImmediateRefusalScope scope;
     ResultWaiter waiter;
     submit_call(submission, options, [&waiter](const CallResult& result) { waiter.set_result(result); });
-    if (!has_own_thread()) run_loop_until([&waiter] { return waiter.is_ready(); }, Duration::max());
+    if (!has_own_thread()) {
+      const bool is_refused = waiter.is_ready();
+      run_loop_until([&] { return !is_refused && waiter.is_ready(); },
+                     is_refused ? kRefusalWait : Duration::max());
+    }
     return waiter.wait_for_result();
   }
 

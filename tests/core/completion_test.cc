@@ -1,4 +1,7 @@
+#include <gtest/gtest-spi.h>
+
 #include "core/simulation_fixture.h"
+#include "crpc/retry.h"
 
 namespace crpc::test {
 namespace {
@@ -285,6 +288,32 @@ TEST_F(CompletionTest, ResubmissionFromRefusalCallbackDoesNotRecurse) {
   submit_again();
   EXPECT_EQ(completion_count, 1);
   wait_until([&] { return completion_count == 100; });
+}
+
+using RefusedBlockingCallTest = SimulationTest;
+
+TEST_F(RefusedBlockingCallTest, RunsTheEventLoopOfARetryingSession) {
+  start_nodes({}, {}, {.slot_count = 1, .max_queued_calls = 1});
+  session = make_retrying_session(session, {.max_attempts = 1});
+  for (int index = 0; index < 2; ++index) submit_call(kEcho, "");
+  int refusal_count = 0;
+  while (session.call_blocking(kEcho, ByteView{}).status == Status::kQueueFull)
+    ASSERT_LT(++refusal_count, 10000);
+  EXPECT_GT(refusal_count, 0);
+}
+
+using KnownIssueDelayedRequestTest = SimulationTest;
+
+TEST_F(KnownIssueDelayedRequestTest, RequestThatTheNetworkDelaysDoesNotStartLate) {
+  start_nodes();
+  connect_session();
+  drop_datagrams(DatagramType::kClientData);
+  const TrackedCall& call = submit_call(kEcho, "", {.timeout = 10ms});
+  inject_datagram(wait_for_datagram(), 100ms);
+  ASSERT_THAT(wait_for_completion(call), HasError(Status::kTimeout, Execution::kUnknown, ""));
+  ASSERT_EQ(execution_count, 0U);
+  simulation.run_for(100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(execution_count, 0U) << "a late start", "a late start");
 }
 
 }  // namespace
