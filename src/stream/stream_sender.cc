@@ -31,6 +31,11 @@ RetryOptions make_retry_options(Duration timeout) {
   return options;
 }
 
+bool is_caused_by_load(Status status) {
+  return status == Status::kQueueFull || status == Status::kServerOverloaded ||
+         status == Status::kResourceExhausted;
+}
+
 Metadata add_stream_header(Metadata metadata, const StreamHeader& header) {
   metadata.set(kStreamMetadataKey, as_text(get_layout_bytes(header)));
   return metadata;
@@ -240,6 +245,8 @@ Task<> StreamSender::send_probe(std::shared_ptr<StreamSender> self) {
   } else if (result.status == Status::kWrongService || result.status == Status::kUnknownMethod) {
     self->break_stream(Status::kSessionReset,
                        "the session reached another server: " + result.get_error_message());
+  } else if (!is_caused_by_load(result.status) && ++self->failed_probe_count_ > kProbesPerTimeout) {
+    self->apply_failure(result);
   }
   lock.unlock();
   self->advance_stream();
@@ -303,6 +310,7 @@ const StreamReply* StreamSender::parse_reply(const CallResult& result) const {
 void StreamSender::apply_reply(const StreamReply& reply, ByteView response) {
   if (phase_ == Phase::kEnded) return;
   has_new_reply_ = true;
+  failed_probe_count_ = 0;
   if (reply.state == StreamState::kNotFound) {
     return break_stream(
         Status::kSessionReset,

@@ -98,6 +98,8 @@ class StreamSender : public std::enable_shared_from_this<StreamSender> {
   bool is_probe_outstanding_ = false;
   /// Whether the server has replied since the watchdog last ran.
   bool has_new_reply_ = false;
+  /// Since the last reply, without the refusals that are due to load.
+  int failed_probe_count_ = 0;
   std::multimap<StreamPosition, CallCallback> callbacks_;
 };
 

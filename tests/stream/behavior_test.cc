@@ -406,6 +406,27 @@ TEST_F(StreamTest, OpenThatTheInterceptorRefusesDoesNotEndTheCurrentStream) {
   EXPECT_THAT(log, ElementsAre("a"));
 }
 
+TEST_F(StreamTest, IdleStreamEndsIfItsProbesAreRefusedForItsTimeout) {
+  for (const Status status : {Status::kPermissionDenied, Status::kUnavailable, Status::kServerOverloaded}) {
+    SCOPED_TRACE(to_string(status));
+    const auto is_refusing = std::make_shared<bool>(false);
+    const auto refuse_call = [is_refusing, status](ServerCall& call) {
+      if (*is_refusing) call.refuse("the epoch is stale", status);
+    };
+    const StreamWriter writer = open_writer(add_server({}, {.interceptor = refuse_call}), {.timeout = 8s});
+    for (const bool refuses : {true, false, true, false}) {
+      *is_refusing = refuses;
+      simulation.run_for(7s);
+      ASSERT_TRUE(writer.is_open());
+    }
+    *is_refusing = true;
+    simulation.run_for(15s);
+    const bool is_overload = status == Status::kServerOverloaded;
+    EXPECT_EQ(writer.get_progress().is_ended, !is_overload);
+    EXPECT_EQ(writer.get_progress().status, is_overload ? Status::kOk : status);
+  }
+}
+
 TEST_F(StreamTest, BackloggedStreamsShareTheWorkers) {
   constexpr std::size_t kStreamCount = 3;
   constexpr std::size_t kMessageCount = 300;
