@@ -77,7 +77,8 @@ class Endpoint {
   /// For a foreign event loop: call poll when this descriptor is readable or at get_next_deadline.
   int get_file_descriptor();
   /// As above, but returns the socket itself, which saves two descriptors per endpoint. It does not become
-  /// readable for work from other threads: wake, post_task and deferred replies. While a connection uses
+  /// readable for work from other threads: wake, post_task and deferred replies. Nor does it for this
+  /// thread's tasks and cancellations, so read get_next_deadline before each wait. While a connection uses
   /// another source port, get_next_deadline polls that port, which adds up to an eighth to its latency.
   int get_socket_descriptor() const;
   /// Returns when poll next has work: a past time if it has work now, TimePoint::max() for never.

@@ -76,6 +76,7 @@ void Endpoint::post_task(OnceCallback<> task) {
 
 void Endpoint::schedule_task(SaturatingDuration delay, OnceCallback<> task) {
   get_loop().tasks_.schedule_task(detail::add_saturating(get_time(), delay), std::move(task));
+  loop_->wake_foreign_loop();
 }
 
 int Endpoint::get_file_descriptor() {
@@ -93,9 +94,13 @@ Duration Endpoint::get_batch_delay() const { return get_loop().get_batch_delay()
 
 void Endpoint::send_withheld_responses(ResponseGroupId group_id) {
   get_loop().get_thread_context().response_groups.queue_group(group_id);
+  loop_->wake_foreign_loop();
 }
 
-void Endpoint::start_drain() { get_loop().start_drain(); }
+void Endpoint::start_drain() {
+  get_loop().start_drain();
+  loop_->wake_foreign_loop();
+}
 
 bool Endpoint::is_drained() const { return get_loop().get_drain_state() != detail::DrainState::kWaiting; }
 
@@ -106,6 +111,7 @@ bool Endpoint::is_drained_without_loss() const {
 void Endpoint::set_credentials(const Credentials& credentials) {
   detail::validate_new_credentials(credentials, get_loop().options_.credentials.is_insecure());
   loop_->set_credentials(credentials);
+  loop_->wake_foreign_loop();
 }
 
 Address Endpoint::get_local_address() const { return loop_->transport_->get_local_address(); }

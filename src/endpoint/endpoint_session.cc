@@ -74,19 +74,26 @@ CallResult EndpointSession::call_blocking(const Submission& submission, const Ca
 }
 
 void EndpointSession::cancel_call(CallId id) {
-  if (EventLoop* loop = get_loop()) loop->get_client().cancel_call(*this, id);
+  if (EventLoop* loop = get_loop()) {
+    loop->get_client().cancel_call(*this, id);
+    loop->wake_foreign_loop();
+  }
 }
 
 void EndpointSession::notify_on_capacity(std::size_t request_bytes, std::function<void()> callback) {
   if (EventLoop* loop = get_loop()) {
     loop->get_client().notify_on_capacity(*this, request_bytes, std::move(callback));
+    loop->wake_foreign_loop();
   } else {
     callback();
   }
 }
 
 void EndpointSession::close_session() {
-  if (EventLoop* loop = get_loop()) loop->get_client().close_session(*this);
+  if (EventLoop* loop = get_loop()) {
+    loop->get_client().close_session(*this);
+    loop->wake_foreign_loop();
+  }
   if (redirected_session_) redirected_session_->close_session();
 }
 

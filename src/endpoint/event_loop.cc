@@ -123,6 +123,7 @@ bool EventLoop::run_urgent_tasks(TimePoint now) {
 
 bool EventLoop::post_continuation(std::function<void()> continuation) {
   if (!is_shut_down_) continuations_.push_back(std::move(continuation));
+  wake_foreign_loop();
   return !is_shut_down_;
 }
 

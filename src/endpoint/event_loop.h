@@ -61,6 +61,7 @@ class EventLoop {
   /// destruction has begun.
   std::optional<TimerId> start_timer(TimePoint time, std::function<void()> task) {
     if (is_shut_down_) return std::nullopt;
+    wake_foreign_loop();
     return tasks_.schedule_task(time, std::move(task), true);
   }
   /// A timer that is due in the current poll may still run.
@@ -81,6 +82,11 @@ class EventLoop {
   void set_own_credentials(const Credentials& credentials, TimePoint change_time);
 
   ClientEngine& get_client() { return client_; }
+  std::shared_ptr<const Statistics> share_statistics() const { return statistics_; }
+  /// Accompanies all new work but a submission, because a foreign loop may wait for an outdated deadline.
+  void wake_foreign_loop() {
+    if (!is_polling_) waker_->wake_combined_descriptor();
+  }
   /// Returns null unless the endpoint is a thread of a multi-threaded server.
   PoolThread* get_pool_thread() const { return pool_thread_.get(); }
 

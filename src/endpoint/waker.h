@@ -18,6 +18,10 @@ class Waker {
  public:
   /// Thread-safe and async-signal-safe. Makes a system call only if the endpoint may be blocked.
   void wake_endpoint();
+  /// Makes the combined descriptor readable, if there is one.
+  void wake_combined_descriptor() {
+    if (epoll_.is_open()) wake_endpoint();
+  }
   /// As wake_endpoint, but does not rely on a concurrent wake, whose thread may be preempted before its
   /// system call.
   void force_wake();

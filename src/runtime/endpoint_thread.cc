@@ -119,7 +119,8 @@ void EndpointThread::destroy_endpoint() {
   std::shared_ptr<Endpoint> endpoint;
   const std::lock_guard lock(mutex_);
   if (!endpoint_) return;
-  final_statistics_ = std::make_unique<Statistics>(endpoint_->get_statistics());
+  // Not a copy: the destructor and the server's other threads still count the last replies.
+  final_statistics_ = EventLoop::get_loop(*endpoint_).share_statistics();
   endpoint = std::move(endpoint_);
 }
 

@@ -68,7 +68,7 @@ class EndpointThread : public std::enable_shared_from_this<EndpointThread> {
   /// Guards the next three members against other threads.
   mutable std::mutex mutex_;
   std::shared_ptr<Endpoint> endpoint_;
-  std::unique_ptr<Statistics> final_statistics_;
+  std::shared_ptr<const Statistics> final_statistics_;
   bool accepts_tasks_ = true;
 
   const std::size_t reserved_bytes_ = 0;

@@ -172,6 +172,24 @@ TEST_F(ConnectionTest, DrainFinishesRunningCallAndRefusesNewCalls) {
   EXPECT_TRUE(server->get_endpoint().is_drained());
 }
 
+TEST_F(ConnectionTest, DrainWaitsForALostRequestDespiteALongProbeTimeout) {
+  start_nodes();
+  connect_session();
+  simulation.set_default_link({.latency = 100ms});
+  for (int index = 0; index < 20; ++index)
+    ASSERT_THAT(run_call(kEcho, "", {.timeout = 10s}), HasResponse(""));
+  // The ack of the last outcome gives one short round trip, after which the PTO still covers the long ones.
+  simulation.set_default_link({.latency = 10us});
+  simulation.run_for(2s);
+  drop_datagrams(DatagramType::kClientData);
+  const TrackedCall& lost_call = submit_call(kEcho, "", {.timeout = 10s});
+  wait_for_datagram();
+  drop_filter = {};
+  server->get_endpoint().start_drain();
+  wait_until([&] { return server->get_endpoint().is_drained_without_loss(); });
+  EXPECT_THAT(lost_call.completions, ElementsAre(match_refusal(Status::kServerDraining, "draining")));
+}
+
 TEST_F(ConnectionTest, IdleClientSeesNoErrorFromDrainedRestart) {
   start_nodes();
   connect_session();

@@ -113,5 +113,24 @@ TEST_F(EventLoopTest, ReplyFromOtherThreadMakesDescriptorReadable) {
   EXPECT_THAT(*result, HasResponse("a"));
 }
 
+TEST_F(EventLoopTest, WorkThatIsAddedOutsideAPollMakesDescriptorReadable) {
+  const CallId id = session.call(kEcho, ByteView(), {}, [](const CallResult& /*result*/) {});
+  const std::function<void()> actions[] = {
+      [&] { endpoint.schedule_task(10ms, [] {}); },
+      [&] { session.cancel(id); },
+      [&] { session.notify_on_capacity(0, [] {}); },
+      [&] { std::ignore = session.get_backend().post_continuation([] {}); },
+      [&] { endpoint.send_withheld_responses(1); },
+      [&] { session.close(); },
+      [&] { endpoint.set_credentials(ClusterKey::generate()); },
+      [&] { endpoint.start_drain(); }};
+  pollfd descriptor{endpoint.get_file_descriptor(), POLLIN, 0};
+  for (const auto& action : actions) {
+    while (poll(&descriptor, 1, 0) != 0) endpoint.poll();
+    action();
+    EXPECT_EQ(poll(&descriptor, 1, 0), 1) << "action " << &action - actions;
+  }
+}
+
 }  // namespace
 }  // namespace crpc::test

@@ -239,5 +239,22 @@ TEST_F(WorkerPoolTest, StopRefusesQueuedCallsAndFinishesRunningOnes) {
   EXPECT_THAT(results.take_value(), HasResponse("running"));
 }
 
+TEST_F(WorkerPoolTest, FinalStatisticsCountTheRepliesOfTheShutdown) {
+  create_server({.thread_count = 1});
+  start_and_connect();
+  submit_text(kDefer, "");
+  ServerCall call = deferred_calls.take_value();
+  // The destructor of the server's endpoint completes this call.
+  server->run_on_endpoints([&](Endpoint& endpoint, std::size_t /*index*/) {
+    endpoint.open_session(server->get_local_address())
+        .call(kDefer, ByteView{}, kCallOptions,
+              [&call](const CallResult&) { call.respond(as_bytes("last")); });
+  });
+  const ServerCall nested_call = deferred_calls.take_value();
+  server->stop();
+  EXPECT_THAT(results.take_value(), HasResponse("last"));
+  EXPECT_EQ(server->get_statistics().server_methods.find_row(kDefer)->get_call_count(Status::kOk), 1U);
+}
+
 }  // namespace
 }  // namespace crpc::test

@@ -92,6 +92,7 @@ TEST_F(ToolTest, EmptyValueIsNeitherIgnoredNorReplacedByTheNextArgument) {
   EXPECT_EQ(echo_count, 0U);
   EXPECT_EQ(run_on_server("call", "1 --text= --json").parse_json()["response_bytes"], 0);
   EXPECT_EQ(run_on_server("call", "1 --text=a= --json").parse_json()["response_text"], "a=");
+  EXPECT_EQ(run_on_server("call", "1 --text --a= --json").parse_json()["response_text"], "--a=");
 }
 
 TEST_F(ToolTest, OptionIsNotTakenAsTheValueOfAnother) {

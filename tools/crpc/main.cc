@@ -49,21 +49,6 @@ std::string remove_leading_zeros(std::string text) {
 /// An empty value, as from an unset shell variable, would act like a missing option.
 std::string check_not_empty(const std::string& text) { return text.empty() ? "the value is empty" : ""; }
 
-/// Returns the arguments in the reverse order that CLI11 takes. It splits `--name=` into the name and an
-/// empty value, because CLI11 would take the next argument as the value.
-std::vector<std::string> list_arguments(int argc, char** argv) {
-  std::vector<std::string> arguments;
-  for (int index = argc - 1; index > 0; --index) {
-    std::string argument = argv[index];
-    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1) {
-      argument.pop_back();
-      arguments.emplace_back();
-    }
-    arguments.push_back(std::move(argument));
-  }
-  return arguments;
-}
-
 /// Returns the option of any command that `argument` names, as in `-k`, `--key-file` or `--key-file=FILE`.
 const CLI::Option* find_option(const CLI::App& app, const std::string& argument) {
   if (!argument.starts_with('-')) return nullptr;
@@ -72,6 +57,22 @@ const CLI::Option* find_option(const CLI::App& app, const std::string& argument)
       return option;
   }
   return nullptr;
+}
+
+/// Returns the arguments in the reverse order that CLI11 takes. It splits `--name=` into the name and an
+/// empty value, because CLI11 would take the next argument as the value.
+std::vector<std::string> list_arguments(const CLI::App& app, int argc, char** argv) {
+  std::vector<std::string> arguments;
+  for (int index = argc - 1; index > 0; --index) {
+    std::string argument = argv[index];
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1 &&
+        find_option(app, argument) != nullptr) {
+      argument.pop_back();
+      arguments.emplace_back();
+    }
+    arguments.push_back(std::move(argument));
+  }
+  return arguments;
 }
 
 /// Throws if an option is directly followed by another instead of its value, as after an unquoted empty shell
@@ -167,7 +168,7 @@ int run_command(int argc, char** argv, Arguments& arguments) {
   keygen->add_option("--name", arguments.key_name, "The identity of the key's holders");
 
   try {
-    app.parse(list_arguments(argc, argv));
+    app.parse(list_arguments(app, argc, argv));
   } catch (const CLI::Success& help_request) {
     return app.exit(help_request);
   } catch (const CLI::ParseError& error) {

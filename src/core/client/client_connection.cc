@@ -215,6 +215,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   link_->scheduler.detect_idle_flows();
 
   if ((ack->flags & AckHeader::kRetireFlag) != 0) {
+    link_->recovery.record_retirement_notice();
     if (!awaits_inspection_ || get_call_count() > link_->exchange.get_unsent_count() ||
         get_call_count() + peer_.queued_count == 0)
       start_retirement();

@@ -118,6 +118,9 @@ class LossRecovery {
   }
   /// The next probe, if one is due, leaves no earlier than `time`.
   void postpone_probe(TimePoint time) { probe_time_ = std::max(probe_time_, time); }
+  /// The server retires the connection. Probes then follow within DrainMonitor::kIdleSilence, however long
+  /// the PTO and the calls' timeouts are.
+  void record_retirement_notice();
   void set_max_probe_timeout(Duration timeout) { max_probe_timeout_ = timeout; }
   /// Returns the sum of both directions' loss rates over about the last thousand packets.
   double get_round_trip_loss_rate() const {
@@ -174,6 +177,7 @@ class LossRecovery {
   /// By TrafficClass.
   std::array<Duration, 2> batch_delays_{};
   TrafficClass acked_class_ = TrafficClass::kSmall;
+  bool has_retirement_notice_ = false;
   Duration max_probe_timeout_ = Duration::max();
   int client_count_ = 1;
   RttEstimator rtt_;
