@@ -46,6 +46,22 @@ class KernelMtu : public NetworkTest {
 };
 CRPC_INSTANTIATE_FOR_IP_VERSIONS(KernelMtu);
 
+TEST_P(KernelMtu, OptionStillAppliesAfterAMoveToTheOtherIpVersion) {
+  tuning.mtu = 1400;
+  start_server("[::]:7400");
+  const std::string other_address =
+      is_ipv4() ? "[" + get_ip(3, 2, false) + "]:7400" : get_ip(3, 2, true) + ":7400";
+  session = client->open_session(
+      ServerName({Address::resolve(get_address(3, 2)), Address::resolve(other_address)}));
+  expect_calls_to_succeed();
+  set_rules(kServerRouter, "filter", "forward", fmt::format("meta protocol {} drop", get_family()));
+  expect_calls_to_succeed();
+  const ConnectionInfo info = client->list_connections().at(0);
+  EXPECT_EQ(info.peer, Address::resolve(other_address));
+  EXPECT_LE(std::max(info.send_mtu, info.receive_mtu), 1400U);
+  expect_only_one_connection();
+}
+
 TEST_P(KernelMtu, SmallLinkOfTheClientCausesNoSendError) {
   set_mtu(1, 1460);
   start_nodes();

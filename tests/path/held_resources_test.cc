@@ -61,6 +61,29 @@ TEST_F(HeldResourcesTest, CreditsReturnAfterSetAddresses) {
   EXPECT_THAT(run_call(kCustom, payload, {.timeout = 200ms}), HasResponse(""));
 }
 
+TEST_F(HeldResourcesTest, CreditLimitOfAReplacedServerLastsAsLongAsItsConnection) {
+  start_nodes({.limits = {.max_slots_per_session = 8, .max_credits_per_session = 16}});
+  simulation.set_default_link({.latency = 1ms});
+  name.emplace(std::vector{server->get_address()});
+  session = client->get_endpoint().open_session(*name);
+  connect_session();
+  const auto count_peak_credits = [&](const TrackedCall& call) {
+    std::uint64_t peak_count = 0;
+    wait_until([&] {
+      peak_count = std::max<std::uint64_t>(peak_count, get_client_statistics().shared_credits_in_use);
+      return !call.completions.empty();
+    });
+    EXPECT_TRUE(call.completions.front().is_ok());
+    return peak_count;
+  };
+  const TrackedCall& old_call = submit_call(kEcho, payload, {.timeout = 20s});
+  simulation.run_for(10ms);
+  name->set_addresses({add_server().get_address()});
+  ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  EXPECT_EQ(count_peak_credits(old_call), 8U);
+  EXPECT_GT(count_peak_credits(submit_call(kEcho, payload, {.timeout = 20s})), 8U);
+}
+
 TEST_F(HeldResourcesTest, TransferToAPausedServerSurvivesWhileNoCallNeedsItsCredits) {
   start_replicas();
   const TrackedCall& call = pause_during_transfer(payload);

@@ -157,6 +157,21 @@ TEST_F(ParallelConnectionsTest, TransmittedCallsWaitForABlockedHandlerWhileOther
   }
 }
 
+TEST_F(ParallelConnectionsTest, BlockedConnectionReleasesItsSlotsAfterAKeyRotation) {
+  connect_client(4);
+  server->set_credentials(Credentials(std::vector{key, other_key}));
+  run_open_loop(session, 10ms, 100ms);
+  const Session blocked_session = client->open_session(*server, {.slot_count = 1});
+  const auto statuses = std::make_shared<std::vector<Status>>();
+  const auto record_status = [statuses](const CallResult& result) { statuses->push_back(result.status); };
+  blocked_session.call(kCustom, Buffer(kBlockingRequestBytes), {.timeout = 20s}, record_status);
+  simulation.run_for(50ms);
+  blocked_session.call(kCustom, as_bytes("queued"), {.timeout = 20s}, record_status);
+  client->set_credentials(Credentials(std::vector{other_key, key}));
+  run_open_loop(session, 10ms, 2s);
+  EXPECT_EQ(*statuses, (std::vector{Status::kSessionReset, Status::kOk}));
+}
+
 TEST_F(ParallelConnectionsTest, BlockedConnectionReleasesItsSlotsIfNoOtherConnectionProgresses) {
   connect_client(4);
   start_closed_loop(200);

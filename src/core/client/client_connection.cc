@@ -47,6 +47,8 @@ ClientConnection::Link::Link(CoreContext& context, CallQueues& queues, const Pee
       scheduler(context, peer, channel, exchange, flows, recovery, mtu),
       incarnation(welcome.incarnation),
       thread_count((welcome.features & kThreadPoolFeature) != 0 ? std::uint16_t{welcome.thread_count} : 0),
+      max_slots(welcome.max_slots),
+      max_credits(welcome.max_credits),
       is_translated(welcome.owns_address == 0),
       validity_period(Duration(std::chrono::milliseconds(std::uint32_t{welcome.idle_timeout_ms})) / 2) {
   channel.sends_fingerprints = (welcome.features & kFingerprintFeature) != 0;
@@ -76,6 +78,19 @@ ClientConnection::~ClientConnection() {
   if (link_) context_.protector.erase_keys(link_->channel.keys);
   std::erase(peer_.connections, this);
   --context_.statistics.client_connections;
+  apply_server_limits();
+}
+
+// A session's transfers continue on a server that has been replaced, so the lowest limits apply.
+void ClientConnection::apply_server_limits() {
+  std::uint32_t max_slots = UINT32_MAX;
+  std::uint32_t max_credits = UINT32_MAX;
+  for (const ClientConnection* connection : peer_.connections) {
+    if (!connection->link_) continue;
+    max_slots = std::min<std::uint32_t>(max_slots, connection->link_->max_slots);
+    max_credits = std::min<std::uint32_t>(max_credits, connection->link_->max_credits);
+  }
+  if (max_slots != UINT32_MAX) CallQueues::set_server_limits(peer_, max_slots, max_credits);
 }
 
 void ClientConnection::select_peer_statistics() {
@@ -102,7 +117,7 @@ void ClientConnection::handle_welcome(const Welcome& welcome, const Address& sou
   welcome_source_ = source;
   peer_.answer_delay.record_answer(arrival_time - handshake_.get_first_hello_time(), arrival_time);
   silent_peer_entry_.set_silent(false);
-  CallQueues::set_server_limits(peer_, welcome.max_slots, welcome.max_credits);
+  apply_server_limits();
   set_state(State::kEstablished);
   ++context_.statistics.handshakes_completed;
 }

@@ -188,6 +188,9 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
     std::uint64_t incarnation;
     /// Of the server, or zero if it is unknown.
     std::uint16_t thread_count;
+    /// The server's limits per session.
+    std::uint16_t max_slots;
+    std::uint16_t max_credits;
     /// The server does not listen on the dialled address, as behind NAT. Only the source address of its
     /// datagrams then shows that the dialled address leads to it.
     bool is_translated;
@@ -261,6 +264,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   void run_parallel_handshake(TimePoint receive_horizon, TimePoint now);
   void set_state(State state);
   void select_peer_statistics();
+  void apply_server_limits();
   Bottleneck find_bottleneck(TimePoint now) const;
 
   std::uint64_t id_;

@@ -90,10 +90,13 @@ void ClientConnection::report_route_progress() {
   if (peer_.routes.get_route() != handshake_.get_route()) return;
   // Only a completed search shows a silent connection that its thread is stuck, and lets it retire.
   const auto awaits_search = [this](const ClientConnection* other) {
-    return other != nullptr && other != this && other->link_ && other->is_silent();
+    if (other == this || !other->link_ || !other->is_silent()) return false;
+    return other->state_ == State::kEstablished ||
+           (other->state_ == State::kRetiring && other->stuck_probe_count_ < RouteSearch::kAttemptCount &&
+            other->handshake_.get_route() == handshake_.get_route() &&
+            other->link_->incarnation == link_->incarnation);
   };
-  if (!awaits_search(peer_.connection) && std::ranges::none_of(peer_.parallel_connections, awaits_search))
-    peer_.routes.record_progress();
+  if (std::ranges::none_of(peer_.connections, awaits_search)) peer_.routes.record_progress();
   context_.path_errors.record_delivery(link_->channel.address);
 }
 

@@ -22,6 +22,7 @@ constexpr Duration kRaiseInterval = std::chrono::seconds(10);
 MtuDiscovery::MtuDiscovery(CoreContext& context, Channel& channel, TimePoint now)
     : context_(context),
       channel_(channel),
+      max_mtu_(channel.max_datagram_bytes + get_ip_udp_header_bytes(channel.address)),
       send_(compute_datagram_bytes(context.sink.read_route_mtu(channel.address))),
       receive_(send_.max_bytes),
       raise_time_(now + kRaiseInterval) {
@@ -29,7 +30,7 @@ MtuDiscovery::MtuDiscovery(CoreContext& context, Channel& channel, TimePoint now
 }
 
 std::uint16_t MtuDiscovery::compute_datagram_bytes(std::uint32_t route_mtu) const {
-  const std::uint32_t mtu = std::min(route_mtu != 0 ? route_mtu : kEthernetMtu, kMaxMtu);
+  const std::uint32_t mtu = std::min(route_mtu != 0 ? route_mtu : kEthernetMtu, max_mtu_);
   return std::clamp<std::uint16_t>(get_max_datagram_bytes(mtu, channel_.address), kMinDatagramLimit,
                                    channel_.max_datagram_bytes);
 }
@@ -59,7 +60,7 @@ void MtuDiscovery::follow_route(std::uint32_t route_mtu) {
   if (std::exchange(send_.max_bytes, route_bytes) == route_bytes) return;
   // The route is only a first guess for the server's direction, whose search may exceed it.
   receive_.search.start_search(route_bytes);
-  receive_.max_bytes = std::max(receive_.max_bytes, route_bytes);
+  receive_.max_bytes = std::clamp(receive_.max_bytes, route_bytes, compute_datagram_bytes(max_mtu_));
   start_search(send_);
   start_search(receive_);
 }

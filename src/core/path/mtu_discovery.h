@@ -85,6 +85,8 @@ class MtuDiscovery {
   TimePoint work_time_;
   CoreContext& context_;
   Channel& channel_;
+  /// The lower `mtu` of both peers. Unlike Channel::max_datagram_bytes, it holds for either IP version.
+  std::uint32_t max_mtu_;
   Direction send_;
   Direction receive_;
   /// The current round trip ends when this packet is settled.
