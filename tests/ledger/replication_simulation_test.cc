@@ -462,7 +462,7 @@ TEST(ReplicationStandalone, PollStopsANamedServerUnlessItExpectsAnotherName) {
     backup.query_peer(simulation.add_client({.log = [](auto, auto) {}}).get_endpoint(),
                       [&](const PeerReport& report) { backup.apply_peer_report(report); });
     simulation.run_for(1s);
-    guard.check_handshakes(server.get_endpoint().get_statistics());
+    guard.check_handshakes(server.get_endpoint());
     guard.start_serving();
     const bool is_other_service = expected_name == "balances/8";
     EXPECT_EQ(guard.get_state() == StandaloneGuard::State::kServing, is_other_service);
@@ -484,9 +484,35 @@ TEST_F(ReplicationReplacement, PollOfANamedReplicaOfTheFirstReleaseStopsIt) {
   // That release does not repeat its poll without the name.
   const crpc::Session session = client.open_session(server, {.service_name = "balances/7"});
   ASSERT_EQ(session.call_blocking(kStatusMethod, crpc::ByteView()).status, crpc::Status::kWrongService);
-  guard.check_handshakes(server.get_endpoint().get_statistics());
+  guard.check_handshakes(server.get_endpoint());
   guard.start_serving();
   EXPECT_EQ(look_up_account(), crpc::Status::kUnavailable);
+}
+
+TEST_F(ReplicationReplacement, ServesOnceNoCallerExpectsANameUnlessAReplicaHasPolled) {
+  const auto call_with_name = [this] {
+    EXPECT_EQ(client.open_session(server, {.service_name = "balances/7"})
+                  .call_blocking(kPingMethod, crpc::ByteView())
+                  .status,
+              crpc::Status::kWrongService);
+  };
+  StandaloneGuard polled_guard([](auto) {});
+  crpc::testing::Node& polled_server =
+      simulation.add_server([&](crpc::Endpoint& endpoint) { polled_guard.register_methods(endpoint); });
+  ASSERT_TRUE(client.open_session(polled_server).call_blocking(kStatusMethod, crpc::ByteView()).is_ok());
+  call_with_name();
+  for (StandaloneGuard* started_guard : {&guard, &polled_guard}) {
+    started_guard->check_handshakes(server.get_endpoint());
+    started_guard->start_serving();
+  }
+  for (int call_count = 0; call_count < 30; ++call_count) {
+    simulation.run_for(1s);
+    ASSERT_EQ(look_up_account(), crpc::Status::kUnavailable);
+    call_with_name();
+  }
+  simulation.run_for(StandaloneGuard::kResumeDelay + 1s);
+  EXPECT_EQ(look_up_account(), crpc::Status::kOk);
+  EXPECT_EQ(polled_guard.get_state(), StandaloneGuard::State::kRefusing);
 }
 
 TEST(KnownIssue, BackupThatIsCutOffFromAnotherLedgerRefusesLookups) {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <mutex>
 
 #include "crpc/endpoint.h"
 #include "replication/protocol.h"
@@ -33,7 +34,7 @@ class StandaloneGuard {
       const bool has_data = call.request().size() == sizeof(ReplicaStatus)
                                 ? load_value<ReplicaStatus>(call.request()).data_state != DataState::kEmpty
                                 : get_state() == State::kStarting;
-      if (has_data) start_refusing(endpoint);
+      if (has_data) start_refusing(endpoint, /*is_from_replica=*/true);
       call.respond(crpc::ByteView());
     };
     endpoint.register_method(kStatusMethod, answer_poll);
@@ -41,10 +42,14 @@ class StandaloneGuard {
     if (!has_service_name_) endpoint.register_method(kUnnamedStatusMethod, answer_poll);
   }
 
-  /// Precedes start_serving. The poll of a named replica of the first release ends in the handshake.
-  void check_handshakes(const crpc::Statistics& statistics) {
-    if (has_service_name_ || statistics.wrong_service_handshakes == 0) return;
-    set_refusing_state();
+  /// Run it on each endpoint before start_serving. The poll of a named replica of the first release ends in
+  /// the handshake. So does the call of any named client, and this refusal therefore ends with those
+  /// handshakes.
+  void check_handshakes(crpc::Endpoint& endpoint, std::uint64_t previous_count = 0) {
+    const std::uint64_t count = endpoint.get_statistics().wrong_service_handshakes;
+    if (has_service_name_ || get_state() == State::kServing) return;
+    if (count != previous_count) start_refusing(endpoint, /*is_from_replica=*/false);
+    endpoint.schedule_task(kStartDelay, [this, &endpoint, count] { check_handshakes(endpoint, count); });
   }
   /// Does nothing after a poll by a replica with data.
   void start_serving() {
@@ -54,18 +59,16 @@ class StandaloneGuard {
   State get_state() const { return state_.load(std::memory_order_relaxed); }
 
  private:
-  /// Returns the previous state.
-  State set_refusing_state() {
+  void start_refusing(crpc::Endpoint& endpoint, bool is_from_replica) {
+    const std::lock_guard lock(mutex_);
+    const std::uint64_t poll_count = ++poll_count_;
     const State previous_state = state_.exchange(State::kRefusing);
     if (previous_state != State::kRefusing) log_(fmt::format("refusing calls: {}", kRefusal));
-    return previous_state;
-  }
-
-  void start_refusing(crpc::Endpoint& endpoint) {
-    const std::uint64_t poll_count = ++poll_count_;
-    if (set_refusing_state() == State::kServing) has_served_ = true;
-    if (!has_served_) return;
+    if (previous_state == State::kServing) has_served_ = true;
+    if (is_from_replica && !has_served_) is_refusal_final_ = true;
+    if (is_refusal_final_) return;
     endpoint.schedule_task(kResumeDelay, [this, poll_count] {
+      const std::lock_guard resume_lock(mutex_);
       if (poll_count == poll_count_) state_ = State::kServing;
     });
   }
@@ -73,8 +76,10 @@ class StandaloneGuard {
   std::function<void(std::string_view message)> log_;
   bool has_service_name_;
   std::atomic<State> state_{State::kStarting};
-  std::atomic<bool> has_served_{false};
-  std::atomic<std::uint64_t> poll_count_{0};
+  std::mutex mutex_;
+  bool has_served_ = false;
+  bool is_refusal_final_ = false;
+  std::uint64_t poll_count_ = 0;
 };
 
 }  // namespace ledger

@@ -58,7 +58,9 @@ LedgerServer::LedgerServer(const ServeCommand& command)
   server_->start();
   // No replica can have been given a port that the kernel chooses.
   if (!replica_ && !command.listen.ends_with(":0")) std::this_thread::sleep_for(StandaloneGuard::kStartDelay);
-  guard_.check_handshakes(server_->get_statistics());
+  if (!replica_)
+    server_->run_on_endpoints(
+        [this](crpc::Endpoint& endpoint, std::size_t) { guard_.check_handshakes(endpoint); });
   guard_.start_serving();
 }
 
