@@ -12,9 +12,10 @@ rejected: 400 dead servers would each get the whole thread.
 
 **Failed attempts.** The first fix exempted every queue below the mean length. Another model tester broke it both ways. With 1,000 dead sessions the mean was
 below the healthy queue. Beside one long queue, all others were exempt, and finished 2.7 s late instead of 0.13 s. The second gave each answering server
-all 2,048 calls; with 64 slow servers, a third tester saw the same lateness.
+all 2,048 calls; with 64 slow servers, a third tester saw the same lateness. The third shared them among all servers with queued calls; beside 400 dead ones, a fourth tester saw 13% of
+the healthy calls refused. Silent servers now take no share.
 
-**Cost.** A count of the servers that have queued calls. If hundreds have, the share of a healthy one is a few calls.
+**Cost.** A count of the answering servers that have queued calls. If hundreds have, the share of a healthy one is a few calls.
 
-**Tests.** `BacklogSessionCountTest.ExcessRateToADeadServerRefusesNoCallToAHealthyOne`, `BacklogExpiryTest.ExcessRateIsRefusedBesideALongerQueue` and `ExcessRateToManyAnsweringServersIsRefused`.
+**Tests.** `BacklogSessionCountTest.ExcessRateToADeadServerRefusesNoCallToAHealthyOne`, `BacklogExpiryTest.ExcessRateToManyDeadServersRefusesNoCallToAHealthyOne`, `ExcessRateIsRefusedBesideALongerQueue` and `ExcessRateToManyAnsweringServersIsRefused`.
 `ExcessRateOverManySessionsIsRefused` checks the bound, and passed before the fix too.

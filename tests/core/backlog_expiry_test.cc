@@ -69,6 +69,23 @@ class BacklogExpiryTest : public SimulationTest {
     }
     wait_for_dead_calls();
   }
+  void expect_no_refusal_of_healthy_calls(const std::vector<Session>& sessions) {
+    simulation.set_default_link({.latency = 5ms});
+    for (std::size_t index = 0; index < 300; ++index) {
+      for (std::size_t count = 0; count < 1000; ++count) {
+        dead_session = sessions[(1000 * index + count) % sessions.size()];
+        submit_to_dead_server(1, 400ms);
+      }
+      if (index % 50 == 0) {
+        for (int count = 0; count < 40; ++count) submit_call(kEcho, "a", {.timeout = 70ms});
+      }
+      if (index % 50 == 9) submit_call(kEcho, "a", {.timeout = 70ms});
+      simulation.run_for(1ms);
+    }
+    for (const TrackedCall& call : calls) ASSERT_NE(wait_for_completion(call).status, Status::kQueueFull);
+    wait_for_dead_calls();
+    EXPECT_GT(refused_count, 0);
+  }
   void run_outage_with_slow_callbacks() {
     for (int index = 0; index < 1000; ++index) {
       dead_session.call(kEcho, ByteView(), {.timeout = 10ms + index * 200us},
@@ -164,21 +181,13 @@ INSTANTIATE_TEST_SUITE_P(Sessions, BacklogSessionCountTest, ::testing::Values(1,
 
 TEST_P(BacklogSessionCountTest, ExcessRateToADeadServerRefusesNoCallToAHealthyOne) {
   const std::vector<Session> sessions = open_dead_sessions(GetParam());
-  simulation.set_default_link({.latency = 5ms});
-  for (std::size_t index = 0; index < 300; ++index) {
-    for (std::size_t count = 0; count < 1000; ++count) {
-      dead_session = sessions[(1000 * index + count) % sessions.size()];
-      submit_to_dead_server(1, 400ms);
-    }
-    if (index % 50 == 0) {
-      for (int count = 0; count < 40; ++count) submit_call(kEcho, "a", {.timeout = 70ms});
-    }
-    if (index % 50 == 9) submit_call(kEcho, "a", {.timeout = 70ms});
-    simulation.run_for(1ms);
-  }
-  for (const TrackedCall& call : calls) ASSERT_NE(wait_for_completion(call).status, Status::kQueueFull);
-  wait_for_dead_calls();
-  EXPECT_GT(refused_count, 0);
+  expect_no_refusal_of_healthy_calls(sessions);
+}
+
+TEST_F(BacklogExpiryTest, ExcessRateToManyDeadServersRefusesNoCallToAHealthyOne) {
+  std::vector<Session> sessions(400);
+  for (Session& element : sessions) element = open_dead_sessions(1).front();
+  expect_no_refusal_of_healthy_calls(sessions);
 }
 
 TEST_F(BacklogExpiryTest, ExcessRateOverManySessionsIsRefused) {

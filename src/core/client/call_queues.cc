@@ -82,7 +82,7 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
     insert_call(other_deadlines_, call);
   }
   ++session.queued_count;
-  if (session.peer->queued_count++ == 0) ++queued_peer_count_;
+  ++session.peer->queued_count;
   session.peer->queued_bytes += call.request_bytes;
   ++statistics_.queued_calls;
   statistics_.queued_bytes += call.request_bytes;
@@ -100,7 +100,7 @@ void CallQueues::remove_from_queue(DetachedCall& call) {
   unlink_element<DeadlineTag>(call);
   erase_call(other_deadlines_, call);
   if (--session.queued_count == 0) session.overload_detector.record_short_queue();
-  if (--session.peer->queued_count == 0) --queued_peer_count_;
+  if (--session.peer->queued_count == 0) set_exemption_share(*session.peer, false);
   session.peer->queued_bytes -= call.request_bytes;
   --statistics_.queued_calls;
   statistics_.queued_bytes -= call.request_bytes;

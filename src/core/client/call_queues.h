@@ -64,7 +64,13 @@ class CallQueues {
   bool has_backlog() const { return statistics_.queued_calls > ExpiryLimiter::kExemptCallCount; }
   /// True if `peer` has more than an equal share of the calls that are exempt from the expiry limit.
   bool has_backlog(const Peer& peer) const {
-    return peer.queued_count * queued_peer_count_ > ExpiryLimiter::kExemptCallCount;
+    const std::size_t share_count = exemption_share_count_ + (peer.has_exemption_share ? 0 : 1);
+    return peer.queued_count * share_count > ExpiryLimiter::kExemptCallCount;
+  }
+  /// A peer has such a share while it has queued calls, unless its server was silent when it queued the last.
+  void set_exemption_share(Peer& peer, bool has_share) {
+    if (std::exchange(peer.has_exemption_share, has_share) != has_share)
+      has_share ? ++exemption_share_count_ : --exemption_share_count_;
   }
   /// True if the queue of `session` is stalled, and the thread could not fail further calls in time.
   bool is_over_expiry_limit(const ClientSession& session) const {
@@ -207,8 +213,7 @@ class CallQueues {
   /// A direct-mapped cache of Statistics::client_methods.
   std::array<CachedMethod, 256> method_cache_;
   ExpiryLimiter expiry_limiter_;
-  /// Peers with a queued call.
-  std::size_t queued_peer_count_ = 0;
+  std::size_t exemption_share_count_ = 0;
 };
 
 }  // namespace crpc::detail

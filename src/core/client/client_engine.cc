@@ -130,6 +130,8 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
   } catch (const std::bad_alloc&) {
     return refuse_call(submission.method, std::move(call.callback), kAllocationFailed);
   }
+  if (queues_.has_backlog())
+    queues_.set_exemption_share(*call.session.peer, is_answering(*call.session.peer));
   if (!is_due && !is_behind) connections_.schedule_peer(*call.session.peer, now);
   if (!is_behind && call.session.is_waiting_for_slot())
     connections_.request_preemption(*call.session.peer, now);
@@ -220,15 +222,16 @@ bool ClientEngine::expire_calls(TimePoint now) {
 void ClientEngine::notify_on_capacity(ClientSession& session, std::size_t request_bytes,
                                       std::function<void()> callback, std::size_t call_count) {
   ++session.reference_count;
-  capacity_waiters_.push_back({&session, request_bytes, call_count, std::move(callback)});
+  capacity_waiters_.add_waiter({&session, request_bytes, call_count, std::move(callback)});
   checked_dequeue_count_.reset();
 }
 
 void ClientEngine::notify_capacity_waiters() {
-  checked_dequeue_count_ = queues_.get_dequeue_count();
-  capacity_check_time_ = TimePoint::max();
-  std::vector<CapacityWaiter> waiters = std::exchange(capacity_waiters_, {});
-  std::erase_if(waiters, [this](const CapacityWaiter& waiter) {
+  if (std::exchange(checked_dequeue_count_, queues_.get_dequeue_count()) != queues_.get_dequeue_count()) {
+    capacity_check_time_ = TimePoint::max();
+    capacity_waiters_.start_pass();
+  }
+  capacity_waiters_.check_waiters([this](const CapacityWaiter& waiter) {
     const auto error = check_admission(*waiter.session, waiter.request_bytes, waiter.call_count);
     if (error && error->status == Status::kQueueFull) {
       if (is_over_expiry_limit(*waiter.session))
@@ -239,9 +242,6 @@ void ClientEngine::notify_capacity_waiters() {
     queues_.release_session(*waiter.session);
     return true;
   });
-  // Waiters that the callbacks added go after those that are still waiting.
-  capacity_waiters_.insert(capacity_waiters_.begin(), std::make_move_iterator(waiters.begin()),
-                           std::make_move_iterator(waiters.end()));
 }
 
 void ClientEngine::handle_key_change() { has_key_change_ = true; }
@@ -249,6 +249,7 @@ void ClientEngine::handle_key_change() { has_key_change_ = true; }
 bool ClientEngine::has_commands() const {
   return has_key_change_ || ends_key_overlap_ || !abandonments_.empty() || !refused_calls_.empty() ||
          queues_.has_failures() || queues_.has_unreferenced_sessions() ||
+         !capacity_waiters_.is_pass_complete() ||
          (!capacity_waiters_.empty() && checked_dequeue_count_ != queues_.get_dequeue_count());
 }
 

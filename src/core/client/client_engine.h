@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "core/client/capacity_waiters.h"
 #include "core/client/connection_pool.h"
 
 namespace crpc::detail {
@@ -35,8 +36,7 @@ class ClientEngine {
   /// The backlogs of other servers do not count against one that answers.
   bool is_over_expiry_limit(const ClientSession& session) const {
     if (!queues_.is_over_expiry_limit(session)) return false;
-    const Peer& peer = *session.peer;
-    return queues_.has_backlog(peer) || peer.connection == nullptr || !peer.connection->is_server_answering();
+    return queues_.has_backlog(*session.peer) || !is_answering(*session.peer);
   }
   /// Shares the queue's limits among servers from now on, also while only one has an open session.
   void expect_several_peers() { expects_several_peers_ = true; }
@@ -68,13 +68,6 @@ class ClientEngine {
     ClientSession* session;
     CallId id;
   };
-  struct CapacityWaiter {
-    ClientSession* session;
-    std::size_t request_bytes;
-    std::size_t call_count;
-    std::function<void()> callback;
-  };
-
   /// As check_admission, without the expiry limit.
   std::optional<CallError> check_limits(const ClientSession& session, std::size_t request_bytes,
                                         std::size_t call_count) const;
@@ -86,6 +79,9 @@ class ClientEngine {
   /// The slow part of submit_call.
   void queue_call(const NewCall& call);
   bool expire_calls(TimePoint now);
+  static bool is_answering(const Peer& peer) {
+    return peer.connection != nullptr && peer.connection->is_server_answering();
+  }
   bool has_commands() const;
   void run_key_commands(TimePoint now);
   void run_commands(TimePoint now);
@@ -102,7 +98,7 @@ class ClientEngine {
   bool ends_key_overlap_ = false;
   std::vector<Abandonment> abandonments_;
   std::vector<RefusedCall> refused_calls_;
-  std::vector<CapacityWaiter> capacity_waiters_;
+  CapacityWaiters capacity_waiters_;
   /// CallQueues::get_dequeue_count when the waiters were last checked. Empty forces a check.
   std::optional<std::uint64_t> checked_dequeue_count_;
   /// When to check the waiters again, because time alone lifts the expiry limit.

@@ -132,6 +132,8 @@ struct Peer {
   std::size_t total_slot_count = 0;
   std::uint32_t max_slots = kMaxSlotCount;
   std::uint32_t max_credits = kMaxCreditCount;
+  /// See CallQueues::set_exemption_share.
+  bool has_exemption_share = false;
   /// Without sessions, the connection closes at this time.
   TimePoint close_time = TimePoint::max();
 
