@@ -40,6 +40,7 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
   metadata.set(kShardCountKey, std::to_string(shards_.size()));
   metadata.set(kMinEntryCountKey, std::to_string(receipt.entry_count()));
   metadata.set(kChecksumKey, std::to_string(receipt.checksum()));
+  metadata.set(kReceiptProcessIdKey, receipt.process_id());
   metadata.set(kStoredEntryCountKey, std::to_string(stored_receipt.entry_count()));
   metadata.set(kStoredChecksumKey, std::to_string(stored_receipt.checksum()));
   metadata.set(kPromotionEntryCountKey, std::to_string(promotion_entry_count));
@@ -59,7 +60,15 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
     // A shard of the first release does not compare its journal with the receipt.
     co_return make_unknown_result<Response>("the shard's entry_count is below that of its latest receipt");
   }
+  const std::string process_id = is_declined ? "" : result.get_response().process_id();
+  if (process_id != shard.latest_receipt.process_id() &&
+      (receipt.process_id() != shard.latest_receipt.process_id() ||
+       receipt.entry_count() != shard.latest_receipt.entry_count())) {
+    // The session repeats a call with the same metadata, so nothing has compared the two processes' journals.
+    co_return make_unknown_result<Response>("another process of the shard answered during the call");
+  }
   if (revokes_tokens) shard.pending_promotions.clear();
+  shard.latest_receipt.set_process_id(process_id);
   if (entry_count > shard.latest_receipt.entry_count()) {
     shard.latest_receipt.set_entry_count(entry_count);
     shard.latest_receipt.set_checksum(result.get_response().checksum());

@@ -44,6 +44,7 @@ void respond_after_transaction(crpc::TypedCall<Response>& call, const std::optio
   if (!receipt) return;
   response.set_entry_count(receipt->entry_count());
   response.set_checksum(receipt->checksum());
+  response.set_process_id(receipt->process_id());
   call.respond(response);
 }
 
@@ -173,7 +174,8 @@ std::optional<Receipt> Shard::run_transaction(crpc::ServerCall& call, const std:
   if (!call) return std::nullopt;
   const std::size_t previous_entry_count = journal_.get_entries().size();
   operation();
-  const Receipt receipt = journal_.make_receipt(journal_.get_entries().size());
+  Receipt receipt = journal_.make_receipt(journal_.get_entries().size());
+  receipt.set_process_id(process_id_);
   lock.unlock();
   if (!replicator_) return receipt;
   replicator_->wait_for_standby();
@@ -240,7 +242,9 @@ void Shard::admit_call(crpc::ServerCall& call, bool is_initialization) {
                            std::to_string(shard_count) + "; check --shards, --index and --journal",
                        crpc::Status::kWrongService);
   }
-  if (!is_gateway) return;
+  // A gateway of an earlier version sends no `process_id`.
+  if (!is_gateway || call.get_metadata().find(kReceiptProcessIdKey).value_or(process_id_) != process_id_)
+    return;
   // Until the gateway has a receipt of the STANDBY_CHANGE, it allows the promotion of the former standby.
   if (role_entry_.step() != JournalEntry::STANDBY_CHANGE || receipt.entry_count() >= role_entry_count_)
     is_journal_verified_ = true;

@@ -83,6 +83,7 @@ class Deployment {
     process.options.start_delay = start_delay_;
     process.node = &simulation.add_service(
         [&process](crpc::Server& server, crpc::Client& client) {
+          process.server = &server;
           return std::make_shared<Shard>(server, client, process.options);
         },
         {.credentials = crpc::Credentials({shard_key_, gateway_key_, operator_key_}),
@@ -120,6 +121,9 @@ class Deployment {
 
   /// What `shard` starts with.
   ShardOptions& get_options(const crpc::testing::Node& shard) { return find_process(shard)->options; }
+
+  /// `shard` must be running.
+  crpc::Server& get_server(const crpc::testing::Node& shard) { return *find_process(shard)->server; }
 
   /// Returns the path of a copy of the journal of `shard`.
   std::string back_up_journal(const crpc::testing::Node& shard) {
@@ -249,6 +253,7 @@ class Deployment {
  private:
   struct ShardProcess {
     crpc::testing::Node* node = nullptr;
+    crpc::Server* server = nullptr;
     ShardOptions options;
     /// The size of the journal when the node last sent a datagram.
     std::uintmax_t published_bytes = 0;

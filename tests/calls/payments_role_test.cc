@@ -943,6 +943,46 @@ TEST_F(PaymentsShardTest, DebitIsNotCreditedUntilItsReceiptIsStored) {
   EXPECT_EQ(read_balances(), (Balances{-800, 800, 0}));
 }
 
+TEST(PaymentsRestoreTest, RetriedCallWithAnOldReceiptConfirmsNothingAndAllowsNoRead) {
+  // The offset decides whether a heartbeat with the latest receipt precedes the retry.
+  for (auto offset = 0ms; offset < 150ms; offset += 10ms) {
+    SCOPED_TRACE(offset.count());
+    Deployment deployment(1);
+    crpc::testing::Simulation& simulation = deployment.simulation;
+    crpc::testing::Node& shard = *deployment.shards[0];
+    ASSERT_TRUE(deployment.run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+    const std::string backup_path = deployment.back_up_journal(shard);
+    simulation.set_link(shard, *deployment.gateway, {.latency = 2ms});
+    simulation.run_for(1s + offset);
+    const std::string& path = deployment.get_options(shard).journal_path;
+    const std::uintmax_t size_bytes = std::filesystem::file_size(path);
+    const auto has_new_entry = [&] { return std::filesystem::file_size(path) > size_bytes; };
+    // Without the credit there is no settlement, which would bring the latest receipt.
+    deployment.shards[1]->crash();
+    deployment.submit_transfer(make_transfer(2, 0, 1, 700));
+    ASSERT_TRUE(simulation.run_until(has_new_entry, 1s));
+    simulation.run_for(100us);
+    std::filesystem::copy_file(path, path + ".complete");
+    // The answer to that debit is in flight, so the next debit has the receipt of the backup.
+    std::ignore = deployment.get_server(shard).drain(0s);
+    deployment.submit_transfer(make_transfer(3, 0, 2, 700));
+    simulation.run_for(1ms);
+    deployment.restore_journal(shard, backup_path);
+    shard.start();
+    std::ignore = deployment.read_own_total(shard);  // Opens the connection.
+    std::ignore = simulation.run_until(has_new_entry, 1s);
+    EXPECT_FALSE(deployment.read_own_total(shard).is_ok());
+    simulation.run_for(2s);
+    ASSERT_EQ(deployment.read_total(2).get_response().amount(), 0);
+
+    deployment.restore_journal(shard, path + ".complete");
+    shard.start();
+    deployment.shards[1]->start();
+    simulation.run_for(2s);
+    EXPECT_EQ(deployment.read_balances(), (Deployment::Balances{-800, 800, 0}));
+  }
+}
+
 using KnownIssuePaymentsShardTest = PaymentsShardTest;
 
 TEST_F(KnownIssuePaymentsShardTest, GatewayWithoutReceiptsDetectsAnOldJournal) {
