@@ -260,10 +260,12 @@ void Shard::check_stored_receipt(const crpc::ServerCall& call) {
 
 void Shard::refuse_unverified_call(crpc::ServerCall& call, const Receipt& receipt) {
   const bool is_gateway = call.get_identity() == "gateway";
-  // A journal of the first release stays readable while a gateway of that release, without metadata, calls.
+  // A journal of the first release stays readable while a gateway calls but does not initialize it: one of
+  // that release, which sends no metadata, or one that is waiting for shard 0.
+  const bool has_metadata = call.get_metadata().find(kShardCountKey).has_value();
   if (is_gateway)
     allows_unverified_reads_ =
-        shard_count_ == 0 && !options_.primary && !call.get_metadata().find(kShardCountKey);
+        shard_count_ == 0 && (has_metadata ? !is_in_gateway_delay_ : !options_.primary);
   const bool is_verified =
       is_journal_verified_ || (!is_gateway && allows_unverified_reads_ && !is_in_start_delay_);
   if (!is_gateway && !is_verified)

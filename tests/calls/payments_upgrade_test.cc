@@ -58,6 +58,38 @@ TEST_F(PaymentsUpgradeTest, JournalsOpenWholeAndThePendingTransferCompletes) {
   check_history();
 }
 
+TEST_F(PaymentsUpgradeTest, ShardsMoveMoneyBeforeShardZeroIsUpgraded) {
+  // A shard of the first release lacks InitializeShard.
+  const crpc::testing::Node& old_shard = simulation.add_service(
+      [](crpc::Server& /*server*/, crpc::Client& /*client*/) { return std::make_shared<int>(); },
+      {.credentials = crpc::ClusterKey{{std::byte{1}}, "gateway"}, .service_name = get_shard_service_name(0)},
+      {.credentials = crpc::ClusterKey{{std::byte{3}}, "shard"}});
+  shard_addresses[0] = old_shard.get_address();
+  gateway->start();
+  EXPECT_TRUE(try_transfer(make_transfer(8, 1, 2, 5)));
+  EXPECT_EQ(read_total(1).get_response().amount(), 245);
+  EXPECT_TRUE(try_transfer(make_transfer(9, 2, 1, 5)));
+  shard_addresses[0] = shards[0]->get_address();
+  check_history();
+}
+
+TEST_F(PaymentsUpgradeTest, ShardAnswersReadsWhileShardZeroIsDown) {
+  shards[0]->crash();
+  gateway->start();
+  simulation.run_for(3s);
+  EXPECT_EQ(read_total(1).get_response().amount(), 250);
+}
+
+TEST_F(PaymentsUpgradeTest, BackupFromBeforeTheUpgradeAnswersNoReadWhileShardZeroIsDown) {
+  check_history();
+  shards[0]->crash();
+  gateway->restart();
+  start_on_fixture(*shards[1], "shard1");
+  simulation.run_for(3s);
+  std::ignore = read_own_total(*shards[1]);  // Finds the connection reset.
+  EXPECT_THAT(read_total(1).error_message, ::testing::HasSubstr("lacks confirmed entries"));
+}
+
 TEST_F(PaymentsUpgradeTest, PromotedStandbyStaysThePrimaryWithItsOldFlags) {
   crpc::testing::Node& old_primary = add_shard(0);
   old_primary.crash();
