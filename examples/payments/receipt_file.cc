@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <boost/crc.hpp>
 #include <iostream>
 #include <sstream>
 #include <utility>
@@ -14,12 +15,21 @@ namespace payments {
 namespace {
 
 /// The record has a fixed size within one disk sector, so each write replaces it atomically.
-constexpr std::size_t kRecordBytes = 32;
+constexpr std::size_t kRecordBytes = 64;
 
 std::string format_record(std::uint64_t entry_count, std::uint32_t checksum) {
   std::string record = std::to_string(entry_count) + ' ' + std::to_string(checksum);
+  boost::crc_32_type crc;
+  crc.process_bytes(record.data(), record.size());
+  record += ' ' + std::to_string(crc.checksum());
   record.resize(kRecordBytes - 1, ' ');
   return record + '\n';
+}
+
+bool write_record(int descriptor, const Receipt& receipt) {
+  const std::string record = format_record(receipt.entry_count(), receipt.checksum());
+  return pwrite(descriptor, record.data(), record.size(), 0) == std::ssize(record) &&
+         fdatasync(descriptor) == 0;
 }
 
 bool synchronize_path(const std::filesystem::path& path) {
@@ -35,10 +45,20 @@ ReceiptFile::ReceiptFile(const std::filesystem::path& path) : path_(std::filesys
   };
   const std::filesystem::path directory = path_.parent_path();
   check_success(mkdir(directory.c_str(), 0777) == 0 || errno == EEXIST, "create");
-  const int descriptor = open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666);
+  // A new file gets its name after its first record, so a file without a valid record is always corrupt.
+  const std::string temporary_path = path_.string() + ".new";
+  int descriptor = open(path_.c_str(), O_RDWR | O_CLOEXEC);
+  const bool is_new = descriptor < 0 && errno == ENOENT;
+  if (is_new) descriptor = open(temporary_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666);
   if (descriptor >= 0) file_.reset(fdopen(descriptor, "r+"));
   check_success(file_ != nullptr, "open");
   check_success(flock(descriptor, LOCK_EX | LOCK_NB) == 0, "lock");
+  if (is_new) {
+    // Another process may have created the file before this one got the lock.
+    check_success(!std::filesystem::exists(std::filesystem::symlink_status(path_)) &&
+                      write_record(descriptor, {}) && std::rename(temporary_path.c_str(), path_.c_str()) == 0,
+                  "create");
+  }
   // The previous process may have ended before its last fdatasync, and the names may not be on disk yet.
   for (const std::filesystem::path& entry : {path_, directory, directory.parent_path()})
     check_success(synchronize_path(entry), "synchronize");
@@ -47,8 +67,6 @@ ReceiptFile::ReceiptFile(const std::filesystem::path& path) : path_(std::filesys
   const ssize_t size_bytes = pread(descriptor, record.data(), record.size(), 0);
   check_success(size_bytes >= 0, "read");
   record.resize(size_bytes);
-  // An interrupted first write can leave zeros.
-  if (record.find_first_not_of('\0') == std::string::npos) return;
   std::uint32_t checksum = 0;
   std::istringstream(record) >> stored_entry_count_ >> checksum;
   if (record != format_record(stored_entry_count_, checksum))
@@ -60,10 +78,7 @@ ReceiptFile::ReceiptFile(const std::filesystem::path& path) : path_(std::filesys
 bool ReceiptFile::store_receipt(const Receipt& receipt) {
   const std::lock_guard lock(mutex_);
   if (receipt.entry_count() <= stored_entry_count_) return true;
-  const std::string record = format_record(receipt.entry_count(), receipt.checksum());
-  const int descriptor = fileno(file_.get());
-  if (pwrite(descriptor, record.data(), record.size(), 0) != std::ssize(record) ||
-      fdatasync(descriptor) != 0) {
+  if (!write_record(fileno(file_.get()), receipt)) {
     if (!std::exchange(has_last_write_failed_, true)) std::cerr << format_error("write") + '\n';
     return false;
   }

@@ -156,13 +156,32 @@ TEST(PaymentsReceiptFileTest, KeepsTheReceiptWithTheHighestEntryCount) {
   EXPECT_THROW(ReceiptFile{path}, crpc::Error);  // `file` holds the lock.
 }
 
-TEST(PaymentsReceiptFileTest, OpensAfterATornFirstWriteButNotAfterOtherDamage) {
+TEST(PaymentsReceiptFileTest, OpensAfterAnInterruptedCreation) {
   const TemporaryDirectory directory;
   const std::string path = directory.get_file_path("shard-0");
-  std::ofstream(path) << std::string(32, '\0');
-  EXPECT_EQ(ReceiptFile(path).get_initial_receipt().entry_count(), 0);
-  std::ofstream(path) << "12 34";
-  EXPECT_THROW(ReceiptFile{path}, crpc::Error);
+  std::ofstream(path + ".new") << std::string(32, '\0');
+  for (int start_count = 0; start_count < 2; ++start_count)
+    EXPECT_EQ(ReceiptFile(path).get_initial_receipt().entry_count(), 0);
+}
+
+TEST(PaymentsReceiptFileTest, DoesNotOpenAfterDamage) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_file_path("shard-0");
+  Receipt receipt;
+  receipt.set_entry_count(12);
+  receipt.set_checksum(34);
+  ASSERT_TRUE(ReceiptFile(path).store_receipt(receipt));
+  std::string record;
+  std::getline(std::ifstream(path), record, '\0');
+  std::vector<std::string> damaged_records{"", "12 34", std::string(record.size(), '\0'), record + '\n'};
+  for (std::size_t bit_index = 0; bit_index < 8 * record.size(); ++bit_index) {
+    char& byte = damaged_records.emplace_back(record)[bit_index / 8];
+    byte = static_cast<char>(byte ^ (1 << (bit_index % 8)));
+  }
+  for (const std::string& damaged_record : damaged_records) {
+    std::ofstream(path) << damaged_record;
+    EXPECT_THROW(ReceiptFile{path}, crpc::Error) << damaged_record;
+  }
 }
 
 }  // namespace
