@@ -88,6 +88,7 @@ KeyRing::KeyRing(const Credentials& credentials) : state_(std::make_unique<State
     }
     state_->ids.push_back(id);
     state_->names.push_back(intern_text(key->name));
+    if (!key->name.empty()) ++named_key_count_;
   }
 }
 

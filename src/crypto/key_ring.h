@@ -35,6 +35,8 @@ class KeyRing {
   std::optional<std::string_view> find_last_name(KeyId id) const;
   /// True if both rings list the same names in the same order. Adjacent keys of one name count once.
   bool has_same_names(const KeyRing& other) const;
+  bool has_named_key() const { return named_key_count_ > 0; }
+  bool has_unnamed_key() const { return named_key_count_ < get_key_ids().size(); }
 
   /// Returns the truncated HMAC-SHA256 of `message`. `id` is in the ring or is kInsecureKeyId, which
   /// gives a zero-padded CRC32C in any ring.
@@ -48,6 +50,7 @@ class KeyRing {
  private:
   struct State;
   std::unique_ptr<State> state_;
+  std::size_t named_key_count_ = 0;
 };
 
 }  // namespace crpc::detail

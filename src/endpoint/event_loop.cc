@@ -174,7 +174,9 @@ void EventLoop::set_own_credentials(const Credentials& credentials, TimePoint ch
 
 void EventLoop::set_credentials(const Credentials& credentials) {
   // The caller cannot wait for the end of the overlap, and its next call must not have an old identity.
-  if (!KeyRing(credentials).has_same_names(context_.key_ring)) client_.end_key_overlap();
+  const KeyRing key_ring(credentials);
+  if (!key_ring.has_same_names(context_.key_ring)) client_.end_key_overlap();
+  if (key_ring.has_unnamed_key()) client_.end_key_overlap_with_named_keys();
   set_own_credentials(credentials, get_time());
   if (pool_thread_) {
     pool_thread_->post_to_home_sockets(

@@ -17,6 +17,8 @@ namespace crpc::detail {
 inline constexpr std::uint8_t kProtocolVersion = 2;
 /// HELLO and its answers can end with a service name.
 inline constexpr std::uint8_t kServiceNameFeature = 0x01;
+/// Acks have AckHeader::kNamedKeyFlag.
+inline constexpr std::uint8_t kNamedKeyFeature = 0x02;
 /// In the ack of a packet with byte ranges, AckHeader::batch_delay_us is the interval of transfers.
 inline constexpr std::uint8_t kBulkDelayFeature = 0x04;
 /// WELCOME has the server's thread count, and acks have AckHeader::kSaturationFlag.
@@ -28,8 +30,8 @@ inline constexpr std::uint8_t kFingerprintFeature = 0x40;
 /// In the ack of a packet with byte ranges, AckHeader::batch_delay_us can be kYieldInterval.
 inline constexpr std::uint8_t kYieldFeature = 0x80;
 /// One bit per optional feature. A connection uses those that both peers set.
-inline constexpr std::uint8_t kSupportedFeatures = kServiceNameFeature | kBulkDelayFeature |
-                                                   kThreadPoolFeature | kDiscardFeature |
+inline constexpr std::uint8_t kSupportedFeatures = kServiceNameFeature | kNamedKeyFeature |
+                                                   kBulkDelayFeature | kThreadPoolFeature | kDiscardFeature |
                                                    kFingerprintFeature | kYieldFeature;
 
 enum class DatagramType : std::uint8_t {
@@ -172,6 +174,8 @@ struct AckHeader {
   static constexpr std::uint8_t kSaturationFlag = 4;
   /// The five high bits of `flags` hold the bit width of the number of other active connections.
   static constexpr unsigned kPeerOrderShift = 3;
+  /// In `window_order`: a key of the server has a name, so two of its keys may be two identities.
+  static constexpr std::uint8_t kNamedKeyFlag = 0x80;
 
   std::uint8_t flags;
   WireInteger<5> largest_acked;    ///< The highest client packet whose answers are all sent, or zero.

@@ -243,7 +243,7 @@ bool CallExchange::is_hung_call_blocking_session() const {
 // The server's frames.
 
 void CallExchange::handle_frames(const AckHeader& ack, ByteView frames, TimePoint now) {
-  calls_.raise_sequence_limit(ack.window_order);
+  calls_.raise_sequence_limit(ack.window_order & ~AckHeader::kNamedKeyFlag);
   decode_server_frames(frames, [&](const auto& frame) { handle_frame(frame, now); });
   if (transfers_.is_awaiting_memory()) [[unlikely]]
     transfers_.allocate_responses(now);

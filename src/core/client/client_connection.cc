@@ -115,6 +115,7 @@ void ClientConnection::handle_welcome(const Welcome& welcome, const Address& sou
   link_.emplace(context_, queues_, peer_, *channel, welcome, handshake_.estimate_rtt(arrival_time));
   if (is_successor()) link_->exchange.inherit_window_demand(peer_.connection->link_->exchange);
   welcome_source_ = source;
+  may_server_name_keys_ = (welcome.features & kNamedKeyFeature) == 0;
   peer_.answer_delay.record_answer(arrival_time - handshake_.get_first_hello_time(), arrival_time);
   silent_peer_entry_.set_silent(false);
   apply_server_limits();
@@ -201,6 +202,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   }
   packets.mark_received(header.packet_number);
   reset_error_ = nullptr;
+  may_server_name_keys_ |= (ack->window_order & AckHeader::kNamedKeyFlag) != 0;
   const TimePoint previous_send_time = link_->recovery.get_acked_send_time();
   link_->recovery.handle_ack(*ack, arrival_time, now);
   link_->scheduler.handle_ack(*ack, arrival_time);

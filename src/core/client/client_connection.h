@@ -117,6 +117,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
     return link_ && !is_silent() && (has_queued_calls() || link_->exchange.get_unsent_count() > 0);
   }
   bool is_server_answering() const { return link_ && !is_silent(); }
+  /// False if every key has the same identity on the server, as far as its acks show.
+  bool may_server_name_keys() const { return may_server_name_keys_; }
   bool is_key_rejected() const { return has_key_rejection_ && is_silent(); }
   bool has_queued_calls() const { return state_ == State::kEstablished && !peer_.ready_sessions.empty(); }
   /// True if submitting `call` may have made get_next_timeout earlier than `wake_time`, or
@@ -281,6 +283,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   bool awaits_inspection_ = false;
   bool has_hung_call_ = false;
   bool is_comparing_ports_ = false;
+  bool may_server_name_keys_ = true;
   /// Consecutive probe timeouts although the server answers route probes.
   std::uint8_t stuck_probe_count_ = 0;
   /// The peer had parallel connections when this one retired for its stuck thread.

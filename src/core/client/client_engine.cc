@@ -256,7 +256,10 @@ bool ClientEngine::has_commands() const {
 void ClientEngine::run_key_commands(TimePoint now) {
   if (!has_key_change_ && !ends_key_overlap_) return;
   if (std::exchange(has_key_change_, false)) connections_.handle_key_change(now);
-  if (std::exchange(ends_key_overlap_, false)) connections_.cancel_successions(now);
+  if (std::exchange(ends_key_overlap_, false))
+    connections_.cancel_successions(/*requires_named_keys=*/false, now);
+  if (std::exchange(ends_overlap_with_named_keys_, false))
+    connections_.cancel_successions(/*requires_named_keys=*/true, now);
   expire_calls(now);  // The retiring connections may have returned overdue calls to the queues.
 }
 

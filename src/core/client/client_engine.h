@@ -46,6 +46,8 @@ class ClientEngine {
   bool has_key_overlap() const { return has_key_change_ || connections_.has_successor(); }
   /// No call that is still untransmitted uses a connection that is being replaced.
   void end_key_overlap() { ends_key_overlap_ = true; }
+  /// The same for the pending key change, and only for servers that may have named keys.
+  void end_key_overlap_with_named_keys() { ends_overlap_with_named_keys_ = true; }
 
   /// Runs deadlines, commands and transmissions. Every datagram that arrived before `receive_horizon`
   /// has been handled. `apply_key_changes` runs between callbacks and transmissions. Returns whether there
@@ -96,6 +98,7 @@ class ClientEngine {
   bool expects_several_peers_ = false;
   bool has_key_change_ = false;
   bool ends_key_overlap_ = false;
+  bool ends_overlap_with_named_keys_ = false;
   std::vector<Abandonment> abandonments_;
   std::vector<RefusedCall> refused_calls_;
   CapacityWaiters capacity_waiters_;

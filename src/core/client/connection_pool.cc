@@ -489,9 +489,11 @@ bool ConnectionPool::has_successor() const {
 }
 
 // The end of a successor retires its predecessor.
-void ConnectionPool::cancel_successions(TimePoint now) {
+void ConnectionPool::cancel_successions(bool requires_named_keys, TimePoint now) {
   connections_.visit_objects([&](ClientConnection& connection) {
     if (!connection.is_successor()) return;
+    const ClientConnection* const predecessor = connection.get_peer().connection;
+    if (requires_named_keys && predecessor != nullptr && !predecessor->may_server_name_keys()) return;
     connection.start_retirement();
     update_connection(connection, now);
   });

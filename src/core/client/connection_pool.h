@@ -59,8 +59,9 @@ class ConnectionPool {
   void handle_key_change(TimePoint now);
   /// True while a connection that handle_key_change replaces still takes new calls.
   bool has_successor() const;
-  /// Retires those connections now, so that new calls wait for a handshake.
-  void cancel_successions(TimePoint now);
+  /// Retires those connections now, so that new calls wait for a handshake. With `requires_named_keys`, only
+  /// those for which ClientConnection::may_server_name_keys holds.
+  void cancel_successions(bool requires_named_keys, TimePoint now);
   /// Closes every connection and fails every call.
   void close_connections(const CallError& error, TimePoint now);
   void list_connections(std::vector<ConnectionInfo>& output, TimePoint now) const;

@@ -170,6 +170,7 @@ void ConnectionTable::accept_connection(const ReceivedHello& received, TimePoint
   channel.thread_index = static_cast<std::uint8_t>(socket_index_);
   channel.initialize_limits(max_datagram_bytes, context_.protector.get_tag_bytes());
 
+  connection.has_named_key_feature = (hello.features & kNamedKeyFeature) != 0;
   connection.has_thread_pool_feature = (hello.features & kThreadPoolFeature) != 0;
   connection.has_bulk_delay_feature = (hello.features & kBulkDelayFeature) != 0;
   connection.has_discard_feature = (hello.features & kDiscardFeature) != 0;

@@ -108,12 +108,15 @@ void ReplyWriter::write_ack_header(std::uint8_t flags, Duration ack_delay) {
                                    : PacketWindow();
   const auto batch_delay_us =
       std::min<std::uint64_t>(get_next_interval() / std::chrono::microseconds(1), UINT16_MAX);
+  auto window_order = static_cast<std::uint8_t>(connection_->window.get_order());
+  if (connection_->has_named_key_feature && context_.key_ring.has_named_key())
+    window_order |= AckHeader::kNamedKeyFlag;
   new (writer_.get_datagram_start()) AckHeader{flags,
                                                packets.get_highest(),
                                                packets.get_recent_mask(),
                                                encode_ticks<3>(ack_delay),
                                                batch_delay_us,
-                                               static_cast<std::uint8_t>(connection_->window.get_order()),
+                                               window_order,
                                                link_load_};
 }
 

@@ -30,6 +30,7 @@ struct ServerConnection : ListHook<ExpiryTag> {
   bool is_replaced = false;
   /// The connection of such a HELLO is confirmed.
   bool is_superseded : 1 = false;
+  bool has_named_key_feature : 1 = false;
   bool has_thread_pool_feature : 1 = false;
   bool has_discard_feature : 1 = false;
   bool has_bulk_delay_feature : 1 = false;

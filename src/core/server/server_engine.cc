@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kMaxDatagramsPerReply = 48;
 constexpr Duration kFirstNoticeInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxNoticeInterval = std::chrono::milliseconds(250);
+/// A notice is not acknowledged, so it is repeated.
+constexpr std::uint8_t kNamedKeyNoticeCount = 4;
 
 }  // namespace
 
@@ -250,6 +252,8 @@ DrainState ServerEngine::get_drain_state() const {
 
 void ServerEngine::handle_key_change(TimePoint change_time) {
   connections_.retire_removed_keys(change_time);
+  if (!has_named_key_ && context_.key_ring.has_named_key()) named_key_notice_count_ = kNamedKeyNoticeCount;
+  has_named_key_ = context_.key_ring.has_named_key();
   schedule_retirement_notices();
 }
 
@@ -263,11 +267,14 @@ void ServerEngine::schedule_retirement_notices() {
 void ServerEngine::send_retirement_notices(TimePoint now) {
   notice_time_ = TimePoint::max();
   for (ServerConnection& connection : connections_.get_confirmed_connections()) {
-    if (!connections_.is_retiring(connection)) continue;
+    if (!connections_.is_retiring(connection) &&
+        (named_key_notice_count_ == 0 || !connection.has_named_key_feature))
+      continue;
     replies_.begin_reply(connection);
     notice_time_ = now + notice_interval_;
   }
   replies_.end_reply();
+  if (named_key_notice_count_ > 0) --named_key_notice_count_;
   notice_interval_ = std::min(2 * notice_interval_, kMaxNoticeInterval);
 }
 

@@ -104,6 +104,9 @@ class ServerEngine {
   AdmissionController admission_;
   TimePoint notice_time_ = TimePoint::max();
   Duration notice_interval_{};
+  bool has_named_key_ = context_.key_ring.has_named_key();
+  /// This many further rounds of notices also carry AckHeader::kNamedKeyFlag to idle clients.
+  std::uint8_t named_key_notice_count_ = 0;
   WithheldResponses withheld_responses_;
   DrainMonitor drain_monitor_;
   CallDispatcher dispatcher_;
