@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <cstring>
 
 #include "core/simulation_fixture.h"
@@ -140,16 +138,37 @@ TEST_F(IdentityChangeTest, HandshakeInProgressDoesNotKeepTheOldKey) {
   EXPECT_THAT(run_call(kCustom, ""), HasResponse("reader"));
 }
 
-using KnownIssueIdentityChangeTest = IdentityChangeTest;
-
-TEST_F(KnownIssueIdentityChangeTest, EndpointWithUnnamedKeysChangesItsIdentityAtOnce) {
+TEST_F(IdentityChangeTest, EndpointWithUnnamedKeysChangesItsIdentityAtOnce) {
   start_client(ClusterKey{admin_key.bytes});
   ASSERT_THAT(run_call(kCustom, ""), HasResponse("admin"));
   client->set_credentials(Credentials({ClusterKey{reader_key.bytes}, ClusterKey{admin_key.bytes}}));
-  const CallResult result = run_call(kCustom, "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("reader")) << "old identity", "old identity");
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("reader"));
   simulation.run_for(20ms);
   EXPECT_THAT(run_call(kCustom, ""), HasResponse("reader"));
+}
+
+TEST_F(IdentityChangeTest, IdleEndpointLearnsThatItsServerHasNamedAKey) {
+  const ClusterKey unnamed_key{admin_key.bytes};
+  server->set_credentials(unnamed_key);
+  start_client(unnamed_key);
+  ASSERT_THAT(run_call(kCustom, ""), HasResponse(""));
+  simulation.run_for(1s);
+  drop_datagrams(DatagramType::kServerData);
+  server->set_credentials(Credentials({unnamed_key, reader_key}));
+  simulation.run_for(100us);
+  drop_filter = {};
+  simulation.run_for(100ms);
+  client->set_credentials(Credentials({ClusterKey{reader_key.bytes}, unnamed_key}));
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("reader"));
+}
+
+TEST_F(IdentityChangeTest, RotationOfANamedKeyDelaysNoCall) {
+  const ClusterKey next_key{{std::byte{3}}, "admin"};
+  start_client(admin_key);
+  connect_session();
+  server->set_credentials(Credentials({admin_key, reader_key, next_key}));
+  client->set_credentials(Credentials({next_key, admin_key}));
+  EXPECT_THAT(run_call(kCustom, "", {.timeout = 15ms}), HasResponse("admin"));
 }
 
 TEST_F(RotationTest, ConnectionWithTheNewKeyKeepsTheWindows) {
@@ -251,9 +270,7 @@ TEST_F(RotationTest, RejectedKeyIsReportedAlthoughTheOldConnectionHoldsEverySlot
               HasError(Status::kAuthenticationFailed, Execution::kNotExecuted, "cluster key"));
 }
 
-using KnownIssueRotationTest = RotationTest;
-
-TEST_F(KnownIssueRotationTest, StoppedServerIsNotReportedAsARejectedKey) {
+TEST_F(RotationTest, StoppedServerIsNotReportedAsARejectedKey) {
   start_nodes({}, {}, {.slot_count = 1});
   start_deferred_call();
   server->crash();
@@ -262,8 +279,29 @@ TEST_F(KnownIssueRotationTest, StoppedServerIsNotReportedAsARejectedKey) {
   simulation.run_for(3s);
   server->crash();
   simulation.run_for(10s);
-  const std::string status(to_string(run_call(kEcho, "a").status));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, "timeout"), "authentication_failed");
+  EXPECT_EQ(run_call(kEcho, "a").status, Status::kTimeout);
+}
+
+TEST_F(RotationTest, LongHandshakeForgetsTheKeyRejectionOfAStoppedServer) {
+  start_nodes({.credentials = new_key});
+  submit_call(kEcho, "a", {.timeout = 60s});
+  ASSERT_EQ(run_call(kEcho, "a").status, Status::kAuthenticationFailed);
+  server->crash();
+  EXPECT_THAT(run_call(kEcho, "a"), match_refusal(Status::kTimeout, "host is down"));
+  server->start();
+  EXPECT_EQ(run_call(kEcho, "a").status, Status::kAuthenticationFailed);
+}
+
+TEST_F(RotationTest, LongHandshakeForgetsTheServiceOfAStoppedServer) {
+  start_nodes();
+  testing::Node& dead_server = add_server();
+  dead_server.crash();
+  const MutableServerName name({server->get_address(), dead_server.get_address()});
+  session = client->get_endpoint().open_session(name, {.service_name = "shard-1"});
+  const TrackedCall& call = submit_call(kEcho, "a", {.timeout = 10s});
+  ASSERT_EQ(run_call(kEcho, "a", {.timeout = 10ms}).status, Status::kWrongService);
+  server->crash();
+  EXPECT_EQ(wait_for_completion(call).status, Status::kTimeout);
 }
 
 TEST_F(RotationTest, ResetReachesClientAlthoughUnknownKeyMatchesItsHint) {

@@ -139,7 +139,7 @@ void ClientConnection::handle_notice(const Notice& notice, const Address& source
     abort_connection(kServerRestarted, now);
   } else if (link_ && notice.reason == NoticeReason::kKeyNotAccepted && is_silent()) {
     // The notice is unauthenticated, so the transmitted calls stay. The next handshake reports the cause.
-    has_key_rejection_ = true;
+    key_rejection_lifetime_ = Handshake::kRefusalLifetime;
     start_retirement();
   }
 }
@@ -533,9 +533,13 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
   }
   send_probe(copies_frames, now);
   // A restart shows as RESET, unless the connection's key was retired with it.
-  if (is_silent() &&
-      recovery.get_silence_duration() >= RttEstimator::compute_stall_duration(recovery.get_probe_timeout()) &&
-      recovery.get_probe_count() % 8 == 0) {
+  if (key_rejection_lifetime_ > 0) {
+    --key_rejection_lifetime_;
+    handshake_.ask_incarnation();
+  } else if (is_silent() &&
+             recovery.get_silence_duration() >=
+                 RttEstimator::compute_stall_duration(recovery.get_probe_timeout()) &&
+             recovery.get_probe_count() % 8 == 0) {
     handshake_.ask_incarnation();
   }
 }

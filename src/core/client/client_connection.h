@@ -119,7 +119,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   bool is_server_answering() const { return link_ && !is_silent(); }
   /// False if every key has the same identity on the server, as far as its acks show.
   bool may_server_name_keys() const { return may_server_name_keys_; }
-  bool is_key_rejected() const { return has_key_rejection_ && is_silent(); }
+  bool is_key_rejected() const { return key_rejection_lifetime_ > 0 && is_silent(); }
   bool has_queued_calls() const { return state_ == State::kEstablished && !peer_.ready_sessions.empty(); }
   /// True if submitting `call` may have made get_next_timeout earlier than `wake_time`, or
   /// get_min_deadline earlier than `indexed_deadline`.
@@ -288,8 +288,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   std::uint8_t stuck_probe_count_ = 0;
   /// The peer had parallel connections when this one retired for its stuck thread.
   bool had_parallel_connections_ = false;
-  /// The server has rejected the key after the handshake.
-  bool has_key_rejection_ = false;
+  /// The server has rejected the key after the handshake. That expires after this many further probes.
+  std::uint8_t key_rejection_lifetime_ = 0;
   /// Set from a valid RESET until the server sends data again.
   const CallError* reset_error_ = nullptr;
   std::optional<Link> link_;

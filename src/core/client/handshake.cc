@@ -64,6 +64,9 @@ void Handshake::send_hello(HelloPurpose purpose, std::string_view service_name, 
   }
   send_with_service(context_, route_.get_local_address(), route_.address, hello,
                     {service_name, is_hello_padded_ ? kMaxServiceNameBytes : service_name.size()});
+  for (std::uint8_t* lifetime : {&refusal_lifetime_, &key_rejection_lifetime_, &other_server_lifetime_}) {
+    if (*lifetime > 0) --*lifetime;
+  }
 
   const Duration interval = std::max(
       min_backoff, kFirstHelloInterval * (1 << std::max(min_backoff_exponent_,
@@ -92,6 +95,7 @@ void Handshake::reset_backoff() {
 
 // The ring may hold the keys of other services, or one that the server gets later in a rotation.
 void Handshake::handle_key_rejection(const Notice& notice) {
+  key_rejection_lifetime_ = kRefusalLifetime;
   // Another id is that of an earlier HELLO, or was corrupted on the way, which the server cannot detect.
   if (static_cast<KeyId>(notice.value >> 32) != get_key_id()) return;
   const std::span<const KeyId> key_ids = context_.key_ring.get_key_ids();
@@ -114,7 +118,7 @@ bool Handshake::verify_answer(const Answer& answer, const Address& source) {
     if (answer.reason == NoticeReason::kKeyNotAccepted) return true;
   }
   const bool is_dialled_server = is_from_dialled_server(answer, source, route_.address);
-  has_answer_from_other_server_ |= !is_dialled_server;
+  if (!is_dialled_server) other_server_lifetime_ = kRefusalLifetime;
   return is_dialled_server;
 }
 
@@ -179,7 +183,7 @@ CallError Handshake::explain_timeout(std::uint64_t timeout_us) const {
              "of {value} us; check the resolver",
              timeout_us}};
   }
-  if (refusal_error_) return *refusal_error_;
+  if (refusal_error_ && refusal_lifetime_ > 0) return *refusal_error_;
   if (!context_.source_ports.can_receive_answers(route_)) {
     return {
         Status::kTimeout,
@@ -187,15 +191,16 @@ CallError Handshake::explain_timeout(std::uint64_t timeout_us) const {
          "the descriptor limit (RLIMIT_NOFILE) and the free ports of this process",
          timeout_us}};
   }
-  if (authentication_hint_ != nullptr) return {Status::kAuthenticationFailed, {authentication_hint_}};
-  if (rejected_key_count_ > 0) {
+  if (authentication_hint_ != nullptr && key_rejection_lifetime_ > 0)
+    return {Status::kAuthenticationFailed, {authentication_hint_}};
+  if (rejected_key_count_ > 0 && key_rejection_lifetime_ > 0) {
     return {
         Status::kTimeout,
         {"the handshake did not find a cluster key that the server accepts within the timeout of {value} us; "
          "the server has rejected {limit} so far",
          timeout_us, rejected_key_count_}};
   }
-  if (has_answer_from_other_server_) {
+  if (other_server_lifetime_ > 0) {
     return {Status::kTimeout,
             {"the server did not complete the handshake within the timeout of {value} us; a server that does "
              "not listen on the dialled address answered from another address, so check routing and NAT",

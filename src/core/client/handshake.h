@@ -37,6 +37,9 @@ struct ReceivedWelcome {
 /// One attempt to connect: its nonce, HELLO retransmission and choice of key.
 class Handshake {
  public:
+  /// A refusal explains timeouts until this many HELLOs have not drawn another, because its server may stop.
+  static constexpr std::uint8_t kRefusalLifetime = 8;
+
   /// `eviction_count` and `key_id` are those of the Peer.
   Handshake(CoreContext& context, Route route, std::uint64_t connection_id, std::uint32_t eviction_count,
             KeyId key_id);
@@ -84,7 +87,10 @@ class Handshake {
   bool has_held_welcome() const { return held_welcome_ != nullptr; }
   std::unique_ptr<ReceivedWelcome> take_held_welcome() { return std::move(held_welcome_); }
   /// Records that the server is another service or is draining. `error` explains later timeouts.
-  void record_refusal(const CallError& error) { refusal_error_ = error; }
+  void record_refusal(const CallError& error) {
+    refusal_error_ = error;
+    refusal_lifetime_ = kRefusalLifetime;
+  }
   bool has_refusal() const { return refusal_error_.has_value(); }
 
   /// Returns an estimate of the round-trip time, given the arrival of WELCOME.
@@ -109,7 +115,10 @@ class Handshake {
   std::size_t rejected_key_count_ = 0;
   bool is_search_restarted_ = false;
   bool is_hello_padded_ = false;
-  bool has_answer_from_other_server_ = false;
+  /// These three count down from kRefusalLifetime.
+  std::uint8_t refusal_lifetime_ = 0;
+  std::uint8_t key_rejection_lifetime_ = 0;
+  std::uint8_t other_server_lifetime_ = 0;
   /// From an unauthenticated notice, so it only explains a timeout and never causes a failure.
   const char* authentication_hint_ = nullptr;
   std::unique_ptr<ReceivedWelcome> held_welcome_;
