@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "core/simulation_fixture.h"
 
 namespace crpc::test {
@@ -32,15 +30,47 @@ TEST_F(QueueShareTest, DeadServerLeavesCallsToOtherServers) {
   expect_healthy_server_to_be_served({.max_queued_calls = 990}, "max_queued_calls is 990");
 }
 
-using KnownIssueQueueShareTest = SimulationTest;
-
-TEST_F(KnownIssueQueueShareTest, SessionOpenedBehindAFullQueueIsServed) {
+TEST_F(QueueShareTest, SessionOpenedBehindAFullQueueIsServed) {
   start_nodes({}, {.limits = {.max_queued_calls = 990}});
   server->crash();
   while (submit_call(kEcho, "a").completions.empty()) ASSERT_LT(calls.size(), 1000U);
   session = client->open_session(add_server());
-  const auto& completion = wait_for_completion(submit_call(kEcho, "a"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(completion, HasResponse("a")), "queue is full");
+  const TrackedCall& call = submit_call(kEcho, "a");
+  EXPECT_EQ(get_client_statistics().queued_calls, 881U);
+  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+  EXPECT_THAT(calls[879].completions, IsEmpty());
+  EXPECT_THAT(calls[880].completions, ElementsAre(match_refusal(Status::kQueueFull, "another server")));
+}
+
+TEST_F(QueueShareTest, SessionOpenedInAFailureCallbackGetsQueueBytes) {
+  const std::string request = make_payload(10'000);
+  start_nodes({}, {.limits = {.max_queued_bytes = 990'000}});
+  server->crash();
+  const testing::Node& healthy_server = add_server();
+  const TrackedCall* call = nullptr;
+  for (int count = 0; count < 2; ++count) {
+    session.call(kEcho, ByteView{}, {.timeout = 1ms}, [&](const CallResult&) {
+      session = client->open_session(healthy_server);
+      call = &submit_call(kEcho, request);
+    });
+  }
+  for (int count = 0; count < 99; ++count) submit_call(kEcho, request);
+  wait_until([&] { return call != nullptr; });
+  EXPECT_THAT(wait_for_completion(*call), HasResponse(request));
+  EXPECT_EQ(get_client_statistics().queued_bytes, 880'000U);
+}
+
+TEST_F(QueueShareTest, BacklogOfTheFirstServerStaysUntilAnotherNeedsItsSpace) {
+  start_nodes({}, {.limits = {.max_queued_bytes = 990'000}});
+  server->crash();
+  for (int count = 0; count < 98; ++count) submit_call(kEcho, make_payload(10'000));
+  session = client->open_session(add_server());
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  EXPECT_EQ(get_client_statistics().calls_failed, 0U);
+  const auto has_capacity = std::make_shared<bool>();
+  session.notify_on_capacity(50'000, [has_capacity] { *has_capacity = true; });
+  simulation.run_for(1ms);
+  EXPECT_TRUE(*has_capacity);
 }
 
 }  // namespace

@@ -24,6 +24,14 @@ bool has_queue_capacity(const Process& client, std::size_t request_bytes) {
          (statistics.queued_bytes == 0 || statistics.queued_bytes + request_bytes <= limits.max_queued_bytes);
 }
 
+/// True if calls have left a queue of `previous_count`, and it is within its limits.
+bool has_reclaimed_space(const Process& client, std::uint64_t previous_count) {
+  const Statistics& statistics = client.endpoint->get_statistics();
+  const Limits& limits = client.machine->options.limits;
+  return statistics.queued_calls < previous_count && statistics.queued_calls <= limits.max_queued_calls &&
+         statistics.queued_bytes <= limits.max_queued_bytes;
+}
+
 }  // namespace
 
 Workload::Workload(Cluster& cluster, CallHistory& history)
@@ -256,8 +264,9 @@ CallRecord& Workload::submit_call(SessionRecord& session, const CallPlan& plan, 
                 ? handle.call(call.plan.method, request, options, std::move(callback))
                 : handle.call(call.plan.method, request.get_view(), options, std::move(callback));
   // A call that finds a free slot needs no room in a queue.
-  cluster_.require(!is_queue_full || call.completion || count_queued_calls(client) == queued_count, "limit",
-                   "call {} was admitted to a full queue", call.index);
+  cluster_.require(!is_queue_full || call.completion || count_queued_calls(client) == queued_count ||
+                       has_reclaimed_space(client, queued_count),
+                   "limit", "call {} was admitted to a full queue", call.index);
   return call;
 }
 

@@ -167,10 +167,37 @@ void CallQueues::fail_queued_calls(Peer& peer, const CallError& error) {
   }
 }
 
+void CallQueues::fail_calls_over_share(const Peer& peer) {
+  const Limits& limits = context_.options.limits;
+  // Each points behind the next call to check, so removing that call leaves it valid.
+  auto ordered = ordered_deadlines_.rbegin();
+  auto other = other_deadlines_.rbegin();
+  while (ordered != ordered_deadlines_.rend() || other != other_deadlines_.rend()) {
+    const bool is_ordered = other == other_deadlines_.rend() ||
+                            (ordered != ordered_deadlines_.rend() && ordered->deadline >= other->deadline);
+    DetachedCall& call = is_ordered ? *ordered : *other;
+    if (call.session->peer != &peer) {
+      is_ordered ? std::advance(ordered, 1) : std::advance(other, 1);
+      continue;
+    }
+    const std::size_t other_bytes = peer.queued_bytes - call.request_bytes;
+    const bool exceeds_bytes =
+        other_bytes > 0 && peer.queued_bytes + count_reserve(other_bytes) > limits.max_queued_bytes;
+    if (!exceeds_bytes && peer.queued_count + count_reserve(peer.queued_count - 1) <= limits.max_queued_calls)
+      return;
+    fail_queued_call(call, {Status::kQueueFull,
+                            {"the client's endpoint queue is full, and another server needs its share: "
+                             "max_queued_calls is {value}, and max_queued_bytes is {limit}",
+                             limits.max_queued_calls, limits.max_queued_bytes}});
+  }
+}
+
 void CallQueues::deliver_failures(TimePoint now) {
   if (failures_.empty()) return;
   const TimePoint start_time = context_.clock->get_time();
-  for (const auto& [call, error] : failures_) {
+  // NOLINTNEXTLINE(modernize-loop-convert): a callback can add failures.
+  for (std::size_t index = 0; index < failures_.size(); ++index) {
+    const auto [call, error] = failures_[index];
     CRPC_ASSERT(!call->is_transmitted);
     PeerStatistics& peer_statistics = *call->session->peer->statistics;
     count_completion(peer_statistics, error.status, now - call->submit_time);

@@ -15,7 +15,8 @@ namespace crpc::detail {
 /// The part of an endpoint's calls that no connection owns: the sessions' queues and slots, and the
 /// application's callbacks.
 ///
-/// A callback can only add calls and commands, so running one never invalidates another call.
+/// A callback can only add calls and commands, and make queued calls fail, so running one never destroys
+/// another call.
 class CallQueues {
  public:
   explicit CallQueues(CoreContext& context) : context_(context), statistics_(context.statistics) {}
@@ -136,6 +137,12 @@ class CallQueues {
     fail_call(call, error);
   }
   void fail_queued_calls(Peer& peer, const CallError& error);
+  /// Returns what one of several servers leaves free in a queue limit, of which it holds `held_amount`.
+  static std::size_t count_reserve(std::size_t held_amount) {
+    return held_amount / static_cast<std::size_t>(Quota::Share::kMost);
+  }
+  /// Fails the queued calls of `peer`, latest deadline first, until it leaves that reserve.
+  void fail_calls_over_share(const Peer& peer);
   void deliver_failures(TimePoint now);
   bool has_failures() const { return !failures_.empty(); }
 

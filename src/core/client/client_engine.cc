@@ -63,9 +63,8 @@ std::optional<CallError> ClientEngine::check_limits(const ClientSession& session
                       session.options.max_queued_calls}};
   }
   // A server leaves a part of what it holds free, so that a slow or dead one blocks no other.
-  const bool is_shared = expects_several_peers_ || connections_.get_peer_count() > 1;
   const auto count_reserved = [&](std::size_t held_amount) {
-    return is_shared ? held_amount / static_cast<std::size_t>(Quota::Share::kMost) : 0;
+    return is_queue_shared() ? CallQueues::count_reserve(held_amount) : 0;
   };
   if (context_.statistics.queued_calls + call_count + count_reserved(session.peer->queued_count) >
       limits.max_queued_calls) {
@@ -83,6 +82,17 @@ std::optional<CallError> ClientEngine::check_limits(const ClientSession& session
          request_bytes, limits.max_queued_bytes}};
   }
   return std::nullopt;
+}
+
+void ClientEngine::reclaim_queue_space(const ClientSession& session, std::size_t request_bytes,
+                                       std::size_t call_count) {
+  if (unshared_peer_id_ == 0 || unshared_peer_id_ == session.peer->id ||
+      session.queued_count + call_count > session.options.max_queued_calls)
+    return;
+  const std::optional<CallError> error = check_limits(session, request_bytes, call_count);
+  if (!error || error->status != Status::kQueueFull) return;
+  if (const Peer* peer = connections_.find_peer(std::exchange(unshared_peer_id_, 0)))
+    queues_.fail_calls_over_share(*peer);
 }
 
 CallId ClientEngine::submit_call(ClientSession& session, const Submission& submission,
@@ -118,6 +128,8 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
   const bool is_due =
       connection != nullptr && (connection->wake_time <= now || connections_.is_receiving(*connection));
   if (is_due && connection->has_sendable_calls()) ++overflow_count_;
+  if (!is_queue_shared()) unshared_peer_id_ = call.session.peer->id;
+  reclaim_queue_space(call.session, submission.request.size(), 1);
   // A Client applies the expiry limit before its ring. Refusing a call here would cost as much as its expiry.
   const bool is_from_ring = submission.submit_time != TimePoint{};
   if (const auto error = is_from_ring ? check_limits(call.session, submission.request.size(), 1)
@@ -232,6 +244,7 @@ void ClientEngine::notify_capacity_waiters() {
     capacity_waiters_.start_pass();
   }
   capacity_waiters_.check_waiters([this](const CapacityWaiter& waiter) {
+    reclaim_queue_space(*waiter.session, waiter.request_bytes, waiter.call_count);
     const auto error = check_admission(*waiter.session, waiter.request_bytes, waiter.call_count);
     if (error && error->status == Status::kQueueFull) {
       if (is_over_expiry_limit(*waiter.session))

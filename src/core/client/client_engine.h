@@ -73,6 +73,10 @@ class ClientEngine {
   /// As check_admission, without the expiry limit.
   std::optional<CallError> check_limits(const ClientSession& session, std::size_t request_bytes,
                                         std::size_t call_count) const;
+  bool is_queue_shared() const { return expects_several_peers_ || connections_.get_peer_count() > 1; }
+  /// If the endpoint's queue has no room for these calls, reduces the server that had the whole queue to its
+  /// share.
+  void reclaim_queue_space(const ClientSession& session, std::size_t request_bytes, std::size_t call_count);
   void refuse_call(MethodId method, CallCallback&& callback, const CallError& error);
   void deliver_refusal(RefusedCall& refused_call);
   /// Makes run_commands complete the call `id` of `session`, or all its calls if the session is closed.
@@ -93,6 +97,8 @@ class ClientEngine {
   CallQueues queues_;
   ConnectionPool connections_;
   std::uint64_t overflow_count_ = 0;
+  /// The peer that has queued calls while it was the only one, and may thus exceed its share, or zero.
+  std::uint64_t unshared_peer_id_ = 0;
   bool is_shut_down_ = false;
   bool is_delivering_refusal_ = false;
   bool expects_several_peers_ = false;

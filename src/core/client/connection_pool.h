@@ -31,6 +31,7 @@ class ConnectionPool {
   /// Call it after every change to `connection`. It destroys a closed connection.
   void update_connection(ClientConnection& connection, TimePoint now);
 
+  Peer* find_peer(std::uint64_t id) const;
   std::size_t get_peer_count() const { return peers_.size(); }
   /// True if `connection` is handling datagrams, after which it is scheduled anyway.
   bool is_receiving(const ClientConnection& connection) const { return &connection == receiving_connection_; }
@@ -76,7 +77,6 @@ class ConnectionPool {
   void send_bulk_batch(ClientConnection& connection);
   Peer& find_or_create_peer(const ServerName& server, const std::string& service_name,
                             std::uint32_t connection_index, bool follows_redirects);
-  Peer* find_peer(std::uint64_t id) const;
   /// Keeps later sessions from joining `peer`.
   void detach_peer(Peer& peer);
   void erase_unused_peer(Peer& peer);
