@@ -15,6 +15,7 @@
 
 namespace crpc {
 namespace detail {
+class StreamSender;
 inline const std::stop_token kNoStopToken;
 }  // namespace detail
 
@@ -52,6 +53,7 @@ class [[nodiscard]] CallAwaitable : public detail::ResultAwaiter {
  private:
   template <class Response>
   friend class TypedAwaitable;
+  friend class detail::StreamSender;
   /// What most calls do not need. Every byte of this object is one more in the caller's coroutine frame.
   struct Extension;
   struct ExtensionDeleter {
@@ -73,6 +75,7 @@ class [[nodiscard]] CallAwaitable : public detail::ResultAwaiter {
   TimePoint deadline_;
   MethodSelector method_;
   Priority priority_;
+  detail::StreamRole stream_role_ = detail::StreamRole::kNone;
 };
 
 /// A handle for unordered calls to one server, with its own slots, credits and queue. Copies

@@ -45,7 +45,10 @@ void CallAwaitable::create_extension(const CallOptions& options, const std::stop
 }
 
 inline detail::Submission CallAwaitable::make_submission() const {
-  return {.method = method_, .request = request_, .storage = storage_.empty() ? nullptr : &storage_};
+  return {.method = method_,
+          .request = request_,
+          .storage = storage_.empty() ? nullptr : &storage_,
+          .stream_role = stream_role_};
 }
 
 void CallAwaitable::submit_extended_call(CallCallback&& callback) {

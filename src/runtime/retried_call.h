@@ -37,6 +37,7 @@ struct alignas(64) RetriedCall {
     bytes.assign(metadata.begin(), metadata.end());
     if (!is_large) bytes.insert(bytes.end(), submission.request.begin(), submission.request.end());
     method = submission.method;
+    stream_role = submission.stream_role;
     options = call_options;
     options.timeout = Duration::max();
     options.deadline = compute_deadline(call_options, now);
@@ -65,8 +66,9 @@ struct alignas(64) RetriedCall {
   }
 
   Submission make_submission() const {
-    if (!large_request.empty()) return {method, large_request.get_view(), &large_request};
-    return {method, ByteView(bytes).subspan(options.metadata.get_bytes().size())};
+    if (!large_request.empty()) return {method, large_request.get_view(), &large_request, 0, {}, stream_role};
+    return {method,     ByteView(bytes).subspan(options.metadata.get_bytes().size()), nullptr, 0, {},
+            stream_role};
   }
 
   /// Overlaps the cache misses of a completion, on the lines that the submitting thread wrote.
@@ -117,6 +119,7 @@ struct alignas(64) RetriedCall {
   /// The result of the latest attempt, from its completion to the next attempt.
   std::optional<CallResult> result;
   MethodSelector method;
+  StreamRole stream_role = StreamRole::kNone;
   AttemptStart attempt_start;
   CallOptions options;
   /// The metadata, followed by the request unless that is in `large_request`.

@@ -194,6 +194,9 @@ class RetryingSession final : public SessionBackend, public std::enable_shared_f
     const bool is_unknown = result.execution == Execution::kUnknown;
     if (is_unknown ? call->abort_status != Status::kOk : !RetryPolicy::is_retryable(result))
       return complete_call(*call, result.get_completion());
+    if (!is_unknown && call->stream_role == StreamRole::kLaterChunk &&
+        (result.status == Status::kQueueFull || result.status == Status::kServerOverloaded))
+      return complete_call(*call, result.get_completion());
     if (!is_unknown && !begin_backoff(*call)) return give_up_call(*call, result);
     call->result = result;
     call->needs_reset = true;

@@ -195,7 +195,9 @@ Task<> StreamSender::send_chunk(std::shared_ptr<StreamSender> self, StreamChunk 
   std::unique_lock lock(self->mutex_);
   const bool may_overtake = chunk.position > self->window_.get_confirmed_position();
   lock.unlock();
-  const CallResult result = co_await self->start_call(chunk, Duration::max(), stop_token);
+  CallAwaitable call = self->start_call(chunk, Duration::max(), stop_token);
+  call.stream_role_ = may_overtake ? StreamRole::kLaterChunk : StreamRole::kOldestChunk;
+  const CallResult result = co_await std::move(call);
   lock.lock();
   --self->outstanding_call_count_;
   const bool is_queue_full = result.status == Status::kQueueFull;
@@ -203,11 +205,12 @@ Task<> StreamSender::send_chunk(std::shared_ptr<StreamSender> self, StreamChunk 
       result.execution == Execution::kNotExecuted && self->status_ == Status::kOk &&
       self->phase_ != Phase::kEnded) {
     self->refused_chunks_.emplace(chunk.position, chunk);
+    ++EventLoop::get_current().get_context().statistics.calls_retried;
     const bool needs_notification = is_queue_full && !std::exchange(self->is_awaiting_capacity_, true);
     lock.unlock();
     if (needs_notification) {
       co_await sleep_for(self->session_, kQueueFullBackoff, stop_token);
-      self->resume_on_capacity(chunk.bytes.size());
+      self->resume_on_capacity();
     }
     co_return self->advance_stream();
   }
@@ -222,8 +225,8 @@ Task<> StreamSender::send_chunk(std::shared_ptr<StreamSender> self, StreamChunk 
   self->advance_stream();
 }
 
-void StreamSender::resume_on_capacity(std::size_t request_bytes) {
-  session_.notify_on_capacity(request_bytes, [self = shared_from_this()] {
+void StreamSender::resume_on_capacity() {
+  session_.notify_on_capacity(0, [self = shared_from_this()] {
     std::unique_lock lock(self->mutex_);
     self->is_awaiting_capacity_ = false;
     lock.unlock();

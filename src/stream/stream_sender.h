@@ -52,8 +52,8 @@ class StreamSender : public std::enable_shared_from_this<StreamSender> {
 
   /// Starts the calls that are due, and runs the callbacks whose positions are confirmed.
   void advance_stream();
-  /// Clears `is_awaiting_capacity_` once the session's queue can take `request_bytes`.
-  void resume_on_capacity(std::size_t request_bytes);
+  /// Clears `is_awaiting_capacity_` once the session's queue can take a call.
+  void resume_on_capacity();
 
   // These need mutex_.
   /// Makes the endpoint's thread call advance_stream. Returns false if the endpoint is gone. The caller then

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -579,9 +578,18 @@ TEST_F(StreamTest, WriterBacksOffIfTheServerRefusesWithQueueFull) {
   EXPECT_THAT(log, ElementsAre("a"));
 }
 
-using KnownIssueOfStreams = StreamTest;
+TEST_F(StreamTest, FullSessionQueueAppliesBackpressureInsteadOfBreakingTheStream) {
+  handler_time = 5ms;
+  const Session session = client.open_session(add_server(), {.slot_count = 4, .max_queued_calls = 2});
+  const StreamWriter writer = sync_wait(open_stream(session, kStream));
+  write_texts(writer, std::vector(200, std::string(100'000, 'a')));
+  const StreamProgress progress = sync_wait(writer.close());
+  EXPECT_TRUE(progress.is_ok()) << progress.error_message;
+  EXPECT_EQ(log.size(), 200U);
+  EXPECT_GT(client.get_endpoint().get_statistics().calls_failed, 0U);
+}
 
-TEST_F(KnownIssueOfStreams, SmallCallsLeaveQueueSpaceForAStream) {
+TEST_F(StreamTest, SmallCallsLeaveQueueSpaceForAStream) {
   constexpr std::size_t kMessageBytes = 100'000;
   const testing::Node& server = simulation.add_service([](Server& started_server, Client&) {
     register_stream(started_server, kStream,
@@ -602,8 +610,26 @@ TEST_F(KnownIssueOfStreams, SmallCallsLeaveQueueSpaceForAStream) {
     if (step == 1) write_texts(writer, {std::string(kMessageBytes, 'a')});
     simulation.run_for(1ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(writer.get_progress().status, Status::kTimeout) << "the stream starves",
-                          "the stream starves");
+  EXPECT_EQ(writer.get_progress().status, Status::kOk);
+  EXPECT_EQ(writer.get_progress().confirmed_position, 1U);
+}
+
+TEST_F(StreamTest, RefusalsAtTheReorderLimitLeaveTheRetryBudget) {
+  int refusal_count = 0;
+  ServerOptions options;
+  options.interceptor = [&](ServerCall& call) {
+    if (refusal_count == 0) return;
+    --refusal_count;
+    call.refuse("the disk is busy", Status::kUnavailable);
+  };
+  simulation.set_default_link({.faults = {.loss = 0.02}});
+  const StreamWriter writer = open_writer(add_server({.max_reorder_bytes = 0}, options));
+  write_texts(writer, std::vector(10'000, std::string(1000, 'x')));
+  ASSERT_TRUE(simulation.run_until([&] { return writer.get_progress().confirmed_position == 10'000; }, 100s));
+  refusal_count = 3;
+  write_texts(writer, {"a"});
+  const StreamProgress progress = sync_wait(writer.close());
+  EXPECT_TRUE(progress.is_ok()) << progress.error_message;
 }
 
 TEST_F(StreamTest, RefusalsAtTheReorderLimitDoNotBreakTheStream) {

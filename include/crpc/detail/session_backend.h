@@ -11,6 +11,16 @@ namespace crpc::detail {
 
 class RetryBudget;
 
+/// Which messages of a stream a call carries.
+enum class StreamRole : std::uint8_t {
+  kNone,
+  /// The oldest unconfirmed ones. Only the stream's window counts their bytes, so that no other call starves
+  /// it.
+  kOldestChunk,
+  /// After Status::kQueueFull or kServerOverloaded, the writer repeats the call once it is the oldest.
+  kLaterChunk,
+};
+
 /// A call as it is passed to a backend. Its pointers are borrowed until the backend returns.
 struct Submission {
   MethodSelector method;
@@ -18,6 +28,7 @@ struct Submission {
   const Buffer* storage = nullptr;  ///< If set, holds exactly `request`.
   CallId id = 0;                    ///< Zero lets the backend assign the id.
   TimePoint submit_time{};          ///< The start of the timeout. The default is the current time.
+  StreamRole stream_role = StreamRole::kNone;
 };
 
 /// Orders a redirect, by the start of the attempt that it answers, against other choices of a server.

@@ -77,10 +77,13 @@ struct Call {
                         (metadata_bytes > 0 ? CallParameters::kMetadataFlag : 0) |
                         (call.options.on_resolution ? 0 : CallParameters::kDiscardFlag)),
         priority(call.options.priority),
+        is_oldest_stream_chunk(call.submission.stream_role == StreamRole::kOldestChunk),
         extras(call_extras),
         callback(std::move(call.callback)) {}
 
   ByteView get_request() const { return {request, request_bytes}; }
+  /// Returns what counts against Limits::max_queued_bytes.
+  std::size_t get_queued_bytes() const { return is_oldest_stream_chunk ? 0 : request_bytes; }
   /// Returns the size of the call's RequestEntry.
   std::size_t get_entry_bytes() const {
     return sizeof(RequestEntry) + RequestEntry::count_payload_bytes(request_bytes, metadata_bytes);
@@ -124,6 +127,7 @@ struct Call {
   bool is_completed : 1 = false;
   /// A redundant copy of its request holds a shared credit, until the server answers.
   bool has_copy_credit : 1 = false;
+  bool is_oldest_stream_chunk : 1 = false;
   /// CallQueues::report_outcome frees it with the final outcome.
   CallExtras* extras = nullptr;
   CallCallback callback;

@@ -83,9 +83,9 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   }
   ++session.queued_count;
   ++session.peer->queued_count;
-  session.peer->queued_bytes += call.request_bytes;
+  session.peer->queued_bytes += call.get_queued_bytes();
   ++statistics_.queued_calls;
-  statistics_.queued_bytes += call.request_bytes;
+  statistics_.queued_bytes += call.get_queued_bytes();
   update_readiness(session);
 }
 
@@ -101,9 +101,9 @@ void CallQueues::remove_from_queue(DetachedCall& call) {
   erase_call(other_deadlines_, call);
   if (--session.queued_count == 0) session.overload_detector.record_short_queue();
   if (--session.peer->queued_count == 0) set_exemption_share(*session.peer, false);
-  session.peer->queued_bytes -= call.request_bytes;
+  session.peer->queued_bytes -= call.get_queued_bytes();
   --statistics_.queued_calls;
-  statistics_.queued_bytes -= call.request_bytes;
+  statistics_.queued_bytes -= call.get_queued_bytes();
   ++dequeue_count_;
   update_readiness(session);
 }
@@ -176,15 +176,17 @@ void CallQueues::fail_calls_over_share(const Peer& peer) {
     const bool is_ordered = other == other_deadlines_.rend() ||
                             (ordered != ordered_deadlines_.rend() && ordered->deadline >= other->deadline);
     DetachedCall& call = is_ordered ? *ordered : *other;
-    if (call.session->peer != &peer) {
+    const bool exceeds_count =
+        peer.queued_count > 0 &&
+        peer.queued_count + count_reserve(peer.queued_count - 1) > limits.max_queued_calls;
+    if (call.session->peer != &peer || (!exceeds_count && call.get_queued_bytes() == 0)) {
       is_ordered ? std::advance(ordered, 1) : std::advance(other, 1);
       continue;
     }
-    const std::size_t other_bytes = peer.queued_bytes - call.request_bytes;
+    const std::size_t other_bytes = peer.queued_bytes - call.get_queued_bytes();
     const bool exceeds_bytes =
         other_bytes > 0 && peer.queued_bytes + count_reserve(other_bytes) > limits.max_queued_bytes;
-    if (!exceeds_bytes && peer.queued_count + count_reserve(peer.queued_count - 1) <= limits.max_queued_calls)
-      return;
+    if (!exceeds_count && !exceeds_bytes) return;
     fail_queued_call(call, {Status::kQueueFull,
                             {"the client's endpoint queue is full, and another server needs its share: "
                              "max_queued_calls is {value}, and max_queued_bytes is {limit}",

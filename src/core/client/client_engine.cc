@@ -129,11 +129,14 @@ CallId ClientEngine::submit_call(ClientSession& session, const Submission& submi
       connection != nullptr && (connection->wake_time <= now || connections_.is_receiving(*connection));
   if (is_due && connection->has_sendable_calls()) ++overflow_count_;
   if (!is_queue_shared()) unshared_peer_id_ = call.session.peer->id;
-  reclaim_queue_space(call.session, submission.request.size(), 1);
+  const bool is_exempt = submission.stream_role == StreamRole::kOldestChunk &&
+                         submission.request.size() <= context_.options.limits.max_message_bytes;
+  const std::size_t request_bytes = is_exempt ? 0 : submission.request.size();
+  reclaim_queue_space(call.session, request_bytes, 1);
   // A Client applies the expiry limit before its ring. Refusing a call here would cost as much as its expiry.
   const bool is_from_ring = submission.submit_time != TimePoint{};
-  if (const auto error = is_from_ring ? check_limits(call.session, submission.request.size(), 1)
-                                      : check_admission(call.session, submission.request.size()))
+  if (const auto error = is_from_ring ? check_limits(call.session, request_bytes, 1)
+                                      : check_admission(call.session, request_bytes))
     return refuse_call(submission.method, std::move(call.callback), *error);
   // A small call behind another one changes nothing for the connection.
   const bool is_behind = submission.request.size() <= kMaxSmallMessageBytes && !call.session.queue.empty();
