@@ -7,15 +7,39 @@ namespace {
 
 using DeferredSlotTest = SimulationTest;
 
-using KnownIssueDeferredSlotTest = DeferredSlotTest;
-
-TEST_F(KnownIssueDeferredSlotTest, DeferredLargeRequestsBlockNoOtherLargeRequest) {
+TEST_F(DeferredSlotTest, DeferredLargeRequestsBlockNoOtherLargeRequest) {
   start_nodes();
   const std::string request = make_payload(2001);
   for (int count = 0; count < 15; ++count) submit_call(kDefer, request, {.timeout = 60s});
   ASSERT_THAT(run_call(kEcho, request), HasResponse(request));
   submit_call(kDefer, request, {.timeout = 60s});
-  const CallResult result = run_call(kEcho, request);
+  EXPECT_THAT(run_call(kEcho, request), HasResponse(request));
+}
+
+TEST_F(DeferredSlotTest, OtherMethodPassesADeferredBacklogOneCallAtATime) {
+  start_nodes();
+  const std::string request = make_payload(2001);
+  for (int count = 0; count < 100; ++count) submit_call(kDefer, request, {.timeout = 60s});
+  for (int count = 0; count < 100; ++count) submit_call(kEcho, request, {.priority = Priority::kLow});
+  wait_until([&] {
+    EXPECT_LE(get_client_statistics().slots_in_use, 17U);
+    return !calls.back().completions.empty();
+  });
+  EXPECT_EQ(get_client_statistics().calls_succeeded, 100U);
+  EXPECT_EQ(deferred_calls.size(), 16U);
+}
+
+using KnownIssueDeferredSlotTest = DeferredSlotTest;
+
+TEST_F(KnownIssueDeferredSlotTest, DeferredLargeRequestsBlockNoLargeRequestOfTheirMethod) {
+  start_nodes();
+  server->get_endpoint().register_method(kCustom, [this](ServerCall call) {
+    if (deferred_calls.size() == 16) return call.respond(ByteView());
+    deferred_calls.push_back(std::move(call));
+  });
+  const std::string request = make_payload(2001);
+  for (int count = 0; count < 16; ++count) submit_call(kCustom, request, {.timeout = 60s});
+  const CallResult result = run_call(kCustom, request);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(result.is_ok()) << result, "could not leave the client's queue");
 }
 

@@ -162,6 +162,7 @@ struct Transfer {
 };
 
 struct QueueTag;
+struct MethodTag;
 struct DeadlineTag;
 struct SequenceTag;
 
@@ -174,6 +175,7 @@ using SetHook =
 /// follows the struct in the same block.
 struct DetachedCall : Call,
                       ListHook<QueueTag>,
+                      ListHook<MethodTag>,
                       ListHook<DeadlineTag>,
                       SetHook<DeadlineTag>,
                       SetHook<SequenceTag> {

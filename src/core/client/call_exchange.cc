@@ -30,7 +30,10 @@ void CallExchange::admit_queued_call(DetachedCall& call) {
     return;
   }
   acquire_slot(call);
-  if (call.request_bytes > kMaxSmallMessageBytes) ++call.session->large_request_count;
+  if (call.request_bytes > kMaxSmallMessageBytes) {
+    ++call.session->large_request_count;
+    ++call.session->get_large_request_group(call.method).used_slot_count;
+  }
   insert_call(deadlines_, call);
   start_push(call);
 }
@@ -72,14 +75,17 @@ void CallExchange::set_state(DetachedCall& call, CallState state) {
   if (state > CallState::kPushing) call.message = {};
   const bool was_deferred = call.is_deferred();
   call.state = state;
-  if (call.is_deferred() != was_deferred) CallQueues::count_deferred_call(*call.session, !was_deferred);
+  if (call.is_deferred() != was_deferred) CallQueues::count_deferred_call(call, !was_deferred);
 }
 
 void CallExchange::release_resources(DetachedCall& call) {
   erase_call(deadlines_, call);
   if (call.transfer) transfers_.release_credits(call);
   transfers_.destroy_transfer(call);
-  if (call.request_bytes > kMaxSmallMessageBytes) --call.session->large_request_count;
+  if (call.request_bytes > kMaxSmallMessageBytes) {
+    --call.session->large_request_count;
+    --call.session->get_large_request_group(call.method).used_slot_count;
+  }
 }
 
 void CallExchange::finish_call(DetachedCall& call, const Completion& completion, TimePoint now) {

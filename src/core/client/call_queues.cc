@@ -34,9 +34,11 @@ DetachedCall& CallQueues::make_detached_call(const NewCall& call) {
   const std::size_t block_bytes = sizeof(DetachedCall) + count_trailing_bytes(submission.request.size());
   if (!slabs_.has_room(context_.pool, block_bytes)) throw std::bad_alloc();
   Message message{.metadata = Buffer::copy_from(call.options.metadata.get_bytes())};
-  if (submission.request.size() > kMaxSmallMessageBytes)
+  if (submission.request.size() > kMaxSmallMessageBytes) {
+    call.session.add_large_request_group(submission.method);
     message.body =
         submission.storage != nullptr ? *submission.storage : Buffer::copy_from(submission.request);
+  }
   void* const block = slabs_.allocate_block(context_.pool, block_bytes);
   try {
     return construct_detached_call(block, make_call(call), std::move(message));
@@ -72,7 +74,9 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   ClientSession& session = *call.session;
   if (has_backlog() && !is_returned) expiry_limiter_.add_call(call);
   if (call.request_bytes > kMaxSmallMessageBytes) {
-    insert_by_rank(session.large_queue, call, [](const Call& element) { return element.priority; });
+    const auto get_priority = [](const Call& element) { return element.priority; };
+    insert_by_rank(session.large_queue, call, get_priority);
+    insert_by_rank(session.get_large_request_group(call.method).queue, call, get_priority);
   } else {
     session.queue.insert(is_returned ? session.queue.begin() : session.queue.end(), call);
   }
@@ -93,6 +97,7 @@ void CallQueues::remove_from_queue(DetachedCall& call) {
   ClientSession& session = *call.session;
   CRPC_ASSERT(call.state == CallState::kQueued && session.queued_count > 0);
   unlink_element<QueueTag>(call);
+  unlink_element<MethodTag>(call);
   // A long queue is cold. This function reads the next call, so it prefetches the one after that.
   if (auto next = session.queue.begin(); next != session.queue.end() && ++next != session.queue.end())
     prefetch_for_write(&*next, sizeof(DetachedCall) + call.trailing_bytes);

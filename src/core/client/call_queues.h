@@ -91,8 +91,11 @@ class CallQueues {
     --statistics_.slots_in_use;
     if (call.session->queued_count > 0) update_readiness(*call.session);
   }
-  /// A call of `session` has become deferred, or has ceased to be.
-  static void count_deferred_call(ClientSession& session, bool is_deferred) {
+  /// `call` has become deferred, or has ceased to be.
+  static void count_deferred_call(const Call& call, bool is_deferred) {
+    ClientSession& session = *call.session;
+    if (call.request_bytes > kMaxSmallMessageBytes)
+      is_deferred ? ++session.deferred_large_count : --session.deferred_large_count;
     is_deferred ? ++session.deferred_count : --session.deferred_count;
     session.update_slot_limit();
     if (session.queued_count > 0) update_readiness(session);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <vector>
 
@@ -26,6 +27,14 @@ inline constexpr std::uint64_t kLostIncarnation = ~std::uint64_t{0};
 using ReadyHook =
     boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
+/// The large requests of one method in one session.
+struct LargeRequestGroup {
+  MethodId method = 0;
+  std::uint32_t used_slot_count = 0;
+  /// In the order of ClientSession::large_queue.
+  IntrusiveList<DetachedCall, MethodTag> queue;
+};
+
 /// A session, and the object behind its handles. The endpoint derives from it, so that a call that finds a
 /// free slot touches one cache line of its session: the first.
 struct alignas(64) ClientSession : SessionBackend {
@@ -44,13 +53,43 @@ struct alignas(64) ClientSession : SessionBackend {
     const std::uint32_t limit = std::min(slot_limit, base_slot_count);
     return large_request_count < std::max(1U, priority == Priority::kHigh ? limit - 1 : limit / 2);
   }
+  /// While deferred calls hold the slots of large requests, each method without one may take a further slot,
+  /// unless the number of slots is fixed. Returns the oldest such call, or null.
+  DetachedCall* find_call_of_blocked_method() {
+    if (slot_limit <= base_slot_count || large_request_count - deferred_large_count >= base_slot_count / 2 ||
+        large_request_count >= base_slot_count * 3 / 4)
+      return nullptr;
+    DetachedCall* call = nullptr;
+    for (LargeRequestGroup& group : large_request_groups) {
+      if (group.used_slot_count == 0 && !group.queue.empty() &&
+          (call == nullptr || group.queue.front().submit_time < call->submit_time))
+        call = &group.queue.front();
+    }
+    return call;
+  }
+  /// Ensures that `method` has a group. It may reuse one that has no call. Throws std::bad_alloc.
+  void add_large_request_group(MethodId method) {
+    if (std::ranges::count(large_request_groups, method, &LargeRequestGroup::method) > 0) return;
+    const auto unused_group = std::ranges::find_if(large_request_groups, [](const LargeRequestGroup& group) {
+      return group.used_slot_count == 0 && group.queue.empty();
+    });
+    (unused_group != large_request_groups.end() ? *unused_group : large_request_groups.emplace_back())
+        .method = method;
+  }
+  LargeRequestGroup& get_large_request_group(MethodId method) {
+    const auto group = std::ranges::find(large_request_groups, method, &LargeRequestGroup::method);
+    CRPC_ASSERT(group != large_request_groups.end());
+    return *group;
+  }
   bool is_waiting_for_slot() { return queued_count > 0 && get_ready_call() == nullptr; }
 
   /// Returns the queued call that can take a slot now, or null.
   DetachedCall* get_ready_call() {
     if (queued_count == 0 || used_slot_count >= slot_limit) return nullptr;
-    if (!large_queue.empty() && has_slot_for_large_request(large_queue.front().priority))
-      return &large_queue.front();
+    if (!large_queue.empty()) {
+      if (has_slot_for_large_request(large_queue.front().priority)) return &large_queue.front();
+      if (DetachedCall* call = find_call_of_blocked_method()) return call;
+    }
     return queue.empty() ? nullptr : &queue.front();
   }
 
@@ -59,7 +98,7 @@ struct alignas(64) ClientSession : SessionBackend {
   DetachedCall& select_next_call() {
     DetachedCall* call = get_ready_call();
     if (call->request_bytes <= kMaxSmallMessageBytes || ++large_selection_count % 8 != 0) return *call;
-    if (call->priority != large_queue.back().priority) {
+    if (call->priority != large_queue.back().priority && has_slot_for_large_request(call->priority)) {
       for (DetachedCall& other : large_queue) {
         if (other.submit_time < call->submit_time) call = &other;
       }
@@ -94,7 +133,9 @@ struct alignas(64) ClientSession : SessionBackend {
   CallList queue;
   /// Requests of more than kMaxSmallMessageBytes, by descending priority.
   CallList large_queue;
+  std::vector<LargeRequestGroup> large_request_groups;
   std::uint32_t large_request_count = 0;
+  std::uint32_t deferred_large_count = 0;
   std::uint32_t used_shared_credit_count = 0;
   /// When a transfer last stopped sending for lack of a shared credit.
   TimePoint credit_wait_time;
