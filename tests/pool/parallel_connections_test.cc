@@ -305,6 +305,37 @@ TEST_F(ParallelConnectionsTest, NoCallAfterSetAddressesRunsOnTheReplacedServer) 
   }
 }
 
+TEST_F(ParallelConnectionsTest, NoTransferStartsOnAParallelConnectionAfterSetAddresses) {
+  const Buffer request = Buffer::copy_from(as_bytes(make_payload(3000)));
+  for (int round = 0; round < 8; ++round) {
+    connect_client(8);
+    const testing::Node& successor = add_slow_server(8);
+    const MutableServerName name({server->get_address()});
+    session = client->get_endpoint().open_session(name, {.slot_count = 1024});
+    start_closed_loop(64);
+    simulation.run_for(200ms);
+    ASSERT_EQ(get_client_statistics().client_connections, 8U);
+    session.call(kCustom, as_bytes(make_payload(kBlockingRequestBytes, round)), {}, [](const CallResult&) {});
+    simulation.run_for(50ms + round * 130us);
+    simulation.partition_nodes(*client, successor);
+    const Counter& transmitted_count = get_client_statistics().calls_transmitted;
+    std::uint64_t previous_count = 0;
+    for (int index = 0; index < 500; ++index) {
+      session.call(kEcho, request, {}, [&, index](const CallResult&) {
+        if (index != 10 * round) return;
+        name.set_addresses({successor.get_address()});
+        previous_count = transmitted_count;
+        session.call(kEcho, request, {}, [](const CallResult&) {});
+      });
+    }
+    wait_until([&] { return previous_count > 0; });
+    simulation.run_for(5ms);
+    is_looping = false;
+    EXPECT_EQ(transmitted_count, previous_count) << "round " << round;
+    client->crash();
+  }
+}
+
 TEST_F(ParallelConnectionsTest, OutcomesAreTrueUnderLossPausesAndRestarts) {
   connect_client(4);
   simulation.set_default_link({.faults = {.loss = 0.05, .duplicate = 0.05, .reorder = 0.05}});

@@ -546,6 +546,8 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
 
 TransferSet::Demand ClientConnection::get_bulk_demand(TimePoint now) const {
   if (!link_ || link_->exchange.get_transfers().empty() || !is_validated(now)) return {};
+  // A poll retires only a few connections, and until then no call may start on the way to a replaced server.
+  if (is_parallel_ && is_orphaned()) return {};
   return link_->scheduler.get_bulk_demand(now);
 }
 
