@@ -167,6 +167,40 @@ TEST_F(ClientOverloadTest, SubmitterRefusesTheCallsOfEveryFullSession) {
   EXPECT_EQ(submitter_refusal_count, kSessionCount);
 }
 
+TEST_F(ClientOverloadTest, OnePollChecksABoundedNumberOfRefusedSessions) {
+  constexpr std::size_t kSessionCount = 10'000;
+  constexpr std::size_t kQueuedCount = 16;
+  const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = key});
+  client.emplace(ClientOptions{.credentials = key, .limits = {.max_queued_calls = kQueuedCount}});
+  const CallOptions options{.timeout = Duration::max()};
+  session = client->open_session(silent_server.get_local_address());
+  // Blocks the thread at the start of the second poll after the cancellation.
+  const CallId id = session.call(kEcho, ByteView{}, options, [this](const CallResult&) {
+    session.get_backend().post_continuation(
+        [this] { session.get_backend().post_continuation([this] { blocker.block_thread(); }); });
+  });
+  for (std::size_t count = 1; count < kQueuedCount; ++count)
+    session.call(kEcho, ByteView{}, options, [](const CallResult&) {});
+  std::vector<Session> sessions(kSessionCount);
+  for (Session& caller : sessions) {
+    caller = client->open_session(silent_server.get_local_address());
+    caller.call(kEcho, ByteView{}, options, results.make_callback());
+  }
+  EXPECT_THAT(results.take_values(kSessionCount), Each(IsRefusal(Status::kQueueFull)));
+
+  // One free entry resumes each session that the thread checks. The submitter refuses the calls of the
+  // others.
+  session.cancel(id);
+  blocker.wait_until_blocked();
+  for (const Session& caller : sessions) caller.call(kEcho, ByteView{}, options, results.make_callback());
+  const std::size_t checked_count = kSessionCount - results.take_current_values().size();
+  blocker.release_thread();
+  EXPECT_GT(checked_count, 0U);
+  EXPECT_LE(checked_count, 3 * 1024U);
+  client.reset();
+  EXPECT_EQ(results.take_current_values().size(), checked_count);
+}
+
 TEST_F(ClientOverloadTest, SessionsShareOneBudgetForRetriesOfRefusedSubmissions) {
   constexpr std::size_t kCallCount = 10'000;
   start_and_connect({.ring_bytes = 16384});
