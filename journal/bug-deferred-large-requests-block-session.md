@@ -1,4 +1,4 @@
-# Open: sixteen deferred large requests block all others of a session
+# Partly open: sixteen deferred large requests block all others of a session
 
 **Found by** two model testers, on real processes.
 
@@ -17,4 +17,13 @@
 
 The 16 slots are what bounds a session's work and responses in the server. A lost response is worse than a wait, so the change was undone.
 
-**Tests.** `KnownIssueDeferredSlotTest.DeferredLargeRequestsBlockNoOtherLargeRequest`. `DeferredSlotTest.BurstOfLargeRequestsLosesNoResponse` fails with the attempt.
+**Fix for other methods.** While deferred calls hold those slots, a method that has no large request in flight takes one more, up to 24 in total. A backlog of one method
+thus still has 16 calls in the server. Each method has its own list of queued large requests, so finding that call does not read the backlog.
+
+**Still open.** Further large requests of the same method wait. The client cannot tell them from the loads in the table.
+
+**Cost.** 16 bytes per queued, deferred or large call. With requests of 3,000 bytes, seven alternating runs of `crpc-bench-closed-loop` have a median of
+237,000 calls/s before and 239,000 after, and a worst run of 159,000 and 195,000.
+
+**Tests.** `DeferredSlotTest.DeferredLargeRequestsBlockNoOtherLargeRequest`, `OtherMethodPassesADeferredBacklogOneCallAtATime`, and the expected failure
+`DeferredLargeRequestsBlockNoLargeRequestOfTheirMethod`. `DeferredSlotTest.BurstOfLargeRequestsLosesNoResponse` fails with the attempt.

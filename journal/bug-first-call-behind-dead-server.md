@@ -10,10 +10,14 @@ only with its first call.
 
 **Fix.** `Client::open_session` tells a thread when it gets a second server.
 
-**Still open.** A session that is opened after the only server has filled the queue finds no room, until a queued call ends. Always leaving the ninth free fixed that, but
-refused calls of programs with one server whose limit equals their backlog, so it was dropped. Evicting the newest calls was not built: a session can be opened in a callback,
-which must not invalidate other calls.
+**Second fix.** A session that was opened after the only server had filled the queue found no room, until a queued call ended. Now the first call or capacity waiter of another
+server that finds no room reduces the first server to its eight ninths. The calls with the latest deadlines fail as `queue_full` and `not_executed`. They leave the queue at once,
+so the limit holds, and their callbacks run in the next poll, so this is safe inside a callback.
 
-**Cost.** One posted task per new server.
+**Failed attempt.** Always leaving the ninth free refused calls of programs with one server whose limit equals their backlog.
 
-**Tests.** `ClientTest.DeadServerLeavesRoomForTheFirstCallOfAnotherSession`, and the expected failure `SessionOpenedBehindAFullQueueIsServed`.
+**Cost.** One posted task per new server. Up to a ninth of a full queue fails after it was accepted, once.
+
+**Tests.** `ClientTest.DeadServerLeavesRoomForTheFirstCallOfAnotherSession`, `QueueShareTest.SessionOpenedBehindAFullQueueIsServed`, `SessionOpenedInAFailureCallbackGetsQueueBytes`
+and `BacklogOfTheFirstServerStaysUntilAnotherNeedsItsSpace`. The simulator's `limit` check required that a call to a full queue leave its length unchanged. It now also accepts
+a shorter queue that is within both limits.

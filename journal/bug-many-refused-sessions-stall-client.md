@@ -12,4 +12,5 @@
 
 **Cost.** 8 bytes per session. With many waiting sessions, an idle one resumes after several polls.
 
-**Test.** `ClientOverloadTest.SubmitterRefusesTheCallsOfEveryFullSession` fails with that attempt. Only the tester's script shows the quadratic time.
+**Test.** `ClientOverloadTest.SubmitterRefusesTheCallsOfEveryFullSession` fails with that attempt. `OnePollChecksABoundedNumberOfRefusedSessions` counts
+the sessions that two polls check: all 10,000 without the bound. Only the tester's script shows the search at each removal.

@@ -14,7 +14,9 @@ so a queued call now reports the rejection itself in that case.
 
 **Cost.** One handshake, if the notice came from another server or was forged.
 
-**Open.** A third model tester found that the rejection never expires: if that server stops, calls report it for up to 30 s. No fix was tried.
-`KnownIssueRotationTest.StoppedServerIsNotReportedAsARejectedKey` shows it.
+**Second fix.** A third model tester found that the rejection never expired: if that server stopped, calls reported it for up to 30 s. A handshake had the same
+mistake without any limit, for a rejected key, another service, a drain and an answer from another address. Each now explains timeouts only until eight
+HELLOs have not drawn it again. A connection with a rejected key asks with every probe instead of every eighth. The tests are
+`StoppedServerIsNotReportedAsARejectedKey`, `LongHandshakeForgetsTheKeyRejectionOfAStoppedServer` and `LongHandshakeForgetsTheServiceOfAStoppedServer`.
 
 **Tests.** `RotationTest.RestartWithoutAnyKeyOfTheClientFailsAuthentication` and `RejectedKeyIsReportedAlthoughTheOldConnectionHoldsEverySlot`.

@@ -10,6 +10,7 @@ for a slot. A session with more calls than slots always waits, although its othe
 within 1.5 s. The tester's script now loses no outcome in 8 trials. A single connection behaves as before, which the docs now state.
 
 **Cost.** A session whose slots are all on the blocked connection waits for the handler while other sessions progress, as in 5f3382d.
+A simulation with one slot confirmed this. It stays, because ending the connection for that session would lose the outcomes of the others' calls.
 The first version [also kept the credits](bug-blocked-connection-keeps-credits.md).
 
 **Tests.** `ParallelConnectionsTest.TransmittedCallsWaitForABlockedHandlerWhileOtherConnectionsProgress`, and for the remaining reset

@@ -8,4 +8,8 @@ Since [a resolution keeps its response](bug-resolution-loses-response.md), timed
 
 **Why it is open.** Resolving sooner would exceed the session's credits or the memory limit, or lose responses. The checker's 20 s were left unchanged.
 
+The seed's `max_response_memory_bytes` is 22,405, so only one response can be assembled at a time, and its call owns one credit. The 41 responses thus need
+41 x 308 round trips of 3.2 ms, which is 40 s. The only other source of credits is the session's idle slots. Lending theirs was designed, but not built: it breaks the
+protocol's rule that each slot owns one credit, which the relay's auditor checks as `credits_exceeded`.
+
 **Test.** `KnownIssueSimulationTest.SessionWithoutSharedCreditsResolvesItsCallsInTime`, an expected failure.

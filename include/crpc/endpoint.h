@@ -95,8 +95,8 @@ class Endpoint {
   bool is_drained_without_loss() const;
 
   /// Replaces the keys. Connections under a key that is no longer listed drain, and clients reconnect
-  /// with their first key. If the keys have the same names as before, calls keep the old key until the new
-  /// connection is ready. Throws Error on a change between keys and insecure.
+  /// with their first key. Calls keep the old key until the new connection is ready, unless the names of the
+  /// keys change or only the server names them. Throws Error on a change between keys and insecure.
   void set_credentials(const Credentials& credentials);
 
   /// Thread-safe.
