@@ -242,13 +242,12 @@ Task<> StreamSender::send_probe(std::shared_ptr<StreamSender> self) {
   self->is_probe_outstanding_ = false;
   if (const StreamReply* reply = self->parse_reply(result)) {
     self->apply_reply(*reply, result.response());
-  } else if (result.status == Status::kClosed || result.status == Status::kSessionReset ||
-             result.status == Status::kServerRestarted) {
-    self->apply_failure(result);
   } else if (result.status == Status::kWrongService || result.status == Status::kUnknownMethod) {
     self->break_stream(Status::kSessionReset,
                        "the session reached another server: " + result.get_error_message());
-  } else if (!is_caused_by_load(result.status) && ++self->failed_probe_count_ > kProbesPerTimeout) {
+  } else if (result.status == Status::kClosed || result.status == Status::kSessionReset ||
+             result.status == Status::kServerRestarted ||
+             (!is_caused_by_load(result.status) && ++self->failed_probe_count_ > kProbesPerTimeout)) {
     self->apply_failure(result);
   }
   lock.unlock();
