@@ -653,7 +653,8 @@ TEST_F(PaymentsRoleTest, PrimaryOnAnOldJournalAnswersNoReadThroughAnEmptyStandby
   restore_journal(primary, backup_path);
   pair_shards(primary, standby);
   simulation.run_for(3s);
-  EXPECT_THAT(read_own_total(primary).error_message, HasSubstr("no gateway has called"));
+  EXPECT_THAT(read_own_total(primary).error_message,
+              HasSubstr("no gateway has called since the shard started"));
 }
 
 TEST_F(PaymentsRoleTest, OldPrimaryThatNamesNoPeerIsDeposedByItsSuccessor) {
@@ -699,7 +700,7 @@ TEST_F(PaymentsRoleTest, CallerWithAHigherEpochEndsAnOpenJournalStream) {
   ASSERT_GT(std::filesystem::file_size(get_options(standby).journal_path), 0);
   simulation.heal_partitions();
   simulation.run_for(3s);
-  EXPECT_FALSE(read_own_total(primary).is_ok());
+  EXPECT_THAT(read_own_total(primary).error_message, HasSubstr("the standby is unavailable"));
   EXPECT_FALSE(try_overdraft_on_old_primary());
   EXPECT_FALSE(promote_standby(standby).is_ok());
 }

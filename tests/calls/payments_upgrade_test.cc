@@ -104,6 +104,7 @@ TEST_F(PaymentsUpgradeTest, CopyOfTheJournalDeposesNoPrimaryInEitherStartOrder) 
   // The journals are equal until the gateway calls one of the processes.
   start_on_fixture(copy, "promoted0");
   start_with_mutual_flags(copy, primary);
+  call_as_first_release_gateway(copy);
   EXPECT_THAT(read_own_total(copy).error_message, ::testing::HasSubstr("no gateway has called"));
   check_history();
   const std::string upgraded_backup_path = back_up_journal(primary);
@@ -147,6 +148,26 @@ TEST_F(PaymentsUpgradeTest, BackupFromBeforeTheUpgradeAnswersNoReadWithoutTheGat
   EXPECT_FALSE(read_total(1).is_ok());
   simulation.run_for(10s);
   EXPECT_THAT(read_total(1).error_message, ::testing::HasSubstr("no gateway has called"));
+}
+
+TEST_F(PaymentsUpgradeTest, UninitializedJournalAnswersNoReadWithinTheStartDelay) {
+  const crpc::testing::Node& shard = *shards[1];
+  call_as_first_release_gateway(shard);
+  EXPECT_THAT(read_own_total(shard).error_message, ::testing::HasSubstr("old backup"));
+  simulation.run_for(600ms);
+  EXPECT_TRUE(read_own_total(shard).is_ok());
+
+  // An upgraded gateway may have lost its receipts, so its delay is twice as long.
+  crpc::testing::Node& caller =
+      simulation.add_client({.credentials = crpc::ClusterKey{{std::byte{1}}, "gateway"}});
+  crpc::Metadata metadata;
+  metadata.set(kShardCountKey, "3");
+  for (const bool is_readable : {false, true}) {
+    std::ignore =
+        ShardClient(caller.open_session(shard)).list_pending_transfers_blocking({}, {.metadata = metadata});
+    EXPECT_EQ(read_own_total(shard).is_ok(), is_readable);
+    simulation.run_for(500ms);
+  }
 }
 
 TEST_F(PaymentsUpgradeTest, ReadDoesNotShortenTheStartDelayOfAGateway) {
