@@ -16,7 +16,22 @@ of the method. The limit then admitted only half of the measured throughput, whi
 
 **Cost.** A client with a long timeout fills the queue to half of that timeout before its first refusal.
 
-**Still open.** If the late client's calls take over half of the other's timeout, the server sees what a queue of that length would show it, and refuses the bursts.
+**Tests.** `FeasibleLoad.LateCallsOfOneClientRefuseNoCallOfAnother` and `FastMethodDoesNotEndTheLimitOfAnOverloadedOne`.
 
-**Tests.** `FeasibleLoad.LateCallsOfOneClientRefuseNoCallOfAnother`, `FastMethodDoesNotEndTheLimitOfAnOverloadedOne`, and the expected failure
-`KnownIssueFeasibleLoad.LongLateCallsOfOneClientRefuseNoCallOfAnother`.
+## Late calls that take over half of the other timeout
+
+Calls of 600 ms with a timeout of 500 ms still got bursts with a timeout of 1 s refused. A queue would have delayed those bursts too, and they took 20 ms.
+
+**Fix.** A call with timeout T is limited only once a call with a timeout of at least 0.8 T has also taken T/2. The state stays per method, which avoids the failed attempt above.
+
+**Cost.** Calls with a longer timeout that join an overload are unlimited until the first of them has taken half of it.
+
+**Tests.** `FeasibleLoad.LongLateCallsOfOneClientRefuseNoCallOfAnother`. `SharedQueueLimitsTheCallsOfEachTimeout` checks that a real queue is still limited.
+
+## Open: equal timeouts
+
+With calls of 1.2 s and both timeouts at 1 s, some bursts are still refused. This includes worker-pool methods: `crpc-ledger` with 256 workers refused 7 of 2,000 calls in one run, and
+56 in one before the second fix. Ignoring late calls that did not wait for a worker was considered and not tried. Handlers that block on one backend form a queue while workers are idle,
+and nothing else limits that queue.
+
+**Test.** `KnownIssueFeasibleLoad.LateCallsWithTheSameTimeoutRefuseNoCallOfAnotherClient`.

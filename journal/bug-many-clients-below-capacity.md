@@ -27,6 +27,9 @@ After a warm-up of 1.5 s, a queue that arises by chance still becomes an overloa
 (0 to 4.1% before the fix), and 0 to 9.3% with 20 ms (0 to 7.2% before). None failed with 100 ms, or with 3 ms at 80% load. Probes probably lengthen that queue, as below; this was not isolated.
 A lost HELLO also fails a first call with such a timeout, because it is repeated only after 2 ms.
 
+**Failed attempts** in the server, on the test's seed, where 3.7% fail. Refusing no call for overload failed 13.1%, and sparing sparse connections 13.0%. Refusing without a retry time failed 3.8%.
+So the refusals shorten the overload and do not cause it.
+
 **Test.** `KnownIssue.TwoThousandClientsWithShortTimeoutsFailNoCallBelowCapacity`.
 
 ## Open: 100,000 connections

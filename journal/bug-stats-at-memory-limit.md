@@ -1,13 +1,17 @@
 # `crpc stats` is refused at the server's memory limit
 
-**Found by** a model tester. Open, and also in the release.
+**Found by** a model tester. It is also in the release.
 
 **Symptom.** While deferred calls fill `max_server_memory_bytes`, `crpc stats` and `stats --connections` get `server_overloaded`. The message names the limit,
 but the operator cannot see which method or connection holds the memory. `Server::get_statistics` in the process still works.
 
 **Cause.** The built-in methods are ordinary calls with large responses, which the server retains within the same limit.
 
-**Not fixed.** Exempting them breaks the bound on memory. They need a reserve of their own inside the limit, in admission and where a large response is stored.
-That lowers the memory of every other call, and was not attempted.
+**Fix.** The last 1/32 of the limit, up to 1 MiB, is for the two inspection methods, in admission and where the response is stored. The bound on memory is unchanged.
+They also skip the check of the transfer backlog.
 
-**Test.** The expected failure `StatsAnswersAtTheMemoryLimit`.
+**Cost.** Small calls lose that part: 1 of 512 MiB by default. Large messages lose nothing.
+
+**Limit.** An output larger than the reserve still fails at a full server. `stats --connections` defers its call, so `max_deferred_calls` can refuse it.
+
+**Test.** `ToolTest.StatsAnswersAtTheMemoryLimit`.

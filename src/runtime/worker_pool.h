@@ -14,12 +14,18 @@
 
 namespace crpc::detail {
 
+class PublishedMemory;
+class ResponseSizeEstimator;
+
 /// Threads that run blocking handlers from one bounded FIFO queue. The owner serializes wrap_handler,
 /// start and stop.
 class WorkerPool {
  public:
-  WorkerPool(std::size_t thread_count, std::size_t max_queued_calls)
-      : thread_count_(thread_count), max_queued_calls_(max_queued_calls), workers_(thread_count) {}
+  WorkerPool(std::size_t thread_count, std::size_t max_queued_calls, std::size_t max_message_bytes)
+      : thread_count_(thread_count),
+        max_queued_calls_(max_queued_calls),
+        max_message_bytes_(max_message_bytes),
+        workers_(thread_count) {}
 
   std::size_t get_thread_count() const { return thread_count_; }
   WorkerPool(const WorkerPool&) = delete;
@@ -51,6 +57,8 @@ class WorkerPool {
  private:
   struct alignas(64) WorkerHandler {
     Handler handler;
+    /// All workers share it. A call that its handler has moved can outlive the pool.
+    std::shared_ptr<ResponseSizeEstimator> estimator;
     Duration handler_time{};
   };
 
@@ -72,6 +80,9 @@ class WorkerPool {
   struct QueuedCall {
     ServerCall call;
     WorkerHandler* handlers = nullptr;  ///< One copy per worker.
+    /// Valid until `call` is answered.
+    PublishedMemory* memory = nullptr;
+    std::size_t initial_free_bytes = 0;
   };
 
   /// Consecutive calls of one endpoint thread. Workers claim them one by one, without the mutex.
@@ -113,6 +124,7 @@ class WorkerPool {
 
   const std::size_t thread_count_;
   const std::size_t max_queued_calls_;
+  const std::size_t max_message_bytes_;
   std::deque<std::vector<WorkerHandler>> handlers_;
   std::vector<Worker> workers_;
   std::vector<std::jthread> threads_;

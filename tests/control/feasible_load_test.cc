@@ -83,10 +83,30 @@ TEST_F(FeasibleLoad, LateCallsOfOneClientRefuseNoCallOfAnother) {
   EXPECT_GT(workload.streams.front().failure_count, 200U);
 }
 
+TEST_F(FeasibleLoad, LongLateCallsOfOneClientRefuseNoCallOfAnother) {
+  EXPECT_EQ(count_successes_beside_late_client(500ms, 1s), 2000U);
+  EXPECT_EQ(workload.streams.back().unknown_count, 0U);
+}
+
+TEST_F(FeasibleLoad, SharedQueueLimitsTheCallsOfEachTimeout) {
+  TimePoint idle_time;
+  server = &simulation.add_server([&idle_time](Endpoint& endpoint) {
+    endpoint.register_method(kSizedMethod, [&endpoint, &idle_time](ServerCall call) {
+      idle_time = std::max(idle_time, endpoint.get_time()) + 2ms;
+      respond_after(endpoint, idle_time - endpoint.get_time(), std::move(call));
+    });
+  });
+  // The backend finishes 500 calls per second.
+  for (const Duration timeout : {500ms, 1000ms}) {
+    add_open_loop_clients(4, 1000, {64, 32, {.timeout = timeout}});
+    EXPECT_GT(measure_goodput(4s, 4s), 450);
+  }
+}
+
 using KnownIssueFeasibleLoad = FeasibleLoad;
 
-TEST_F(KnownIssueFeasibleLoad, LongLateCallsOfOneClientRefuseNoCallOfAnother) {
-  const std::uint64_t ok_count = count_successes_beside_late_client(500ms, 1s);
+TEST_F(KnownIssueFeasibleLoad, LateCallsWithTheSameTimeoutRefuseNoCallOfAnotherClient) {
+  const std::uint64_t ok_count = count_successes_beside_late_client(1s, 1s);
   ASSERT_EQ(workload.streams.back().unknown_count, 0U);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ok_count, 2000U) << "slow calls count as a queue",
                           "slow calls count as a queue");

@@ -78,6 +78,56 @@ TEST_F(ResponseAdmissionTest, ResponseOverTheMessageLimitRefusesNoLaterCall) {
   EXPECT_THAT(run_call(kSized, "a"), HasResponse("a"));
 }
 
+TEST_F(ResponseAdmissionTest, UnansweredCallsKeepTheEstimatedSize) {
+  retain_responses(kDefer, 1);
+  for (int count = 0; count < 20; ++count) {
+    start_deferred_call("", {.timeout = 1h});
+    simulation.run_for(2ms);
+  }
+  for (ServerCall& call : std::exchange(deferred_calls, {})) call.refuse("the backend is unavailable");
+  retain_responses(kCustom, 3);
+  EXPECT_EQ(count_discards_of_burst(1), 0);
+  EXPECT_THAT(calls.back().completions.at(0), match_refusal(Status::kServerOverloaded, ""));
+}
+
+/// The parameter is the thread count of the server.
+class WorkerResponseAdmissionTest : public SimulationTest,
+                                    public ::testing::WithParamInterface<std::size_t> {};
+
+TEST_P(WorkerResponseAdmissionTest, QueuedCallGetsItsResponseOrIsRefused) {
+  const Buffer response = Buffer::copy_from(as_bytes(make_payload(210'000)));
+  int run_count = 0;
+  const auto start_service = [&](Server& service, Client& /*client*/) {
+    const auto handle_call = [&](ServerCall call) {
+      ++run_count;
+      call.respond(response);
+    };
+    service.register_method(kCustom, handle_call, Dispatch::kWorkerPool);
+    return nullptr;
+  };
+  ServerOptions options{.thread_count = GetParam(), .worker_thread_count = 2};
+  options.limits.max_server_memory_bytes = 4 << 20;
+  session = simulation.add_client().open_session(simulation.add_service(start_service, options));
+  for (int burst = 1; burst <= 2; ++burst) {
+    for (int count = 0; count < 30; ++count) submit_call(kCustom, "");
+    int ok_count = 0;
+    for (const TrackedCall& call : calls) {
+      if (wait_for_completion(call).is_ok()) {
+        ++ok_count;
+      } else {
+        EXPECT_THAT(call.completions.at(0),
+                    match_refusal(Status::kServerOverloaded, "max_server_memory_bytes"));
+      }
+    }
+    EXPECT_EQ(ok_count, run_count);
+    EXPECT_GE(ok_count, 16 * burst);
+    simulation.run_for(1s);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(ThreadCount, WorkerResponseAdmissionTest, ::testing::Values(1, 2),
+                         ::testing::PrintToStringParamName());
+
 using KnownIssueResponseAdmission = ResponseAdmissionTest;
 
 TEST_F(KnownIssueResponseAdmission, BurstOfDeferredCallsLosesNoResponse) {

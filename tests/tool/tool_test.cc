@@ -1,6 +1,5 @@
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <sys/wait.h>
 
 #include <filesystem>
@@ -149,9 +148,7 @@ TEST_F(ToolTest, StatsKeepsTheEscapesOfPrometheusText) {
   EXPECT_THAT(run_on_server("stats", "").output, HasSubstr(R"(name="a \"b\" \\ \\t")"));
 }
 
-using KnownIssueToolTest = ToolTest;
-
-TEST_F(KnownIssueToolTest, StatsAnswersAtTheMemoryLimit) {
+TEST_F(ToolTest, StatsAnswersAtTheMemoryLimit) {
   create_server({.limits = {.max_server_memory_bytes = 1 << 20}});
   start_and_connect();
   const std::string request(1000, 'a');
@@ -162,8 +159,11 @@ TEST_F(KnownIssueToolTest, StatsAnswersAtTheMemoryLimit) {
     });
   }
   EXPECT_TRUE(wait_until([&] { return is_full.load(); }));
-  const ToolResult result = run_on_server("stats", "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exit_code, 0) << result.error_output, "max_server_memory_bytes");
+  // The second call of a method is also checked against the size of its first response.
+  for (const char* arguments : {"", "", "--connections", "--connections"}) {
+    const ToolResult result = run_on_server("stats", arguments);
+    EXPECT_EQ(result.exit_code, 0) << result.error_output;
+  }
   client.reset();
 }
 

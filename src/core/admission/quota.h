@@ -13,7 +13,8 @@ namespace crpc::detail {
 /// A limited resource that the connections of an endpoint share: bytes of memory, or deferred calls.
 ///
 /// The sockets of a server thread share its limit, and may run at the same time. Each therefore leases from
-/// the common total what a check finds free, until return_lease.
+/// the common total the amount that a check admits, until return_lease. A margin that must stay free is not
+/// leased.
 class Quota {
  public:
   /// The part of an otherwise free limit that one connection can get. The value divides what it holds.
@@ -43,16 +44,24 @@ class Quota {
   std::size_t get_total_amount() const {
     return used_amount_ + (total_ != nullptr ? total_->load(std::memory_order_relaxed) - leased_amount_ : 0);
   }
-  /// Returns how much may be charged: `amount` or more, if that is free.
-  std::size_t lease_free_amount(std::size_t amount) const {
-    if (used_amount_ + amount > leased_amount_ && total_ != nullptr) extend_lease(used_amount_ + amount);
-    return leased_amount_ - std::min(leased_amount_, used_amount_);
+  /// Returns what is free beyond `margin`.
+  std::size_t get_free_amount(std::size_t margin) const {
+    return limit_ - std::min(limit_, get_total_amount() + margin);
+  }
+  /// A lease grows by this much more than it must, so that few checks need to extend it.
+  std::size_t get_lease_slack() const { return limit_ / 256; }
+  /// Returns how much may be charged: `amount` or more, if that is free beyond `margin`.
+  std::size_t lease_free_amount(std::size_t amount, std::size_t margin) const {
+    const std::size_t free_amount = get_free_amount(margin);
+    if (amount <= free_amount && used_amount_ + amount > leased_amount_ && total_ != nullptr)
+      extend_lease(used_amount_ + amount, limit_ - std::min(limit_, margin));
+    return std::min(free_amount, leased_amount_ - std::min(leased_amount_, used_amount_));
   }
   /// True if a connection that holds `held_amount` may take `amount` more. It must leave a part of what it
-  /// holds free for the others: a dynamic threshold.
-  bool has_room(std::size_t amount, std::size_t held_amount, Share share = Share::kMost) const {
-    amount += held_amount / static_cast<std::size_t>(share);
-    return lease_free_amount(amount) >= amount;
+  /// holds free for the others, a dynamic threshold, and `margin` too.
+  bool has_room(std::size_t amount, std::size_t held_amount, Share share = Share::kMost,
+                std::size_t margin = 0) const {
+    return lease_free_amount(amount, margin + held_amount / static_cast<std::size_t>(share)) >= amount;
   }
 
   void charge_amount(std::size_t amount) {
@@ -69,15 +78,12 @@ class Quota {
   void unreserve_amount(std::size_t amount) { used_amount_ -= amount; }
 
  private:
-  /// A lease grows by this fraction of the limit more than it must, so that few checks need to extend it.
-  static constexpr std::size_t kSlackDivisor = 256;
-
-  void extend_lease(std::size_t new_amount) const {
+  void extend_lease(std::size_t new_amount, std::size_t max_total) const {
     std::size_t total = total_->load(std::memory_order_relaxed);
     std::size_t increase = 0;
     do {
       increase =
-          std::min(new_amount - leased_amount_ + limit_ / kSlackDivisor, limit_ - std::min(limit_, total));
+          std::min(new_amount - leased_amount_ + get_lease_slack(), max_total - std::min(max_total, total));
     } while (increase != 0 &&
              !total_->compare_exchange_weak(total, total + increase, std::memory_order_relaxed));
     leased_amount_ += increase;

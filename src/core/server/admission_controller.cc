@@ -79,7 +79,8 @@ bool AdmissionController::has_response_memory(const ServerConnection& connection
                                               const RegisteredMethod& method) const {
   const std::size_t response_count = 1 + (memory_.is_half_full() ? method.deferred_call_count : 0);
   return memory_.is_nearly_empty() ||
-         has_memory_share(connection, response_count * method.large_response_bytes);
+         has_memory_share(connection,
+                          response_count * method.large_response_bytes + memory_.get_slack_bytes());
 }
 
 RefusalReason AdmissionController::check_pull(ServerConnection& connection, RegisteredMethod& method) {

@@ -102,8 +102,10 @@ class AdmissionController {
       if (is_call_late(method, time_remaining)) return RefusalReason::kDeadlineExpired;
     }
     if (!method.admit_deferred_call(time_remaining, now_)) return RefusalReason::kHandlerBacklog;
-    return method.large_response_bytes == 0 ? RefusalReason::kNone : check_pull(connection, method);
+    return RefusalReason::kNone;
   }
+  /// For a `method` with large responses.
+  RefusalReason check_pull(ServerConnection& connection, RegisteredMethod& method);
   /// True if a new call of `method` is expected to find memory for its large response.
   bool has_response_memory(const ServerConnection& connection, const RegisteredMethod& method) const;
   RefusalReason check_push(ServerConnection& connection, std::size_t message_bytes);
@@ -135,7 +137,6 @@ class AdmissionController {
   void charge_batch(ServerConnection& connection, TimePoint start_time);
   /// Returns whether a call that has waited too long is refused. If so, `connection` has a retry time.
   bool refuse_for_overload(ServerConnection& connection, const RegisteredMethod& method);
-  RefusalReason check_pull(ServerConnection& connection, RegisteredMethod& method);
   RefusalReason check_backlog(const ServerConnection& connection, TransferBacklog& backlog,
                               std::size_t message_bytes, double expected_demand = 0) const;
   bool has_memory_share(const ServerConnection& connection, std::size_t message_bytes) const;

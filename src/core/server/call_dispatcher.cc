@@ -18,7 +18,6 @@ inline TimePoint CallDispatcher::begin_run(RegisteredMethod& target) {
   slow_handlers.begin_run(*target.statistics, admission_.get_time());
   if (admission_.get_time() < target.next_sample_time) [[likely]]
     return {};
-  target.large_response_bytes = target.large_response_bytes * 7 / 8;
   return context_.clock->get_time();
 }
 
@@ -54,14 +53,14 @@ inline void CallDispatcher::count_deferred_reply(const DeferredCall& call, Statu
   RegisteredMethod& target = methods_.get_entry(call.method);
   --target.deferred_call_count;
   if (status == Status::kOk) {
-    target.deferral_limiter.record_progress(1, target.latest_time_remaining, now);
-    if (!target.deferral_limiter.is_overloaded(now)) target.late_answer_latency = {};
-    if (now >= call.deadline)
-      target.late_answer_latency = std::max(target.late_answer_latency, now - call.lifetime.arrival_time);
-    target.deferral_limiter.record_lateness(now >= call.deadline, now);
+    const TimePoint arrival_time = call.lifetime.arrival_time;
+    target.record_deferred_success(now - arrival_time, call.deadline - arrival_time, now);
   }
-  if (const Reply* reply = call.get_reply(); reply != nullptr && reply->status == Status::kOk)
+  const Reply* reply = call.get_reply();
+  if (reply != nullptr && reply->status == Status::kOk)
     target.record_response(reply->payload.size(), context_.options.limits.max_message_bytes);
+  if (call.sample_time != TimePoint{} && reply != nullptr && reply->execution == Execution::kExecuted)
+    target.decay_response_estimate();
   ServerMethodStatistics& statistics = *target.statistics;
   statistics.count_calls(status);
   if (call.sample_time != TimePoint{})
@@ -82,9 +81,10 @@ bool CallDispatcher::handle_frames(ByteView frames, TimePoint arrival_time, Time
   return !is_closed_;
 }
 
-std::size_t CallDispatcher::count_affordable_calls() const {
+std::size_t CallDispatcher::count_affordable_calls(MethodId method) const {
   const std::size_t unretained_bytes = replies_.get_unretained_bytes();
-  const std::size_t free_bytes = memory_.lease_free_bytes(unretained_bytes + SideTable::kCallReserveBytes);
+  const std::size_t free_bytes =
+      memory_.lease_free_bytes(unretained_bytes + SideTable::kCallReserveBytes, method);
   return (free_bytes - std::min(free_bytes, unretained_bytes)) / SideTable::kCallReserveBytes;
 }
 
@@ -101,8 +101,16 @@ inline RefusalReason CallDispatcher::check_admission(const CallParameters& param
   RegisteredMethod* target = find_target(parameters.method);
   if (target == nullptr) return RefusalReason::kUnknownMethod;
   if (is_at_deferral_limit(parameters.method)) return RefusalReason::kDeferredCallLimit;
-  if (count_affordable_calls() == 0) return RefusalReason::kMemoryLimit;
-  return admission_.check_call(get_connection(), *target, request_bytes, parameters.get_remaining_time());
+  if (count_affordable_calls(parameters.method) == 0) return RefusalReason::kMemoryLimit;
+  const RefusalReason reason =
+      admission_.check_call(get_connection(), *target, request_bytes, parameters.get_remaining_time());
+  if (reason != RefusalReason::kNone || target->large_response_bytes == 0) return reason;
+  if (!is_inspection_method(parameters.method)) return admission_.check_pull(get_connection(), *target);
+  const std::size_t required_bytes = SideTable::kCallReserveBytes + target->large_response_bytes;
+  return memory_.is_nearly_empty() ||
+                 memory_.lease_free_bytes(required_bytes, parameters.method) >= required_bytes
+             ? RefusalReason::kNone
+             : RefusalReason::kMemoryLimit;
 }
 
 bool CallDispatcher::admit_after_deferral(RegisteredMethod& target, const CallParameters& parameters) {
@@ -138,7 +146,8 @@ void CallDispatcher::handle_frame(const RequestsFrame& frame) {
       count_refusal(request.parameters.method, reason);
       refuse_call(sequence, states.front(), reason);
     } else {
-      execute_requests(requests, states.first(std::min(states.size(), count_affordable_calls())));
+      execute_requests(
+          requests, states.first(std::min(states.size(), count_affordable_calls(request.parameters.method))));
       continue;
     }
     requests.skip_entry();
@@ -257,7 +266,7 @@ void CallDispatcher::execute_transfer(SideEntry& entry, const CallParameters& pa
   get_connection().side_table.clear_entry(entry, memory_);
   // Other messages may have filled the memory while the request arrived.
   if (target->large_response_bytes > 0 && !memory_.is_nearly_empty() &&
-      !memory_.has_room_for_message(target->large_response_bytes,
+      !memory_.has_room_for_message(target->large_response_bytes + memory_.get_slack_bytes(),
                                     get_connection().side_table.get_charged_bytes())) {
     count_refusal(parameters.method, RefusalReason::kTransferBacklog);
     return refuse_transfer(entry, RefusalReason::kTransferBacklog);
@@ -342,9 +351,14 @@ void CallDispatcher::send_deferred_replies(TimePoint now) {
     if (ServerConnection* connection = connections_.find_connection(call->connection_id)) {
       CRPC_ASSERT(call->entry->running_call == call);
       if (replies_.get_connection() != connection) replies_.begin_reply(*connection);
-      status = outcomes_.record_reply(call->sequence, call->entry,
+      status = outcomes_.record_reply(call->method, call->sequence, call->entry,
                                       reply != nullptr ? *reply : make_missing_reply(call->exception_message),
                                       call->start_time, call->lifetime);
+    }
+    if (call->get_pending_bytes() > 0) {
+      // In this order, so that a worker always counts the response.
+      memory_.publish_usage(mailbox_->get_published_memory());
+      mailbox_->get_published_memory().remove_pending_bytes(call->get_pending_bytes());
     }
     count_deferred_reply(*call, status, now);
     admission_.get_deferred_calls().refund_amount(1);

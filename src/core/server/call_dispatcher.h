@@ -58,8 +58,8 @@ class CallDispatcher {
   bool is_at_deferral_limit(MethodId method) const;
   /// Returns why a new call is refused, or kNone.
   RefusalReason check_admission(const CallParameters& parameters, std::size_t request_bytes);
-  /// Returns how many more calls fit the server's memory, whatever their handlers do.
-  std::size_t count_affordable_calls() const;
+  /// Returns how many more calls of `method` fit the server's memory, whatever their handlers do.
+  std::size_t count_affordable_calls(MethodId method) const;
   /// Runs the next request, which is admitted, and the unseen ones with equal parameters that follow it, at
   /// most one for each of `states`.
   void execute_requests(RunReader<RequestEntry>& requests, std::span<SequenceState> states);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/admission/tracked_transfer.h"
+#include "core/server/published_memory.h"
 #include "crpc/server_call.h"
 #include "util/block_pool.h"
 #include "util/clock.h"
@@ -19,7 +20,7 @@ class DeferredCall;
 struct SideEntry;
 
 /// Carries answered calls from any thread to their endpoint, and outlives it while calls refer to it. Only
-/// push_call and get_time are thread-safe.
+/// push_call, get_time and get_published_memory are thread-safe.
 class ReplyMailbox : public std::enable_shared_from_this<ReplyMailbox> {
  public:
   /// Marks the calling thread as the endpoint's, so that its own answers need no atomic operation.
@@ -38,8 +39,14 @@ class ReplyMailbox : public std::enable_shared_from_this<ReplyMailbox> {
     ReplyMailbox* outer_mailbox_;
   };
 
-  ReplyMailbox(std::shared_ptr<const Clock> clock, std::function<void()> wake_endpoint)
-      : clock_(std::move(clock)), wake_endpoint_(std::move(wake_endpoint)) {}
+  ReplyMailbox(std::shared_ptr<const Clock> clock, std::function<void()> wake_endpoint,
+               std::shared_ptr<PublishedMemory> published_memory)
+      : clock_(std::move(clock)),
+        wake_endpoint_(std::move(wake_endpoint)),
+        published_memory_(std::move(published_memory)) {}
+
+  /// Returns the mailbox of the calls whose handlers the calling thread runs, or null.
+  static ReplyMailbox* get_current() { return polled_mailbox; }
 
   /// Returns a copy of `source` that outlives its handler.
   DeferredCall& create_call(BlockPool& pool, const CallContext& source);
@@ -51,12 +58,14 @@ class ReplyMailbox : public std::enable_shared_from_this<ReplyMailbox> {
   /// Frees the calls in the mailbox and every call pushed later. The endpoint must call it last.
   void close_mailbox();
   TimePoint get_time() const { return clock_->get_time(); }
+  PublishedMemory& get_published_memory() const { return *published_memory_; }
 
  private:
   static inline constinit thread_local ReplyMailbox* polled_mailbox = nullptr;
 
   alignas(64) std::shared_ptr<const Clock> clock_;
   std::function<void()> wake_endpoint_;
+  std::shared_ptr<PublishedMemory> published_memory_;
   /// The DeferredCall that another thread pushed last, or this mailbox once it is closed.
   alignas(64) std::atomic<void*> shared_head_{nullptr};
   alignas(64) DeferredCall* local_head_ = nullptr;
@@ -88,6 +97,10 @@ class DeferredCall final : public CallContext {
   }
   /// Returns null if the call was dropped. Valid once the call has left the mailbox.
   const Reply* get_reply() const { return is_dropped_ ? nullptr : &reply_; }
+  /// What send_reply has added to the pending bytes of PublishedMemory.
+  std::size_t get_pending_bytes() const {
+    return reply_storage_.size() > kMaxSmallMessageBytes ? reply_storage_.size() : 0;
+  }
 
   // Used by the endpoint's thread only.
   std::uint64_t connection_id = 0;

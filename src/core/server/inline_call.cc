@@ -13,7 +13,8 @@ void InlineCall::send_reply(const Reply& reply) {
     replies_.write_new_answer(sequence_, AnswerKind::kResponse, reply.payload);
   } else {
     progress_ = Progress::kAnswered;
-    const Status status = outcomes_.record_reply(sequence_, entry_, reply, start_time_, get_lifetime());
+    const Status status =
+        outcomes_.record_reply(method, sequence_, entry_, reply, start_time_, get_lifetime());
     target_->statistics->count_calls(status);
     if (reply.status == Status::kOk)
       target_->record_response(reply.payload.size(), context_.options.limits.max_message_bytes);
@@ -49,6 +50,7 @@ void InlineCall::record_sample(RegisteredMethod& target, TimePoint sample_time) 
     entry_->running_call->sample_time = sample_time;
   } else {
     target.statistics->handler_time.record_duration(duration);
+    target.decay_response_estimate();
   }
 }
 

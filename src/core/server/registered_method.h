@@ -25,10 +25,26 @@ struct RegisteredMethod {
   void record_response(std::size_t payload_bytes, std::size_t max_message_bytes) {
     if (payload_bytes <= kMaxSmallMessageBytes || payload_bytes > max_message_bytes) return;
     large_response_bytes = std::max(large_response_bytes, payload_bytes);
+    recent_response_bytes = std::max(recent_response_bytes, payload_bytes);
   }
-  /// An overload of calls with much shorter timeouts refuses no call that could wait as long as they did.
+  /// Follows the answer to a sampled call.
+  void decay_response_estimate() {
+    large_response_bytes = std::max(large_response_bytes * 7 / 8, std::exchange(recent_response_bytes, 0));
+  }
+  /// A deferred call that arrived with `timeout` remaining has succeeded after `latency`.
+  void record_deferred_success(Duration latency, Duration timeout, TimePoint now) {
+    deferral_limiter.record_progress(1, latest_time_remaining, now);
+    if (!deferral_limiter.is_overloaded(now)) late_answer_latency = max_limited_timeout = {};
+    if (latency >= timeout) late_answer_latency = std::max(late_answer_latency, latency);
+    // The quarter covers calls with the same timeout that have spent less of it in their client.
+    max_limited_timeout = std::max(max_limited_timeout, std::min(2 * latency, timeout + timeout / 4));
+    deferral_limiter.record_lateness(latency >= timeout, now);
+  }
+  /// An overload of calls with shorter timeouts refuses no call that could wait as long as they did, and none
+  /// while the calls with its own timeout are fast. A queue would delay those too.
   bool admit_deferred_call(Duration time_remaining, TimePoint now) {
     if (deferral_limiter.is_overloaded(now) && late_answer_latency >= time_remaining / 2 &&
+        time_remaining <= max_limited_timeout &&
         !deferral_limiter.admit_work(
             BacklogLimiter::compute_rate(static_cast<double>(deferred_call_count), time_remaining), now))
       return false;
@@ -44,14 +60,18 @@ struct RegisteredMethod {
   Duration inline_time{};
   /// The calls that take about kClockInterval.
   std::size_t max_run_calls = 1;
-  /// A maximum of the large responses that decays with each sample.
+  /// A maximum of the large responses that decays with each answered sample, and the maximum since the
+  /// latest.
   std::size_t large_response_bytes = 0;
+  std::size_t recent_response_bytes = 0;
   /// Its deferred calls, which wait in a queue of the application.
   std::size_t deferred_call_count = 0;
   /// Of the latest admitted call. It stands for the timeouts of the deferred calls, which do not keep theirs.
   Duration latest_time_remaining{};
   /// The longest time from arrival to answer among the deferred calls that were late in the current overload.
   Duration late_answer_latency{};
+  /// The longest timeout T for which a call with about T or more took T/2 in the current overload.
+  Duration max_limited_timeout{};
   BacklogLimiter deferral_limiter;
 };
 

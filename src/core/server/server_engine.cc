@@ -19,7 +19,9 @@ ServerEngine::ServerEngine(CoreContext& context, const std::shared_ptr<ServerGro
     : context_(context),
       group_(group),
       socket_index_(socket_index),
-      mailbox_(std::make_shared<ReplyMailbox>(context.clock, wake_endpoint)),
+      mailbox_(std::make_shared<ReplyMailbox>(context.clock, wake_endpoint,
+                                              group ? group->get_quota_totals(socket_index).published_memory
+                                                    : std::make_shared<PublishedMemory>())),
       memory_(context.pool, context.statistics.server_memory_bytes,
               context.options.limits.max_server_memory_bytes),
       connections_(context, memory_, group, socket_index),
@@ -29,6 +31,7 @@ ServerEngine::ServerEngine(CoreContext& context, const std::shared_ptr<ServerGro
       withheld_responses_(admission_.get_deferred_calls(), memory_, connections_, replies_,
                           group ? wake_endpoint : nullptr),
       dispatcher_(context, memory_, connections_, replies_, withheld_responses_, admission_, mailbox_) {
+  memory_.publish_usage(mailbox_->get_published_memory());
   if (!group) return;
   context.server_link = LinkMeterPort({group, &group->get_link_meter()});
   get_inbox().set_wake_callback(wake_endpoint);
@@ -225,6 +228,7 @@ bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
   if (receive_horizon >= drain_monitor_.get_check_time())
     drain_monitor_.check_connections(connections_, receive_horizon);
   if (receive_horizon >= notice_time_) send_retirement_notices(receive_horizon);
+  memory_.publish_usage(mailbox_->get_published_memory());
   return has_replies;
 }
 
@@ -284,7 +288,7 @@ void ServerEngine::list_connections(std::vector<ConnectionInfo>& output) {
     Bottleneck bottleneck = Bottleneck::kApplication;
     if (connections_.is_retiring(connection)) {
       bottleneck = Bottleneck::kDraining;
-    } else if (!memory_.has_room_for_message(0)) {
+    } else if (!memory_.has_room_for_message(1)) {
       bottleneck = Bottleneck::kServerMemory;
     } else if (running_call_count > 0) {
       bottleneck = Bottleneck::kHandler;

@@ -10,6 +10,7 @@
 #include "core/congestion/batch_delay_controller.h"
 #include "core/congestion/link_meter.h"
 #include "core/server/deferring_methods.h"
+#include "core/server/published_memory.h"
 #include "core/server/socket_balancer.h"
 #include "core/server/socket_inbox.h"
 #include "util/entropy.h"
@@ -26,6 +27,7 @@ class ServerGroup {
   struct alignas(64) QuotaTotals {
     std::atomic<std::size_t> memory_bytes{0};
     std::atomic<std::size_t> deferred_calls{0};
+    std::shared_ptr<PublishedMemory> published_memory = std::make_shared<PublishedMemory>();
   };
 
   /// `socket_count` is a multiple of `thread_count`.

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "core/admission/quota.h"
+#include "core/server/published_memory.h"
+#include "crpc/builtin_methods.h"
 #include "util/assert.h"
 #include "util/block_pool.h"
 
@@ -18,12 +20,21 @@ class ServerMemory {
   void share_limit(std::atomic<std::size_t>& total_bytes, std::size_t sharer_count) {
     call_bytes_.share_limit(total_bytes);
     max_window_bytes_ /= sharer_count;
+    slack_bytes_ = (sharer_count - 1) * call_bytes_.get_lease_slack();
   }
   void return_lease() { call_bytes_.return_lease(); }
+  /// What the other sockets can lease without using it. A check for a future response leaves that free too.
+  std::size_t get_slack_bytes() const { return slack_bytes_; }
+  void publish_usage(PublishedMemory& destination) const {
+    destination.publish_usage(
+        get_used_bytes(), call_bytes_.get_free_amount(get_reserve_bytes() + slack_bytes_), is_nearly_empty());
+  }
 
-  /// Returns how much may be allocated: `byte_count` or more, if that is free.
-  std::size_t lease_free_bytes(std::size_t byte_count) const {
-    return call_bytes_.lease_free_amount(byte_count);
+  /// Returns how much calls of `method` may allocate: `byte_count` or more, if that is free. The last part of
+  /// the limit is for the inspection methods, with which an operator finds what holds the rest.
+  std::size_t lease_free_bytes(std::size_t byte_count, MethodId method) const {
+    return call_bytes_.lease_free_amount(byte_count,
+                                         is_inspection_method(method) ? 0 : inspection_reserve_bytes_);
   }
   /// What calls hold, in the sockets that share the limit too.
   std::size_t get_used_bytes() const { return call_bytes_.get_total_amount() - window_bytes_; }
@@ -31,7 +42,7 @@ class ServerMemory {
   /// limit to small calls.
   bool has_room_for_message(std::size_t byte_count, std::size_t held_bytes = 0,
                             Quota::Share share = Quota::Share::kMost) const {
-    return call_bytes_.has_room(byte_count + get_reserve_bytes(), held_bytes, share);
+    return call_bytes_.has_room(byte_count, held_bytes, share, get_reserve_bytes());
   }
 
   bool is_nearly_empty() const { return get_used_bytes() < get_reserve_bytes(); }
@@ -63,12 +74,17 @@ class ServerMemory {
   }
 
  private:
+  /// Holds a table of kMaxListedConnections rows.
+  static constexpr std::size_t kMaxInspectionReserveBytes = std::size_t{1} << 20;
+
   std::size_t get_reserve_bytes() const { return call_bytes_.get_limit() / 16; }
 
   BlockPool& pool_;
   Quota call_bytes_;
   std::size_t window_bytes_ = 0;
   std::size_t max_window_bytes_ = get_reserve_bytes();
+  std::size_t inspection_reserve_bytes_ = std::min(get_reserve_bytes() / 2, kMaxInspectionReserveBytes);
+  std::size_t slack_bytes_ = 0;
 };
 
 }  // namespace crpc::detail
