@@ -63,7 +63,8 @@ ClientConnection::ClientConnection(std::uint64_t id, CoreContext& context, CallQ
       context_(context),
       queues_(queues),
       peer_(peer),
-      handshake_(context, peer.routes.get_route(), id, std::exchange(peer.eviction_count, 0), peer.key_id) {
+      handshake_(context, peer.routes.get_route(), id, std::exchange(peer.eviction_count, 0),
+                 is_parallel_ ? peer.connection->handshake_.get_key_id() : peer.key_id) {
   if (is_parallel_) {
     peer_.parallel_connections.push_back(this);
   } else {
@@ -119,6 +120,8 @@ void ClientConnection::handle_welcome(const Welcome& welcome, const Address& sou
   peer_.answer_delay.record_answer(arrival_time - handshake_.get_first_hello_time(), arrival_time);
   silent_peer_entry_.set_silent(false);
   apply_server_limits();
+  if (!is_parallel_ || is_successor()) handshake_.start_key_check(channel->key_id);
+  is_checking_keys_ = handshake_.has_unchecked_keys();
   set_state(State::kEstablished);
   ++context_.statistics.handshakes_completed;
 }
@@ -130,6 +133,7 @@ void ClientConnection::handle_notice(const Notice& notice, const Address& source
   }
   const std::optional<CallError> error = handshake_.handle_notice(notice);
   if (state_ == State::kConnecting) peer_.key_id = handshake_.get_key_id();
+  const bool was_checking_keys = std::exchange(is_checking_keys_, handshake_.has_unchecked_keys());
   if (state_ == State::kConnecting && error) {
     // Behind a load balancer or a name, another server may be ready for the calls.
     if (!is_parallel_ && (notice.reason != NoticeReason::kDraining || !report_route_failure(true, now)))
@@ -137,7 +141,10 @@ void ClientConnection::handle_notice(const Notice& notice, const Address& source
     set_state(State::kClosed);
   } else if (link_ && notice.reason == NoticeReason::kIncarnation && notice.value != link_->incarnation) {
     abort_connection(kServerRestarted, now);
-  } else if (link_ && notice.reason == NoticeReason::kKeyNotAccepted && is_silent()) {
+  } else if (state_ == State::kEstablished && handshake_.accepts_unchecked_key(notice)) {
+    peer_.key_id = notice.header.key_id;
+    start_retirement();
+  } else if (link_ && notice.reason == NoticeReason::kKeyNotAccepted && is_silent() && !was_checking_keys) {
     // The notice is unauthenticated, so the transmitted calls stay. The next handshake reports the cause.
     key_rejection_lifetime_ = Handshake::kRefusalLifetime;
     start_retirement();
@@ -285,7 +292,7 @@ Duration ClientConnection::compute_min_backoff(Duration silence_duration, TimePo
 }
 
 CallError ClientConnection::record_timeout(const Call& call) {
-  if (!link_) return handshake_.explain_timeout(call.get_timeout_us());
+  if (!link_ || is_checking_keys_) return handshake_.explain_timeout(call.get_timeout_us());
   const bool is_small = link_->exchange.is_small_call(call.method, call.request_bytes, call.metadata_bytes);
   link_->recovery.record_call_timeout(is_small ? TrafficClass::kSmall : TrafficClass::kBulk,
                                       call.deadline - call.submit_time);
@@ -330,7 +337,7 @@ void ClientConnection::close_immediately(const CallError& error, TimePoint now) 
   abort_connection(error, now);
 }
 
-bool ClientConnection::is_validated(TimePoint now) const {
+bool ClientConnection::has_recent_ack(TimePoint now) const {
   const TimePoint send_time = link_->recovery.get_acked_send_time();
   return reset_error_ == nullptr && send_time != TimePoint{} && now < send_time + link_->validity_period;
 }
@@ -345,7 +352,7 @@ TimePoint ClientConnection::get_keepalive_time() const {
 
 bool ClientConnection::needs_validation(TimePoint now) const {
   return link_->recovery.get_probe_time() == TimePoint::max() &&
-         (!is_validated(now) || now >= get_keepalive_time()) &&
+         (!has_recent_ack(now) || now >= get_keepalive_time()) &&
          (has_queued_calls() || get_call_count() > 0 || is_successor());
 }
 
@@ -408,6 +415,7 @@ TimePoint ClientConnection::get_next_timeout(TimePoint now) const {
     // A pacing gap, a slow handler or a wait for response memory must not look like a crash to the server.
     time = std::min(time, get_keepalive_time());
   }
+  if (is_checking_keys_) time = std::min(time, handshake_.get_hello_time());
   if (is_parallel_) time = std::min(time, get_parallel_check_time());
   if (state_ == State::kRetiring && preemption_) time = std::min(time, preemption_->check_time);
   return state_ == State::kEstablished ? std::min(time, peer_.close_time) : time;
@@ -417,6 +425,7 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
   if (!link_)
     return is_parallel_ ? run_parallel_handshake(receive_horizon, now) : run_handshake(receive_horizon, now);
   if (is_parallel_) check_parallel_retirement(now);
+  if (is_checking_keys_) run_key_check(receive_horizon, now);
   CallExchange& exchange = link_->exchange;
   if (link_->challenge_token) send_path_response(now);
   if (receive_horizon >= link_->recovery.get_loss_time()) detect_losses(receive_horizon);

@@ -55,7 +55,10 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// A successor is a parallel connection that replaces Peer::connection once it can transmit calls.
   bool is_successor() const { return predecessor_id_ != 0; }
   /// Makes this new parallel connection a successor.
-  void start_succession() { predecessor_id_ = peer_.connection->id_; }
+  void start_succession() {
+    predecessor_id_ = peer_.connection->id_;
+    handshake_.restart_key_search();
+  }
   /// Once this successor is validated or has failed, retires its predecessor and returns it. Otherwise
   /// returns null.
   ClientConnection* finish_succession(TimePoint now);
@@ -119,6 +122,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   bool is_server_answering() const { return link_ && !is_silent(); }
   /// False if every key has the same identity on the server, as far as its acks show.
   bool may_server_name_keys() const { return may_server_name_keys_; }
+  bool is_checking_keys() const { return is_checking_keys_; }
   bool is_key_rejected() const { return key_rejection_lifetime_ > 0 && is_silent(); }
   bool has_queued_calls() const { return state_ == State::kEstablished && !peer_.ready_sessions.empty(); }
   /// True if submitting `call` may have made get_next_timeout earlier than `wake_time`, or
@@ -213,7 +217,9 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   };
 
   /// True while the server cannot have expired the connection.
-  bool is_validated(TimePoint now) const;
+  bool has_recent_ack(TimePoint now) const;
+  /// True if calls may be transmitted.
+  bool is_validated(TimePoint now) const { return !is_checking_keys_ && has_recent_ack(now); }
   /// Returns when a connection that has calls, but no packet in flight, sends a probe.
   TimePoint get_keepalive_time() const;
   bool is_silent() const { return link_->recovery.is_silent(); }
@@ -231,6 +237,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   void send_close(TimePoint now);
   bool needs_validation(TimePoint now) const;
   void run_handshake(TimePoint receive_horizon, TimePoint now);
+  void run_key_check(TimePoint receive_horizon, TimePoint now);
   /// Reports a timeout or a refusal to the peer's RouteSelector. Returns whether that now prefers another
   /// route.
   bool report_route_failure(bool is_definite, TimePoint now);
@@ -281,6 +288,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// The connection was opened with HelloPurpose::kInspect, and has had no ack without the retire flag. A
   /// drain does not wait for such a connection, so it carries one inspection call and no other.
   bool awaits_inspection_ = false;
+  /// A copy of Handshake::has_unchecked_keys, because the data path does not load `handshake_`.
+  bool is_checking_keys_ = false;
   bool has_hung_call_ = false;
   bool is_comparing_ports_ = false;
   bool may_server_name_keys_ = true;

@@ -1,6 +1,6 @@
-// A parallel connection only follows Peer::connection: it goes to the same server by the same route, and
-// retires when that no longer holds. Slots and credits are counted per session, so they bound all connections
-// together.
+// A parallel connection only follows Peer::connection: it goes to the same server by the same route with the
+// same key, and retires when that no longer holds. Slots and credits are counted per session, so they bound
+// all connections together.
 #include "core/client/client_connection.h"
 
 namespace crpc::detail {
@@ -84,7 +84,8 @@ bool ClientConnection::verify_parallel_server(std::uint64_t incarnation) {
 bool ClientConnection::is_orphaned() const {
   const ClientConnection* const first = peer_.connection;
   return first == nullptr || !first->link_ || first->handshake_.get_route() != handshake_.get_route() ||
-         (is_successor() && first->id_ != predecessor_id_) ||
+         (is_successor() ? first->id_ != predecessor_id_
+                         : link_ && link_->channel.key_id != first->link_->channel.key_id) ||
          (link_ && link_->incarnation != first->link_->incarnation);
 }
 

@@ -20,6 +20,8 @@ constexpr CallError kThreadStuck{Status::kSessionReset,
                                  {"the server answers, but the thread of this connection was silent"}};
 /// The answers to the probes of a PortComparison get two probe timeouts, and at least this long.
 constexpr Duration kMinTrialDuration = std::chrono::milliseconds(20);
+/// After this much silence a key check gives up, and another handshake, which can change the route, follows.
+constexpr Duration kKeyCheckTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -51,6 +53,14 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
   handshake_.send_hello(awaits_inspection_ ? HelloPurpose::kInspect : HelloPurpose::kConnect,
                         peer_.verifier.get_service_name(), predecessor,
                         compute_min_backoff(silence_duration, now), now);
+}
+
+void ClientConnection::run_key_check(TimePoint receive_horizon, TimePoint now) {
+  if (state_ != State::kEstablished || receive_horizon < handshake_.get_hello_time()) return;
+  const Duration silence_duration = handshake_.get_silence_duration();
+  if (silence_duration >= kKeyCheckTimeout) return start_retirement();
+  handshake_.send_key_check(
+      std::max(link_->recovery.get_probe_timeout(), compute_min_backoff(silence_duration, now)), now);
 }
 
 void ClientConnection::handle_wrong_service(bool fails_calls, TimePoint now) {

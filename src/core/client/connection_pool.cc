@@ -465,9 +465,11 @@ void ConnectionPool::handle_key_change(TimePoint now) {
            connection->get_channel()->key_id != key_ring.get_key_ids().front();
   };
   connections_.visit_objects([&](ClientConnection& connection) {
-    if (!has_later_key(&connection)) return connection.get_handshake().restart_key_search();
+    const bool is_checked = !connection.is_checking_keys();
+    if (is_checked && !has_later_key(&connection)) return connection.get_handshake().restart_key_search();
     // Calls use this connection until its successor is ready, so that none waits for the handshake.
-    if (connection.get_peer().connection == &connection && key_ring.has_key(connection.get_channel()->key_id))
+    if (is_checked && connection.get_peer().connection == &connection &&
+        key_ring.has_key(connection.get_channel()->key_id))
       return;
     connection.start_retirement();
     update_connection(connection, now);

@@ -67,7 +67,10 @@ void Handshake::send_hello(HelloPurpose purpose, std::string_view service_name, 
   for (std::uint8_t* lifetime : {&refusal_lifetime_, &key_rejection_lifetime_, &other_server_lifetime_}) {
     if (*lifetime > 0) --*lifetime;
   }
+  schedule_next_hello(min_backoff, now);
+}
 
+void Handshake::schedule_next_hello(Duration min_backoff, TimePoint now) {
   const Duration interval = std::max(
       min_backoff, kFirstHelloInterval * (1 << std::max(min_backoff_exponent_,
                                                         std::min(unanswered_count_, kMaxBackoffExponent))));
@@ -83,6 +86,28 @@ void Handshake::ask_incarnation() {
       make_hello(context_, id_, get_key_id(), route_.address, HelloPurpose::kAskIncarnation));
 }
 
+void Handshake::start_key_check(KeyId key_id) {
+  const std::span<const KeyId> key_ids = context_.key_ring.get_key_ids();
+  key_id_ = key_id;
+  unchecked_key_ids_.assign(key_ids.begin(), std::ranges::find(key_ids, key_id));
+  authentication_hint_ = nullptr;
+  reset_backoff();
+}
+
+void Handshake::send_key_check(Duration min_backoff, TimePoint now) {
+  for (const KeyId key_id : unchecked_key_ids_) {
+    if (!context_.key_ring.has_key(key_id)) continue;  // The pending key change retires the connection.
+    context_.send_control(route_.get_local_address(), route_.address,
+                          make_hello(context_, id_, key_id, route_.address, HelloPurpose::kAskIncarnation));
+  }
+  schedule_next_hello(min_backoff, now);
+}
+
+bool Handshake::accepts_unchecked_key(const Notice& notice) const {
+  return notice.reason == NoticeReason::kIncarnation &&
+         std::ranges::count(unchecked_key_ids_, KeyId{notice.header.key_id}) > 0;
+}
+
 KeyId Handshake::get_key_id() const {
   return context_.key_ring.has_key(key_id_) ? key_id_ : context_.key_ring.get_key_ids().front();
 }
@@ -96,8 +121,10 @@ void Handshake::reset_backoff() {
 // The ring may hold the keys of other services, or one that the server gets later in a rotation.
 void Handshake::handle_key_rejection(const Notice& notice) {
   key_rejection_lifetime_ = kRefusalLifetime;
+  const auto rejected_key_id = static_cast<KeyId>(notice.value >> 32);
+  std::erase(unchecked_key_ids_, rejected_key_id);
   // Another id is that of an earlier HELLO, or was corrupted on the way, which the server cannot detect.
-  if (static_cast<KeyId>(notice.value >> 32) != get_key_id()) return;
+  if (rejected_key_id != get_key_id()) return;
   const std::span<const KeyId> key_ids = context_.key_ring.get_key_ids();
   const auto next_key = std::ranges::find(key_ids, get_key_id()) + 1;
   key_id_ = next_key != key_ids.end() ? *next_key : key_ids.front();

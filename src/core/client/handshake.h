@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "core/client/call.h"
 #include "core/core_context.h"
@@ -69,6 +70,15 @@ class Handshake {
   /// Asks which incarnation listens on the route.
   void ask_incarnation();
 
+  /// The server has accepted `key_id`. The rejections of the keys before it may be from another server, or
+  /// from before a change of its keys, so the key check asks for each of them again.
+  void start_key_check(KeyId key_id);
+  bool has_unchecked_keys() const { return !unchecked_key_ids_.empty(); }
+  /// Sends a HELLO for each unchecked key. The next ones are due after at least `min_backoff`.
+  void send_key_check(Duration min_backoff, TimePoint now);
+  /// True if `notice` shows that the server accepts an unchecked key.
+  bool accepts_unchecked_key(const Notice& notice) const;
+
   /// True if `answer`, a Welcome or a Notice, repeats the nonce of this attempt and is from the dialled
   /// server.
   template <class Answer>
@@ -103,6 +113,7 @@ class Handshake {
  private:
   /// The server has answered, so the next HELLO is due now and the backoff starts again.
   void reset_backoff();
+  void schedule_next_hello(Duration min_backoff, TimePoint now);
   void handle_key_rejection(const Notice& notice);
 
   CoreContext& context_;
@@ -113,6 +124,7 @@ class Handshake {
   /// See Peer::key_id.
   KeyId key_id_;
   std::size_t rejected_key_count_ = 0;
+  std::vector<KeyId> unchecked_key_ids_;
   bool is_search_restarted_ = false;
   bool is_hello_padded_ = false;
   /// These three count down from kRefusalLifetime.

@@ -198,6 +198,7 @@ struct Peer {
   /// Consecutive connections that the server dropped before their first ack. The next handshake takes it.
   std::uint32_t eviction_count = 0;
   /// The key that the next handshake tries first, or one that is not in the ring for the first of the ring.
+  /// It only shortens the search; see Handshake::start_key_check.
   KeyId key_id = kInsecureKeyId;
   AnswerDelay answer_delay;
   /// Of the server of the latest connection. It is set before any call is queued.
