@@ -163,7 +163,7 @@ void ClientConnection::handle_reset(const Reset& reset, const Address& source, T
     return;
   }
   peer_.answer_delay.record_answer(now - link_->recovery.get_send_time(reset.packet_number), now);
-  if (is_same_incarnation && peer_.connection == this &&
+  if (is_same_incarnation && (peer_.connection == this || is_successor()) &&
       link_->recovery.get_acked_send_time() == TimePoint{}) {
     peer_.eviction_count = handshake_.get_min_backoff_exponent() + 1;
   }

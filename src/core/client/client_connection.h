@@ -60,8 +60,11 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
     handshake_.restart_key_search();
   }
   /// Once this successor is validated or has failed, retires its predecessor and returns it. Otherwise
-  /// returns null.
+  /// returns null. After an eviction the predecessor is not retired, and needs another successor.
   ClientConnection* finish_succession(TimePoint now);
+  bool is_idle() const { return get_call_count() + peer_.queued_count == 0; }
+  /// True while the server cannot have expired the connection.
+  bool has_recent_ack(TimePoint now) const;
 
   Handshake& get_handshake() { return handshake_; }
   bool is_awaiting_answer() const { return state_ == State::kConnecting && !handshake_.has_held_welcome(); }
@@ -216,8 +219,6 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
     TimePoint check_time = start_time;
   };
 
-  /// True while the server cannot have expired the connection.
-  bool has_recent_ack(TimePoint now) const;
   /// True if calls may be transmitted.
   bool is_validated(TimePoint now) const { return !is_checking_keys_ && has_recent_ack(now); }
   /// Returns when a connection that has calls, but no packet in flight, sends a probe.

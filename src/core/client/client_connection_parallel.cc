@@ -13,6 +13,8 @@ constexpr Duration kParallelHelloTimeout = std::chrono::milliseconds(100);
 /// After this much silence a successor gives up, and an ordinary handshake, which can change the route,
 /// follows.
 constexpr Duration kSuccessorHelloTimeout = std::chrono::seconds(1);
+/// The same holds after more than this many consecutive evictions.
+constexpr std::uint32_t kMaxSuccessorEvictionCount = 6;
 
 }  // namespace
 
@@ -52,10 +54,17 @@ void ClientConnection::run_parallel_handshake(TimePoint receive_horizon, TimePoi
   const bool is_timed_out =
       is_successor() ? silence_duration >= kSuccessorHelloTimeout : handshake_.has_unanswered_hello();
   if (is_timed_out || is_orphaned()) return set_state(State::kClosed);
+  if (is_successor() && handshake_.get_key_id() == peer_.connection->get_channel()->key_id) {
+    predecessor_id_ = 0;  // The server has rejected every earlier key, so the predecessor stays.
+    return set_state(State::kClosed);
+  }
+  // At max_connections a repeated HELLO evicts the connection of the first.
+  const Duration min_backoff = is_successor()
+                                   ? std::max(compute_min_backoff(silence_duration, now),
+                                              peer_.connection->link_->recovery.get_probe_timeout())
+                                   : kParallelHelloTimeout;
   handshake_.send_hello(HelloPurpose::kConnect, peer_.verifier.get_service_name(),
-                        is_successor() ? peer_.connection->get_channel() : nullptr,
-                        is_successor() ? compute_min_backoff(silence_duration, now) : kParallelHelloTimeout,
-                        now);
+                        is_successor() ? peer_.connection->get_channel() : nullptr, min_backoff, now);
 }
 
 ClientConnection* ClientConnection::finish_succession(TimePoint now) {
@@ -65,6 +74,9 @@ ClientConnection* ClientConnection::finish_succession(TimePoint now) {
   if (!takes_over) start_retirement();
   const std::uint64_t predecessor_id = std::exchange(predecessor_id_, 0);
   if (predecessor == nullptr || predecessor->id_ != predecessor_id) return nullptr;
+  if (reset_error_ != nullptr && peer_.eviction_count > 0 &&
+      peer_.eviction_count <= kMaxSuccessorEvictionCount)
+    return predecessor;
   predecessor->start_retirement();
   if (takes_over) {
     // Calls would queue behind an initial window.

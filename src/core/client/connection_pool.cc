@@ -14,6 +14,10 @@ namespace {
 constexpr Duration kLingerDuration = std::chrono::seconds(1);
 /// A send takes several microseconds, during which answers and new calls wait.
 constexpr std::size_t kMaxConnectionsPerPoll = 4;
+/// Replacing a connection takes up to 100 us of the thread, so calls would wait behind a burst of successors.
+constexpr Duration kMaxRotationStepInterval = std::chrono::microseconds(500);
+/// An idle thread starts many successors sooner, because ThreadGroup::set_credentials waits only for 0.5 s.
+constexpr Duration kTargetRotationDuration = std::chrono::milliseconds(250);
 
 /// True if `server` has a lookup of its own, which lacks the address that `routes` uses.
 bool contradicts_route(const ServerName& server, const RouteSelector& routes) {
@@ -156,8 +160,11 @@ void ConnectionPool::request_preemption(const Peer& peer, TimePoint now) {
 void ConnectionPool::update_connection(ClientConnection& connection, TimePoint now) {
   if (&connection == receiving_connection_) receiving_connection_ = nullptr;
   if (connection.is_successor()) [[unlikely]] {
-    if (ClientConnection* predecessor = connection.finish_succession(now))
+    if (ClientConnection* predecessor = connection.finish_succession(now)) {
+      if (predecessor == connection.get_peer().connection)
+        pending_predecessor_ids_.push_back(predecessor->get_id());
       scheduler_.schedule_connection(*predecessor, now);
+    }
   }
   scheduler_.schedule_connection(connection, now);
   Peer& peer = connection.get_peer();
@@ -401,6 +408,8 @@ bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now,
   if (get_next_wake_time() > now) return false;
   if (peer_timers_.get_next_wake_time() <= now) [[unlikely]]
     run_peer_timers(now);
+  if (get_rotation_step_time() <= now) [[unlikely]]
+    run_rotation_step(now);
 
   boost::container::static_vector<ClientConnection*, kMaxConnectionsPerPoll + 1> due_connections;
   while (due_connections.size() < kMaxConnectionsPerPoll) {
@@ -474,18 +483,48 @@ void ConnectionPool::handle_key_change(TimePoint now) {
     connection.start_retirement();
     update_connection(connection, now);
   });
-  for (auto& [name, peer] : peers_) {
-    if (!has_later_key(peer.connection) ||
-        std::ranges::any_of(peer.parallel_connections, &ClientConnection::is_successor))
-      continue;
-    ClientConnection& successor = connections_.create_object(context_, queues_, peer);
-    successor.start_succession();
-    update_connection(successor, now);
+  pending_predecessor_ids_.clear();
+  for (const auto& [name, peer] : peers_) {
+    if (has_later_key(peer.connection) &&
+        std::ranges::none_of(peer.parallel_connections, &ClientConnection::is_successor))
+      pending_predecessor_ids_.push_back(peer.connection->get_id());
   }
+  rotation_step_interval_ = std::min(
+      kMaxRotationStepInterval,
+      kTargetRotationDuration / (std::ssize(pending_predecessor_ids_) + std::ssize(pending_close_ids_) + 1));
+}
+
+ClientConnection* ConnectionPool::find_predecessor(std::uint64_t id) const {
+  ClientConnection* const connection = connections_.find_object(id);
+  return connection != nullptr && connection->get_peer().connection == connection ? connection : nullptr;
+}
+
+void ConnectionPool::run_rotation_step(TimePoint now) {
+  if (scheduler_.get_next_wake_time() <= now && now < last_rotation_step_time_ + kMaxRotationStepInterval)
+    return;
+  last_rotation_step_time_ = now;
+  if (!pending_predecessor_ids_.empty()) return start_next_succession(now);
+  ClientConnection* const connection = connections_.find_object(pending_close_ids_.back());
+  pending_close_ids_.pop_back();
+  if (connection != nullptr) update_connection(*connection, now);
+}
+
+void ConnectionPool::start_next_succession(TimePoint now) {
+  ClientConnection* const predecessor = find_predecessor(pending_predecessor_ids_.back());
+  pending_predecessor_ids_.pop_back();
+  if (predecessor == nullptr) return;
+  // If the server has expired it, a successor would take an entry of max_connections for no call.
+  if (predecessor->is_idle() && !predecessor->has_recent_ack(now)) {
+    predecessor->start_retirement();
+    return update_connection(*predecessor, now);
+  }
+  ClientConnection& successor = connections_.create_object(context_, queues_, predecessor->get_peer());
+  successor.start_succession();
+  update_connection(successor, now);
 }
 
 bool ConnectionPool::has_successor() const {
-  return std::ranges::any_of(peers_, [](const auto& entry) {
+  return !pending_predecessor_ids_.empty() || std::ranges::any_of(peers_, [](const auto& entry) {
     return std::ranges::any_of(entry.second.parallel_connections, &ClientConnection::is_successor);
   });
 }
@@ -499,6 +538,20 @@ void ConnectionPool::cancel_successions(bool requires_named_keys, TimePoint now)
     connection.start_retirement();
     update_connection(connection, now);
   });
+  for (const std::uint64_t id : std::exchange(pending_predecessor_ids_, {})) {
+    ClientConnection* const predecessor = find_predecessor(id);
+    if (predecessor == nullptr) continue;
+    if (requires_named_keys && !predecessor->may_server_name_keys()) {
+      pending_predecessor_ids_.push_back(id);
+      continue;
+    }
+    predecessor->start_retirement();
+    if (predecessor->is_idle() && predecessor->get_peer().parallel_connections.empty()) {
+      pending_close_ids_.push_back(id);
+    } else {
+      update_connection(*predecessor, now);
+    }
+  }
 }
 
 void ConnectionPool::close_connections(const CallError& error, TimePoint now) {

@@ -48,7 +48,8 @@ class ConnectionPool {
   bool run_connections(TimePoint receive_horizon, TimePoint now,
                        const std::function<bool()>& finish_callbacks);
   TimePoint get_next_wake_time() const {
-    return std::min(scheduler_.get_next_wake_time(), peer_timers_.get_next_wake_time());
+    return std::min(
+        {scheduler_.get_next_wake_time(), peer_timers_.get_next_wake_time(), get_rotation_step_time()});
   }
 
   /// Applies CallExchange::abandon_calls to every connection of `peer`.
@@ -96,6 +97,17 @@ class ConnectionPool {
   /// Never postpones the timer.
   void arm_peer_timer(Peer& peer, TimePoint now);
 
+  TimePoint get_rotation_step_time() const {
+    return pending_predecessor_ids_.empty() && pending_close_ids_.empty()
+               ? TimePoint::max()
+               : last_rotation_step_time_ + rotation_step_interval_;
+  }
+  /// Returns null unless the connection with `id` is still Peer::connection.
+  ClientConnection* find_predecessor(std::uint64_t id) const;
+  /// Starts one pending successor or CLOSE.
+  void run_rotation_step(TimePoint now);
+  void start_next_succession(TimePoint now);
+
   CoreContext& context_;
   CallQueues& queues_;
   /// By Peer::key, then by age. A host name has several peers if its lookups return different addresses.
@@ -109,6 +121,12 @@ class ConnectionPool {
   std::unordered_map<std::uint64_t, std::uint64_t> local_ids_;
   /// The connection that handled the latest data datagram and has not been updated since.
   ClientConnection* receiving_connection_ = nullptr;
+  /// The connections that handle_key_change replaces, and that have no successor yet.
+  std::vector<std::uint64_t> pending_predecessor_ids_;
+  /// Idle connections that cancel_successions has retired, and whose CLOSE is not scheduled yet.
+  std::vector<std::uint64_t> pending_close_ids_;
+  TimePoint last_rotation_step_time_;
+  Duration rotation_step_interval_{};
 };
 
 }  // namespace crpc::detail

@@ -122,28 +122,42 @@ void ConnectionTable::send_notice(const ReceivedHello& received, NoticeReason re
 void ConnectionTable::admit_connection(const ReceivedHello& received, TimePoint now) {
   if (is_draining_ && received.hello.purpose != HelloPurpose::kInspect)
     return send_notice(received, NoticeReason::kDraining, 0);
-  ServerConnection* predecessor = find_connection(received.hello.predecessor_id);
-  if (predecessor != nullptr && predecessor->is_confirmed && !predecessor->is_replaced &&
-      replaced_count_ < max_connections_) {
-    predecessor->is_replaced = true;
-    ++replaced_count_;
-  }
-  const std::size_t max_count = max_connections_ + replaced_count_;
-  if (group_ && count_confirmed_connections() >= max_count) {
+  const ServerConnection* const predecessor = find_connection(received.hello.predecessor_id);
+  // The connection of an earlier HELLO now needs an entry of its own.
+  ServerConnection* const earlier_successor = detach_successor(received.hello.predecessor_id);
+  if (earlier_successor != nullptr && count_used_entries() > max_connections_)
+    remove_connection(*earlier_successor);
+  const bool shares_entry = predecessor != nullptr && predecessor->is_confirmed &&
+                            !predecessor->is_superseded &&
+                            superseded_count_ + successor_ids_.size() < max_connections_;
+  const bool is_full = !shares_entry && count_confirmed_connections() >= max_connections_ + superseded_count_;
+  if (group_ && is_full) {
     // The predecessor has closed, or another connection has taken the last entry since the assignment.
     ReceivedHello forwarded = received;
     forwarded.hello.predecessor_id = 0;
     const std::size_t index = group_->assign_socket(forwarded.hello, now);
     if (!group_->get_load(index).is_full) return group_->get_inbox(index).add_hello(forwarded, now);
   }
-  if (count_confirmed_connections() >= max_count || !connections_.has_unused_ids())
+  if (is_full || !connections_.has_unused_ids())
     return send_notice(received, NoticeReason::kConnectionLimit, context_.options.limits.max_connections);
-  if (unconfirmed_count_ >= max_unconfirmed_connections_ || connections_.size() >= max_count)
-    remove_connection(unconfirmed_.front());
-  accept_connection(received, now);
+  if (!shares_entry && count_used_entries() >= max_connections_)
+    remove_connection(*std::ranges::find(unconfirmed_, false, &ServerConnection::shares_entry));
+  if (unconfirmed_count_ >= max_unconfirmed_connections_) remove_connection(unconfirmed_.front());
+  ServerConnection& connection = accept_connection(received, now);
+  if (!shares_entry) return;
+  connection.shares_entry = true;
+  predecessor_ids_.emplace(connection.id, predecessor->id);
+  successor_ids_.emplace(predecessor->id, connection.id);
 }
 
-void ConnectionTable::accept_connection(const ReceivedHello& received, TimePoint now) {
+ServerConnection* ConnectionTable::detach_successor(std::uint64_t predecessor_id) {
+  const auto entry = successor_ids_.extract(predecessor_id);
+  ServerConnection* const successor = entry ? find_connection(entry.mapped()) : nullptr;
+  if (successor != nullptr) successor->shares_entry = false;
+  return successor;
+}
+
+ServerConnection& ConnectionTable::accept_connection(const ReceivedHello& received, TimePoint now) {
   const auto& [hello, source, destination] = received;
   const Limits& limits = context_.options.limits;
   const Tuning& tuning = context_.options.tuning;
@@ -152,7 +166,6 @@ void ConnectionTable::accept_connection(const ReceivedHello& received, TimePoint
   unconfirmed_.push_back(connection);
   ++unconfirmed_count_;
   ++context_.statistics.server_connections;
-  if (hello.predecessor_id != 0) predecessor_ids_.emplace(connection.id, hello.predecessor_id);
 
   const auto server_nonce = draw_random<Nonce>(context_.entropy);
   const auto max_datagram_bytes =
@@ -194,6 +207,7 @@ void ConnectionTable::accept_connection(const ReceivedHello& received, TimePoint
       .idle_timeout_ms = static_cast<std::uint64_t>(tuning.idle_timeout / std::chrono::milliseconds(1)),
       .owns_address = owns_dialled_address(received)};
   send_hello_answer(context_, received, welcome);
+  return connection;
 }
 
 void ConnectionTable::send_reset(const DataHeader& header, ByteView datagram, const ReceivedBatch& batch) {
@@ -212,10 +226,10 @@ void ConnectionTable::postpone_expiry(ServerConnection& connection, TimePoint no
   if (!std::exchange(connection.is_confirmed, true)) {
     --unconfirmed_count_;
     connection.key->connection_count.add_atomically(1);
+    // After a repeated HELLO, the client may confirm another connection than the one that shares the entry.
     const auto entry = predecessor_ids_.extract(connection.id);
-    ServerConnection* const predecessor = entry ? find_connection(entry.mapped()) : nullptr;
-    if (predecessor != nullptr && predecessor->is_replaced && !predecessor->is_superseded) {
-      predecessor->is_superseded = true;
+    if (entry && detach_successor(entry.mapped()) != nullptr) {
+      find_connection(entry.mapped())->is_superseded = true;
       ++superseded_count_;
     }
     publish_connection_count();
@@ -230,15 +244,16 @@ void ConnectionTable::postpone_expiry(ServerConnection& connection, TimePoint no
 void ConnectionTable::remove_connection(ServerConnection& connection) {
   if (connection.is_confirmed) {
     connection.key->connection_count.add_atomically(-1);
+    detach_successor(connection.id);
   } else {
     --unconfirmed_count_;
+    if (connection.shares_entry) detach_successor(predecessor_ids_.at(connection.id));
     predecessor_ids_.erase(connection.id);
   }
   connection.side_table.free_memory(memory_);
   connection.window.free_memory(memory_);
   context_.protector.erase_keys(connection.channel.keys);
   --context_.statistics.server_connections;
-  if (connection.is_replaced) --replaced_count_;
   if (connection.is_superseded) --superseded_count_;
   connections_.destroy_object(connection);
   publish_connection_count();

@@ -64,7 +64,13 @@ class ConnectionTable {
   void send_notice(const ReceivedHello& received, NoticeReason reason, std::uint64_t value);
   /// Accepts or refuses a connection that was assigned to this socket.
   void admit_connection(const ReceivedHello& received, TimePoint now);
-  void accept_connection(const ReceivedHello& received, TimePoint now);
+  ServerConnection& accept_connection(const ReceivedHello& received, TimePoint now);
+  /// Returns the connection that shares the entry of `predecessor_id`, or null, and clears its
+  /// `shares_entry`.
+  ServerConnection* detach_successor(std::uint64_t predecessor_id);
+  std::size_t count_used_entries() const {
+    return connections_.size() - superseded_count_ - successor_ids_.size();
+  }
   std::size_t count_confirmed_connections() const { return connections_.size() - unconfirmed_count_; }
   void publish_connection_count();
   void postpone_expiry(ServerConnection& connection, TimePoint now);
@@ -85,10 +91,11 @@ class ConnectionTable {
   IntrusiveList<ServerConnection, ExpiryTag> confirmed_;
   IntrusiveList<ServerConnection, ExpiryTag> unconfirmed_;
   std::size_t unconfirmed_count_ = 0;
-  std::size_t replaced_count_ = 0;
   std::size_t superseded_count_ = 0;
-  /// From the id of an unconfirmed connection to that of the predecessor in its HELLO.
+  /// From the id of an unconfirmed connection to that of its predecessor.
   std::unordered_map<std::uint64_t, std::uint64_t> predecessor_ids_;
+  /// From the id of a predecessor to that of the connection with `shares_entry`.
+  std::unordered_map<std::uint64_t, std::uint64_t> successor_ids_;
 };
 
 }  // namespace crpc::detail

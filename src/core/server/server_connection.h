@@ -26,9 +26,9 @@ struct ServerConnection : ListHook<ExpiryTag> {
   /// Of the latest ClientHeader.
   std::uint8_t backlogged_rate = 0;
   bool is_confirmed = false;
-  /// A HELLO has named it as its predecessor, so it no longer counts against max_connections.
-  bool is_replaced = false;
-  /// The connection of such a HELLO is confirmed.
+  /// It is unconfirmed, and shares the entry of max_connections that its predecessor holds.
+  bool shares_entry = false;
+  /// Such a successor is confirmed, so this connection no longer counts against max_connections.
   bool is_superseded : 1 = false;
   bool has_named_key_feature : 1 = false;
   bool has_thread_pool_feature : 1 = false;

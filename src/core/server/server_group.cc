@@ -20,9 +20,11 @@ std::size_t ServerGroup::assign_socket(const Hello& hello, TimePoint now) {
   };
   const std::size_t predecessor_index = hello.predecessor_thread_index % get_socket_count();
   if (hello.predecessor_id != 0 && !is_stalled(predecessor_index)) return predecessor_index;
-  return balancer_.assign_socket(
+  const std::size_t socket_index = balancer_.assign_socket(
       hello.handshake.client_connection_id,
       [&](std::size_t index) { return is_stalled(index) || get_load(index).is_full; }, now);
+  // A full socket would refuse the successor, which has an entry beside its predecessor.
+  return hello.predecessor_id != 0 && get_load(socket_index).is_full ? predecessor_index : socket_index;
 }
 
 }  // namespace crpc::detail

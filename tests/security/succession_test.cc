@@ -1,0 +1,162 @@
+#include <gtest/gtest-spi.h>
+
+#include "core/server/server_group.h"
+#include "core/simulation_fixture.h"
+#include "crypto/key_ring.h"
+
+namespace crpc::test {
+namespace {
+
+class SuccessionTest : public SimulationTest {
+ public:
+  void open_connections(std::uint32_t connection_count) {
+    for (std::uint32_t index = 0; index < connection_count; ++index) {
+      session = sessions.emplace_back(client->open_session(*server, {.connection_index = index}));
+      connect_session();
+    }
+  }
+
+  std::ptrdiff_t count_connections(const ClusterKey& cluster_key) const {
+    return std::ranges::count(client->get_endpoint().list_connections(),
+                              detail::KeyRing(cluster_key).get_key_ids().front(), &ConnectionInfo::key_id);
+  }
+
+  const ClusterKey new_key{{std::byte{2}}};
+  const Credentials old_key_first{{key, new_key}};
+  const Credentials new_key_first{{new_key, key}};
+  std::vector<Session> sessions;
+};
+
+TEST_F(SuccessionTest, RotationOfManyConnectionsFailsNoCall) {
+  start_nodes({.credentials = old_key_first}, {.hardware = {.cpu_per_batch = 20us}});
+  open_connections(400);
+  client->set_credentials(new_key_first);
+  for (std::size_t index = 0; index < 3000; ++index) {
+    session = sessions[index * 7 % sessions.size()];
+    submit_call(kEcho, "a", {.timeout = 2ms});
+    simulation.run_for(100us);
+  }
+  for (std::size_t index = sessions.size(); index < calls.size(); ++index)
+    ASSERT_THAT(wait_for_completion(calls[index]), HasResponse("a"));
+  EXPECT_EQ(count_connections(key), 0);
+  EXPECT_EQ(count_connections(new_key), 400);
+}
+
+TEST_F(SuccessionTest, IdentityChangeOfManyConnectionsAppliesAtOnceAndFailsNoCall) {
+  const Credentials reader_key_first({ClusterKey{new_key.bytes, "reader"}, key});
+  start_nodes({.credentials = reader_key_first}, {.hardware = {.cpu_per_batch = 20us}});
+  server->get_endpoint().register_method(
+      kCustom, [](ServerCall call) { call.respond(as_bytes(call.get_identity())); });
+  open_connections(400);
+  client->set_credentials(reader_key_first);
+  for (std::size_t index = 0; index < sessions.size(); index += 10) {
+    session = sessions[index];
+    ASSERT_THAT(run_call(kCustom, "", {.timeout = 2ms}), HasResponse("reader"));
+  }
+  simulation.run_for(300ms);
+  EXPECT_EQ(count_connections(key), 0);
+}
+
+TEST_F(SuccessionTest, SecondKeyChangeAppliesToEveryConnection) {
+  simulation.set_default_link({.latency = 500us});
+  start_nodes({.credentials = old_key_first});
+  open_connections(100);
+  client->set_credentials(new_key_first);
+  simulation.run_for(10ms);
+  client->set_credentials(old_key_first);
+  simulation.run_for(100ms);
+  EXPECT_EQ(count_connections(new_key), 0);
+}
+
+TEST_F(SuccessionTest, RotationDoesNotReopenAnExpiredConnection) {
+  start_nodes(
+      {.credentials = old_key_first, .limits = {.max_connections = 1}, .tuning = {.idle_timeout = 2s}});
+  connect_session();
+  simulation.run_for(3s);
+  client->set_credentials(new_key_first);
+  simulation.run_for(100ms);
+  EXPECT_EQ(get_client_statistics().client_connections, 0U);
+  const Session idle_session = std::exchange(session, add_client().open_session(*server));
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+}
+
+TEST_F(SuccessionTest, ConnectionStaysIfTheServerRejectsEveryEarlierKey) {
+  start_nodes({.limits = {.max_connections = 1}}, {.credentials = new_key_first});
+  for (int round = 0; round < 3; ++round) {
+    start_deferred_call("", {.timeout = 3s});
+    client->set_credentials(new_key_first);
+    simulation.run_for(10ms);
+    ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  }
+  EXPECT_EQ(get_client_statistics().handshakes_completed, 1U);
+}
+
+TEST_F(SuccessionTest, OtherClientCannotTakeTheEntryOfASuccessor) {
+  simulation.set_default_link({.latency = 500us});
+  start_nodes({.credentials = old_key_first, .limits = {.max_connections = 1}});
+  open_connections(1);
+  const Session other_session = add_client().open_session(*server);
+  for (int round = 0; round < 20; ++round) {
+    client->set_credentials(round % 2 == 0 ? new_key_first : old_key_first);
+    simulation.run_for(round * 150us);
+    session = other_session;
+    ASSERT_THAT(run_call(kEcho, "a"), match_refusal(Status::kServerOverloaded, "max_connections is 1"));
+    simulation.run_for(10ms);
+    session = sessions[0];
+    ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  }
+}
+
+TEST_F(SuccessionTest, SuccessorThatItsDuplicateHelloEvictsDelaysNoCall) {
+  simulation.set_default_link({.latency = 5ms});
+  start_nodes({.credentials = old_key_first, .limits = {.max_connections = 1}});
+  connect_session();
+  client->set_credentials(new_key_first);
+  for (int count = 0; count < 200; ++count) {
+    submit_call(kEcho, "a", {.timeout = 15ms});
+    simulation.run_for(1ms);
+    if (count == 0) inject_datagram(find_last_datagram(DatagramType::kHello), 6ms);
+  }
+  for (std::size_t index = 1; index < calls.size(); ++index)
+    ASSERT_THAT(wait_for_completion(calls[index]), HasResponse("a"));
+  EXPECT_EQ(count_connections(key), 0);
+}
+
+TEST_F(SuccessionTest, PredecessorDoesNotCountAfterADuplicateHello) {
+  start_nodes({.credentials = old_key_first, .limits = {.max_connections = 2}});
+  start_deferred_call();
+  simulation.set_default_link({.latency = 500us, .faults = {.duplicate = 1}});
+  client->set_credentials(new_key_first);
+  simulation.run_for(10ms);
+  ASSERT_EQ(count_connections(new_key), 1);
+  simulation.set_default_link({});
+  const Session first_session = std::exchange(session, add_client().open_session(*server));
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+}
+
+TEST(ServerGroupTest, SuccessorWaitsForItsBlockedSocketIfTheOthersAreFull) {
+  detail::ServerGroup group(2, 2, detail::fill_from_system_entropy);
+  const detail::Hello hello{.handshake = {1}, .predecessor_id = 1, .predecessor_thread_index = 1};
+  const TimePoint start_time = TimePoint{} + 1s;
+  group.get_inbox(1).set_wake_callback([] {});
+  group.get_inbox(1).add_hello({hello}, start_time);
+  EXPECT_EQ(group.assign_socket(hello, start_time + 1s), 0U);
+  group.get_load(0).is_full = true;
+  EXPECT_EQ(group.assign_socket(hello, start_time + 1s), 1U);
+}
+
+using KnownIssueSuccessionTest = SuccessionTest;
+
+TEST_F(KnownIssueSuccessionTest, SecondRotationDuringALongCallFailsNoCall) {
+  start_nodes({.credentials = old_key_first, .limits = {.max_connections = 1}});
+  for (const Credentials& credentials : {new_key_first, old_key_first}) {
+    start_deferred_call("", {.timeout = 3s});
+    client->set_credentials(credentials);
+    simulation.run_for(10ms);
+  }
+  const CallResult result = run_call(kEcho, "a");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("a")), "max_connections is 1");
+}
+
+}  // namespace
+}  // namespace crpc::test
