@@ -1,7 +1,5 @@
 // One session offers more large messages than a link or a backend carries.
 
-#include <gtest/gtest-spi.h>
-
 #include "control/control_fixture.h"
 #include "crpc/retry.h"
 
@@ -72,10 +70,8 @@ TEST_F(LargeMessageOverload, ResponsesOfDeferredCallsLeaveSlotsToSmallCalls) {
   EXPECT_EQ(small_calls.failure_count, 0U);
 }
 
-using KnownIssueLargeMessageOverload = LargeMessageOverload;
-
 // The server's link carries about 29 of the requests per second.
-TEST_F(KnownIssueLargeMessageOverload, ResponsesDoNotWaitBehindAnOverloadOfRequests) {
+TEST_F(LargeMessageOverload, ResponsesDoNotWaitBehindAnOverloadOfRequests) {
   const auto measure_with_responses = [](std::uint32_t response_bytes) {
     Star star(/*isolated_endpoints=*/true, /*seed=*/1);
     star.start_server({}, {.ingress_bits_per_second = 250e6});
@@ -83,8 +79,7 @@ TEST_F(KnownIssueLargeMessageOverload, ResponsesDoNotWaitBehindAnOverloadOfReque
     return star.measure_goodput(4s, 8s);
   };
   ASSERT_GT(measure_with_responses(64), 18);
-  const double goodput = measure_with_responses(200'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 18) << "pulls wait behind pushes", "pulls wait behind pushes");
+  EXPECT_GT(measure_with_responses(200'000), 18);
 }
 
 }  // namespace

@@ -84,7 +84,11 @@ void TransferSet::schedule_transfer(DetachedCall& call) {
   unlink_element<QueueTag>(call);
   if (call.state == CallState::kPulling && !call.transfer->response)
     return pulls_awaiting_memory_.push_back(call);
-  insert_by_rank(transfers_, call, [](const DetachedCall& element) { return element.transfer->rank; });
+  // A response goes ahead of the transfers of younger calls, or its call would wait in the queue twice.
+  insert_by_rank(transfers_, call, [&](const DetachedCall& element) {
+    const bool is_overtaken = call.state == CallState::kPulling && element.submit_time > call.submit_time;
+    return std::pair(element.transfer->rank, !is_overtaken);
+  });
 }
 
 void TransferSet::allocate_responses(TimePoint now) {
