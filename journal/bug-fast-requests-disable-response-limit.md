@@ -14,8 +14,12 @@ but 42% of the requests then failed. Now none does, and about 830 responses arri
 method do not lift the limit in simulation, at either priority, so the states are not kept per priority.
 
 **The server's half was undone.** Another model tester sent requests of 200 KB with responses of 1 MB through one queue for both directions: 272 to 406 calls succeeded, against 563 to 692 in
-the release. Letting either flag limit the requests gave 217 to 405. So the server has one flag again, and the responses' goodput stays open. The requests still succeed.
+the release. Letting either flag limit the requests gave 217 to 405. So the server went back to one flag.
 
-**Test.** `KnownIssueFastRequests.AreIndependentOfAnOverloadOfResponses`, whose assertion on the requests passes.
+**The second fix of the server** keeps that flag, and adds one that only responses set and clear. It applies to calls without a long request, so the calls of that
+tester are admitted as before. On 20 seeds, 23 to 25 responses per second arrive instead of 15 to 20, of 27 that fit.
+Through one queue for both directions on real sockets, 514 to 548 calls succeed, against 504 to 554 before.
+
+**Test.** `FastRequests.AreIndependentOfAnOverloadOfResponses`.
 
 **Cost.** 32 bytes per client connection.

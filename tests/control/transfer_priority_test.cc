@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "control/control_fixture.h"
 
 namespace crpc::testing {
@@ -38,10 +36,10 @@ TEST_P(SmallCallPriority, DoesNotAwaitATransferAfterALargeResponseOfItsMethod) {
 
 INSTANTIATE_TEST_SUITE_P(, SmallCallPriority, ::testing::Bool());
 
-using KnownIssueFastRequests = ControlTest;
+using FastRequests = ControlTest;
 
 // The link carries about 27 of the 75 responses per second, and all of the requests.
-TEST_F(KnownIssueFastRequests, AreIndependentOfAnOverloadOfResponses) {
+TEST_F(FastRequests, AreIndependentOfAnOverloadOfResponses) {
   constexpr std::size_t kClientCount = 8;
   constexpr HardwareOptions kLink{.ingress_bits_per_second = 250e6, .ingress_queue_bytes = 250'000};
   constexpr Duration kInterval = 3s;
@@ -66,8 +64,7 @@ TEST_F(KnownIssueFastRequests, AreIndependentOfAnOverloadOfResponses) {
   EXPECT_EQ(failed_request_count, 0U);
   const double goodput =
       record_value("response_goodput", static_cast<double>(response_count) / (kInterval / 1.0s));
-  EXPECT_GT(goodput, 11);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 22) << "the limit is lifted", "the limit is lifted");
+  EXPECT_GT(goodput, 22);
 }
 
 }  // namespace

@@ -86,13 +86,18 @@ bool TrackedTransfer::record_range(std::size_t end_offset, TimePoint now) {
   end_offset = std::clamp(end_offset, reported_offset_, parameters_.message_bytes);
   const bool is_complete = end_offset == parameters_.message_bytes;
   const Duration elapsed = now - parameters_.start_time;
-  if (elapsed > get_timeout() / 2) connection_.is_slow = true;
-  if (is_complete && elapsed < get_timeout() / 4) connection_.is_slow = false;
+  if (elapsed > get_timeout() / 2) set_slow_flags(true);
+  if (is_complete && elapsed < get_timeout() / 4) set_slow_flags(false);
   // The backlog's lock is too costly for every fragment.
   if (!is_complete && end_offset - reported_offset_ < kMaxShortTransferBytes / 8) return false;
   backlog_.record_progress(end_offset - std::exchange(reported_offset_, end_offset), get_timeout(), now);
   if (is_complete) leave_backlog();
   return true;
+}
+
+void TrackedTransfer::set_slow_flags(bool is_slow) {
+  connection_.is_slow = is_slow;
+  if (parameters_.is_response) connection_.has_slow_response = is_slow;
 }
 
 bool TrackedTransfer::check_infeasibility(TimePoint now) {
@@ -102,7 +107,7 @@ bool TrackedTransfer::check_infeasibility(TimePoint now) {
   // A younger transfer may still be in slow start. The others are taken to be as far as this one.
   const bool is_infeasible = is_active() && elapsed_fraction > 0.25 && done_fraction < elapsed_fraction &&
                              backlog_.is_too_long((1 - elapsed_fraction) / (1 - done_fraction), now);
-  connection_.is_slow |= is_infeasible;
+  if (is_infeasible) set_slow_flags(true);
   return is_infeasible;
 }
 

@@ -62,8 +62,10 @@ struct ConnectionTransfers {
   /// Otherwise the connection does not share the bottleneck of the late transfers, and is not refused for
   /// them.
   bool is_slow = false;
+  /// As `is_slow`, by the responses alone. Fast requests of other calls say nothing about their direction.
+  bool has_slow_response : 1 = false;
   /// The latest byte range was of a response that yields the link to others.
-  bool is_yielding = false;
+  bool is_yielding : 1 = false;
 };
 
 /// For how long the client needs the large messages of a call.
@@ -128,6 +130,7 @@ class TrackedTransfer
   enum class Priority : std::uint8_t { kNormal, kPrioritized, kYielding };
 
   Duration get_timeout() const { return parameters_.lifetime.deadline - parameters_.start_time; }
+  void set_slow_flags(bool is_slow);
 
   Parameters parameters_;
   TransferBacklog& backlog_;

@@ -57,9 +57,9 @@ bool AdmissionController::has_memory_share(const ServerConnection& connection,
                                       Quota::Share::kHalf);
 }
 
-RefusalReason AdmissionController::check_backlog(const ServerConnection& connection, TransferBacklog& backlog,
+RefusalReason AdmissionController::check_backlog(bool is_connection_slow, TransferBacklog& backlog,
                                                  std::size_t message_bytes, double expected_demand) const {
-  return message_bytes <= kMaxShortTransferBytes || !connection.transfers.is_slow ||
+  return message_bytes <= kMaxShortTransferBytes || !is_connection_slow ||
                  backlog.admit_transfer(expected_demand, now_)
              ? RefusalReason::kNone
              : RefusalReason::kTransferBacklog;
@@ -70,7 +70,7 @@ RefusalReason AdmissionController::check_push(ServerConnection& connection, std:
     connection.transfers.is_slow = true;
     return RefusalReason::kMemoryLimit;
   }
-  return check_backlog(connection, shared_state_.pushes, message_bytes);
+  return check_backlog(connection.transfers.is_slow, shared_state_.pushes, message_bytes);
 }
 
 // No later call would find more memory than one on an empty server. Deferred calls count only when memory is
@@ -83,14 +83,18 @@ bool AdmissionController::has_response_memory(const ServerConnection& connection
                           response_count * method.large_response_bytes + memory_.get_slack_bytes());
 }
 
-RefusalReason AdmissionController::check_pull(ServerConnection& connection, RegisteredMethod& method) {
+RefusalReason AdmissionController::check_pull(ServerConnection& connection, RegisteredMethod& method,
+                                              std::size_t request_bytes) {
   if (!has_response_memory(connection, method)) {
     connection.transfers.is_slow = true;
     return RefusalReason::kTransferBacklog;
   }
   // The responses of deferred calls are not in the backlog yet.
   const auto expected_bytes = static_cast<double>(method.deferred_call_count * method.large_response_bytes);
-  return check_backlog(connection, shared_state_.pulls, method.large_response_bytes,
+  // A call with a long request uses both directions, so its latest transfer in either one decides.
+  const bool is_slow = connection.transfers.is_slow ||
+                       (connection.transfers.has_slow_response && request_bytes <= kMaxShortTransferBytes);
+  return check_backlog(is_slow, shared_state_.pulls, method.large_response_bytes,
                        BacklogLimiter::compute_rate(expected_bytes, method.latest_time_remaining));
 }
 

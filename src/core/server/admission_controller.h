@@ -105,7 +105,7 @@ class AdmissionController {
     return RefusalReason::kNone;
   }
   /// For a `method` with large responses.
-  RefusalReason check_pull(ServerConnection& connection, RegisteredMethod& method);
+  RefusalReason check_pull(ServerConnection& connection, RegisteredMethod& method, std::size_t request_bytes);
   /// True if a new call of `method` is expected to find memory for its large response.
   bool has_response_memory(const ServerConnection& connection, const RegisteredMethod& method) const;
   RefusalReason check_push(ServerConnection& connection, std::size_t message_bytes);
@@ -137,8 +137,8 @@ class AdmissionController {
   void charge_batch(ServerConnection& connection, TimePoint start_time);
   /// Returns whether a call that has waited too long is refused. If so, `connection` has a retry time.
   bool refuse_for_overload(ServerConnection& connection, const RegisteredMethod& method);
-  RefusalReason check_backlog(const ServerConnection& connection, TransferBacklog& backlog,
-                              std::size_t message_bytes, double expected_demand = 0) const;
+  RefusalReason check_backlog(bool is_connection_slow, TransferBacklog& backlog, std::size_t message_bytes,
+                              double expected_demand = 0) const;
   bool has_memory_share(const ServerConnection& connection, std::size_t message_bytes) const;
 
   TimePoint now_;

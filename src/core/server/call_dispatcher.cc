@@ -105,7 +105,8 @@ inline RefusalReason CallDispatcher::check_admission(const CallParameters& param
   const RefusalReason reason =
       admission_.check_call(get_connection(), *target, request_bytes, parameters.get_remaining_time());
   if (reason != RefusalReason::kNone || target->large_response_bytes == 0) return reason;
-  if (!is_inspection_method(parameters.method)) return admission_.check_pull(get_connection(), *target);
+  if (!is_inspection_method(parameters.method))
+    return admission_.check_pull(get_connection(), *target, request_bytes);
   const std::size_t required_bytes = SideTable::kCallReserveBytes + target->large_response_bytes;
   return memory_.is_nearly_empty() ||
                  memory_.lease_free_bytes(required_bytes, parameters.method) >= required_bytes
