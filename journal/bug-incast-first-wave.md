@@ -10,6 +10,6 @@ first wave timed out, in 14 of 16 trials. Commit 5f3382d serves them.
 **Failed attempt.** Limiting the rule to flows that were never idle leaves the first wave of new connections, which lost 1 to 7 calls on 5 of 12 seeds.
 
 **Cost.** The start of 300 closed-loop senders overflows the queue again, as in 5f3382d: three runs on real sockets had 17, 42 and 60 timeouts.
-`SimultaneousStartOnASlowLinkDropsLittle` is now a `KnownIssue` test, with the same load and limit.
+`SimultaneousStartOnASlowLinkDropsLittle` was a `KnownIssue` test until [a second fix](bug-slow-link-incast.md#the-start-second-attempt).
 
 **Test.** `IncastTransient.FirstWaveOnASlowLinkTimesNoCallOut`.

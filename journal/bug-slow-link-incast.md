@@ -35,7 +35,46 @@ With this and the other fixes of control, `crpc-simulate-control` met its target
 
 `IncastTransient.EndOfAnRttProbeDoesNotOverflowTheQueue` and `LightClientsDoNotThrottleTheSendersThatStartBesideThem`.
 
+## The start, second attempt
+
+A model developer traced it. The mean rate needed 70 ms to come near equal shares: each sender smooths its rate over eight datagrams, and the server's sample of 500 KB takes 16 ms.
+Meanwhile about half of the datagrams were dropped. A call that lost eight copies in a row then spent its remaining time in gaps. Three changes:
+
+1. In its first 16 cwnd-limited rounds, a lossy sender of an incast reports the lower of its delivery rate and the rate that it now allows itself.
+2. On a link of up to 640 Mbit/s, the mean rate of an incast is updated every 50 KB. The total rate keeps its long sample.
+3. A call that has spent half of its timeout waits for an eighth of its time remaining, with jitter. The skipped time is limited.
+
+| Virtual time, first 0.5 s, mean of 10 to 100 seeds | Timeouts | Drops per datagram |
+|---|---|---|
+| Before | 42 | 0.19 |
+| An early form of 1 alone; of 2 alone; of 3 alone | 37; 40; 15 | 0.16; 0.16; 0.20 |
+| 2 and 3 | 1.6 | 0.16 |
+| All | 0.1 | 0.12 |
+
+| Real sockets, three alternating runs of the tester's script | Timeouts | Queue drops | Goodput |
+|---|---|---|---|
+| Before | 44, 65 and 87 | 3.8 to 5.0% | 219 Mbit/s |
+| After | 0, 0 and 1 | 2.0 to 2.6% | 217 to 219 Mbit/s |
+
+Six runs of a nearly final build had no timeout, and 1.5 to 2.6% drops. The script allows 2%, so it still reports the bug in about half of its runs.
+`bench/run incast/small-250m` on five cores had 0 timeouts instead of 56 with one server thread, 11 instead of 165 with twelve, and 7 instead of 801 with 1,000 clients.
+In `incast/waves-small-250m` the longest wave took 1 to 2% longer, and 19% with 1,000 clients and twelve threads.
+
+With 500 senders, failures in virtual time fell from 847 to 79. The slowest call of the [first wave](bug-incast-first-wave.md) takes 72 to 80 ms instead of 83 to 97.
+
+**Cost.** In repeated waves of 8 calls per sender, the slowest call takes 45 to 58 ms instead of 39 to 52. 1,000 senders, which fail either way, get up to 7% less goodput and
+2.9 instead of 1.9 drops per datagram.
+
+**Failed attempts.**
+
+- Faster convergence without change 3 failed up to 15 calls of the first wave, as the removed rule had.
+- Change 3 without limits took 1,000 senders from 82,000 to 56,000 calls/s, with 15 to 21 drops per datagram. Without jitter, the same senders met every overflow.
+- Cutting to the mean rate also in rounds without loss cost a saturated server a third of its goodput (`ManyClientsSendFewProbes`). Limited to lossy flows, it gained nothing on real sockets.
+- Shorter samples of the total rate failed `LinkMeter.LeavesOutOnlyThePausesOfIdleConnections`. Change 2 at 1 Gbit/s failed `LaterWavesDropLittle` on 7 of 150 seeds.
+
+**Tests.** `Incast.IncastOnASlowLinkTimesNoCallOut` and `SimultaneousStartOnASlowLinkDropsLittle`.
+
 ## Still open
 
-Tens of calls time out at the start: `KnownIssue.IncastOnASlowLinkTimesNoCallOut` and `SimultaneousStartOnASlowLinkDropsLittle`. With 1,000 senders, whose calls need 77 ms of their 100, a large part still fails:
+With 16 calls per sender, about 90 calls time out at the start, instead of about 440: `KnownIssue.DeeperIncastOnASlowLinkTimesNoCallOut`. With 1,000 senders, whose calls need 77 ms of their 100, a large part still fails:
 a gap may be at most a quarter of the timeout, and equal shares need 47 ms. The 53% goodput of `incast/64k-10g` does not show in virtual time, which reaches 98.6%; it was not examined again.

@@ -8,9 +8,20 @@ rest for its own queue, and its window of 25 KB carries half of the calls. Its b
 The queue does empty: `tc` showed 0 to 630 packets in a failing trial, and a steady 360 to 600 in three others. The TCP senders got a third as many acks in the failing one. Why
 the dips coincide with the probes is not known. All processes and the emulated link share one machine's processors.
 
-**Status.** Open; no fix was written. From the sender, the trace looks like its own queue: that also drains within 15 ms at two thirds of the rate, and returns at once. Two signs
-were considered and rejected. A burst that is delivered faster than the mean rate also passes a token bucket that the flow does saturate. Loss at a small window also comes from a shallow queue. A probe that raises
-the rate would tell the cases apart, and is a new control law.
+A second trace, of a trial that failed 13%, showed the same dips, and rounds at 20 to 29 MB/s between long stretches at 7 MB/s.
 
-**Test.** `KnownIssue.SmallCallsSucceedBehindAQueueThatEmptiesDuringRttProbes` injects such a queue. Simulated CUBIC flows do not show the bug, and neither does that queue without a backlog.
-`bench/run coexistence/small-cubic` shows it on real sockets.
+**Fix.** A queue of the flow's own keeps the link busy, so its rate cannot fall far below what it has reached before. `detect_cross_traffic` takes the delay as a provisional floor if it is over
+1 ms above the floor, the flow is at its target, and all cwnd-limited flows together have under half of this flow's peak rate. The peak covers at least 64 KB, because a shorter burst also passes
+a token bucket. It is reset at each use, so a link that has really become slower is misjudged once.
+
+The tester's script failed in its second trial in both runs before the fix (4 and 13% of the calls). With it, 15 of 15 trials had no failure.
+
+**Cost.** 24 bytes per flow. By design, after a link has slowed to under half of its rate and under about 136 Mbit/s, small calls may queue about 46 KB instead of 17 KB until their next RTT probe.
+
+**Failed attempt.** Comparing only the flow's own rate with its peak took each flow that joined for cross traffic. 14 staggered senders then filled a buffer of 1.8 MB and lost 4.2% instead of nothing
+(`crpc-simulate-control link --seed 19`). Loss at a small window was rejected as a sign, because it also comes from a shallow queue.
+
+**Test.** `CrossTraffic.SmallCallsSucceedBehindAQueueThatEmptiesDuringRttProbes` injects such a queue. Simulated CUBIC flows do not show the bug, and neither does that queue without a backlog.
+
+**Still open.** Over 12 cwnd-limited flows count as an incast, which has no provisional floor. 16 clients with 100,000 calls/s get half of that in virtual time:
+`KnownIssue.IncastSucceedsBehindAQueueThatEmptiesDuringRttProbes`. No fix was tried for them.

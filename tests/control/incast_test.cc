@@ -29,6 +29,23 @@ TEST_F(IncastTransient, SimultaneousStartOnASlowLinkSettlesQuickly) {
   EXPECT_LT(workload.sum_counts(&CallStream::failure_count), 150);
 }
 
+// All outstanding calls together need 23 ms of the link.
+TEST(Incast, IncastOnASlowLinkTimesNoCallOut) {
+  Star star(true, 1);
+  star.start_simultaneous_clients(250e6, 8);
+  ASSERT_GT(star.measure_goodput(0s, 500ms), 80'000);
+  EXPECT_EQ(star.count_failures(), 0);
+}
+
+TEST(Incast, SimultaneousStartOnASlowLinkDropsLittle) {
+  Star star(true, 1);
+  star.start_simultaneous_clients(250e6, 8);
+  star.workload.measure_interval(0s, 500ms);
+  // Four requests share a datagram.
+  const double datagram_count = 0.25 * star.workload.sum_counts(&CallStream::ok_count);
+  EXPECT_LT(star.count_queue_drops() / datagram_count, 0.15);
+}
+
 // The link carries the wave in under half of the timeout.
 TEST_F(IncastTransient, FirstWaveOnASlowLinkTimesNoCallOut) {
   add_clients(250e6);

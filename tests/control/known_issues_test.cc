@@ -5,7 +5,6 @@
 
 #include "control/control_fixture.h"
 #include "control/goal_expectations.h"
-#include "core/congestion/link_load.h"
 
 namespace crpc::testing {
 namespace {
@@ -32,25 +31,13 @@ TEST(KnownIssue, OneBurstOfResponsesOnALongPathFinishesMostOfWhatFits) {
                           "windows adapt too slowly");
 }
 
-// All outstanding calls together need 23 ms of the link.
-TEST(KnownIssue, IncastOnASlowLinkTimesNoCallOut) {
+// All outstanding calls together need 47 ms of the link.
+TEST(KnownIssue, DeeperIncastOnASlowLinkTimesNoCallOut) {
   Star star(true, 1);
-  star.start_simultaneous_clients(250e6, 8);
+  star.start_simultaneous_clients(250e6, 16);
   ASSERT_GT(star.measure_goodput(0s, 500ms), 80'000);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(star.count_failures(), 0) << "the senders overflow the queue",
                           "the senders overflow the queue");
-}
-
-TEST(KnownIssue, SimultaneousStartOnASlowLinkDropsLittle) {
-  Star star(true, 1);
-  star.start_simultaneous_clients(250e6, 8);
-  star.workload.measure_interval(0s, 500ms);
-  // Four requests share a datagram.
-  const double datagram_count = 0.25 * star.workload.sum_counts(&CallStream::ok_count);
-  const double drop_ratio = star.count_queue_drops() / datagram_count;
-  ASSERT_LT(drop_ratio, 0.28);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(drop_ratio, 0.15) << "the shares converge slowly",
-                          "the shares converge slowly");
 }
 
 // At 90% load, a queue that arises by chance becomes an overload.
@@ -89,37 +76,6 @@ TEST(KnownIssue, ManySparseConnectionsRecoverFromAPause) {
   star.workload.measure_interval(1500ms, 500ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(star.count_failures(), 0) << "probes keep the queue full",
                           "probes keep the queue full");
-}
-
-/// Keeps 7 ms of other traffic in the queue before `server`, except during the RTT probes of its clients.
-void schedule_cross_traffic(Simulation& simulation, Node& server) {
-  constexpr Duration kProbePeriod = 4096 * detail::kLoadClockTick;
-  constexpr Duration kEmptyDuration = 40ms;
-  const Duration phase = (server.get_endpoint().get_time().time_since_epoch() + 5ms) % kProbePeriod;
-  const Duration target_delay = std::min<Duration>((phase - kEmptyDuration) / 2, 7ms);
-  for (Duration delay{}; delay < target_delay;)
-    delay = simulation.inject_cross_traffic(server, 1500).value_or(target_delay);
-  simulation.schedule_task(100us, [&] { schedule_cross_traffic(simulation, server); });
-}
-
-// The calls need 7% of the link. Real CUBIC flows sometimes leave the queue that short in every RTT probe.
-TEST(KnownIssue, SmallCallsSucceedBehindAQueueThatEmptiesDuringRttProbes) {
-  Star star(true, 1);
-  star.start_server({}, {.ingress_bits_per_second = 1e9, .ingress_queue_bytes = 1'000'000});
-  schedule_cross_traffic(star.simulation, *star.server);
-  Node& client = star.simulation.add_client();
-  for (int index = 0; index < 64; ++index) {
-    star.workload.add_stream(client.open_session(*star.server), {272, 272})
-        .start_open_loop(client, 31000.0 / 64, star.workload.random);
-  }
-  ASSERT_GT(star.measure_goodput(0s, 300ms), 29'000);
-  // The backlog of a pause keeps the flow cwnd-limited until its next RTT probe.
-  client.pause();
-  star.simulation.run_for(200ms);
-  client.resume();
-  ASSERT_GT(star.measure_goodput(1500ms, 500ms), 5000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(star.count_failures(), 0) << "the delay floor is too low",
-                          "the delay floor is too low");
 }
 
 // As Incast.RepeatedWavesDoNotSlowDown, with more loss, so that every seed has consecutive losses.

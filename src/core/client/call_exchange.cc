@@ -543,6 +543,15 @@ ClientHeader CallExchange::make_header(std::size_t queued_count) const {
           static_cast<std::uint8_t>(std::min<std::size_t>(std::bit_width(demand), kMaxWindowOrder))};
 }
 
+const Call* CallExchange::find_next_call() const {
+  const Range lost = lost_requests_.empty() ? Range{} : lost_requests_.front();
+  for (std::uint64_t sequence = std::max(lost.begin, calls_.window.get_watermark()); sequence < lost.end;
+       ++sequence) {
+    if (const Call& call = calls_.window[sequence]; call.state == CallState::kRequested) return &call;
+  }
+  return get_unsent_count() > 0 ? &requests_.find_oldest_unsent_call() : nullptr;
+}
+
 void CallExchange::write_small_frames(PacketBuilder& builder, std::size_t max_call_count) {
   const bool has_new_watermark = releases_.get_flush_time() != TimePoint::max();
   if (!releases_.write_frames(builder) ||

@@ -140,6 +140,9 @@ class CallExchange {
     return std::min({query_time, poller_.get_flush_time(), releases_.get_flush_time()});
   }
 
+  /// Returns the first call that write_small_frames would send or retransmit, or null.
+  const Call* find_next_call() const;
+
   /// Returns when run_timers next has work.
   TimePoint get_timer_time(Duration probe_timeout) const {
     return std::min(transfers_.get_timer_time(), poller_.get_timer_time(probe_timeout));

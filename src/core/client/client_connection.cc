@@ -279,6 +279,7 @@ void ClientConnection::detect_losses(TimePoint receive_horizon) {
         }
         return count;
       });
+  link_->scheduler.expedite_late_call();
 }
 
 Duration ClientConnection::compute_min_backoff(Duration silence_duration, TimePoint now) const {

@@ -38,6 +38,17 @@ void SendScheduler::handle_ack(const AckHeader& ack, TimePoint arrival_time) {
       std::clamp(get_small_pacer().limits.window_bytes, kFullBatchBytes, kMaxUnsentBytes));
 }
 
+void SendScheduler::expedite_late_call() {
+  Pacer& pacer = flows_[TrafficClass::kSmall].get_pacer();
+  if (pacer.limits.ack_gap_ns_per_byte == 0) [[likely]]
+    return;
+  const Call* call = exchange_.find_next_call();
+  if (call == nullptr || flows_[TrafficClass::kSmall].is_link_overloaded()) return;
+  const Duration time_remaining = call->deadline - ack_arrival_time_;
+  if (time_remaining > Duration::zero() && time_remaining < ack_arrival_time_ - call->submit_time)
+    pacer.shorten_ack_gap(time_remaining, call->deadline - call->submit_time, ack_arrival_time_);
+}
+
 // The batch delay counts from the oldest queued call, because the time before that call delays nobody. A
 // call that follows a whole idle interval leaves at once.
 TimePoint SendScheduler::get_batch_end_time() const {

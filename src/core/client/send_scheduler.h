@@ -25,6 +25,8 @@ class SendScheduler {
         mtu_(mtu) {}
 
   void handle_ack(const AckHeader& ack, TimePoint arrival_time);
+  /// Follows loss detection. Shortens the ack gap if the next small call has spent half of its timeout.
+  void expedite_late_call();
   /// Tells the flows that they have no calls, if that is so. Call it after the frames of an ack.
   void detect_idle_flows();
 

@@ -16,6 +16,12 @@ constexpr double kMaxMeanRateRatio = 3;
 /// A round's delay counts as at most this multiple of the previous one, because a stall is no queue.
 constexpr double kMaxDelayIncrease = 2.5;
 
+/// A delay this far above the floor is that of cross traffic, if the flow has at most kMaxPeakRateFraction of
+/// its peak rate and queues at most kTargetTolerance times its target.
+constexpr double kMinCrossTrafficDelay = 1000;
+constexpr double kMaxPeakRateFraction = 0.5;
+constexpr double kTargetTolerance = 1.25;
+
 /// A flow moves toward the mean rate by up to this part of its window per round.
 constexpr double kFairnessGain = 0.4;
 /// Within this ratio, the rounding of the mean rate would move all flows in one direction.
@@ -32,6 +38,8 @@ constexpr double kMaxRandomLossRate = 0.2;
 constexpr double kMaxFullGrowthLossRate = kMaxRandomLossRate / 2;
 /// Below this many bytes in the network, a flow has too few rounds to end an overflow in small steps.
 constexpr double kSparseBytes = 3 * kDatagramBytes;
+/// A sender's smoothed delivery rate describes an incast only after this many rounds.
+constexpr double kIncastStartRounds = 16;
 
 /// A flow that uses this part of its window counts as cwnd-limited for kLimitedRounds, and its window may
 /// grow.
@@ -189,6 +197,7 @@ bool CongestionController::measure_round(const AckSample& sample) {
   const double weight =
       std::clamp(acked_bytes, kDatagramBytes, kMaxSmoothingWeight * kSmoothingBytes) * (1 / kSmoothingBytes);
   const double delivered_bytes = acked_bytes * std::max(0.1, 1 - losses_.get_round_fraction());
+  peak_rate_.record_round(delivered_bytes, duration);
   smoothed_bytes_ += weight * (std::max(delivered_bytes, 1.0) - smoothed_bytes_);
   smoothed_duration_ +=
       weight * ((was_idle ? std::min(duration, kIdleRounds * cycle_time) : duration) - smoothed_duration_);
@@ -239,6 +248,8 @@ void CongestionController::update_target(const AckSample& sample) {
       prober_.discard_provisional_floor();
     } else if (limited_round_count_ <= 1) {
       prober_.set_provisional_floor(compute_round_delay());
+    } else {
+      detect_cross_traffic(decode_rate(sample.load.total_rate));
     }
     // A probe that did not empty the queue of an incast has measured that queue.
     const bool has_overflow = losses_.get_current_rate() > kOverflowLossRate;
@@ -248,8 +259,29 @@ void CongestionController::update_target(const AckSample& sample) {
   target_delay_ = target_.get_bytes() / share_.rate;
 }
 
+// A queue of the flow's own keeps its link busy, so the rate stays at its peak however far the window
+// shrinks. Otherwise the queue is of other traffic, and was short during the latest RTT probe. A link that
+// has become slower looks the same. So the flow first comes down to its target, and each fall of the rate
+// counts once.
+void CongestionController::detect_cross_traffic(double total_rate) {
+  if (delay_ - prober_.get_floor() < kMinCrossTrafficDelay || prober_.is_probing()) return;
+  // Flows that have taken over a part of the rate share the target, so their queue is no cross traffic.
+  const double rate = std::max({rate_, delivery_rate_, compute_allowed_rate(delay_)});
+  const double link_rate = rate + (1 - share_.fraction) * total_rate;
+  if (link_rate > kMaxPeakRateFraction * peak_rate_.get_rate() ||
+      rate * delay_ > kTargetTolerance * target_.get_bytes())
+    return;
+  prober_.set_provisional_floor(delay_);
+  peak_rate_.reset_rate(link_rate);
+}
+
 double CongestionController::get_max_delay() const {
   return kMaxDelayIncrease * std::max({target_delay_, delay_, 1.0});
+}
+
+bool CongestionController::is_incast_starting() const {
+  return traffic_class_ == TrafficClass::kSmall && is_incast() && is_lossy() &&
+         limited_round_count_ < kIncastStartRounds;
 }
 
 bool CongestionController::is_accelerating() const { return short_queue_rounds_ > kAccelerationDelayRounds; }
@@ -364,7 +396,10 @@ void CongestionController::publish_limits() {
                 kBurstLinkFraction * (target_bytes / share_.fraction - kBaseTargetBytes)}));
   limits.send_gap_ns_per_byte = 1000 / pacing_rate;
   limits.ack_gap_ns_per_byte = ack_gap_ * (1000 / kDatagramBytes);
-  rate_code_ = limited_rounds_ > 0 ? encode_rate(delivery_rate_) : 0;
+  // The senders follow the mean of these rates, which would otherwise lag behind their cuts.
+  const double rate =
+      is_incast_starting() ? std::min(delivery_rate_, compute_allowed_rate(delay_)) : delivery_rate_;
+  rate_code_ = limited_rounds_ > 0 ? encode_rate(rate) : 0;
 }
 
 }  // namespace crpc::detail

@@ -2,6 +2,7 @@
 
 #include "core/congestion/loss_rate_estimator.h"
 #include "core/congestion/pacer.h"
+#include "core/congestion/peak_rate_estimator.h"
 #include "core/congestion/queue_target.h"
 
 namespace crpc::detail {
@@ -50,6 +51,8 @@ class CongestionController {
   }
   /// True if the flow is cwnd-limited, or shares its link with the senders of an incast.
   bool is_congested() const { return limited_rounds_ > 0 || is_incast(); }
+  /// True if equal shares of the link need longer gaps than the timeouts allow.
+  bool is_link_overloaded() const { return round_time_ > to_microseconds(pacer_.limits.max_gap); }
   Pacer& get_pacer() { return pacer_; }
   const Pacer& get_pacer() const { return pacer_; }
   const SendLimits& get_limits() const { return pacer_.limits; }
@@ -75,6 +78,8 @@ class CongestionController {
   void update_share(const AckSample& sample);
   void update_cwnd_limited_state(bool was_idle, double used_bytes);
   void update_target(const AckSample& sample);
+  /// Raises the delay floor if the flow's rate shows that the queue is not its own.
+  void detect_cross_traffic(double total_rate);
   double compute_rate_factor(bool is_window_used);
   /// Returns the relative change of the rate that the delay and fairness call for.
   double compute_growth(bool is_window_used);
@@ -88,6 +93,8 @@ class CongestionController {
   void publish_limits();
 
   bool is_incast() const { return share_.fraction < kIncastShare; }
+  /// True in the first rounds of small calls in an incast that overflows a queue.
+  bool is_incast_starting() const;
   bool is_accelerating() const;
   bool is_lossy() const { return losses_.get_mean_rate() > kOverflowLossRate; }
   /// Returns the mean network round-trip time of the round, less `base_rtt_`.
@@ -147,6 +154,7 @@ class CongestionController {
   double limited_round_count_ = 0;
   double busy_round_count_ = 0;
   LossRateEstimator losses_;
+  PeakRateEstimator peak_rate_;
   RttProber prober_;
   QueueTarget target_;
 };

@@ -41,6 +41,7 @@ class LinkMeter {
   };
 
   void update_load(TimePoint now);
+  void update_incast_mean(TimePoint now);
 
   // Every ack reads this, and it changes rarely.
   alignas(64) std::atomic<RateCodes> rate_codes_{};
@@ -48,6 +49,9 @@ class LinkMeter {
   alignas(64) std::mutex mutex_;
   LoadReport sample_;
   TimePoint start_time_;
+  /// The bytes that `sample_.weighted_rate_sum` covers, and when both were last reduced.
+  double mean_sample_bytes_ = 0;
+  TimePoint mean_time_;
   bool has_complete_sample_ = false;
 };
 

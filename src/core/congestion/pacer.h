@@ -49,6 +49,15 @@ class Pacer {
     const Duration gap = compute_ack_gap(std::min(acked_bytes, 2 * limits.window_bytes));
     departure_time_ = std::max(departure_time_, now + gap / 2 + add_jitter(gap / 2));
   }
+  /// Shortens the ack gap that began at `now`, so that a call with `time_remaining` of its `timeout` has
+  /// several more attempts. On a link that cannot carry all calls in time, that would only add drops. So the
+  /// skipped time is limited.
+  void shorten_ack_gap(Duration time_remaining, Duration timeout, TimePoint now) {
+    if ((skip_recovery_time_ - now) / kSkippedTimeDivisor >= timeout) return;
+    const TimePoint time = std::min(departure_time_, now + add_jitter(time_remaining / kLateGapDivisor));
+    skip_recovery_time_ = std::max(skip_recovery_time_, now) + kSkippedTimeDivisor * (departure_time_ - time);
+    departure_time_ = time;
+  }
   /// After an idle period the flow waits for a random part of its ack gap, because the senders of an incast
   /// often resume together.
   void apply_restart_gap(TimePoint now) {
@@ -77,6 +86,11 @@ class Pacer {
   SendLimits limits;
 
  private:
+  /// A shortened gap is this part of the call's time remaining, before jitter.
+  static constexpr int kLateGapDivisor = 8;
+  /// A flow may skip one timeout of its gaps, and beyond that this part of the time.
+  static constexpr int kSkippedTimeDivisor = 16;
+
   static Duration compute_gap(double ns_per_byte, std::size_t byte_count) {
     return Duration(static_cast<Duration::rep>(ns_per_byte * static_cast<std::uint32_t>(byte_count)));
   }
@@ -102,6 +116,8 @@ class Pacer {
   std::size_t bytes_in_flight_ = 0;
   std::size_t max_bytes_in_flight_ = 0;
   TimePoint departure_time_;
+  /// From this time on, no skipped time counts against the limit of shorten_ack_gap.
+  TimePoint skip_recovery_time_;
 };
 
 }  // namespace crpc::detail

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+namespace crpc::detail {
+
+/// Keeps the highest delivery rate of a flow, in bytes per microsecond: a lower bound of its link's capacity.
+class PeakRateEstimator {
+ public:
+  void record_round(double delivered_bytes, double duration) {
+    sample_bytes_ += delivered_bytes;
+    sample_duration_ += duration;
+    if (sample_bytes_ >= kMinSampleBytes)
+      rate_ = std::max(rate_, std::exchange(sample_bytes_, 0) / std::exchange(sample_duration_, 0));
+  }
+  /// Replaces all samples with `rate`.
+  void reset_rate(double rate) {
+    rate_ = rate;
+    sample_bytes_ = sample_duration_ = 0;
+  }
+  double get_rate() const { return rate_; }
+
+ private:
+  /// A shorter burst passes a token bucket faster than the bucket's rate.
+  static constexpr double kMinSampleBytes = 64000;
+
+  double rate_ = 0;
+  double sample_bytes_ = 0;
+  double sample_duration_ = 0;
+};
+
+}  // namespace crpc::detail
