@@ -35,3 +35,15 @@ the link got faster after 0.5 s, as few as 28 of 50 responses arrived, instead o
 
 **Still open.** The prioritized windows need about 15 rounds to take the free rate. So 50 responses over a round trip of 20 ms, or 100 through
 100 Mbit/s, still finish 0 or 1: `KnownIssue.OneBurstOfResponsesOnALongPathFinishesMostOfWhatFits`.
+
+A second attempt was not kept. On that path the server decides after 450 ms, when at most about eight responses can still finish, so the test also needs an earlier decision.
+
+| Finished in virtual time, of 14 that fit | 50 over 20 ms | 50, short path | 100, short path |
+|---|---|---|---|
+| Unchanged | 0 | 8 | 0 to 1 |
+| A transfer grows by 50 or 100% per round once the queue is short and the total rate has fallen by 30% | 0 | 8 | 0 to 1 |
+| A margin of 70% instead of 35% | 0 | 6 | 6 |
+| A margin of 120% | 0 | 5 | 5 |
+| Growth of 50% and a margin of 70% | 4 | 6 | 6 |
+
+A margin that grows with the ratio of the needed rate to the current one is untried.
