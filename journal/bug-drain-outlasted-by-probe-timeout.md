@@ -8,9 +8,13 @@
 **Cause.** The [keepalive for a lost request](bug-drain-misses-lost-request.md) applies only while no packet is in flight. This request still was, and its PTO, which
 [covers earlier round trips](bug-probe-storm-after-short-round-trip.md), exceeded the 100 ms of silence after which a drain takes a client for dead.
 
-**Fix.** After a retirement notice, the interval between probes is at most 32 ms or two base round trips. The script's call is now refused as `server_draining` after 22 ms.
+**Fix.** A client with a packet in flight answers up to three retirement notices with an empty packet. Once the server has any packet from the time of the drain, it waits for 2 s
+of silence: a client without calls would have closed. The script's call is now refused as `server_draining` after 5 ms.
 
-**Cost.** Up to 31 empty probes per second on a retiring connection with a packet in flight.
+**Failed attempt.** A limit of 32 ms on the probe interval of a retiring connection. Another model tester broke it both ways. The probes of 1,500 connections filled a link of
+20 Mbit/s, so hundreds of running calls timed out. And the backoff after a busy period overrode the limit, so a second loss still ended the drain early. Both scripts pass now.
 
-**Test.** `ConnectionTest.DrainWaitsForALostRequestDespiteALongProbeTimeout`. Its first versions passed without the fix: either an unacknowledged outcome made the server
+**Cost.** Up to three empty packets per retiring connection. A client that dies during a drain, or whose every CLOSE is lost, can delay it by 2 s instead of 100 ms.
+
+**Tests.** `LongProbeTimeoutTest`. Its first versions passed without a fix: either an unacknowledged outcome made the server
 wait for 2 s, or a second short round trip had reset the PTO.

@@ -14,10 +14,10 @@ That HELLO is the same as that of any client with `--service`, which at first se
 [disable a single server](bug-ledger-other-service-disabled.md). But the rule spares a named server and one that has served, and a named client at that
 address is evidence of a forgotten flag too.
 
-**Cost.** One metric. To remove the name of a single server, its named clients must restart. If the replica falls silent for 10 s, the [open case](bug-ledger-late-poll.md) applies.
+**Cost.** One metric. To remove the name of a single server, its named clients must restart. If the replica falls silent for 10 s, the [open case](bug-ledger-late-poll.md) applies until it returns.
 
 **Failed attempt.** The refusal first lasted until a restart. Another model tester showed that a client which had only learned the name then disabled a single server for good
-(`ServesOnceNoCallerExpectsANameUnlessAReplicaHasPolled`).
+(`ServesOnceNoCallerExpectsANameUnlessAReplicaHasPolled`). The second version stopped checking once it served, so a third tester's replica that paused for 11 s never stopped it again.
 
 **Tests.** `ReplicationReplacement.PollOfANamedReplicaOfTheFirstReleaseStopsIt`, and `ReplicationWithoutAName.*` on real processes. The tester's script with a replica of
 5f3382d confirmed 1,004 calls on a new ledger before the fix, and none after it.

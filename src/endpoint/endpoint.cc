@@ -88,7 +88,9 @@ int Endpoint::get_socket_descriptor() const {
   return loop_->transport_->get_file_descriptor();
 }
 
-TimePoint Endpoint::get_next_deadline() const { return get_loop().get_next_deadline(); }
+TimePoint Endpoint::get_next_deadline() const {
+  return loop_->reported_deadline_ = get_loop().get_next_deadline();
+}
 
 Duration Endpoint::get_batch_delay() const { return get_loop().get_batch_delay(); }
 

@@ -61,8 +61,9 @@ class EventLoop {
   /// destruction has begun.
   std::optional<TimerId> start_timer(TimePoint time, std::function<void()> task) {
     if (is_shut_down_) return std::nullopt;
+    const TimerId id = tasks_.schedule_task(time, std::move(task), true);
     wake_foreign_loop();
-    return tasks_.schedule_task(time, std::move(task), true);
+    return id;
   }
   /// A timer that is due in the current poll may still run.
   void cancel_timer(TimerId id) { tasks_.cancel_task(id); }
@@ -85,7 +86,8 @@ class EventLoop {
   std::shared_ptr<const Statistics> share_statistics() const { return statistics_; }
   /// Accompanies all new work but a submission, because a foreign loop may wait for an outdated deadline.
   void wake_foreign_loop() {
-    if (!is_polling_) waker_->wake_combined_descriptor();
+    if (!is_polling_ && waker_->has_combined_descriptor() && get_next_deadline() < reported_deadline_)
+      waker_->wake_endpoint();
   }
   /// Returns null unless the endpoint is a thread of a multi-threaded server.
   PoolThread* get_pool_thread() const { return pool_thread_.get(); }
@@ -117,6 +119,8 @@ class EventLoop {
   Endpoint& owner_;
   EndpointOptions options_;
   std::shared_ptr<Statistics> statistics_;
+  /// The last result of Endpoint::get_next_deadline.
+  TimePoint reported_deadline_ = TimePoint::max();
   std::unique_ptr<Transport> transport_;
   std::function<void(TimePoint)> wait_until_;
   std::shared_ptr<Waker> waker_;

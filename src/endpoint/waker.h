@@ -18,10 +18,6 @@ class Waker {
  public:
   /// Thread-safe and async-signal-safe. Makes a system call only if the endpoint may be blocked.
   void wake_endpoint();
-  /// Makes the combined descriptor readable, if there is one.
-  void wake_combined_descriptor() {
-    if (epoll_.is_open()) wake_endpoint();
-  }
   /// As wake_endpoint, but does not rely on a concurrent wake, whose thread may be preempted before its
   /// system call.
   void force_wake();
@@ -51,6 +47,7 @@ class Waker {
   /// Returns one descriptor for the socket and for wakes. From then on the endpoint counts as blocked
   /// between polls.
   int get_combined_descriptor(int socket);
+  bool has_combined_descriptor() const { return epoll_.is_open(); }
   /// Makes waits and the combined descriptor watch `descriptor` too. There is at most one such descriptor.
   void watch_source_ports(int descriptor) {
     if (descriptor != source_ports_ && (!epoll_.is_open() || add_interest(epoll_, descriptor) == 0))

@@ -172,22 +172,48 @@ TEST_F(ConnectionTest, DrainFinishesRunningCallAndRefusesNewCalls) {
   EXPECT_TRUE(server->get_endpoint().is_drained());
 }
 
-TEST_F(ConnectionTest, DrainWaitsForALostRequestDespiteALongProbeTimeout) {
-  start_nodes();
-  connect_session();
-  simulation.set_default_link({.latency = 100ms});
-  for (int index = 0; index < 20; ++index)
-    ASSERT_THAT(run_call(kEcho, "", {.timeout = 10s}), HasResponse(""));
-  // The ack of the last outcome gives one short round trip, after which the PTO still covers the long ones.
-  simulation.set_default_link({.latency = 10us});
-  simulation.run_for(2s);
-  drop_datagrams(DatagramType::kClientData);
-  const TrackedCall& lost_call = submit_call(kEcho, "", {.timeout = 10s});
-  wait_for_datagram();
+class LongProbeTimeoutTest : public SimulationTest {
+ public:
+  void SetUp() override {
+    start_nodes();
+    connect_session();
+    simulation.set_default_link({.latency = 100ms});
+    for (int index = 0; index < 20; ++index)
+      ASSERT_THAT(run_call(kEcho, "", {.timeout = 10s}), HasResponse(""));
+    // The ack of the last outcome gives one short round trip, after which the PTO still covers the long ones.
+    simulation.set_default_link({.latency = 10us});
+    simulation.run_for(2s);
+    drop_datagrams(DatagramType::kClientData);
+    submit_call(kEcho, request, {.timeout = 10s});
+    wait_for_datagram();
+    server->get_endpoint().start_drain();
+  }
+  void expect_refusal_within_the_drain() {
+    wait_until([&] { return server->get_endpoint().is_drained_without_loss(); });
+    EXPECT_THAT(calls.back().completions, ElementsAre(match_refusal(Status::kServerDraining, "draining")));
+  }
+
+  const std::string request = make_payload(500);
+};
+
+TEST_F(LongProbeTimeoutTest, DrainWaitsForALostRequest) {
   drop_filter = {};
-  server->get_endpoint().start_drain();
-  wait_until([&] { return server->get_endpoint().is_drained_without_loss(); });
-  EXPECT_THAT(lost_call.completions, ElementsAre(match_refusal(Status::kServerDraining, "draining")));
+  expect_refusal_within_the_drain();
+}
+
+TEST_F(LongProbeTimeoutTest, DrainWaitsForAClientThatItHasHeardOnce) {
+  drop_filter = [this, end_time = simulation.get_time() + 1s,
+                 count = 0](const RecordedDatagram& datagram) mutable {
+    return datagram.get_type() == DatagramType::kClientData && ++count != 2 &&
+           simulation.get_time() < end_time;
+  };
+  expect_refusal_within_the_drain();
+}
+
+TEST_F(LongProbeTimeoutTest, DrainCausesFewPackets) {
+  datagrams.clear();
+  simulation.run_for(300ms);
+  EXPECT_EQ(std::ranges::count(datagrams, DatagramType::kClientData, &RecordedDatagram::get_type), 3);
 }
 
 TEST_F(ConnectionTest, IdleClientSeesNoErrorFromDrainedRestart) {

@@ -114,9 +114,12 @@ TEST_F(EventLoopTest, ReplyFromOtherThreadMakesDescriptorReadable) {
 }
 
 TEST_F(EventLoopTest, WorkThatIsAddedOutsideAPollMakesDescriptorReadable) {
-  const CallId id = session.call(kEcho, ByteView(), {}, [](const CallResult& /*result*/) {});
+  endpoint.register_method(kEcho,
+                           [](ServerCall call) { EXPECT_TRUE(call.try_withhold_response(1, ByteView())); });
+  const CallId id = session.call(kEcho, ByteView(), {.timeout = 60s}, [](const CallResult& /*result*/) {});
+  while (endpoint.get_statistics().handlers_run == 0) endpoint.run_once();
   const std::function<void()> actions[] = {
-      [&] { endpoint.schedule_task(10ms, [] {}); },
+      [&] { endpoint.schedule_task(0s, [] {}); },
       [&] { session.cancel(id); },
       [&] { session.notify_on_capacity(0, [] {}); },
       [&] { std::ignore = session.get_backend().post_continuation([] {}); },
@@ -126,10 +129,24 @@ TEST_F(EventLoopTest, WorkThatIsAddedOutsideAPollMakesDescriptorReadable) {
       [&] { endpoint.start_drain(); }};
   pollfd descriptor{endpoint.get_file_descriptor(), POLLIN, 0};
   for (const auto& action : actions) {
-    while (poll(&descriptor, 1, 0) != 0) endpoint.poll();
+    while (poll(&descriptor, 1, 0) != 0 || endpoint.get_next_deadline() <= endpoint.get_time())
+      endpoint.poll();
+    const TimePoint deadline = endpoint.get_next_deadline();
     action();
-    EXPECT_EQ(poll(&descriptor, 1, 0), 1) << "action " << &action - actions;
+    EXPECT_TRUE(poll(&descriptor, 1, 0) == 1 || deadline <= endpoint.get_time())
+        << "action " << &action - actions;
   }
+}
+
+TEST_F(EventLoopTest, OperationWithoutEarlierWorkLeavesDescriptorUnreadable) {
+  session.close();
+  endpoint.schedule_task(1h, [] {});
+  pollfd descriptor{endpoint.get_file_descriptor(), POLLIN, 0};
+  while (poll(&descriptor, 1, 0) != 0 || endpoint.get_next_deadline() <= endpoint.get_time()) endpoint.poll();
+  endpoint.send_withheld_responses(1);
+  endpoint.schedule_task(1h, [] {});
+  session.close();
+  EXPECT_EQ(poll(&descriptor, 1, 0), 0);
 }
 
 }  // namespace

@@ -513,6 +513,9 @@ TEST_F(ReplicationReplacement, ServesOnceNoCallerExpectsANameUnlessAReplicaHasPo
   simulation.run_for(StandaloneGuard::kResumeDelay + 1s);
   EXPECT_EQ(look_up_account(), crpc::Status::kOk);
   EXPECT_EQ(polled_guard.get_state(), StandaloneGuard::State::kRefusing);
+  call_with_name();
+  simulation.run_for(StandaloneGuard::kStartDelay);
+  EXPECT_EQ(look_up_account(), crpc::Status::kUnavailable);
 }
 
 TEST(KnownIssue, BackupThatIsCutOffFromAnotherLedgerRefusesLookups) {

@@ -47,7 +47,7 @@ class StandaloneGuard {
   /// handshakes.
   void check_handshakes(crpc::Endpoint& endpoint, std::uint64_t previous_count = 0) {
     const std::uint64_t count = endpoint.get_statistics().wrong_service_handshakes;
-    if (has_service_name_ || get_state() == State::kServing) return;
+    if (has_service_name_ || count == 0) return;
     if (count != previous_count) start_refusing(endpoint, /*is_from_replica=*/false);
     endpoint.schedule_task(kStartDelay, [this, &endpoint, count] { check_handshakes(endpoint, count); });
   }

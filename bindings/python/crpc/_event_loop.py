@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import threading
 import time
 import weakref
 
@@ -16,6 +17,7 @@ class Dispatcher:
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self._loop = loop
+        self._thread_id = threading.get_ident()
         self._queue = _native.CompletionQueue()
         self._last_token = 0
         self._futures: dict[int, asyncio.Future[None]] = {}
@@ -62,7 +64,7 @@ class Dispatcher:
         A child that runs the loop shares its epoll instance, and would spin while this process has a result.
         """
         runs_on_other_thread = self._loop.is_running() and self._loop is not asyncio._get_running_loop()
-        if self._loop.is_closed() or runs_on_other_thread:
+        if self._thread_id != threading.get_ident() or runs_on_other_thread or self._loop.is_closed():
             return
         if self._loop.remove_reader(self._queue.get_descriptor()):
             self._loop.call_soon_threadsafe(self._add_reader)

@@ -22,6 +22,9 @@ constexpr Duration kUnconfirmedGiveUpTimeout = std::chrono::seconds(2);
 constexpr Duration kRetiringKeepaliveInterval = std::chrono::milliseconds(500);
 /// If every transmission of a request was lost, that server waits only for DrainMonitor::kIdleSilence.
 constexpr Duration kLostRequestKeepaliveInterval = std::chrono::milliseconds(25);
+/// That many of the retirement notices within DrainMonitor::kIdleSilence follow such a gap.
+constexpr std::uint8_t kMaxNoticeAnswerCount = 3;
+constexpr Duration kMinNoticeAnswerGap = std::chrono::milliseconds(10);
 /// A check reads every call of the connection.
 constexpr Duration kMinPreemptionCheckInterval = std::chrono::milliseconds(1);
 /// Calls that one session moves out of its queue before the next ready session has its turn.
@@ -239,7 +242,10 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   link_->scheduler.detect_idle_flows();
 
   if ((ack->flags & AckHeader::kRetireFlag) != 0) {
-    link_->recovery.record_retirement_notice();
+    // The next probe may leave too late to tell a draining server that this client is alive.
+    if (notice_answer_count_ < kMaxNoticeAnswerCount &&
+        link_->recovery.get_last_send_time() <= now - kMinNoticeAnswerGap)
+      is_notice_answer_due_ = true;
     if (!awaits_inspection_ || get_call_count() > link_->exchange.get_unsent_count() ||
         get_call_count() + peer_.queued_count == 0)
       start_retirement();
@@ -352,6 +358,7 @@ TimePoint ClientConnection::get_keepalive_time() const {
 }
 
 bool ClientConnection::needs_validation(TimePoint now) const {
+  if (is_notice_answer_due_) return true;
   return link_->recovery.get_probe_time() == TimePoint::max() &&
          (!has_recent_ack(now) || now >= get_keepalive_time()) &&
          (has_queued_calls() || get_call_count() > 0 || is_successor());
@@ -455,6 +462,7 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
     set_state(State::kClosing);
     send_close(now);
   } else if (needs_validation(now)) {
+    if (std::exchange(is_notice_answer_due_, false)) ++notice_answer_count_;
     send_probe(false, now);
   } else {
     link_->scheduler.send_due_small_batch(is_validated(now), now);

@@ -292,6 +292,9 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// A copy of Handshake::has_unchecked_keys, because the data path does not load `handshake_`.
   bool is_checking_keys_ = false;
   bool has_hung_call_ = false;
+  /// An empty packet answers a retirement notice while an earlier packet is in flight.
+  bool is_notice_answer_due_ = false;
+  std::uint8_t notice_answer_count_ = 0;
   bool is_comparing_ports_ = false;
   bool may_server_name_keys_ = true;
   /// Consecutive probe timeouts although the server answers route probes.

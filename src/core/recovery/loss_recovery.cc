@@ -39,15 +39,7 @@ void LossRecovery::record_packet(TrafficClass traffic_class, std::size_t cost_by
 }
 
 Duration LossRecovery::get_max_probe_interval() const {
-  const Duration max_wait = has_retirement_notice_ ? Duration::zero() : std::ranges::min(max_waits_);
-  return std::max({kMaxProbeBackoff, max_wait, 2 * rtt_.get_base_rtt()});
-}
-
-void LossRecovery::record_retirement_notice() {
-  if (std::exchange(has_retirement_notice_, true) || probe_time_ == TimePoint::max() || packets_.empty())
-    return;
-  probe_time_ = std::min(
-      probe_time_, get_packet(first_packet_number_ + packets_.size() - 1).send_time + get_probe_interval());
+  return std::max({kMaxProbeBackoff, std::ranges::min(max_waits_), 2 * rtt_.get_base_rtt()});
 }
 
 // With few samples, the PTO reflects a queue long after it has gone, and can exceed the calls' timeout.

@@ -89,6 +89,10 @@ class LossRecovery {
   }
 
   TimePoint get_loss_time() const { return packets_.empty() ? TimePoint::max() : packets_.front().loss_time; }
+  /// Returns when the latest unsettled packet left, or TimePoint::max() if there is none.
+  TimePoint get_last_send_time() const {
+    return packets_.empty() ? TimePoint::max() : packets_.back().send_time;
+  }
   TimePoint get_probe_time() const { return probe_time_; }
   /// Returns the number of probes since the last ack of a new packet.
   std::uint32_t get_probe_count() const { return probe_count_; }
@@ -118,9 +122,6 @@ class LossRecovery {
   }
   /// The next probe, if one is due, leaves no earlier than `time`.
   void postpone_probe(TimePoint time) { probe_time_ = std::max(probe_time_, time); }
-  /// The server retires the connection. Probes then follow within DrainMonitor::kIdleSilence, however long
-  /// the PTO and the calls' timeouts are.
-  void record_retirement_notice();
   void set_max_probe_timeout(Duration timeout) { max_probe_timeout_ = timeout; }
   /// Returns the sum of both directions' loss rates over about the last thousand packets.
   double get_round_trip_loss_rate() const {
@@ -177,7 +178,6 @@ class LossRecovery {
   /// By TrafficClass.
   std::array<Duration, 2> batch_delays_{};
   TrafficClass acked_class_ = TrafficClass::kSmall;
-  bool has_retirement_notice_ = false;
   Duration max_probe_timeout_ = Duration::max();
   int client_count_ = 1;
   RttEstimator rtt_;

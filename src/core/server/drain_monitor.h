@@ -18,7 +18,8 @@ class DrainMonitor {
  public:
   /// Covers several retirement notices, so that a live client learns of the drain despite loss.
   static constexpr Duration kIdleSilence = std::chrono::milliseconds(100);
-  /// Applies while the client may still need an outcome.
+  /// Applies while the client may still need an outcome. One without calls closes its connection, so any
+  /// other packet during the drain may be due to a lost request.
   static constexpr Duration kBusySilence = std::chrono::seconds(2);
 
   /// Starts to wait for the current connections. Later ones only inspect the server.
@@ -45,13 +46,15 @@ class DrainMonitor {
     for (Client& client : clients_) {
       const ServerConnection& connection = *connections.find_connection(client.connection_id);
       const std::uint64_t packet_number = connection.channel.received_packets.get_highest();
+      client.has_sent_packet |= client.packet_number != packet_number;
       // The wait for the ack of an outcome starts when its handler finishes.
       if (std::exchange(client.packet_number, packet_number) != packet_number ||
           connection.side_table.count_running_calls() > 0)
         client.activity_time = receive_horizon;
       const Duration silence = receive_horizon - client.activity_time;
-      are_all_silent_ = are_all_silent_ && silence >= kIdleSilence &&
-                        (silence >= kBusySilence || !connection.has_unacknowledged_calls());
+      are_all_silent_ =
+          are_all_silent_ && silence >= kIdleSilence &&
+          (silence >= kBusySilence || (!client.has_sent_packet && !connection.has_unacknowledged_calls()));
     }
     if (!are_all_silent_) return;
     std::erase_if(clients_, [&](const Client& client) {
@@ -67,6 +70,7 @@ class DrainMonitor {
     /// The highest that was received, and when that was first noticed.
     std::uint64_t packet_number;
     TimePoint activity_time;
+    bool has_sent_packet = false;
   };
 
   std::vector<Client> clients_;

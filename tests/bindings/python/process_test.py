@@ -228,3 +228,20 @@ def test_result_of_the_parent_does_not_wake_the_inherited_event_loop(server: Ser
         print(loop.run_until_complete(tasks[1]).response.decode())
     """) as process:
         assert process.communicate("", LONG_TIMEOUT)[0] == "0 0 a\n"
+
+
+def test_fork_leaves_the_event_loop_of_another_thread_unchanged(server: Server) -> None:
+    with start_script(server, f"""
+        import asyncio, os, selectors, threading
+
+        selector = selectors.EpollSelector()
+        loop = asyncio.SelectorEventLoop(selector)
+        thread = threading.Thread(target=loop.run_until_complete, args=[session.call({ECHO}, b'')])
+        thread.start()
+        thread.join()
+        descriptor_count = len(selector.get_map())
+        if os.fork() == 0:
+            os._exit(0)
+        print(len(selector.get_map()) - descriptor_count)
+    """) as process:
+        assert process.communicate("", LONG_TIMEOUT)[0] == "0\n"
