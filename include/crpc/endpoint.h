@@ -88,7 +88,8 @@ class Endpoint {
   /// Refuses new calls and connections as not executed, and asks clients to close their connections.
   void start_drain();
   /// True after start_drain once every handler has answered and every client has closed its connection or
-  /// has been silent: for 100 ms, or for 2 s if it has not acknowledged an outcome.
+  /// has been silent: for 100 ms, or for 2 s if it has not acknowledged an outcome or has sent since
+  /// start_drain.
   bool is_drained() const;
   /// As is_drained, but false if a silent client has not acknowledged an outcome. Destroying the endpoint
   /// would lose that outcome.

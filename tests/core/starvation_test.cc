@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation_fixture.h"
 
 namespace crpc::test {
@@ -123,6 +125,28 @@ TEST_F(StarvationTest, BacklogsForOneServerDelayACallToAnotherByAFewBatches) {
     EXPECT_LT(simulation.get_time() - start_time, 10 * kSendTime);
   }
   EXPECT_GT(get_client_statistics().queued_calls, 0U);
+}
+
+using KnownIssueTransferShareTest = SimulationTest;
+
+TEST_F(KnownIssueTransferShareTest, LargeRequestBesideSlowInlineCallsSucceedsOrIsRefused) {
+  start_nodes();
+  server->get_endpoint().register_method(kCustom, [this](ServerCall call) {
+    server->consume_cpu_time(700us, 0);
+    call.respond(ByteView());
+  });
+  const std::string request = make_payload(4 << 20);
+  ASSERT_THAT(run_call(kCustom, request), HasResponse(""));
+  const std::function<void()> submit_small_call = [&] {
+    session.call(kCustom, ByteView(), {}, [&](const CallResult& result) {
+      if (result.status != Status::kClosed) submit_small_call();
+    });
+  };
+  for (int index = 0; index < 32; ++index) submit_small_call();
+  simulation.run_for(1s);
+  const CallResult result = run_call(kCustom, request);
+  client->crash();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.execution, Execution::kUnknown) << result, "timeout");
 }
 
 }  // namespace
