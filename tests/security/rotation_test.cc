@@ -147,6 +147,14 @@ TEST_F(IdentityChangeTest, EndpointWithUnnamedKeysChangesItsIdentityAtOnce) {
   EXPECT_THAT(run_call(kCustom, ""), HasResponse("reader"));
 }
 
+TEST_F(IdentityChangeTest, EndpointWithUnnamedKeysChangesItsIdentityBeforeTheFirstAck) {
+  start_client(ClusterKey{admin_key.bytes});
+  submit_call(kCustom, "");
+  wait_until([this] { return get_client_statistics().handshakes_completed == 1; });
+  client->set_credentials(Credentials({ClusterKey{reader_key.bytes}, ClusterKey{admin_key.bytes}}));
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("reader"));
+}
+
 TEST_F(IdentityChangeTest, IdleEndpointLearnsThatItsServerHasNamedAKey) {
   const ClusterKey unnamed_key{admin_key.bytes};
   server->set_credentials(unnamed_key);

@@ -68,6 +68,32 @@ TEST_F(SuccessionTest, SecondKeyChangeAppliesToEveryConnection) {
   EXPECT_EQ(count_connections(new_key), 0);
 }
 
+TEST_F(SuccessionTest, NoticesOfAFirstNamedKeyArePaced) {
+  start_nodes();
+  open_connections(1000);
+  simulation.run_for(1s);
+  datagrams.clear();
+  server->set_credentials(Credentials({key, ClusterKey{new_key.bytes, "gateway"}}));
+  simulation.run_for(1ms);
+  EXPECT_LT(datagrams.size(), 100U);
+  simulation.run_for(1s);
+  EXPECT_EQ(datagrams.size(), 4000U);
+}
+
+TEST_F(SuccessionTest, RotationDuringAPauseOfAFullServerFailsNoCall) {
+  const ClusterKey other_identity{new_key.bytes, "reader"};
+  start_nodes({.credentials = Credentials({key, other_identity}), .limits = {.max_connections = 1}});
+  connect_session();
+  server->pause();
+  submit_call(kEcho, "a", {.timeout = 3s});
+  simulation.run_for(100ms);
+  client->set_credentials(Credentials({other_identity, key}));
+  const TrackedCall& call = submit_call(kEcho, "b", {.timeout = 3s});
+  simulation.run_for(100ms);
+  server->resume();
+  EXPECT_THAT(wait_for_completion(call), HasResponse("b"));
+}
+
 TEST_F(SuccessionTest, RotationDoesNotReopenAnExpiredConnection) {
   start_nodes(
       {.credentials = old_key_first, .limits = {.max_connections = 1}, .tuning = {.idle_timeout = 2s}});

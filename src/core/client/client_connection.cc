@@ -134,6 +134,10 @@ void ClientConnection::handle_notice(const Notice& notice, const Address& source
     ++context_.statistics.datagrams_stale;
     return;
   }
+  // The next HELLO names a predecessor that answers again, and gets its entry.
+  if (notice.reason == NoticeReason::kConnectionLimit && has_omitted_predecessor_ &&
+      std::ranges::any_of(peer_.connections, &ClientConnection::is_server_answering))
+    return;
   const std::optional<CallError> error = handshake_.handle_notice(notice);
   if (state_ == State::kConnecting) peer_.key_id = handshake_.get_key_id();
   const bool was_checking_keys = std::exchange(is_checking_keys_, handshake_.has_unchecked_keys());

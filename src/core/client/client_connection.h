@@ -124,7 +124,9 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   }
   bool is_server_answering() const { return link_ && !is_silent(); }
   /// False if every key has the same identity on the server, as far as its acks show.
-  bool may_server_name_keys() const { return may_server_name_keys_; }
+  bool may_server_name_keys() const {
+    return may_server_name_keys_ || !link_ || link_->recovery.get_acked_send_time() == TimePoint{};
+  }
   bool is_checking_keys() const { return is_checking_keys_; }
   bool is_key_rejected() const { return key_rejection_lifetime_ > 0 && is_silent(); }
   bool has_queued_calls() const { return state_ == State::kEstablished && !peer_.ready_sessions.empty(); }
@@ -297,6 +299,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   std::uint8_t notice_answer_count_ = 0;
   bool is_comparing_ports_ = false;
   bool may_server_name_keys_ = true;
+  /// A HELLO did not name the connection that this one replaces, because that was silent.
+  bool has_omitted_predecessor_ = false;
   /// Consecutive probe timeouts although the server answers route probes.
   std::uint8_t stuck_probe_count_ = 0;
   /// The peer had parallel connections when this one retired for its stuck thread.

@@ -43,8 +43,9 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
 
   const Channel* predecessor = nullptr;
   for (const ClientConnection* connection : peer_.connections) {
-    if (connection->link_ && connection->handshake_.get_route() == route && !connection->is_silent())
-      predecessor = connection->get_channel();
+    if (!connection->link_ || connection->handshake_.get_route() != route) continue;
+    has_omitted_predecessor_ |= connection->is_silent();
+    if (!connection->is_silent()) predecessor = connection->get_channel();
   }
   awaits_inspection_ = !peer_.ready_sessions.empty() && peer_.large_ready_sessions.empty() &&
                        is_inspection_method(peer_.ready_sessions.front().get_ready_call()->method);

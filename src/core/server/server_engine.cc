@@ -11,6 +11,9 @@ constexpr Duration kFirstNoticeInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxNoticeInterval = std::chrono::milliseconds(250);
 /// A notice is not acknowledged, so it is repeated.
 constexpr std::uint8_t kNamedKeyNoticeCount = 4;
+/// These notices go to every client of a server that still serves calls, so they are paced.
+constexpr std::size_t kNamedKeyNoticesPerStep = 16;
+constexpr Duration kNamedKeyNoticeStepInterval = std::chrono::microseconds(500);
 
 }  // namespace
 
@@ -228,6 +231,7 @@ bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
   if (receive_horizon >= drain_monitor_.get_check_time())
     drain_monitor_.check_connections(connections_, receive_horizon);
   if (receive_horizon >= notice_time_) send_retirement_notices(receive_horizon);
+  if (receive_horizon >= named_key_notice_time_) send_named_key_notices(receive_horizon);
   memory_.publish_usage(mailbox_->get_published_memory());
   return has_replies;
 }
@@ -236,8 +240,9 @@ TimePoint ServerEngine::get_next_deadline() const {
   return mailbox_->has_calls() || withheld_responses_.has_queued_runs() || has_forwarded_datagrams() ||
                  admission_.has_postponed_batches()
              ? TimePoint{}
-             : std::min({notice_time_, drain_monitor_.get_check_time(), replies_.get_release_time(),
-                         connections_.get_next_expiry_time(), admission_.get_transfer_expiry_time()});
+             : std::min({notice_time_, named_key_notice_time_, drain_monitor_.get_check_time(),
+                         replies_.get_release_time(), connections_.get_next_expiry_time(),
+                         admission_.get_transfer_expiry_time()});
 }
 
 void ServerEngine::start_drain() {
@@ -256,7 +261,10 @@ DrainState ServerEngine::get_drain_state() const {
 
 void ServerEngine::handle_key_change(TimePoint change_time) {
   connections_.retire_removed_keys(change_time);
-  if (!has_named_key_ && context_.key_ring.has_named_key()) named_key_notice_count_ = kNamedKeyNoticeCount;
+  if (!has_named_key_ && context_.key_ring.has_named_key()) {
+    named_key_notice_count_ = kNamedKeyNoticeCount;
+    named_key_notice_time_ = TimePoint{};
+  }
   has_named_key_ = context_.key_ring.has_named_key();
   schedule_retirement_notices();
 }
@@ -271,15 +279,31 @@ void ServerEngine::schedule_retirement_notices() {
 void ServerEngine::send_retirement_notices(TimePoint now) {
   notice_time_ = TimePoint::max();
   for (ServerConnection& connection : connections_.get_confirmed_connections()) {
-    if (!connections_.is_retiring(connection) &&
-        (named_key_notice_count_ == 0 || !connection.has_named_key_feature))
-      continue;
+    if (!connections_.is_retiring(connection)) continue;
     replies_.begin_reply(connection);
     notice_time_ = now + notice_interval_;
   }
   replies_.end_reply();
-  if (named_key_notice_count_ > 0) --named_key_notice_count_;
   notice_interval_ = std::min(2 * notice_interval_, kMaxNoticeInterval);
+}
+
+void ServerEngine::send_named_key_notices(TimePoint now) {
+  if (named_key_notice_ids_.empty()) {
+    --named_key_notice_count_;
+    for (const ServerConnection& connection : connections_.get_confirmed_connections()) {
+      if (connection.has_named_key_feature) named_key_notice_ids_.push_back(connection.id);
+    }
+  }
+  for (std::size_t count = 0; count < kNamedKeyNoticesPerStep && !named_key_notice_ids_.empty(); ++count) {
+    if (ServerConnection* connection = connections_.find_connection(named_key_notice_ids_.back()))
+      replies_.begin_reply(*connection);
+    named_key_notice_ids_.pop_back();
+  }
+  replies_.end_reply();
+  named_key_notice_time_ = now + kNamedKeyNoticeStepInterval;
+  if (!named_key_notice_ids_.empty()) return;
+  named_key_notice_ids_.shrink_to_fit();
+  named_key_notice_time_ = named_key_notice_count_ > 0 ? now + kFirstNoticeInterval : TimePoint::max();
 }
 
 void ServerEngine::list_connections(std::vector<ConnectionInfo>& output) {

@@ -92,6 +92,7 @@ class ServerEngine {
   void challenge_path(ServerConnection& connection, ByteView datagram, const ReceivedBatch& batch);
   void schedule_retirement_notices();
   void send_retirement_notices(TimePoint now);
+  void send_named_key_notices(TimePoint now);
 
   CoreContext& context_;
   std::shared_ptr<ServerGroup> group_;
@@ -105,8 +106,11 @@ class ServerEngine {
   TimePoint notice_time_ = TimePoint::max();
   Duration notice_interval_{};
   bool has_named_key_ = context_.key_ring.has_named_key();
-  /// This many further rounds of notices also carry AckHeader::kNamedKeyFlag to idle clients.
+  /// This many further rounds of notices carry AckHeader::kNamedKeyFlag to idle clients.
   std::uint8_t named_key_notice_count_ = 0;
+  TimePoint named_key_notice_time_ = TimePoint::max();
+  /// The connections that the current round has not reached.
+  std::vector<std::uint64_t> named_key_notice_ids_;
   WithheldResponses withheld_responses_;
   DrainMonitor drain_monitor_;
   CallDispatcher dispatcher_;
