@@ -7,13 +7,15 @@
 **Cause.** The gateway initialized a shard only after shard 0, which has no `InitializeShard` in 5f3382d. An uninitialized journal was readable only under a
 gateway of 5f3382d.
 
-**Fix.** The gateway initializes the other shards if shard 0 answers `kUnknownMethod`. While shard 0 is down, the gateway's `ListPendingTransfers` makes an
+**Fix.** While shard 0 is down or not upgraded, the gateway's `ListPendingTransfers` makes an
 uninitialized journal readable, after the receipt checks and the start delay that `InitializeShard` would pass.
 
 **Rejected.** Initializing the others while shard 0 is down: it may have recorded another count, and a recorded count never changes. So a shard's first transfer
 after its upgrade still waits for one answer of shard 0.
 
-**Cost.** Before shard 0 is upgraded, only a shard's own transfers can expose [a wrong `--shards`](bug-payments-shard-count.md), not those of shard 0 as well.
+**Failed attempt.** Initializing the others if shard 0 answers `kUnknownMethod` [recorded two shard counts](bug-payments-upgrade-records-two-shard-counts.md), and was undone.
 
-**Tests.** `PaymentsUpgradeTest.ShardsMoveMoneyBeforeShardZeroIsUpgraded` and `ShardAnswersReadsWhileShardZeroIsDown`.
+**Cost.** None. An upgraded shard still moves no money until shard 0 is upgraded.
+
+**Tests.** `PaymentsUpgradeTest.ShardAnswersReadsAndDelaysTransfersUntilShardZeroIsUpgraded` and `ShardAnswersReadsWhileShardZeroIsDown`.
 `BackupFromBeforeTheUpgradeAnswersNoReadWhileShardZeroIsDown` checks that the fix allows no stale read.

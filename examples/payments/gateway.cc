@@ -112,8 +112,7 @@ crpc::Task<> Gateway::initialize_shard(const ShardRoute& shard) const {
     // Every shard list has a shard 0, so its journal decides the count, and all shards record the same one.
     const ShardRoute& first_shard = shard.copy_receipt().entry_count() == 0 ? shards_[0] : shard;
     auto result = co_await call_shard(first_shard, ShardService::kInitializeShard, Query(), options);
-    // A shard 0 of the first release records no count, so each other shard has only its own journal to check.
-    if ((result.is_ok() || result.status == crpc::Status::kUnknownMethod) && &first_shard != &shard)
+    if (result.is_ok() && &first_shard != &shard)
       result = co_await call_shard(shard, ShardService::kInitializeShard, Query(), options);
     if (result.status == crpc::Status::kWrongService &&
         std::exchange(logged_error, result.error_message) != result.error_message)

@@ -42,6 +42,17 @@ class PaymentsUpgradeTest : public ::testing::Test, public Deployment {
     EXPECT_FALSE(ShardClient(caller.open_session(shard)).list_pending_transfers_blocking({}).is_ok());
   }
 
+  /// Puts a server that lacks InitializeShard, as a shard of the first release does, in `shard_addresses[0]`.
+  crpc::testing::Node& add_first_release_shard_zero() {
+    crpc::testing::Node& shard = simulation.add_service(
+        [](crpc::Server& /*server*/, crpc::Client& /*client*/) { return std::make_shared<int>(); },
+        {.credentials = crpc::ClusterKey{{std::byte{1}}, "gateway"},
+         .service_name = get_shard_service_name(0)},
+        {.credentials = crpc::ClusterKey{{std::byte{3}}, "shard"}});
+    shard_addresses[0] = shard.get_address();
+    return shard;
+  }
+
   void check_history() {
     gateway->restart();
     simulation.run_for(5s);
@@ -58,19 +69,37 @@ TEST_F(PaymentsUpgradeTest, JournalsOpenWholeAndThePendingTransferCompletes) {
   check_history();
 }
 
-TEST_F(PaymentsUpgradeTest, ShardsMoveMoneyBeforeShardZeroIsUpgraded) {
-  // A shard of the first release lacks InitializeShard.
-  const crpc::testing::Node& old_shard = simulation.add_service(
-      [](crpc::Server& /*server*/, crpc::Client& /*client*/) { return std::make_shared<int>(); },
-      {.credentials = crpc::ClusterKey{{std::byte{1}}, "gateway"}, .service_name = get_shard_service_name(0)},
-      {.credentials = crpc::ClusterKey{{std::byte{3}}, "shard"}});
-  shard_addresses[0] = old_shard.get_address();
+TEST_F(PaymentsUpgradeTest, ShardAnswersReadsAndDelaysTransfersUntilShardZeroIsUpgraded) {
+  crpc::testing::Node& old_shard = add_first_release_shard_zero();
   gateway->start();
-  EXPECT_TRUE(try_transfer(make_transfer(8, 1, 2, 5)));
+  const auto result = submit_transfer(make_transfer(8, 1, 2, 5));
+  simulation.run_for(3s);
+  EXPECT_FALSE(result->has_value());
+  EXPECT_EQ(read_total(1).get_response().amount(), 250);
+
+  old_shard.crash();
+  ASSERT_TRUE(move_shard(0, *shards[0]).is_ok());
+  ASSERT_TRUE(simulation.run_until([&] { return result->has_value(); }, 10s));
+  EXPECT_TRUE(result->value().is_ok());
   EXPECT_EQ(read_total(1).get_response().amount(), 245);
   EXPECT_TRUE(try_transfer(make_transfer(9, 2, 1, 5)));
-  shard_addresses[0] = shards[0]->get_address();
   check_history();
+}
+
+TEST_F(PaymentsUpgradeTest, ShortShardListIsNotRecordedBeforeShardZeroIsUpgraded) {
+  const std::vector complete_addresses = shard_addresses;
+  // An empty journal fits every shard count.
+  lose_disk(*shards[1]);
+  shards[1]->start();
+  add_first_release_shard_zero();
+  shard_addresses.resize(2);
+  gateway->start();
+  simulation.run_for(3s);
+
+  shard_addresses = complete_addresses;
+  gateway->restart();
+  EXPECT_TRUE(try_transfer(make_transfer(8, 0, 1, 500)));
+  EXPECT_EQ(read_balances(), (Balances{-810, 600, -40}));
 }
 
 TEST_F(PaymentsUpgradeTest, ShardAnswersReadsWhileShardZeroIsDown) {
