@@ -41,6 +41,7 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
   metadata.set(kMinEntryCountKey, std::to_string(receipt.entry_count()));
   metadata.set(kChecksumKey, std::to_string(receipt.checksum()));
   metadata.set(kReceiptProcessIdKey, receipt.process_id());
+  metadata.set(kReceiptStandbyIdKey, receipt.standby_id());
   metadata.set(kStoredEntryCountKey, std::to_string(stored_receipt.entry_count()));
   metadata.set(kStoredChecksumKey, std::to_string(stored_receipt.checksum()));
   metadata.set(kPromotionEntryCountKey, std::to_string(promotion_entry_count));
@@ -69,6 +70,7 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
   }
   if (revokes_tokens) shard.pending_promotions.clear();
   shard.latest_receipt.set_process_id(process_id);
+  if (!is_declined) shard.latest_receipt.set_standby_id(result.get_response().standby_id());
   if (entry_count > shard.latest_receipt.entry_count()) {
     shard.latest_receipt.set_entry_count(entry_count);
     shard.latest_receipt.set_checksum(result.get_response().checksum());

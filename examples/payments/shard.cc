@@ -45,6 +45,7 @@ void respond_after_transaction(crpc::TypedCall<Response>& call, const std::optio
   response.set_entry_count(receipt->entry_count());
   response.set_checksum(receipt->checksum());
   response.set_process_id(receipt->process_id());
+  response.set_standby_id(receipt->standby_id());
   call.respond(response);
 }
 
@@ -176,12 +177,15 @@ std::optional<Receipt> Shard::run_transaction(crpc::ServerCall& call, const std:
   operation();
   Receipt receipt = journal_.make_receipt(journal_.get_entries().size());
   receipt.set_process_id(process_id_);
+  receipt.set_standby_id(standby_id_);
+  const bool is_gateway = call.get_identity() == "gateway";
+  const auto receipt_standby_id = call.get_metadata().find(kReceiptStandbyIdKey);
+  if (is_gateway && receipt_standby_id == standby_id_) verified_standby_id_ = standby_id_;
   lock.unlock();
   if (!replicator_) return receipt;
   replicator_->wait_for_standby();
   // A standby that has stored a new entry was not promoted before this call. A read has no such proof.
   const bool has_written = receipt.entry_count() > previous_entry_count;
-  const bool is_gateway = call.get_identity() == "gateway";
   const bool revokes_tokens = is_gateway && read_count(call, kRevokeTokensKey) != 0;
   if (has_written && !revokes_tokens) return receipt;
   const ReplicaState standby = fetch_peer_state(revokes_tokens);
@@ -189,9 +193,13 @@ std::optional<Receipt> Shard::run_transaction(crpc::ServerCall& call, const std:
   if (standby.is_standby() && standby.writer_id() == process_id_ &&
       compare_journal(standby) == JournalComparison::kCurrent &&
       standby.receipt().entry_count() >= receipt.entry_count()) {
-    if (is_gateway || shard_count_ == 0 || (options_.force_primary && verified_standby_id_.empty()))
-      verified_standby_id_ = standby.process_id();
-    if (standby.process_id() == verified_standby_id_) return receipt;
+    standby_id_ = standby.process_id();
+    receipt.set_standby_id(standby_id_);
+    // A gateway of an earlier version sends no `standby_id`.
+    if ((is_gateway && receipt_standby_id.value_or(standby_id_) == standby_id_) || shard_count_ == 0 ||
+        (options_.force_primary && verified_standby_id_.empty()))
+      verified_standby_id_ = standby_id_;
+    if (is_gateway || standby_id_ == verified_standby_id_) return receipt;
     call.refuse("the standby may have lost its promotion: no gateway has called since it started");
     return std::nullopt;
   }

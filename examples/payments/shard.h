@@ -139,8 +139,10 @@ class Shard {
   bool is_journal_verified_ = false;
   /// Exempts callers other than a gateway from that rule, after `start_delay`.
   bool allows_unverified_reads_ = false;
-  /// The standby's `process_id_` at a gateway's last call. A later process may have replaced a promoted one,
-  /// and a promotion moves the gateway, so other callers wait for its next call.
+  /// The `process_id_` of the standby that confirmed the last read.
+  std::string standby_id_;
+  /// The last `standby_id_` that a gateway has sent back. A later process may have replaced a promoted one,
+  /// and a promotion moves the gateway, so other callers wait until it sends back the id of that process.
   std::string verified_standby_id_;
   bool is_in_start_delay_ = options_.start_delay > crpc::Duration::zero();
   bool is_in_gateway_delay_ = is_in_start_delay_;

@@ -14,6 +14,8 @@ inline constexpr std::string_view kChecksumKey = "journal-checksum";
 /// The `process_id` of that Receipt. A call with another process's may be a retry from before the shard's
 /// start, so its Receipt need not be the latest.
 inline constexpr std::string_view kReceiptProcessIdKey = "receipt-process-id";
+/// The `standby_id` of that Receipt. A call with another process's may predate the start of the standby.
+inline constexpr std::string_view kReceiptStandbyIdKey = "receipt-standby-id";
 /// The Receipt that an earlier gateway process stored. Its file may be old, so a journal that lacks it is
 /// outdated, but one that has it need not be current.
 inline constexpr std::string_view kStoredEntryCountKey = "stored-entry-count";

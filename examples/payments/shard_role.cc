@@ -197,9 +197,10 @@ void Shard::promote_standby(const Receipt& latest_receipt, crpc::TypedCall<Recei
     is_promotion_unknown_ = true;
     commit_role(JournalEntry::PROMOTION, options_.primary);
     is_promotion_unknown_ = false;
+    is_standby_ = false;
+    // Only `promotion_token` shows that `latest_receipt` does not predate the start of this process.
+    is_journal_verified_ = true;
   }
-  is_standby_ = false;
-  is_journal_verified_ = true;
   call.respond({});
 }
 

@@ -726,6 +726,42 @@ TEST_F(PaymentsRoleTest, EmptyStandbyThatIsCutOffFromTheNewPrimaryRejectsTheOldO
   EXPECT_THAT(read_own_total(primary).error_message, HasSubstr("lacks confirmed entries"));
 }
 
+TEST_F(PaymentsRoleTest, HeartbeatFromBeforeARestartOfTheStandbyAllowsNoRead) {
+  const std::string backup_path = back_up_journal(standby);
+  simulation.run_for(300ms);
+  simulation.set_link(*gateway, primary, {.latency = 5s});
+  simulation.run_for(150ms);
+  simulation.partition_nodes(*gateway, primary);
+  simulation.partition_nodes(primary, standby);
+  fail_over();
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+
+  gateway->crash();
+  restore_journal(standby, backup_path);
+  standby.start();
+  simulation.heal_partitions();
+  simulation.run_for(6s);
+  EXPECT_THAT(read_own_total(primary).error_message, HasSubstr("may have lost its promotion"));
+}
+
+TEST_F(PaymentsRoleTest, RepeatedPromotionFromBeforeARestartAllowsNoRead) {
+  primary.crash();
+  fail_over();
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 100)).is_ok());
+  const std::string backup_path = back_up_journal(standby);
+  const std::string token = fetch_promotion_token(standby);
+  Receipt receipt = get_latest_receipt(0);
+  receipt.set_promotion_token(token);
+  ASSERT_TRUE(run_transfer(make_transfer(3, 0, 1, 700)).is_ok());
+
+  gateway->crash();
+  restore_journal(standby, backup_path);
+  standby.start();
+  simulation.run_for(3s);
+  EXPECT_TRUE(promote_standby(standby, receipt).is_ok());
+  EXPECT_THAT(read_own_total(standby).error_message, HasSubstr("no gateway has called"));
+}
+
 TEST_F(PaymentsRoleTest, PrimaryAnswersReadsAfterARestartOfItsStandby) {
   standby.restart();
   simulation.run_for(3s);
@@ -982,6 +1018,52 @@ TEST(PaymentsRestoreTest, RetriedCallWithAnOldReceiptConfirmsNothingAndAllowsNoR
     simulation.run_for(2s);
     EXPECT_EQ(deployment.read_balances(), (Deployment::Balances{-800, 800, 0}));
   }
+}
+
+/// Sends InitializeShard with `receipt` as a gateway. Without a `process_id`, it is one of an earlier
+/// version.
+crpc::TypedResult<Receipt> send_heartbeat(Deployment& deployment, const crpc::testing::Node& shard,
+                                          const Receipt& receipt) {
+  crpc::testing::Node& caller =
+      deployment.simulation.add_client({.credentials = crpc::ClusterKey{{std::byte{1}}, "gateway"}});
+  crpc::Metadata metadata;
+  metadata.set(kShardCountKey, std::to_string(Deployment::kShardCount));
+  metadata.set(kMinEntryCountKey, std::to_string(receipt.entry_count()));
+  metadata.set(kChecksumKey, std::to_string(receipt.checksum()));
+  if (!receipt.process_id().empty()) metadata.set(kReceiptProcessIdKey, receipt.process_id());
+  return ShardClient(caller.open_session(shard)).initialize_shard_blocking({}, {.metadata = metadata});
+}
+
+TEST_F(PaymentsShardTest, ReceiptOfAnEarlierProcessAllowsNoReadAfterTheStartDelay) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  const Receipt receipt = get_latest_receipt(0);
+  gateway->crash();
+  shards[0]->restart();
+  simulation.run_for(3s);
+  ASSERT_TRUE(send_heartbeat(*this, *shards[0], receipt).is_ok());
+  EXPECT_THAT(read_total(0).error_message, HasSubstr("no gateway has called"));
+}
+
+TEST_F(PaymentsRoleTest, GatewayOfAnEarlierVersionAllowsReadsOnlyWithAReceiptOfTheDrop) {
+  gateway->crash();
+  Receipt receipt = read_first_receipt(primary);
+  restart_without_standby();
+  simulation.run_for(3s);
+  for (const bool is_readable : {false, true}) {
+    const auto result = send_heartbeat(*this, primary, receipt);
+    ASSERT_TRUE(result.is_ok()) << result.error_message;
+    EXPECT_EQ(read_own_total(primary).is_ok(), is_readable);
+    receipt = result.get_response();
+    receipt.clear_process_id();
+  }
+}
+
+TEST_F(PaymentsRoleTest, GatewayOfAnEarlierVersionAllowsReadsAfterARestartOfTheStandby) {
+  gateway->crash();
+  standby.restart();
+  simulation.run_for(3s);
+  ASSERT_TRUE(send_heartbeat(*this, primary, read_first_receipt(primary)).is_ok());
+  EXPECT_EQ(read_own_total(primary).get_response().amount(), -100);
 }
 
 using KnownIssuePaymentsShardTest = PaymentsShardTest;
