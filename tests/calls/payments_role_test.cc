@@ -1020,6 +1020,25 @@ TEST(PaymentsRestoreTest, RetriedCallWithAnOldReceiptConfirmsNothingAndAllowsNoR
   }
 }
 
+TEST_F(PaymentsShardTest, LateAnswerIsDiscardedAfterAnotherProcessAnsweredWithTheSameEntryCount) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  crpc::testing::Node& shard = *shards[0];
+  crpc::testing::Node& copy = add_shard(0);
+  restore_journal(copy, back_up_journal(shard));
+  copy.start();
+  simulation.run_for(3s);
+
+  const std::string& path = get_options(shard).journal_path;
+  const std::uintmax_t size_bytes = std::filesystem::file_size(path);
+  simulation.set_link(shard, *gateway, {.latency = 500ms});
+  submit_transfer(make_transfer(2, 0, 1, 700));
+  ASSERT_TRUE(simulation.run_until([&] { return std::filesystem::file_size(path) > size_bytes; }, 1s));
+  frontend->crash();
+  ASSERT_TRUE(move_shard(0, copy).is_ok());
+  simulation.run_for(3s);
+  EXPECT_EQ(read_balances(), (Balances{-100, 100, 0}));
+}
+
 /// Sends InitializeShard with `receipt` as a gateway. Without a `process_id`, it is one of an earlier
 /// version.
 crpc::TypedResult<Receipt> send_heartbeat(Deployment& deployment, const crpc::testing::Node& shard,
