@@ -144,10 +144,11 @@ void StreamSender::advance_stream() {
   std::unique_lock lock(mutex_);
   is_advance_posted_ = false;
   while (outstanding_call_count_ < max_outstanding_calls_) {
+    const bool is_resend = !refused_chunks_.empty();
     std::optional<StreamChunk> chunk = take_due_chunk();
     if (!chunk) break;
     ++outstanding_call_count_;
-    calls.push_back(send_chunk(shared_from_this(), std::move(*chunk)));
+    calls.push_back(send_chunk(shared_from_this(), std::move(*chunk), is_resend));
   }
   if (phase_ == Phase::kFlushing && !has_pending_chunk()) {
     phase_ = Phase::kClosing;
@@ -156,18 +157,27 @@ void StreamSender::advance_stream() {
   const bool is_ended = phase_ == Phase::kEnded;
   while (!callbacks_.empty() && (is_ended || callbacks_.begin()->first < window_.get_confirmed_position()))
     due_callbacks.push_back(std::move(callbacks_.extract(callbacks_.begin()).mapped()));
+  std::optional<std::pair<StreamPosition, std::size_t>> resend;
+  if (!refused_chunks_.empty() && !is_awaiting_capacity_) {
+    const auto& [chunk, may_resend_early] = refused_chunks_.begin()->second;
+    if (may_resend_early && !std::exchange(has_resend_waiter_, true))
+      resend.emplace(chunk.position, chunk.bytes.size());
+  }
   lock.unlock();
 
   if (is_ended) stop_source_.request_stop();
   for (Task<>& call : calls) spawn_task(std::move(call));
+  if (resend) resend_on_capacity(resend->first, resend->second);
   for (CallCallback& callback : due_callbacks) callback.invoke({});
 }
 
 std::optional<StreamChunk> StreamSender::take_due_chunk() {
   if (is_awaiting_capacity_) return std::nullopt;
   if (refused_chunks_.empty()) return window_.take_chunk();
-  if (refused_chunks_.begin()->first > window_.get_confirmed_position()) return std::nullopt;
-  return std::move(refused_chunks_.extract(refused_chunks_.begin()).mapped());
+  const auto& [position, refused_chunk] = *refused_chunks_.begin();
+  const bool has_queue_space = refused_chunk.may_resend_early && position == early_resend_position_;
+  if (position > window_.get_confirmed_position() && !has_queue_space) return std::nullopt;
+  return std::move(refused_chunks_.extract(refused_chunks_.begin()).mapped().chunk);
 }
 
 CallAwaitable StreamSender::start_call(const StreamChunk& chunk, Duration timeout,
@@ -190,7 +200,7 @@ Task<CallResult> StreamSender::run_timed_call(const StreamChunk& request, Durati
   co_return result;
 }
 
-Task<> StreamSender::send_chunk(std::shared_ptr<StreamSender> self, StreamChunk chunk) {
+Task<> StreamSender::send_chunk(std::shared_ptr<StreamSender> self, StreamChunk chunk, bool is_resend) {
   const std::stop_token stop_token = self->stop_source_.get_token();
   std::unique_lock lock(self->mutex_);
   const bool may_overtake = chunk.position > self->window_.get_confirmed_position();
@@ -204,12 +214,13 @@ Task<> StreamSender::send_chunk(std::shared_ptr<StreamSender> self, StreamChunk 
   if ((is_queue_full || (may_overtake && result.status == Status::kServerOverloaded)) &&
       result.execution == Execution::kNotExecuted && self->status_ == Status::kOk &&
       self->phase_ != Phase::kEnded) {
-    self->refused_chunks_.emplace(chunk.position, chunk);
+    self->refused_chunks_.emplace(chunk.position, RefusedChunk{chunk, is_queue_full && !is_resend});
     ++EventLoop::get_current().get_context().statistics.calls_retried;
     const bool needs_notification = is_queue_full && !std::exchange(self->is_awaiting_capacity_, true);
     lock.unlock();
     if (needs_notification) {
-      co_await sleep_for(self->session_, kQueueFullBackoff, stop_token);
+      // A later chunk is repeated at most once before it is the oldest, so it needs no backoff.
+      if (!may_overtake) co_await sleep_for(self->session_, kQueueFullBackoff, stop_token);
       self->resume_on_capacity();
     }
     co_return self->advance_stream();
@@ -229,6 +240,19 @@ void StreamSender::resume_on_capacity() {
   session_.notify_on_capacity(0, [self = shared_from_this()] {
     std::unique_lock lock(self->mutex_);
     self->is_awaiting_capacity_ = false;
+    lock.unlock();
+    self->advance_stream();
+  });
+}
+
+void StreamSender::resend_on_capacity(StreamPosition position, std::size_t request_bytes) {
+  // The stream may end first: the oldest chunk does not need these bytes.
+  session_.notify_on_capacity(request_bytes, [weak_self = weak_from_this(), position] {
+    const std::shared_ptr<StreamSender> self = weak_self.lock();
+    if (!self) return;
+    std::unique_lock lock(self->mutex_);
+    self->has_resend_waiter_ = false;
+    self->early_resend_position_ = position;
     lock.unlock();
     self->advance_stream();
   });

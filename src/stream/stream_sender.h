@@ -41,11 +41,17 @@ class StreamSender : public std::enable_shared_from_this<StreamSender> {
     kEnded,
   };
 
+  struct RefusedChunk {
+    StreamChunk chunk;
+    /// Its first call ended with Status::kQueueFull, so the second needs only space in the queue.
+    bool may_resend_early;
+  };
+
   CallAwaitable start_call(const StreamChunk& chunk, Duration timeout,
                            const std::stop_token& stop_token) const;
   /// Ends soon after `timeout` on any session.
   Task<CallResult> run_timed_call(const StreamChunk& request, Duration timeout) const;
-  static Task<> send_chunk(std::shared_ptr<StreamSender> self, StreamChunk chunk);
+  static Task<> send_chunk(std::shared_ptr<StreamSender> self, StreamChunk chunk, bool is_resend);
   static Task<> send_probe(std::shared_ptr<StreamSender> self);
   static Task<> send_close(std::shared_ptr<StreamSender> self);
   static Task<> run_watchdog(std::shared_ptr<StreamSender> self, Duration interval);
@@ -54,6 +60,8 @@ class StreamSender : public std::enable_shared_from_this<StreamSender> {
   void advance_stream();
   /// Clears `is_awaiting_capacity_` once the session's queue can take a call.
   void resume_on_capacity();
+  /// Sets `early_resend_position_` to `position` once the session's queue can take `request_bytes`.
+  void resend_on_capacity(StreamPosition position, std::size_t request_bytes);
 
   // These need mutex_.
   /// Makes the endpoint's thread call advance_stream. Returns false if the endpoint is gone. The caller then
@@ -91,7 +99,10 @@ class StreamSender : public std::enable_shared_from_this<StreamSender> {
   /// By position, the chunks that the session's queue refused, or the server for overload before their
   /// predecessors were confirmed. Each is sent again once they are, so that it needs no space in the reorder
   /// buffer. No later chunk starts meanwhile.
-  std::map<StreamPosition, StreamChunk> refused_chunks_;
+  std::map<StreamPosition, RefusedChunk> refused_chunks_;
+  /// The refused chunk that need not wait for its predecessors.
+  std::optional<StreamPosition> early_resend_position_;
+  bool has_resend_waiter_ = false;
   /// No chunk starts until the session's queue has room.
   bool is_awaiting_capacity_ = false;
   bool is_advance_posted_ = false;

@@ -589,6 +589,22 @@ TEST_F(StreamTest, FullSessionQueueAppliesBackpressureInsteadOfBreakingTheStream
   EXPECT_GT(client.get_endpoint().get_statistics().calls_failed, 0U);
 }
 
+TEST_F(StreamTest, LoneStreamKeepsItsRateWithASmallQueue) {
+  simulation.set_default_link({.latency = 1ms});
+  const testing::Node& server = add_server();
+  const auto measure_duration = [&](const Limits& limits) {
+    const Session session = simulation.add_client({.limits = limits}).open_session(server);
+    const StreamWriter writer = sync_wait(open_stream(session, kStream, {.max_batch_bytes = 1024}));
+    const TimePoint start_time = simulation.get_time();
+    write_texts(writer, std::vector(1000, std::string(3000, 'a')));
+    EXPECT_TRUE(sync_wait(writer.close()).is_ok());
+    return (simulation.get_time() - start_time) / 1ms;
+  };
+  const auto max_milliseconds = measure_duration({}) * 3 / 2;
+  EXPECT_LT(measure_duration({.max_queued_bytes = 10'000}), max_milliseconds);
+  EXPECT_LT(measure_duration({.max_queued_calls = 4}), max_milliseconds);
+}
+
 TEST_F(StreamTest, SmallCallsLeaveQueueSpaceForAStream) {
   constexpr std::size_t kMessageBytes = 100'000;
   const testing::Node& server = simulation.add_service([](Server& started_server, Client&) {
