@@ -29,6 +29,16 @@ TEST_F(DeferredSlotTest, OtherMethodPassesADeferredBacklogOneCallAtATime) {
   EXPECT_EQ(deferred_calls.size(), 16U);
 }
 
+TEST_F(DeferredSlotTest, OtherMethodPassesADeferredBacklogOfHighPriority) {
+  start_nodes();
+  const std::string request = make_payload(2001);
+  for (int count = 0; count < 40; ++count)
+    submit_call(kDefer, request, {.timeout = 60s, .priority = Priority::kHigh});
+  for (const Priority priority : {Priority::kHigh, Priority::kNormal, Priority::kLow})
+    EXPECT_THAT(run_call(kEcho, request, {.priority = priority}), HasResponse(request));
+  EXPECT_EQ(deferred_calls.size(), 31U);
+}
+
 using KnownIssueDeferredSlotTest = DeferredSlotTest;
 
 TEST_F(KnownIssueDeferredSlotTest, DeferredLargeRequestsBlockNoLargeRequestOfTheirMethod) {

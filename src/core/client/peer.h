@@ -54,10 +54,11 @@ struct alignas(64) ClientSession : SessionBackend {
     return large_request_count < std::max(1U, priority == Priority::kHigh ? limit - 1 : limit / 2);
   }
   /// While deferred calls hold the slots of large requests, each method without one may take a further slot,
-  /// unless the number of slots is fixed. Returns the oldest such call, or null.
+  /// unless the number of slots is fixed, or small calls would keep less than a quarter of `base_slot_count`.
+  /// Returns the oldest such call, or null.
   DetachedCall* find_call_of_blocked_method() {
     if (slot_limit <= base_slot_count || large_request_count - deferred_large_count >= base_slot_count / 2 ||
-        large_request_count >= base_slot_count * 3 / 4)
+        large_request_count + base_slot_count / 4 >= slot_limit)
       return nullptr;
     DetachedCall* call = nullptr;
     for (LargeRequestGroup& group : large_request_groups) {
