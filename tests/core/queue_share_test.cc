@@ -20,6 +20,25 @@ class QueueShareTest : public SimulationTest {
     for (const TrackedCall*& call : burst) call = &submit_call(kEcho, request);
     for (const TrackedCall* call : burst) EXPECT_THAT(wait_for_completion(*call), HasResponse(request));
   }
+
+  /// Fills the slots and the queue share of a dead server, and calls a healthy one after `give_up_timeout`.
+  void expect_space_after_connection_loss(const Limits& limits) {
+    const std::string request = make_payload(100'000);
+    start_nodes({}, {.limits = limits});
+    const Session healthy_session = client->open_session(add_server());
+    ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+    server->crash();
+    for (int count = 0; count < 50; ++count) {
+      submit_call(kEcho, request, {.timeout = 100s});
+      simulation.run_for(10us);
+    }
+    simulation.run_for(40s);
+    ASSERT_EQ(get_client_statistics().slots_in_use, 0U);
+    EXPECT_LE(get_client_statistics().queued_bytes, limits.max_queued_bytes);
+    EXPECT_EQ(run_call(kEcho, request).status, Status::kQueueFull);
+    session = healthy_session;
+    EXPECT_EQ(run_call(kEcho, request).status, Status::kOk);
+  }
 };
 
 TEST_F(QueueShareTest, DeadServerLeavesBytesToOtherServers) {
@@ -28,6 +47,22 @@ TEST_F(QueueShareTest, DeadServerLeavesBytesToOtherServers) {
 
 TEST_F(QueueShareTest, DeadServerLeavesCallsToOtherServers) {
   expect_healthy_server_to_be_served({.max_queued_calls = 990}, "max_queued_calls is 990");
+}
+
+TEST_F(QueueShareTest, CallsOfALostConnectionLeaveBytesToOtherServers) {
+  expect_space_after_connection_loss({.max_queued_bytes = 2'000'000});
+}
+
+TEST_F(QueueShareTest, CallsOfALostConnectionLeaveCallsToOtherServers) {
+  expect_space_after_connection_loss({.max_queued_calls = 20});
+}
+
+TEST_F(QueueShareTest, OversizedRequestBlocksNoCallWithoutQueuedBytes) {
+  start_nodes({}, {.limits = {.max_queued_bytes = 10'000}});
+  server->crash();
+  ASSERT_THAT(submit_call(kEcho, make_payload(10'001)).completions, IsEmpty());
+  session = client->open_session(add_server());
+  EXPECT_THAT(run_call(kEcho, ""), HasResponse(""));
 }
 
 TEST_F(QueueShareTest, SessionOpenedBehindAFullQueueIsServed) {

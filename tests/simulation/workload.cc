@@ -16,12 +16,13 @@ std::uint64_t count_queued_calls(const Process& client) {
   return client.endpoint->get_statistics().queued_calls;
 }
 
-/// An empty queue accepts a request of any size.
+/// An empty queue accepts a request of any size, and an empty request adds nothing to `queued_bytes`.
 bool has_queue_capacity(const Process& client, std::size_t request_bytes) {
   const Statistics& statistics = client.endpoint->get_statistics();
   const Limits& limits = client.machine->options.limits;
   return statistics.queued_calls < limits.max_queued_calls &&
-         (statistics.queued_bytes == 0 || statistics.queued_bytes + request_bytes <= limits.max_queued_bytes);
+         (statistics.queued_bytes == 0 || request_bytes == 0 ||
+          statistics.queued_bytes + request_bytes <= limits.max_queued_bytes);
 }
 
 /// True if calls have left a queue of `previous_count`, and it is within its limits.

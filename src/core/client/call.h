@@ -83,7 +83,7 @@ struct Call {
 
   ByteView get_request() const { return {request, request_bytes}; }
   /// Returns what counts against Limits::max_queued_bytes.
-  std::size_t get_queued_bytes() const { return is_oldest_stream_chunk ? 0 : request_bytes; }
+  std::size_t get_queued_bytes() const { return is_oldest_stream_chunk || is_returned ? 0 : request_bytes; }
   /// Returns the size of the call's RequestEntry.
   std::size_t get_entry_bytes() const {
     return sizeof(RequestEntry) + RequestEntry::count_payload_bytes(request_bytes, metadata_bytes);
@@ -128,6 +128,8 @@ struct Call {
   /// A redundant copy of its request holds a shared credit, until the server answers.
   bool has_copy_credit : 1 = false;
   bool is_oldest_stream_chunk : 1 = false;
+  /// It has held a slot, and was queued again. The endpoint's queue limits do not count it a second time.
+  bool is_returned : 1 = false;
   /// CallQueues::report_outcome frees it with the final outcome.
   CallExtras* extras = nullptr;
   CallCallback callback;

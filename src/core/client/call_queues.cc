@@ -73,10 +73,14 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   CRPC_ASSERT(call.state == CallState::kQueued && !call.is_transmitted);
   ClientSession& session = *call.session;
   if (has_backlog() && !is_returned) expiry_limiter_.add_call(call);
+  call.is_returned = is_returned;
   if (call.request_bytes > kMaxSmallMessageBytes) {
-    const auto get_priority = [](const Call& element) { return element.priority; };
-    insert_by_rank(session.large_queue, call, get_priority);
-    insert_by_rank(session.get_large_request_group(call.method).queue, call, get_priority);
+    // Returned calls take the next slots, so they do not accumulate over several connections.
+    const auto get_rank = [](const Call& element) {
+      return std::pair<Priority, bool>(element.priority, element.is_returned);
+    };
+    insert_by_rank(session.large_queue, call, get_rank);
+    insert_by_rank(session.get_large_request_group(call.method).queue, call, get_rank);
   } else {
     session.queue.insert(is_returned ? session.queue.begin() : session.queue.end(), call);
   }
@@ -87,8 +91,9 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   }
   ++session.queued_count;
   ++session.peer->queued_count;
+  ++queued_count_;
   session.peer->queued_bytes += call.get_queued_bytes();
-  ++statistics_.queued_calls;
+  if (!is_returned) ++statistics_.queued_calls;
   statistics_.queued_bytes += call.get_queued_bytes();
   update_readiness(session);
 }
@@ -107,7 +112,8 @@ void CallQueues::remove_from_queue(DetachedCall& call) {
   if (--session.queued_count == 0) session.overload_detector.record_short_queue();
   if (--session.peer->queued_count == 0) set_exemption_share(*session.peer, false);
   session.peer->queued_bytes -= call.get_queued_bytes();
-  --statistics_.queued_calls;
+  --queued_count_;
+  if (!call.is_returned) --statistics_.queued_calls;
   statistics_.queued_bytes -= call.get_queued_bytes();
   ++dequeue_count_;
   update_readiness(session);

@@ -74,8 +74,9 @@ std::optional<CallError> ClientEngine::check_limits(const ClientSession& session
   }
   // An empty queue accepts any legal message, so that waiting for capacity always ends.
   const std::size_t queued_bytes = context_.statistics.queued_bytes;
-  const std::size_t reserved_bytes = request_bytes > 0 ? count_reserved(session.peer->queued_bytes) : 0;
-  if (queued_bytes > 0 && queued_bytes + request_bytes + reserved_bytes > limits.max_queued_bytes) {
+  const std::size_t reserved_bytes = count_reserved(session.peer->queued_bytes);
+  if (request_bytes > 0 && queued_bytes > 0 &&
+      queued_bytes + request_bytes + reserved_bytes > limits.max_queued_bytes) {
     return CallError{
         Status::kQueueFull,
         {"the client's endpoint queue has no room for {value} bytes: max_queued_bytes is {limit}",
