@@ -17,8 +17,12 @@
 
 The 16 slots are what bounds a session's work and responses in the server. A lost response is worse than a wait, so the change was undone.
 
-**Fix for other methods.** While deferred calls hold those slots, a method that has no large request in flight takes one more, up to 24 in total. A backlog of one method
+**Fix for other methods.** While deferred calls hold those slots, a method that has no large request in flight takes one more. A backlog of one method
 thus still has 16 calls in the server. Each method has its own list of queued large requests, so finding that call does not read the backlog.
+
+**High priority.** That fix stopped at 24 large requests in total. A model tester found that a backlog of `Priority::kHigh`, which takes 31 slots, still blocked every other method.
+The rule is now that small calls keep eight slots. Its cost: a session with over eight further methods can have more than 24 large requests in the server, one for each.
+`DeferredSlotTest.OtherMethodPassesADeferredBacklogOfHighPriority` shows it.
 
 **Still open.** Further large requests of the same method wait. The client cannot tell them from the loads in the table.
 
