@@ -15,3 +15,19 @@ They also skip the check of the transfer backlog.
 **Limit.** An output larger than the reserve still fails at a full server. `stats --connections` defers its call, so `max_deferred_calls` can refuse it.
 
 **Test.** `ToolTest.StatsAnswersAtTheMemoryLimit`.
+
+## One client's inspection calls took the reserve for small calls
+
+**Found by** a model tester, in the fix above.
+
+**Symptom.** A client sent 200 `kConnectionsMethod` calls and paused. Their responses filled the limit of 16 MiB, and all small calls of another client were refused.
+
+**Cause.** Inspection responses were exempt from the connection's share and from the reserve for small calls.
+
+**Fix.** They are exempt only while their connection holds at most an eighth of the inspection reserve. Beyond that they are ordinary large messages.
+
+**Cost.** At a full server, a connection that holds more gets no statistics. `crpc stats` uses a connection of its own.
+
+**Limit.** By reading, each of many paused connections can still keep that eighth and one response in the reserve for small calls.
+
+**Test.** `ResponseAdmissionTest.InspectionResponsesOfAPausedClientLeaveRoomForSmallCalls`.

@@ -20,3 +20,19 @@ The workers keep their own size estimate, because they can answer a whole queue 
 **Limit.** Running handlers count only once half of the memory is used. Otherwise one large response would get calls refused on an idle server with many workers.
 
 **Test.** `WorkerResponseAdmissionTest.QueuedCallGetsItsResponseOrIsRefused`.
+
+## Workers refused calls whose responses fit
+
+**Found by** a model tester, in the fix above.
+
+| Symptom | Cause | Test |
+|---|---|---|
+| An idle server with 32 MiB refused every call of 15 MiB each way after the first. | The call's own request counted, although its response replaces it. | `RequestDoesNotCountAgainstItsOwnResponse` |
+| With 64 MiB free, 73 of 112 queued calls with responses of 3,000 bytes were refused. | The margin was an eighth of all used memory, not of what the call's connection holds. | `ResponseThatFitsBesideOtherCallsIsNotRefused` |
+| 2% of sequential calls whose response takes half of the limit were refused. | The worker checked before the poll had published the release of the previous response. | `WorkerDoesNotCountAResponseReleasedInTheSamePoll` |
+
+**Fix.** The worker evaluates the same condition as the check that stores the response. Each connection that has deferred a call publishes what it holds, a response counts only
+by what it adds to its request, and a large call publishes the memory use when it is deferred. The tester's three cases now refuse no call.
+
+**Cost.** 8 bytes per connection and per deferred call, and 48 more per connection that has deferred a call. Those 48 are reused, and freed only with the server.
+The bursts of the first table completed 109, 107 and 243 calls, and discarded no response. Throughput was not measured.

@@ -189,7 +189,7 @@ void WorkerPool::collect_call(ServerCall& call, WorkerHandler* handlers) {
   calls.push_back({std::move(call), handlers});
   if (const ReplyMailbox* mailbox = ReplyMailbox::get_current()) {
     calls.back().memory = &mailbox->get_published_memory();
-    calls.back().initial_free_bytes = calls.back().memory->get_free_bytes();
+    calls.back().usage = mailbox->get_latest_usage();
   }
   if (!is_scheduled || calls.size() >= kMaxBatchCalls) enqueue_calls(calls);
 }
@@ -323,8 +323,7 @@ void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, con
     call.refuse("the call waited for a worker thread until it could not meet its deadline", Status::kTimeout);
   } else if (call.is_cancelled()) {
     call.refuse("the call was cancelled while it waited for a worker thread", Status::kCancelled);
-  } else if (response_bytes > 0 &&
-             !queued.memory->try_reserve_bytes(response_bytes, queued.initial_free_bytes)) {
+  } else if (response_bytes > 0 && !queued.memory->try_reserve_bytes(queued.usage, response_bytes)) {
     call.refuse(
         fmt::format("the server is overloaded: a response of {} bytes would exceed max_server_memory_bytes",
                     response_bytes),
@@ -335,7 +334,7 @@ void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, con
     worker.previous_start_time = now;
     worker.uncharged_work = WorkKind::kCall;
     run_handler(target.handler, *target.estimator, std::move(call));
-    if (memory) memory->unreserve_bytes(response_bytes);
+    if (memory) memory->unreserve_bytes(queued.usage, response_bytes);
   }
 }
 

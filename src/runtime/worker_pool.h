@@ -10,11 +10,11 @@
 #include <vector>
 
 #include "core/admission/queue_delay_limiter.h"
+#include "core/server/published_memory.h"
 #include "crpc/server_call.h"
 
 namespace crpc::detail {
 
-class PublishedMemory;
 class ResponseSizeEstimator;
 
 /// Threads that run blocking handlers from one bounded FIFO queue. The owner serializes wrap_handler,
@@ -82,7 +82,7 @@ class WorkerPool {
     WorkerHandler* handlers = nullptr;  ///< One copy per worker.
     /// Valid until `call` is answered.
     PublishedMemory* memory = nullptr;
-    std::size_t initial_free_bytes = 0;
+    PublishedMemory::CallUsage usage{};
   };
 
   /// Consecutive calls of one endpoint thread. Workers claim them one by one, without the mutex.

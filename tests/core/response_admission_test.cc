@@ -2,7 +2,9 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "core/server/deferred_call.h"
 #include "core/simulation_fixture.h"
+#include "crpc/builtin_methods.h"
 
 namespace crpc::test {
 namespace {
@@ -90,9 +92,74 @@ TEST_F(ResponseAdmissionTest, UnansweredCallsKeepTheEstimatedSize) {
   EXPECT_THAT(calls.back().completions.at(0), match_refusal(Status::kServerOverloaded, ""));
 }
 
+TEST_F(ResponseAdmissionTest, InspectionResponsesOfAPausedClientLeaveRoomForSmallCalls) {
+  server->get_endpoint().register_method(
+      kConnectionsMethod, [this](ServerCall call) { deferred_calls.push_back(std::move(call)); });
+  testing::Node& monitor = add_client();
+  const Session monitor_session = monitor.open_session(*server);
+  for (int count = 0; count < 200; ++count)
+    monitor_session.call(kConnectionsMethod, ByteView(), {.timeout = 1h}, [](const CallResult&) {});
+  wait_until([&] { return deferred_calls.size() == 200; });
+  monitor.pause();
+  // The smaller responses fill what the larger ones leave.
+  for (std::size_t index = 0; index < deferred_calls.size(); ++index)
+    deferred_calls[index].respond(response.get_view().first(index < 100 ? 20'000 : 2500));
+  simulation.run_for(10ms);
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+}
+
+// A simulated worker never overlaps a poll, so the handler makes the worker's check.
+TEST_F(ResponseAdmissionTest, WorkerDoesNotCountAResponseReleasedInTheSamePoll) {
+  const Buffer large_response = Buffer::copy_from(as_bytes(make_payload(512 << 10)));
+  server->get_endpoint().register_method(kCustom + 1, [large_response](ServerCall call) {
+    ServerCall deferred_call = std::move(call);
+    detail::PublishedMemory& memory = detail::ReplyMailbox::get_current()->get_published_memory();
+    const auto usage = detail::ReplyMailbox::get_current()->get_latest_usage();
+    ASSERT_TRUE(memory.try_reserve_bytes(usage, large_response.size()));
+    memory.unreserve_bytes(usage, large_response.size());
+    deferred_call.respond(large_response);
+  });
+  for (int count = 0; count < 5; ++count) EXPECT_EQ(run_call(kCustom + 1, "").status, Status::kOk);
+}
+
 /// The parameter is the thread count of the server.
-class WorkerResponseAdmissionTest : public SimulationTest,
-                                    public ::testing::WithParamInterface<std::size_t> {};
+class WorkerResponseAdmissionTest : public SimulationTest, public ::testing::WithParamInterface<std::size_t> {
+ public:
+  /// Starts a server with 4 MiB per thread, whose workers answer kCustom with `response_bytes`.
+  testing::Node& start_server(std::size_t response_bytes) {
+    const auto start_service = [this, response_bytes](Server& service, Client& /*client*/) {
+      const Buffer response = Buffer::copy_from(as_bytes(make_payload(response_bytes)));
+      service.register_method(
+          kCustom, [response](ServerCall call) { call.respond(response); }, Dispatch::kWorkerPool);
+      service.register_method(kDefer, [this](ServerCall call) { deferred_calls.push_back(std::move(call)); });
+      return nullptr;
+    };
+    ServerOptions options{.thread_count = GetParam(), .worker_thread_count = 2};
+    options.limits.max_server_memory_bytes = 4 << 20;
+    return simulation.add_service(start_service, options);
+  }
+};
+
+TEST_P(WorkerResponseAdmissionTest, RequestDoesNotCountAgainstItsOwnResponse) {
+  session = simulation.add_client().open_session(start_server(2 << 20));
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_EQ(run_call(kCustom, make_payload(2 << 20)).status, Status::kOk);
+    simulation.run_for(100ms);
+  }
+}
+
+TEST_P(WorkerResponseAdmissionTest, ResponseThatFitsBesideOtherCallsIsNotRefused) {
+  session = simulation.add_client().open_session(start_server(250'000));
+  for (int count = 0; count < 9; ++count)
+    start_deferred_call(make_payload(GetParam() == 1 ? 404'000 : 399'000), {.timeout = 1h});
+  for (int count = 0; count < 3; ++count) {
+    const CallResult result = run_call(kCustom, "");
+    EXPECT_EQ(result.status, Status::kOk) << result.get_error_message();
+    simulation.run_for(100ms);
+  }
+  for (ServerCall& call : std::exchange(deferred_calls, {})) call.respond(ByteView());
+  for (const TrackedCall& call : calls) wait_for_completion(call);
+}
 
 TEST_P(WorkerResponseAdmissionTest, QueuedCallGetsItsResponseOrIsRefused) {
   const Buffer response = Buffer::copy_from(as_bytes(make_payload(210'000)));

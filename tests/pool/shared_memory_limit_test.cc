@@ -31,5 +31,35 @@ TEST_P(SharedMemoryLimitTest, BlockedSocketLeavesFreeMemoryToTheOthers) {
 INSTANTIATE_TEST_SUITE_P(RequestBytes, SharedMemoryLimitTest, ::testing::Values(3000, 500'000),
                          ::testing::PrintToStringParamName());
 
+class ResponseLeaseTest : public ::testing::TestWithParam<std::size_t> {};
+
+// The parameter is what the other socket holds when the handler starts.
+TEST_P(ResponseLeaseTest, SmallCallsOfAnotherSocketDoNotRevokeTheLease) {
+  constexpr std::size_t kResponseBytes = 250'000;
+  BlockPool pool(0);
+  Counter gauge;
+  std::atomic<std::size_t> total_bytes{0};
+  ServerMemory memory(pool, gauge, 1 << 20);
+  ServerMemory other_memory(pool, gauge, 1 << 20);
+  memory.share_limit(total_bytes, 2);
+  other_memory.share_limit(total_bytes, 2);
+  other_memory.charge_bytes(GetParam());
+  other_memory.return_lease();
+
+  ASSERT_TRUE(memory.lease_response_bytes(kResponseBytes, 0, Quota::Share::kHalf));
+  while (other_memory.lease_free_bytes(2000, 1) >= 2000) other_memory.charge_bytes(2000);
+  EXPECT_TRUE(memory.has_room_for_message(kResponseBytes));
+  EXPECT_FALSE(memory.has_room_for_message(kResponseBytes + 20'000));
+  memory.charge_bytes(kResponseBytes);
+  EXPECT_LE(memory.get_used_bytes(), 1U << 20);
+
+  memory.return_lease();
+  memory.refund_bytes(kResponseBytes);
+  EXPECT_FALSE(memory.has_room_for_message(kResponseBytes));
+}
+
+INSTANTIATE_TEST_SUITE_P(UsedBytes, ResponseLeaseTest, ::testing::Values(0, 400'000),
+                         ::testing::PrintToStringParamName());
+
 }  // namespace
 }  // namespace crpc::detail

@@ -73,14 +73,12 @@ RefusalReason AdmissionController::check_push(ServerConnection& connection, std:
   return check_backlog(connection.transfers.is_slow, shared_state_.pushes, message_bytes);
 }
 
-// No later call would find more memory than one on an empty server. Deferred calls count only when memory is
-// scarce, because their responses rarely exist all at once.
+// Deferred calls count only when memory is scarce, because their responses rarely exist all at once.
 bool AdmissionController::has_response_memory(const ServerConnection& connection,
                                               const RegisteredMethod& method) const {
   const std::size_t response_count = 1 + (memory_.is_half_full() ? method.deferred_call_count : 0);
-  return memory_.is_nearly_empty() ||
-         has_memory_share(connection,
-                          response_count * method.large_response_bytes + memory_.get_slack_bytes());
+  return memory_.lease_response_bytes(response_count * method.large_response_bytes,
+                                      connection.side_table.get_charged_bytes(), Quota::Share::kHalf);
 }
 
 RefusalReason AdmissionController::check_pull(ServerConnection& connection, RegisteredMethod& method,

@@ -34,6 +34,8 @@ inline void CallDispatcher::end_run(RegisteredMethod& target, std::size_t call_c
   if (sample_time != TimePoint{}) [[unlikely]]
     call_.record_sample(target, sample_time);
   admission_.record_run(target, call_count);
+  // A deferred call or a small response leaves the lease for a large response unused.
+  if (target.large_response_bytes > 0) memory_.return_lease();
   context_.thread->slow_handlers.end_run(*context_.clock, admission_.get_time());
 }
 
@@ -105,11 +107,11 @@ inline RefusalReason CallDispatcher::check_admission(const CallParameters& param
   const RefusalReason reason =
       admission_.check_call(get_connection(), *target, request_bytes, parameters.get_remaining_time());
   if (reason != RefusalReason::kNone || target->large_response_bytes == 0) return reason;
-  if (!is_inspection_method(parameters.method))
+  if (!memory_.can_use_inspection_reserve(parameters.method, get_connection().side_table.get_charged_bytes()))
     return admission_.check_pull(get_connection(), *target, request_bytes);
   const std::size_t required_bytes = SideTable::kCallReserveBytes + target->large_response_bytes;
-  return memory_.is_nearly_empty() ||
-                 memory_.lease_free_bytes(required_bytes, parameters.method) >= required_bytes
+  return memory_.lease_free_bytes(required_bytes, parameters.method) >= required_bytes ||
+                 memory_.is_nearly_empty()
              ? RefusalReason::kNone
              : RefusalReason::kMemoryLimit;
 }
@@ -206,6 +208,7 @@ SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame&
   state = SequenceState::kAdmitted;
   SideEntry& entry = get_connection().side_table.create_entry(frame.sequence, memory_);
   get_connection().side_table.start_request(entry, std::move(request), memory_);
+  memory_.return_lease();  // execute_transfer leases the response again.
   const TimePoint arrival_time = admission_.get_arrival_time();
   admission_.track_transfer(get_connection(), entry,
                             {arrival_time, arrival_time + frame.parameters.get_remaining_time()});
@@ -266,9 +269,9 @@ void CallDispatcher::execute_transfer(SideEntry& entry, const CallParameters& pa
   const Message message = entry.request->get_message();
   get_connection().side_table.clear_entry(entry, memory_);
   // Other messages may have filled the memory while the request arrived.
-  if (target->large_response_bytes > 0 && !memory_.is_nearly_empty() &&
-      !memory_.has_room_for_message(target->large_response_bytes + memory_.get_slack_bytes(),
-                                    get_connection().side_table.get_charged_bytes())) {
+  if (target->large_response_bytes > 0 &&
+      !memory_.lease_response_bytes(target->large_response_bytes,
+                                    get_connection().side_table.get_charged_bytes(), Quota::Share::kMost)) {
     count_refusal(parameters.method, RefusalReason::kTransferBacklog);
     return refuse_transfer(entry, RefusalReason::kTransferBacklog);
   }
@@ -359,7 +362,7 @@ void CallDispatcher::send_deferred_replies(TimePoint now) {
     if (call->get_pending_bytes() > 0) {
       // In this order, so that a worker always counts the response.
       memory_.publish_usage(mailbox_->get_published_memory());
-      mailbox_->get_published_memory().remove_pending_bytes(call->get_pending_bytes());
+      mailbox_->get_published_memory().remove_pending_bytes(call->get_usage(), call->get_pending_bytes());
     }
     count_deferred_reply(*call, status, now);
     admission_.get_deferred_calls().refund_amount(1);

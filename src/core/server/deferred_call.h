@@ -60,6 +60,10 @@ class ReplyMailbox : public std::enable_shared_from_this<ReplyMailbox> {
   TimePoint get_time() const { return clock_->get_time(); }
   PublishedMemory& get_published_memory() const { return *published_memory_; }
 
+  /// Of the call that a handler deferred last.
+  PublishedMemory::CallUsage get_latest_usage() const { return latest_usage_; }
+  void set_latest_usage(const PublishedMemory::CallUsage& usage) { latest_usage_ = usage; }
+
  private:
   static inline constinit thread_local ReplyMailbox* polled_mailbox = nullptr;
 
@@ -75,6 +79,7 @@ class ReplyMailbox : public std::enable_shared_from_this<ReplyMailbox> {
   /// ahead.
   std::array<const void*, 4> recent_links_{};
   std::size_t link_count_ = 0;
+  PublishedMemory::CallUsage latest_usage_;
 };
 
 /// A call that was moved out of its handler. The application owns it until it answers; then the endpoint
@@ -101,7 +106,9 @@ class DeferredCall final : public CallContext {
   std::size_t get_pending_bytes() const {
     return reply_storage_.size() > kMaxSmallMessageBytes ? reply_storage_.size() : 0;
   }
+  PublishedMemory::CallUsage get_usage() const { return {connection_usage, request_storage_.size()}; }
 
+  PublishedMemory::ConnectionUsage* connection_usage = nullptr;
   // Used by the endpoint's thread only.
   std::uint64_t connection_id = 0;
   std::uint64_t sequence = 0;

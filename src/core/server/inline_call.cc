@@ -34,6 +34,11 @@ CallContext* InlineCall::defer_call() {
   call.lifetime = get_lifetime();
   connection.side_table.store_running_call(*entry_, call, memory_);
   memory_.charge_bytes(call.get_memory_bytes());
+  call.connection_usage = &connection.side_table.publish_usage(mailbox_->get_published_memory());
+  mailbox_->set_latest_usage(call.get_usage());
+  // A worker can check the call before this poll ends.
+  if (target_->large_response_bytes > 0 || request_storage != nullptr)
+    memory_.publish_usage(mailbox_->get_published_memory());
   deferred_calls_.charge_amount(1);
   ++target_->deferred_call_count;
   deferring_methods_->add_method(method);

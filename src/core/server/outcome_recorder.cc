@@ -75,11 +75,11 @@ Status OutcomeRecorder::record_large_response(MethodId method, std::uint64_t seq
   if (entry == nullptr) entry = &connection.side_table.create_entry(sequence, memory_);
   connection.side_table.clear_entry(*entry, memory_);
   const std::size_t required_bytes = response_bytes + replies_.get_unretained_bytes();
+  const std::size_t held_bytes = connection.side_table.get_charged_bytes();
   // Deferred calls are admitted before their responses exist, so one connection could fill the memory.
-  const bool has_room =
-      is_inspection_method(method)
-          ? memory_.lease_free_bytes(required_bytes, method) >= required_bytes
-          : memory_.has_room_for_message(response_bytes, connection.side_table.get_charged_bytes());
+  const bool has_room = memory_.can_use_inspection_reserve(method, held_bytes)
+                            ? memory_.lease_free_bytes(required_bytes, method) >= required_bytes
+                            : memory_.has_room_for_message(response_bytes, held_bytes);
   if (!has_room)
     return discard_response(
         fmt::format("max_server_memory_bytes is {}", context_.options.limits.max_server_memory_bytes));

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <atomic>
+#include <forward_list>
 #include <memory>
+#include <mutex>
+#include <utility>
 
 #include "core/admission/quota.h"
 
@@ -12,47 +15,101 @@ namespace crpc::detail {
 /// sockets that share a limit share one. Thread-safe.
 class PublishedMemory : public std::enable_shared_from_this<PublishedMemory> {
  public:
-  /// `free_bytes` is what large messages may still take.
-  void publish_usage(std::size_t used_bytes, std::size_t free_bytes, bool is_nearly_empty) {
-    is_nearly_empty_.store(is_nearly_empty, std::memory_order_relaxed);
-    used_bytes_.store(used_bytes, std::memory_order_relaxed);
-    free_bytes_.store(free_bytes, std::memory_order_relaxed);
+  /// Large responses that the published usage does not include yet.
+  struct UnstoredResponses {
+    /// Of the answered calls in a mailbox.
+    std::atomic<std::size_t> pending_bytes{0};
+    /// Expected of the running worker-pool handlers.
+    std::atomic<std::size_t> reserved_bytes{0};
+  };
+  /// Of a connection that has deferred a call. It lives as long as `owner`, because calls can outlive their
+  /// connection.
+  struct ConnectionUsage {
+    PublishedMemory* owner = nullptr;
+    ConnectionUsage* next_free = nullptr;
+    /// SideTable::get_charged_bytes.
+    std::atomic<std::size_t> held_bytes{0};
+    UnstoredResponses responses;
+  };
+  struct CallUsage {
+    /// Returns by how much the used memory grows when the response replaces the request.
+    std::size_t compute_growth_bytes(std::size_t response_bytes) const {
+      return response_bytes - std::min(response_bytes, request_bytes);
+    }
+
+    ConnectionUsage* connection = nullptr;
+    /// Zero for a small request.
+    std::size_t request_bytes = 0;
+  };
+
+  ConnectionUsage& add_connection() {
+    const std::scoped_lock lock(mutex_);
+    if (first_free_ != nullptr) return *std::exchange(first_free_, first_free_->next_free);
+    connections_.emplace_front().owner = this;
+    return connections_.front();
   }
-  std::size_t get_free_bytes() const { return free_bytes_.load(std::memory_order_relaxed); }
+  void remove_connection(ConnectionUsage& connection) {
+    const std::scoped_lock lock(mutex_);
+    connection.next_free = std::exchange(first_free_, &connection);
+  }
 
-  /// Pending bytes are of large responses that publish_usage does not include yet.
-  void add_pending_bytes(std::size_t byte_count) { pending_bytes_ += byte_count; }
-  void remove_pending_bytes(std::size_t byte_count) { pending_bytes_ -= byte_count; }
+  /// Large messages may raise `used_bytes` to `max_bytes`. Below `nearly_empty_bytes`, any may be tried.
+  void publish_usage(std::size_t used_bytes, std::size_t max_bytes, std::size_t nearly_empty_bytes) {
+    used_bytes_.store(used_bytes, std::memory_order_relaxed);
+    max_bytes_.store(max_bytes, std::memory_order_relaxed);
+    nearly_empty_bytes_.store(nearly_empty_bytes, std::memory_order_relaxed);
+  }
 
-  /// Precedes a handler. Returns false if a response of `response_bytes` would be discarded.
-  /// `initial_free_bytes` was get_free_bytes at the admission of the call.
-  bool try_reserve_bytes(std::size_t response_bytes, std::size_t initial_free_bytes) {
+  void add_pending_bytes(const CallUsage& call, std::size_t response_bytes) {
+    responses_.pending_bytes += call.compute_growth_bytes(response_bytes);
+    call.connection->responses.pending_bytes += response_bytes;
+  }
+  void remove_pending_bytes(const CallUsage& call, std::size_t response_bytes) {
+    responses_.pending_bytes -= call.compute_growth_bytes(response_bytes);
+    call.connection->responses.pending_bytes -= response_bytes;
+  }
+
+  /// Precedes a handler. Returns false if OutcomeRecorder would discard a response of `response_bytes`.
+  bool try_reserve_bytes(const CallUsage& call, std::size_t response_bytes) {
+    ConnectionUsage& connection = *call.connection;
     // Read in the order in which a response is counted, so that none is missed.
-    const std::size_t reserved_bytes = reserved_bytes_.fetch_add(response_bytes);
-    std::size_t other_bytes = pending_bytes_.load();
+    const std::size_t reserved_bytes =
+        responses_.reserved_bytes.fetch_add(call.compute_growth_bytes(response_bytes));
+    const std::size_t connection_reserved_bytes =
+        connection.responses.reserved_bytes.fetch_add(response_bytes);
+    std::size_t other_bytes = responses_.pending_bytes.load();
+    std::size_t held_bytes = connection.responses.pending_bytes.load();
+    held_bytes += connection.held_bytes.load(std::memory_order_relaxed);
     const std::size_t used_bytes = used_bytes_.load(std::memory_order_relaxed);
-    const std::size_t free_bytes = get_free_bytes();
+    const std::size_t max_bytes = max_bytes_.load(std::memory_order_relaxed);
     // As in AdmissionController::has_response_memory, running handlers count once half of the memory is used.
-    if (2 * (used_bytes + other_bytes) >= used_bytes + free_bytes) other_bytes += reserved_bytes;
-    // The call's connection held at most `initial_free_bytes` then, and can have taken as much since.
-    const std::size_t max_held_bytes = std::min(used_bytes + other_bytes, 2 * initial_free_bytes);
-    const std::size_t margin_bytes = max_held_bytes / static_cast<std::size_t>(Quota::Share::kMost);
-    // No later call would find more memory than one on an empty server.
-    if (other_bytes + response_bytes + margin_bytes <= free_bytes ||
-        (other_bytes == 0 && is_nearly_empty_.load(std::memory_order_relaxed)))
+    if (2 * (used_bytes + other_bytes) >= max_bytes) {
+      other_bytes += reserved_bytes;
+      held_bytes += connection_reserved_bytes;
+    }
+    other_bytes += used_bytes - std::min(used_bytes, call.request_bytes);
+    const std::size_t margin_bytes = held_bytes / static_cast<std::size_t>(Quota::Share::kMost);
+    if (other_bytes + response_bytes + margin_bytes <= max_bytes ||
+        other_bytes < nearly_empty_bytes_.load(std::memory_order_relaxed))
       return true;
-    unreserve_bytes(response_bytes);
+    unreserve_bytes(call, response_bytes);
     return false;
   }
-  void unreserve_bytes(std::size_t response_bytes) { reserved_bytes_ -= response_bytes; }
+  void unreserve_bytes(const CallUsage& call, std::size_t response_bytes) {
+    responses_.reserved_bytes -= call.compute_growth_bytes(response_bytes);
+    call.connection->responses.reserved_bytes -= response_bytes;
+  }
 
  private:
   std::atomic<std::size_t> used_bytes_{0};
-  std::atomic<std::size_t> free_bytes_{0};
-  std::atomic<bool> is_nearly_empty_{true};
-  std::atomic<std::size_t> pending_bytes_{0};
-  /// The expected responses of the running worker-pool handlers.
-  std::atomic<std::size_t> reserved_bytes_{0};
+  std::atomic<std::size_t> max_bytes_{0};
+  std::atomic<std::size_t> nearly_empty_bytes_{0};
+  /// Each counts with CallUsage::compute_growth_bytes.
+  UnstoredResponses responses_;
+  /// Guards the two lists.
+  std::mutex mutex_;
+  std::forward_list<ConnectionUsage> connections_;
+  ConnectionUsage* first_free_ = nullptr;
 };
 
 }  // namespace crpc::detail

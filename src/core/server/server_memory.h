@@ -23,11 +23,10 @@ class ServerMemory {
     slack_bytes_ = (sharer_count - 1) * call_bytes_.get_lease_slack();
   }
   void return_lease() { call_bytes_.return_lease(); }
-  /// What the other sockets can lease without using it. A check for a future response leaves that free too.
-  std::size_t get_slack_bytes() const { return slack_bytes_; }
   void publish_usage(PublishedMemory& destination) const {
-    destination.publish_usage(
-        get_used_bytes(), call_bytes_.get_free_amount(get_reserve_bytes() + slack_bytes_), is_nearly_empty());
+    const std::size_t max_bytes = call_bytes_.get_limit() - get_reserve_bytes() - window_bytes_;
+    destination.publish_usage(get_used_bytes(), max_bytes - std::min(max_bytes, slack_bytes_),
+                              get_reserve_bytes());
   }
 
   /// Returns how much calls of `method` may allocate: `byte_count` or more, if that is free. The last part of
@@ -43,6 +42,19 @@ class ServerMemory {
   bool has_room_for_message(std::size_t byte_count, std::size_t held_bytes = 0,
                             Quota::Share share = Quota::Share::kMost) const {
     return call_bytes_.has_room(byte_count, held_bytes, share, get_reserve_bytes());
+  }
+  /// Precedes a handler. Returns false if its response of `byte_count` is expected to find no room.
+  bool lease_response_bytes(std::size_t byte_count, std::size_t held_bytes, Quota::Share share) const {
+    if (has_room_for_message(byte_count + slack_bytes_, held_bytes, share)) return true;
+    if (!is_nearly_empty()) return false;
+    // No later call would find more memory than one on an empty server.
+    call_bytes_.lease_free_amount(byte_count, get_reserve_bytes());
+    return true;
+  }
+  /// True if a large response of `method` may take any free memory. A connection that holds much, as
+  /// `held_bytes`, has the limits of other large messages, so that it leaves the reserve for small calls.
+  bool can_use_inspection_reserve(MethodId method, std::size_t held_bytes) const {
+    return is_inspection_method(method) && held_bytes <= inspection_reserve_bytes_ / 8;
   }
 
   bool is_nearly_empty() const { return get_used_bytes() < get_reserve_bytes(); }
@@ -84,6 +96,7 @@ class ServerMemory {
   std::size_t window_bytes_ = 0;
   std::size_t max_window_bytes_ = get_reserve_bytes();
   std::size_t inspection_reserve_bytes_ = std::min(get_reserve_bytes() / 2, kMaxInspectionReserveBytes);
+  /// What the other sockets can lease without using it. A check for a future response leaves that free too.
   std::size_t slack_bytes_ = 0;
 };
 

@@ -4,9 +4,23 @@
 
 namespace crpc::detail {
 
+PublishedMemory::ConnectionUsage& SideTable::publish_usage(PublishedMemory& destination) {
+  if (published_usage_ == nullptr) {
+    published_usage_ = &destination.add_connection();
+    publish_charged_bytes();
+  }
+  return *published_usage_;
+}
+
+void SideTable::publish_charged_bytes() {
+  if (published_usage_ != nullptr)
+    published_usage_->held_bytes.store(get_charged_bytes(), std::memory_order_relaxed);
+}
+
 void SideTable::charge_entry(SideEntry& entry, std::size_t byte_count, ServerMemory& memory) {
   entry.charged_bytes = static_cast<std::uint32_t>(byte_count);
   charged_kib_ += entry.charged_bytes >> 10;
+  publish_charged_bytes();
   memory.charge_bytes(byte_count);
 }
 
@@ -51,10 +65,12 @@ void SideTable::release_entries(Range sequences, ServerMemory& memory) {
 
 void SideTable::free_memory(ServerMemory& memory) {
   entries_.clear_and_dispose([&](SideEntry* entry) { destroy_entry(entry, memory); });
+  if (auto* usage = std::exchange(published_usage_, nullptr)) usage->owner->remove_connection(*usage);
 }
 
 void SideTable::clear_entry(SideEntry& entry, ServerMemory& memory) {
   charged_kib_ -= entry.charged_bytes >> 10;
+  publish_charged_bytes();
   memory.refund_bytes(std::exchange(entry.charged_bytes, 0));
   if (AnswerEntry* answer = std::exchange(entry.answer, nullptr))
     memory.free_block(answer, answer->get_entry_bytes());

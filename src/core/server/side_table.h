@@ -70,6 +70,8 @@ class SideTable {
     return entry != nullptr && entry->run != nullptr && entry->get_end_sequence() == sequence ? entry
                                                                                               : nullptr;
   }
+  /// Returns the record in `destination` that follows get_charged_bytes from now until free_memory.
+  PublishedMemory::ConnectionUsage& publish_usage(PublishedMemory& destination);
   SideEntry& create_entry(std::uint64_t sequence, ServerMemory& memory);
   /// Frees the finished calls of `sequences`.
   void release_entries(Range sequences, ServerMemory& memory);
@@ -115,11 +117,14 @@ class SideTable {
                : static_cast<SideEntry*>(EntrySet::node_traits::get_right(entries_.end().pointed_node()));
   }
   void charge_entry(SideEntry& entry, std::size_t byte_count, ServerMemory& memory);
+  void publish_charged_bytes();
   void destroy_entry(SideEntry* entry, ServerMemory& memory);
   /// Returns the first entry that holds `sequence` or a later one.
   EntrySet::iterator find_first_from(std::uint64_t sequence);
 
   EntrySet entries_;
+  /// Null until the first deferred call.
+  PublishedMemory::ConnectionUsage* published_usage_ = nullptr;
   std::uint32_t charged_kib_ = 0;
   std::uint32_t running_call_count_ = 0;
 };
