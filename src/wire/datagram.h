@@ -114,7 +114,7 @@ struct Notice {
   HandshakeId handshake;
   NoticeReason reason;
   WireInteger<8> value;
-  /// Both are as in Welcome, and zero with kKeyNotAccepted.
+  /// Both are as in Welcome. With kKeyNotAccepted they are the counts of a KeyRejection, and zero.
   WireInteger<8> incarnation;
   std::uint8_t owns_address;
 };

@@ -1,5 +1,6 @@
-#include "core/simulation_fixture.h"
-#include "crypto/key_ring.h"
+#include <gtest/gtest-spi.h>
+
+#include "security/key_search_fixture.h"
 
 namespace crpc::test {
 namespace {
@@ -113,6 +114,96 @@ TEST_F(KeyChoiceTest, KeyChangeAtAnyPointOfTheHandshakeApplies) {
     client->set_credentials(Credentials({operator_key, analytics_key}));
     EXPECT_THAT(run_call(kCustom, "", {.timeout = 10ms}), HasResponse("operator")) << "round " << round;
   }
+}
+
+/// The client lists 400 keys of other servers before `key`.
+class KeyPerServerTest : public KeySearchTest {
+ public:
+  KeyPerServerTest() { simulation.set_default_link({.latency = 10ms}); }
+
+  /// Returns `count` keys that depend on `seed`, followed by `key`.
+  Credentials make_keys(int count, int seed) const {
+    std::vector<ClusterKey> keys;
+    keys.reserve(static_cast<std::size_t>(count) + 1);
+    for (int index = 0; index < count; ++index) {
+      keys.push_back({{static_cast<std::byte>(seed), static_cast<std::byte>(index),
+                       static_cast<std::byte>(index >> 8)}});
+    }
+    keys.push_back(key);
+    return Credentials(keys);
+  }
+
+  void connect_to_server(int other_key_count) {
+    start_nodes({.credentials = make_keys(other_key_count, 2), .tuning = {.idle_timeout = 2s}},
+                {.credentials = client_keys});
+    ASSERT_THAT(run_call(kEcho, "a", {.timeout = 20s}), HasResponse("a"));
+  }
+
+  /// The new name makes calls wait for the next handshake.
+  void add_client_key() const {
+    std::vector<ClusterKey> keys = client_keys.get_keys();
+    keys.push_back({{std::byte{3}}, "shard"});
+    client->set_credentials(Credentials(keys));
+  }
+
+  std::ptrdiff_t count_hellos() const {
+    return std::ranges::count(datagrams, DatagramType::kHello, &RecordedDatagram::get_type);
+  }
+
+  const Credentials client_keys = make_keys(400, 1);
+};
+
+TEST_F(KeyPerServerTest, ReconnectionSendsFewHellos) {
+  connect_to_server(1);
+  simulation.run_for(3s);
+  datagrams.clear();
+  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 120ms}), HasResponse("a"));
+  EXPECT_LE(count_hellos(), 20);
+}
+
+TEST_F(KeyPerServerTest, CheckAgainstAnEarlierReleaseHasAWindow) {
+  remove_rejection_ranges(10ms);
+  connect_to_server(0);
+  simulation.run_for(3s);
+  const TrackedCall& call = submit_call(kEcho, "a", {.timeout = 400ms});
+  while (call.completions.empty()) {
+    datagrams.clear();
+    simulation.run_for(10ms);
+    EXPECT_LE(count_hellos(), 64);
+  }
+  EXPECT_THAT(call.completions[0], HasResponse("a"));
+}
+
+TEST_F(KeyPerServerTest, CheckAgainstAnEarlierReleaseEndsUnderLoss) {
+  simulation.set_default_link({.latency = 10ms, .faults = {.loss = 0.05}});
+  remove_rejection_ranges(10ms);
+  connect_to_server(0);
+  simulation.run_for(3s);
+  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 1s}), HasResponse("a"));
+}
+
+TEST_F(KeyPerServerTest, AddedKeyFailsNoCall) {
+  connect_to_server(2);
+  add_client_key();
+  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 200ms}), HasResponse("a"));
+}
+
+using KnownIssueKeyPerServerTest = KeyPerServerTest;
+
+TEST_F(KnownIssueKeyPerServerTest, ReconnectionToAnEarlierReleaseSendsFewHellos) {
+  remove_rejection_ranges(10ms);
+  connect_to_server(0);
+  simulation.run_for(3s);
+  datagrams.clear();
+  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 1s}), HasResponse("a"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(count_hellos(), 20), "count_hellos");
+}
+
+TEST_F(KnownIssueKeyPerServerTest, AddedKeyFailsNoCallToAServerWithManyKeys) {
+  connect_to_server(100);
+  add_client_key();
+  const CallResult result = run_call(kEcho, "a", {.timeout = 1s});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("a")), "did not find a cluster key");
 }
 
 }  // namespace

@@ -1,12 +1,11 @@
 #include <cstring>
 
-#include "core/simulation_fixture.h"
-#include "crypto/key_ring.h"
+#include "security/key_search_fixture.h"
 
 namespace crpc::test {
 namespace {
 
-class ManyKeysTest : public SimulationTest {
+class ManyKeysTest : public KeySearchTest {
  public:
   static std::vector<ClusterKey> make_keys(std::uint32_t key_count) {
     std::vector<ClusterKey> keys;
@@ -40,6 +39,7 @@ TEST_F(ManyKeysTest, ClientWithOneKeyPerServiceConnectsWithItsLastKey) {
 
 TEST_F(ManyKeysTest, NextCallContinuesTheSearchForAKey) {
   simulation.set_default_link({.latency = 5ms});
+  remove_rejection_ranges(5ms);
   const std::vector<ClusterKey> keys = make_keys(12);
   start_nodes({.credentials = keys.back(), .tuning = {.idle_timeout = 1s}},
               {.credentials = Credentials(keys)});
@@ -52,6 +52,7 @@ TEST_F(ManyKeysTest, NextCallContinuesTheSearchForAKey) {
 
 TEST_F(ManyKeysTest, RotationOfALaterKeyDelaysNoCall) {
   simulation.set_default_link({.latency = 5ms});
+  remove_rejection_ranges(5ms);
   const std::vector<ClusterKey> keys = make_keys(9);
   const ClusterKey& old_key = keys[7];
   const ClusterKey& new_key = keys[8];

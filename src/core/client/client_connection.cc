@@ -138,9 +138,12 @@ void ClientConnection::handle_notice(const Notice& notice, const Address& source
   if (notice.reason == NoticeReason::kConnectionLimit && has_omitted_predecessor_ &&
       std::ranges::any_of(peer_.connections, &ClientConnection::is_server_answering))
     return;
+  // Answers to a key check can arrive after its end.
+  const bool is_current_key_rejected = notice.reason == NoticeReason::kKeyNotAccepted &&
+                                       KeyRejection::decode_notice(notice).key_id == handshake_.get_key_id();
   const std::optional<CallError> error = handshake_.handle_notice(notice);
   if (state_ == State::kConnecting) peer_.key_id = handshake_.get_key_id();
-  const bool was_checking_keys = std::exchange(is_checking_keys_, handshake_.has_unchecked_keys());
+  is_checking_keys_ = handshake_.has_unchecked_keys();
   if (state_ == State::kConnecting && error) {
     // Behind a load balancer or a name, another server may be ready for the calls.
     if (!is_parallel_ && (notice.reason != NoticeReason::kDraining || !report_route_failure(true, now)))
@@ -151,7 +154,7 @@ void ClientConnection::handle_notice(const Notice& notice, const Address& source
   } else if (state_ == State::kEstablished && handshake_.accepts_unchecked_key(notice)) {
     peer_.key_id = notice.header.key_id;
     start_retirement();
-  } else if (link_ && notice.reason == NoticeReason::kKeyNotAccepted && is_silent() && !was_checking_keys) {
+  } else if (link_ && is_current_key_rejected && is_silent()) {
     // The notice is unauthenticated, so the transmitted calls stay. The next handshake reports the cause.
     key_rejection_lifetime_ = Handshake::kRefusalLifetime;
     start_retirement();

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kFirstHelloInterval = std::chrono::milliseconds(2);
 constexpr std::uint32_t kMaxBackoffExponent = 4;
 constexpr std::uint32_t kMaxEvictionExponent = 7;
+constexpr std::uint8_t kInitialKeyCheckWindow = 16;
+constexpr std::uint8_t kMaxKeyCheckWindow = 64;
 
 Hello make_hello(const CoreContext& context, const HandshakeId& id, KeyId key_id, const Address& destination,
                  HelloPurpose purpose) {
@@ -90,12 +92,17 @@ void Handshake::start_key_check(KeyId key_id) {
   const std::span<const KeyId> key_ids = context_.key_ring.get_key_ids();
   key_id_ = key_id;
   unchecked_key_ids_.assign(key_ids.begin(), std::ranges::find(key_ids, key_id));
+  key_check_window_ = kInitialKeyCheckWindow;
+  rejections_ = std::vector<KeyRejection>();
   authentication_hint_ = nullptr;
   reset_backoff();
 }
 
 void Handshake::send_key_check(Duration min_backoff, TimePoint now) {
-  for (const KeyId key_id : unchecked_key_ids_) {
+  if (has_unanswered_hello()) key_check_window_ = kInitialKeyCheckWindow;
+  const auto count = std::min<std::size_t>(key_check_window_, unchecked_key_ids_.size());
+  for (const KeyId key_id : std::span(unchecked_key_ids_).first(count)) {
+    round_end_key_id_ = key_id;
     if (!context_.key_ring.has_key(key_id)) continue;  // The pending key change retires the connection.
     context_.send_control(route_.get_local_address(), route_.address,
                           make_hello(context_, id_, key_id, route_.address, HelloPurpose::kAskIncarnation));
@@ -118,17 +125,41 @@ void Handshake::reset_backoff() {
   unanswered_count_ = 0;
 }
 
+void Handshake::advance_key_check(KeyRejection rejection) {
+  // A range with the accepted key describes other server keys than those at the WELCOME.
+  if (rejection.contains_key(key_id_)) rejection = {rejection.key_id, 0, 0};
+  if (std::erase_if(unchecked_key_ids_, [&](KeyId id) { return rejection.contains_key(id); }) == 0) return;
+  silence_duration_ = {};
+  unanswered_count_ = 0;
+  if (!rejection.contains_key(round_end_key_id_)) return;
+  if (key_check_window_ < kMaxKeyCheckWindow) key_check_window_ *= 2;
+  reset_backoff();
+}
+
+void Handshake::advance_key_search(const KeyRejection& rejection) {
+  rejections_.push_back(rejection);
+  const std::span<const KeyId> key_ids = context_.key_ring.get_key_ids();
+  const auto index = static_cast<std::size_t>(std::ranges::find(key_ids, rejection.key_id) - key_ids.begin());
+  for (std::size_t offset = 1; offset <= key_ids.size(); ++offset) {
+    ++rejected_key_count_;
+    key_id_ = key_ids[(index + offset) % key_ids.size()];
+    if (std::ranges::none_of(rejections_, [&](const auto& range) { return range.contains_key(key_id_); }))
+      return;
+  }
+  // Every key is rejected. The server may change its keys, so another pass starts.
+  rejections_.clear();
+  key_id_ = key_ids[(index + 1) % key_ids.size()];
+}
+
 // The ring may hold the keys of other services, or one that the server gets later in a rotation.
 void Handshake::handle_key_rejection(const Notice& notice) {
   key_rejection_lifetime_ = kRefusalLifetime;
-  const auto rejected_key_id = static_cast<KeyId>(notice.value >> 32);
-  std::erase(unchecked_key_ids_, rejected_key_id);
+  const auto rejection = KeyRejection::decode_notice(notice);
+  advance_key_check(rejection);
   // Another id is that of an earlier HELLO, or was corrupted on the way, which the server cannot detect.
-  if (rejected_key_id != get_key_id()) return;
-  const std::span<const KeyId> key_ids = context_.key_ring.get_key_ids();
-  const auto next_key = std::ranges::find(key_ids, get_key_id()) + 1;
-  key_id_ = next_key != key_ids.end() ? *next_key : key_ids.front();
-  if (++rejected_key_count_ < key_ids.size()) return reset_backoff();
+  if (rejection.key_id != get_key_id()) return;
+  advance_key_search(rejection);
+  if (rejected_key_count_ < context_.key_ring.get_key_ids().size()) return reset_backoff();
   if (context_.key_ring.has_key(kInsecureKeyId)) {
     authentication_hint_ = "the server requires a cluster key, but this endpoint is insecure";
   } else if ((notice.value & 1) != 0) {

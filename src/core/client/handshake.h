@@ -6,6 +6,7 @@
 
 #include "core/client/call.h"
 #include "core/core_context.h"
+#include "core/key_rejection.h"
 #include "core/path/route_selector.h"
 
 namespace crpc::detail {
@@ -63,6 +64,7 @@ class Handshake {
     key_id_ = kInsecureKeyId;
     is_search_restarted_ = true;
     rejected_key_count_ = 0;
+    rejections_.clear();
     authentication_hint_ = nullptr;
   }
   /// True if a WELCOME under `key_id` answers a HELLO from before a key change, which preferred another key.
@@ -74,7 +76,8 @@ class Handshake {
   /// from before a change of its keys, so the key check asks for each of them again.
   void start_key_check(KeyId key_id);
   bool has_unchecked_keys() const { return !unchecked_key_ids_.empty(); }
-  /// Sends a HELLO for each unchecked key. The next ones are due after at least `min_backoff`.
+  /// Sends a HELLO for each of the first unchecked keys. The next round is due once the last of them is
+  /// rejected, or after at least `min_backoff`.
   void send_key_check(Duration min_backoff, TimePoint now);
   /// True if `notice` shows that the server accepts an unchecked key.
   bool accepts_unchecked_key(const Notice& notice) const;
@@ -115,6 +118,8 @@ class Handshake {
   void reset_backoff();
   void schedule_next_hello(Duration min_backoff, TimePoint now);
   void handle_key_rejection(const Notice& notice);
+  void advance_key_check(KeyRejection rejection);
+  void advance_key_search(const KeyRejection& rejection);
 
   CoreContext& context_;
   Route route_;
@@ -124,7 +129,12 @@ class Handshake {
   /// See Peer::key_id.
   KeyId key_id_;
   std::size_t rejected_key_count_ = 0;
+  /// Of the current pass of the key search.
+  std::vector<KeyRejection> rejections_;
   std::vector<KeyId> unchecked_key_ids_;
+  /// The last key of the current round of the key check, and the maximum number of HELLOs in a round.
+  KeyId round_end_key_id_ = kInsecureKeyId;
+  std::uint8_t key_check_window_ = 0;
   bool is_search_restarted_ = false;
   bool is_hello_padded_ = false;
   /// These three count down from kRefusalLifetime.

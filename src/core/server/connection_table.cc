@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/key_rejection.h"
 #include "core/service_field.h"
 
 namespace crpc::detail {
@@ -56,10 +57,13 @@ void ConnectionTable::handle_hello(ByteView datagram, const ReceivedBatch& batch
     ++context_.statistics.datagrams_unauthenticated;
     const std::uint64_t value = (std::uint64_t{KeyId{hello->header.key_id}} << 32) |
                                 (context_.key_ring.has_key(kInsecureKeyId) ? 1 : 0);
-    context_.send_control(
-        batch.destination, batch.source,
-        Notice{
-            {DatagramType::kNotice, kInsecureKeyId}, hello->handshake, NoticeReason::kKeyNotAccepted, value});
+    const auto rejection = KeyRejection::compute_range(hello->header.key_id, context_.key_ring.get_key_ids());
+    context_.send_control(batch.destination, batch.source,
+                          Notice{{DatagramType::kNotice, kInsecureKeyId},
+                                 hello->handshake,
+                                 NoticeReason::kKeyNotAccepted,
+                                 value,
+                                 rejection.encode_counts()});
     return;
   }
   hello = context_.open_control<Hello>(datagram);
