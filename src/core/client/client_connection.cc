@@ -193,6 +193,16 @@ void ClientConnection::record_new_ack(Duration answer_delay, TimePoint arrival_t
   if (peer_.answer_delay.is_long()) link_->recovery.postpone_probe(now + compute_min_backoff({}, now));
 }
 
+void ClientConnection::handle_retirement_notice(TimePoint now) {
+  // The next probe may leave too late to tell a draining server that this client is alive.
+  if (notice_answer_count_ < kMaxNoticeAnswerCount &&
+      link_->recovery.get_last_send_time() <= now - kMinNoticeAnswerGap)
+    is_notice_answer_due_ = true;
+  if (!awaits_inspection_ || get_call_count() > link_->exchange.get_unsent_count() ||
+      get_call_count() + peer_.queued_count == 0)
+    start_retirement();
+}
+
 void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, const Address& source,
                                    TimePoint arrival_time, Duration queue_delay, TimePoint now) {
   if (!link_ || (link_->is_translated && !has_same_ip_and_port(source, link_->channel.address))) {
@@ -249,13 +259,7 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   link_->scheduler.detect_idle_flows();
 
   if ((ack->flags & AckHeader::kRetireFlag) != 0) {
-    // The next probe may leave too late to tell a draining server that this client is alive.
-    if (notice_answer_count_ < kMaxNoticeAnswerCount &&
-        link_->recovery.get_last_send_time() <= now - kMinNoticeAnswerGap)
-      is_notice_answer_due_ = true;
-    if (!awaits_inspection_ || get_call_count() > link_->exchange.get_unsent_count() ||
-        get_call_count() + peer_.queued_count == 0)
-      start_retirement();
+    handle_retirement_notice(now);
   } else {
     awaits_inspection_ = false;
     if (peer_.routes.is_searching()) report_route_progress();
