@@ -13,3 +13,5 @@ Evicting the newest calls of the largest holder would use the whole limit, but w
 **Cost.** A program with several servers whose limit is exactly its greatest backlog must raise it by an eighth.
 
 **Test.** `QueueShareTest`.
+
+The simulator's check of the queue limit had accepted any eviction, which a model tester found too weak. It now also requires that eight ninths of a limit stay queued, less one request.

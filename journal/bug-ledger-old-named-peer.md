@@ -18,6 +18,7 @@ address is evidence of a forgotten flag too.
 
 **Failed attempt.** The refusal first lasted until a restart. Another model tester showed that a client which had only learned the name then disabled a single server for good
 (`ServesOnceNoCallerExpectsANameUnlessAReplicaHasPolled`). The second version stopped checking once it served, so a third tester's replica that paused for 11 s never stopped it again.
+The third stopped again for any handshake, also for a fourth tester's single `crpc ping`.
 
 **Tests.** `ReplicationReplacement.PollOfANamedReplicaOfTheFirstReleaseStopsIt`, and `ReplicationWithoutAName.*` on real processes. The tester's script with a replica of
 5f3382d confirmed 1,004 calls on a new ledger before the fix, and none after it.

@@ -5,9 +5,16 @@ In virtual time the goodput only halves.
 
 **Cause.** `TransferSet::start_pull` put a pull behind all pushes of its rank, so an executed call's response waited for every queued request.
 
-**Fix.** A pull goes ahead of the transfers of its rank whose calls are younger. In virtual time, 19 to 22 calls/s now succeed, against 21 to 23 with responses of 64 B.
-On real sockets, 147 to 159 calls of a 6 s run succeed instead of 65 to 79, in three alternating runs.
+**Fix.** A pull goes ahead of the untransmitted requests of its rank that are at least twice as large, at most one per KiB of its response.
 
-**Cost.** A request in progress pauses for the response of an older call, because both directions share a window. With responses of 1 MB, 12 to 16 calls/s succeed.
+**Failed attempts.** The first fix passed all transfers of younger calls. On real sockets, 147 to 159 calls of a 6 s run succeeded instead of 65 to 79, but another model tester found two regressions:
 
-**Test.** `LargeMessageOverload.ResponsesDoNotWaitBehindAnOverloadOfRequests`.
+| Load | Before | First fix | Only untransmitted requests | Now |
+|---|---|---|---|---|
+| 1 MB each way, overloaded responses: `unknown` calls of 1,500 | 4 to 15 | 161 to 240 | 51 to 78 | 11 |
+| 5,344 concurrent responses of 2,000 B: calls/s | 270,000 | 13,000, as each searched the whole list | | the script passes |
+
+**Limit.** A response of over half the size of the queued requests still waits behind them. With 1 MB each way, the first fix had served 12 to 16 calls/s of 29.
+
+**Tests.** `LargeMessageOverload.ResponsesDoNotWaitBehindAnOverloadOfRequests` and `OverloadOfResponsesLeavesFewEquallyLargeRequestsUnknown`. Only the script shows the quadratic search.
+The limit is the expected failure `KnownIssue.EquallyLargeResponsesDoNotWaitBehindAnOverloadOfRequests`.

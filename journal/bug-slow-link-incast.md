@@ -69,6 +69,8 @@ With 500 senders, failures in virtual time fell from 847 to 79. The slowest call
 
 - Faster convergence without change 3 failed up to 15 calls of the first wave, as the removed rule had.
 - Change 3 without limits took 1,000 senders from 82,000 to 56,000 calls/s, with 15 to 21 drops per datagram. Without jitter, the same senders met every overflow.
+- Change 3 also with a backlog. A model tester offered 1.5 times the link's rate from 1,000 clients: all were late, 45% of the datagrams were dropped, and 10,000 calls ended as `unknown` instead of 220.
+  A flow with a backlog now skips no gap, and the script has 302 (`Incast.OverloadOfASlowLinkLeavesFewCallsUnknown`). Skipping only for retransmissions ended that too, but left 3 timeouts at the start.
 - Cutting to the mean rate also in rounds without loss cost a saturated server a third of its goodput (`ManyClientsSendFewProbes`). Limited to lossy flows, it gained nothing on real sockets.
 - Shorter samples of the total rate failed `LinkMeter.LeavesOutOnlyThePausesOfIdleConnections`. Change 2 at 1 Gbit/s failed `LaterWavesDropLittle` on 7 of 150 seeds.
 

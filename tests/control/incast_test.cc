@@ -37,6 +37,17 @@ TEST(Incast, IncastOnASlowLinkTimesNoCallOut) {
   EXPECT_EQ(star.count_failures(), 0);
 }
 
+// The link carries about two thirds of the calls, so every sender has late ones.
+TEST(Incast, OverloadOfASlowLinkLeavesFewCallsUnknown) {
+  Star star(true, 1);
+  star.simulation.set_default_link({.faults = kStandardLoss});
+  star.server =
+      &star.simulation.add_server(register_sized_method, {.hardware = {.ingress_bits_per_second = 250e6}});
+  star.add_open_loop_clients(1000, 150'000, {272, 32});
+  ASSERT_GT(star.measure_goodput(2s, 2s), 80'000);
+  EXPECT_LT(star.compute_unknown_ratio(), 0.005);
+}
+
 TEST(Incast, SimultaneousStartOnASlowLinkDropsLittle) {
   Star star(true, 1);
   star.start_simultaneous_clients(250e6, 8);

@@ -1,5 +1,7 @@
 // One session offers more large messages than a link or a backend carries.
 
+#include <gtest/gtest-spi.h>
+
 #include "control/control_fixture.h"
 #include "crpc/retry.h"
 
@@ -80,6 +82,24 @@ TEST_F(LargeMessageOverload, ResponsesDoNotWaitBehindAnOverloadOfRequests) {
   };
   ASSERT_GT(measure_with_responses(64), 18);
   EXPECT_GT(measure_with_responses(200'000), 18);
+}
+
+TEST(KnownIssue, EquallyLargeResponsesDoNotWaitBehindAnOverloadOfRequests) {
+  Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+  star.start_server({}, {.ingress_bits_per_second = 250e6});
+  star.add_open_loop_clients(4, 100, {1'000'000, 1'000'000});
+  const double goodput = star.measure_goodput(4s, 8s);
+  ASSERT_GT(star.count_failures(), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 18), "goodput");
+}
+
+// The server's link carries about 29 of the responses per second.
+TEST_F(LargeMessageOverload, OverloadOfResponsesLeavesFewEquallyLargeRequestsUnknown) {
+  Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+  star.start_server({}, {.egress_bits_per_second = 250e6});
+  star.add_open_loop_clients(2, 60, {1'000'000, 1'000'000});
+  ASSERT_GT(star.measure_goodput(2s, 10s), 10);
+  EXPECT_LT(star.compute_unknown_ratio(), 0.05);
 }
 
 }  // namespace

@@ -138,6 +138,14 @@ TEST_F(EventLoopTest, WorkThatIsAddedOutsideAPollMakesDescriptorReadable) {
   }
 }
 
+TEST_F(EventLoopTest, FutureTaskMakesDescriptorReadable) {
+  pollfd descriptor{endpoint.get_file_descriptor(), POLLIN, 0};
+  while (poll(&descriptor, 1, 0) != 0 || endpoint.get_next_deadline() <= endpoint.get_time() + 100s)
+    endpoint.poll();
+  endpoint.schedule_task(10ms, [] {});
+  EXPECT_EQ(poll(&descriptor, 1, 0), 1);
+}
+
 TEST_F(EventLoopTest, OperationWithoutEarlierWorkLeavesDescriptorUnreadable) {
   session.close();
   endpoint.schedule_task(1h, [] {});

@@ -515,6 +515,9 @@ TEST_F(ReplicationReplacement, ServesOnceNoCallerExpectsANameUnlessAReplicaHasPo
   EXPECT_EQ(polled_guard.get_state(), StandaloneGuard::State::kRefusing);
   call_with_name();
   simulation.run_for(StandaloneGuard::kStartDelay);
+  EXPECT_EQ(look_up_account(), crpc::Status::kOk);
+  for (int call_count = 0; call_count < 5; ++call_count) call_with_name();
+  simulation.run_for(StandaloneGuard::kStartDelay);
   EXPECT_EQ(look_up_account(), crpc::Status::kUnavailable);
 }
 

@@ -25,12 +25,15 @@ bool has_queue_capacity(const Process& client, std::size_t request_bytes) {
           statistics.queued_bytes + request_bytes <= limits.max_queued_bytes);
 }
 
-/// True if calls have left a queue of `previous_count`, and it is within its limits.
-bool has_reclaimed_space(const Process& client, std::uint64_t previous_count) {
+/// True if calls have left a queue of `previous_count`, and it is within its limits. No more may have left
+/// than restores a share of eight ninths.
+bool has_reclaimed_space(const Process& client, std::uint64_t previous_count, std::size_t max_request_bytes) {
   const Statistics& statistics = client.endpoint->get_statistics();
   const Limits& limits = client.machine->options.limits;
   return statistics.queued_calls < previous_count && statistics.queued_calls <= limits.max_queued_calls &&
-         statistics.queued_bytes <= limits.max_queued_bytes;
+         statistics.queued_bytes <= limits.max_queued_bytes &&
+         (statistics.queued_calls > limits.max_queued_calls * 8 / 9 ||
+          statistics.queued_bytes + max_request_bytes > limits.max_queued_bytes * 8 / 9);
 }
 
 }  // namespace
@@ -259,6 +262,7 @@ CallRecord& Workload::submit_call(SessionRecord& session, const CallPlan& plan, 
   const Buffer request = CallHistory::build_request(call);
   const Session handle = session.handle;
   const Process& client = session.client;
+  max_request_bytes_ = std::max(max_request_bytes_, request.size());
   const bool is_queue_full = client.is_alive() && !has_queue_capacity(client, request.size());
   const std::uint64_t queued_count = is_queue_full ? count_queued_calls(client) : 0;
   call.id = random_.draw_event(0.5)
@@ -266,7 +270,7 @@ CallRecord& Workload::submit_call(SessionRecord& session, const CallPlan& plan, 
                 : handle.call(call.plan.method, request.get_view(), options, std::move(callback));
   // A call that finds a free slot needs no room in a queue.
   cluster_.require(!is_queue_full || call.completion || count_queued_calls(client) == queued_count ||
-                       has_reclaimed_space(client, queued_count),
+                       has_reclaimed_space(client, queued_count, max_request_bytes_),
                    "limit", "call {} was admitted to a full queue", call.index);
   return call;
 }

@@ -48,7 +48,9 @@ class StandaloneGuard {
   void check_handshakes(crpc::Endpoint& endpoint, std::uint64_t previous_count = 0) {
     const std::uint64_t count = endpoint.get_statistics().wrong_service_handshakes;
     if (has_service_name_ || count == 0) return;
-    if (count != previous_count) start_refusing(endpoint, /*is_from_replica=*/false);
+    // A replica that returns polls several times per check. One caller must not stop a server that serves.
+    if (count - previous_count >= (get_state() == State::kServing ? 3 : 1))
+      start_refusing(endpoint, /*is_from_replica=*/false);
     endpoint.schedule_task(kStartDelay, [this, &endpoint, count] { check_handshakes(endpoint, count); });
   }
   /// Does nothing after a poll by a replica with data.

@@ -44,9 +44,14 @@ void SendScheduler::expedite_late_call() {
     return;
   const Call* call = exchange_.find_next_call();
   if (call == nullptr || flows_[TrafficClass::kSmall].is_link_overloaded()) return;
+  // A backlog makes the calls of all senders late, and their shorter gaps would overflow the queue.
+  const Duration timeout = call->deadline - call->submit_time;
+  if (pacer.compute_ack_gap(exchange_.get_requests().get_unsent_bytes()) > timeout / 4 ||
+      peer_.queued_count > 0)
+    return;
   const Duration time_remaining = call->deadline - ack_arrival_time_;
   if (time_remaining > Duration::zero() && time_remaining < ack_arrival_time_ - call->submit_time)
-    pacer.shorten_ack_gap(time_remaining, call->deadline - call->submit_time, ack_arrival_time_);
+    pacer.shorten_ack_gap(time_remaining, timeout, ack_arrival_time_);
 }
 
 // The batch delay counts from the oldest queued call, because the time before that call delays nobody. A

@@ -84,11 +84,20 @@ void TransferSet::schedule_transfer(DetachedCall& call) {
   unlink_element<QueueTag>(call);
   if (call.state == CallState::kPulling && !call.transfer->response)
     return pulls_awaiting_memory_.push_back(call);
-  // A response goes ahead of the transfers of younger calls, or its call would wait in the queue twice.
-  insert_by_rank(transfers_, call, [&](const DetachedCall& element) {
-    const bool is_overtaken = call.state == CallState::kPulling && element.submit_time > call.submit_time;
-    return std::pair(element.transfer->rank, !is_overtaken);
-  });
+  insert_by_rank(transfers_, call, [](const DetachedCall& element) { return element.transfer->rank; });
+  if (call.state != CallState::kPulling) return;
+  // A response goes ahead of much larger requests that have not started, or its call would wait in the queue
+  // twice. The work for that stays proportional to its size, however many are queued.
+  constexpr std::size_t kBytesPerOvertakenTransfer = 1024;
+  const auto is_overtaken = [&](const DetachedCall& other) {
+    return other.transfer->rank == call.transfer->rank && !other.is_transmitted &&
+           other.request_bytes >= 2 * call.transfer->response_bytes;
+  };
+  auto position = transfers_.iterator_to(call);
+  for (std::size_t count = call.transfer->response_bytes / kBytesPerOvertakenTransfer;
+       count > 0 && position != transfers_.begin() && is_overtaken(*std::prev(position)); --count)
+    --position;
+  transfers_.splice(position, transfers_, transfers_.iterator_to(call));
 }
 
 void TransferSet::allocate_responses(TimePoint now) {
