@@ -10,7 +10,6 @@
 #include "core/congestion/link_meter.h"
 #include "core/path/path_error_log.h"
 #include "core/path/source_port_pool.h"
-#include "core/recovery/burst_redundancy.h"
 #include "crpc/options.h"
 #include "crypto/key_ring.h"
 #include "util/block_pool.h"
@@ -89,8 +88,6 @@ class CoreContext {
   /// Of the responses that the endpoint pulls, and of the transfers that it serves.
   BulkDelayController client_bulk_delay;
   BulkDelayController server_bulk_delay;
-  /// Detects the bursts that span several outgoing connections.
-  BurstRedundancy burst_redundancy;
   DatagramSink& sink;
   SourcePortPool source_ports;
   PathErrorLog path_errors;

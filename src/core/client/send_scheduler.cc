@@ -16,8 +16,6 @@ constexpr std::size_t kMinBulkBatchBytes = 44000;
 constexpr std::size_t kMinSplitBytes = 6000;
 /// On a shorter path, the second exchange for redundant requests costs more time than retransmissions do.
 constexpr Duration kMinRedundancyRtt = 3 * kMinCollectionDuration;
-/// Heavier loss is probably an overflow, which copies would worsen.
-constexpr double kMaxRedundancyLossRate = 0.06;
 constexpr std::size_t kMaxUnsentBytes = std::size_t{256} << 10;
 
 }  // namespace
@@ -155,51 +153,29 @@ void SendScheduler::send_small_batch(bool is_validated, TimePoint now) {
   if (now >= last_batch_time_ + batch_delay_) truncated_batch_count_ = 0;
   truncated_batch_count_ = exchange_.get_unsent_count() > 0 ? truncated_batch_count_ + 1 : 0;
   last_batch_time_ = now;
-  if (unsent_count > exchange_.get_unsent_count()) {
-    sent_call_count_ += unsent_count - exchange_.get_unsent_count();
-    sent_datagram_count_ +=
-        std::max<std::size_t>(channel_.next_packet_number - first_packet_number,
-                              builder.get_batch_answer_bytes() / channel_.get_reply_datagram_bytes());
-  }
+  redundancy_.record_batch(
+      unsent_count - exchange_.get_unsent_count(),
+      std::max<std::size_t>(channel_.next_packet_number - first_packet_number,
+                            builder.get_batch_answer_bytes() / channel_.get_reply_datagram_bytes()));
   if (has_new_calls && exchange_.get_unsent_count() == 0) send_redundant_requests(now);
-}
-
-void SendScheduler::send_redundant_requests(TimePoint now) {
-  const double loss_rate = recovery_.get_round_trip_loss_rate();
-  const std::size_t sent_count = std::exchange(sent_call_count_, 0);
-  const double expected_losses = loss_rate * static_cast<double>(std::exchange(sent_datagram_count_, 0));
-  const std::size_t copy_count =
-      redundancy_.select_copies(exchange_.get_call_count(), sent_count, expected_losses);
-  const std::size_t endpoint_copy_count =
-      context_.burst_redundancy.select_copies(context_.statistics.slots_in_use, sent_count, expected_losses);
-  if (copy_count + endpoint_copy_count == 0 || loss_rate > kMaxRedundancyLossRate || !has_spare_capacity())
-      [[likely]]
-    return;
-  if (copy_count > 0) send_request_copies(copy_count, now);
-  // These follow the first transmissions of the other connections.
-  if (endpoint_copy_count > copy_count)
-    deferred_copies_ = {now + Duration(1), endpoint_copy_count, context_.burst_redundancy.get_burst_index()};
-}
-
-void SendScheduler::send_deferred_copies(TimePoint now) {
-  const DeferredCopies copies = std::exchange(deferred_copies_, {});
-  if (copies.burst_index == context_.burst_redundancy.get_burst_index() && has_spare_capacity())
-    send_request_copies(copies.call_count, now);
 }
 
 // While the round trip is under twice its base, the burst occupies the link and both hosts for less time than
 // they are idle afterwards, so the copies do not delay the next burst.
-bool SendScheduler::has_spare_capacity() const {
+void SendScheduler::send_redundant_requests(TimePoint now) {
+  const std::size_t copy_count =
+      redundancy_.end_burst(exchange_.get_call_count(), recovery_.get_round_trip_loss_rate());
+  if (copy_count == 0) [[likely]]
+    return;
   const RttEstimator& rtt = recovery_.get_rtt();
-  return get_small_pacer().get_free_window() > 0 && !flows_[TrafficClass::kSmall].is_congested() &&
-         batch_delay_ == Duration::zero() && client_batch_delay_ == Duration::zero() &&
-         rtt.get_base_rtt() >= kMinRedundancyRtt && rtt.get_smoothed_rtt() <= 2 * rtt.get_base_rtt();
-}
-
-void SendScheduler::send_request_copies(std::size_t call_count, TimePoint now) {
+  const std::size_t window_bytes = get_small_pacer().get_free_window();
+  if (window_bytes == 0 || flows_[TrafficClass::kSmall].is_congested() || batch_delay_ > Duration::zero() ||
+      client_batch_delay_ > Duration::zero() || rtt.get_base_rtt() < kMinRedundancyRtt ||
+      rtt.get_smoothed_rtt() > 2 * rtt.get_base_rtt())
+    return;
   // A separate GSO batch, because a queue may drop one whole.
-  PacketBuilder builder = make_builder(TrafficClass::kSmall, get_small_pacer().get_free_window(), now);
-  exchange_.write_request_copies(builder, call_count);
+  PacketBuilder builder = make_builder(TrafficClass::kSmall, window_bytes, now);
+  exchange_.write_request_copies(builder, copy_count);
   builder.send_frames();
 }
 
@@ -259,7 +235,6 @@ void SendScheduler::send_bulk_batch(std::size_t max_pull_bytes, TimePoint now) {
 // The class of a queued call is not known yet. Beside a transfer it is taken to be another one.
 void SendScheduler::detect_idle_flows() {
   redundancy_.record_call_count(exchange_.get_call_count());
-  context_.burst_redundancy.record_call_count(context_.statistics.slots_in_use);
   const std::size_t transfer_count = exchange_.get_transfers().count_calls();
   if (exchange_.get_call_count() == transfer_count && (transfer_count > 0 || peer_.queued_count == 0))
     flows_[TrafficClass::kSmall].record_idle_state();

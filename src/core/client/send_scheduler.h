@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/client/burst_redundancy.h"
 #include "core/client/call_exchange.h"
 #include "core/path/mtu_discovery.h"
 
@@ -39,12 +40,6 @@ class SendScheduler {
   /// Sends that batch if it is due. Returns whether it was.
   bool send_due_small_batch(bool is_validated, TimePoint now);
 
-  /// Returns the receive horizon from which send_deferred_copies has work.
-  TimePoint get_copy_time() const { return deferred_copies_.time; }
-  /// Sends the copies for a burst that spans several connections, unless a call has completed since. The
-  /// thread then has replies to handle, and no idle time for a second exchange with each server.
-  void send_deferred_copies(TimePoint now);
-
   /// Returns the earliest time of the next bulk batch.
   TimePoint get_bulk_time() const;
   /// Describes the first transfer that can move now. Requires a validated connection.
@@ -59,12 +54,6 @@ class SendScheduler {
   TimePoint get_last_batch_time() const { return last_batch_time_; }
 
  private:
-  struct DeferredCopies {
-    TimePoint time = TimePoint::max();
-    std::size_t call_count = 0;
-    std::uint32_t burst_index = 0;
-  };
-
   const Pacer& get_small_pacer() const { return flows_.get_pacer(TrafficClass::kSmall); }
   TimePoint get_batch_end_time() const;
   /// Returns when the CallBackoff lets the unsent calls leave. Requires one.
@@ -79,10 +68,8 @@ class SendScheduler {
   bool is_batch_complete() const;
   std::size_t compute_batch_call_limit() const;
   void send_small_batch(bool is_validated, TimePoint now);
-  /// Sends the last requests of a burst a second time, if the path is lossy. Requires that no call is unsent.
+  /// Sends the last requests of a burst a second time, if the path is lossy and has capacity to spare.
   void send_redundant_requests(TimePoint now);
-  bool has_spare_capacity() const;
-  void send_request_copies(std::size_t call_count, TimePoint now);
   PacketBuilder begin_batch(TrafficClass traffic_class, std::size_t window_bytes, TimePoint now);
   /// As begin_batch, but sends no MTU probe first.
   PacketBuilder make_builder(TrafficClass traffic_class, std::size_t window_bytes, TimePoint now);
@@ -110,11 +97,6 @@ class SendScheduler {
   std::optional<std::uint64_t> yielding_sequence_;
   TimePoint yield_end_time_;
   BurstRedundancy redundancy_;
-  /// The new calls since the latest send_redundant_requests, and the datagrams that they or their answers
-  /// take, whichever are more.
-  std::size_t sent_call_count_ = 0;
-  std::size_t sent_datagram_count_ = 0;
-  DeferredCopies deferred_copies_;
 };
 
 }  // namespace crpc::detail
