@@ -41,3 +41,22 @@ nothing is copied. `crpc-simulate-control` met its targets in 233 of 240 scenari
 A burst is recognized per connection. A loop that awaits one call to each of 32 servers keeps 71 to 72% in virtual time: `KnownIssue.BurstLoopOverManyServersKeepsItsRateUnderLoss`.
 A burst also gets no copies on a path under 60 us or from a server that asks for a batch delay. Where the hosts' processors take much of the round trip, copies help less:
 32 calls of 1,000 B keep 74 to 76%.
+
+## Second attempt for several servers
+
+On real processes, 98e6d81 keeps 64 and 68% with 32 servers and calls of 512 B, at delays of 1,000 and 250 us, and 73% with 4 servers and 1,000 B. These are medians of three pairs, with all servers in
+one process on one core, and without a control run.
+
+Commit 6ce7fc6 detects a burst per endpoint, sends the copies after all first transmissions, and drops them if a call completes first. In virtual time, on paths of 25 to 1,000 us:
+
+| Servers, bytes | Before | With it |
+|---|---|---|
+| 4, 512 | 70 to 79% for either size | 83 to 87% |
+| 4, 1,000 | | 76 to 90% |
+| 32, 512 | 72% at 250 us | 72 to 80%; 79% at 250 us |
+
+It was undone: it leaves the promise broken, and no other seed or benchmark had checked it. It resends only about 70% of the calls, so a lower `kMaxUncoveredLosses` for single
+datagrams, whose loss needs a PTO, is the next thing to try.
+
+One server with calls of 1,000 B keeps 75% at 250 us with 50 us of jitter, and 95% without jitter (`KnownIssue.BurstLoopOfLongerCallsKeepsItsRateUnderLoss`). The reordering window is an untested suspect.
+On paths of 10 to 25 us it keeps 74 to 77%, and calls of 512 B keep 79% at 10 us.

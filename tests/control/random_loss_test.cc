@@ -14,10 +14,11 @@ struct LoopResult {
   double resent_fraction;
 };
 
-/// Runs one client that keeps 32 calls of 512 bytes in flight, in equal parts to `server_count` servers. With
-/// `awaits_all`, it issues the next 32 once all have completed, like a loop around when_all. Otherwise it
-/// replaces each call at once.
-LoopResult run_call_loop(FaultOptions faults, double loss, bool awaits_all, std::size_t server_count = 1) {
+/// Runs one client that keeps 32 calls of `message_bytes` in flight, in equal parts to `server_count`
+/// servers. With `awaits_all`, it issues the next 32 once all have completed, like a loop around when_all.
+/// Otherwise it replaces each call at once.
+LoopResult run_call_loop(FaultOptions faults, double loss, bool awaits_all, std::size_t server_count = 1,
+                         std::uint32_t message_bytes = 512) {
   constexpr std::size_t kCallCount = 32;
   Star star;
   faults.loss = loss;
@@ -29,7 +30,8 @@ LoopResult run_call_loop(FaultOptions faults, double loss, bool awaits_all, std:
   };
   while (streams.size() < server_count) {
     star.start_server({.faults = faults}, kKernelCosts);
-    CallStream& stream = star.workload.add_stream(client.open_session(*star.server), {512, 512});
+    CallStream& stream =
+        star.workload.add_stream(client.open_session(*star.server), {message_bytes, message_bytes});
     if (!awaits_all) stream.start_closed_loop(kCallCount / server_count);
     stream.result_observer = [&](TimePoint, const CallResult&) {
       if (awaits_all && ++result_count % kCallCount == 0) issue_burst();
@@ -71,6 +73,15 @@ TEST(KnownIssue, BurstLoopOverManyServersKeepsItsRateUnderLoss) {
   const double loss_free_goodput = run_call_loop(faults, 0, true, 32).goodput;
   const double goodput = run_call_loop(faults, kStandardLoss.loss, true, 32).goodput;
   ASSERT_GT(Star::record_value("rate_fraction", goodput / loss_free_goodput), 0.3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput / loss_free_goodput, kMinRateFraction) << "rate under loss",
+                          "rate under loss");
+}
+
+TEST(KnownIssue, BurstLoopOfLongerCallsKeepsItsRateUnderLoss) {
+  const FaultOptions faults = FaultOptions::parse("delay-us=250,jitter-us=50");
+  const double loss_free_goodput = run_call_loop(faults, 0, true, 1, 1000).goodput;
+  const double goodput = run_call_loop(faults, kStandardLoss.loss, true, 1, 1000).goodput;
+  ASSERT_GT(Star::record_value("rate_fraction", goodput / loss_free_goodput), 0.6);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput / loss_free_goodput, kMinRateFraction) << "rate under loss",
                           "rate under loss");
 }
