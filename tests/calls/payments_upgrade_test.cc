@@ -1,6 +1,7 @@
 // The example's binary of commit 5f3382d wrote the files in payments_journals/. Shard 0 of 3 failed over to
 // `promoted0`, which replicated to `standby0` and then continued alone. Its last debit, of 100, is pending.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "calls/payments_deployment.h"
 
@@ -63,6 +64,8 @@ class PaymentsUpgradeTest : public ::testing::Test, public Deployment {
   }
 };
 
+using KnownIssuePaymentsUpgradeTest = PaymentsUpgradeTest;
+
 TEST_F(PaymentsUpgradeTest, JournalsOpenWholeAndThePendingTransferCompletes) {
   for (const crpc::testing::Node* shard : shards) call_as_first_release_gateway(*shard);
   EXPECT_EQ(read_balances(), (Balances{-310, 250, -40}));
@@ -100,6 +103,24 @@ TEST_F(PaymentsUpgradeTest, ShortShardListIsNotRecordedBeforeShardZeroIsUpgraded
   gateway->restart();
   EXPECT_TRUE(try_transfer(make_transfer(8, 0, 1, 500)));
   EXPECT_EQ(read_balances(), (Balances{-810, 600, -40}));
+}
+
+TEST_F(KnownIssuePaymentsUpgradeTest, GatewayAnswersReadsBeforeShardZeroIsUpgraded) {
+  // A shard of the first release has GetTotal, but lacks InitializeShard.
+  const crpc::testing::Node& old_shard = simulation.add_service(
+      [](crpc::Server& server, crpc::Client& /*client*/) {
+        server.register_method(ShardService::kGetTotal.id,
+                               [](crpc::ServerCall call) { call.respond(crpc::ByteView()); });
+        return std::make_shared<int>();
+      },
+      {.credentials = crpc::ClusterKey{{std::byte{1}}, "gateway"}, .service_name = get_shard_service_name(0)},
+      {.credentials = crpc::ClusterKey{{std::byte{3}}, "shard"}});
+  shard_addresses[0] = old_shard.get_address();
+  gateway->start();
+  simulation.run_for(3s);
+  ASSERT_EQ(read_total(1).get_response().amount(), 250);
+  const auto total = GatewayClient(frontend->open_session(*gateway)).get_total_blocking({});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(total.is_ok()) << total.error_message, "a shard is unavailable");
 }
 
 TEST_F(PaymentsUpgradeTest, ShardAnswersReadsWhileShardZeroIsDown) {
@@ -290,6 +311,35 @@ TEST_F(PaymentsUpgradeTest, DeclineWithoutTheLatestReceiptIsNotFinal) {
   EXPECT_EQ(run_transfer(transfer).error_code, NO_ERROR_CODE);
 }
 
+TEST_F(KnownIssuePaymentsUpgradeTest, UninitializedPrimaryAnswersNoReadAfterARestartOfItsStandby) {
+  crpc::testing::Node& primary = *shards[1];
+  crpc::testing::Node& standby = add_shard(1);
+  pair_shards(primary, standby);
+  add_first_release_shard_zero();
+  gateway->start();
+  simulation.run_for(3s);
+  ASSERT_EQ(read_total(1).get_response().amount(), 250);
+
+  simulation.partition_nodes(primary, standby);
+  get_options(standby).primary.reset();
+  get_options(standby).force_primary = true;
+  standby.restart();
+  shard_addresses[0] = shards[0]->get_address();
+  shard_addresses[1] = standby.get_address();
+  check_history();
+
+  gateway->crash();
+  lose_disk(standby);
+  get_options(standby).primary = primary.get_address();
+  get_options(standby).force_primary = false;
+  standby.start();
+  simulation.heal_partitions();
+  simulation.run_for(5s);
+  const auto total = read_own_total(primary);
+  const bool is_stale = total.is_ok() && total.get_response().amount() != 350;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale) << "a stale total", "a stale total");
+}
+
 TEST_F(PaymentsUpgradeTest, ForcedStandbyDeposesItsPrimary) {
   crpc::testing::Node& standby = add_shard(0);
   get_options(standby).force_primary = true;
@@ -309,6 +359,28 @@ TEST_F(PaymentsUpgradeTest, ShortShardListIsNotRecorded) {
   }
   shard_addresses = complete_addresses;
   check_history();
+}
+
+TEST_F(KnownIssuePaymentsUpgradeTest, RejectedShardCountSendsNoDebitToAShardOfTheFirstRelease) {
+  check_history();
+  // A shard of the first release ignores the gateway's shard count.
+  const auto debit_count = std::make_shared<int>();
+  const crpc::testing::Node& old_shard = simulation.add_service(
+      [debit_count](crpc::Server& server, crpc::Client& /*client*/) {
+        server.register_method(ShardService::kDebitAccount.id, [debit_count](crpc::ServerCall call) {
+          ++*debit_count;
+          call.respond(crpc::ByteView());
+        });
+        return debit_count;
+      },
+      {.credentials = crpc::ClusterKey{{std::byte{1}}, "gateway"}, .service_name = get_shard_service_name(1)},
+      {.credentials = crpc::ClusterKey{{std::byte{3}}, "shard"}});
+  shard_addresses = {shard_addresses[0], old_shard.get_address()};
+  gateway->restart();
+  simulation.run_for(3s);
+  // Account 5 belongs to shard 2 of 3.
+  EXPECT_FALSE(try_transfer(make_transfer(8, 5, 0, 900)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*debit_count, 0) << "a misrouted debit", "a misrouted debit");
 }
 
 TEST_F(PaymentsUpgradeTest, ExchangedJournalsAreNotRecorded) {
