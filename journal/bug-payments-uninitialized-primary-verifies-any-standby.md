@@ -8,4 +8,9 @@ a transfer was confirmed. The new primary was reinstalled as an empty standby, a
 **Cause.** `Shard::run_transaction` (shard.cc:199) verifies any standby process while `shard_count_ == 0`, without a gateway's call, and `allows_unverified_reads_`
 (shard.cc:275) stays set. Since 5d11e92, a shard stays in that state until shard 0 is upgraded.
 
-**Still open.** `KnownIssuePaymentsUpgradeTest.UninitializedPrimaryAnswersNoReadAfterARestartOfItsStandby`.
+**Fix.** The exemption is deleted. Such a shard gives no receipt, so `Shard::verify_standby_without_receipt` uses the gateway's refused calls: one learns the
+standby's process, and the next verifies it. The first standby process needs one call.
+
+**Tests.** `UninitializedPrimaryAnswersNoReadAfterARestartOfItsStandby` and `GatewayVerifiesTheRestartedStandbyOfAnUninitializedPrimary` of `PaymentsUpgradeTest`.
+
+**Cost.** After its standby's restart, an uninitialized primary refuses reads for two calls of the gateway, which are 1 s apart.

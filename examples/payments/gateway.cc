@@ -1,5 +1,7 @@
 #include "gateway.h"
 
+#include <algorithm>
+#include <fstream>
 #include <iostream>
 
 namespace payments {
@@ -18,6 +20,20 @@ crpc::TypedResult<Response> make_unknown_result(const std::string& error_message
   crpc::TypedResult<Response> result;
   result.error_message = error_message;
   return result;
+}
+
+/// Returns 0 if the file is missing or empty.
+std::size_t read_shard_count(const std::filesystem::path& path) {
+  std::size_t shard_count = 0;
+  std::ifstream(path) >> shard_count;
+  return shard_count;
+}
+
+/// Logs a failure. Without the file, the next gateway process relies on the answer of shard 0.
+void write_shard_count(const std::filesystem::path& path, std::size_t shard_count) {
+  std::ofstream file(path);
+  file << shard_count << '\n' << std::flush;
+  if (!file) std::cerr << "cannot write " + path.string() + '\n';
 }
 
 }  // namespace
@@ -49,6 +65,8 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
   options.metadata = metadata;
   auto result = co_await method.call(shard.session, request, options, stop_token);
   lock.lock();
+  if (result.is_ok() || result.error_message.find(kShardMismatchMessage) != std::string::npos)
+    shard.rejects_shard_count = !result.is_ok();
   // A shard of the first release declines with an error code, which has no receipt.
   const bool is_declined = result.error_code == INSUFFICIENT_FUNDS || result.error_code == TRANSFER_ID_REUSED;
   if (!result.is_ok() && !is_declined) co_return result;
@@ -86,7 +104,9 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
 
 Gateway::Gateway(crpc::Server& server, crpc::Client& client,
                  const std::vector<crpc::Address>& shard_addresses,
-                 const std::filesystem::path& receipt_directory) {
+                 const std::filesystem::path& receipt_directory)
+    : shard_count_path_(receipt_directory / "shard-count"),
+      accepted_shard_count_(read_shard_count(shard_count_path_)) {
   for (const crpc::Address& address : shard_addresses) {
     const crpc::SessionOptions options{.service_name = get_shard_service_name(shards_.size())};
     const crpc::MutableServerName server_name(std::vector{address});
@@ -114,6 +134,9 @@ crpc::Task<> Gateway::initialize_shard(const ShardRoute& shard) const {
     // Every shard list has a shard 0, so its journal decides the count, and all shards record the same one.
     const ShardRoute& first_shard = shard.copy_receipt().entry_count() == 0 ? shards_[0] : shard;
     auto result = co_await call_shard(first_shard, ShardService::kInitializeShard, Query(), options);
+    if (result.is_ok() && accepted_shard_count_.exchange(shards_.size()) != shards_.size())
+      write_shard_count(shard_count_path_, shards_.size());
+    has_called_first_shard_ = true;
     if (result.is_ok() && &first_shard != &shard)
       result = co_await call_shard(shard, ShardService::kInitializeShard, Query(), options);
     if (result.status == crpc::Status::kWrongService &&
@@ -122,8 +145,21 @@ crpc::Task<> Gateway::initialize_shard(const ShardRoute& shard) const {
   }
 }
 
+bool Gateway::is_routable(const ShardRoute& shard) const {
+  // A shard that gives receipts checks the count itself.
+  if (shard.copy_receipt().entry_count() > 0) return true;
+  const bool is_plausible =
+      accepted_shard_count_ != 0 ? accepted_shard_count_ == shards_.size() : has_called_first_shard_.load();
+  return is_plausible && std::ranges::none_of(shards_, [](const ShardRoute& route) {
+           return route.rejects_shard_count.load();
+         });
+}
+
 crpc::Task<> Gateway::transfer_funds(const TransferRequest& transfer, crpc::TypedCall<Receipt> call) const {
   const crpc::CallOptions options = make_nested_options(call.get_call());
+  if (!is_routable(get_shard(transfer.source_account())))
+    co_return call.refuse("the shards have not accepted a shard count of " + std::to_string(shards_.size()) +
+                          "; check --shards");
   const auto debit = co_await call_shard(get_shard(transfer.source_account()), ShardService::kDebitAccount,
                                          transfer, options);
   if (!debit.is_ok()) co_return call.forward_error(debit);
@@ -138,6 +174,7 @@ crpc::Task<> Gateway::transfer_funds(const TransferRequest& transfer, crpc::Type
 }
 
 crpc::Task<bool> Gateway::credit_and_settle(TransferRequest transfer, crpc::CallOptions options) const {
+  if (!is_routable(get_shard(transfer.destination_account()))) co_return false;
   const auto credit = co_await call_shard(get_shard(transfer.destination_account()),
                                           ShardService::kCreditAccount, transfer, options);
   if (!credit.is_ok()) co_return false;

@@ -2,6 +2,7 @@
 
 #include <crpc/crpc.h>
 
+#include <atomic>
 #include <deque>
 #include <map>
 #include <mutex>
@@ -60,6 +61,8 @@ class Gateway {
     mutable std::uint64_t last_promotion_id = std::uint64_t{std::random_device()()} << 31U;
     /// The highest `promotion_id` whose timeout has passed, or that began before a MoveShard.
     mutable std::uint64_t expired_promotion_id = 0;
+    /// Whether the shard has rejected the shard count since its last successful call.
+    mutable std::atomic<bool> rejects_shard_count = false;
   };
 
   const ShardRoute& get_shard(std::uint32_t account) const { return shards_[account % shards_.size()]; }
@@ -71,6 +74,9 @@ class Gateway {
                                                      std::stop_token stop_token = {}) const;
   /// Repeats InitializeShard, which is also the heartbeat, until the client is destroyed.
   crpc::Task<> initialize_shard(const ShardRoute& shard) const;
+  /// Returns whether `shard` may get a debit or a credit. A shard of the first release does not check the
+  /// shard count, so it gets none while the receipt directory or another shard contradicts that count.
+  bool is_routable(const ShardRoute& shard) const;
   static crpc::Task<> expire_promotion(const ShardRoute& shard, std::uint64_t promotion_id);
   /// One failure cancels the calls to the other shards.
   crpc::Task<std::optional<std::int64_t>> fetch_total(const ShardRoute& shard, crpc::CallOptions options,
@@ -81,6 +87,12 @@ class Gateway {
   crpc::Task<> recover_transfers(const ShardRoute& shard) const;
 
   std::deque<ShardRoute> shards_;
+  /// Holds the shard count that the shards have accepted, for the next gateway process.
+  const std::filesystem::path shard_count_path_;
+  /// The count that a shard has accepted from this process, or else the file's. Zero if there is neither.
+  mutable std::atomic<std::size_t> accepted_shard_count_ = 0;
+  /// Whether an InitializeShard call to shard 0 has finished, with any result.
+  mutable std::atomic<bool> has_called_first_shard_ = false;
 };
 
 }  // namespace payments

@@ -105,7 +105,8 @@ void Shard::initialize_shard(const Query& /*query*/, crpc::TypedCall<Receipt> ca
     }
     commit_entry(entry);
   };
-  respond_after_transaction(call, run_transaction(call.get_call(), initialize_once, true));
+  respond_after_transaction(call,
+                            run_transaction(call.get_call(), initialize_once, CallKind::kInitialization));
 }
 
 void Shard::debit_account(const TransferRequest& transfer, crpc::TypedCall<Receipt> call) {
@@ -161,24 +162,31 @@ void Shard::list_pending_transfers(const Query& /*query*/, crpc::TypedCall<Trans
 
 void Shard::get_total(const Query& /*query*/, crpc::TypedCall<Total> call) {
   Total total;
+  bool is_initialized = false;
   const auto sum_balances = [&] {
+    is_initialized = shard_count_ != 0;
     for (const auto& [account, balance] : balances_) total.set_amount(total.amount() + balance);
   };
-  const auto receipt = run_transaction(call.get_call(), sum_balances);
+  auto receipt = run_transaction(call.get_call(), sum_balances, CallKind::kTotal);
+  // A gateway takes any receipt as proof that the shard has recorded the shard count.
+  if (receipt && !is_initialized) receipt->Clear();
   respond_after_transaction(call, receipt, total);
 }
 
 std::optional<Receipt> Shard::run_transaction(crpc::ServerCall& call, const std::function<void()>& operation,
-                                              bool is_initialization) {
+                                              CallKind kind) {
+  const bool is_gateway = call.get_identity() == "gateway";
   std::unique_lock lock(mutex_);
-  admit_call(call, is_initialization);
-  if (!call) return std::nullopt;
+  admit_call(call, kind);
+  if (!call) {
+    if (is_gateway && shard_count_ == 0) verify_standby_without_receipt(lock);
+    return std::nullopt;
+  }
   const std::size_t previous_entry_count = journal_.get_entries().size();
   operation();
   Receipt receipt = journal_.make_receipt(journal_.get_entries().size());
   receipt.set_process_id(process_id_);
   receipt.set_standby_id(standby_id_);
-  const bool is_gateway = call.get_identity() == "gateway";
   const auto receipt_standby_id = call.get_metadata().find(kReceiptStandbyIdKey);
   if (is_gateway && receipt_standby_id == standby_id_) verified_standby_id_ = standby_id_;
   lock.unlock();
@@ -196,7 +204,7 @@ std::optional<Receipt> Shard::run_transaction(crpc::ServerCall& call, const std:
     standby_id_ = standby.process_id();
     receipt.set_standby_id(standby_id_);
     // A gateway of an earlier version sends no `standby_id`.
-    if ((is_gateway && receipt_standby_id.value_or(standby_id_) == standby_id_) || shard_count_ == 0 ||
+    if ((is_gateway && receipt_standby_id.value_or(standby_id_) == standby_id_) ||
         (options_.force_primary && verified_standby_id_.empty()))
       verified_standby_id_ = standby_id_;
     if (is_gateway || standby_id_ == verified_standby_id_) return receipt;
@@ -208,7 +216,19 @@ std::optional<Receipt> Shard::run_transaction(crpc::ServerCall& call, const std:
   return std::nullopt;
 }
 
-void Shard::admit_call(crpc::ServerCall& call, bool is_initialization) {
+void Shard::verify_standby_without_receipt(std::unique_lock<std::mutex>& lock) {
+  if (!replicator_ || !replicator_->is_connected()) return;
+  verified_standby_id_ = standby_id_;
+  lock.unlock();
+  const ReplicaState standby = fetch_peer_state();
+  lock.lock();
+  if (!standby.is_standby() || standby.writer_id() != process_id_) return;
+  standby_id_ = standby.process_id();
+  if (verified_standby_id_.empty()) verified_standby_id_ = standby_id_;
+}
+
+void Shard::admit_call(crpc::ServerCall& call, CallKind kind) {
+  const bool is_initialization = kind == CallKind::kInitialization;
   if (is_standby_) return call.redirect(*options_.primary);
   if (role_entry_.step() == JournalEntry::DEPOSITION) {
     if (role_entry_.peer_address().empty()) return call.refuse("this primary was deposed by a promotion");
@@ -241,12 +261,14 @@ void Shard::admit_call(crpc::ServerCall& call, bool is_initialization) {
   refuse_unverified_call(call, receipt);
   if (!call) return;
 
-  // Only a gateway routes by the shard count. Other callers read the total of whatever the journal holds.
-  if (shard_count_ == 0 && !is_initialization && (is_gateway || balances_.empty()))
-    return call.refuse("no gateway has initialized the journal");
+  // A total needs no recorded shard count, but a gateway must state one that fits the journal.
   const std::uint64_t shard_count = read_count(call, kShardCountKey);
+  const bool is_readable =
+      kind == CallKind::kTotal && !balances_.empty() && (!is_gateway || shard_count != 0);
+  if (shard_count_ == 0 && !is_initialization && !is_readable)
+    return call.refuse("no gateway has initialized the journal");
   if (is_gateway && !matches_shard_count(shard_count)) {
-    return call.refuse("the journal is not that of shard " + std::to_string(options_.shard_index) + " of " +
+    return call.refuse(std::string(kShardMismatchMessage) + std::to_string(options_.shard_index) + " of " +
                            std::to_string(shard_count) + "; check --shards, --index and --journal",
                        crpc::Status::kWrongService);
   }

@@ -61,6 +61,9 @@ class Shard {
     kSuperseded,
   };
 
+  /// What a call needs of the INITIALIZATION: it writes that entry, requires it, or reads a total without it.
+  enum class CallKind : std::uint8_t { kInitialization, kTransfer, kTotal };
+
   static TransferKey get_key(const TransferRequest& transfer) {
     return {transfer.source_account(), transfer.transfer_id()};
   }
@@ -68,11 +71,14 @@ class Shard {
   /// wrote or read. Returns nullopt after answering `call`. After an exception, the caller's outcome is
   /// unknown.
   std::optional<Receipt> run_transaction(crpc::ServerCall& call, const std::function<void()>& operation,
-                                         bool is_initialization = false);
+                                         CallKind kind = CallKind::kTransfer);
+  /// Follows a gateway's refused call to an uninitialized journal, which has given it no `standby_id` to send
+  /// back. Verifies the standby that was known before that call, or the first one. Blocks without `lock`.
+  void verify_standby_without_receipt(std::unique_lock<std::mutex>& lock);
 
   // The caller of these holds `mutex_`.
   /// Refuses or redirects `call` unless this process may answer it.
-  void admit_call(crpc::ServerCall& call, bool is_initialization);
+  void admit_call(crpc::ServerCall& call, CallKind kind);
   /// Sets `missing_receipt_` if the journal lacks the receipt that an earlier gateway process stored.
   void check_stored_receipt(const crpc::ServerCall& call);
   /// Refuses `call` while the shard waits for a gateway or a standby that could expose an old journal.

@@ -54,6 +54,25 @@ class PaymentsUpgradeTest : public ::testing::Test, public Deployment {
     return shard;
   }
 
+  /// Lists shard 0 and a server that ignores the shard count, as the first release does. Returns its debit
+  /// count.
+  std::shared_ptr<int> shorten_list_to_first_release_shard() {
+    auto debit_count = std::make_shared<int>();
+    const crpc::testing::Node& old_shard = simulation.add_service(
+        [debit_count](crpc::Server& server, crpc::Client& /*client*/) {
+          server.register_method(ShardService::kDebitAccount.id, [debit_count](crpc::ServerCall call) {
+            ++*debit_count;
+            call.respond(crpc::ByteView());
+          });
+          return debit_count;
+        },
+        {.credentials = crpc::ClusterKey{{std::byte{1}}, "gateway"},
+         .service_name = get_shard_service_name(1)},
+        {.credentials = crpc::ClusterKey{{std::byte{3}}, "shard"}});
+    shard_addresses = {shard_addresses[0], old_shard.get_address()};
+    return debit_count;
+  }
+
   void check_history() {
     gateway->restart();
     simulation.run_for(5s);
@@ -105,7 +124,7 @@ TEST_F(PaymentsUpgradeTest, ShortShardListIsNotRecordedBeforeShardZeroIsUpgraded
   EXPECT_EQ(read_balances(), (Balances{-810, 600, -40}));
 }
 
-TEST_F(KnownIssuePaymentsUpgradeTest, GatewayAnswersReadsBeforeShardZeroIsUpgraded) {
+TEST_F(PaymentsUpgradeTest, GatewayAnswersReadsBeforeShardZeroIsUpgraded) {
   // A shard of the first release has GetTotal, but lacks InitializeShard.
   const crpc::testing::Node& old_shard = simulation.add_service(
       [](crpc::Server& server, crpc::Client& /*client*/) {
@@ -120,7 +139,11 @@ TEST_F(KnownIssuePaymentsUpgradeTest, GatewayAnswersReadsBeforeShardZeroIsUpgrad
   simulation.run_for(3s);
   ASSERT_EQ(read_total(1).get_response().amount(), 250);
   const auto total = GatewayClient(frontend->open_session(*gateway)).get_total_blocking({});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(total.is_ok()) << total.error_message, "a shard is unavailable");
+  ASSERT_TRUE(total.is_ok()) << total.error_message;
+  EXPECT_EQ(total.get_response().amount(), 250 - 40);
+  // The read must not make the gateway initialize shard 1 before shard 0.
+  simulation.run_for(3s);
+  EXPECT_EQ(read_total(1).get_response().entry_count(), 0U);
 }
 
 TEST_F(PaymentsUpgradeTest, ShardAnswersReadsWhileShardZeroIsDown) {
@@ -311,7 +334,7 @@ TEST_F(PaymentsUpgradeTest, DeclineWithoutTheLatestReceiptIsNotFinal) {
   EXPECT_EQ(run_transfer(transfer).error_code, NO_ERROR_CODE);
 }
 
-TEST_F(KnownIssuePaymentsUpgradeTest, UninitializedPrimaryAnswersNoReadAfterARestartOfItsStandby) {
+TEST_F(PaymentsUpgradeTest, UninitializedPrimaryAnswersNoReadAfterARestartOfItsStandby) {
   crpc::testing::Node& primary = *shards[1];
   crpc::testing::Node& standby = add_shard(1);
   pair_shards(primary, standby);
@@ -337,7 +360,18 @@ TEST_F(KnownIssuePaymentsUpgradeTest, UninitializedPrimaryAnswersNoReadAfterARes
   simulation.run_for(5s);
   const auto total = read_own_total(primary);
   const bool is_stale = total.is_ok() && total.get_response().amount() != 350;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale) << "a stale total", "a stale total");
+  EXPECT_FALSE(is_stale);
+}
+
+TEST_F(PaymentsUpgradeTest, GatewayVerifiesTheRestartedStandbyOfAnUninitializedPrimary) {
+  crpc::testing::Node& standby = add_shard(1);
+  pair_shards(*shards[1], standby);
+  add_first_release_shard_zero();
+  gateway->start();
+  simulation.run_for(3s);
+  standby.restart();
+  simulation.run_for(5s);
+  EXPECT_EQ(read_total(1).get_response().amount(), 250);
 }
 
 TEST_F(PaymentsUpgradeTest, ForcedStandbyDeposesItsPrimary) {
@@ -361,24 +395,47 @@ TEST_F(PaymentsUpgradeTest, ShortShardListIsNotRecorded) {
   check_history();
 }
 
-TEST_F(KnownIssuePaymentsUpgradeTest, RejectedShardCountSendsNoDebitToAShardOfTheFirstRelease) {
+TEST_F(PaymentsUpgradeTest, RejectedShardCountSendsNoDebitToAShardOfTheFirstRelease) {
   check_history();
-  // A shard of the first release ignores the gateway's shard count.
-  const auto debit_count = std::make_shared<int>();
-  const crpc::testing::Node& old_shard = simulation.add_service(
-      [debit_count](crpc::Server& server, crpc::Client& /*client*/) {
-        server.register_method(ShardService::kDebitAccount.id, [debit_count](crpc::ServerCall call) {
-          ++*debit_count;
-          call.respond(crpc::ByteView());
-        });
-        return debit_count;
-      },
-      {.credentials = crpc::ClusterKey{{std::byte{1}}, "gateway"}, .service_name = get_shard_service_name(1)},
-      {.credentials = crpc::ClusterKey{{std::byte{3}}, "shard"}});
-  shard_addresses = {shard_addresses[0], old_shard.get_address()};
+  const auto debit_count = shorten_list_to_first_release_shard();
+  gateway->restart();
+  // Account 5 belongs to shard 2 of 3. The first transfer does not wait for the rejection.
+  EXPECT_FALSE(try_transfer(make_transfer(8, 5, 0, 900)));
+  simulation.run_for(3s);
+  EXPECT_FALSE(try_transfer(make_transfer(8, 5, 0, 900)));
+  EXPECT_EQ(*debit_count, 0);
+}
+
+TEST_F(PaymentsUpgradeTest, GatewayWithoutReceiptsSendsNoDebitByARejectedShardCount) {
+  check_history();
+  lose_gateway_disk();
+  const auto debit_count = shorten_list_to_first_release_shard();
+  simulation.set_link(*shards[0], *gateway, {.latency = 100ms});
+  gateway->start();
+  EXPECT_FALSE(try_transfer(make_transfer(8, 5, 0, 900)));
+  EXPECT_EQ(*debit_count, 0);
+}
+
+TEST_F(PaymentsUpgradeTest, WrongShardCountSendsNoDebitWhileShardZeroIsDown) {
+  check_history();
+  const auto debit_count = shorten_list_to_first_release_shard();
+  shards[0]->crash();
   gateway->restart();
   simulation.run_for(3s);
-  // Account 5 belongs to shard 2 of 3.
+  EXPECT_FALSE(try_transfer(make_transfer(8, 5, 0, 900)));
+  EXPECT_EQ(*debit_count, 0);
+
+  shard_addresses.push_back(shards[2]->get_address());
+  gateway->restart();
+  std::ignore = try_transfer(make_transfer(9, 1, 2, 5));
+  EXPECT_GT(*debit_count, 0);
+}
+
+TEST_F(KnownIssuePaymentsUpgradeTest, UnrecordedShardCountSendsNoMisroutedDebit) {
+  const auto debit_count = shorten_list_to_first_release_shard();
+  shards[0]->crash();
+  gateway->restart();
+  simulation.run_for(3s);
   EXPECT_FALSE(try_transfer(make_transfer(8, 5, 0, 900)));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*debit_count, 0) << "a misrouted debit", "a misrouted debit");
 }
