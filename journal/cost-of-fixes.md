@@ -23,3 +23,24 @@ An earlier series, against 3175b3d, agreed in two runs. In the third, the candid
 and 31% of the calls of `server/full` failed. Commit 5f3382d had no such run to compare with.
 
 Typed calls, the worker pool and streams were not measured.
+
+## Later fixes
+
+Commit 98e6d81 against f61475b, by the same method. The first four cases ran for 3 s, and the others for 1.5 s.
+
+| Case | 98e6d81 | f61475b |
+|---|---|---|
+| `server/full`, p99 in ms | 1.15, 1.34, 1.08 | 1.25, 1.06, 3.57 |
+| `dense/7x1024`, million calls/s | 15.7, 14.8, 15.9 | 15.2, 16.0, 14.5 |
+| The same with 10M accounts | 13.6, 13.0, 13.9 | 11.9, 13.5, 12.3 |
+| `fleet/server-core`, million calls/s | 1.56, 1.22, 1.88 | 1.61, 1.80, 1.73 |
+| `bulk/requests`, 4 MB at 1% loss, Gbit/s | 10.6, 11.0, 10.2 | 12.5, 12.7, 12.4 |
+| `loss/switched`, rate kept in the worst row | 93.9%, 90.8%, 94.6% | 88.7%, 95.1%, 95.8% |
+| `isolation/short`, p99 beside 8 senders of requests, us | 541, 705, 565 | 598, 598, 565 |
+| `incast/short`, goodput on 12 threads | 95.3%, 95.0%, 94.9% | 95.3%, 95.3%, 94.9% |
+| `overload/short`, 2.3 times the capacity with timeouts of 3 ms, thousand calls/s | 65.7, 57.3, 64.0 | 64.1, 65.4, 65.3 |
+| The same at 5 times the capacity | 83.7, 81.4, 82.3 | 79.2, 78.7, 80.4 |
+| `recovery/short`, late failures | none | none |
+
+The fivefold overload lost about 4%. The bulk row shows no gain: the plain echo beside it was also twice as fast in the second commit's runs, for an unknown reason. In the run with a p99 of 3.57 ms,
+the vCPUs waited 1.4 s for the host, against at most 0.3 s in the others; that has no control.

@@ -45,6 +45,20 @@ TEST_F(LargeMessageOverload, RetryingSessionKeepsTheLinkUseful) {
   EXPECT_GT(measure_goodput(4s, 4s), 8);
 }
 
+// The server's link carries about 29 of the requests per second.
+TEST(KnownIssue, LoneClientKeepsItsGoodputInAnOverloadOfRequests) {
+  const auto measure_with_period = [](Duration period) {
+    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    star.start_server({}, {.ingress_bits_per_second = 1e9});
+    CallStream& calls = star.add_client({4'000'000, 64});
+    calls.start_bursts(star.last_client->get_endpoint(), 1, period);
+    return star.measure_goodput(4s, 4s);
+  };
+  ASSERT_GT(measure_with_period(40ms), 24);
+  const double goodput = measure_with_period(22ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 15), "goodput");
+}
+
 // The backend finishes 20 calls per second.
 TEST_F(LargeMessageOverload, DeferredMethodKeepsItsGoodputWithLongRequests) {
   TimePoint idle_time;
@@ -82,6 +96,22 @@ TEST_F(LargeMessageOverload, ResponsesDoNotWaitBehindAnOverloadOfRequests) {
   };
   ASSERT_GT(measure_with_responses(64), 18);
   EXPECT_GT(measure_with_responses(200'000), 18);
+}
+
+// The server's link carries about 29 of the requests per second.
+TEST(KnownIssue, ResponsesDoNotWaitBehindAStartedRequest) {
+  const auto measure_with_responses = [](std::uint32_t response_bytes) {
+    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    star.start_server({}, {.ingress_bits_per_second = 250e6});
+    for (int count = 0; count < 4; ++count) {
+      CallStream& calls = star.add_client({1'000'000, response_bytes});
+      calls.start_bursts(star.last_client->get_endpoint(), 1, 40ms);
+    }
+    return star.measure_goodput(4s, 8s);
+  };
+  ASSERT_GT(measure_with_responses(64), 8);
+  const double goodput = measure_with_responses(200'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 8), "goodput");
 }
 
 TEST(KnownIssue, EquallyLargeResponsesDoNotWaitBehindAnOverloadOfRequests) {

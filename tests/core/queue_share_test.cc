@@ -57,6 +57,22 @@ TEST_F(QueueShareTest, CallsOfALostConnectionLeaveCallsToOtherServers) {
   expect_space_after_connection_loss({.max_queued_calls = 20});
 }
 
+TEST_F(QueueShareTest, ReclaimCountsNoCallOfALostConnection) {
+  const std::string request = make_payload(100'000);
+  start_nodes({}, {.limits = {.max_queued_calls = 18}});
+  ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  server->crash();
+  for (int count = 0; count < 50; ++count) {
+    submit_call(kEcho, request, {.timeout = 100s});
+    simulation.run_for(10us);
+  }
+  simulation.run_for(40s);
+  ASSERT_EQ(get_client_statistics().queued_calls, 18U);
+  session = client->open_session(add_server());
+  ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  EXPECT_GE(get_client_statistics().queued_calls, 16U);
+}
+
 TEST_F(QueueShareTest, OversizedRequestBlocksNoCallWithoutQueuedBytes) {
   start_nodes({}, {.limits = {.max_queued_bytes = 10'000}});
   server->crash();

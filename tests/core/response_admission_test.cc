@@ -195,6 +195,41 @@ TEST_P(WorkerResponseAdmissionTest, QueuedCallGetsItsResponseOrIsRefused) {
 INSTANTIATE_TEST_SUITE_P(ThreadCount, WorkerResponseAdmissionTest, ::testing::Values(1, 2),
                          ::testing::PrintToStringParamName());
 
+using KnownIssueResponseEstimate = SimulationTest;
+
+TEST_F(KnownIssueResponseEstimate, ResponseSizeOfOneSocketAppliesToTheOthers) {
+  const auto start_service = [this](Server& service, Client& /*client*/) {
+    const Buffer response = Buffer::copy_from(as_bytes(make_payload(210'000)));
+    service.register_method(kCustom, [response](ServerCall call) { call.respond(response); });
+    service.register_method(kDefer, [this](ServerCall call) { deferred_calls.push_back(std::move(call)); });
+    return nullptr;
+  };
+  ServerOptions options{.thread_count = 2};
+  options.limits.max_server_memory_bytes = 1 << 20;
+  server = &simulation.add_service(start_service, options);
+  client = &simulation.add_client();
+  std::vector<Session> sessions;
+  for (std::uint32_t index = 0; index < 8; ++index) {
+    session = sessions.emplace_back(client->open_session(*server, {.connection_index = index}));
+    connect_session();
+  }
+  ASSERT_EQ(run_call(kCustom, "").status, Status::kOk);
+  for (std::size_t index = 0; index < 64; ++index) {
+    session = sessions[index % sessions.size()];
+    submit_call(kDefer, make_payload(100'000), {.timeout = 1h});
+    simulation.run_for(10ms);
+  }
+  ASSERT_THAT(run_call(kCustom, ""), match_refusal(Status::kServerOverloaded, ""));
+  int discard_count = 0;
+  for (const Session& next_session : sessions) {
+    session = next_session;
+    if (run_call(kCustom, "").status == Status::kResponseTooLarge) ++discard_count;
+  }
+  for (ServerCall& call : std::exchange(deferred_calls, {})) call.respond(ByteView());
+  for (const TrackedCall& call : calls) wait_for_completion(call);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(discard_count, 0), "discard_count");
+}
+
 using KnownIssueResponseAdmission = ResponseAdmissionTest;
 
 TEST_F(KnownIssueResponseAdmission, BurstOfDeferredCallsLosesNoResponse) {
@@ -202,6 +237,18 @@ TEST_F(KnownIssueResponseAdmission, BurstOfDeferredCallsLosesNoResponse) {
   ASSERT_EQ(execution_count, 6U);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(discard_count, 0) << "responses exceed max_server_memory_bytes",
                           "responses exceed max_server_memory_bytes");
+}
+
+TEST_F(KnownIssueResponseAdmission, NearlyEmptyServerRefusesAResponseThatDoesNotFit) {
+  const Buffer large_response = Buffer::copy_from(as_bytes(make_payload(950'000)));
+  server->get_endpoint().register_method(kCustom + 1,
+                                         [large_response](ServerCall call) { call.respond(large_response); });
+  ASSERT_EQ(run_call(kCustom + 1, "").status, Status::kOk);
+  simulation.run_for(100ms);
+  start_deferred_call(make_payload(50'000), {.timeout = 1h});
+  const CallResult result = run_call(kCustom + 1, "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, match_refusal(Status::kServerOverloaded, "")),
+                          "the server discarded a response");
 }
 
 }  // namespace

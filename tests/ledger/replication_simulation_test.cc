@@ -480,6 +480,26 @@ TEST_F(KnownIssueReplicationReplacement, RefusesCallsBeforeALatePoll) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, crpc::Status::kOk) << "a new ledger", "a new ledger");
 }
 
+TEST_F(KnownIssueReplicationReplacement, RepeatedHellosOfOneCallDoNotStopIt) {
+  const auto call_with_name = [this] {
+    const crpc::Session session =
+        simulation.add_client().open_session(server, {.service_name = "balances/7"});
+    EXPECT_EQ(session.call_blocking(kPingMethod, crpc::ByteView()).status, crpc::Status::kWrongService);
+  };
+  call_with_name();
+  guard.check_handshakes(server.get_endpoint());
+  guard.start_serving();
+  simulation.run_for(StandaloneGuard::kResumeDelay + 1s);
+  call_with_name();
+  simulation.run_for(StandaloneGuard::kStartDelay);
+  ASSERT_EQ(look_up_account(), crpc::Status::kOk);
+  simulation.set_default_link({.latency = 10ms});
+  call_with_name();
+  simulation.run_for(StandaloneGuard::kStartDelay);
+  const crpc::Status status = look_up_account();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, crpc::Status::kUnavailable), "kUnavailable");
+}
+
 TEST_F(ReplicationReplacement, PollOfANamedReplicaOfTheFirstReleaseStopsIt) {
   // That release does not repeat its poll without the name.
   const crpc::Session session = client.open_session(server, {.service_name = "balances/7"});
@@ -513,10 +533,10 @@ TEST_F(ReplicationReplacement, ServesOnceNoCallerExpectsANameUnlessAReplicaHasPo
   simulation.run_for(StandaloneGuard::kResumeDelay + 1s);
   EXPECT_EQ(look_up_account(), crpc::Status::kOk);
   EXPECT_EQ(polled_guard.get_state(), StandaloneGuard::State::kRefusing);
-  call_with_name();
+  for (int call_count = 0; call_count < 2; ++call_count) call_with_name();
   simulation.run_for(StandaloneGuard::kStartDelay);
   EXPECT_EQ(look_up_account(), crpc::Status::kOk);
-  for (int call_count = 0; call_count < 5; ++call_count) call_with_name();
+  for (int call_count = 0; call_count < 3; ++call_count) call_with_name();
   simulation.run_for(StandaloneGuard::kStartDelay);
   EXPECT_EQ(look_up_account(), crpc::Status::kUnavailable);
 }

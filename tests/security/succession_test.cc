@@ -184,5 +184,24 @@ TEST_F(KnownIssueSuccessionTest, SecondRotationDuringALongCallFailsNoCall) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("a")), "max_connections is 1");
 }
 
+TEST_F(KnownIssueSuccessionTest, RotationDuringAPartitionOfAFullServerFailsNoCall) {
+  const ClusterKey other_identity{new_key.bytes, "reader"};
+  start_nodes({.credentials = Credentials({key, other_identity}), .limits = {.max_connections = 1}});
+  connect_session();
+  simulation.partition_nodes(*client, *server);
+  submit_call(kEcho, "a", {.timeout = 3s});
+  simulation.run_for(100ms);
+  client->set_credentials(Credentials({other_identity, key}));
+  const TrackedCall& call = submit_call(kEcho, "b", {.timeout = 3s});
+  simulation.run_for(100ms);
+  // The partition ends just before a HELLO, which therefore precedes the next probe of the predecessor.
+  drop_filter = [this](const RecordedDatagram& datagram) {
+    if (datagram.get_type() == DatagramType::kHello) simulation.heal_partitions();
+    return false;
+  };
+  const CallResult result = wait_for_completion(call);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("b")), "max_connections is 1");
+}
+
 }  // namespace
 }  // namespace crpc::test

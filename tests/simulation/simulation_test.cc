@@ -39,6 +39,10 @@ TEST(SimulationRegressionTest, DrainWaitsForAClientWhoseRequestAwaitsRetransmiss
   EXPECT_EQ(run_seed(830305009).violation, "");
 }
 
+TEST(SimulationRegressionTest, GapAfterHeavyLossDoesNotHoldACancellation) {
+  EXPECT_EQ(run_seed(870277617).violation, "");
+}
+
 TEST(SimulationRegressionTest, ClockJumpEndsTheGracePeriodOfAKey) {
   EXPECT_EQ(run_seed(830750329).violation, "");
 }

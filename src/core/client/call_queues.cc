@@ -93,7 +93,11 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   ++session.peer->queued_count;
   ++queued_count_;
   session.peer->queued_bytes += call.get_queued_bytes();
-  if (!is_returned) ++statistics_.queued_calls;
+  if (is_returned) {
+    ++session.peer->returned_count;
+  } else {
+    ++statistics_.queued_calls;
+  }
   statistics_.queued_bytes += call.get_queued_bytes();
   update_readiness(session);
 }
@@ -112,6 +116,7 @@ void CallQueues::remove_from_queue(DetachedCall& call) {
   if (--session.queued_count == 0) session.overload_detector.record_short_queue();
   if (--session.peer->queued_count == 0) set_exemption_share(*session.peer, false);
   session.peer->queued_bytes -= call.get_queued_bytes();
+  if (call.is_returned) --session.peer->returned_count;
   --queued_count_;
   if (!call.is_returned) --statistics_.queued_calls;
   statistics_.queued_bytes -= call.get_queued_bytes();
@@ -187,10 +192,9 @@ void CallQueues::fail_calls_over_share(const Peer& peer) {
     const bool is_ordered = other == other_deadlines_.rend() ||
                             (ordered != ordered_deadlines_.rend() && ordered->deadline >= other->deadline);
     DetachedCall& call = is_ordered ? *ordered : *other;
-    const bool exceeds_count =
-        peer.queued_count > 0 &&
-        peer.queued_count + count_reserve(peer.queued_count - 1) > limits.max_queued_calls;
-    if (call.session->peer != &peer || (!exceeds_count && call.get_queued_bytes() == 0)) {
+    const std::size_t count = peer.queued_count - peer.returned_count;
+    const bool exceeds_count = count > 0 && count + count_reserve(count - 1) > limits.max_queued_calls;
+    if (call.session->peer != &peer || call.is_returned || (!exceeds_count && call.get_queued_bytes() == 0)) {
       is_ordered ? std::advance(ordered, 1) : std::advance(other, 1);
       continue;
     }

@@ -174,6 +174,8 @@ struct Peer {
   std::size_t total_slot_count = 0;
   std::uint32_t max_slots = kMaxSlotCount;
   std::uint32_t max_credits = kMaxCreditCount;
+  /// The part of `queued_count` that connections have returned. It counts against no limit.
+  std::size_t returned_count = 0;
   /// See CallQueues::set_exemption_share.
   bool has_exemption_share = false;
   /// Without sessions, the connection closes at this time.

@@ -38,6 +38,8 @@ constexpr double kMaxRandomLossRate = 0.2;
 constexpr double kMaxFullGrowthLossRate = kMaxRandomLossRate / 2;
 /// Below this many bytes in the network, a flow has too few rounds to end an overflow in small steps.
 constexpr double kSparseBytes = 3 * kDatagramBytes;
+/// Limits a gap if the calls have no deadline. A flow learns only from its next ack that a loss has ended.
+constexpr Duration kMaxGap = std::chrono::seconds(1);
 /// A sender's smoothed delivery rate describes an incast only after this many rounds.
 constexpr double kIncastStartRounds = 16;
 
@@ -134,7 +136,7 @@ void CongestionController::record_ack(AckSample sample) {
   // Without loss, the cause may be an RTT probe that has emptied a deep queue.
   if (sample.has_rtt_collapsed && is_lossy()) [[unlikely]]
     restart_flow(sample);
-  pacer_.limits.max_gap = sample.max_wait;
+  pacer_.limits.max_gap = std::min(sample.max_wait, kMaxGap);
   ack_time_ = sample.now;
   smoothed_rtt_ = sample.smoothed_rtt;
   round_.network_rtt_sum += sample.network_rtt;

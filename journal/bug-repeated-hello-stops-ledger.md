@@ -1,0 +1,9 @@
+# The repeated HELLOs of one call stop a ledger
+
+**Found by** a model tester. A caller expected a service name while an unnamed single ledger started. Once it served, one `crpc ping --service other --count 1`
+met a server pause of 100 ms. The ledger then refused about 10,300 calls of another client, for 10 s.
+
+**Cause.** `apps/ledger/replication/standalone_guard.h:52` requires three handshakes, but `wrong_service_handshakes` counts each retransmitted HELLO
+(`src/core/server/connection_table.cc:92`). One handshake sends its third within 9 ms.
+
+**Test.** `KnownIssueReplicationReplacement.RepeatedHellosOfOneCallDoNotStopIt`, an expected failure.
