@@ -146,6 +146,25 @@ TEST_F(PaymentsUpgradeTest, GatewayAnswersReadsBeforeShardZeroIsUpgraded) {
   EXPECT_EQ(read_total(1).get_response().entry_count(), 0U);
 }
 
+TEST_F(KnownIssuePaymentsUpgradeTest, GatewayAnswersReadsWithAnEmptyUpgradedShard) {
+  const crpc::testing::Node& old_shard = simulation.add_service(
+      [](crpc::Server& server, crpc::Client& /*client*/) {
+        server.register_method(ShardService::kGetTotal.id,
+                               [](crpc::ServerCall call) { call.respond(crpc::ByteView()); });
+        return std::make_shared<int>();
+      },
+      {.credentials = crpc::ClusterKey{{std::byte{1}}, "gateway"}, .service_name = get_shard_service_name(0)},
+      {.credentials = crpc::ClusterKey{{std::byte{3}}, "shard"}});
+  shard_addresses[0] = old_shard.get_address();
+  lose_disk(*shards[2]);
+  shards[2]->start();
+  gateway->start();
+  simulation.run_for(3s);
+  ASSERT_EQ(read_total(1).get_response().amount(), 250);
+  const auto total = GatewayClient(frontend->open_session(*gateway)).get_total_blocking({});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(total.is_ok()) << total.error_message, "a shard is unavailable");
+}
+
 TEST_F(PaymentsUpgradeTest, ShardAnswersReadsWhileShardZeroIsDown) {
   shards[0]->crash();
   gateway->start();
@@ -431,11 +450,43 @@ TEST_F(PaymentsUpgradeTest, WrongShardCountSendsNoDebitWhileShardZeroIsDown) {
   EXPECT_GT(*debit_count, 0);
 }
 
+TEST_F(KnownIssuePaymentsUpgradeTest, DamagedShardCountFileAllowsNoMisroutedDebit) {
+  check_history();
+  const auto debit_count = shorten_list_to_first_release_shard();
+  shards[0]->crash();
+  gateway->crash();
+  std::filesystem::resize_file(get_receipt_directory() + "/shard-count", 0);
+  try {
+    gateway->start();
+    simulation.run_for(3s);
+    EXPECT_FALSE(try_transfer(make_transfer(8, 5, 0, 900)));
+  } catch (const crpc::Error& error) {
+    EXPECT_THAT(error.what(), ::testing::HasSubstr("shard-count"));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*debit_count, 0) << "a misrouted debit", "a misrouted debit");
+}
+
 TEST_F(KnownIssuePaymentsUpgradeTest, UnrecordedShardCountSendsNoMisroutedDebit) {
   const auto debit_count = shorten_list_to_first_release_shard();
   shards[0]->crash();
   gateway->restart();
   simulation.run_for(3s);
+  EXPECT_FALSE(try_transfer(make_transfer(8, 5, 0, 900)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*debit_count, 0) << "a misrouted debit", "a misrouted debit");
+}
+
+TEST_F(KnownIssuePaymentsUpgradeTest, RefusalOfShardZeroAllowsNoMisroutedDebit) {
+  check_history();
+  crpc::testing::Node& standby = add_shard(0);
+  pair_shards(*shards[0], standby);
+  simulation.run_for(3s);
+  lose_gateway_disk();
+  standby.crash();
+  shards[0]->restart();
+  const auto debit_count = shorten_list_to_first_release_shard();
+  gateway->start();
+  simulation.run_for(3s);
+  ASSERT_THAT(read_own_total(*shards[0]).status, ::testing::Ne(crpc::Status::kTimeout));
   EXPECT_FALSE(try_transfer(make_transfer(8, 5, 0, 900)));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*debit_count, 0) << "a misrouted debit", "a misrouted debit");
 }
@@ -453,6 +504,27 @@ TEST_F(PaymentsUpgradeTest, ExchangedJournalsAreNotRecorded) {
   EXPECT_FALSE(try_transfer(make_transfer(3, 2, 0, 40)));
   exchange_journals();
   check_history();
+}
+
+TEST_F(KnownIssuePaymentsUpgradeTest, CorrectedJournalEndsTheRejectionOfTheShardCount) {
+  add_first_release_shard_zero().crash();
+  const auto debit_count = shorten_list_to_first_release_shard();
+  shard_addresses.push_back(shards[2]->get_address());
+  // The other shards must not fail GetTotal first, because that cancels the call to shard 2.
+  const crpc::Address first_release_address = std::exchange(shard_addresses[1], shards[1]->get_address());
+  start_on_fixture(*shards[2], "shard1");
+  gateway->start();
+  simulation.run_for(3s);
+  ASSERT_FALSE(GatewayClient(frontend->open_session(*gateway)).get_total_blocking({}).is_ok());
+
+  start_on_fixture(*shards[2], "shard2");
+  ShardAddress request;
+  request.set_shard_index(1);
+  request.set_address(first_release_address.to_string());
+  ASSERT_TRUE(GatewayClient(open_operator_session(*gateway)).move_shard_blocking(request).is_ok());
+  simulation.run_for(10s);
+  std::ignore = try_transfer(make_transfer(8, 1, 4, 5));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(*debit_count, 0) << "a withheld debit", "a withheld debit");
 }
 
 }  // namespace
