@@ -6,4 +6,8 @@ met a server pause of 100 ms. The ledger then refused about 10,300 calls of anot
 **Cause.** `apps/ledger/replication/standalone_guard.h:52` requires three handshakes, but `wrong_service_handshakes` counts each retransmitted HELLO
 (`src/core/server/connection_table.cc:92`). One handshake sends its third within 9 ms.
 
-**Test.** `KnownIssueReplicationReplacement.RepeatedHellosOfOneCallDoNotStopIt`, an expected failure.
+**Fix.** Each socket remembers the nonces of its last 8 such handshakes, and counts each once.
+
+**Cost.** 128 bytes for each socket. More than 8 interleaved handshakes may still be counted repeatedly.
+
+**Test.** `ReplicationReplacement.RepeatedHellosOfOneCallDoNotStopIt`.

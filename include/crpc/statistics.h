@@ -140,7 +140,7 @@ struct KeyStatistics {
   X(calls_refused, counter, "Calls that the server or a handler refused as not executed")                 \
   X(duplicate_requests, counter, "Requests recognized as duplicates")                                     \
   X(resets_sent, counter, "RESET datagrams sent")                                                         \
-  X(wrong_service_handshakes, counter, "HELLOs refused because they expected another service name")       \
+  X(wrong_service_handshakes, counter, "Handshakes refused because they expected another service name")   \
   X(connections_expired, counter, "Incoming connections forgotten after the idle timeout")                \
   X(socket_steals, counter, "Polls in which a server thread did the work of a late thread")               \
   X(stuck_threads, gauge, "Server threads that have not polled for half a second")                        \

@@ -480,7 +480,7 @@ TEST_F(KnownIssueReplicationReplacement, RefusesCallsBeforeALatePoll) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, crpc::Status::kOk) << "a new ledger", "a new ledger");
 }
 
-TEST_F(KnownIssueReplicationReplacement, RepeatedHellosOfOneCallDoNotStopIt) {
+TEST_F(ReplicationReplacement, RepeatedHellosOfOneCallDoNotStopIt) {
   const auto call_with_name = [this] {
     const crpc::Session session =
         simulation.add_client().open_session(server, {.service_name = "balances/7"});
@@ -496,8 +496,7 @@ TEST_F(KnownIssueReplicationReplacement, RepeatedHellosOfOneCallDoNotStopIt) {
   simulation.set_default_link({.latency = 10ms});
   call_with_name();
   simulation.run_for(StandaloneGuard::kStartDelay);
-  const crpc::Status status = look_up_account();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, crpc::Status::kUnavailable), "kUnavailable");
+  EXPECT_EQ(look_up_account(), crpc::Status::kOk);
 }
 
 TEST_F(ReplicationReplacement, PollOfANamedReplicaOfTheFirstReleaseStopsIt) {

@@ -89,7 +89,7 @@ void ConnectionTable::handle_hello(ByteView datagram, const ReceivedBatch& batch
   } else if (needs_padding) {
     send_notice(received, NoticeReason::kNeedsPadding, 0);
   } else if (!expected_service->name.empty() && expected_service->name != service_name) {
-    ++context_.statistics.wrong_service_handshakes;
+    count_wrong_service_handshake(hello->handshake.client_nonce);
     send_notice(received, NoticeReason::kWrongService, 0);
   } else if (const std::size_t index = group_ ? group_->assign_socket(*hello, now) : socket_index_;
              index != socket_index_) {
@@ -97,6 +97,13 @@ void ConnectionTable::handle_hello(ByteView datagram, const ReceivedBatch& batch
   } else {
     admit_connection(received, now);
   }
+}
+
+void ConnectionTable::count_wrong_service_handshake(const Nonce& client_nonce) {
+  if (std::ranges::find(wrong_service_nonces_, client_nonce) != wrong_service_nonces_.end()) return;
+  std::shift_right(wrong_service_nonces_.begin(), wrong_service_nonces_.end(), 1);
+  wrong_service_nonces_.front() = client_nonce;
+  ++context_.statistics.wrong_service_handshakes;
 }
 
 void ConnectionTable::accept_forwarded_hello(const ReceivedHello& received, TimePoint now) {

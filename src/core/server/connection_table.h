@@ -62,6 +62,8 @@ class ConnectionTable {
   void assign_identity(ServerConnection& connection);
   bool owns_dialled_address(const ReceivedHello& received) const;
   void send_notice(const ReceivedHello& received, NoticeReason reason, std::uint64_t value);
+  /// Ignores a retransmitted HELLO, whose nonce is in `wrong_service_nonces_`.
+  void count_wrong_service_handshake(const Nonce& client_nonce);
   /// Accepts or refuses a connection that was assigned to this socket.
   void admit_connection(const ReceivedHello& received, TimePoint now);
   ServerConnection& accept_connection(const ReceivedHello& received, TimePoint now);
@@ -96,6 +98,8 @@ class ConnectionTable {
   std::unordered_map<std::uint64_t, std::uint64_t> predecessor_ids_;
   /// From the id of a predecessor to that of the connection with `shares_entry`.
   std::unordered_map<std::uint64_t, std::uint64_t> successor_ids_;
+  /// Those of the latest handshakes that expected another service name, newest first.
+  std::array<Nonce, 8> wrong_service_nonces_{};
 };
 
 }  // namespace crpc::detail
