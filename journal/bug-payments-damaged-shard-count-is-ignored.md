@@ -6,4 +6,6 @@ and a shard of 5f3382d debited a resubmitted transfer again.
 **Cause.** `read_shard_count` (gateway.cc:26) returns 0 for a file that it cannot parse, as for a missing one. `write_shard_count` does not synchronize the file,
 so a power loss can leave it empty.
 
-**Still open.** `KnownIssuePaymentsUpgradeTest.DamagedShardCountFileAllowsNoMisroutedDebit`.
+**Fix.** [One rule](bug-payments-unverified-shard-count.md) replaces this logic. That entry has the cost.
+
+**Test.** `PaymentsUpgradeTest.DamagedShardCountFileAllowsNoMisroutedDebit`.

@@ -22,6 +22,4 @@ count, because it runs on another shard's journal, also stops the shards of the 
 for shard 0 instead of refusing, and two older tests failed. They seem to assume that shard 2 is initialized when a first transfer between shards 0 and 1 ends:
 `RestartedGatewayDetectsAnOldJournal` and `ExchangedShardAddressesMoveNoMoney`.
 
-**Still open.** If neither a reachable shard nor the file has the count, the gateway behaves as 5f3382d does. The file is not synchronized, so a power loss
-just after its write can remove it. Refusing then would stop every transfer from the gateway's upgrade until shard 0's.
-`KnownIssuePaymentsUpgradeTest.UnrecordedShardCountSendsNoMisroutedDebit`.
+**Superseded.** This fix still routed debits if neither a reachable shard nor the file had the count. [One rule](bug-payments-unverified-shard-count.md) replaces it.

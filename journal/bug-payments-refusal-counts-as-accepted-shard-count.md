@@ -6,4 +6,6 @@
 **Cause.** `Shard::admit_call` compares the count last (shard.cc:270), after its refusals for the start delay and for an unavailable standby.
 `Gateway::initialize_shard` sets `has_called_first_shard_` after any result (gateway.cc:139). A shard with a recorded count could compare it first.
 
-**Still open.** `KnownIssuePaymentsUpgradeTest.RefusalOfShardZeroAllowsNoMisroutedDebit`.
+**Fix.** [One rule](bug-payments-unverified-shard-count.md) replaces this logic. That entry has the cost.
+
+**Test.** `PaymentsUpgradeTest.RefusalOfShardZeroAllowsNoMisroutedDebit`.

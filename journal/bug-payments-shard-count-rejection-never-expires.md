@@ -6,4 +6,6 @@ on the correct journal, a transfer between shards 0 and 1 got no result in 15 s.
 **Cause.** Only a successful call clears `rejects_shard_count` (gateway.cc:68). Until shard 0 is upgraded, the gateway's only periodic call to that shard is
 `ListPendingTransfers`, which it refuses as uninitialized (shard.cc:268). Only `initialize_shard` logs a rejection.
 
-**Still open.** `KnownIssuePaymentsUpgradeTest.CorrectedJournalEndsTheRejectionOfTheShardCount`.
+**Fix.** [One rule](bug-payments-unverified-shard-count.md) replaces this logic. That entry has the cost. Transfers now wait for the last shard's upgrade, with a message, and need no restart of the gateway.
+
+**Test.** `PaymentsUpgradeTest.CorrectedJournalEndsTheRejectionOfTheShardCount`.

@@ -1,7 +1,6 @@
 #include "gateway.h"
 
 #include <algorithm>
-#include <fstream>
 #include <iostream>
 
 namespace payments {
@@ -9,6 +8,15 @@ namespace {
 
 /// After this time, the gateway asks the standby to revoke the token of a pending promotion.
 constexpr std::chrono::seconds kPromotionTimeout{10};
+
+/// A stored receipt with this checksum and no entries shows that this gateway began the shard's
+/// initialization.
+constexpr std::uint32_t kInitializingChecksum = 1;
+
+constexpr const char* kMissingReceiptMessage =
+    "the gateway has no receipt of an initialized shard; check --receipt-directory, or pass "
+    "--accept-journals "
+    "once if no other gateway runs and --shards names the primaries with the newest journals";
 
 /// A nested call inherits the deadline and the metadata, which includes the traceparent.
 crpc::CallOptions make_nested_options(const crpc::ServerCall& call) {
@@ -22,18 +30,20 @@ crpc::TypedResult<Response> make_unknown_result(const std::string& error_message
   return result;
 }
 
-/// Returns 0 if the file is missing or empty.
-std::size_t read_shard_count(const std::filesystem::path& path) {
-  std::size_t shard_count = 0;
-  std::ifstream(path) >> shard_count;
-  return shard_count;
+/// Omits each entry that would leave too few bytes for those of shard_protocol.h.
+crpc::Metadata copy_caller_metadata(crpc::MetadataView caller_metadata) {
+  constexpr std::size_t kMaxCopiedBytes = crpc::kMaxMetadataBytes - 384;
+  crpc::Metadata metadata;
+  for (const crpc::MetadataEntry entry : caller_metadata) {
+    if (metadata.get_bytes().size() + entry.key.size() + entry.value.size() <= kMaxCopiedBytes)
+      metadata.set(entry.key, entry.value);
+  }
+  return metadata;
 }
 
-/// Logs a failure. Without the file, the next gateway process relies on the answer of shard 0.
-void write_shard_count(const std::filesystem::path& path, std::size_t shard_count) {
-  std::ofstream file(path);
-  file << shard_count << '\n' << std::flush;
-  if (!file) std::cerr << "cannot write " + path.string() + '\n';
+/// Logs `message` unless it equals `logged_message`, which it replaces.
+void log_once(const std::string& message, std::string& logged_message) {
+  if (std::exchange(logged_message, message) != message) std::cerr << message + '\n';
 }
 
 }  // namespace
@@ -52,21 +62,20 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
   const bool revokes_tokens = receipt.entry_count() == 0 ||
                               (promotion_entry_count > 0 && shard.expired_promotion_id == last_promotion_id);
   lock.unlock();
-  crpc::Metadata metadata(options.metadata);
+  crpc::Metadata metadata = copy_caller_metadata(options.metadata);
   metadata.set(kShardCountKey, std::to_string(shards_.size()));
   metadata.set(kMinEntryCountKey, std::to_string(receipt.entry_count()));
   metadata.set(kChecksumKey, std::to_string(receipt.checksum()));
   metadata.set(kReceiptProcessIdKey, receipt.process_id());
   metadata.set(kReceiptStandbyIdKey, receipt.standby_id());
   metadata.set(kStoredEntryCountKey, std::to_string(stored_receipt.entry_count()));
-  metadata.set(kStoredChecksumKey, std::to_string(stored_receipt.checksum()));
+  metadata.set(kStoredChecksumKey,
+               std::to_string(stored_receipt.entry_count() > 0 ? stored_receipt.checksum() : 0));
   metadata.set(kPromotionEntryCountKey, std::to_string(promotion_entry_count));
   metadata.set(kRevokeTokensKey, revokes_tokens ? "1" : "0");
   options.metadata = metadata;
   auto result = co_await method.call(shard.session, request, options, stop_token);
   lock.lock();
-  if (result.is_ok() || result.error_message.find(kShardMismatchMessage) != std::string::npos)
-    shard.rejects_shard_count = !result.is_ok();
   // A shard of the first release declines with an error code, which has no receipt.
   const bool is_declined = result.error_code == INSUFFICIENT_FUNDS || result.error_code == TRANSFER_ID_REUSED;
   if (!result.is_ok() && !is_declined) co_return result;
@@ -79,6 +88,9 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
     // A shard of the first release does not compare its journal with the receipt.
     co_return make_unknown_result<Response>("the shard's entry_count is below that of its latest receipt");
   }
+  // The answer may be that of a former primary, or of a process on an old backup.
+  if (entry_count > 0 && !shard.accepts_receipts)
+    co_return make_unknown_result<Response>(kMissingReceiptMessage);
   const std::string process_id = is_declined ? "" : result.get_response().process_id();
   if (process_id != shard.latest_receipt.process_id() &&
       (receipt.process_id() != shard.latest_receipt.process_id() ||
@@ -104,14 +116,15 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
 
 Gateway::Gateway(crpc::Server& server, crpc::Client& client,
                  const std::vector<crpc::Address>& shard_addresses,
-                 const std::filesystem::path& receipt_directory)
-    : shard_count_path_(receipt_directory / "shard-count"),
-      accepted_shard_count_(read_shard_count(shard_count_path_)) {
+                 const std::filesystem::path& receipt_directory, bool accepts_journals) {
   for (const crpc::Address& address : shard_addresses) {
     const crpc::SessionOptions options{.service_name = get_shard_service_name(shards_.size())};
     const crpc::MutableServerName server_name(std::vector{address});
     shards_.emplace_back(server_name, crpc::make_retrying_session(client.open_session(server_name, options)),
                          receipt_directory / ("shard-" + std::to_string(shards_.size())));
+    const Receipt& stored_receipt = shards_.back().receipt_file.get_initial_receipt();
+    shards_.back().accepts_receipts = accepts_journals || stored_receipt.entry_count() > 0 ||
+                                      stored_receipt.checksum() == kInitializingChecksum;
   }
   // Resolving a host name blocks, so move_shard runs on a worker.
   GatewayService::register_methods(
@@ -131,37 +144,92 @@ crpc::Task<> Gateway::initialize_shard(const ShardRoute& shard) const {
   std::string logged_error;
   for (bool is_running = true; is_running;
        is_running = co_await crpc::sleep_for(shard.session, kHeartbeatInterval)) {
-    // Every shard list has a shard 0, so its journal decides the count, and all shards record the same one.
-    const ShardRoute& first_shard = shard.copy_receipt().entry_count() == 0 ? shards_[0] : shard;
-    auto result = co_await call_shard(first_shard, ShardService::kInitializeShard, Query(), options);
-    if (result.is_ok() && accepted_shard_count_.exchange(shards_.size()) != shards_.size())
-      write_shard_count(shard_count_path_, shards_.size());
-    has_called_first_shard_ = true;
-    if (result.is_ok() && &first_shard != &shard)
-      result = co_await call_shard(shard, ShardService::kInitializeShard, Query(), options);
-    if (result.status == crpc::Status::kWrongService &&
-        std::exchange(logged_error, result.error_message) != result.error_message)
-      std::cerr << result.error_message + '\n';
+    if (shard.is_routable()) {
+      const auto result = co_await call_shard(shard, ShardService::kInitializeShard, Query(), options);
+      if (result.status == crpc::Status::kWrongService) log_once(result.error_message, logged_error);
+      continue;
+    }
+    const auto summary =
+        co_await call_shard(shard, ShardService::kGetJournalSummary, SummaryRequest(), options);
+    if (shard.is_routable()) continue;
+    Refusal refusal;
+    if (summary.status == crpc::Status::kWrongService) refusal = {summary.error_message, summary.status};
+    if (summary.status == crpc::Status::kUnknownMethod)
+      refusal.message = "transfers wait until every shard is upgraded: " + summary.error_message;
+    if (summary.error_message == kMissingReceiptMessage) refusal.message = kMissingReceiptMessage;
+    if (refusal.message != Refusal().message) log_once(refusal.message, logged_error);
+    std::unique_lock lock(shard.mutex);
+    shard.refusal = refusal;
+    lock.unlock();
+    if (!summary.is_ok() || is_initializing_.exchange(true)) continue;
+    co_await initialize_journals();
+    is_initializing_ = false;
   }
 }
 
-bool Gateway::is_routable(const ShardRoute& shard) const {
-  // A shard that gives receipts checks the count itself.
-  if (shard.copy_receipt().entry_count() > 0) return true;
-  const bool is_plausible =
-      accepted_shard_count_ != 0 ? accepted_shard_count_ == shards_.size() : has_called_first_shard_.load();
-  return is_plausible && std::ranges::none_of(shards_, [](const ShardRoute& route) {
-           return route.rejects_shard_count.load();
-         });
+crpc::Task<> Gateway::initialize_journals() const {
+  SummaryRequest request;
+  std::vector<JournalSummary> summaries = co_await fetch_summaries(request);
+  if (summaries.empty()) co_return;
+  request.set_includes_digests(true);
+  for (const JournalSummary& summary : summaries)
+    request.mutable_excluded_hashes()->MergeFrom(summary.pending_hashes());
+  summaries = co_await fetch_summaries(request);
+  if (summaries.empty() || !compare_journals(summaries)) co_return;
+  // Every shard list starts with shard 0, so two gateways cannot record different counts.
+  const crpc::CallOptions options;
+  for (const ShardRoute& shard : shards_) {
+    if (shard.is_routable()) continue;
+    // After a crash during the call, the next gateway process must accept the shard's first receipt.
+    Receipt marker;
+    marker.set_checksum(kInitializingChecksum);
+    if (!shard.receipt_file.store_receipt(marker)) co_return;
+    shard.accepts_receipts = true;
+    const auto result = co_await call_shard(shard, ShardService::kInitializeShard, Query(), options);
+    if (!result.is_ok()) co_return;
+  }
+}
+
+crpc::Task<std::vector<JournalSummary>> Gateway::fetch_summaries(SummaryRequest request) const {
+  const crpc::CallOptions options;
+  std::vector<JournalSummary> summaries;
+  for (const ShardRoute& shard : shards_) {
+    const auto result = co_await call_shard(shard, ShardService::kGetJournalSummary, request, options);
+    if (!result.is_ok()) co_return std::vector<JournalSummary>();
+    summaries.push_back(result.get_response());
+  }
+  co_return summaries;
+}
+
+bool Gateway::compare_journals(const std::vector<JournalSummary>& summaries) const {
+  for (int index = 0; index < std::ssize(summaries); ++index) {
+    const JournalSummary& summary = summaries[index];
+    // Two initialized shards may have settled a transfer between their answers.
+    if (summary.entry_count() > 0 || summary.is_forced()) continue;
+    for (int peer_index = 0; peer_index < std::ssize(summaries); ++peer_index) {
+      const JournalSummary& peer = summaries[peer_index];
+      if (peer.is_forced() || summary.digests().at(peer_index) == peer.digests().at(index)) continue;
+      log_once("transfers wait, because the journals of shards " + std::to_string(index) + " and " +
+                   std::to_string(peer_index) +
+                   " differ in the transfers between them; check --shards and --journal, or "
+                   "pass --force-primary to the shard that has lost transfers",
+               logged_mismatch_);
+      return false;
+    }
+  }
+  return true;
 }
 
 crpc::Task<> Gateway::transfer_funds(const TransferRequest& transfer, crpc::TypedCall<Receipt> call) const {
   const crpc::CallOptions options = make_nested_options(call.get_call());
-  if (!is_routable(get_shard(transfer.source_account())))
-    co_return call.refuse("the shards have not accepted a shard count of " + std::to_string(shards_.size()) +
-                          "; check --shards");
-  const auto debit = co_await call_shard(get_shard(transfer.source_account()), ShardService::kDebitAccount,
-                                         transfer, options);
+  const ShardRoute& source = get_shard(transfer.source_account());
+  if (!source.is_routable()) {
+    std::unique_lock lock(source.mutex);
+    const Refusal refusal = source.refusal;
+    lock.unlock();
+    co_return call.refuse(refusal.message, refusal.status);
+  }
+  const auto debit = co_await call_shard(source, ShardService::kDebitAccount, transfer, options);
   if (!debit.is_ok()) co_return call.forward_error(debit);
   if (debit.get_response().decline() == TRANSFER_ID_REUSED)
     co_return call.fail("source_account has used transfer_id for a different transfer", TRANSFER_ID_REUSED);
@@ -174,7 +242,7 @@ crpc::Task<> Gateway::transfer_funds(const TransferRequest& transfer, crpc::Type
 }
 
 crpc::Task<bool> Gateway::credit_and_settle(TransferRequest transfer, crpc::CallOptions options) const {
-  if (!is_routable(get_shard(transfer.destination_account()))) co_return false;
+  if (!get_shard(transfer.destination_account()).is_routable()) co_return false;
   const auto credit = co_await call_shard(get_shard(transfer.destination_account()),
                                           ShardService::kCreditAccount, transfer, options);
   if (!credit.is_ok()) co_return false;
@@ -240,12 +308,19 @@ void Gateway::finish_promotion(const Promotion& promotion, crpc::TypedCall<Recei
   call.respond({});
 }
 
-crpc::Task<std::optional<std::int64_t>> Gateway::fetch_total(const ShardRoute& shard,
-                                                             crpc::CallOptions options,
-                                                             std::stop_source stop_source) const {
+crpc::Task<std::optional<Gateway::ShardTotal>> Gateway::fetch_total(const ShardRoute& shard,
+                                                                    crpc::CallOptions options,
+                                                                    std::stop_source stop_source) const {
   const std::stop_token stop_token = stop_source.get_token();
+  if (!shard.is_routable()) {
+    // A shard on an empty journal refuses GetTotal.
+    const auto summary =
+        co_await call_shard(shard, ShardService::kGetJournalSummary, SummaryRequest(), options, stop_token);
+    if (summary.is_ok() && !summary.get_response().has_balances() && !shard.is_routable())
+      co_return ShardTotal{.is_journal_empty = true};
+  }
   const auto result = co_await call_shard(shard, ShardService::kGetTotal, Query(), options, stop_token);
-  if (result.is_ok()) co_return result.get_response().amount();
+  if (result.is_ok()) co_return ShardTotal{.amount = result.get_response().amount()};
   stop_source.request_stop();
   co_return std::nullopt;
 }
@@ -253,16 +328,22 @@ crpc::Task<std::optional<std::int64_t>> Gateway::fetch_total(const ShardRoute& s
 crpc::Task<> Gateway::get_total(const Query& /*query*/, crpc::TypedCall<Total> call) const {
   const crpc::CallOptions options = make_nested_options(call.get_call());
   const std::stop_source stop_source;
-  std::vector<crpc::Task<std::optional<std::int64_t>>> tasks;
+  std::vector<crpc::Task<std::optional<ShardTotal>>> tasks;
   tasks.reserve(shards_.size());
   for (const ShardRoute& shard : shards_) tasks.push_back(fetch_total(shard, options, stop_source));
-  const auto amounts = co_await crpc::when_all(std::move(tasks));
+  const auto shard_totals = co_await crpc::when_all(std::move(tasks));
 
   Total total;
-  for (const auto& amount : amounts) {
-    if (!amount) co_return call.refuse("a shard is unavailable");
-    total.set_amount(total.amount() + *amount);
+  bool has_empty_journal = false;
+  for (const auto& shard_total : shard_totals) {
+    if (!shard_total) co_return call.refuse("a shard is unavailable");
+    total.set_amount(total.amount() + shard_total->amount);
+    has_empty_journal |= shard_total->is_journal_empty;
   }
+  if (has_empty_journal && total.amount() != 0)
+    co_return call.refuse(
+        "a shard has an empty journal, and the other totals do not sum to zero; check its --journal, and "
+        "upgrade every shard");
   call.respond(total);
 }
 

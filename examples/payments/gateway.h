@@ -22,9 +22,10 @@ inline const std::string kGatewayServiceName = "payments/gateway";
 /// coroutines.
 class Gateway {
  public:
-  /// Throws crpc::Error if it cannot use the files in `receipt_directory`.
+  /// Throws crpc::Error if it cannot use the files in `receipt_directory`. Without `accepts_journals`, it
+  /// uses no initialized shard of which that directory has no receipt.
   Gateway(crpc::Server& server, crpc::Client& client, const std::vector<crpc::Address>& shard_addresses,
-          const std::filesystem::path& receipt_directory);
+          const std::filesystem::path& receipt_directory, bool accepts_journals = false);
 
   crpc::Task<> transfer_funds(const TransferRequest& transfer, crpc::TypedCall<Receipt> call) const;
   void move_shard(const ShardAddress& request, crpc::TypedCall<Receipt> call) const;
@@ -33,6 +34,13 @@ class Gateway {
   crpc::Task<> get_total(const Query& query, crpc::TypedCall<Total> call) const;
 
  private:
+  struct Refusal {
+    std::string message =
+        "the shard of source_account has not confirmed the shard count; start and upgrade every shard, and "
+        "check the gateway's log";
+    crpc::Status status = crpc::Status::kUnavailable;
+  };
+
   struct ShardRoute {
     ShardRoute(crpc::MutableServerName name, crpc::Session retrying_session,
                const std::filesystem::path& receipt_path)
@@ -41,6 +49,14 @@ class Gateway {
     Receipt copy_receipt() const {
       const std::lock_guard lock(mutex);
       return latest_receipt;
+    }
+
+    /// Returns whether the shard may get a debit or a credit. It gives a receipt only to a gateway whose
+    /// shard count is in its journal. A stored receipt does not count, because `--shards` may have changed
+    /// since.
+    bool is_routable() const {
+      const std::lock_guard lock(mutex);
+      return latest_receipt.entry_count() > 0;
     }
 
     /// Returns the value of kPromotionEntryCountKey. The caller holds `mutex`.
@@ -61,8 +77,16 @@ class Gateway {
     mutable std::uint64_t last_promotion_id = std::uint64_t{std::random_device()()} << 31U;
     /// The highest `promotion_id` whose timeout has passed, or that began before a MoveShard.
     mutable std::uint64_t expired_promotion_id = 0;
-    /// Whether the shard has rejected the shard count since its last successful call.
-    mutable std::atomic<bool> rejects_shard_count = false;
+    /// False while another gateway may have confirmed entries that `receipt_file` does not cover.
+    mutable std::atomic<bool> accepts_receipts = false;
+    /// The answer to a transfer while the shard is not routable.
+    mutable Refusal refusal;
+  };
+
+  struct ShardTotal {
+    std::int64_t amount = 0;
+    /// The journal has neither balances nor a shard count, so it may have replaced a lost one.
+    bool is_journal_empty = false;
   };
 
   const ShardRoute& get_shard(std::uint32_t account) const { return shards_[account % shards_.size()]; }
@@ -72,27 +96,29 @@ class Gateway {
                                                      crpc::Method<Request, Response> method, Request request,
                                                      crpc::CallOptions options,
                                                      std::stop_token stop_token = {}) const;
-  /// Repeats InitializeShard, which is also the heartbeat, until the client is destroyed.
+  /// Gets the shard's first receipt, and then repeats InitializeShard as the heartbeat, until the client is
+  /// destroyed.
   crpc::Task<> initialize_shard(const ShardRoute& shard) const;
-  /// Returns whether `shard` may get a debit or a credit. A shard of the first release does not check the
-  /// shard count, so it gets none while the receipt directory or another shard contradicts that count.
-  bool is_routable(const ShardRoute& shard) const;
+  /// Records the shard count in each journal that lacks it, if all shards answer and their journals match.
+  crpc::Task<> initialize_journals() const;
+  /// Returns one summary for each shard, or none after any failure.
+  crpc::Task<std::vector<JournalSummary>> fetch_summaries(SummaryRequest request) const;
+  /// Returns whether each uninitialized journal has the same settled transfers as the other shards have with
+  /// it. Logs a mismatch.
+  bool compare_journals(const std::vector<JournalSummary>& summaries) const;
   static crpc::Task<> expire_promotion(const ShardRoute& shard, std::uint64_t promotion_id);
   /// One failure cancels the calls to the other shards.
-  crpc::Task<std::optional<std::int64_t>> fetch_total(const ShardRoute& shard, crpc::CallOptions options,
-                                                      std::stop_source stop_source) const;
+  crpc::Task<std::optional<ShardTotal>> fetch_total(const ShardRoute& shard, crpc::CallOptions options,
+                                                    std::stop_source stop_source) const;
   /// Completes a transfer whose debit is durable. Returns whether the credit is known to be durable too.
   crpc::Task<bool> credit_and_settle(TransferRequest transfer, crpc::CallOptions options) const;
   /// Completes the pending transfers of one shard, every second, until the client is destroyed.
   crpc::Task<> recover_transfers(const ShardRoute& shard) const;
 
   std::deque<ShardRoute> shards_;
-  /// Holds the shard count that the shards have accepted, for the next gateway process.
-  const std::filesystem::path shard_count_path_;
-  /// The count that a shard has accepted from this process, or else the file's. Zero if there is neither.
-  mutable std::atomic<std::size_t> accepted_shard_count_ = 0;
-  /// Whether an InitializeShard call to shard 0 has finished, with any result.
-  mutable std::atomic<bool> has_called_first_shard_ = false;
+  /// Whether initialize_journals is running. Only that task uses `logged_mismatch_`.
+  mutable std::atomic<bool> is_initializing_ = false;
+  mutable std::string logged_mismatch_;
 };
 
 }  // namespace payments

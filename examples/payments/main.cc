@@ -24,6 +24,7 @@ struct Arguments {
   std::string primary_address;
   std::string standby_address;
   bool force_primary = false;
+  bool accepts_journals = false;
   std::string gateway_address;
   std::string shard_key_path;
   std::string receipt_directory;
@@ -110,7 +111,8 @@ void run_gateway(const Arguments& arguments) {
   crpc::Server server(make_server_options(arguments, kGatewayServiceName));
   gateway.emplace(
       server, client, shard_addresses,
-      arguments.receipt_directory.empty() ? "receipts-" + arguments.address : arguments.receipt_directory);
+      arguments.receipt_directory.empty() ? "receipts-" + arguments.address : arguments.receipt_directory,
+      arguments.accepts_journals);
   serve_until_signal(server, signals);
 }
 
@@ -243,6 +245,8 @@ int main(int argc, char** argv) {
   gateway->add_option("--shards", arguments.shard_addresses)->required();
   gateway->add_option("--receipt-directory", arguments.receipt_directory,
                       "Holds each shard's latest receipt; receipts-ADDRESS by default");
+  gateway->add_flag("--accept-journals", arguments.accepts_journals,
+                    "Use shards without a stored receipt, although they may lack confirmed transfers");
   add_role("frontend", "Submit the transfers on standard input to the gateway", payments::run_frontend);
   CLI::App* promote = add_role("promote", "Make a standby the primary", payments::run_promotion);
   promote->add_option("--index", arguments.shard_index)->required();

@@ -40,6 +40,11 @@ bool synchronize_path(const std::filesystem::path& path) {
 }  // namespace
 
 ReceiptFile::ReceiptFile(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {
+  open_file();
+  initial_receipt_ = stored_receipt_;
+}
+
+void ReceiptFile::open_file() {
   const auto check_success = [&](bool is_ok, const std::string& operation) {
     if (!is_ok) throw crpc::Error(format_error(operation) + "; check --receipt-directory");
   };
@@ -50,8 +55,8 @@ ReceiptFile::ReceiptFile(const std::filesystem::path& path) : path_(std::filesys
   int descriptor = open(path_.c_str(), O_RDWR | O_CLOEXEC);
   const bool is_new = descriptor < 0 && errno == ENOENT;
   if (is_new) descriptor = open(temporary_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666);
-  if (descriptor >= 0) file_.reset(fdopen(descriptor, "r+"));
-  check_success(file_ != nullptr, "open");
+  decltype(file_) file(descriptor >= 0 ? fdopen(descriptor, "r+") : nullptr, fclose);
+  check_success(file != nullptr, "open");
   check_success(flock(descriptor, LOCK_EX | LOCK_NB) == 0, "lock");
   if (is_new) {
     // Another process may have created the file before this one got the lock.
@@ -67,23 +72,37 @@ ReceiptFile::ReceiptFile(const std::filesystem::path& path) : path_(std::filesys
   const ssize_t size_bytes = pread(descriptor, record.data(), record.size(), 0);
   check_success(size_bytes >= 0, "read");
   record.resize(size_bytes);
+  std::uint64_t entry_count = 0;
   std::uint32_t checksum = 0;
-  std::istringstream(record) >> stored_entry_count_ >> checksum;
-  if (record != format_record(stored_entry_count_, checksum))
+  std::istringstream(record) >> entry_count >> checksum;
+  if (record != format_record(entry_count, checksum))
     throw crpc::Error("the receipt file " + path_.string() + " is corrupt");
-  initial_receipt_.set_entry_count(stored_entry_count_);
-  initial_receipt_.set_checksum(checksum);
+  stored_receipt_.set_entry_count(entry_count);
+  stored_receipt_.set_checksum(checksum);
+  file_ = std::move(file);
+}
+
+bool ReceiptFile::is_file_linked() const {
+  struct stat path_status {};
+  struct stat file_status {};
+  return stat(path_.c_str(), &path_status) == 0 && fstat(fileno(file_.get()), &file_status) == 0 &&
+         path_status.st_dev == file_status.st_dev && path_status.st_ino == file_status.st_ino;
 }
 
 bool ReceiptFile::store_receipt(const Receipt& receipt) {
   const std::lock_guard lock(mutex_);
-  if (receipt.entry_count() <= stored_entry_count_) return true;
-  if (!write_record(fileno(file_.get()), receipt)) {
-    if (!std::exchange(has_last_write_failed_, true)) std::cerr << format_error("write") + '\n';
+  try {
+    if (!is_file_linked()) open_file();
+    if (std::pair(receipt.entry_count(), receipt.checksum()) <=
+        std::pair(stored_receipt_.entry_count(), stored_receipt_.checksum()))
+      return true;
+    if (!write_record(fileno(file_.get()), receipt)) throw crpc::Error(format_error("write"));
+  } catch (const std::runtime_error& error) {
+    if (!std::exchange(has_last_write_failed_, true)) std::cerr << std::string(error.what()) + '\n';
     return false;
   }
   has_last_write_failed_ = false;
-  stored_entry_count_ = receipt.entry_count();
+  stored_receipt_ = receipt;
   return true;
 }
 

@@ -18,10 +18,15 @@ class ReceiptFile {
 
   /// Returns what the file held when it was opened. The receipt of a new file is empty.
   const Receipt& get_initial_receipt() const { return initial_receipt_; }
-  /// Returns true once `receipt`, or one with a higher `entry_count`, is on disk. Logs a failure.
+  /// Returns true once `receipt`, or one with a higher `entry_count`, is on disk. Restores a file that was
+  /// deleted or replaced. Logs a failure.
   bool store_receipt(const Receipt& receipt);
 
  private:
+  /// Sets `file_` and `stored_receipt_`, or throws as the constructor does and changes neither.
+  void open_file();
+  /// Returns whether `path_` still names `file_`.
+  bool is_file_linked() const;
   /// Includes errno.
   std::string format_error(const std::string& operation) const;
 
@@ -29,7 +34,8 @@ class ReceiptFile {
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_{nullptr, fclose};
   Receipt initial_receipt_;
   std::mutex mutex_;
-  std::uint64_t stored_entry_count_ = 0;
+  /// What `file_` holds.
+  Receipt stored_receipt_;
   bool has_last_write_failed_ = false;
 };
 

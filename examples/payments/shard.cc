@@ -38,6 +38,21 @@ std::string generate_process_id() {
   return std::to_string(std::uniform_int_distribution<std::uint64_t>()(device));
 }
 
+/// Has the same value in every process. Applies the SplitMix64 function after each field.
+std::uint64_t hash_transfer(const TransferRequest& transfer) {
+  const std::array<std::uint64_t, 4> fields{transfer.transfer_id(), transfer.source_account(),
+                                            transfer.destination_account(),
+                                            static_cast<std::uint64_t>(transfer.amount())};
+  std::uint64_t hash = 0;
+  for (const std::uint64_t field : fields) {
+    hash += field + 0x9e3779b97f4a7c15U;
+    hash = (hash ^ (hash >> 30U)) * 0xbf58476d1ce4e5b9U;
+    hash = (hash ^ (hash >> 27U)) * 0x94d049bb133111ebU;
+    hash ^= hash >> 31U;
+  }
+  return hash;
+}
+
 template <class Response>
 void respond_after_transaction(crpc::TypedCall<Response>& call, const std::optional<Receipt>& receipt,
                                Response response = {}) {
@@ -66,6 +81,7 @@ Shard::Shard(crpc::Server& server, crpc::Client& client, ShardOptions options)
   };
   ShardService::register_methods(server, *this,
                                  {.initialize_shard = allow_only("gateway"),
+                                  .get_journal_summary = allow_only("gateway"),
                                   .debit_account = allow_only("gateway"),
                                   .credit_account = allow_only("gateway"),
                                   .settle_transfer = allow_only("gateway"),
@@ -107,6 +123,43 @@ void Shard::initialize_shard(const Query& /*query*/, crpc::TypedCall<Receipt> ca
   };
   respond_after_transaction(call,
                             run_transaction(call.get_call(), initialize_once, CallKind::kInitialization));
+}
+
+void Shard::get_journal_summary(const SummaryRequest& request, crpc::TypedCall<JournalSummary> call) {
+  JournalSummary summary;
+  bool is_initialized = false;
+  const auto fill_summary = [&] {
+    is_initialized = shard_count_ != 0;
+    summary.set_has_balances(!balances_.empty());
+    summary.set_is_forced(options_.force_primary);
+    if (request.includes_digests()) {
+      for (const std::uint64_t digest : compute_digests(request, read_count(call.get_call(), kShardCountKey)))
+        summary.add_digests(digest);
+    } else {
+      for (const TransferKey& key : pending_transfers_)
+        summary.add_pending_hashes(hash_transfer(decisions_.at(key).transfer()));
+    }
+  };
+  auto receipt = run_transaction(call.get_call(), fill_summary, CallKind::kSummary);
+  if (receipt && !is_initialized) receipt->Clear();  // As in get_total.
+  respond_after_transaction(call, receipt, std::move(summary));
+}
+
+std::vector<std::uint64_t> Shard::compute_digests(const SummaryRequest& request,
+                                                  std::uint32_t shard_count) const {
+  const std::set<std::uint64_t> excluded_hashes(request.excluded_hashes().begin(),
+                                                request.excluded_hashes().end());
+  std::vector<std::uint64_t> digests(shard_count);
+  for (const JournalEntry& entry : journal_.get_entries()) {
+    const bool is_credit = entry.step() == JournalEntry::CREDIT;
+    if (!is_credit && entry.step() != JournalEntry::SETTLEMENT) continue;
+    const TransferRequest& transfer = entry.transfer();
+    const std::uint32_t other_account =
+        is_credit ? transfer.source_account() : transfer.destination_account();
+    const std::uint64_t hash = hash_transfer(transfer);
+    if (!excluded_hashes.contains(hash)) digests[other_account % shard_count] += hash;
+  }
+  return digests;
 }
 
 void Shard::debit_account(const TransferRequest& transfer, crpc::TypedCall<Receipt> call) {
@@ -261,14 +314,14 @@ void Shard::admit_call(crpc::ServerCall& call, CallKind kind) {
   refuse_unverified_call(call, receipt);
   if (!call) return;
 
-  // A total needs no recorded shard count, but a gateway must state one that fits the journal.
+  // A read needs no recorded shard count, but a gateway must state one that fits the journal.
   const std::uint64_t shard_count = read_count(call, kShardCountKey);
-  const bool is_readable =
-      kind == CallKind::kTotal && !balances_.empty() && (!is_gateway || shard_count != 0);
+  const bool is_readable = kind == CallKind::kSummary || (kind == CallKind::kTotal && !balances_.empty() &&
+                                                          (!is_gateway || shard_count != 0));
   if (shard_count_ == 0 && !is_initialization && !is_readable)
     return call.refuse("no gateway has initialized the journal");
   if (is_gateway && !matches_shard_count(shard_count)) {
-    return call.refuse(std::string(kShardMismatchMessage) + std::to_string(options_.shard_index) + " of " +
+    return call.refuse("the journal is not that of shard " + std::to_string(options_.shard_index) + " of " +
                            std::to_string(shard_count) + "; check --shards, --index and --journal",
                        crpc::Status::kWrongService);
   }
@@ -315,11 +368,12 @@ bool Shard::is_blocked_by_promotion(const crpc::ServerCall& call, bool is_initia
   return promotion_entry_count > 0 && std::ranges::any_of(drop_entry_counts_, is_promotable);
 }
 
-bool Shard::matches_shard_count(std::uint32_t shard_count) const {
+bool Shard::matches_shard_count(std::uint32_t shard_count) {
   if (shard_count_ != 0) return shard_count == shard_count_;
   if (shard_count <= options_.shard_index) return false;
+  if (shard_count == matching_shard_count_) return true;
   // A journal of the first release has transfers but no INITIALIZATION.
-  return std::ranges::all_of(journal_.get_entries(), [&](const JournalEntry& entry) {
+  const bool is_match = std::ranges::all_of(journal_.get_entries(), [&](const JournalEntry& entry) {
     const TransferRequest& transfer = entry.transfer();
     const bool owns_source = transfer.source_account() % shard_count == options_.shard_index;
     const bool owns_destination = transfer.destination_account() % shard_count == options_.shard_index;
@@ -335,6 +389,8 @@ bool Shard::matches_shard_count(std::uint32_t shard_count) const {
         return true;
     }
   });
+  if (is_match) matching_shard_count_ = shard_count;
+  return is_match;
 }
 
 void Shard::commit_entry(const JournalEntry& entry) {
@@ -354,6 +410,7 @@ void Shard::commit_step(JournalEntry::Step step, const TransferRequest& transfer
 void Shard::apply_entry(const JournalEntry& entry, std::size_t entry_count) {
   const TransferRequest& transfer = entry.transfer();
   const TransferKey key = get_key(transfer);
+  matching_shard_count_ = 0;
   if (entry.has_transfer()) dropped_standbys_.clear();
   if (entry.step() == JournalEntry::DECLINE) {
     decisions_[key] = entry;

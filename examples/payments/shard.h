@@ -38,6 +38,7 @@ class Shard {
   Shard(crpc::Server& server, crpc::Client& client, ShardOptions options);
 
   void initialize_shard(const Query& query, crpc::TypedCall<Receipt> call);
+  void get_journal_summary(const SummaryRequest& request, crpc::TypedCall<JournalSummary> call);
   void debit_account(const TransferRequest& transfer, crpc::TypedCall<Receipt> call);
   void credit_account(const TransferRequest& transfer, crpc::TypedCall<Receipt> call);
   void settle_transfer(const TransferRequest& transfer, crpc::TypedCall<Receipt> call);
@@ -61,8 +62,8 @@ class Shard {
     kSuperseded,
   };
 
-  /// What a call needs of the INITIALIZATION: it writes that entry, requires it, or reads a total without it.
-  enum class CallKind : std::uint8_t { kInitialization, kTransfer, kTotal };
+  /// What a call needs of the INITIALIZATION: it writes that entry, requires it, or reads without it.
+  enum class CallKind : std::uint8_t { kInitialization, kTransfer, kTotal, kSummary };
 
   static TransferKey get_key(const TransferRequest& transfer) {
     return {transfer.source_account(), transfer.transfer_id()};
@@ -86,7 +87,9 @@ class Shard {
   /// Returns whether the promotion that `call` reports as pending may promote a dropped standby.
   bool is_blocked_by_promotion(const crpc::ServerCall& call, bool is_initialization) const;
   /// Returns whether the journal's transfers are those of this shard in a deployment of `shard_count` shards.
-  bool matches_shard_count(std::uint32_t shard_count) const;
+  bool matches_shard_count(std::uint32_t shard_count);
+  /// Returns JournalSummary::digests for a deployment of `shard_count` shards.
+  std::vector<std::uint64_t> compute_digests(const SummaryRequest& request, std::uint32_t shard_count) const;
   /// Writes an entry to the journal, and only then applies it.
   void commit_entry(const JournalEntry& entry);
   void commit_step(JournalEntry::Step step, const TransferRequest& transfer);
@@ -156,6 +159,8 @@ class Shard {
   // The journal determines the rest.
   /// Zero before the INITIALIZATION.
   std::uint32_t shard_count_ = 0;
+  /// Caches the last count that matches_shard_count accepted, because it reads the whole journal.
+  std::uint32_t matching_shard_count_ = 0;
   std::uint64_t epoch_ = 0;
   /// The last PROMOTION, STANDBY_CHANGE or DEPOSITION, and the journal's length after it.
   JournalEntry role_entry_;

@@ -25,9 +25,6 @@ inline constexpr std::string_view kPromotionEntryCountKey = "promotion-entry-cou
 /// If this is 1, the shard answers only after its standby has revoked its promotion tokens.
 inline constexpr std::string_view kRevokeTokensKey = "revoke-tokens";
 
-/// Tells a shard's rejection of the shard count from the kWrongService of a wrong address.
-inline constexpr std::string_view kShardMismatchMessage = "the journal is not that of shard ";
-
 /// How often a gateway calls each shard. A restarted shard answers other callers only after such a call.
 inline constexpr std::chrono::milliseconds kHeartbeatInterval{100};
 

@@ -57,7 +57,8 @@ class Deployment {
     }
     gateway = &simulation.add_service(
         [this](crpc::Server& server, crpc::Client& client) {
-          return std::make_shared<Gateway>(server, client, shard_addresses, get_receipt_directory());
+          return std::make_shared<Gateway>(server, client, shard_addresses, get_receipt_directory(),
+                                           accepts_journals);
         },
         {.credentials = crpc::Credentials({frontend_key_, operator_key_}),
          .service_name = kGatewayServiceName},
@@ -113,8 +114,10 @@ class Deployment {
 
   std::string get_receipt_directory() const { return directory_.get_file_path("receipts"); }
 
-  /// Crashes the gateway and deletes its receipts, so that only the shards' own checks apply.
-  void lose_gateway_disk() const {
+  /// Crashes the gateway and deletes its receipts. With `passes_flag`, it restarts with --accept-journals, so
+  /// that only the shards' own checks apply.
+  void lose_gateway_disk(bool passes_flag = true) {
+    accepts_journals = passes_flag;
     gateway->crash();
     std::filesystem::remove_all(get_receipt_directory());
   }
@@ -287,6 +290,7 @@ class Deployment {
   std::vector<crpc::testing::Node*> standbys;
   /// What the gateway reads when it starts.
   std::vector<crpc::Address> shard_addresses;
+  bool accepts_journals = false;
   crpc::testing::Node* gateway = nullptr;
   crpc::testing::Node* frontend = nullptr;
   /// Last, because its destructor runs callbacks that use the other members.

@@ -776,13 +776,13 @@ TEST_F(PaymentsRoleTest, BackupWithItsOwnOlderPromotionRefusesAGatewayWithItsOld
 
 using KnownIssuePaymentsRoleTest = PaymentsRoleTest;
 
-TEST_F(KnownIssuePaymentsRoleTest, GatewayWithoutReceiptsDetectsAnOldPrimary) {
+TEST_F(PaymentsRoleTest, GatewayWithoutReceiptsDetectsAnOldPrimary) {
   simulation.partition_nodes(fail_over_twice(), standby);
   standby.start();
   primary.resume();
   simulation.run_for(3s);
-  const bool is_confirmed = try_overdraft_on_old_primary();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
+  lose_gateway_disk(/*passes_flag=*/false);
+  EXPECT_FALSE(try_overdraft(primary));
 }
 
 TEST_F(KnownIssuePaymentsRoleTest, SecondGatewayKeepsAFormerStandbyFromBeingPromoted) {
@@ -798,11 +798,10 @@ TEST_F(KnownIssuePaymentsRoleTest, SecondGatewayKeepsAFormerStandbyFromBeingProm
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_promoted) << "lacks a confirmed debit", "lacks a confirmed debit");
 }
 
-TEST_F(KnownIssuePaymentsRoleTest, GatewayWithoutReceiptsDetectsAnOldPromotion) {
+TEST_F(PaymentsRoleTest, GatewayWithoutReceiptsDetectsAnOldPromotion) {
   restart_cut_off_standby_on_its_own_promotion();
-  lose_gateway_disk();
-  const bool is_confirmed = try_overdraft(standby);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
+  lose_gateway_disk(/*passes_flag=*/false);
+  EXPECT_FALSE(try_overdraft(standby));
 }
 
 TEST_F(PaymentsRoleTest, RepeatedPromotionBlocksNoDropOfTheNextStandby) {
@@ -960,6 +959,7 @@ TEST_F(PaymentsShardTest, RestartedGatewayDetectsAnOldJournal) {
 
   // The README's procedure to accept the loss.
   std::filesystem::remove(get_receipt_directory() + "/shard-0");
+  accepts_journals = true;
   gateway->restart();
   shards[0]->restart();
   EXPECT_TRUE(try_transfer(make_transfer(3, 0, 1, 700)));
@@ -1087,16 +1087,68 @@ TEST_F(PaymentsRoleTest, GatewayOfAnEarlierVersionAllowsReadsAfterARestartOfTheS
 
 using KnownIssuePaymentsShardTest = PaymentsShardTest;
 
-TEST_F(KnownIssuePaymentsShardTest, GatewayWithoutReceiptsDetectsAnOldJournal) {
+TEST_F(PaymentsShardTest, GatewayWithoutReceiptsDetectsAnOldJournal) {
   ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
   const std::string backup_path = back_up_journal(*shards[0]);
   ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
   restore_journal(*shards[0], backup_path);
+  lose_gateway_disk(/*passes_flag=*/false);
+  shards[0]->start();
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    gateway->restart();
+    EXPECT_THAT(run_transfer(make_transfer(3, 0, 1, 700)).error_message, HasSubstr("--accept-journals"));
+  }
+}
+
+TEST_F(PaymentsShardTest, GatewayNeedsToAcceptJournalsOnlyOnce) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
   lose_gateway_disk();
+  gateway->start();
+  simulation.run_for(1s);
+  accepts_journals = false;
+  gateway->restart();
+  EXPECT_TRUE(try_transfer(make_transfer(2, 0, 2, 100)));
+}
+
+TEST_F(KnownIssuePaymentsShardTest, GatewayWithOldReceiptsDetectsAnOldJournal) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  const std::string backup_path = back_up_journal(*shards[0]);
+  const std::string backup_directory = get_receipt_directory() + ".backup";
+  std::filesystem::copy(get_receipt_directory(), backup_directory);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+  restore_journal(*shards[0], backup_path);
+  lose_gateway_disk(/*passes_flag=*/false);
+  std::filesystem::rename(backup_directory, get_receipt_directory());
   gateway->start();
   shards[0]->start();
   const bool is_confirmed = try_transfer(make_transfer(3, 0, 1, 700));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
+}
+
+TEST_F(PaymentsShardTest, GatewayRestoresDeletedReceipts) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  const std::string backup_path = back_up_journal(*shards[0]);
+  std::filesystem::remove_all(get_receipt_directory());
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 3, 700)).is_ok());
+  simulation.run_for(1s);  // Heartbeats restore the files of the other shards.
+  restore_journal(*shards[0], backup_path);
+  gateway->restart();
+  shards[0]->start();
+  EXPECT_FALSE(try_transfer(make_transfer(3, 0, 1, 700)));
+  EXPECT_THAT(read_own_total(*shards[0]).error_message, HasSubstr("lacks confirmed entries"));
+  EXPECT_TRUE(try_transfer(make_transfer(4, 1, 2, 5)));
+}
+
+TEST_F(PaymentsShardTest, GatewayAcceptsMetadataNearTheSizeLimit) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  const GatewayClient client(frontend->open_session(*gateway));
+  for (std::size_t size_bytes = 600; size_bytes <= 1010; size_bytes += 10) {
+    crpc::Metadata metadata;
+    metadata.set("baggage", std::string(size_bytes, 'x'));
+    const auto result =
+        client.transfer_funds_blocking(make_transfer(size_bytes, 0, 1, 1), {.metadata = metadata});
+    ASSERT_TRUE(result.is_ok()) << size_bytes << ": " << result.error_message;
+  }
 }
 
 TEST_F(PaymentsShardTest, ShardListOfAnotherLengthMovesNoMoney) {
@@ -1125,6 +1177,7 @@ TEST_F(PaymentsShardTest, RestartedGatewayDoesNotNeedShardZeroForOtherShards) {
 }
 
 TEST_F(PaymentsShardTest, TransfersToADeadShardDelayNoOtherCredit) {
+  simulation.run_for(3s);  // The first start needs every shard.
   shards[1]->crash();
   shards[0]->crash();
   {

@@ -86,8 +86,10 @@ void fail_over_shard(Deployment& deployment, std::uint32_t index,
     deployment.simulation.run_for(10ms);
 }
 
-void check_history_under_faults(std::uint64_t seed, bool has_standbys, crpc::Duration start_delay) {
+void check_history_under_faults(std::uint64_t seed, bool has_standbys, crpc::Duration start_delay,
+                                bool initializes_first = false) {
   Deployment deployment(seed, has_standbys, start_delay);
+  if (initializes_first) deployment.simulation.run_for(3s);
   std::mt19937_64& random = deployment.random;
   deployment.simulation.set_default_link({.faults = {.loss = 0.05}});
   std::vector nodes = deployment.shards;
@@ -131,11 +133,13 @@ void check_history_under_faults(std::uint64_t seed, bool has_standbys, crpc::Dur
 
 TEST_P(PaymentsSimulationTest, ResultsAreFinalAndExplainTheBalancesUnderOverlappingFaults) {
   check_history_under_faults(GetParam(), false, kNoStartDelay);
+  check_history_under_faults(GetParam(), false, kNoStartDelay, /*initializes_first=*/true);
   check_history_under_faults(GetParam(), false, ShardOptions().start_delay);
 }
 
 TEST_P(PaymentsSimulationTest, ResultsAreFinalAndExplainTheBalancesAcrossFailovers) {
   check_history_under_faults(GetParam(), true, kNoStartDelay);
+  check_history_under_faults(GetParam(), true, kNoStartDelay, /*initializes_first=*/true);
   check_history_under_faults(GetParam(), true, ShardOptions().start_delay);
 }
 
@@ -171,6 +175,7 @@ TEST(PaymentsTest, DeclineStaysFinalAfterFundsArrive) {
 TEST(PaymentsTest, RestartedFrontendReportsRefusedTransferAsUnknown) {
   Deployment deployment(1, false, kNoStartDelay);
   const TransferRequest transfer = make_transfer(1, 0, 1, 250);
+  deployment.simulation.run_for(1s);  // The first start needs every shard.
   deployment.shards[1]->crash();
   deployment.submit_transfer(transfer);
   deployment.simulation.run_for(100ms);

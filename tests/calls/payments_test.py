@@ -148,6 +148,8 @@ class PaymentsTest(unittest.TestCase):
             self.assertGreaterEqual(count, 1, suffix)
 
     def test_transfer_completes_after_a_crash_between_its_legs(self) -> None:
+        self.submit_transfer(0, 1, 100)  # The first start needs every shard.
+        self.assertEqual(self.check_next_result(), "ok")
         for server in ["shard1", "gateway"]:
             self.servers["shard1"].send_signal(signal.SIGSTOP)
             self.submit_transfer(0, 1, 100)

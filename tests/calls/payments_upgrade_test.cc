@@ -24,6 +24,22 @@ class PaymentsUpgradeTest : public ::testing::Test, public Deployment {
     shard.start();
   }
 
+  /// Restarts all shards on journals that hold the settled `transfers` and no shard count.
+  void start_on_history(const std::vector<TransferRequest>& transfers) {
+    for (crpc::testing::Node* shard : shards) lose_disk(*shard);
+    for (const TransferRequest& transfer : transfers) {
+      for (const auto step : {JournalEntry::DEBIT, JournalEntry::CREDIT, JournalEntry::SETTLEMENT}) {
+        JournalEntry entry;
+        entry.set_step(step);
+        *entry.mutable_transfer() = transfer;
+        const std::uint32_t account =
+            step == JournalEntry::CREDIT ? transfer.destination_account() : transfer.source_account();
+        Journal(get_options(*shards[account % kShardCount]).journal_path).append_entry(entry);
+      }
+    }
+    for (crpc::testing::Node* shard : shards) shard->start();
+  }
+
   /// Starts `first` and then `second`, each with the other in --standby-of.
   void start_with_mutual_flags(crpc::testing::Node& first, crpc::testing::Node& second) {
     first.crash();
@@ -112,6 +128,7 @@ TEST_F(PaymentsUpgradeTest, ShortShardListIsNotRecordedBeforeShardZeroIsUpgraded
   const std::vector complete_addresses = shard_addresses;
   // An empty journal fits every shard count.
   lose_disk(*shards[1]);
+  get_options(*shards[1]).force_primary = true;
   shards[1]->start();
   add_first_release_shard_zero();
   shard_addresses.resize(2);
@@ -146,11 +163,13 @@ TEST_F(PaymentsUpgradeTest, GatewayAnswersReadsBeforeShardZeroIsUpgraded) {
   EXPECT_EQ(read_total(1).get_response().entry_count(), 0U);
 }
 
-TEST_F(KnownIssuePaymentsUpgradeTest, GatewayAnswersReadsWithAnEmptyUpgradedShard) {
+TEST_F(PaymentsUpgradeTest, GatewayAnswersReadsWithAnEmptyUpgradedShard) {
+  const auto old_total = std::make_shared<Total>();
   const crpc::testing::Node& old_shard = simulation.add_service(
-      [](crpc::Server& server, crpc::Client& /*client*/) {
-        server.register_method(ShardService::kGetTotal.id,
-                               [](crpc::ServerCall call) { call.respond(crpc::ByteView()); });
+      [old_total](crpc::Server& server, crpc::Client& /*client*/) {
+        server.register_method(ShardService::kGetTotal.id, [old_total](crpc::ServerCall call) {
+          call.respond(crpc::as_bytes(old_total->SerializeAsString()));
+        });
         return std::make_shared<int>();
       },
       {.credentials = crpc::ClusterKey{{std::byte{1}}, "gateway"}, .service_name = get_shard_service_name(0)},
@@ -161,8 +180,14 @@ TEST_F(KnownIssuePaymentsUpgradeTest, GatewayAnswersReadsWithAnEmptyUpgradedShar
   gateway->start();
   simulation.run_for(3s);
   ASSERT_EQ(read_total(1).get_response().amount(), 250);
-  const auto total = GatewayClient(frontend->open_session(*gateway)).get_total_blocking({});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(total.is_ok()) << total.error_message, "a shard is unavailable");
+  // No shard has the debit of that amount, so the empty journal has replaced a lost one.
+  const GatewayClient client(frontend->open_session(*gateway));
+  EXPECT_THAT(client.get_total_blocking({}).error_message, ::testing::HasSubstr("empty journal"));
+
+  old_total->set_amount(-250);
+  const auto total = client.get_total_blocking({});
+  ASSERT_TRUE(total.is_ok()) << total.error_message;
+  EXPECT_EQ(total.get_response().amount(), 0);
 }
 
 TEST_F(PaymentsUpgradeTest, ShardAnswersReadsWhileShardZeroIsDown) {
@@ -446,16 +471,18 @@ TEST_F(PaymentsUpgradeTest, WrongShardCountSendsNoDebitWhileShardZeroIsDown) {
 
   shard_addresses.push_back(shards[2]->get_address());
   gateway->restart();
-  std::ignore = try_transfer(make_transfer(9, 1, 2, 5));
-  EXPECT_GT(*debit_count, 0);
+  EXPECT_FALSE(try_transfer(make_transfer(9, 1, 2, 5)));
+  EXPECT_EQ(*debit_count, 0);
+  ASSERT_TRUE(move_shard(1, *shards[1]).is_ok());
+  EXPECT_TRUE(try_transfer(make_transfer(9, 1, 2, 5)));
 }
 
-TEST_F(KnownIssuePaymentsUpgradeTest, DamagedShardCountFileAllowsNoMisroutedDebit) {
+TEST_F(PaymentsUpgradeTest, DamagedShardCountFileAllowsNoMisroutedDebit) {
   check_history();
   const auto debit_count = shorten_list_to_first_release_shard();
   shards[0]->crash();
   gateway->crash();
-  std::filesystem::resize_file(get_receipt_directory() + "/shard-count", 0);
+  std::ofstream(get_receipt_directory() + "/shard-count").close();
   try {
     gateway->start();
     simulation.run_for(3s);
@@ -463,19 +490,19 @@ TEST_F(KnownIssuePaymentsUpgradeTest, DamagedShardCountFileAllowsNoMisroutedDebi
   } catch (const crpc::Error& error) {
     EXPECT_THAT(error.what(), ::testing::HasSubstr("shard-count"));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*debit_count, 0) << "a misrouted debit", "a misrouted debit");
+  EXPECT_EQ(*debit_count, 0);
 }
 
-TEST_F(KnownIssuePaymentsUpgradeTest, UnrecordedShardCountSendsNoMisroutedDebit) {
+TEST_F(PaymentsUpgradeTest, UnrecordedShardCountSendsNoMisroutedDebit) {
   const auto debit_count = shorten_list_to_first_release_shard();
   shards[0]->crash();
   gateway->restart();
   simulation.run_for(3s);
   EXPECT_FALSE(try_transfer(make_transfer(8, 5, 0, 900)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*debit_count, 0) << "a misrouted debit", "a misrouted debit");
+  EXPECT_EQ(*debit_count, 0);
 }
 
-TEST_F(KnownIssuePaymentsUpgradeTest, RefusalOfShardZeroAllowsNoMisroutedDebit) {
+TEST_F(PaymentsUpgradeTest, RefusalOfShardZeroAllowsNoMisroutedDebit) {
   check_history();
   crpc::testing::Node& standby = add_shard(0);
   pair_shards(*shards[0], standby);
@@ -488,7 +515,7 @@ TEST_F(KnownIssuePaymentsUpgradeTest, RefusalOfShardZeroAllowsNoMisroutedDebit) 
   simulation.run_for(3s);
   ASSERT_THAT(read_own_total(*shards[0]).status, ::testing::Ne(crpc::Status::kTimeout));
   EXPECT_FALSE(try_transfer(make_transfer(8, 5, 0, 900)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(*debit_count, 0) << "a misrouted debit", "a misrouted debit");
+  EXPECT_EQ(*debit_count, 0);
 }
 
 TEST_F(PaymentsUpgradeTest, ExchangedJournalsAreNotRecorded) {
@@ -506,25 +533,83 @@ TEST_F(PaymentsUpgradeTest, ExchangedJournalsAreNotRecorded) {
   check_history();
 }
 
-TEST_F(KnownIssuePaymentsUpgradeTest, CorrectedJournalEndsTheRejectionOfTheShardCount) {
-  add_first_release_shard_zero().crash();
-  const auto debit_count = shorten_list_to_first_release_shard();
-  shard_addresses.push_back(shards[2]->get_address());
-  // The other shards must not fail GetTotal first, because that cancels the call to shard 2.
-  const crpc::Address first_release_address = std::exchange(shard_addresses[1], shards[1]->get_address());
+TEST_F(PaymentsUpgradeTest, CorrectedJournalEndsTheRejectionOfTheShardCount) {
   start_on_fixture(*shards[2], "shard1");
   gateway->start();
   simulation.run_for(3s);
   ASSERT_FALSE(GatewayClient(frontend->open_session(*gateway)).get_total_blocking({}).is_ok());
 
   start_on_fixture(*shards[2], "shard2");
-  ShardAddress request;
-  request.set_shard_index(1);
-  request.set_address(first_release_address.to_string());
-  ASSERT_TRUE(GatewayClient(open_operator_session(*gateway)).move_shard_blocking(request).is_ok());
-  simulation.run_for(10s);
-  std::ignore = try_transfer(make_transfer(8, 1, 4, 5));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(*debit_count, 0) << "a withheld debit", "a withheld debit");
+  EXPECT_TRUE(try_transfer(make_transfer(8, 1, 4, 5)));
+}
+
+TEST_F(PaymentsUpgradeTest, ShortShardListThatFitsEachJournalIsNotRecorded) {
+  // Account 6 is on shard 0 of both 2 and 3 shards, and every total is zero.
+  const TransferRequest transfer = make_transfer(1, 5, 6, 900);
+  start_on_history({transfer, make_transfer(2, 6, 5, 900)});
+  shard_addresses.pop_back();
+  gateway->start();
+  EXPECT_FALSE(try_transfer(transfer));
+
+  shard_addresses.push_back(shards[2]->get_address());
+  gateway->restart();
+  ASSERT_TRUE(try_transfer(transfer));
+  EXPECT_EQ(read_balances(), (Balances{0, 0, 0}));
+}
+
+TEST_F(PaymentsUpgradeTest, EmptyOrOldJournalIsNotRecorded) {
+  const std::vector history{make_transfer(1, 2, 1, 100), make_transfer(2, 2, 1, 700)};
+  start_on_history({history[0]});
+  const std::string backup_path = back_up_journal(*shards[2]);
+  start_on_history(history);
+  lose_disk(*shards[2]);
+  shards[2]->start();
+  gateway->start();
+  const TransferRequest overdraft = make_transfer(3, 2, 1, 700);
+  EXPECT_FALSE(try_transfer(overdraft));
+
+  restore_journal(*shards[2], backup_path);
+  shards[2]->start();
+  EXPECT_FALSE(try_transfer(overdraft));
+
+  start_on_history(history);
+  EXPECT_EQ(run_transfer(overdraft).error_code, INSUFFICIENT_FUNDS);
+}
+
+TEST_F(PaymentsUpgradeTest, InterruptedInitializationResumesUnderLoad) {
+  for (const std::uint32_t index : {0, 1}) {
+    JournalEntry entry;
+    entry.set_step(JournalEntry::INITIALIZATION);
+    entry.set_shard_index(index);
+    entry.set_shard_count(kShardCount);
+    shards[index]->crash();
+    Journal(get_options(*shards[index]).journal_path).append_entry(entry);
+    shards[index]->start();
+  }
+  shards[2]->crash();
+  accepts_journals = true;
+  gateway->start();
+  ASSERT_TRUE(try_transfer(make_transfer(8, 0, 1, 5)));
+  ASSERT_FALSE(try_transfer(make_transfer(9, 0, 2, 5)));
+  simulation.set_default_link({.latency = 5ms});
+  shards[2]->start();
+  const auto result = submit_transfer(make_transfer(10, 2, 0, 1));
+  for (std::uint64_t transfer_id = 100; transfer_id < 700; ++transfer_id) {
+    submit_transfer(make_transfer(transfer_id, 1, 0, 1));
+    simulation.run_for(5ms);
+  }
+  EXPECT_TRUE(result->has_value());
+  simulation.run_for(3s);
+  EXPECT_EQ(read_balances(), (Balances{281, -245, -36}));
+}
+
+TEST_F(KnownIssuePaymentsUpgradeTest, OmittedShardWithoutSharedTransfersIsDetected) {
+  const TransferRequest transfer = make_transfer(1, 2, 5, 900);
+  start_on_history({transfer});
+  shard_addresses.pop_back();
+  gateway->start();
+  const bool is_confirmed = try_transfer(transfer);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "a second debit", "a second debit");
 }
 
 }  // namespace
