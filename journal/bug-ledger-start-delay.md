@@ -13,6 +13,6 @@ that a restart gives anyway.
 **Cost.** A call with a timeout of 200 to 400 ms may be refused although it could have waited.
 
 **Failed attempt.** Held calls still fill a session's slots, so its queue overflows above 80,000 calls/s. Holding at most 16 ended that, but refused 9,546 calls of the
-documented `serve &` and `load`, and failed four network tests that start the same way. The server cannot see the client's queue.
+documented `serve &` and `load`, and failed four network tests that start the same way. The server cannot see the client's queue: until it answers, a closed loop that fills its slots looks like an open loop that will overflow.
 
 **Tests.** `ReplicationStartDelay.*`, and the expected failure `KnownIssueReplicationStartDelay.HeldCallsOverflowNoQueue`.

@@ -21,11 +21,11 @@ To accept a loss, the operator also deletes a file. A shard of 98e6d81 ignores t
 gateway would have to ask all shards, and as a dead one must not block the others, a timeout would count as a passed check. It would narrow the open case,
 and pass its three tests, but not close it.
 
-**Still open.** The gateway loses its receipts too, as on a new machine, and no process with a newer journal reaches the shard. Take one shard. In one execution,
+**Limit.** The gateway loses its receipts too, as on a new machine, and no process with a newer journal reaches the shard. Take one shard. In one execution,
 nothing happened after the backup, and the shard and a new gateway start; the released README promises service whichever process crashes. In the other,
 transfers followed, and then the backup was restored. Every remaining disk and every message is the same in both, so no rule serves the first and refuses the second.
+The gateway now [refuses both by default](bug-payments-gateway-without-receipts.md).
 
 **Tests.** `PaymentsShardTest.RestartedGatewayDetectsAnOldJournal` and `DebitIsNotCreditedUntilItsReceiptIsStored`, `PaymentsReceiptFileTest`, and
 `test_restarted_gateway_detects_an_old_journal`. The tests of the shards' own checks now call `lose_gateway_disk`, because the stored receipt would hide
-their failure. The expected failures are `KnownIssuePaymentsShardTest.GatewayWithoutReceiptsDetectsAnOldJournal`,
-`KnownIssuePaymentsRoleTest.GatewayWithoutReceiptsDetectsAnOldPromotion` and `GatewayWithoutReceiptsDetectsAnOldPrimary`.
+their failure.

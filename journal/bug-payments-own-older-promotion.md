@@ -20,4 +20,4 @@ of an ordinary failover in which both it and B then crash. Three of five seeds o
 journal is always safe for a standby.
 
 **Tests.** `PaymentsRoleTest.BackupWithItsOwnOlderPromotionAnswersNoReadWhileCutOff` and `BackupWithItsOwnOlderPromotionRefusesAGatewayWithItsOldAddress`, and
-the expected failure `KnownIssuePaymentsRoleTest.GatewayWithoutReceiptsDetectsAnOldPromotion`.
+`GatewayWithoutReceiptsDetectsAnOldPromotion`.

@@ -16,7 +16,7 @@ primary, and cannot be promoted while its own epoch is lower.
 It [stores its receipts](bug-payments-only-copy.md), so A refuses it after a restart too. And a promotion moves it, so a primary whose standby has restarted answers
 other callers only after a gateway's next call. The cost: after a standby's restart, reads wait for that call, and fail while the gateway is down.
 
-**Still open.** A gateway with A's address that has lost its receipts: `KnownIssuePaymentsRoleTest.GatewayWithoutReceiptsDetectsAnOldPrimary`.
+**[Fixed later](bug-payments-gateway-without-receipts.md).** A gateway with A's address that has lost its receipts: `PaymentsRoleTest.GatewayWithoutReceiptsDetectsAnOldPrimary`.
 
 **Tests.** `PaymentsRoleTest.StandbyRejectsAPrimaryWithALowerEpochThanACaller`, `CallerWithAHigherEpochEndsAnOpenJournalStream`,
 `EmptyStandbyThatIsCutOffFromTheNewPrimaryRejectsTheOldOne` and `PrimaryAnswersReadsAfterARestartOfItsStandby`.
