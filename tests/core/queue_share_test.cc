@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "core/simulation_fixture.h"
 
 namespace crpc::test {
@@ -21,24 +23,42 @@ class QueueShareTest : public SimulationTest {
     for (const TrackedCall* call : burst) EXPECT_THAT(wait_for_completion(*call), HasResponse(request));
   }
 
-  /// Fills the slots and the queue share of a dead server, and calls a healthy one after `give_up_timeout`.
-  void expect_space_after_connection_loss(const Limits& limits) {
-    const std::string request = make_payload(100'000);
-    start_nodes({}, {.limits = limits});
-    const Session healthy_session = client->open_session(add_server());
+  /// Fills the slots and the queue share of a dead server, and waits for more than `give_up_timeout`.
+  void lose_connection_with_full_queue() {
     ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
     server->crash();
     for (int count = 0; count < 50; ++count) {
-      submit_call(kEcho, request, {.timeout = 100s});
+      submit_call(kEcho, large_request, {.timeout = 100s});
       simulation.run_for(10us);
     }
     simulation.run_for(40s);
     ASSERT_EQ(get_client_statistics().slots_in_use, 0U);
-    EXPECT_LE(get_client_statistics().queued_bytes, limits.max_queued_bytes);
-    EXPECT_EQ(run_call(kEcho, request).status, Status::kQueueFull);
-    session = healthy_session;
-    EXPECT_EQ(run_call(kEcho, request).status, Status::kOk);
+    const auto pending_count = static_cast<std::size_t>(
+        std::ranges::count_if(calls, [](const TrackedCall& call) { return call.completions.empty(); }));
+    EXPECT_EQ(get_client_statistics().queued_calls, pending_count);
+    EXPECT_EQ(get_client_statistics().queued_bytes, pending_count * large_request.size());
   }
+
+  void expect_space_after_connection_loss(const Limits& limits) {
+    start_nodes({}, {.limits = limits});
+    const Session healthy_session = client->open_session(add_server());
+    lose_connection_with_full_queue();
+    EXPECT_EQ(run_call(kEcho, large_request).status, Status::kQueueFull);
+    session = healthy_session;
+    EXPECT_EQ(run_call(kEcho, large_request).status, Status::kOk);
+  }
+
+  /// `limits` allow 10 calls, which is fewer than the lost connection returns.
+  void expect_returned_calls_to_fill_the_queue(const Limits& limits) {
+    start_nodes({}, {.limits = limits});
+    lose_connection_with_full_queue();
+    for (std::size_t index = 17; index < calls.size(); ++index) session.cancel(calls[index].id);
+    simulation.run_for(1ms);
+    ASSERT_GE(get_client_statistics().queued_calls, 10U);
+    EXPECT_THAT(run_call(kEcho, large_request), match_refusal(Status::kQueueFull, "endpoint queue"));
+  }
+
+  const std::string large_request = make_payload(100'000);
 };
 
 TEST_F(QueueShareTest, DeadServerLeavesBytesToOtherServers) {
@@ -57,20 +77,32 @@ TEST_F(QueueShareTest, CallsOfALostConnectionLeaveCallsToOtherServers) {
   expect_space_after_connection_loss({.max_queued_calls = 20});
 }
 
+TEST_F(QueueShareTest, ReturnedCallsCountAgainstMaxQueuedCalls) {
+  expect_returned_calls_to_fill_the_queue({.max_queued_calls = 10});
+}
+
+TEST_F(QueueShareTest, ReturnedCallsCountAgainstMaxQueuedBytes) {
+  expect_returned_calls_to_fill_the_queue({.max_queued_bytes = 1'000'000});
+}
+
+using KnownIssueQueueShareTest = QueueShareTest;
+
+TEST_F(KnownIssueQueueShareTest, ReturnedCallsCountAgainstOtherServers) {
+  expect_space_after_connection_loss({.max_queued_calls = 20});
+  ASSERT_THAT(submit_call(kEcho, large_request).completions, IsEmpty());
+  const std::uint64_t queued_count = get_client_statistics().queued_calls;
+  EXPECT_LE(queued_count, 20U + 16U);  // Large requests have 16 slots.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(queued_count, 20U), "queued_count");
+}
+
 TEST_F(QueueShareTest, ReclaimCountsNoCallOfALostConnection) {
-  const std::string request = make_payload(100'000);
   start_nodes({}, {.limits = {.max_queued_calls = 18}});
-  ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
-  server->crash();
-  for (int count = 0; count < 50; ++count) {
-    submit_call(kEcho, request, {.timeout = 100s});
-    simulation.run_for(10us);
-  }
-  simulation.run_for(40s);
-  ASSERT_EQ(get_client_statistics().queued_calls, 18U);
+  lose_connection_with_full_queue();
+  const std::uint64_t queued_count = get_client_statistics().queued_calls;
+  ASSERT_GT(queued_count, 18U);
   session = client->open_session(add_server());
   ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
-  EXPECT_GE(get_client_statistics().queued_calls, 16U);
+  EXPECT_EQ(get_client_statistics().queued_calls, queued_count - 2);
 }
 
 TEST_F(QueueShareTest, OversizedRequestBlocksNoCallWithoutQueuedBytes) {

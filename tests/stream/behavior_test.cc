@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -628,6 +629,51 @@ TEST_F(StreamTest, SmallCallsLeaveQueueSpaceForAStream) {
   }
   EXPECT_EQ(writer.get_progress().status, Status::kOk);
   EXPECT_EQ(writer.get_progress().confirmed_position, 1U);
+}
+
+/// A stream whose session has no free slot, so that its next message waits in the queue.
+class QueuedStreamTest : public StreamTest {
+ protected:
+  static constexpr std::size_t kRequestBytes = 60'000;
+
+  void SetUp() override {
+    server.pause();
+    session.call(kStream + 1, ByteView{}, {}, [](const CallResult&) {});
+    simulation.run_for(1ms);
+  }
+  void queue_call() {
+    session.call(kStream + 1, as_bytes(request), {},
+                 [status = call_status](const CallResult& result) { *status = result.status; });
+    simulation.run_for(1ms);
+  }
+  void queue_message() {
+    ASSERT_TRUE(writer.try_write(as_bytes(request)));
+    simulation.run_for(1ms);
+  }
+  std::uint64_t get_queued_bytes() { return caller.get_endpoint().get_statistics().queued_bytes; }
+
+  const std::string request = std::string(kRequestBytes, 'a');
+  const std::shared_ptr<std::optional<Status>> call_status = std::make_shared<std::optional<Status>>();
+  testing::Node& server = add_server();
+  testing::Node& caller = simulation.add_client({.limits = {.max_queued_bytes = 100'000}});
+  const Session session = caller.open_session(server, {.slot_count = 1});
+  const StreamWriter writer = sync_wait(open_stream(session, kStream));
+};
+
+TEST_F(QueuedStreamTest, OldestMessageCountsAgainstOtherCalls) {
+  queue_message();
+  EXPECT_EQ(get_queued_bytes(), kRequestBytes);
+  queue_call();
+  EXPECT_EQ(*call_status, Status::kQueueFull);
+}
+
+using KnownIssueQueuedStreamTest = QueuedStreamTest;
+
+TEST_F(KnownIssueQueuedStreamTest, OldestMessageStaysWithinMaxQueuedBytes) {
+  queue_call();
+  queue_message();
+  EXPECT_LE(get_queued_bytes(), 2 * kRequestBytes);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(get_queued_bytes(), 100'000U), "get_queued_bytes");
 }
 
 TEST_F(StreamTest, RefusalsAtTheReorderLimitLeaveTheRetryBudget) {

@@ -82,7 +82,7 @@ struct Call {
         callback(std::move(call.callback)) {}
 
   ByteView get_request() const { return {request, request_bytes}; }
-  /// Returns what counts against Limits::max_queued_bytes.
+  /// Returns the request bytes that also count against the calls to other servers.
   std::size_t get_queued_bytes() const { return is_oldest_stream_chunk || is_returned ? 0 : request_bytes; }
   /// Returns the size of the call's RequestEntry.
   std::size_t get_entry_bytes() const {
@@ -128,7 +128,7 @@ struct Call {
   /// A redundant copy of its request holds a shared credit, until the server answers.
   bool has_copy_credit : 1 = false;
   bool is_oldest_stream_chunk : 1 = false;
-  /// It has held a slot, and was queued again. The endpoint's queue limits do not count it a second time.
+  /// It has held a slot, and was queued again. It takes no queue space from other servers.
   bool is_returned : 1 = false;
   /// CallQueues::report_outcome frees it with the final outcome.
   CallExtras* extras = nullptr;

@@ -91,14 +91,17 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   }
   ++session.queued_count;
   ++session.peer->queued_count;
-  ++queued_count_;
   session.peer->queued_bytes += call.get_queued_bytes();
   if (is_returned) {
     ++session.peer->returned_count;
-  } else {
-    ++statistics_.queued_calls;
+    ++returned_count_;
   }
-  statistics_.queued_bytes += call.get_queued_bytes();
+  if (call.get_queued_bytes() == 0) {
+    session.peer->exempt_bytes += call.request_bytes;
+    exempt_bytes_ += call.request_bytes;
+  }
+  ++statistics_.queued_calls;
+  statistics_.queued_bytes += call.request_bytes;
   update_readiness(session);
 }
 
@@ -116,10 +119,16 @@ void CallQueues::remove_from_queue(DetachedCall& call) {
   if (--session.queued_count == 0) session.overload_detector.record_short_queue();
   if (--session.peer->queued_count == 0) set_exemption_share(*session.peer, false);
   session.peer->queued_bytes -= call.get_queued_bytes();
-  if (call.is_returned) --session.peer->returned_count;
-  --queued_count_;
-  if (!call.is_returned) --statistics_.queued_calls;
-  statistics_.queued_bytes -= call.get_queued_bytes();
+  if (call.is_returned) {
+    --session.peer->returned_count;
+    --returned_count_;
+  }
+  if (call.get_queued_bytes() == 0) {
+    session.peer->exempt_bytes -= call.request_bytes;
+    exempt_bytes_ -= call.request_bytes;
+  }
+  --statistics_.queued_calls;
+  statistics_.queued_bytes -= call.request_bytes;
   ++dequeue_count_;
   update_readiness(session);
 }

@@ -62,7 +62,15 @@ class CallQueues {
     return std::min(ordered_deadlines_.empty() ? TimePoint::max() : ordered_deadlines_.front().deadline,
                     get_earliest_deadline(other_deadlines_));
   }
-  bool has_backlog() const { return queued_count_ > ExpiryLimiter::kExemptCallCount; }
+  /// These two return what the endpoint's limits count against a call to `peer`. They omit what other peers
+  /// can hold beyond their shares: returned calls, and the oldest chunks of streams.
+  std::size_t count_queued_calls(const Peer& peer) const {
+    return statistics_.queued_calls - (returned_count_ - peer.returned_count);
+  }
+  std::size_t count_queued_bytes(const Peer& peer) const {
+    return statistics_.queued_bytes - (exempt_bytes_ - peer.exempt_bytes);
+  }
+  bool has_backlog() const { return statistics_.queued_calls > ExpiryLimiter::kExemptCallCount; }
   /// True if `peer` has more than an equal share of the calls that are exempt from the expiry limit.
   bool has_backlog(const Peer& peer) const {
     const std::size_t share_count = exemption_share_count_ + (peer.has_exemption_share ? 0 : 1);
@@ -220,8 +228,9 @@ class CallQueues {
   std::vector<std::byte> responses_;
   std::vector<ClientSession*> unreferenced_sessions_;
   std::uint64_t dequeue_count_ = 0;
-  /// Unlike Statistics::queued_calls, it includes the calls for which Call::is_returned holds.
-  std::size_t queued_count_ = 0;
+  /// The sums of Peer::returned_count and Peer::exempt_bytes.
+  std::size_t returned_count_ = 0;
+  std::size_t exempt_bytes_ = 0;
   /// A direct-mapped cache of Statistics::client_methods.
   std::array<CachedMethod, 256> method_cache_;
   ExpiryLimiter expiry_limiter_;

@@ -66,15 +66,16 @@ std::optional<CallError> ClientEngine::check_limits(const ClientSession& session
   const auto count_reserved = [&](std::size_t held_amount) {
     return is_queue_shared() ? CallQueues::count_reserve(held_amount) : 0;
   };
-  if (context_.statistics.queued_calls + call_count + count_reserved(session.peer->queued_count) >
+  const Peer& peer = *session.peer;
+  if (queues_.count_queued_calls(peer) + call_count + count_reserved(peer.queued_count) >
       limits.max_queued_calls) {
     return CallError{
         Status::kQueueFull,
         {"the client's endpoint queue is full: max_queued_calls is {limit}", 0, limits.max_queued_calls}};
   }
   // An empty queue accepts any legal message, so that waiting for capacity always ends.
-  const std::size_t queued_bytes = context_.statistics.queued_bytes;
-  const std::size_t reserved_bytes = count_reserved(session.peer->queued_bytes);
+  const std::size_t queued_bytes = queues_.count_queued_bytes(peer);
+  const std::size_t reserved_bytes = count_reserved(peer.queued_bytes + peer.exempt_bytes);
   if (request_bytes > 0 && queued_bytes > 0 &&
       queued_bytes + request_bytes + reserved_bytes > limits.max_queued_bytes) {
     return CallError{

@@ -169,13 +169,16 @@ struct Peer {
   /// Sessions for which get_ready_call() is not null, served round-robin.
   SessionList<&ClientSession::ready_hook> ready_sessions;
   std::size_t queued_count = 0;
+  /// The sum of Call::get_queued_bytes.
   std::size_t queued_bytes = 0;
   /// The sum of the sessions' `slot_limit`.
   std::size_t total_slot_count = 0;
   std::uint32_t max_slots = kMaxSlotCount;
   std::uint32_t max_credits = kMaxCreditCount;
-  /// The part of `queued_count` that connections have returned. It counts against no limit.
+  /// The part of `queued_count` that connections have returned.
   std::size_t returned_count = 0;
+  /// The queued request bytes that `queued_bytes` omits.
+  std::size_t exempt_bytes = 0;
   /// See CallQueues::set_exemption_share.
   bool has_exemption_share = false;
   /// Without sessions, the connection closes at this time.
