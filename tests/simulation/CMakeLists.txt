@@ -6,7 +6,8 @@ target_link_libraries(crpc_datagram_cipher PUBLIC crpc::testing fmt::fmt)
 
 add_library(crpc_simulation STATIC
   call_history.cc cluster.cc credit_checker.cc datagram_text.cc fault_injector.cc fleet.cc frame_checker.cc
-  liveness_checker.cc routing_history.cc routing_scenario.cc run_seed.cc wire_checker.cc workload.cc)
+  liveness_checker.cc queue_checker.cc routing_history.cc routing_scenario.cc run_seed.cc wire_checker.cc
+  workload.cc)
 target_link_libraries(crpc_simulation PUBLIC crpc_datagram_cipher)
 
 add_executable(crpc-simulate simulate_main.cc)

@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <cstring>
 
+#include "endpoint/event_loop.h"
+
 namespace crpc::simulation {
 namespace {
 
 /// A response of up to this size fits one datagram at every MTU.
 constexpr std::size_t kMaxAlwaysSmallBytes = 400;
 constexpr std::size_t kTimingFrameBytes = 15;
+constexpr Duration kKeyGracePeriod = 500ms;
 
 /// Returns pseudo-random bytes that differ for each `stream_index`.
 ByteView get_pattern(std::size_t stream_index, std::size_t size) {
@@ -48,10 +51,11 @@ CallRecord& CallHistory::add_call(SessionRecord& session, CallPlan plan, TimePoi
     }
   }
   const Machine& server = *session.server;
-  const Duration skipped_grace =
-      server.clock_offset - server.key_retirement_clock_offset.value_or(server.clock_offset);
-  return calls_.emplace_back(
-      CallRecord{index, &session, plan, deadline, cluster_.get_local_time(server) - skipped_grace});
+  const bool has_key_overlap =
+      session.client.is_alive() &&
+      detail::EventLoop::get_loop(*session.client.endpoint).get_client().has_key_overlap();
+  return calls_.emplace_back(CallRecord{index, &session, plan, deadline, cluster_.get_local_time(server),
+                                        server.clock_offset, has_key_overlap});
 }
 
 CallRecord* CallHistory::find_call(MethodId method, ByteView request_prefix) {
@@ -190,11 +194,11 @@ void CallHistory::check_completion_time(const CallRecord& call, const CallResult
   const Duration tolerance = 2 * get_longest_poll(client.machine->options.hardware);
   // The stall of one thread excuses no other.
   const std::size_t thread_index = client.machine->find_thread_index(*client.endpoint);
-  const TimePoint due_time = std::max(call.deadline, client.machine->stall_ends[thread_index]);
+  const TimePoint due_time = std::max(call.deadline, client.machine->resume_time);
   Duration lateness = now - due_time;
-  for (const Machine::ClockJump& jump : client.machine->clock_jumps) {
-    if (jump.thread_index == thread_index && jump.end_time > due_time)
-      lateness -= jump.end_time - std::max(due_time, jump.start_time);
+  for (const Machine::Stall& stall : client.machine->stalls) {
+    if (stall.thread_index == thread_index)
+      lateness -= std::max(0ns, std::min(now, stall.end_time) - std::max(due_time, stall.start_time));
   }
   cluster_.require(lateness <= tolerance, "deadline", "call {} completed {} ns after its deadline",
                    call.index, lateness.count());
@@ -250,9 +254,14 @@ bool CallHistory::is_overtaken_by_key_rotation(const CallRecord& call) const {
   if (!cluster_.has_retired_key) return false;
   if (!call.addressed_generation) return call.session->client.endpoint->get_time() >= call.deadline;
   const Machine& server = *call.session->server;
-  const auto retirement = server.key_retirement_times.find(call.key_id);
-  return retirement != server.key_retirement_times.end() &&
-         cluster_.get_local_time(server) - std::max(call.submit_time, retirement->second) >= 500ms;
+  const auto entry = server.key_retirements.find(call.key_id);
+  const TimePoint now = cluster_.get_local_time(server);
+  if (entry == server.key_retirements.end() || now - entry->second.time < kKeyGracePeriod) return false;
+  if (now - call.submit_time >= kKeyGracePeriod) return true;
+  // A younger call is refused only if a clock jump ended the grace period during the client's handshake.
+  const Duration jump = call.server_clock_offset - entry->second.clock_offset;
+  return call.is_submitted_in_key_overlap && jump > Duration::zero() &&
+         call.submit_time - jump - entry->second.time < kKeyGracePeriod;
 }
 
 // The clocks of all machines start together, and only jump forward.

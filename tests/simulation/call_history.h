@@ -34,6 +34,7 @@ struct SessionRecord {
   SessionOptions options;
   /// Empty once the application has released the session.
   Session handle;
+  std::uint64_t peer_id = 0;
   bool is_closed = false;
   /// Random actions do not use the session.
   bool is_exclusive = false;
@@ -75,8 +76,12 @@ struct CallRecord {
   CallPlan plan;
   /// On the client's clock.
   TimePoint deadline;
-  /// On the server's clock, without its jumps since it dropped a key that other machines still have.
+  /// On the server's clock.
   TimePoint submit_time;
+  /// Machine::clock_offset of the server at `submit_time`.
+  Duration server_clock_offset{};
+  /// At `submit_time`, the client had not finished replacing its connections after a key change.
+  bool is_submitted_in_key_overlap = false;
   CallId id = 0;
   bool is_cancelled = false;
   /// The server process that issued the connection on which the request was transmitted.

@@ -143,7 +143,9 @@ void Cluster::stall_thread(Machine& machine, std::size_t thread_index, Duration 
   machine.node->consume_cpu_time(duration, thread_index);
   machine.has_stalled = true;
   // The stall starts after the CPU time that the thread has already consumed.
-  machine.stall_ends[thread_index] = machine.node->get_endpoint(thread_index).get_time();
+  const TimePoint end_time = machine.node->get_endpoint(thread_index).get_time();
+  machine.stall_ends[thread_index] = end_time;
+  machine.stalls.push_back({thread_index, end_time - duration, end_time});
 }
 
 void Cluster::terminate_process(Machine& machine, bool is_crash) {
@@ -153,6 +155,7 @@ void Cluster::terminate_process(Machine& machine, bool is_crash) {
     may_lose_connections = true;
   if (!is_crash) machine.exited_generations.insert(machine.generation);
   ++machine.generation;
+  machine.stalls.clear();
   machine.replaced_connection_ids.clear();
   machine.deferring_methods.clear();
   machine.unforeseen_deferral_count = 0;

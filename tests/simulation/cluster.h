@@ -32,19 +32,26 @@ struct Machine {
   /// The generations that ended with an exit and not with a crash.
   std::set<std::uint32_t> exited_generations{};
   Duration clock_offset{};
-  /// `clock_offset` when the machine dropped the old key, until every machine has dropped it.
-  std::optional<Duration> key_retirement_clock_offset{};
-  /// The local times at which the machine dropped keys.
-  std::map<detail::KeyId, TimePoint> key_retirement_times{};
+  /// The local time and the `clock_offset` at which the machine dropped a key.
+  struct KeyRetirement {
+    TimePoint time;
+    Duration clock_offset;
+  };
+  std::map<detail::KeyId, KeyRetirement> key_retirements{};
   /// For each thread, the local time at the end of its last pause, clock jump or stall.
   std::vector<TimePoint> stall_ends{};
-  /// The times that the clock of a thread has skipped.
-  struct ClockJump {
+  /// The local time at the end of the last pause.
+  TimePoint resume_time{};
+  /// An injected stall, the CPU time of a handler or a clock jump, on the clock of its thread.
+  struct Stall {
     std::size_t thread_index;
     TimePoint start_time;
     TimePoint end_time;
   };
-  std::vector<ClockJump> clock_jumps{};
+  /// Of the current process.
+  std::vector<Stall> stalls{};
+  /// Every detail::Peer::id that one of its endpoints has used.
+  std::set<std::uint64_t> peer_ids{};
 
   /// Connections of this generation that a HELLO named as its predecessor. max_connections excludes them.
   std::set<std::uint64_t> replaced_connection_ids{};

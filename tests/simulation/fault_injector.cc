@@ -291,6 +291,7 @@ void FaultInjector::resume_process(Machine& machine) {
   if (!machine.node->is_paused()) return;
   cluster_.write_trace("m{} resumes", machine.index);
   machine.node->resume();
+  machine.resume_time = cluster_.get_local_time(machine);
   for (TimePoint& stall_end : machine.stall_ends)
     stall_end = std::max(stall_end, cluster_.get_local_time(machine));
 }
@@ -319,7 +320,7 @@ void FaultInjector::inject_clock_jump(Machine& machine) {
     const TimePoint machine_time = cluster_.get_local_time(machine);
     const TimePoint end_time =
         machine.node->is_running() ? machine.node->get_endpoint(index).get_time() : machine_time;
-    machine.clock_jumps.push_back({index, end_time - jump, end_time});
+    machine.stalls.push_back({index, end_time - jump, end_time});
     if (machine.stall_ends[index] + jump > machine_time) machine.stall_ends[index] += jump;
   }
 }
@@ -345,15 +346,11 @@ void FaultInjector::inject_key_rotation(Machine& /*machine*/) {
         machine.options.credentials.emplace(phases[rotation_step_ / machine_count]));
     if (rotation_step_ == 2 * machine_count) cluster_.has_retired_key = true;
     if (rotation_step_ >= 2 * machine_count) {
-      machine.key_retirement_clock_offset = machine.clock_offset;
       const detail::KeyId key_id = detail::KeyRing(Credentials(old_key_)).get_key_ids().front();
-      machine.key_retirement_times[key_id] = cluster_.get_local_time(machine);
+      machine.key_retirements[key_id] = {cluster_.get_local_time(machine), machine.clock_offset};
     }
     rotation_step_ = (rotation_step_ + 1) % (phases.size() * machine_count);
-    if (rotation_step_ == 0) {
-      cluster_.count_event("cluster", "completed_key_rotation");
-      for (Machine& other : cluster_.machines) other.key_retirement_clock_offset.reset();
-    }
+    if (rotation_step_ == 0) cluster_.count_event("cluster", "completed_key_rotation");
   }
 }
 

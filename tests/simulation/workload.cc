@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <memory>
 
+#include "core/client/peer.h"
+#include "simulation/queue_checker.h"
 #include "util/clock.h"
 #include "wire/entries.h"
 
@@ -11,30 +13,6 @@ namespace {
 constexpr std::size_t kMaxRandomCallCount = 600;
 /// Few enough that the sequence window stays at 64.
 constexpr std::uint32_t kChainBatchCalls = 10;
-
-std::uint64_t count_queued_calls(const Process& client) {
-  return client.endpoint->get_statistics().queued_calls;
-}
-
-/// An empty queue accepts a request of any size, and an empty request adds nothing to `queued_bytes`.
-bool has_queue_capacity(const Process& client, std::size_t request_bytes) {
-  const Statistics& statistics = client.endpoint->get_statistics();
-  const Limits& limits = client.machine->options.limits;
-  return statistics.queued_calls < limits.max_queued_calls &&
-         (statistics.queued_bytes == 0 || request_bytes == 0 ||
-          statistics.queued_bytes + request_bytes <= limits.max_queued_bytes);
-}
-
-/// True if calls have left a queue of `previous_count`, and it is within its limits. No more may have left
-/// than restores a share of eight ninths.
-bool has_reclaimed_space(const Process& client, std::uint64_t previous_count, std::size_t max_request_bytes) {
-  const Statistics& statistics = client.endpoint->get_statistics();
-  const Limits& limits = client.machine->options.limits;
-  return statistics.queued_calls < previous_count && statistics.queued_calls <= limits.max_queued_calls &&
-         statistics.queued_bytes <= limits.max_queued_bytes &&
-         (statistics.queued_calls > limits.max_queued_calls * 8 / 9 ||
-          statistics.queued_bytes + max_request_bytes > limits.max_queued_bytes * 8 / 9);
-}
 
 }  // namespace
 
@@ -177,9 +155,12 @@ SessionRecord& Workload::open_session(const Process& client, Machine& server, st
   cluster_.write_trace("m{} opens session {} to m{}: slots={} credits={} pinned={}", client.machine->index,
                        sessions_.size(), server.index, options.slot_count, options.credit_count,
                        options.pin_incarnation);
-  return sessions_.emplace_back(
+  SessionRecord& session = sessions_.emplace_back(
       SessionRecord{sessions_.size(), client, &server, options,
                     client.endpoint->open_session(server.node->get_address(), options)});
+  session.peer_id = static_cast<detail::ClientSession&>(session.handle.get_backend()).peer->id;
+  client.machine->peer_ids.insert(session.peer_id);
+  return session;
 }
 
 std::size_t Workload::draw_message_bytes(const SessionRecord& session) {
@@ -251,7 +232,10 @@ CallRecord& Workload::submit_call(SessionRecord& session, const CallPlan& plan, 
       run_reentrant_action(*call.session);
     };
   }
-  auto callback = [this, &call, continuation = std::move(continuation)](const CallResult& result) {
+  const auto queue_checker = std::make_shared<QueueChecker>(cluster_, call);
+  auto callback = [this, &call, weak_checker = std::weak_ptr(queue_checker),
+                   continuation = std::move(continuation)](const CallResult& result) {
+    if (const auto checker = weak_checker.lock()) checker->check_submission();
     history_.record_completion(call, result);
     if (continuation) continuation();
     run_reentrant_action(*call.session);
@@ -261,17 +245,10 @@ CallRecord& Workload::submit_call(SessionRecord& session, const CallPlan& plan, 
   options.metadata = metadata;
   const Buffer request = CallHistory::build_request(call);
   const Session handle = session.handle;
-  const Process& client = session.client;
-  max_request_bytes_ = std::max(max_request_bytes_, request.size());
-  const bool is_queue_full = client.is_alive() && !has_queue_capacity(client, request.size());
-  const std::uint64_t queued_count = is_queue_full ? count_queued_calls(client) : 0;
   call.id = random_.draw_event(0.5)
                 ? handle.call(call.plan.method, request, options, std::move(callback))
                 : handle.call(call.plan.method, request.get_view(), options, std::move(callback));
-  // A call that finds a free slot needs no room in a queue.
-  cluster_.require(!is_queue_full || call.completion || count_queued_calls(client) == queued_count ||
-                       has_reclaimed_space(client, queued_count, max_request_bytes_),
-                   "limit", "call {} was admitted to a full queue", call.index);
+  queue_checker->check_submission();
   return call;
 }
 

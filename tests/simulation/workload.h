@@ -60,7 +60,6 @@ class Workload {
   std::map<std::uint32_t, std::function<void()>> held_answers_;
   std::map<std::pair<const Process*, ResponseGroupId>, std::vector<CallRecord*>> withheld_calls_;
   std::size_t capacity_waiter_count_ = 0;
-  std::size_t max_request_bytes_ = 0;
   bool is_stopped_ = false;
 
   /// Each probability is zero in some seeds, so that no feature always masks another.
