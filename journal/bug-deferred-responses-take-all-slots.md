@@ -6,4 +6,4 @@
 
 **Fix.** A first one let such a request keep its added slot until its response had arrived. The added slots were then removed altogether.
 
-**Test.** `LargeMessageOverload.ResponsesOfDeferredCallsLeaveSlotsToSmallCalls`.
+**Test.** `DeferredBurst.ResponsesOfDeferredCallsLeaveSlotsToSmallCalls`.

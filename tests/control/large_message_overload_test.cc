@@ -72,18 +72,37 @@ TEST_F(LargeMessageOverload, DeferredMethodKeepsItsGoodputWithLongRequests) {
   EXPECT_GT(measure_goodput(5s, 4s), 14);
 }
 
-TEST_F(LargeMessageOverload, ResponsesOfDeferredCallsLeaveSlotsToSmallCalls) {
-  constexpr MethodId kDeferredMethod = kSizedMethod + 1;
-  const Session session = open_session_on_slow_link();
-  server->get_endpoint().register_method(kDeferredMethod, [this](ServerCall call) {
-    respond_after(server->get_endpoint(), 200ms, std::move(call));
-  });
-  const CallStream& small_calls = start_calls(session, {32, 32, {.timeout = 100ms}}, 1000);
-  CallStream& burst = workload.add_stream(session, {3000, 200'000, {.timeout = 10s}, kDeferredMethod});
-  for (int count = 0; count < 200; ++count) burst.issue_call();
-  simulation.run_for(5s);
-  EXPECT_EQ(burst.ok_count, 200U);
-  EXPECT_EQ(small_calls.failure_count, 0U);
+/// A burst of 200 deferred calls with large requests and responses shares a session with small calls.
+class DeferredBurst : public LargeMessageOverload {
+ protected:
+  static constexpr MethodId kDeferredMethod = kSizedMethod + 1;
+
+  void SetUp() override {
+    const Session session = open_session_on_slow_link();
+    server->get_endpoint().register_method(kDeferredMethod, [this](ServerCall call) {
+      respond_after(server->get_endpoint(), 200ms, std::move(call));
+    });
+    small_calls = &start_calls(session, {32, 32, {.timeout = 100ms}}, 1000);
+    burst = &workload.add_stream(session, {3000, 200'000, {.timeout = 10s}, kDeferredMethod});
+    for (int count = 0; count < 200; ++count) burst->issue_call();
+  }
+
+  const CallStream* small_calls = nullptr;
+  CallStream* burst = nullptr;
+};
+
+TEST_F(DeferredBurst, ResponsesOfDeferredCallsLeaveSlotsToSmallCalls) {
+  simulation.run_for(2700ms);  // With 16 slots for large requests, 13 rounds of 200 ms.
+  EXPECT_EQ(burst->ok_count, 200U);
+  simulation.run_for(2300ms);
+  EXPECT_EQ(small_calls->failure_count, 0U);
+}
+
+using KnownIssueDeferredBurst = DeferredBurst;
+
+TEST_F(KnownIssueDeferredBurst, BurstOfDeferredLargeRequestsRunsConcurrently) {
+  simulation.run_for(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(burst->ok_count, 200U), "ok_count");
 }
 
 // The server's link carries about 29 of the requests per second.

@@ -28,6 +28,24 @@ TEST_F(MemoryOverload, PausedClientHoldsHalfOfTheLimitAtMost) {
   EXPECT_EQ(get_server_statistics().handlers_failed, 0U);
 }
 
+using KnownIssueClientMemoryShare = MemoryOverload;
+
+TEST_F(KnownIssueClientMemoryShare, ClientWithSeveralConnectionsHoldsHalfOfTheLimitAtMost) {
+  start_inline_server(0s, {.limits = {.max_server_memory_bytes = 64 * kMiB}});
+  last_client = &simulation.add_client();
+  for (std::uint32_t index = 0; index < 4; ++index) {
+    const Session session =
+        last_client->open_session(*server, {.slot_count = 128, .connection_index = index});
+    workload.add_stream(session, {4, kMiB, {}}).start_closed_loop(128);
+  }
+  ASSERT_TRUE(simulation.run_until([&] { return workload.streams[3].failure_count > 0; }));
+  last_client->pause();
+  simulation.run_for(100ms);
+  const std::uint64_t held_bytes = get_server_statistics().server_memory_bytes;
+  EXPECT_LE(held_bytes, 64 * kMiB);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(held_bytes, 40 * kMiB), "held_bytes");
+}
+
 TEST_F(MemoryOverload, DeferredResponsesOfPausedClientLeaveRoomForOthers) {
   const auto register_method = [](Endpoint& endpoint) {
     endpoint.register_method(kSizedMethod,
@@ -151,12 +169,41 @@ TEST_F(ExhaustedMemory, RefusalsEndWhenTheMemoryReturns) {
   EXPECT_EQ(count_failures(), 0);
 }
 
+TEST_F(ExhaustedMemory, RefusalsDoNotSustainTheEstimatedResponseSize) {
+  Node& paused_client = *last_client;
+  add_open_loop_clients(1, 100, {});
+  simulation.run_for(2s);
+  paused_client.resume();
+  simulation.run_for(1s);
+  // A response of another method exhausts the memory again, which refuses every call while the estimate
+  // lasts.
+  bool has_run = false;
+  server->get_endpoint().register_method(kSizedMethod + 1, [&](ServerCall call) {
+    call.respond(as_bytes(std::string(kLargeBytes, 'a')));
+    has_run = true;
+  });
+  paused_client.open_session(*server).call(kSizedMethod + 1, ByteView(), {.timeout = 1h},
+                                           [](const CallResult& /*result*/) {});
+  ASSERT_TRUE(simulation.run_until([&] { return has_run; }));
+  paused_client.pause();
+  EXPECT_GT(measure_goodput(0s, 2s), 70);
+  EXPECT_EQ(count_failures(), 0);
+  EXPECT_GE(get_server_statistics().server_memory_bytes, kLargeBytes);
+}
+
+TEST_F(ExhaustedMemory, RefusalsEndWhenThePausedClientExpires) {
+  add_open_loop_clients(1, 100, {});
+  EXPECT_GT(measure_goodput(70s, 2s), 70);
+  EXPECT_EQ(count_failures(), 0);
+}
+
 using KnownIssueExhaustedMemory = ExhaustedMemory;
 
 TEST_F(KnownIssueExhaustedMemory, SmallCallsSucceedWhileAPausedClientHoldsMemory) {
   add_open_loop_clients(1, 100, {});
   const double goodput = measure_goodput(3s, 2s);
-  ASSERT_GT(measure_goodput(65s, 2s), 70);  // The paused client's connection has expired.
+  const auto failure_count = count_failures();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 70) << "the method is refused", "the method is refused");
 }
 

@@ -108,18 +108,24 @@ class BacklogExpiryTest : public SimulationTest {
   Duration min_lateness = Duration::max();
 };
 
-using KnownIssueBacklogTest = BacklogExpiryTest;
+class KnownIssueBacklogTest : public BacklogExpiryTest {
+ public:
+  /// The calls miss the required 5 ms, and must not get later than `regression_limit`.
+  void expect_known_lateness(Duration regression_limit) const {
+    EXPECT_LT(max_lateness, regression_limit);
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_lateness, 5ms), "max_lateness");
+  }
+};
 
 TEST_F(KnownIssueBacklogTest, BurstToADeadServerFinishesByItsDeadline) {
   submit_to_dead_server(40'000, 1s);
   wait_for_dead_calls();
-  EXPECT_LT(max_lateness, 85ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_lateness, 5ms), "max_lateness");
+  expect_known_lateness(85ms);
 }
 
 TEST_F(KnownIssueBacklogTest, ExcessRateToADeadServerFinishesByItsDeadlines) {
   run_load(1000, 100ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_lateness, 5ms), "max_lateness");
+  expect_known_lateness(21ms);
 }
 
 TEST_F(BacklogExpiryTest, BurstWaitsUntilItsDeadlineAndThenBlocksNoOtherServer) {
@@ -190,22 +196,22 @@ TEST_F(BacklogExpiryTest, ExcessRateToManyDeadServersRefusesNoCallToAHealthyOne)
   expect_no_refusal_of_healthy_calls(sessions);
 }
 
-TEST_F(BacklogExpiryTest, ExcessRateOverManySessionsIsRefused) {
+TEST_F(KnownIssueBacklogTest, ExcessRateOverManySessionsIsRefused) {
   const std::vector<Session> sessions = open_dead_sessions(400);
   run_excess_load(sessions);
   EXPECT_GT(refused_count, 100'000);
-  EXPECT_LT(max_lateness, 25ms);
+  expect_known_lateness(19ms);
 }
 
-TEST_F(BacklogExpiryTest, ExcessRateIsRefusedBesideALongerQueue) {
+TEST_F(KnownIssueBacklogTest, ExcessRateIsRefusedBesideALongerQueue) {
   const Session long_session = open_dead_sessions(1).front();
   for (int index = 0; index < 100'000; ++index)
     long_session.call(kEcho, ByteView(), {.timeout = 60s}, [](const CallResult& /*result*/) {});
   run_load(1000, 100ms);
-  EXPECT_LT(max_lateness, 25ms);
+  expect_known_lateness(21ms);
 }
 
-TEST_F(BacklogExpiryTest, ExcessRateToManyAnsweringServersIsRefused) {
+TEST_F(KnownIssueBacklogTest, ExcessRateToManyAnsweringServersIsRefused) {
   std::vector<Session> sessions(64);
   for (Session& element : sessions) {
     element = client->open_session(add_server(), {.slot_count = 1});
@@ -213,7 +219,7 @@ TEST_F(BacklogExpiryTest, ExcessRateToManyAnsweringServersIsRefused) {
   }
   simulation.run_for(10ms);
   run_excess_load(sessions);
-  EXPECT_LT(max_lateness, 25ms);
+  expect_known_lateness(17ms);
 }
 
 TEST_F(BacklogExpiryTest, SmallBacklogDoesNotFailEarly) {
@@ -225,7 +231,7 @@ TEST_F(BacklogExpiryTest, SmallBacklogDoesNotFailEarly) {
 TEST_F(BacklogExpiryTest, ExcessRateIsRefusedAndOtherServerIsServed) {
   run_load(1000, 100ms);
   EXPECT_GT(refused_count, 0);
-  EXPECT_LT(max_lateness, 25ms);
+  EXPECT_LT(max_lateness, 21ms);
   EXPECT_GE(min_lateness, 0ms);
 }
 

@@ -131,6 +131,35 @@ TEST_F(ProgressTest, UploadThatEndsInTheGracePeriodSurvivesADroppedKey) {
   EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
 }
 
+TEST_F(ProgressTest, UploadThatOutlastsADroppedKeyKeepsItsConnectionAndIsRefused) {
+  start_nodes({.hardware = {.ingress_bits_per_second = 100e6}});
+  const std::string request = make_payload(std::size_t{16} << 20);
+  const TrackedCall& call = submit_call(kEcho, request, {.timeout = 10s});
+  simulation.run_for(100ms);
+  const ClusterKey new_key{{std::byte{1}}};
+  server->set_credentials(new_key);
+  client->set_credentials(new_key);
+  EXPECT_THAT(wait_for_completion(call), match_refusal(Status::kAuthenticationFailed, "retired"));
+  EXPECT_EQ(run_call(kEcho, request, {.timeout = 10s}).status, Status::kOk);
+  EXPECT_EQ(execution_count, 1U);
+  EXPECT_EQ(get_client_statistics().connections_lost, 0U);
+}
+
+TEST_F(ProgressTest, DownloadOutlastsADroppedKey) {
+  start_nodes({}, {.hardware = {.ingress_bits_per_second = 100e6}});
+  const std::string response = make_payload(std::size_t{16} << 20);
+  const TrackedCall& call = start_deferred_call("", {.timeout = 10s});
+  deferred_calls[0].respond(as_bytes(response));
+  simulation.run_for(100ms);
+  const ClusterKey new_key{{std::byte{1}}};
+  server->set_credentials(new_key);
+  client->set_credentials(new_key);
+  simulation.run_for(1s);
+  ASSERT_THAT(call.completions, IsEmpty());
+  const CallResult result = wait_for_completion(call);
+  EXPECT_TRUE(as_text(result.response()) == response) << result;
+}
+
 TEST_F(ProgressTest, UploadOutlastsKeyRotation) {
   start_nodes({.hardware = {.ingress_bits_per_second = 100e6}});
   const std::string request = make_payload(std::size_t{16} << 20);

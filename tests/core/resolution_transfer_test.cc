@@ -41,6 +41,12 @@ TEST_F(ResolutionTransferTest, ContinuesAfterClose) {
   expect_response_as_resolution(Status::kClosed);
 }
 
+TEST_F(ResolutionTransferTest, CompletesAsExecutedIfTheConnectionEndsBeforeTheDeadline) {
+  server->restart();
+  simulation.heal_partitions();
+  EXPECT_THAT(wait_for_completion(*call), HasError(Status::kServerRestarted, Execution::kExecuted, ""));
+}
+
 TEST_F(ResolutionTransferTest, ResolvesAsExecutedIfTheConnectionEnds) {
   ASSERT_EQ(wait_for_completion(*call).execution, Execution::kUnknown);
   server->restart();

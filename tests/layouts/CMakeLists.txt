@@ -19,7 +19,7 @@ foreach(level IN ITEMS O0 O2)
 endforeach()
 
 # Each type either fails to compile at the check of its padding, or has that cleared.
-foreach(message IN ITEMS WithConstructor WithLongArray WithNestedClass)
+foreach(message IN ITEMS WithConstructor WithLongArray WithNestedClass WithConstructorTemplate)
   add_test(NAME layouts.padding_of_${message}
            COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/check_padding.py ${CMAKE_CXX_COMPILER} ${message})
 endforeach()

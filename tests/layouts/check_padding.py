@@ -1,4 +1,7 @@
-"""Checks that Codec clears the padding of TYPE, or rejects it. Usage: check_padding.py COMPILER TYPE"""
+"""Checks that Codec clears the padding of TYPE and keeps its values, or rejects it.
+
+Usage: check_padding.py COMPILER TYPE
+"""
 
 import subprocess
 import sys
@@ -22,6 +25,17 @@ struct WithLongArray : Empty {
 struct WithNestedClass {
   char kind = 0;
   WithConstructor legs[2];
+  long cents = 0;
+};
+struct Cents {
+  template <class Number>
+  constexpr Cents(Number number) : value(number) {}
+  bool operator==(const Cents&) const = default;
+  long value;
+};
+struct WithConstructorTemplate : Empty {
+  char kind = 0;
+  Cents cents = 0;
 };
 
 // No member has the stale value, so only padding can.
@@ -33,6 +47,10 @@ int main() {
   for (const std::byte byte : output) {
     if (byte != std::byte{0}) return 1;
   }
+  MESSAGE message, decoded;
+  message.cents = -250'000;
+  crpc::Codec<MESSAGE>::encode_message(message, output);
+  return !crpc::Codec<MESSAGE>::decode_message(output, decoded) || decoded.cents != message.cents;
 }
 """
 
@@ -48,7 +66,7 @@ def main() -> None:
             if "kPaddingCannotBeCleared" not in compilation.stderr:
                 sys.exit(compilation.stderr)
         elif subprocess.run([program], check=False).returncode != 0:
-            sys.exit(f"the encoding of {type_name} contains its padding")
+            sys.exit(f"the encoding of {type_name} contains its padding or loses a value")
 
 
 if __name__ == "__main__":

@@ -154,13 +154,18 @@ class NetworkTest : public ::testing::TestWithParam<IpVersion> {
 
   void poll_client() {
     client->run_once();
-    const auto* connection = static_cast<detail::ClientSession&>(session.get_backend()).peer->connection;
-    if (connection != nullptr && connection->get_channel() != nullptr)
-      established_connection_ids_.insert(connection->get_id());
+    const detail::Peer& peer = *static_cast<detail::ClientSession&>(session.get_backend()).peer;
+    if (peer.connection != nullptr && peer.connection->get_channel() != nullptr)
+      established_connection_ids_.insert(peer.connection->get_id());
+    for (const detail::ClientConnection* connection : peer.connections) {
+      if (connection->is_parallel() && !connection->is_successor() && connection->get_channel() != nullptr)
+        parallel_connection_ids_.insert(connection->get_id());
+    }
   }
   /// Parallel connections do not count: the client opens one whenever it saturates a thread of the server.
   void expect_only_one_connection() const {
     EXPECT_EQ(established_connection_ids_.size(), 1U);
+    EXPECT_EQ(client->get_statistics().handshakes_completed, 1U + parallel_connection_ids_.size());
     EXPECT_EQ(client->get_statistics().connections_lost, 0U);
   }
 
@@ -203,6 +208,7 @@ class NetworkTest : public ::testing::TestWithParam<IpVersion> {
   /// Replaces `client`, and returns the previous one.
   std::unique_ptr<Endpoint> replace_client() {
     established_connection_ids_.clear();
+    parallel_connection_ids_.clear();
     return std::exchange(client,
                          std::make_unique<Endpoint>(EndpointOptions{.credentials = key_, .tuning = tuning}));
   }
@@ -221,6 +227,7 @@ class NetworkTest : public ::testing::TestWithParam<IpVersion> {
   std::minstd_rand random_;
   std::uint32_t last_id_ = 0;
   std::set<std::uint64_t> established_connection_ids_;
+  std::set<std::uint64_t> parallel_connection_ids_;
   std::mutex mutex_;
   std::map<std::string, int> execution_counts_;
   std::vector<std::unique_ptr<Server>> servers_;

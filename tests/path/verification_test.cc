@@ -188,6 +188,25 @@ TEST_F(VerificationTest, CallsFailAsDrainingIfNoOtherAddressAnswers) {
   EXPECT_LT(simulation.get_time() - start_time, 300ms);
 }
 
+using KnownIssueSlowLookupTest = VerificationTest;
+
+TEST_F(KnownIssueSlowLookupTest, NewProcessAtARemovedAddressGetsNoCall) {
+  const auto count_calls_at_removed_address = [this](Duration dns_latency) {
+    client = &add_client();
+    simulation.set_dns_latency(1ms);
+    connect_host_session(Naming::kNamed);
+    simulation.run_for(1s);
+    simulation.set_dns_latency(dns_latency);
+    set_record(second);
+    for (testing::Node* node : {&first, &second}) start_shard(*node, "a", Naming::kNamed);
+    EXPECT_THAT(collect_shards(2s), ElementsAre("a"));
+    return std::uint64_t{first.get_endpoint().get_statistics().handlers_run};
+  };
+  EXPECT_EQ(count_calls_at_removed_address(240ms), 0U);
+  const std::uint64_t call_count = count_calls_at_removed_address(500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(call_count, 0U), "call_count");
+}
+
 using KnownIssueUnnamedServerTest = VerificationTest;
 
 // The client receives the same datagrams as after a restart of "a":

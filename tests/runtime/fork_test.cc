@@ -21,8 +21,8 @@ auto match_fork_refusal() {
   for (;;) syscall(SYS_exit_group, ::testing::Test::HasFailure() ? 1 : 0);
 }
 
-/// Returns true in the child, which SIGALRM ends if it blocks. The parent waits for the child to succeed.
-bool fork_child() {
+/// Returns true in the child, which SIGALRM ends if it blocks. The parent waits for the child to exit.
+bool fork_child(int expected_exit_code = 0) {
   std::fflush(stdout);
   const pid_t child = fork();
   if (child == 0) {
@@ -31,7 +31,7 @@ bool fork_child() {
   }
   int status = -1;
   waitpid(child, &status, 0);
-  EXPECT_EQ(status, 0);
+  EXPECT_EQ(status, W_EXITCODE(expected_exit_code, 0));
   return false;
 }
 
@@ -131,6 +131,22 @@ TEST_F(ForkTest, ChildCallsThroughItsOwnEndpoint) {
     exit_child();
   }
   EXPECT_EQ(echo_count, 2);
+}
+
+TEST_F(ForkTest, ChildThatReturnsFromAHandlerSendsNothing) {
+  Endpoint endpoint({.listen = "127.0.0.1:0", .credentials = key});
+  bool is_child = false;
+  endpoint.register_method(kCustom, [&](ServerCall call) {
+    is_child = fork_child(/*expected_exit_code=*/1);
+    call.respond(as_bytes(is_child ? "child" : "parent"));
+  });
+  session = endpoint.open_session(endpoint.get_local_address());
+  submit_text(kCustom, "");
+  while (results.get_count() == 0) {
+    endpoint.run_once();
+    if (is_child) exit_child();
+  }
+  EXPECT_THAT(results.take_value(), HasResponse("parent"));
 }
 
 TEST_F(ForkTest, ChildThatAnswersInAHandlerSendsNothing) {

@@ -37,11 +37,23 @@ TEST_F(ManyKeysTest, ClientWithOneKeyPerServiceConnectsWithItsLastKey) {
   EXPECT_THAT(run_call(kEcho, "a", {.timeout = 50ms}), HasResponse("a"));
 }
 
-TEST_F(ManyKeysTest, NextCallContinuesTheSearchForAKey) {
-  simulation.set_default_link({.latency = 5ms});
-  remove_rejection_ranges(5ms);
+/// The parameter tells whether the server rejects one key at a time, as earlier releases do.
+class ServerReleaseTest : public ManyKeysTest, public ::testing::WithParamInterface<bool> {
+ public:
+  void SetUp() override {
+    simulation.set_default_link({.latency = 5ms});
+    if (GetParam()) remove_rejection_ranges(5ms);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(ManyKeys, ServerReleaseTest, ::testing::Bool());
+
+TEST_P(ServerReleaseTest, NextCallContinuesTheSearchForAKey) {
   const std::vector<ClusterKey> keys = make_keys(12);
-  start_nodes({.credentials = keys.back(), .tuning = {.idle_timeout = 1s}},
+  // With 1,000 further keys on the server, each range that it rejects holds only one key of the client.
+  std::vector<ClusterKey> server_keys = make_keys(GetParam() ? 12 : 1012);
+  server_keys.erase(server_keys.begin(), server_keys.begin() + 11);
+  start_nodes({.credentials = Credentials(server_keys), .tuning = {.idle_timeout = 1s}},
               {.credentials = Credentials(keys)});
   EXPECT_THAT(run_call(kEcho, "a", {.timeout = 95ms}), match_refusal(Status::kTimeout, "rejected 9 so far"));
   simulation.run_for(2s);
@@ -50,9 +62,7 @@ TEST_F(ManyKeysTest, NextCallContinuesTheSearchForAKey) {
   EXPECT_THAT(run_call(kEcho, "a", {.timeout = 50ms}), HasResponse("a"));
 }
 
-TEST_F(ManyKeysTest, RotationOfALaterKeyDelaysNoCall) {
-  simulation.set_default_link({.latency = 5ms});
-  remove_rejection_ranges(5ms);
+TEST_P(ServerReleaseTest, RotationOfALaterKeyDelaysNoCall) {
   const std::vector<ClusterKey> keys = make_keys(9);
   const ClusterKey& old_key = keys[7];
   const ClusterKey& new_key = keys[8];

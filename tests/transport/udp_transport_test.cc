@@ -1,4 +1,6 @@
 #include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
 
 #include <thread>
 
@@ -28,6 +30,22 @@ void expect_round_trip(TestSocket& client, TestSocket& server, const Address& de
   EXPECT_EQ(batches[0].source.is_ipv4(), destination.is_ipv4());
   server.send_batch(batches[0].source, "aabbc", 2);
   EXPECT_THAT(client.receive_datagrams(3), ElementsAre("aa", "bb", "c"));
+}
+
+// A child that is forked in a destructor or a signal handler can reach the end of a poll.
+TEST(UdpTransport, ForkedChildSendsNothing) {
+  TestSocket sender("127.0.0.1:0");
+  TestSocket receiver("127.0.0.1:0");
+  const pid_t child = fork();
+  if (child == 0) {
+    sender.send_batch(receiver.get_address(), "child");
+    syscall(SYS_exit_group, 0);  // In _exit, ThreadSanitizer would report the parent's threads as leaked.
+  }
+  int status = -1;
+  waitpid(child, &status, 0);
+  ASSERT_EQ(status, 0);
+  sender.send_batch(receiver.get_address(), "parent");
+  EXPECT_THAT(receiver.receive_datagrams(1), ElementsAre("parent"));
 }
 
 TEST(UdpTransport, KeepsDatagramBoundariesWithAndWithoutOffload) {
