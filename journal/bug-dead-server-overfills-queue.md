@@ -11,7 +11,7 @@ as small ones did, so repeated connection losses do not accumulate them. A call 
 
 Failing the excess calls was not built: a key rotation returns calls too, and must fail none.
 
-**Cost.** The metrics `queued_calls` and `queued_bytes` omit returned calls.
+**Cost.** The metrics `queued_calls` and `queued_bytes` omitted returned calls, until a [later fix](bug-uncounted-queued-calls.md).
 
 **Tests.** `QueueShareTest.CallsOfALostConnectionLeaveBytesToOtherServers`, `CallsOfALostConnectionLeaveCallsToOtherServers` and `OversizedRequestBlocksNoCallWithoutQueuedBytes`.
 The simulation's model of the queue now also admits an empty request above the byte limit.

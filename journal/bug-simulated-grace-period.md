@@ -8,6 +8,6 @@ grace period within one round trip. A call that was submitted 15 us after the ju
 
 **Fix.** A call's age includes the server's clock jumps since it dropped the key, until every machine has dropped it. Without such a jump the check is unchanged.
 A model tester found this looser than needed, because it did not ask which key the call used. The checker now also requires that the server dropped the key of the call's
-connection at least 500 ms earlier, which the original check did not.
+connection at least 500 ms earlier, which the original check did not. The excuse was [narrowed again](bug-weakened-fault-checks.md) later.
 
 **Test.** `SimulationRegressionTest.ClockJumpEndsTheGracePeriodOfAKey`.

@@ -25,3 +25,25 @@ the calls are now exempt. Three runs with 31 hangs then passed, with recovery wi
 A model reviewer found that only the workloads of one 4 MB call at a time need the exemption, so the others lost it again.
 
 **Limit.** `LinearizabilityCheck` tests necessary conditions by matching each update to a predecessor. A search for a complete order would be exponential on a popular account.
+
+## Checks that had become weaker than in 5f3382d
+
+**Found by** a model reviewer. The last column is a temporary mutation of the library that the check catches.
+
+| Check | What it missed | Now | Mutation |
+|---|---|---|---|
+| The simulator's queue limit | Evictions from any server, returned calls, empty requests | `QueueChecker` reads the queues around each submission. It checks the metrics, the limits, and the cause, server, order and extent of an eviction. | Uncounted returned calls; no limit for empty requests; eviction from any server; eviction without need |
+| The simulator's key grace period | After a clock jump, any refusal until the rotation ended | A call under 500 ms old must be from the client's key overlap, and from within 500 ms of real time after the drop | No grace period |
+| The simulator's deadlines | All lateness before the end of a thread's last stall | Only the stalls themselves are subtracted, which is stricter than the release | Queued calls expire 8 ms late |
+| `RefusalsDoNotSustainTheEstimatedResponseSize` | Deleted, because it required a [discarded response](bug-discarded-response.md) | The estimate must decay once calls run. Both old assertions are expected failures of `SmallCallsSucceedWhileAPausedClientHoldsMemory`. | The estimate never decays |
+| `ChildThatReturnsFromAHandlerSendsNothing` | Deleted, because the child now exits before the transport's check | Restored with exit code 1. `UdpTransport.ForkedChildSendsNothing` covers that check. | The transport ignores a fork |
+| `UploadOutlastsKeyRotation` | A transfer after the [end of a grace period](bug-dropped-key-starts-handler.md) | Also `UploadThatOutlastsADroppedKeyKeepsItsConnectionAndIsRefused` and `DownloadOutlastsADroppedKey` | The server forgets the connection then |
+| `MembersThatCannotBeEnumeratedKeepTheirValues` | The default `Codec`, which may [reject these types](bug-message-padding.md) | `check_padding.py` also requires that it rejects them or keeps their values | The mask omits such members (caught by the original test) |
+| `expect_only_one_connection` | The number of handshakes | One, plus one per parallel connection | A further handshake is counted |
+| Two cases of `ManyKeysTest` | Current servers | `ServerReleaseTest` runs them with both kinds | The search forgets, or the key check ignores, a rejected range |
+| `ExcessRate...` (newer than the release) | Lateness up to 25 ms | 17 to 21 ms, and 5 ms as an expected failure of each load | |
+| `ResponsesOfDeferredCalls...` (newer than the release) | A duration up to 5 s | 2.7 s, and 2 s as an expected failure | |
+
+Three bugs resulted: [uncounted calls](bug-uncounted-queued-calls.md), [slow lookups](bug-slow-lookup-skips-address-check.md) and the [memory share](bug-client-exceeds-memory-share.md).
+
+**Limits.** An empty request is still admitted above `max_queued_bytes`, because it adds no byte. With a fifth of `ExpiryLimiter`'s tolerance, three of the four `ExcessRate...` loads still miss 5 ms.

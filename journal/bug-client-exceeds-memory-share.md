@@ -1,0 +1,9 @@
+# Open: a client with several connections exceeds its share of server memory
+
+**Found by** a model reviewer, as a contradiction between two documents.
+
+**Symptom.** One client with four values of `connection_index` holds over 40 of 64 MiB, where one client should get about half.
+
+**Cause.** The share is computed per connection. A handshake does not identify the client, and its address can be that of many clients behind NAT. No fix was attempted.
+
+**Test.** `KnownIssueClientMemoryShare.ClientWithSeveralConnectionsHoldsHalfOfTheLimitAtMost`.

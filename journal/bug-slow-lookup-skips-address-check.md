@@ -1,0 +1,12 @@
+# Open: a slow lookup skips the address check
+
+**Found by** a model reviewer. The first guarantee had gained this case as an exception; the release behaves the same.
+
+**Symptom.** A process with the session's service name starts at an address that the host name has lost. If the lookup takes 500 ms, calls run there; at 240 ms none does.
+
+**Cause.** `ServerVerifier` accepts a matching service name after 250 ms without the lookup's result.
+
+**No fix.** The guarantee requires the result, and the protocol promises that such calls wait at most 250 ms. Until the result arrives, the client cannot tell a removed address from a kept one,
+so one of the two must fail. The exception is deleted from the guarantee, and the README lists the bug.
+
+**Test.** `KnownIssueSlowLookupTest.NewProcessAtARemovedAddressGetsNoCall`.
