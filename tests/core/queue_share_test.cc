@@ -24,11 +24,11 @@ class QueueShareTest : public SimulationTest {
   }
 
   /// Fills the slots and the queue share of a dead server, and waits for more than `give_up_timeout`.
-  void lose_connection_with_full_queue() {
+  void lose_connection_with_full_queue(Duration timeout_decrement = {}) {
     ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
     server->crash();
     for (int count = 0; count < 50; ++count) {
-      submit_call(kEcho, large_request, {.timeout = 100s});
+      submit_call(kEcho, large_request, {.timeout = 100s - count * timeout_decrement});
       simulation.run_for(10us);
     }
     simulation.run_for(40s);
@@ -103,6 +103,16 @@ TEST_F(QueueShareTest, ReclaimCountsNoCallOfALostConnection) {
   session = client->open_session(add_server());
   ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
   EXPECT_EQ(get_client_statistics().queued_calls, queued_count - 2);
+}
+
+TEST_F(QueueShareTest, ReclaimSparesReturnedCallsWithTheLatestDeadlines) {
+  start_nodes({}, {.limits = {.max_queued_calls = 18}});
+  lose_connection_with_full_queue(/*timeout_decrement=*/1s);
+  session = client->open_session(add_server());
+  ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  for (std::size_t index = 1; index <= 16; ++index) {
+    for (const CallResult& result : calls[index].completions) EXPECT_EQ(result.status, Status::kSessionReset);
+  }
 }
 
 TEST_F(QueueShareTest, OversizedRequestBlocksNoCallWithoutQueuedBytes) {

@@ -23,20 +23,21 @@ QueueChecker::QueuedCalls QueueChecker::list_queued_calls() const {
   for (const std::uint64_t peer_id : client.machine->peer_ids) {
     const detail::Peer* peer = pool.find_peer(peer_id);
     if (peer == nullptr) continue;
+    // Only calls that have held a slot can exceed the limit.
+    std::size_t max_call_count = calls.size() + limits_.max_queued_calls;
     for (const auto& session : peer->sessions) {
       if (!session) continue;
-      std::size_t returned_count = 0;
+      max_call_count += session->max_slots;
       for (detail::CallList* queue : {&session->queue, &session->large_queue}) {
         for (const detail::Call& call : *queue) {
           calls.push_back(
               {peer_id, session->index, call.id, call.request_bytes, call.deadline, call.is_returned});
           byte_count += call.request_bytes;
-          returned_count += call.is_returned ? 1 : 0;
         }
       }
-      cluster_.require(returned_count <= session->max_slots, "limit",
-                       "a session with {} slots has {} returned calls", session->max_slots, returned_count);
     }
+    cluster_.require(calls.size() <= max_call_count, "limit",
+                     "the calls to peer {} exceed max_queued_calls by more than their slots", peer_id);
   }
   const Statistics& statistics = client.endpoint->get_statistics();
   cluster_.require(statistics.queued_calls == calls.size() && statistics.queued_bytes == byte_count, "limit",
