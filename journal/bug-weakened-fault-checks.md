@@ -47,3 +47,5 @@ A model reviewer found that only the workloads of one 4 MB call at a time need t
 Three bugs resulted: [uncounted calls](bug-uncounted-queued-calls.md), [slow lookups](bug-slow-lookup-skips-address-check.md) and the [memory share](bug-client-exceeds-memory-share.md).
 
 **Limits.** An empty request is still admitted above `max_queued_bytes`, because it adds no byte. With a fifth of `ExpiryLimiter`'s tolerance, three of the four `ExcessRate...` loads still miss 5 ms.
+A first `QueueChecker` allowed one returned call per slot, and seed 20871 has two. Nothing promises that bound; it now bounds a server's queue by the limit plus its slots.
+15,000 seeds did not catch the eviction of a returned call, so `ReclaimSparesReturnedCallsWithTheLatestDeadlines` does.

@@ -23,6 +23,7 @@ class QueueChecker {
     TimePoint deadline;
     bool is_returned;
 
+    // NOLINTNEXTLINE(modernize-use-nullptr): a false positive for the generated comparison with 0.
     auto operator<=>(const QueuedCall&) const = default;
   };
   using QueuedCalls = std::vector<QueuedCall>;
