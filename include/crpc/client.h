@@ -27,8 +27,9 @@ struct ClientOptions {
   LogCallback log{};
 };
 
-/// A client with its own endpoint threads and one connection per server. The client and its sessions
-/// are thread-safe. Members marked as blocking throw Error on an endpoint thread.
+/// A client with its own endpoint threads. It has one connection per server and `connection_index`, and adds
+/// parallel ones if that saturates a server thread. The client and its sessions are thread-safe. Members
+/// marked as blocking throw Error on an endpoint thread.
 class Client {
  public:
   /// Opens the sockets and starts the threads. Throws Error.
