@@ -6,7 +6,7 @@
 **Cause.** The backlog takes the rate of the current senders for the link's capacity, so one slow sender is an overload. A request that is behind
 schedule was then refused to make room for the others, although there were none.
 
-**Fix.** A request in progress is refused only if the backlog has a second transfer. Two senders on separate slow paths still look like two on one slow link,
+**Fix.** A request in progress is refused only if the backlog has a second transfer, or [just before its timeout](bug-lone-transfer-ends-unknown.md). Two senders on separate slow paths still look like two on one slow link,
 so one of them can be refused, explicitly and as `not_executed`.
 
 **Test.** `FeasibleLoad.OnlyTransferOfAServerSurvivesASlowStart`.

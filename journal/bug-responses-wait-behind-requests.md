@@ -14,7 +14,6 @@ In virtual time the goodput only halves.
 | 1 MB each way, overloaded responses: `unknown` calls of 1,500 | 4 to 15 | 161 to 240 | 51 to 78 | 11 |
 | 5,344 concurrent responses of 2,000 B: calls/s | 270,000 | 13,000, as each searched the whole list | | the script passes |
 
-**Limit.** A response of over half the size of the queued requests still waits behind them. With 1 MB each way, the first fix had served 12 to 16 calls/s of 29.
+**Limit.** A response of over half the size of the queued requests still waited behind them, until [a later fix](bug-response-waits-behind-started-request.md). With 1 MB each way, the first fix had served 12 to 16 calls/s of 29.
 
 **Tests.** `LargeMessageOverload.ResponsesDoNotWaitBehindAnOverloadOfRequests` and `OverloadOfResponsesLeavesFewEquallyLargeRequestsUnknown`. Only the script shows the quadratic search.
-The limit is the expected failure `KnownIssue.EquallyLargeResponsesDoNotWaitBehindAnOverloadOfRequests`.

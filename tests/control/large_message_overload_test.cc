@@ -1,7 +1,5 @@
 // One session offers more large messages than a link or a backend carries.
 
-#include <gtest/gtest-spi.h>
-
 #include "control/control_fixture.h"
 #include "crpc/retry.h"
 
@@ -46,7 +44,7 @@ TEST_F(LargeMessageOverload, RetryingSessionKeepsTheLinkUseful) {
 }
 
 // The server's link carries about 29 of the requests per second.
-TEST(KnownIssue, LoneClientKeepsItsGoodputInAnOverloadOfRequests) {
+TEST_F(LargeMessageOverload, LoneClientKeepsItsGoodputInAnOverloadOfRequests) {
   const auto measure_with_period = [](Duration period) {
     Star star(/*isolated_endpoints=*/true, /*seed=*/1);
     star.start_server({}, {.ingress_bits_per_second = 1e9});
@@ -56,7 +54,43 @@ TEST(KnownIssue, LoneClientKeepsItsGoodputInAnOverloadOfRequests) {
   };
   ASSERT_GT(measure_with_period(40ms), 24);
   const double goodput = measure_with_period(22ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 15), "goodput");
+  EXPECT_GT(goodput, 15);
+}
+
+// A burst needs about 700 ms of the server's link.
+TEST_F(LargeMessageOverload, FeasibleBurstsOfRequestsFailNoCallAfterAnOverload) {
+  start_server({}, {.ingress_bits_per_second = 100e6});
+  CallStream& spike = add_client({800'000, 64});
+  spike.start_bursts(last_client->get_endpoint(), 1, 30ms);
+  const Session session = last_client->open_session(*server);
+  workload.add_stream(session, {800'000, 64}).start_bursts(last_client->get_endpoint(), 10, 950ms);
+  workload.add_stream(session, {80'000, 64}).start_bursts(last_client->get_endpoint(), 1, 200ms);
+  simulation.run_for(3s);
+  ASSERT_GT(count_failures(), 0);
+  spike.stop_calls();
+  workload.measure_interval(4s, 4s);
+  EXPECT_EQ(count_failures(), 0);
+}
+
+// The uploads need about 3.5 s of the server's link, and the other requests time out behind them.
+TEST_F(LargeMessageOverload, RequestsWithShortTimeoutsDoNotShedFeasibleUploads) {
+  start_server({}, {.ingress_bits_per_second = 100e6});
+  CallStream& uploads = add_client({4'000'000, 64, {.timeout = 5s}});
+  for (int count = 0; count < 10; ++count) uploads.issue_call();
+  workload.add_stream(last_client->open_session(*server), {100'000, 64, {.timeout = 100ms}})
+      .start_bursts(last_client->get_endpoint(), 1, 20ms);
+  simulation.run_for(5s);
+  EXPECT_EQ(uploads.ok_count, 10U);
+}
+
+TEST_F(LargeMessageOverload, ResponsesOfLaterCallsDoNotStarveARequest) {
+  start_server({}, {.ingress_bits_per_second = 100e6, .egress_bits_per_second = 100e6});
+  add_client({32, 200'000}).start_closed_loop(4);
+  simulation.run_for(500ms);
+  CallStream& upload = workload.add_stream(last_client->open_session(*server), {4'000'000, 64});
+  upload.issue_call();
+  simulation.run_for(1s);
+  EXPECT_EQ(upload.ok_count, 1U);
 }
 
 // The backend finishes 20 calls per second.
@@ -118,7 +152,7 @@ TEST_F(LargeMessageOverload, ResponsesDoNotWaitBehindAnOverloadOfRequests) {
 }
 
 // The server's link carries about 29 of the requests per second.
-TEST(KnownIssue, ResponsesDoNotWaitBehindAStartedRequest) {
+TEST_F(LargeMessageOverload, ResponsesDoNotWaitBehindAStartedRequest) {
   const auto measure_with_responses = [](std::uint32_t response_bytes) {
     Star star(/*isolated_endpoints=*/true, /*seed=*/1);
     star.start_server({}, {.ingress_bits_per_second = 250e6});
@@ -130,16 +164,16 @@ TEST(KnownIssue, ResponsesDoNotWaitBehindAStartedRequest) {
   };
   ASSERT_GT(measure_with_responses(64), 8);
   const double goodput = measure_with_responses(200'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 8), "goodput");
+  EXPECT_GT(goodput, 8);
 }
 
-TEST(KnownIssue, EquallyLargeResponsesDoNotWaitBehindAnOverloadOfRequests) {
+TEST_F(LargeMessageOverload, EquallyLargeResponsesDoNotWaitBehindAnOverloadOfRequests) {
   Star star(/*isolated_endpoints=*/true, /*seed=*/1);
   star.start_server({}, {.ingress_bits_per_second = 250e6});
   star.add_open_loop_clients(4, 100, {1'000'000, 1'000'000});
   const double goodput = star.measure_goodput(4s, 8s);
   ASSERT_GT(star.count_failures(), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 18), "goodput");
+  EXPECT_GT(goodput, 18);
 }
 
 // The server's link carries about 29 of the responses per second.

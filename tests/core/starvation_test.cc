@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "simulation_fixture.h"
 
 namespace crpc::test {
@@ -127,9 +125,9 @@ TEST_F(StarvationTest, BacklogsForOneServerDelayACallToAnotherByAFewBatches) {
   EXPECT_GT(get_client_statistics().queued_calls, 0U);
 }
 
-using KnownIssueTransferShareTest = SimulationTest;
+using TransferShareTest = SimulationTest;
 
-TEST_F(KnownIssueTransferShareTest, LargeRequestBesideSlowInlineCallsSucceedsOrIsRefused) {
+TEST_F(TransferShareTest, LargeRequestBesideSlowInlineCallsSucceedsOrIsRefused) {
   start_nodes();
   server->get_endpoint().register_method(kCustom, [this](ServerCall call) {
     server->consume_cpu_time(700us, 0);
@@ -146,7 +144,7 @@ TEST_F(KnownIssueTransferShareTest, LargeRequestBesideSlowInlineCallsSucceedsOrI
   simulation.run_for(1s);
   const CallResult result = run_call(kCustom, request);
   client->crash();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.execution, Execution::kUnknown) << result, "timeout");
+  EXPECT_NE(result.execution, Execution::kUnknown) << result;
 }
 
 }  // namespace

@@ -111,6 +111,27 @@ bool TrackedTransfer::check_infeasibility(TimePoint now) {
   return is_infeasible;
 }
 
+// Only the last quarter of the timeout counts, because a slow path may have recovered before it.
+bool TrackedTransfer::check_imminent_timeout(TimePoint now) {
+  // The congestion window may still be growing. A narrow miss exceeds this too, nearer to the deadline.
+  constexpr double kMaxRateGrowth = 4;
+  const Duration time_remaining = parameters_.lifetime.deadline - now;
+  if (!is_active() || time_remaining > get_timeout() / 4) return false;
+  if (final_sample_time_ == TimePoint::max()) {
+    final_sample_time_ = now;
+    final_sample_offset_ = reported_offset_;
+  }
+  const Duration elapsed = now - final_sample_time_;
+  const double rate =
+      BacklogLimiter::compute_rate(static_cast<double>(reported_offset_ - final_sample_offset_), elapsed);
+  return elapsed >= get_timeout() / 8 && kMaxRateGrowth * rate < compute_needed_rate(time_remaining);
+}
+
+double TrackedTransfer::compute_needed_rate(Duration time_remaining) const {
+  return BacklogLimiter::compute_rate(static_cast<double>(parameters_.message_bytes - reported_offset_),
+                                      time_remaining);
+}
+
 void TrackedTransfer::update_priority(TimePoint now) {
   // Covers the rounds in which the windows adapt, and unequal shares.
   constexpr double kRateMargin = 1.35;
@@ -128,8 +149,7 @@ void TrackedTransfer::update_priority(TimePoint now) {
   const Duration time_remaining = parameters_.lifetime.deadline - now;
   // With less time remaining, the needed rate has no bound.
   if (std::min(elapsed, time_remaining) < get_timeout() / 4) return;
-  const double needed_rate = BacklogLimiter::compute_rate(
-      static_cast<double>(parameters_.message_bytes - reported_offset_), time_remaining);
+  const double needed_rate = compute_needed_rate(time_remaining);
   if (rate >= needed_rate || !check_infeasibility(now)) return;
   late_rate_ = rate;
   const double kept_rate = BacklogLimiter::compute_rate(kDatagramBytes, compute_yield_gap(get_timeout() / 4));

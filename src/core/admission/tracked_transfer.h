@@ -116,6 +116,10 @@ class TrackedTransfer
   /// True if it will miss its deadline at its rate so far, and so will the others unless some leave.
   /// That makes its connection slow.
   bool check_infeasibility(TimePoint now);
+  /// True in the last eighth of its timeout if it will miss its deadline even at a multiple of its recent
+  /// rate, whatever the backlog. A refusal then spares the client an unknown outcome. Call it after
+  /// record_range.
+  bool check_imminent_timeout(TimePoint now);
   /// A response cannot be refused. If it will miss its deadline at its rate so far in an overload, it is
   /// either prioritized or yields the link to those that are. Call it after record_range.
   void update_priority(TimePoint now);
@@ -131,6 +135,7 @@ class TrackedTransfer
 
   Duration get_timeout() const { return parameters_.lifetime.deadline - parameters_.start_time; }
   void set_slow_flags(bool is_slow);
+  double compute_needed_rate(Duration time_remaining) const;
 
   Parameters parameters_;
   TransferBacklog& backlog_;
@@ -143,6 +148,9 @@ class TrackedTransfer
   double late_rate_ = 0;
   /// The bytes up to here count as progress of the backlog.
   std::size_t reported_offset_ = 0;
+  /// The time and `reported_offset_` of its first progress in the last quarter of its timeout.
+  TimePoint final_sample_time_ = TimePoint::max();
+  std::size_t final_sample_offset_ = 0;
 };
 
 /// Orders the transfers of one endpoint by expiry time. A transfer leaves it when it is destroyed.

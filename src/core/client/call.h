@@ -95,6 +95,7 @@ struct Call {
     return static_cast<std::uint64_t>((deadline - submit_time) / std::chrono::microseconds(1));
   }
   bool is_cancelled_in_handler() const { return is_completed && state == CallState::kPending; }
+  bool is_transferring() const { return state == CallState::kPushing || state == CallState::kPulling; }
   bool awaits_resolution() const { return extras != nullptr && extras->on_resolution; }
   bool is_timed() const { return (parameter_flags & CallParameters::kTimingFlag) != 0; }
   /// Requires is_timed. The call has waited for batching or pacing until `paced_time`.

@@ -108,6 +108,7 @@ void CallExchange::query_call(DetachedCall& call) {
 }
 
 void CallExchange::start_push(DetachedCall& call) {
+  if (transfers_.empty()) shedder_.record_idle_transfers();
   set_state(call, CallState::kPushing);
   transfers_.start_push(call);
 }
@@ -125,6 +126,17 @@ void CallExchange::shed_oldest_calls(Duration smoothed_rtt, TimePoint now) {
     requests_.set_next_unsent(sequence + 1);
   }
   calls_.window.advance_watermark();
+}
+
+void CallExchange::shed_late_transfers(TimePoint now) {
+  while (DetachedCall* call = transfers_.find_first_unsent_call()) {
+    if (!shedder_.is_transfer_too_late(*call, now)) return;
+    const DetachedCall& last_call = transfers_.get_last_unsent_call();
+    if (shedder_.is_transfer_too_late(last_call, now) || last_call.deadline <= call->deadline) return;
+    shedder_.record_shed_transfer(*call, now);
+    const CallError error = describe_late_call(*call, true);
+    queues_.fail_call(remove_unsent_transfer(*call), error);
+  }
 }
 
 void CallExchange::abandon_call(std::uint64_t sequence, const CallError& error, TimePoint now) {

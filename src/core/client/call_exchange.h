@@ -73,6 +73,9 @@ class CallExchange {
   }
   /// Fails the oldest unsent calls as far as they are too late to be sent.
   void shed_oldest_calls(Duration smoothed_rtt, TimePoint now);
+  /// Does so for the untransmitted transfers, if the last one gains by that: it is not too late itself, and
+  /// has a later deadline.
+  void shed_late_transfers(TimePoint now);
   /// Returns an error if the untransmitted `call` is a transfer that has waited through lasting refusals.
   std::optional<CallError> check_transfer_backlog(const Call& call) const {
     if (call.submit_time >= transfers_.get_backoff().get_cutoff_time(call.request_bytes) ||
@@ -124,6 +127,7 @@ class CallExchange {
   void write_small_frames(PacketBuilder& builder, std::size_t max_call_count);
   /// Pushes and pulls byte ranges; the pulls ask for at most `max_pull_bytes`.
   void write_bulk_frames(PacketBuilder& builder, std::size_t max_pull_bytes) {
+    shed_late_transfers(builder.get_time());
     if (!releases_.has_frames() || releases_.write_frames(builder))
       transfers_.write_frames(builder, max_pull_bytes);
   }

@@ -315,7 +315,7 @@ CallError ClientConnection::record_timeout(const Call& call) {
   link_->recovery.record_call_timeout(is_small ? TrafficClass::kSmall : TrafficClass::kBulk,
                                       call.deadline - call.submit_time);
   // The calls that expire while the server is silent say nothing of its capacity.
-  if ((!call.is_transmitted || call.state == CallState::kPulling) && !is_silent())
+  if ((!call.is_transmitted || call.is_transferring()) && !is_silent())
     link_->exchange.get_shedder().record_failure(call, call.deadline);
   const char* format = "the call was not answered within its timeout of {value} us";
   if (is_silent()) {

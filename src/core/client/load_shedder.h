@@ -26,15 +26,30 @@ class LoadShedder {
   }
 
   /// `call` has expired in the client, was too late to be sent, or was refused because of an overload. The
-  /// last may concern one method only, so it counts only for the call's session.
+  /// last may concern one method only, so it counts only for the call's session and the connection's
+  /// transfers.
   void record_failure(const Call& call, TimePoint now) {
-    if (!has_spent_half_of_timeout(call, now) || (call.is_transmitted && !awaits_slot(call))) return;
-    OverloadDetector& detector = awaits_slot(call) ? call.session->overload_detector : detector_;
+    if (!has_spent_half_of_timeout(call, now)) return;
+    if (call.is_transferring()) record_late_call(transfer_detector_, call, now);
+    if (call.is_transmitted && !awaits_slot(call)) return;
+    record_late_call(awaits_slot(call) ? call.session->overload_detector : detector_, call, now);
+  }
+
+  /// As is_too_late, for a call that has its slot and waits behind other transfers.
+  bool is_transfer_too_late(const Call& call, TimePoint now) const {
+    return has_spent_half_of_timeout(call, now) && transfer_detector_.is_overloaded(now);
+  }
+  void record_shed_transfer(const Call& call, TimePoint now) {
+    record_late_call(transfer_detector_, call, now);
+  }
+  /// Without this, the calls that are shed from feasible bursts would prolong an overload for ever.
+  void record_idle_transfers() { transfer_detector_.record_idle_queue(); }
+
+ private:
+  static void record_late_call(OverloadDetector& detector, const Call& call, TimePoint now) {
     detector.record_timeout(call.deadline - call.submit_time);
     detector.record_late_call(now);
   }
-
- private:
   static bool has_spent_half_of_timeout(const Call& call, TimePoint now) {
     return call.deadline - now < now - call.submit_time;
   }
@@ -45,6 +60,8 @@ class LoadShedder {
 
   /// Of the calls that wait for the connection.
   OverloadDetector detector_;
+  /// Of the calls that wait in its TransferSet.
+  OverloadDetector transfer_detector_;
   TimePoint refusal_time_;
   TimePoint retry_time_;
 };

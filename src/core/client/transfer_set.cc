@@ -24,6 +24,18 @@ constexpr Duration kAllocationRetryInterval = std::chrono::milliseconds(1);
                                kFrameBytes<PushFrame> + std::min(byte_count, kMinFragmentBytes));
 }
 
+bool is_unsent(const Call& call) { return !call.is_transmitted; }
+
+/// A response goes ahead of requests, or its call would wait in the queue twice. A started request that waits
+/// can end as unknown, and the responses of later calls could starve a request, so each of these cases
+/// requires a much larger request.
+bool may_overtake(const DetachedCall& pull, const DetachedCall& other) {
+  if (other.state != CallState::kPushing || other.transfer->rank != pull.transfer->rank) return false;
+  const bool is_later_call = other.submit_time >= pull.submit_time && other.deadline >= pull.deadline;
+  const bool is_much_larger = other.request_bytes >= 2 * pull.transfer->response_bytes;
+  return other.is_transmitted ? is_later_call && is_much_larger : is_later_call || is_much_larger;
+}
+
 }  // namespace
 
 void TransferSet::start_push(DetachedCall& call) {
@@ -80,22 +92,26 @@ void TransferSet::visit_unsent_calls(const std::function<void(DetachedCall&)>& v
   }
 }
 
+DetachedCall* TransferSet::find_first_unsent_call() {
+  const auto call = std::find_if(transfers_.begin(), transfers_.end(), is_unsent);
+  return call != transfers_.end() ? &*call : nullptr;
+}
+
+const DetachedCall& TransferSet::get_last_unsent_call() const {
+  return *std::find_if(transfers_.rbegin(), transfers_.rend(), is_unsent);
+}
+
 void TransferSet::schedule_transfer(DetachedCall& call) {
   unlink_element<QueueTag>(call);
   if (call.state == CallState::kPulling && !call.transfer->response)
     return pulls_awaiting_memory_.push_back(call);
   insert_by_rank(transfers_, call, [](const DetachedCall& element) { return element.transfer->rank; });
   if (call.state != CallState::kPulling) return;
-  // A response goes ahead of much larger requests that have not started, or its call would wait in the queue
-  // twice. The work for that stays proportional to its size, however many are queued.
+  // The work stays proportional to the size of the response, however many requests are queued.
   constexpr std::size_t kBytesPerOvertakenTransfer = 1024;
-  const auto is_overtaken = [&](const DetachedCall& other) {
-    return other.transfer->rank == call.transfer->rank && !other.is_transmitted &&
-           other.request_bytes >= 2 * call.transfer->response_bytes;
-  };
   auto position = transfers_.iterator_to(call);
   for (std::size_t count = call.transfer->response_bytes / kBytesPerOvertakenTransfer;
-       count > 0 && position != transfers_.begin() && is_overtaken(*std::prev(position)); --count)
+       count > 0 && position != transfers_.begin() && may_overtake(call, *std::prev(position)); --count)
     --position;
   transfers_.splice(position, transfers_, transfers_.iterator_to(call));
 }

@@ -38,6 +38,10 @@ class TransferSet {
   }
   /// Passes each transfer that has sent nothing to `visitor`, which may stop it.
   void visit_unsent_calls(const std::function<void(DetachedCall&)>& visitor);
+  /// Returns the next transfer that has sent nothing, or null.
+  DetachedCall* find_first_unsent_call();
+  /// Requires such a transfer.
+  const DetachedCall& get_last_unsent_call() const;
 
   /// Returns the response once it is complete.
   std::optional<Buffer> store_fragment(DetachedCall& call, const DataFrame& frame);

@@ -121,7 +121,8 @@ class AdmissionController {
     if (!entry.transfer || !entry.transfer->is_active()) return true;
     has_transfer_range_ = true;
     if (!entry.transfer->record_range(end_offset, now_)) return true;
-    if (entry.request) return !entry.transfer->check_infeasibility(now_);
+    if (entry.request)
+      return !entry.transfer->check_infeasibility(now_) && !entry.transfer->check_imminent_timeout(now_);
     if (connection.has_yield_feature) entry.transfer->update_priority(now_);
     return true;
   }
