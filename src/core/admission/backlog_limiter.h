@@ -26,6 +26,8 @@ class BacklogLimiter {
 
   bool admit_work(double demand, TimePoint now) {
     if (!is_overloaded(now) || demand <= throughput_ / 2) return true;
+    // The current sample may already show a higher throughput, and lasts for seconds with a long timeout.
+    if (demand <= compute_rate(sample_amount_, get_sample_duration()) / 2) return true;
     has_refusal_ = true;
     return false;
   }
@@ -43,7 +45,7 @@ class BacklogLimiter {
       return false;
     }
     sample_amount_ += amount;
-    if (now - sample_start_time_ < detector_.get_median_timeout() / kSamplesPerTimeout) [[likely]]
+    if (now - sample_start_time_ < get_sample_duration()) [[likely]]
       return false;
     end_sample(now);
     return true;
@@ -58,6 +60,7 @@ class BacklogLimiter {
   /// After a pause, until the first sample. It refuses nothing.
   static constexpr double kUnknownThroughput = std::numeric_limits<double>::infinity();
 
+  Duration get_sample_duration() const { return detector_.get_median_timeout() / kSamplesPerTimeout; }
   void end_sample(TimePoint now) {
     const double sample =
         compute_rate(std::exchange(sample_amount_, 0), now - std::exchange(sample_start_time_, now));

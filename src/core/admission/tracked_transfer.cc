@@ -26,8 +26,9 @@ double TransferBacklog::update_demand(TimePoint now) {
 }
 
 bool TransferBacklog::admit_transfer(double expected_demand, TimePoint now) {
+  const bool is_idle = now - activity_time_.load(std::memory_order_relaxed) >= kIdleDuration;
   const std::lock_guard lock(mutex_);
-  return limiter_.admit_work(update_demand(now) + expected_demand, now);
+  return limiter_.admit_work((is_idle ? 0 : update_demand(now)) + expected_demand, now);
 }
 
 bool TransferBacklog::is_too_long(double timeout_fraction, TimePoint now) {
@@ -38,8 +39,10 @@ bool TransferBacklog::is_too_long(double timeout_fraction, TimePoint now) {
 
 // Equal shares of a link make all transfers late together, so that is predicted instead of awaited.
 void TransferBacklog::record_progress(std::size_t byte_count, Duration timeout, TimePoint now) {
+  // The limiter's samples last in proportion to `timeout`, which is days for a call without a deadline.
+  constexpr Duration kMaxTimeout = std::chrono::minutes(1);
   const std::lock_guard lock(mutex_);
-  if (limiter_.record_progress(static_cast<double>(byte_count), timeout, now))
+  if (limiter_.record_progress(static_cast<double>(byte_count), std::min(timeout, kMaxTimeout), now))
     limiter_.record_lateness(
         update_demand(now) > limiter_.get_throughput() && !limiter_.is_throughput_growing(), now);
 }
@@ -88,6 +91,7 @@ bool TrackedTransfer::record_range(std::size_t end_offset, TimePoint now) {
   const Duration elapsed = now - parameters_.start_time;
   if (elapsed > get_timeout() / 2) set_slow_flags(true);
   if (is_complete && elapsed < get_timeout() / 4) set_slow_flags(false);
+  backlog_.record_activity(now);
   // The backlog's lock is too costly for every fragment.
   if (!is_complete && end_offset - reported_offset_ < kMaxShortTransferBytes / 8) return false;
   backlog_.record_progress(end_offset - std::exchange(reported_offset_, end_offset), get_timeout(), now);

@@ -25,6 +25,11 @@ class TransferBacklog {
   /// second transfer, which gains if one leaves.
   bool is_too_long(double timeout_fraction, TimePoint now);
   void record_progress(std::size_t byte_count, Duration timeout, TimePoint now);
+  /// A transfer has moved. It takes no lock, and rarely writes.
+  void record_activity(TimePoint now) {
+    if (now - activity_time_.load(std::memory_order_relaxed) >= kIdleDuration / 16)
+      activity_time_.store(now, std::memory_order_relaxed);
+  }
 
   /// A late response moves at `rate` and needs `needed_rate`, in bytes per second. Returns true if it is
   /// prioritized, until remove_prioritized_response. Otherwise it must yield its rate to those that are.
@@ -39,9 +44,13 @@ class TransferBacklog {
   }
 
  private:
+  /// Transfers that have all stalled for this long, as those of dead clients, do not use the link.
+  static constexpr Duration kIdleDuration = std::chrono::milliseconds(100);
+
   /// Returns the sum of the demands that have not expired. Requires the lock.
   double update_demand(TimePoint now);
 
+  std::atomic<TimePoint> activity_time_{};
   std::mutex mutex_;
   std::map<Key, std::int64_t> demands_;
   std::int64_t total_demand_ = 0;

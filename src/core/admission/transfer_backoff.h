@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "core/transfer/message.h"
 #include "crpc/types.h"
 #include "wire/entries.h"
 
@@ -12,8 +13,9 @@ namespace crpc::detail {
 /// Spaces the new transfers of a connection from a refusal until the server admits one. Small calls are not
 /// delayed.
 ///
-/// The server limits each direction separately, so calls with a large request have one state, and calls with
-/// only a large response another. Each `request_bytes` selects the state.
+/// The server limits each direction separately, and its backlog refuses no short transfer. Long requests,
+/// short ones and calls with only a large response therefore each have a state, which `request_bytes`
+/// selects.
 class TransferBackoff {
  public:
   bool is_active(std::size_t request_bytes) const {
@@ -23,7 +25,7 @@ class TransferBackoff {
     return states_[get_index(request_bytes)].end_time != TimePoint::max();
   }
   /// Returns when expire_backoff next lets a transfer start, or TimePoint::max() if all may now.
-  TimePoint get_end_time() const { return std::min(states_[0].end_time, states_[1].end_time); }
+  TimePoint get_end_time() const { return std::ranges::min(states_, {}, &State::end_time).end_time; }
   /// The transfers that were submitted before this time are not to be sent. Otherwise a queue of them with
   /// long timeouts would block its session for minutes.
   TimePoint get_cutoff_time(std::size_t request_bytes) const {
@@ -69,10 +71,11 @@ class TransferBackoff {
   };
 
   static std::size_t get_index(std::size_t request_bytes) {
+    if (request_bytes > kMaxShortTransferBytes) return 2;
     return request_bytes > kMaxSmallMessageBytes ? 1 : 0;
   }
 
-  std::array<State, 2> states_;
+  std::array<State, 3> states_;
 };
 
 }  // namespace crpc::detail
