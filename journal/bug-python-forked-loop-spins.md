@@ -1,18 +1,19 @@
-# Python: an inherited event loop used a whole core in the child
+# Open: Python: an inherited event loop uses a whole core in the child
 
 **Found by** a model tester. The release has the same code.
 
 **Symptom.** A task awaited a call at `fork`, and the parent then waited for the child. The idle child used 1.99 s of CPU in 2 s.
 
 **Cause.** Both processes share the loop's epoll instance. The parent's result made the parent's eventfd readable, and the child may neither read nor unregister that.
+Any other readable descriptor of the parent's loop has the same effect. Only a new epoll instance in the child would end that, and asyncio has no public interface for it.
 
-**Fix.** After a fork the parent unregisters its eventfd until it next runs the loop. The child of the script now uses 0.00 s.
+**Failed attempts.** After a fork the parent unregistered its eventfd until it next ran the loop, and the child used 0.00 s. Model testers then found three regressions:
 
-**Failed attempt.** The first fix also changed idle loops of other threads. Another model tester saw it raise when such a thread closed its loop meanwhile.
+- It raised when another thread closed its idle loop meanwhile. That was corrected.
+- While each iteration of the loop forked, the eventfd was never polled: a call with a timeout of 100 ms returned after 5 s.
+- A `KeyboardInterrupt` just after a fork lost the new registration, and the loop's calls hung, in 9 of 338 trials.
 
-**Limit.** A parent that runs the loop again, and then leaves it with a call in progress, wakes the child in the same way, as does any of its other descriptors in that loop.
-Only a new epoll instance in the child would end that, and asyncio has no public interface for it.
+A hang in the parent is worse than a spin in the child, so the change was undone.
 
-**Cost.** Two `epoll_ctl` calls per loop and fork.
-
-**Tests.** `test_result_of_the_parent_does_not_wake_the_inherited_event_loop` and `test_fork_leaves_the_event_loop_of_another_thread_unchanged`.
+**Tests.** `test_known_issue_result_of_the_parent_does_not_wake_the_inherited_event_loop` is the expected failure.
+`test_awaited_call_finishes_while_each_iteration_of_its_loop_forks` fails with the attempt.

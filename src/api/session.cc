@@ -7,6 +7,7 @@
 #include "api/resolution_state.h"
 #include "api/result_awaiter.h"
 #include "crpc/typed.h"
+#include "runtime/endpoint_thread.h"
 
 namespace crpc {
 
@@ -123,11 +124,12 @@ CallId detail::refuse_unallocated_call(const Session& session, CallCallback call
 }
 
 CallResult detail::refuse_unallocated_blocking_call(const Session& session, const CallOptions& options) {
-  CallResult result(get_allocation_refusal(session.get_backend()));
-  if (options.track_resolution) {
-    const std::shared_ptr<SessionBackend> backend(std::make_shared<Session>(session), &session.get_backend());
-    std::make_shared<ResolutionState>(backend)->attach_to_result(result);
-  }
+  // A callback of the poll may destroy `session`.
+  const std::shared_ptr<SessionBackend> backend(std::make_shared<Session>(session), &session.get_backend());
+  CallResult result(get_allocation_refusal(*backend));
+  if (options.track_resolution) std::make_shared<ResolutionState>(backend)->attach_to_result(result);
+  if (!backend->has_own_thread() && !EndpointThread::is_any_current())
+    backend->run_loop_until([] { return false; }, SessionBackend::kRefusalWait);
   return result;
 }
 

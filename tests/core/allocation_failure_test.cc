@@ -147,6 +147,17 @@ TEST_F(AllocationFailureTest, TypedCallReportsAResponseThatItCannotDecode) {
   }
 }
 
+TEST_F(AllocationFailureTest, RefusedTypedBlockingCallRunsTheEventLoop) {
+  static constexpr Method<std::string, std::string> kMethod{kEcho};
+  bool is_finished = false;
+  session.call(kEcho, ByteView{}, {}, [&](const CallResult&) { is_finished = true; });
+  fail_large_allocations();
+  for (int count = 0; count < 10'000 && !is_finished; ++count)
+    ASSERT_EQ(kMethod.call_blocking(session, payload).status, Status::kResourceExhausted);
+  EXPECT_TRUE(is_finished);
+  simulation.run_for(1s);
+}
+
 TEST_F(AllocationFailureTest, TypedCallRefusesARequestThatItCannotEncode) {
   static constexpr Method<std::string, std::string> kMethod{kEcho};
   using Results = std::vector<TypedResult<std::string>>;

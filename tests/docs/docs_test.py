@@ -103,6 +103,8 @@ class DocsTest(unittest.TestCase):
     def test_readme_lists_exactly_the_known_issue_tests(self) -> None:
         sources = "".join(read_file(path) for path in (ROOT / "tests").rglob("*.cc"))
         test_names = set(re.findall(r"^TEST\w*\(KnownIssue\w*,\s+(\w+)\)", sources, re.MULTILINE))
+        sources = "".join(read_file(path) for path in (ROOT / "tests").rglob("*_test.py"))
+        test_names |= set(re.findall(r"^def (test_known_issue_\w+)", sources, re.MULTILINE))
         section = read_file("README.md").split("\n## Known issues\n")[1].split("\n## ")[0]
         last_cells = " ".join(re.findall(r"([^|]*)\|$", section, re.MULTILINE))
         self.assertEqual(set(re.findall(r"`(\w+)`", last_cells)), test_names)

@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import threading
 import time
 import weakref
 
@@ -17,12 +16,11 @@ class Dispatcher:
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self._loop = loop
-        self._thread_id = threading.get_ident()
         self._queue = _native.CompletionQueue()
         self._last_token = 0
         self._futures: dict[int, asyncio.Future[None]] = {}
         self._is_inherited = False
-        self._add_reader()
+        loop.add_reader(self._queue.get_descriptor(), self._handle_readable_queue)
 
     def create_future(self, pending: _native.PendingResult) -> asyncio.Future[None]:
         """Returns a future that completes when `pending` is ready, and stays registered until then."""
@@ -58,21 +56,6 @@ class Dispatcher:
         if self._futures and not self._loop.is_closed():
             self._loop.call_soon_threadsafe(self._complete_futures, list(self._futures))
 
-    def suspend_reader(self) -> None:
-        """Unregisters the eventfd until this process runs the loop's next iteration.
-
-        A child that runs the loop shares its epoll instance, and would spin while this process has a result.
-        """
-        runs_on_other_thread = self._loop.is_running() and self._loop is not asyncio._get_running_loop()
-        if self._thread_id != threading.get_ident() or runs_on_other_thread or self._loop.is_closed():
-            return
-        if self._loop.remove_reader(self._queue.get_descriptor()):
-            self._loop.call_soon_threadsafe(self._add_reader)
-
-    def _add_reader(self) -> None:
-        if not self._is_inherited:
-            self._loop.add_reader(self._queue.get_descriptor(), self._handle_readable_queue)
-
     def _handle_readable_queue(self) -> None:
         if self._is_inherited:
             return
@@ -106,12 +89,7 @@ def _detach_dispatchers() -> None:
     _dispatchers.clear()
 
 
-def _suspend_readers() -> None:
-    for dispatcher in list(_dispatchers.values()):
-        dispatcher.suspend_reader()
-
-
-os.register_at_fork(after_in_parent=_suspend_readers, after_in_child=_detach_dispatchers)
+os.register_at_fork(after_in_child=_detach_dispatchers)
 
 
 def get_dispatcher() -> Dispatcher:

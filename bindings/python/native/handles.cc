@@ -53,6 +53,13 @@ std::vector<Address> resolve_addresses(const py::list& texts) {
   return addresses;
 }
 
+ClientHandle::ClientHandle(const ClientOptions& options)
+    : process_id_(getpid()), client_(new Client(options), [this](const Client* client) {
+        delete client;
+        is_destroyed_ = true;
+        is_destroyed_.notify_all();
+      }) {}
+
 std::shared_ptr<ClientHandle> ClientHandle::create_client(const ClientOptions& options) {
   auto client = std::make_shared<ClientHandle>(options);
   std::erase_if(open_clients, [](const auto& reference) { return reference.expired(); });
@@ -66,8 +73,12 @@ void ClientHandle::close_all_clients() {
   }
 }
 
+bool ClientHandle::is_inherited() const {
+  return client_ ? client_->is_inherited() : !is_destroyed_ && getpid() != process_id_;
+}
+
 void ClientHandle::check_process() const {
-  if (client_ && client_->is_inherited()) {
+  if (is_inherited()) {
     throw Error(
         "this crpc.Client was inherited through fork, for example by multiprocessing, and belongs to the "
         "parent process; create a new Client in the child process");
@@ -85,16 +96,18 @@ Session ClientHandle::open_session(const ServerName& server, const SessionOption
 }
 
 void ClientHandle::set_credentials(const Credentials& credentials) const {
-  const std::shared_ptr<Client> client = share_client();
+  std::shared_ptr<Client> client = share_client();
   const GilRelease gil_release;
-  client->set_credentials(credentials);
+  // The reference ends before the wait for the GIL, which a daemon thread may never get.
+  std::exchange(client, nullptr)->set_credentials(credentials);
 }
 
 void ClientHandle::close() {
-  if (!client_ || client_->is_inherited()) return;
+  if (is_inherited()) return;
   std::shared_ptr<Client> client = std::move(client_);
   const GilRelease gil_release;
   client.reset();
+  is_destroyed_.wait(false);
 }
 
 ResultHandle::ResultHandle(SessionHandle session, MethodSelector method, ByteView request,

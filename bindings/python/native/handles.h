@@ -2,6 +2,7 @@
 
 // The objects of the module crpc._native. The GIL protects their members.
 
+#include <atomic>
 #include <memory>
 
 #include "arguments.h"
@@ -17,7 +18,7 @@ std::vector<Address> resolve_addresses(const py::list& texts);
 /// A Client that can be closed while sessions and calls still refer to it.
 class ClientHandle {
  public:
-  explicit ClientHandle(const ClientOptions& options) : client_(std::make_shared<Client>(options)) {}
+  explicit ClientHandle(const ClientOptions& options);
 
   /// Creates a client that close_all_clients closes.
   static std::shared_ptr<ClientHandle> create_client(const ClientOptions& options);
@@ -28,12 +29,16 @@ class ClientHandle {
   Session open_session(const ServerName& server, const SessionOptions& options) const;
   void set_credentials(const Credentials& credentials) const;
   Statistics get_statistics() const { return share_client()->get_statistics(); }
+  /// Returns once the client is destroyed, so it waits for a set_credentials or close of another thread.
   void close();
 
  private:
   /// Returns a reference that stays valid while the GIL is released. Throws Error after close.
   std::shared_ptr<Client> share_client() const;
+  bool is_inherited() const;
 
+  pid_t process_id_;
+  std::atomic<bool> is_destroyed_{false};
   std::shared_ptr<Client> client_;
 };
 

@@ -79,7 +79,6 @@ class SessionBackend {
   /// Reads the clock of the session's endpoint.
   virtual TimePoint get_time() const = 0;
 
- protected:
   /// How long call_blocking runs the event loop after an immediate refusal. Otherwise the refusals of a
   /// caller that repeats the call would never end.
   static constexpr Duration kRefusalWait = std::chrono::microseconds(1);

@@ -2,6 +2,7 @@
 
 import os
 import secrets
+import signal
 import subprocess
 import time
 from collections.abc import Callable
@@ -54,6 +55,9 @@ class Server:
             self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output)
         wait_until(lambda: "\n" in output_path.read_text())
         self.address = output_path.read_text().splitlines()[0]
+
+    def pause(self) -> None:
+        self._process.send_signal(signal.SIGSTOP)
 
     def kill(self) -> None:
         self._process.kill()
