@@ -23,6 +23,8 @@ inline constexpr std::uint8_t kNamedKeyFeature = 0x02;
 inline constexpr std::uint8_t kBulkDelayFeature = 0x04;
 /// WELCOME has the server's thread count, and acks have AckHeader::kSaturationFlag.
 inline constexpr std::uint8_t kThreadPoolFeature = 0x08;
+/// A NOTICE with kKeyNotAccepted has the counts of a KeyRejection.
+inline constexpr std::uint8_t kKeyRangeFeature = 0x10;
 /// Requests have CallParameters::kDiscardFlag.
 inline constexpr std::uint8_t kDiscardFeature = 0x20;
 /// The server accepts FingerprintFrame.
@@ -31,8 +33,8 @@ inline constexpr std::uint8_t kFingerprintFeature = 0x40;
 inline constexpr std::uint8_t kYieldFeature = 0x80;
 /// One bit per optional feature. A connection uses those that both peers set.
 inline constexpr std::uint8_t kSupportedFeatures = kServiceNameFeature | kNamedKeyFeature |
-                                                   kBulkDelayFeature | kThreadPoolFeature | kDiscardFeature |
-                                                   kFingerprintFeature | kYieldFeature;
+                                                   kBulkDelayFeature | kThreadPoolFeature | kKeyRangeFeature |
+                                                   kDiscardFeature | kFingerprintFeature | kYieldFeature;
 
 enum class DatagramType : std::uint8_t {
   kHello = 0x01,

@@ -192,12 +192,22 @@ TEST_P(WorkerResponseAdmissionTest, QueuedCallGetsItsResponseOrIsRefused) {
   }
 }
 
+TEST_P(WorkerResponseAdmissionTest, NoResponseSizeMakesAnEmptyServerRefuseCalls) {
+  constexpr std::size_t kCapacityBytes = (4 << 20) / 16 * 15;
+  for (const std::size_t free_bytes : {0U, 100U, 200U, 300U, 1000U, 3000U, 6000U, 10'000U, 30'000U}) {
+    session = simulation.add_client().open_session(start_server(kCapacityBytes - free_bytes));
+    const Status first_status = run_call(kCustom, "").status;
+    simulation.run_for(100ms);
+    EXPECT_EQ(run_call(kCustom, "").status, first_status) << free_bytes;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(ThreadCount, WorkerResponseAdmissionTest, ::testing::Values(1, 2),
                          ::testing::PrintToStringParamName());
 
-using KnownIssueResponseEstimate = SimulationTest;
+using ResponseEstimateTest = SimulationTest;
 
-TEST_F(KnownIssueResponseEstimate, ResponseSizeOfOneSocketAppliesToTheOthers) {
+TEST_F(ResponseEstimateTest, ResponseSizeOfOneSocketAppliesToTheOthers) {
   const auto start_service = [this](Server& service, Client& /*client*/) {
     const Buffer response = Buffer::copy_from(as_bytes(make_payload(210'000)));
     service.register_method(kCustom, [response](ServerCall call) { call.respond(response); });
@@ -227,7 +237,7 @@ TEST_F(KnownIssueResponseEstimate, ResponseSizeOfOneSocketAppliesToTheOthers) {
   }
   for (ServerCall& call : std::exchange(deferred_calls, {})) call.respond(ByteView());
   for (const TrackedCall& call : calls) wait_for_completion(call);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(discard_count, 0), "discard_count");
+  EXPECT_EQ(discard_count, 0);
 }
 
 using KnownIssueResponseAdmission = ResponseAdmissionTest;
@@ -239,16 +249,17 @@ TEST_F(KnownIssueResponseAdmission, BurstOfDeferredCallsLosesNoResponse) {
                           "responses exceed max_server_memory_bytes");
 }
 
-TEST_F(KnownIssueResponseAdmission, NearlyEmptyServerRefusesAResponseThatDoesNotFit) {
+TEST_F(ResponseAdmissionTest, NearlyEmptyServerRefusesAResponseThatDoesNotFit) {
   const Buffer large_response = Buffer::copy_from(as_bytes(make_payload(950'000)));
   server->get_endpoint().register_method(kCustom + 1,
                                          [large_response](ServerCall call) { call.respond(large_response); });
   ASSERT_EQ(run_call(kCustom + 1, "").status, Status::kOk);
   simulation.run_for(100ms);
   start_deferred_call(make_payload(50'000), {.timeout = 1h});
-  const CallResult result = run_call(kCustom + 1, "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, match_refusal(Status::kServerOverloaded, "")),
-                          "the server discarded a response");
+  EXPECT_THAT(run_call(kCustom + 1, ""), match_refusal(Status::kServerOverloaded, ""));
+  deferred_calls.front().respond(ByteView());
+  simulation.run_for(100ms);
+  EXPECT_EQ(run_call(kCustom + 1, "").status, Status::kOk);
 }
 
 }  // namespace

@@ -61,5 +61,17 @@ TEST_P(ResponseLeaseTest, SmallCallsOfAnotherSocketDoNotRevokeTheLease) {
 INSTANTIATE_TEST_SUITE_P(UsedBytes, ResponseLeaseTest, ::testing::Values(0, 400'000),
                          ::testing::PrintToStringParamName());
 
+TEST(PublishedMemoryTest, NearlyEmptyServerRefusesAResponseThatDoesNotFit) {
+  BlockPool pool(0);
+  Counter gauge;
+  ServerMemory memory(pool, gauge, 1 << 20);
+  PublishedMemory published_memory;
+  const PublishedMemory::CallUsage usage{&published_memory.add_connection()};
+  memory.charge_bytes(50'000);
+  memory.publish_usage(published_memory);
+  EXPECT_FALSE(published_memory.try_reserve_bytes(usage, 950'000));
+  EXPECT_TRUE(published_memory.try_reserve_bytes(usage, 930'000));
+}
+
 }  // namespace
 }  // namespace crpc::detail

@@ -161,6 +161,19 @@ TEST_F(KeyPerServerTest, ReconnectionSendsFewHellos) {
   EXPECT_LE(count_hellos(), 20);
 }
 
+TEST_F(KeyPerServerTest, RejectionHasNoRangeWithoutTheFeature) {
+  connect_to_server(0);
+  RecordedDatagram hello = datagrams.front();
+  hello.bytes[offsetof(detail::Hello, features)] = 0;
+  datagrams.clear();
+  inject_datagram(hello);
+  simulation.run_for(100ms);
+  const RecordedDatagram answer = find_last_datagram(DatagramType::kNotice);
+  const auto& notice = *detail::read_layout<detail::Notice>(as_bytes(answer.bytes));
+  EXPECT_EQ(notice.reason, detail::NoticeReason::kKeyNotAccepted);
+  EXPECT_EQ(std::uint64_t{notice.incarnation}, 0U);
+}
+
 TEST_F(KeyPerServerTest, CheckAgainstAnEarlierReleaseHasAWindow) {
   remove_rejection_ranges(10ms);
   connect_to_server(0);

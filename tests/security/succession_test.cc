@@ -1,4 +1,4 @@
-#include <gtest/gtest-spi.h>
+#include <set>
 
 #include "core/server/server_group.h"
 #include "core/simulation_fixture.h"
@@ -171,20 +171,60 @@ TEST(ServerGroupTest, SuccessorWaitsForItsBlockedSocketIfTheOthersAreFull) {
   EXPECT_EQ(group.assign_socket(hello, start_time + 1s), 1U);
 }
 
-using KnownIssueSuccessionTest = SuccessionTest;
-
-TEST_F(KnownIssueSuccessionTest, SecondRotationDuringALongCallFailsNoCall) {
+TEST_F(SuccessionTest, SecondRotationDuringALongCallFailsNoCall) {
   start_nodes({.credentials = old_key_first, .limits = {.max_connections = 1}});
   for (const Credentials& credentials : {new_key_first, old_key_first}) {
     start_deferred_call("", {.timeout = 3s});
     client->set_credentials(credentials);
     simulation.run_for(10ms);
   }
-  const CallResult result = run_call(kEcho, "a");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("a")), "max_connections is 1");
+  EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }
 
-TEST_F(KnownIssueSuccessionTest, RotationDuringAPartitionOfAFullServerFailsNoCall) {
+TEST_F(SuccessionTest, ReplacedConnectionsAreLimited) {
+  start_nodes(
+      {.credentials = old_key_first, .limits = {.max_server_memory_bytes = 16 << 10, .max_connections = 1}});
+  connect_session();
+  simulation.run_for(1s);
+  std::vector<std::uint64_t> blocked_ids;
+  const auto get_connection_id = [](const RecordedDatagram& datagram) -> std::uint64_t {
+    return detail::read_layout<detail::DataHeader>(as_bytes(datagram.bytes))->connection_id;
+  };
+  drop_filter = [&](const RecordedDatagram& datagram) {
+    return datagram.get_type() == DatagramType::kClientData &&
+           std::ranges::count(blocked_ids, get_connection_id(datagram)) > 0;
+  };
+  for (int round = 0; round < 6; ++round) {
+    const RecordedDatagram welcome = find_last_datagram(DatagramType::kWelcome);
+    blocked_ids.push_back(detail::read_layout<detail::Welcome>(as_bytes(welcome.bytes))->connection_id);
+    client->set_credentials(round % 2 == 0 ? new_key_first : old_key_first);
+    simulation.run_for(10ms);
+  }
+  EXPECT_EQ(get_server_statistics().server_connections, 4U);
+  drop_filter = {};
+}
+
+TEST_F(SuccessionTest, UnknownPredecessorDoesNotSelectTheSocket) {
+  start_nodes({.thread_count = 2});
+  connect_session();
+  RecordedDatagram datagram = find_last_datagram(DatagramType::kHello);
+  detail::Hello hello = *detail::read_layout<detail::Hello>(as_bytes(datagram.bytes));
+  hello.predecessor_id = 1;
+  std::set<std::uint8_t> socket_indices;
+  for (std::uint64_t connection_id = 1; connection_id <= 4; ++connection_id) {
+    hello.handshake.client_connection_id = connection_id;
+    const ByteView body = std::as_bytes(std::span(&hello, 1));
+    datagram.bytes = as_text(body);
+    datagram.bytes += as_text(detail::KeyRing(key).compute_tag(hello.header.key_id, body));
+    inject_datagram(datagram);
+    simulation.run_for(1ms);
+    const RecordedDatagram welcome = find_last_datagram(DatagramType::kWelcome);
+    socket_indices.insert(detail::read_layout<detail::Welcome>(as_bytes(welcome.bytes))->thread_index);
+  }
+  EXPECT_EQ(socket_indices.size(), 4U);
+}
+
+TEST_F(SuccessionTest, RotationDuringAPartitionOfAFullServerFailsNoCall) {
   const ClusterKey other_identity{new_key.bytes, "reader"};
   start_nodes({.credentials = Credentials({key, other_identity}), .limits = {.max_connections = 1}});
   connect_session();
@@ -199,8 +239,48 @@ TEST_F(KnownIssueSuccessionTest, RotationDuringAPartitionOfAFullServerFailsNoCal
     if (datagram.get_type() == DatagramType::kHello) simulation.heal_partitions();
     return false;
   };
-  const CallResult result = wait_for_completion(call);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("b")), "max_connections is 1");
+  EXPECT_THAT(wait_for_completion(call), HasResponse("b"));
+}
+
+// The partitions start at each step of the handshake, and the longer ones outlast the repetitions of CLOSE.
+TEST_F(SuccessionTest, IdleClientKeepsItsEntryIfAPartitionInterruptsTheRotation) {
+  simulation.set_default_link({.latency = 500us});
+  for (const Duration duration : {100ms, 1500ms, 3000ms, 20'000ms}) {
+    for (int step = 0; step < 12; ++step) {
+      start_nodes({.credentials = old_key_first, .limits = {.max_connections = 1}});
+      connect_session();
+      simulation.run_for(100ms);
+      client->set_credentials(new_key_first);
+      simulation.run_for(step * 250us);
+      simulation.partition_nodes(*client, *server);
+      simulation.run_for(duration);
+      simulation.heal_partitions();
+      EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a")) << duration.count() << " ns, step " << step;
+    }
+  }
+}
+
+TEST_F(SuccessionTest, NoticesOfADroppedKeyTakeSeveralPolls) {
+  start_nodes({.credentials = old_key_first, .hardware = {.cpu_per_poll = 100us}});
+  open_connections(1000);
+  simulation.run_for(1s);
+  datagrams.clear();
+  server->set_credentials(new_key);
+  simulation.run_for(500us);
+  EXPECT_LT(std::ranges::count(datagrams, DatagramType::kServerData, &RecordedDatagram::get_type), 250);
+  simulation.run_for(50ms);
+  EXPECT_EQ(get_server_statistics().server_connections, 0U);
+}
+
+TEST_F(SuccessionTest, DrainNotifiesEveryIdleClientBeforeItEnds) {
+  start_nodes({.hardware = {.cpu_per_poll = 5ms}});
+  open_connections(500);
+  simulation.run_for(1s);
+  client->pause();
+  datagrams.clear();
+  server->get_endpoint().start_drain();
+  wait_until([&] { return server->get_endpoint().is_drained(); });
+  EXPECT_GE(datagrams.size(), 500U);
 }
 
 }  // namespace

@@ -79,6 +79,7 @@ ClientConnection::ClientConnection(std::uint64_t id, CoreContext& context, CallQ
 }
 
 ClientConnection::~ClientConnection() {
+  record_abandonment();
   if (link_) context_.protector.erase_keys(link_->channel.keys);
   std::erase(peer_.connections, this);
   --context_.statistics.client_connections;
@@ -134,10 +135,6 @@ void ClientConnection::handle_notice(const Notice& notice, const Address& source
     ++context_.statistics.datagrams_stale;
     return;
   }
-  // The next HELLO names a predecessor that answers again, and gets its entry.
-  if (notice.reason == NoticeReason::kConnectionLimit && has_omitted_predecessor_ &&
-      std::ranges::any_of(peer_.connections, &ClientConnection::is_server_answering))
-    return;
   // Answers to a key check can arrive after its end.
   const bool is_current_key_rejected = notice.reason == NoticeReason::kKeyNotAccepted &&
                                        KeyRejection::decode_notice(notice).key_id == handshake_.get_key_id();

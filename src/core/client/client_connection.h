@@ -240,6 +240,16 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   void send_probe(bool copies_frames, TimePoint now);
   void send_close(TimePoint now);
   bool needs_validation(TimePoint now) const;
+  /// These three require `link_`.
+  bool has_ack() const { return link_->recovery.get_acked_send_time() != TimePoint{}; }
+  bool is_thread_stuck() const { return stuck_probe_count_ == RouteSearch::kAttemptCount && is_silent(); }
+  Predecessor describe_as_predecessor() const {
+    return {link_->channel.peer_connection_id, link_->channel.thread_index};
+  }
+  /// Returns the connection whose entry this new Peer::connection takes over.
+  Predecessor select_predecessor(TimePoint now) const;
+  /// Sets Peer::abandoned_connection if the server may still have this closed connection.
+  void record_abandonment();
   void run_handshake(TimePoint receive_horizon, TimePoint now);
   void run_key_check(TimePoint receive_horizon, TimePoint now);
   /// Reports a timeout or a refusal to the peer's RouteSelector. Returns whether that now prefers another
@@ -300,8 +310,6 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   std::uint8_t notice_answer_count_ = 0;
   bool is_comparing_ports_ = false;
   bool may_server_name_keys_ = true;
-  /// A HELLO did not name the connection that this one replaces, because that was silent.
-  bool has_omitted_predecessor_ = false;
   /// Consecutive probe timeouts although the server answers route probes.
   std::uint8_t stuck_probe_count_ = 0;
   /// The peer had parallel connections when this one retired for its stuck thread.

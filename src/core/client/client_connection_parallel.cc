@@ -64,7 +64,8 @@ void ClientConnection::run_parallel_handshake(TimePoint receive_horizon, TimePoi
                                               peer_.connection->link_->recovery.get_probe_timeout())
                                    : kParallelHelloTimeout;
   handshake_.send_hello(HelloPurpose::kConnect, peer_.verifier.get_service_name(),
-                        is_successor() ? peer_.connection->get_channel() : nullptr, min_backoff, now);
+                        is_successor() ? peer_.connection->describe_as_predecessor() : Predecessor{},
+                        min_backoff, now);
 }
 
 ClientConnection* ClientConnection::finish_succession(TimePoint now) {

@@ -25,6 +25,34 @@ constexpr Duration kKeyCheckTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
+// A predecessor steers the HELLO to its socket, so no silent one is named once a thread is known to be stuck.
+Predecessor ClientConnection::select_predecessor(TimePoint now) const {
+  const Address& address = handshake_.get_route().address;
+  const bool has_stuck_thread = std::ranges::any_of(peer_.connections, [](const ClientConnection* other) {
+    return other->link_ && other->is_thread_stuck();
+  });
+  const ClientConnection* predecessor = nullptr;
+  for (const ClientConnection* other : peer_.connections) {
+    if (!other->link_ || other->link_->channel.address != address || (has_stuck_thread && other->is_silent()))
+      continue;
+    if (predecessor == nullptr || other->has_ack()) predecessor = other;
+  }
+  if (predecessor != nullptr && predecessor->has_ack()) return predecessor->describe_as_predecessor();
+  const AbandonedConnection& abandoned = peer_.abandoned_connection;
+  if (!has_stuck_thread && abandoned.address == address && now < abandoned.expiry_time)
+    return abandoned.predecessor;
+  return predecessor != nullptr ? predecessor->describe_as_predecessor() : Predecessor{};
+}
+
+void ClientConnection::record_abandonment() {
+  if (!link_ || !is_silent() || is_thread_stuck() || reset_error_ != nullptr) return;
+  const TimePoint now = context_.clock->get_time();
+  // The server may never have confirmed a connection without an ack.
+  if (has_ack() || now >= peer_.abandoned_connection.expiry_time)
+    peer_.abandoned_connection = {describe_as_predecessor(), link_->channel.address,
+                                  now + 3 * link_->validity_period};
+}
+
 void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
   const bool awaits_target = peer_.routes.is_redirect_target_unidentified() && peer_.get_session_count() > 0;
   if (peer_.queued_count == 0 && !awaits_target) return set_state(State::kClosed);
@@ -41,18 +69,12 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
     if (report_route_failure(is_definite, now)) return set_state(State::kClosed);
   }
 
-  const Channel* predecessor = nullptr;
-  for (const ClientConnection* connection : peer_.connections) {
-    if (!connection->link_ || connection->handshake_.get_route() != route) continue;
-    has_omitted_predecessor_ |= connection->is_silent();
-    if (!connection->is_silent()) predecessor = connection->get_channel();
-  }
   awaits_inspection_ = !peer_.ready_sessions.empty() && peer_.large_ready_sessions.empty() &&
                        is_inspection_method(peer_.ready_sessions.front().get_ready_call()->method);
   const Duration silence_duration = handshake_.get_silence_duration();
   silent_peer_entry_.set_silent(true);
   handshake_.send_hello(awaits_inspection_ ? HelloPurpose::kInspect : HelloPurpose::kConnect,
-                        peer_.verifier.get_service_name(), predecessor,
+                        peer_.verifier.get_service_name(), select_predecessor(now),
                         compute_min_backoff(silence_duration, now), now);
 }
 

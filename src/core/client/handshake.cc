@@ -57,13 +57,11 @@ Handshake::Handshake(CoreContext& context, Route route, std::uint64_t connection
   hello_time_ = context.clock->get_time() + max_delay * std::to_integer<int>(id_.client_nonce.back()) / 256;
 }
 
-void Handshake::send_hello(HelloPurpose purpose, std::string_view service_name, const Channel* predecessor,
-                           Duration min_backoff, TimePoint now) {
+void Handshake::send_hello(HelloPurpose purpose, std::string_view service_name,
+                           const Predecessor& predecessor, Duration min_backoff, TimePoint now) {
   Hello hello = make_hello(context_, id_, get_key_id(), route_.address, purpose);
-  if (predecessor != nullptr) {
-    hello.predecessor_id = predecessor->peer_connection_id;
-    hello.predecessor_thread_index = predecessor->thread_index;
-  }
+  hello.predecessor_id = predecessor.connection_id;
+  hello.predecessor_thread_index = predecessor.thread_index;
   send_with_service(context_, route_.get_local_address(), route_.address, hello,
                     {service_name, is_hello_padded_ ? kMaxServiceNameBytes : service_name.size()});
   for (std::uint8_t* lifetime : {&refusal_lifetime_, &key_rejection_lifetime_, &other_server_lifetime_}) {

@@ -12,6 +12,7 @@
 namespace crpc::detail {
 
 struct Peer;
+struct Predecessor;
 
 inline constexpr CallError kServerRestarted{Status::kServerRestarted, {"the server restarted"}};
 inline constexpr CallError kServerIsDraining{Status::kServerDraining, {"the server is draining"}};
@@ -54,9 +55,8 @@ class Handshake {
   const Route& get_route() const { return route_; }
   void set_route(const Route& route) { route_ = route; }
 
-  /// `purpose` is kConnect or kInspect. `predecessor` is the retiring connection that this one replaces, or
-  /// null. The next HELLO is due after at least `min_backoff`.
-  void send_hello(HelloPurpose purpose, std::string_view service_name, const Channel* predecessor,
+  /// `purpose` is kConnect or kInspect. The next HELLO is due after at least `min_backoff`.
+  void send_hello(HelloPurpose purpose, std::string_view service_name, const Predecessor& predecessor,
                   Duration min_backoff, TimePoint now);
   KeyId get_key_id() const;
   /// Makes the next HELLO use the first key of the ring.

@@ -77,7 +77,7 @@ RefusalReason AdmissionController::check_push(ServerConnection& connection, std:
 bool AdmissionController::has_response_memory(const ServerConnection& connection,
                                               const RegisteredMethod& method) const {
   const std::size_t response_count = 1 + (memory_.is_half_full() ? method.deferred_call_count : 0);
-  return memory_.lease_response_bytes(response_count * method.large_response_bytes,
+  return memory_.lease_response_bytes(response_count * method.estimate_response_bytes(),
                                       connection.side_table.get_charged_bytes(), Quota::Share::kHalf);
 }
 

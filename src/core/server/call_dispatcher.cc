@@ -35,7 +35,7 @@ inline void CallDispatcher::end_run(RegisteredMethod& target, std::size_t call_c
     call_.record_sample(target, sample_time);
   admission_.record_run(target, call_count);
   // A deferred call or a small response leaves the lease for a large response unused.
-  if (target.large_response_bytes > 0) memory_.return_lease();
+  if (target.estimate_response_bytes() > 0) memory_.return_lease();
   context_.thread->slow_handlers.end_run(*context_.clock, admission_.get_time());
 }
 
@@ -62,7 +62,7 @@ inline void CallDispatcher::count_deferred_reply(const DeferredCall& call, Statu
   if (reply != nullptr && reply->status == Status::kOk)
     target.record_response(reply->payload.size(), context_.options.limits.max_message_bytes);
   if (call.sample_time != TimePoint{} && reply != nullptr && reply->execution == Execution::kExecuted)
-    target.decay_response_estimate();
+    target.decay_response_estimate(call.sample_time);
   ServerMethodStatistics& statistics = *target.statistics;
   statistics.count_calls(status);
   if (call.sample_time != TimePoint{})
@@ -106,10 +106,11 @@ inline RefusalReason CallDispatcher::check_admission(const CallParameters& param
   if (count_affordable_calls(parameters.method) == 0) return RefusalReason::kMemoryLimit;
   const RefusalReason reason =
       admission_.check_call(get_connection(), *target, request_bytes, parameters.get_remaining_time());
-  if (reason != RefusalReason::kNone || target->large_response_bytes == 0) return reason;
+  const std::size_t response_bytes = target->estimate_response_bytes();
+  if (reason != RefusalReason::kNone || response_bytes == 0) return reason;
   if (!memory_.can_use_inspection_reserve(parameters.method, get_connection().side_table.get_charged_bytes()))
     return admission_.check_pull(get_connection(), *target, request_bytes);
-  const std::size_t required_bytes = SideTable::kCallReserveBytes + target->large_response_bytes;
+  const std::size_t required_bytes = SideTable::kCallReserveBytes + response_bytes;
   return memory_.lease_free_bytes(required_bytes, parameters.method) >= required_bytes ||
                  memory_.is_nearly_empty()
              ? RefusalReason::kNone
@@ -118,7 +119,8 @@ inline RefusalReason CallDispatcher::check_admission(const CallParameters& param
 
 bool CallDispatcher::admit_after_deferral(RegisteredMethod& target, const CallParameters& parameters) {
   return call_.continue_after_deferral() && !is_at_deferral_limit(parameters.method) &&
-         (target.large_response_bytes == 0 || admission_.has_response_memory(get_connection(), target)) &&
+         (target.estimate_response_bytes() == 0 ||
+          admission_.has_response_memory(get_connection(), target)) &&
          target.admit_deferred_call(parameters.get_remaining_time(), admission_.get_time());
 }
 
@@ -269,9 +271,10 @@ void CallDispatcher::execute_transfer(SideEntry& entry, const CallParameters& pa
   const Message message = entry.request->get_message();
   get_connection().side_table.clear_entry(entry, memory_);
   // Other messages may have filled the memory while the request arrived.
-  if (target->large_response_bytes > 0 &&
-      !memory_.lease_response_bytes(target->large_response_bytes,
-                                    get_connection().side_table.get_charged_bytes(), Quota::Share::kMost)) {
+  if (const std::size_t response_bytes = target->estimate_response_bytes();
+      response_bytes > 0 &&
+      !memory_.lease_response_bytes(response_bytes, get_connection().side_table.get_charged_bytes(),
+                                    Quota::Share::kMost)) {
     count_refusal(parameters.method, RefusalReason::kTransferBacklog);
     return refuse_transfer(entry, RefusalReason::kTransferBacklog);
   }

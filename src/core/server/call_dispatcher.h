@@ -35,6 +35,9 @@ class CallDispatcher {
   /// Frees the discardable large messages that a silent client has left beyond their deadlines.
   void expire_transfers(TimePoint now);
   void share_deferring_methods(DeferringMethods& methods) { call_.share_deferring_methods(methods); }
+  void share_response_estimates(ResponseEstimateTable& estimates) {
+    methods_.share_response_estimates(estimates);
+  }
   /// Makes the next call pass the full admission check, even within the current datagram.
   void revoke_admission() { admitted_end_ = nullptr; }
 

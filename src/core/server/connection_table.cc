@@ -12,6 +12,9 @@ constexpr Duration kUnconfirmedTimeout = std::chrono::seconds(5);
 /// Calls that were already on their way when a key was retired still run.
 constexpr Duration kRetiredKeyGracePeriod = std::chrono::milliseconds(500);
 constexpr std::size_t kMaxExpiriesPerPoll = 32;
+/// A long call or a lost CLOSE keeps a replaced connection beyond the next replacement. Each such part of
+/// max_server_memory_bytes allows one further replaced connection.
+constexpr std::size_t kBytesPerReplacedConnection = 8192;
 
 /// Sends a Welcome or a Notice.
 template <class Answer>
@@ -57,7 +60,10 @@ void ConnectionTable::handle_hello(ByteView datagram, const ReceivedBatch& batch
     ++context_.statistics.datagrams_unauthenticated;
     const std::uint64_t value = (std::uint64_t{KeyId{hello->header.key_id}} << 32) |
                                 (context_.key_ring.has_key(kInsecureKeyId) ? 1 : 0);
-    const auto rejection = KeyRejection::compute_range(hello->header.key_id, context_.key_ring.get_key_ids());
+    const auto rejection =
+        (hello->features & kKeyRangeFeature) != 0
+            ? KeyRejection::compute_range(hello->header.key_id, context_.key_ring.get_key_ids())
+            : KeyRejection{};
     context_.send_control(batch.destination, batch.source,
                           Notice{{DatagramType::kNotice, kInsecureKeyId},
                                  hello->handshake,
@@ -133,21 +139,30 @@ void ConnectionTable::send_notice(const ReceivedHello& received, NoticeReason re
 void ConnectionTable::admit_connection(const ReceivedHello& received, TimePoint now) {
   if (is_draining_ && received.hello.purpose != HelloPurpose::kInspect)
     return send_notice(received, NoticeReason::kDraining, 0);
-  const ServerConnection* const predecessor = find_connection(received.hello.predecessor_id);
+  std::uint64_t predecessor_id = received.hello.predecessor_id;
+  // The client may have abandoned a successor whose first ack was lost.
+  if (const auto entry = replacement_ids_.find(predecessor_id); entry != replacement_ids_.end())
+    predecessor_id = entry->second;
+  const ServerConnection* const predecessor = find_connection(predecessor_id);
   // The connection of an earlier HELLO now needs an entry of its own.
-  ServerConnection* const earlier_successor = detach_successor(received.hello.predecessor_id);
+  ServerConnection* const earlier_successor = detach_successor(predecessor_id);
   if (earlier_successor != nullptr && count_used_entries() > max_connections_)
     remove_connection(*earlier_successor);
+  const std::size_t max_replaced_count =
+      max_connections_ +
+      divide_limit(context_.options.limits.max_server_memory_bytes / kBytesPerReplacedConnection);
   const bool shares_entry = predecessor != nullptr && predecessor->is_confirmed &&
                             !predecessor->is_superseded &&
-                            superseded_count_ + successor_ids_.size() < max_connections_;
-  const bool is_full = !shares_entry && count_confirmed_connections() >= max_connections_ + superseded_count_;
-  if (group_ && is_full) {
-    // The predecessor has closed, or another connection has taken the last entry since the assignment.
+                            replacement_ids_.size() + successor_ids_.size() < max_replaced_count;
+  const bool is_full =
+      !shares_entry && count_confirmed_connections() >= max_connections_ + replacement_ids_.size();
+  if (group_ && (is_full || (predecessor_id != 0 && predecessor == nullptr))) {
+    // The predecessor no longer exists, or another connection has taken the last entry since the assignment.
     ReceivedHello forwarded = received;
     forwarded.hello.predecessor_id = 0;
     const std::size_t index = group_->assign_socket(forwarded.hello, now);
-    if (!group_->get_load(index).is_full) return group_->get_inbox(index).add_hello(forwarded, now);
+    if (index != socket_index_ && !group_->get_load(index).is_full)
+      return group_->get_inbox(index).add_hello(forwarded, now);
   }
   if (is_full || !connections_.has_unused_ids())
     return send_notice(received, NoticeReason::kConnectionLimit, context_.options.limits.max_connections);
@@ -241,7 +256,7 @@ void ConnectionTable::postpone_expiry(ServerConnection& connection, TimePoint no
     const auto entry = predecessor_ids_.extract(connection.id);
     if (entry && detach_successor(entry.mapped()) != nullptr) {
       find_connection(entry.mapped())->is_superseded = true;
-      ++superseded_count_;
+      replacement_ids_.emplace(entry.mapped(), connection.id);
     }
     publish_connection_count();
   }
@@ -265,7 +280,7 @@ void ConnectionTable::remove_connection(ServerConnection& connection) {
   connection.window.free_memory(memory_);
   context_.protector.erase_keys(connection.channel.keys);
   --context_.statistics.server_connections;
-  if (connection.is_superseded) --superseded_count_;
+  if (connection.is_superseded) replacement_ids_.erase(connection.id);
   connections_.destroy_object(connection);
   publish_connection_count();
 }
@@ -275,7 +290,7 @@ void ConnectionTable::publish_connection_count() {
   SocketLoad& load = group_->get_load(socket_index_);
   load.connection_count = count_confirmed_connections();
   // The entry of a replaced connection is for its successor, until that is confirmed.
-  load.is_full = count_confirmed_connections() >= max_connections_ + superseded_count_;
+  load.is_full = count_confirmed_connections() >= max_connections_ + replacement_ids_.size();
 }
 
 void ConnectionTable::expire_connections(TimePoint receive_horizon) {

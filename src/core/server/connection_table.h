@@ -71,7 +71,7 @@ class ConnectionTable {
   /// `shares_entry`.
   ServerConnection* detach_successor(std::uint64_t predecessor_id);
   std::size_t count_used_entries() const {
-    return connections_.size() - superseded_count_ - successor_ids_.size();
+    return connections_.size() - replacement_ids_.size() - successor_ids_.size();
   }
   std::size_t count_confirmed_connections() const { return connections_.size() - unconfirmed_count_; }
   void publish_connection_count();
@@ -93,7 +93,8 @@ class ConnectionTable {
   IntrusiveList<ServerConnection, ExpiryTag> confirmed_;
   IntrusiveList<ServerConnection, ExpiryTag> unconfirmed_;
   std::size_t unconfirmed_count_ = 0;
-  std::size_t superseded_count_ = 0;
+  /// From the id of each connection with `is_superseded` to that of its confirmed successor.
+  std::unordered_map<std::uint64_t, std::uint64_t> replacement_ids_;
   /// From the id of an unconfirmed connection to that of its predecessor.
   std::unordered_map<std::uint64_t, std::uint64_t> predecessor_ids_;
   /// From the id of a predecessor to that of the connection with `shares_entry`.

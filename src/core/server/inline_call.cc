@@ -37,7 +37,7 @@ CallContext* InlineCall::defer_call() {
   call.connection_usage = &connection.side_table.publish_usage(mailbox_->get_published_memory());
   mailbox_->set_latest_usage(call.get_usage());
   // A worker can check the call before this poll ends.
-  if (target_->large_response_bytes > 0 || request_storage != nullptr)
+  if (target_->estimate_response_bytes() > 0 || request_storage != nullptr)
     memory_.publish_usage(mailbox_->get_published_memory());
   deferred_calls_.charge_amount(1);
   ++target_->deferred_call_count;
@@ -55,7 +55,7 @@ void InlineCall::record_sample(RegisteredMethod& target, TimePoint sample_time) 
     entry_->running_call->sample_time = sample_time;
   } else {
     target.statistics->handler_time.record_duration(duration);
-    target.decay_response_estimate();
+    target.decay_response_estimate(sample_time);
   }
 }
 

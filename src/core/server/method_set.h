@@ -11,13 +11,16 @@ class MethodSet {
   /// `thread` refers to the running thread.
   explicit MethodSet(ThreadContext* const& thread) : thread_(thread) {}
 
+  /// Call it first. `estimates` outlives the set.
+  void share_response_estimates(ResponseEstimateTable& estimates) { shared_estimates_ = &estimates; }
+
   /// Returns null unless the running thread has a handler for `method`.
   RegisteredMethod* find_entry(MethodId method) {
     const ThreadContext::Method* registration = thread_->find_method(method);
     if (registration == nullptr) return nullptr;
     RegisteredMethod* entry = methods_.find_entry(method);
     if (entry == nullptr) [[unlikely]]
-      entry = &methods_.set_entry(method, {});
+      entry = &add_entry(method);
     entry->handler = &registration->handler;
     entry->statistics = registration->statistics;
     return entry;
@@ -33,8 +36,16 @@ class MethodSet {
   }
 
  private:
+  [[gnu::noinline]] RegisteredMethod& add_entry(MethodId method) {
+    RegisteredMethod& entry = methods_.set_entry(method, {});
+    if (shared_estimates_ != nullptr)
+      entry.shared_estimate = &shared_estimates_->find_or_add_estimate(method);
+    return entry;
+  }
+
   ThreadContext* const& thread_;
   MethodTable<RegisteredMethod> methods_;
+  ResponseEstimateTable* shared_estimates_ = nullptr;
 };
 
 }  // namespace crpc::detail

@@ -15,6 +15,9 @@ namespace crpc::detail {
 /// sockets that share a limit share one. Thread-safe.
 class PublishedMemory : public std::enable_shared_from_this<PublishedMemory> {
  public:
+  /// At least what try_reserve_bytes counts for the call itself, including its margin.
+  static constexpr std::size_t kMaxCallOverheadBytes = 4096;
+
   /// Large responses that the published usage does not include yet.
   struct UnstoredResponses {
     /// Of the answered calls in a mailbox.
@@ -53,10 +56,13 @@ class PublishedMemory : public std::enable_shared_from_this<PublishedMemory> {
     connection.next_free = std::exchange(first_free_, &connection);
   }
 
-  /// Large messages may raise `used_bytes` to `max_bytes`. Below `nearly_empty_bytes`, any may be tried.
-  void publish_usage(std::size_t used_bytes, std::size_t max_bytes, std::size_t nearly_empty_bytes) {
+  /// Large messages may raise `used_bytes` to `max_bytes`. From `nearly_empty_bytes` on, a future response
+  /// must also leave `slack_bytes` free.
+  void publish_usage(std::size_t used_bytes, std::size_t max_bytes, std::size_t slack_bytes,
+                     std::size_t nearly_empty_bytes) {
     used_bytes_.store(used_bytes, std::memory_order_relaxed);
     max_bytes_.store(max_bytes, std::memory_order_relaxed);
+    slack_bytes_.store(slack_bytes, std::memory_order_relaxed);
     nearly_empty_bytes_.store(nearly_empty_bytes, std::memory_order_relaxed);
   }
 
@@ -82,15 +88,19 @@ class PublishedMemory : public std::enable_shared_from_this<PublishedMemory> {
     held_bytes += connection.held_bytes.load(std::memory_order_relaxed);
     const std::size_t used_bytes = used_bytes_.load(std::memory_order_relaxed);
     const std::size_t max_bytes = max_bytes_.load(std::memory_order_relaxed);
+    const std::size_t slack_bytes = slack_bytes_.load(std::memory_order_relaxed);
     // As in AdmissionController::has_response_memory, running handlers count once half of the memory is used.
-    if (2 * (used_bytes + other_bytes) >= max_bytes) {
+    if (2 * (used_bytes + other_bytes) + slack_bytes >= max_bytes) {
       other_bytes += reserved_bytes;
       held_bytes += connection_reserved_bytes;
     }
     other_bytes += used_bytes - std::min(used_bytes, call.request_bytes);
     const std::size_t margin_bytes = held_bytes / static_cast<std::size_t>(Quota::Share::kMost);
-    if (other_bytes + response_bytes + margin_bytes <= max_bytes ||
-        other_bytes < nearly_empty_bytes_.load(std::memory_order_relaxed))
+    const std::size_t required_bytes = other_bytes + response_bytes + margin_bytes;
+    if (required_bytes + slack_bytes <= max_bytes) return true;
+    // As in ServerMemory::lease_response_bytes.
+    if (other_bytes < std::max(kMaxCallOverheadBytes, nearly_empty_bytes_.load(std::memory_order_relaxed)) &&
+        (required_bytes <= max_bytes || response_bytes + kMaxCallOverheadBytes > max_bytes))
       return true;
     unreserve_bytes(call, response_bytes);
     return false;
@@ -103,6 +113,7 @@ class PublishedMemory : public std::enable_shared_from_this<PublishedMemory> {
  private:
   std::atomic<std::size_t> used_bytes_{0};
   std::atomic<std::size_t> max_bytes_{0};
+  std::atomic<std::size_t> slack_bytes_{0};
   std::atomic<std::size_t> nearly_empty_bytes_{0};
   /// Each counts with CallUsage::compute_growth_bytes.
   UnstoredResponses responses_;

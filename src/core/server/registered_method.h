@@ -2,6 +2,7 @@
 
 #include "core/admission/backlog_limiter.h"
 #include "core/admission/queue_delay_limiter.h"
+#include "core/server/response_estimate.h"
 #include "crpc/server_call.h"
 #include "crpc/statistics.h"
 #include "wire/entries.h"
@@ -26,10 +27,16 @@ struct RegisteredMethod {
     if (payload_bytes <= kMaxSmallMessageBytes || payload_bytes > max_message_bytes) return;
     large_response_bytes = std::max(large_response_bytes, payload_bytes);
     recent_response_bytes = std::max(recent_response_bytes, payload_bytes);
+    if (shared_estimate != nullptr) shared_estimate->record_response(payload_bytes);
   }
-  /// Follows the answer to a sampled call.
-  void decay_response_estimate() {
+  /// Follows the answer to a call that was sampled at `sample_time`.
+  void decay_response_estimate(TimePoint sample_time) {
     large_response_bytes = std::max(large_response_bytes * 7 / 8, std::exchange(recent_response_bytes, 0));
+    if (shared_estimate != nullptr) shared_estimate->decay_estimate(sample_time, kMinSampleInterval);
+  }
+  /// Returns the memory that the next response may need, or zero if it is expected to be small.
+  std::size_t estimate_response_bytes() const {
+    return std::max(large_response_bytes, shared_estimate != nullptr ? shared_estimate->get_bytes() : 0);
   }
   /// A deferred call that arrived with `timeout` remaining has succeeded after `latency`.
   void record_deferred_success(Duration latency, Duration timeout, TimePoint now) {
@@ -64,6 +71,8 @@ struct RegisteredMethod {
   /// latest.
   std::size_t large_response_bytes = 0;
   std::size_t recent_response_bytes = 0;
+  /// Null unless the server has several sockets.
+  SharedResponseEstimate* shared_estimate = nullptr;
   /// Its deferred calls, which wait in a queue of the application.
   std::size_t deferred_call_count = 0;
   /// Of the latest admitted call. It stands for the timeouts of the deferred calls, which do not keep theirs.

@@ -11,8 +11,8 @@ constexpr Duration kFirstNoticeInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxNoticeInterval = std::chrono::milliseconds(250);
 /// A notice is not acknowledged, so it is repeated.
 constexpr std::uint8_t kNamedKeyNoticeCount = 4;
-/// These notices go to every client of a server that still serves calls, so they are paced.
-constexpr std::size_t kNamedKeyNoticesPerStep = 16;
+/// Notices can go to every client of a server that still serves calls, so a poll sends only this many.
+constexpr std::size_t kNoticesPerStep = 16;
 constexpr Duration kNamedKeyNoticeStepInterval = std::chrono::microseconds(500);
 
 }  // namespace
@@ -42,6 +42,7 @@ ServerEngine::ServerEngine(CoreContext& context, const std::shared_ptr<ServerGro
   memory_.share_limit(totals.memory_bytes, group->count_home_sockets());
   admission_.get_deferred_calls().share_limit(totals.deferred_calls);
   dispatcher_.share_deferring_methods(group->get_deferring_methods());
+  dispatcher_.share_response_estimates(group->get_response_estimates());
 }
 
 ServerEngine::~ServerEngine() {
@@ -228,7 +229,8 @@ bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
   if (receive_horizon >= replies_.get_release_time()) replies_.release_held_replies(receive_horizon);
   receive_horizon = std::min(receive_horizon, admission_.get_oldest_arrival_time());
   connections_.expire_connections(receive_horizon);
-  if (receive_horizon >= drain_monitor_.get_check_time())
+  // The silence of a client means nothing before its notice has left.
+  if (receive_horizon >= drain_monitor_.get_check_time() && retirement_notice_ids_.empty())
     drain_monitor_.check_connections(connections_, receive_horizon);
   if (receive_horizon >= notice_time_) send_retirement_notices(receive_horizon);
   if (receive_horizon >= named_key_notice_time_) send_named_key_notices(receive_horizon);
@@ -272,18 +274,32 @@ void ServerEngine::handle_key_change(TimePoint change_time) {
 void ServerEngine::schedule_retirement_notices() {
   notice_time_ = TimePoint{};
   notice_interval_ = kFirstNoticeInterval;
+  retirement_notice_ids_.clear();
+}
+
+void ServerEngine::send_next_notices(std::vector<std::uint64_t>& connection_ids) {
+  for (std::size_t count = 0; count < kNoticesPerStep && !connection_ids.empty(); ++count) {
+    if (ServerConnection* connection = connections_.find_connection(connection_ids.back()))
+      replies_.begin_reply(*connection);
+    connection_ids.pop_back();
+  }
+  replies_.end_reply();
+  if (connection_ids.empty()) connection_ids.shrink_to_fit();
 }
 
 // An idle client must hear of a drain too. Otherwise its next call would go to a connection of a stopped
 // server and complete with unknown execution.
 void ServerEngine::send_retirement_notices(TimePoint now) {
-  notice_time_ = TimePoint::max();
-  for (ServerConnection& connection : connections_.get_confirmed_connections()) {
-    if (!connections_.is_retiring(connection)) continue;
-    replies_.begin_reply(connection);
-    notice_time_ = now + notice_interval_;
+  if (retirement_notice_ids_.empty()) {
+    for (const ServerConnection& connection : connections_.get_confirmed_connections()) {
+      if (connections_.is_retiring(connection)) retirement_notice_ids_.push_back(connection.id);
+    }
+    notice_time_ = retirement_notice_ids_.empty() ? TimePoint::max() : TimePoint{};
+    if (retirement_notice_ids_.empty()) return;
   }
-  replies_.end_reply();
+  send_next_notices(retirement_notice_ids_);
+  if (!retirement_notice_ids_.empty()) return;
+  notice_time_ = now + notice_interval_;
   notice_interval_ = std::min(2 * notice_interval_, kMaxNoticeInterval);
 }
 
@@ -294,15 +310,9 @@ void ServerEngine::send_named_key_notices(TimePoint now) {
       if (connection.has_named_key_feature) named_key_notice_ids_.push_back(connection.id);
     }
   }
-  for (std::size_t count = 0; count < kNamedKeyNoticesPerStep && !named_key_notice_ids_.empty(); ++count) {
-    if (ServerConnection* connection = connections_.find_connection(named_key_notice_ids_.back()))
-      replies_.begin_reply(*connection);
-    named_key_notice_ids_.pop_back();
-  }
-  replies_.end_reply();
+  send_next_notices(named_key_notice_ids_);
   named_key_notice_time_ = now + kNamedKeyNoticeStepInterval;
   if (!named_key_notice_ids_.empty()) return;
-  named_key_notice_ids_.shrink_to_fit();
   named_key_notice_time_ = named_key_notice_count_ > 0 ? now + kFirstNoticeInterval : TimePoint::max();
 }
 

@@ -91,6 +91,8 @@ class ServerEngine {
   /// Challenges the source of `batch`, from which the authentic `datagram` came, if that is the newest.
   void challenge_path(ServerConnection& connection, ByteView datagram, const ReceivedBatch& batch);
   void schedule_retirement_notices();
+  /// Sends an ack to the last few of `connection_ids`, and removes those.
+  void send_next_notices(std::vector<std::uint64_t>& connection_ids);
   void send_retirement_notices(TimePoint now);
   void send_named_key_notices(TimePoint now);
 
@@ -105,6 +107,8 @@ class ServerEngine {
   AdmissionController admission_;
   TimePoint notice_time_ = TimePoint::max();
   Duration notice_interval_{};
+  /// The retiring connections that the current round has not reached.
+  std::vector<std::uint64_t> retirement_notice_ids_;
   bool has_named_key_ = context_.key_ring.has_named_key();
   /// This many further rounds of notices carry AckHeader::kNamedKeyFlag to idle clients.
   std::uint8_t named_key_notice_count_ = 0;

@@ -11,6 +11,7 @@
 #include "core/congestion/link_meter.h"
 #include "core/server/deferring_methods.h"
 #include "core/server/published_memory.h"
+#include "core/server/response_estimate.h"
 #include "core/server/socket_balancer.h"
 #include "core/server/socket_inbox.h"
 #include "util/entropy.h"
@@ -57,6 +58,7 @@ class ServerGroup {
   SharedAdmissionState& get_admission_state() { return admission_state_; }
   LinkMeter& get_link_meter() { return link_meter_; }
   DeferringMethods& get_deferring_methods() { return deferring_methods_; }
+  ResponseEstimateTable& get_response_estimates() { return response_estimates_; }
 
   /// Returns the socket that gets the connection.
   std::size_t assign_socket(const Hello& hello, TimePoint now);
@@ -76,6 +78,7 @@ class ServerGroup {
   std::vector<SocketInbox> inboxes_;
   std::vector<QuotaTotals> quota_totals_;
   DeferringMethods deferring_methods_;
+  ResponseEstimateTable response_estimates_;
   alignas(64) SharedAdmissionState admission_state_;
   LinkMeter link_meter_;
   alignas(64) std::mutex batch_delay_mutex_;

@@ -13,6 +13,9 @@ namespace crpc::detail {
 /// Allocates and accounts for what the server keeps on behalf of its clients.
 class ServerMemory {
  public:
+  /// At least the size of the SideEntry that holds a large response.
+  static constexpr std::size_t kResponseEntryBytes = 256;
+
   ServerMemory(BlockPool& pool, Counter& gauge, std::size_t max_bytes)
       : pool_(pool), call_bytes_(max_bytes, gauge) {}
 
@@ -24,9 +27,7 @@ class ServerMemory {
   }
   void return_lease() { call_bytes_.return_lease(); }
   void publish_usage(PublishedMemory& destination) const {
-    const std::size_t max_bytes = call_bytes_.get_limit() - get_reserve_bytes() - window_bytes_;
-    destination.publish_usage(get_used_bytes(), max_bytes - std::min(max_bytes, slack_bytes_),
-                              get_reserve_bytes());
+    destination.publish_usage(get_used_bytes(), get_capacity_bytes(), slack_bytes_, get_reserve_bytes());
   }
 
   /// Returns how much calls of `method` may allocate: `byte_count` or more, if that is free. The last part of
@@ -45,11 +46,12 @@ class ServerMemory {
   }
   /// Precedes a handler. Returns false if its response of `byte_count` is expected to find no room.
   bool lease_response_bytes(std::size_t byte_count, std::size_t held_bytes, Quota::Share share) const {
+    byte_count += kResponseEntryBytes;
     if (has_room_for_message(byte_count + slack_bytes_, held_bytes, share)) return true;
     if (!is_nearly_empty()) return false;
-    // No later call would find more memory than one on an empty server.
-    call_bytes_.lease_free_amount(byte_count, get_reserve_bytes());
-    return true;
+    // Only a call that runs lowers the estimate, so one that no server state satisfies must refuse no call
+    // here.
+    return has_room_for_message(byte_count, held_bytes) || byte_count > get_capacity_bytes();
   }
   /// True if a large response of `method` may take any free memory. A connection that holds much, as
   /// `held_bytes`, has the limits of other large messages, so that it leaves the reserve for small calls.
@@ -90,6 +92,10 @@ class ServerMemory {
   static constexpr std::size_t kMaxInspectionReserveBytes = std::size_t{1} << 20;
 
   std::size_t get_reserve_bytes() const { return call_bytes_.get_limit() / 16; }
+  /// What large messages can use while no call holds memory.
+  std::size_t get_capacity_bytes() const {
+    return call_bytes_.get_limit() - get_reserve_bytes() - window_bytes_;
+  }
 
   BlockPool& pool_;
   Quota call_bytes_;

@@ -4,6 +4,10 @@
 
 namespace crpc::detail {
 
+static_assert(sizeof(SideEntry) <= ServerMemory::kResponseEntryBytes);
+static_assert(SideTable::kCallReserveBytes + kMaxMetadataBytes + kMaxSmallMessageBytes / 8 <=
+              PublishedMemory::kMaxCallOverheadBytes);
+
 PublishedMemory::ConnectionUsage& SideTable::publish_usage(PublishedMemory& destination) {
   if (published_usage_ == nullptr) {
     published_usage_ = &destination.add_connection();
