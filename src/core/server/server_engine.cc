@@ -13,7 +13,7 @@ constexpr Duration kMaxNoticeInterval = std::chrono::milliseconds(250);
 constexpr std::uint8_t kNamedKeyNoticeCount = 4;
 /// Notices can go to every client of a server that still serves calls, so a poll sends only this many.
 constexpr std::size_t kNoticesPerStep = 16;
-constexpr Duration kNamedKeyNoticeStepInterval = std::chrono::microseconds(500);
+constexpr Duration kKeyNoticeStepInterval = std::chrono::microseconds(500);
 
 }  // namespace
 
@@ -278,10 +278,11 @@ void ServerEngine::schedule_retirement_notices() {
 }
 
 void ServerEngine::send_next_notices(std::vector<std::uint64_t>& connection_ids) {
-  for (std::size_t count = 0; count < kNoticesPerStep && !connection_ids.empty(); ++count) {
-    if (ServerConnection* connection = connections_.find_connection(connection_ids.back()))
-      replies_.begin_reply(*connection);
-    connection_ids.pop_back();
+  for (std::size_t count = 0; count < kNoticesPerStep && !connection_ids.empty(); connection_ids.pop_back()) {
+    ServerConnection* const connection = connections_.find_connection(connection_ids.back());
+    if (connection == nullptr) continue;
+    replies_.begin_reply(*connection);
+    ++count;
   }
   replies_.end_reply();
   if (connection_ids.empty()) connection_ids.shrink_to_fit();
@@ -294,10 +295,14 @@ void ServerEngine::send_retirement_notices(TimePoint now) {
     for (const ServerConnection& connection : connections_.get_confirmed_connections()) {
       if (connections_.is_retiring(connection)) retirement_notice_ids_.push_back(connection.id);
     }
-    notice_time_ = retirement_notice_ids_.empty() ? TimePoint::max() : TimePoint{};
+    notice_time_ = TimePoint::max();
     if (retirement_notice_ids_.empty()) return;
   }
   send_next_notices(retirement_notice_ids_);
+  // Each notice causes a CLOSE. `now` is the receive horizon, so the clock's time makes the next step wait
+  // until the socket's current backlog is handled.
+  notice_time_ =
+      context_.clock->get_time() + (connections_.is_draining() ? Duration{} : kKeyNoticeStepInterval);
   if (!retirement_notice_ids_.empty()) return;
   notice_time_ = now + notice_interval_;
   notice_interval_ = std::min(2 * notice_interval_, kMaxNoticeInterval);
@@ -311,7 +316,7 @@ void ServerEngine::send_named_key_notices(TimePoint now) {
     }
   }
   send_next_notices(named_key_notice_ids_);
-  named_key_notice_time_ = now + kNamedKeyNoticeStepInterval;
+  named_key_notice_time_ = now + kKeyNoticeStepInterval;
   if (!named_key_notice_ids_.empty()) return;
   named_key_notice_time_ = named_key_notice_count_ > 0 ? now + kFirstNoticeInterval : TimePoint::max();
 }
