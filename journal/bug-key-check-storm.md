@@ -18,3 +18,8 @@ per key, so their server now rejects as an earlier release does. Their assertion
 
 **Still open.** With a server of 5f3382d the check needs 160,000 HELLOs, and 318 calls timed out in one run: `ReconnectionToAnEarlierReleaseSendsFewHellos`.
 Smaller rounds were worse: 2,196 calls with a first round of 4, and 4,567 with all rounds of 16.
+A later run had 325 timeouts. Such a server rejects one key per HELLO and can add a key at any time, so omitting one could give calls the wrong identity.
+Not tried: one check for all connections of a client, and listing the server's key ids through RESETs.
+
+**Negotiation.** The range now needs feature `0x10`: `RejectionHasNoRangeWithoutTheFeature`. That hides no key id. A server of 5f3382d with three keys showed all three
+ids in its RESETs to three datagrams without a key.

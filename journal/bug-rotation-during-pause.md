@@ -7,6 +7,7 @@
 **Cause.** A HELLO names no silent predecessor, because that would steer it to a thread that may be stuck. So it had no claim to that entry.
 
 **Fix.** Such a handshake ignores that refusal while a connection of its name answers again. Its next HELLO names that connection. The script now fails no call.
+[The fix for a partition](bug-rotation-during-partition.md) has replaced this rule.
 
 **Cost.** One HELLO interval.
 

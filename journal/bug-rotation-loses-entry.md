@@ -12,10 +12,16 @@ socket if the others are full.
 
 **Cost.** A second map entry per unconfirmed successor.
 
-**Open.** A socket exempts at most as many replaced connections as its limit. A second rotation at the limit is therefore refused while a long call holds
-the connection from before the first. That needs a step 2 before the previous step 3's check of `crpc_key_connections` has passed. Two fixes were rejected
-without a trial. Without the bound, `max_connections` would not limit memory. Keeping the refused successor's predecessor helps only for the 0.5 s after
-which `set_credentials` promises the new identity.
-
 **Tests.** `SuccessionTest.OtherClientCannotTakeTheEntryOfASuccessor` and `SuccessorThatItsDuplicateHelloEvictsDelaysNoCall`.
-`KnownIssueSuccessionTest.SecondRotationDuringALongCallFailsNoCall` shows the open case.
+
+## A second rotation during a long call was refused
+
+**Cause.** A socket exempted at most as many replaced connections as its limit. A long call or a lost CLOSE keeps one beyond the next rotation.
+This case was shown only in a simulation.
+
+**Fix.** One more is exempt per 8 KiB of `max_server_memory_bytes`: 65,536 per thread by default, as many as `max_deferred_calls`.
+A first attempt derived the allowance from the memory that calls hold. It missed replaced connections without calls, which a partition leaves.
+
+**Cost.** A client with a key can keep that many connections beyond twice `max_connections`. They are not charged to the memory limit.
+
+**Tests.** `SuccessionTest.SecondRotationDuringALongCallFailsNoCall` and `ReplacedConnectionsAreLimited`.
