@@ -1,5 +1,7 @@
 // One session offers more large messages than a link or a backend carries.
 
+#include <gtest/gtest-spi.h>
+
 #include "control/control_fixture.h"
 #include "crpc/retry.h"
 
