@@ -61,8 +61,8 @@ class PeerStatisticsTable {
 
   /// `visitor` must not use this table.
   void visit_rows(const Visitor& visitor) const;
-  /// Returns the row that counts the calls to `address`, and keeps it while the result exists. A
-  /// `service_name` that is not empty replaces that of the row.
+  /// Returns the row that counts the calls to `address`, and keeps it while the result exists. Each
+  /// `service_name` at an address has a row of its own. An empty name matches any other.
   std::shared_ptr<PeerStatistics> share_row(const std::string& address, std::string_view service_name);
 
   PeerStatisticsTable& operator+=(const PeerStatisticsTable& other);
@@ -73,11 +73,12 @@ class PeerStatisticsTable {
     std::shared_ptr<PeerStatistics> statistics = std::make_shared<PeerStatistics>();
   };
 
-  /// Requires the mutex.
+  /// These require the mutex.
+  Row* find_row(const std::string& address, std::string_view service_name);
   Row& find_or_add_row(const std::string& address, std::string_view service_name);
 
   mutable std::mutex mutex_;
-  std::map<std::string, Row> rows_;
+  std::multimap<std::string, Row> rows_;
 };
 
 }  // namespace crpc

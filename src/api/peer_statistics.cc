@@ -26,27 +26,40 @@ void PeerStatisticsTable::visit_rows(const Visitor& visitor) const {
   for (const auto& [address, row] : rows_) visitor(address, row.service_name, *row.statistics);
 }
 
+PeerStatisticsTable::Row* PeerStatisticsTable::find_row(const std::string& address,
+                                                        std::string_view service_name) {
+  for (auto [entry, end] = rows_.equal_range(address); entry != end; ++entry) {
+    Row& row = entry->second;
+    if (service_name.empty() || row.service_name.empty() || row.service_name == service_name) return &row;
+  }
+  return nullptr;
+}
+
 PeerStatisticsTable::Row& PeerStatisticsTable::find_or_add_row(const std::string& address,
                                                                std::string_view service_name) {
-  Row& row = rows_[address];
-  if (!service_name.empty()) row.service_name = service_name;
-  return row;
+  Row* row = find_row(address, service_name);
+  if (row == nullptr) row = &rows_.emplace(address, Row{})->second;
+  if (!service_name.empty()) row->service_name = service_name;
+  return *row;
 }
 
 std::shared_ptr<PeerStatistics> PeerStatisticsTable::share_row(const std::string& address,
                                                                std::string_view service_name) {
   const std::lock_guard lock(mutex_);
-  const auto has_room = [&] { return rows_.size() < kMaxRowCount || rows_.contains(address); };
+  const auto has_room = [&] {
+    return rows_.size() < kMaxRowCount || find_row(address, service_name) != nullptr;
+  };
   if (!has_room())
     std::erase_if(rows_, [](const auto& entry) { return entry.second.statistics.use_count() == 1; });
-  return (has_room() ? find_or_add_row(address, service_name) : rows_[std::string(kOverflowAddress)])
+  return (has_room() ? find_or_add_row(address, service_name)
+                     : find_or_add_row(std::string(kOverflowAddress), {}))
       .statistics;
 }
 
 PeerStatisticsTable& PeerStatisticsTable::operator+=(const PeerStatisticsTable& other) {
   // The copy keeps a thread from holding two mutexes, and shortens the wait of an endpoint that adds a row.
   std::unique_lock other_lock(other.mutex_);
-  const std::map<std::string, Row> other_rows = other.rows_;
+  const auto other_rows = other.rows_;
   other_lock.unlock();
   const std::lock_guard lock(mutex_);
   for (const auto& [address, row] : other_rows)

@@ -79,6 +79,18 @@ class ShardDiagnosisTest : public ::testing::Test {
   std::vector<Session> sessions;
 };
 
+TEST_F(ShardDiagnosisTest, SessionWithAStaleAddressHasItsOwnSeries) {
+  const Session session = client.open_session(get_slow_shard(), {.service_name = "shard/0"});
+  ASSERT_EQ(session.call_blocking(kDebit, ByteView()).status, Status::kWrongService);
+  Series counts = find_series(client.get_endpoint().get_statistics(), "crpc_peer_latency_seconds_count");
+  const auto format_labels = [this](std::string_view service_name) {
+    return fmt::format(R"({{peer="{}",service="{}"}})", get_slow_shard().get_address().to_string(),
+                       service_name);
+  };
+  EXPECT_EQ(counts[format_labels("shard/273")], 5);
+  EXPECT_EQ(counts[format_labels("shard/0")], 1);
+}
+
 TEST_F(ShardDiagnosisTest, LongPathIsNetworkTime) {
   simulation.set_link(get_slow_shard(), client, {.latency = 3ms});
   expect_diagnosis("network");
