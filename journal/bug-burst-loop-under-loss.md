@@ -36,27 +36,49 @@ nothing is copied. `crpc-simulate-control` met its targets in 233 of 240 scenari
 
 `RandomLossOnPath.BurstLoopKeepsItsRate`, `RandomLossOnPath.ClosedLoopResendsLittle` and `ReorderingWindow.*` in `control_test`.
 
+## Several servers, and longer calls
+
+Found by model testers and developers. On real processes, a loop that awaits one call of 512 B to each of 32 servers kept 64 to 71% of its rate. In virtual time,
+32 calls of 1,000 B to one server kept 75% on a path with jitter.
+
+**Causes.**
+
+1. A burst was recognized per connection, and each connection saw one call.
+2. A connection that sends one datagram per round needs hundreds of rounds to measure 1% loss.
+3. A server that read a request and its copy together put both answers into one datagram, so one loss took both.
+4. Jitter splits GSO batches. The copies then overtook first transmissions, and each delayed them by an exchange on both hosts. The reordering window, the earlier suspect, is unchanged.
+
+**Fix.** `FanOutDetector` recognizes a burst per endpoint and pools the loss rate of its connections. The server starts a new datagram for the repetition of an answer in its open run.
+The copies of one connection's burst wait for the reordering window. The wire is unchanged; an older server keeps cause 3.
+
+| Share of the loss-free rate | Before | After |
+|---|---|---|
+| Virtual time: 32 servers, 512 B, one-way delay of 250 us | 0.72 | 0.96 |
+| The same, if a sent batch costs 3 us | 0.69 | 0.81 |
+| Virtual time: 1 server, 1,000 B, 250 us, jitter of 50 us | 0.75 | 0.89 |
+| Real processes: 32 servers, 512 B, 1,000 us | 0.64 | 0.86, 0.91 |
+| Real processes: 32 servers, 512 B, 250 us | 0.71 | 0.74, 0.78 |
+| Real processes: 4 servers, 1,000 B, 250 us | 0.76 | 0.89, 0.92 |
+| Real processes: 1 server, 1,000 B, 250 us, jitter of 50 us | 0.87 | 0.94, 0.91 |
+
+Each real figure is the median of three pairs that alternate with a loss-free run, on a loaded machine, with all servers on one core. The script still fails, on its second row.
+The second figure of each pair predates the rise of `kCopyBatchCost` from 2 to 5 us.
+
+**Cost.** At 1% loss such a fan-out sends every request and answer twice. Loops that refill their slots singly and Poisson arrivals still resend under 4 and 6% of their calls.
+
+**Failed attempts.**
+
+- Commit 6ce7fc6 sent the copies after all first transmissions, and reached 0.79. A lower `kMaxUncoveredLosses` gave 0.80 to 0.81, because of cause 3.
+- Delaying a fan-out's copies by an eighth of the round trip separates the answers without a change to the server. It doubles the exchanges, and gave 0.79 to 0.80.
+- Copies of single datagrams on a path of 100 us lowered the share from 0.81 to 0.63, if a sent batch costs 3 us. Hence `kCopyBatchCost`.
+- Allowing copies at up to four base round trips, if the excess is time in the server, gave 0.76 against 0.75 on real processes (medians of nine).
+
+**Tests.** `RandomLoss.*`, `RandomLossOnPath.FanOutLoopKeepsItsRate` and `RandomLossOnPath.ClosedLoopOverManyServersResendsLittle`.
+
 ## Still open
 
-A burst is recognized per connection. A loop that awaits one call to each of 32 servers keeps 71 to 72% in virtual time: `KnownIssue.BurstLoopOverManyServersKeepsItsRateUnderLoss`.
-A burst also gets no copies on a path under 60 us or from a server that asks for a batch delay. Where the hosts' processors take much of the round trip, copies help less:
-32 calls of 1,000 B keep 74 to 76%.
+Where the processors or the link take much of a round, copies cost about as much as they save. In virtual time, 32 servers keep 76% at a round trip of 200 us
+(`KnownIssue.FanOutLoopOnAShortPathKeepsItsRateUnderLoss`), and 64 to 71% at 500 us behind a link of 250 Mbit/s. One server with calls of 1,000 B keeps 74 to 77% at 20 to 50 us,
+and with 512 B 79% at 20 us. A burst also gets no copies from a server that asks for a batch delay.
 
-## Second attempt for several servers
-
-On real processes, 98e6d81 keeps 64 and 68% with 32 servers and calls of 512 B, at delays of 1,000 and 250 us, and 73% with 4 servers and 1,000 B. These are medians of three pairs, with all servers in
-one process on one core, and without a control run.
-
-Commit 6ce7fc6 detects a burst per endpoint, sends the copies after all first transmissions, and drops them if a call completes first. In virtual time, on paths of 25 to 1,000 us:
-
-| Servers, bytes | Before | With it |
-|---|---|---|
-| 4, 512 | 70 to 79% for either size | 83 to 87% |
-| 4, 1,000 | | 76 to 90% |
-| 32, 512 | 72% at 250 us | 72 to 80%; 79% at 250 us |
-
-It was undone: it leaves the promise broken, and no other seed or benchmark had checked it. It resends only about 70% of the calls, so a lower `kMaxUncoveredLosses` for single
-datagrams, whose loss needs a PTO, is the next thing to try.
-
-One server with calls of 1,000 B keeps 75% at 250 us with 50 us of jitter, and 95% without jitter (`KnownIssue.BurstLoopOfLongerCallsKeepsItsRateUnderLoss`). The reordering window is an untested suspect.
-On paths of 10 to 25 us it keeps 74 to 77%, and calls of 512 B keep 79% at 10 us.
+A copy in the GSO batch of its original would cost almost nothing, but a queue may drop a batch whole. It was not tried.

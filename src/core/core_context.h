@@ -10,6 +10,7 @@
 #include "core/congestion/link_meter.h"
 #include "core/path/path_error_log.h"
 #include "core/path/source_port_pool.h"
+#include "core/recovery/fan_out_detector.h"
 #include "crpc/options.h"
 #include "crypto/key_ring.h"
 #include "util/block_pool.h"
@@ -88,6 +89,7 @@ class CoreContext {
   /// Of the responses that the endpoint pulls, and of the transfers that it serves.
   BulkDelayController client_bulk_delay;
   BulkDelayController server_bulk_delay;
+  FanOutDetector fan_out;
   DatagramSink& sink;
   SourcePortPool source_ports;
   PathErrorLog path_errors;

@@ -63,27 +63,63 @@ TEST_P(RandomLossOnPath, ClosedLoopResendsLittle) {
   EXPECT_LT(run_call_loop(FaultOptions::parse(GetParam()), kStandardLoss.loss, false).resent_fraction, 0.04);
 }
 
+TEST_P(RandomLossOnPath, FanOutLoopKeepsItsRate) {
+  const FaultOptions faults = FaultOptions::parse(GetParam());
+  for (const std::size_t server_count : {4, 16}) {
+    const LoopResult loss_free = run_call_loop(faults, 0, true, server_count, 272);
+    const LoopResult lossy = run_call_loop(faults, kStandardLoss.loss, true, server_count, 272);
+    EXPECT_GT(lossy.goodput / loss_free.goodput, kMinRateFraction) << server_count << " servers";
+    EXPECT_LT(loss_free.resent_fraction, 0.01) << server_count << " servers";
+  }
+}
+
+TEST_P(RandomLossOnPath, ClosedLoopOverManyServersResendsLittle) {
+  const FaultOptions faults = FaultOptions::parse(GetParam());
+  EXPECT_LT(run_call_loop(faults, kStandardLoss.loss, false, 32).resent_fraction, 0.04);
+}
+
 INSTANTIATE_TEST_SUITE_P(Paths, RandomLossOnPath,
                          ::testing::Values("delay-us=1000", "delay-us=250,jitter-us=50",
                                            "delay-us=250,reorder=0.01"));
 
-// Each connection sees a burst of one call, so none is sent twice, and each loss needs a PTO.
-TEST(KnownIssue, BurstLoopOverManyServersKeepsItsRateUnderLoss) {
+// Each connection sees a burst of one call, whose loss would need a PTO.
+TEST(RandomLoss, BurstLoopOverManyServersKeepsItsRateUnderLoss) {
   const FaultOptions faults{.delay = 250us};
   const double loss_free_goodput = run_call_loop(faults, 0, true, 32).goodput;
   const double goodput = run_call_loop(faults, kStandardLoss.loss, true, 32).goodput;
-  ASSERT_GT(Star::record_value("rate_fraction", goodput / loss_free_goodput), 0.3);
+  EXPECT_GT(Star::record_value("rate_fraction", goodput / loss_free_goodput), kMinRateFraction);
+}
+
+// A second exchange with each server would cost more time than the retransmissions do.
+TEST(KnownIssue, FanOutLoopOnAShortPathKeepsItsRateUnderLoss) {
+  const FaultOptions faults{.delay = 100us};
+  const double loss_free_goodput = run_call_loop(faults, 0, true, 32).goodput;
+  const double goodput = run_call_loop(faults, kStandardLoss.loss, true, 32).goodput;
+  ASSERT_GT(Star::record_value("rate_fraction", goodput / loss_free_goodput), 0.65);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput / loss_free_goodput, kMinRateFraction) << "rate under loss",
                           "rate under loss");
 }
 
-TEST(KnownIssue, BurstLoopOfLongerCallsKeepsItsRateUnderLoss) {
+// Jitter splits the GSO batches, so each copy that overtakes a first transmission delays it by an exchange.
+TEST(RandomLoss, BurstLoopOfLongerCallsKeepsItsRateUnderLoss) {
   const FaultOptions faults = FaultOptions::parse("delay-us=250,jitter-us=50");
   const double loss_free_goodput = run_call_loop(faults, 0, true, 1, 1000).goodput;
   const double goodput = run_call_loop(faults, kStandardLoss.loss, true, 1, 1000).goodput;
-  ASSERT_GT(Star::record_value("rate_fraction", goodput / loss_free_goodput), 0.6);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput / loss_free_goodput, kMinRateFraction) << "rate under loss",
-                          "rate under loss");
+  EXPECT_GT(Star::record_value("rate_fraction", goodput / loss_free_goodput), kMinRateFraction);
+}
+
+TEST(RandomLoss, OpenLoopOverManyServersResendsLittle) {
+  for (const double rate_per_server : {300, 1000, 3000}) {
+    Star star;
+    Node& client = *star.clients.emplace_back(&star.simulation.add_client({.hardware = kKernelCosts}));
+    for (int index = 0; index < 32; ++index) {
+      star.start_server({.faults = {.loss = kStandardLoss.loss, .delay = 250us}}, kKernelCosts);
+      star.workload.add_stream(client.open_session(*star.server), {512, 512})
+          .start_open_loop(client, rate_per_server, star.workload.random);
+    }
+    const double call_count = star.measure_goodput(0s, 1s);
+    EXPECT_LT(star.sum_counter(&Statistics::retransmissions) / call_count, 0.06) << rate_per_server;
+  }
 }
 
 using SaturatedServerUnderLoss = ControlTest;

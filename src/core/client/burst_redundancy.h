@@ -13,6 +13,11 @@ namespace crpc::detail {
 /// A burst is a rise in the number of open calls. Calls that each replace a completed one are no burst.
 class BurstRedundancy {
  public:
+  /// The expected losses per burst that are left to retransmission. Each costs a little over a round trip.
+  static constexpr double kMaxUncoveredLosses = 0.1;
+  /// Heavier loss is probably an overflow, which copies would worsen.
+  static constexpr double kMaxLossRate = 0.06;
+
   /// The connection has `call_count` open calls after a reply.
   void record_call_count(std::size_t call_count) { min_call_count_ = std::min(min_call_count_, call_count); }
   /// `call_count` new calls have left. They or their answers, whichever are larger, take `datagram_count`.
@@ -21,6 +26,9 @@ class BurstRedundancy {
     sent_call_count_ += call_count;
     datagram_count_ += datagram_count;
   }
+  /// Both return the sums since the previous end_burst.
+  std::size_t get_sent_call_count() const { return sent_call_count_; }
+  std::size_t get_datagram_count() const { return datagram_count_; }
 
   /// All `call_count` open calls have left. Returns how many of the latest need a copy. `loss_rate` is the
   /// sum of both directions' rates.
@@ -36,11 +44,6 @@ class BurstRedundancy {
   }
 
  private:
-  /// The expected losses per burst that are left to retransmission. Each costs a little over a round trip.
-  static constexpr double kMaxUncoveredLosses = 0.1;
-  /// Heavier loss is probably an overflow, which copies would worsen.
-  static constexpr double kMaxLossRate = 0.06;
-
   /// All three cover the time since the previous end_burst.
   std::size_t min_call_count_ = 0;
   std::size_t sent_call_count_ = 0;

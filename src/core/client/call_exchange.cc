@@ -622,10 +622,9 @@ bool CallExchange::try_acquire_copy_credit(Call& call) {
   return true;
 }
 
-void CallExchange::write_request_copies(PacketBuilder& builder, std::size_t call_count) {
-  const std::uint64_t end = calls_.window.get_end();
-  std::uint64_t first =
-      std::max(calls_.window.get_watermark(), end - std::min<std::uint64_t>(end, call_count));
+void CallExchange::write_request_copies(PacketBuilder& builder, Range sequences) {
+  const std::uint64_t end = sequences.end;
+  std::uint64_t first = std::max(calls_.window.get_watermark(), sequences.begin);
   while (first < end) {
     Range run{first, first};
     while (run.end < end && try_acquire_copy_credit(calls_.window[run.end])) ++run.end;

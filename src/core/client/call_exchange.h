@@ -133,9 +133,9 @@ class CallExchange {
   }
   /// Writes copies of the oldest unanswered requests and queries. The probe's ack settles the originals.
   void write_probe_frames(PacketBuilder& builder);
-  /// Writes copies of the unanswered requests among the latest `call_count`. Each takes a shared credit of
+  /// Writes copies of the unanswered requests among `sequences`. Each takes a shared credit of
   /// its session, and is omitted if none is free.
-  void write_request_copies(PacketBuilder& builder, std::size_t call_count);
+  void write_request_copies(PacketBuilder& builder, Range sequences);
   /// Returns when a frame other than a new request must leave.
   TimePoint get_flush_time() const {
     if (!lost_requests_.empty()) return TimePoint{};

@@ -422,9 +422,10 @@ TimePoint ClientConnection::get_next_timeout(TimePoint now) const {
       exchange.is_stalled() || has_hung_call_)
     return TimePoint{};
   if (can_admit_queued_call(now)) return scheduler.get_last_batch_time();
-  TimePoint time = std::min({recovery.get_probe_time(), recovery.get_loss_time(), exchange.get_min_deadline(),
-                             exchange.get_timer_time(recovery.get_probe_timeout()),
-                             scheduler.compute_small_batch_time(is_validated(now))});
+  TimePoint time =
+      std::min({recovery.get_probe_time(), recovery.get_loss_time(), exchange.get_min_deadline(),
+                exchange.get_timer_time(recovery.get_probe_timeout()),
+                scheduler.compute_small_batch_time(is_validated(now)), scheduler.get_copy_time()});
   if (!exchange.get_transfers().empty() && now < scheduler.get_bulk_time())
     time = std::min(time, scheduler.get_bulk_time());
   if (get_call_count() > 0 && recovery.get_probe_time() == TimePoint::max()) {
@@ -473,6 +474,7 @@ void ClientConnection::poll_transmit(TimePoint receive_horizon, TimePoint now) {
     if (std::exchange(is_notice_answer_due_, false)) ++notice_answer_count_;
     send_probe(false, now);
   } else {
+    if (now >= link_->scheduler.get_copy_time()) link_->scheduler.send_deferred_copies(now);
     link_->scheduler.send_due_small_batch(is_validated(now), now);
   }
 }

@@ -16,6 +16,10 @@ constexpr std::size_t kMinBulkBatchBytes = 44000;
 constexpr std::size_t kMinSplitBytes = 6000;
 /// On a shorter path, the second exchange for redundant requests costs more time than retransmissions do.
 constexpr Duration kMinRedundancyRtt = 3 * kMinCollectionDuration;
+/// Copies wait for the reordering window, up to this part of the base round trip.
+constexpr int kMaxCopyDelayDivisor = 6;
+/// One connection's copies delay the rest of a fan-out by about this much, so they must save more.
+constexpr Duration kCopyBatchCost = std::chrono::microseconds(5);
 constexpr std::size_t kMaxUnsentBytes = std::size_t{256} << 10;
 
 }  // namespace
@@ -160,22 +164,60 @@ void SendScheduler::send_small_batch(bool is_validated, TimePoint now) {
   if (has_new_calls && exchange_.get_unsent_count() == 0) send_redundant_requests(now);
 }
 
+void SendScheduler::send_redundant_requests(TimePoint now) {
+  const double loss_rate = recovery_.get_round_trip_loss_rate();
+  const std::size_t fan_out_count = select_fan_out_copies(loss_rate);
+  const std::size_t own_count = redundancy_.end_burst(exchange_.get_call_count(), loss_rate);
+  if (own_count + fan_out_count == 0 || !has_spare_capacity()) [[likely]]
+    return;
+  const std::uint64_t end = exchange_.get_next_sequence();
+  const Range sequences{end - std::max(own_count, fan_out_count), end};
+  // Copies that overtook the many datagrams of this connection would delay them in the queues of both hosts.
+  const Duration delay =
+      std::min(recovery_.get_reorder_window(), recovery_.get_rtt().get_base_rtt() / kMaxCopyDelayDivisor);
+  if (deferred_copies_.time != TimePoint::max()) {
+    deferred_copies_.sequences.end = end;
+  } else if (own_count > 0 && delay > Duration::zero()) {
+    deferred_copies_ = {now + delay, sequences};
+  } else {
+    send_request_copies(sequences, now);
+  }
+}
+
+std::size_t SendScheduler::select_fan_out_copies(double loss_rate) {
+  const std::size_t sent_count = redundancy_.get_sent_call_count();
+  FanOutDetector& fan_out = context_.fan_out;
+  const std::size_t burst_count = fan_out.record_sent_calls(context_.statistics.slots_in_use, sent_count);
+  if (burst_count <= exchange_.get_call_count() || loss_rate > BurstRedundancy::kMaxLossRate) [[likely]]
+    return 0;
+  if (fan_out.estimate_loss_rate(loss_rate, recovery_.get_unsampled_fraction()) == 0) return 0;
+  // The other connections are taken to need as many datagrams per call.
+  const double expected_losses =
+      fan_out.get_mean_loss_rate() * static_cast<double>(redundancy_.get_datagram_count());
+  const bool is_burst_lossy = expected_losses * static_cast<double>(burst_count) >
+                              BurstRedundancy::kMaxUncoveredLosses * static_cast<double>(sent_count);
+  return is_burst_lossy && expected_losses * recovery_.get_rtt().get_base_rtt() >= kCopyBatchCost ? sent_count
+                                                                                                  : 0;
+}
+
 // While the round trip is under twice its base, the burst occupies the link and both hosts for less time than
 // they are idle afterwards, so the copies do not delay the next burst.
-void SendScheduler::send_redundant_requests(TimePoint now) {
-  const std::size_t copy_count =
-      redundancy_.end_burst(exchange_.get_call_count(), recovery_.get_round_trip_loss_rate());
-  if (copy_count == 0) [[likely]]
-    return;
+bool SendScheduler::has_spare_capacity() const {
   const RttEstimator& rtt = recovery_.get_rtt();
-  const std::size_t window_bytes = get_small_pacer().get_free_window();
-  if (window_bytes == 0 || flows_[TrafficClass::kSmall].is_congested() || batch_delay_ > Duration::zero() ||
-      client_batch_delay_ > Duration::zero() || rtt.get_base_rtt() < kMinRedundancyRtt ||
-      rtt.get_smoothed_rtt() > 2 * rtt.get_base_rtt())
-    return;
+  return get_small_pacer().get_free_window() > 0 && !flows_[TrafficClass::kSmall].is_congested() &&
+         batch_delay_ == Duration::zero() && client_batch_delay_ == Duration::zero() &&
+         rtt.get_base_rtt() >= kMinRedundancyRtt && rtt.get_smoothed_rtt() <= 2 * rtt.get_base_rtt();
+}
+
+void SendScheduler::send_deferred_copies(TimePoint now) {
+  const Range sequences = std::exchange(deferred_copies_, {}).sequences;
+  if (has_spare_capacity()) send_request_copies(sequences, now);
+}
+
+void SendScheduler::send_request_copies(Range sequences, TimePoint now) {
   // A separate GSO batch, because a queue may drop one whole.
-  PacketBuilder builder = make_builder(TrafficClass::kSmall, window_bytes, now);
-  exchange_.write_request_copies(builder, copy_count);
+  PacketBuilder builder = make_builder(TrafficClass::kSmall, get_small_pacer().get_free_window(), now);
+  exchange_.write_request_copies(builder, sequences);
   builder.send_frames();
 }
 
@@ -235,6 +277,7 @@ void SendScheduler::send_bulk_batch(std::size_t max_pull_bytes, TimePoint now) {
 // The class of a queued call is not known yet. Beside a transfer it is taken to be another one.
 void SendScheduler::detect_idle_flows() {
   redundancy_.record_call_count(exchange_.get_call_count());
+  context_.fan_out.record_call_count(context_.statistics.slots_in_use);
   const std::size_t transfer_count = exchange_.get_transfers().count_calls();
   if (exchange_.get_call_count() == transfer_count && (transfer_count > 0 || peer_.queued_count == 0))
     flows_[TrafficClass::kSmall].record_idle_state();

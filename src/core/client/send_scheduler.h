@@ -40,6 +40,11 @@ class SendScheduler {
   /// Sends that batch if it is due. Returns whether it was.
   bool send_due_small_batch(bool is_validated, TimePoint now);
 
+  /// Returns when send_deferred_copies has work.
+  TimePoint get_copy_time() const { return deferred_copies_.time; }
+  /// Sends the copies that have waited for the reordering window.
+  void send_deferred_copies(TimePoint now);
+
   /// Returns the earliest time of the next bulk batch.
   TimePoint get_bulk_time() const;
   /// Describes the first transfer that can move now. Requires a validated connection.
@@ -54,6 +59,11 @@ class SendScheduler {
   TimePoint get_last_batch_time() const { return last_batch_time_; }
 
  private:
+  struct DeferredCopies {
+    TimePoint time = TimePoint::max();
+    Range sequences;
+  };
+
   const Pacer& get_small_pacer() const { return flows_.get_pacer(TrafficClass::kSmall); }
   TimePoint get_batch_end_time() const;
   /// Returns when the CallBackoff lets the unsent calls leave. Requires one.
@@ -70,6 +80,11 @@ class SendScheduler {
   void send_small_batch(bool is_validated, TimePoint now);
   /// Sends the last requests of a burst a second time, if the path is lossy and has capacity to spare.
   void send_redundant_requests(TimePoint now);
+  /// Returns how many of the latest calls need a copy as part of a burst to several servers. Precedes
+  /// BurstRedundancy::end_burst.
+  std::size_t select_fan_out_copies(double loss_rate);
+  void send_request_copies(Range sequences, TimePoint now);
+  bool has_spare_capacity() const;
   PacketBuilder begin_batch(TrafficClass traffic_class, std::size_t window_bytes, TimePoint now);
   /// As begin_batch, but sends no MTU probe first.
   PacketBuilder make_builder(TrafficClass traffic_class, std::size_t window_bytes, TimePoint now);
@@ -97,6 +112,7 @@ class SendScheduler {
   std::optional<std::uint64_t> yielding_sequence_;
   TimePoint yield_end_time_;
   BurstRedundancy redundancy_;
+  DeferredCopies deferred_copies_;
 };
 
 }  // namespace crpc::detail

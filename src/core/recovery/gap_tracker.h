@@ -41,6 +41,10 @@ class GapTracker {
     return static_cast<double>(missing_count_) /
            static_cast<double>(std::max(packet_count_, kMinSampleCount));
   }
+  /// Returns the part of the minimum sample that has not been sent yet. get_loss_rate counts it as delivered.
+  double get_unsampled_fraction() const {
+    return 1 - static_cast<double>(std::min(packet_count_, kMinSampleCount)) / kMinSampleCount;
+  }
 
  private:
   /// A loss rate of 1% needs about a thousand samples.

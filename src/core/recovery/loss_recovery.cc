@@ -100,7 +100,7 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, Time
 
   for (std::uint64_t number = std::max(largest_acked_ + 1, first_packet_number_); number <= acked; ++number) {
     SentPacket& packet = get_packet(number);
-    packet.loss_time = arrival_time + std::min(reorder_window_, rtt_.get_smoothed_rtt());
+    packet.loss_time = arrival_time + get_reorder_window();
     UnsampledPackets& unsampled = unsampled_[static_cast<std::size_t>(packet.traffic_class)];
     unsampled = {unsampled.byte_count + packet.cost_bytes, packet.send_time};
   }

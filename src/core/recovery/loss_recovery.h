@@ -127,6 +127,10 @@ class LossRecovery {
   double get_round_trip_loss_rate() const {
     return request_gaps_.get_loss_rate() + reply_gaps_.get_loss_rate();
   }
+  /// See GapTracker::get_unsampled_fraction.
+  double get_unsampled_fraction() const { return request_gaps_.get_unsampled_fraction(); }
+  /// Returns how long a packet may lag behind a later one before it counts as lost.
+  Duration get_reorder_window() const { return std::min(reorder_window_, rtt_.get_smoothed_rtt()); }
   const RttEstimator& get_rtt() const { return rtt_; }
 
  private:
@@ -194,7 +198,6 @@ class LossRecovery {
 
   GapTracker request_gaps_;
   GapTracker reply_gaps_;
-  /// How long a packet may lag behind a later one before it counts as lost. At most one round trip applies.
   Duration reorder_window_{};
   /// By TrafficClass.
   std::array<Duration, 2> max_waits_{Duration::max(), Duration::max()};

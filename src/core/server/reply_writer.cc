@@ -75,7 +75,10 @@ void ReplyWriter::begin_batch() {
 
 void ReplyWriter::reserve_bytes(std::size_t byte_count) {
   end_run();
-  if (byte_count <= writer_.get_free_bytes()) return;
+  if (byte_count > writer_.get_free_bytes()) begin_datagram();
+}
+
+void ReplyWriter::begin_datagram() {
   write_ack_header(0, {});
   if (writer_.has_datagram_capacity()) {
     writer_.begin_datagram();
@@ -194,6 +197,12 @@ void ReplyWriter::write_run_outcome(const SideEntry& entry, std::uint64_t sequen
 }
 
 void ReplyWriter::repeat_answer(std::uint64_t sequence) {
+  // A request that is sent twice covers the loss of its answer only if the two answers take two datagrams.
+  if (run_ != nullptr && run_type_ == RunType::kNewAnswers && sequence >= run_->first_sequence &&
+      make_run_key(RunType::kNewAnswers, sequence) < next_run_key_) {
+    end_run();
+    begin_datagram();
+  }
   if (SideEntry* entry = connection_->side_table.find_entry(sequence))
     return entry->run != nullptr && entry->is_finished() ? write_run_outcome(*entry, sequence)
                                                          : write_side_entry(*entry);

@@ -112,6 +112,8 @@ class ReplyWriter {
   void write_run_outcome(const SideEntry& entry, std::uint64_t sequence);
   void begin_run(RunType type, std::uint64_t sequence, std::size_t entry_bytes);
   void begin_batch();
+  /// Requires that no run is open.
+  void begin_datagram();
   /// Ends the open run, and makes room for `byte_count` bytes, if need be in a new datagram.
   void reserve_bytes(std::size_t byte_count);
   /// Returns the batch delay for the class of the packet that the ack header names.
