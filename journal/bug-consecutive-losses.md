@@ -27,4 +27,16 @@ of 600,000 calls takes under 6 ms.
 **Attempt.** Counting the wait for a probe's answer toward the ack gap halved the late waves, from 30 to 15 in 600 seeds. It removes neither cause and raises the rate into an
 overflowing queue, so it was not kept.
 
+**Second attempt.** More probes at one PTO, before the spacing starts. Late waves of the test's 30:
+
+| Variant | Late waves |
+|---|---|
+| Unchanged | 4 |
+| Two more probes at one PTO | 6 |
+| Six more | 4 |
+| Six more, and the first probe always copies the requests | 2 |
+| No spacing by the client count, and six probes copy them | 2 |
+
+None was kept: none passes, and each gives up protection against probe storms. Traces show a third cause: in the first wave, a client can still be in its handshake, whose HELLOs are 2, 4 and 8 ms apart.
+
 **Test.** `KnownIssue.ConsecutiveLossesDoNotDelayTheEndOfAWave`. It uses 6% loss, so that it does not depend on a rare seed.

@@ -32,7 +32,7 @@ So the refusals shorten the overload and do not cause it.
 
 **Test.** `KnownIssue.TwoThousandClientsWithShortTimeoutsFailNoCallBelowCapacity`.
 
-## Open: 100,000 connections
+## Partly fixed: 100,000 connections
 
 The case has two states. On a shared machine, 11 of 12 runs of 3 s failed at most 0.002% of their calls and one failed 3%. Two runs of 10 s failed 43 and 58%, with half of the calls resent and over
 1.5 million datagrams dropped at the socket.
@@ -43,4 +43,20 @@ The case has two states. On a shared machine, 11 of 12 runs of 3 s failed at mos
 **Failed attempt.** Spacing probes by the client count from the first on, up to a quarter of the timeout, shortened the model's collapse from over 5 s to 2 to 4 s, and did not end it on a slower server.
 It would also delay the recovery from every outage to a quarter of the timeout. A server that discards probes without paying for a batch was not tried.
 
-**Test.** `KnownIssue.ManySparseConnectionsRecoverFromAPause`, with 1,000 connections and a slower server.
+**Partial fix.** The spacing of probes assumed 2 us per client and ended at 32 ms. A connection whose exchanges are at least 128 ms apart now uses its shortest ack delay as the server's
+time per batch, and backs off to 250 ms or a quarter of the timeout. Other connections are unchanged. After a pause of 200 ms the model fails no call; before, it still failed all after 3.5 s.
+
+On real processes, 100,000 connections sent 42,000 calls/s to one thread that paused for 300 ms, on a loaded machine. Three alternating runs:
+
+| | Failed calls | Still failing at the end |
+|---|---|---|
+| Before | 238k, 126k, 71k | The first run |
+| After | 171k, 24k, 246 | The first run |
+
+**Cost.** Such a connection to a server with many clients notices the server's return up to 250 ms later, plus jitter, and each probe of a route search is that much later. The failover time was not measured.
+
+**Test.** `SparseConnections.ManySparseConnectionsRecoverFromAPause`, with 1,000 connections and a slower server.
+
+**Still open.** At 55,000 calls/s both versions keep failing 70 to 85% of the calls: a request and its first two probes already exceed the thread's capacity, and route searches add HELLOs.
+Spacing the second probe too, also with 16 times the spacing, did not end that in two of three runs at 50,000 calls/s or more, and would let two losses cost a quarter of the timeout.
+The model also fails for over 3.5 s once its socket holds more than a timeout of work: `KnownIssue.ManySparseConnectionsRecoverFromALongPause`.
