@@ -82,3 +82,7 @@ Where the processors or the link take much of a round, copies cost about as much
 and with 512 B 79% at 20 us. A burst also gets no copies from a server that asks for a batch delay.
 
 A copy in the GSO batch of its original would cost almost nothing, but a queue may drop a batch whole. It was not tried.
+
+## Not reproduced: 5,000 clients with one call each
+
+`bench/run sparse/saturated` once kept 73%. On five cores it kept 99% twice: 151k of 152k calls/s in three runs of 2 s, and 137k of 138k in seven. Nothing was changed for it.
