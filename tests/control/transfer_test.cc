@@ -137,6 +137,19 @@ TEST_P(TransferOverload, OneBurstFinishesMostOfWhatFits) {
   EXPECT_LT(compute_unknown_ratio(), 0.6);
 }
 
+// The slowest remaining request is behind schedule, but the others finish early enough to leave it the link.
+TEST(PushOverload, RequestIsNotRefusedIfTheOthersHaveNearlyFinished) {
+  Star star(/*isolated_endpoints=*/true, /*seed=*/14);
+  star.start_inline_server(0s, {.hardware = kBottleneck});
+  Node& client = star.simulation.add_client({.thread_count = 50, .hardware = kBottleneck});
+  for (std::size_t index = 0; index < 50; ++index) {
+    star.workload
+        .add_stream(client.get_endpoint(index).open_session(star.server->get_address()), {kMessageBytes, 32})
+        .issue_call();
+  }
+  EXPECT_GE(star.measure_goodput(0s, 1s), 8);
+}
+
 using PullOverload = TransferOverload;
 
 TEST_P(PullOverload, YieldingResponsesFinishIfTheLinkGetsFaster) {

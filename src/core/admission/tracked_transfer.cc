@@ -10,19 +10,25 @@ namespace crpc::detail {
 
 void TransferBacklog::add_demand(Key key, std::int64_t demand) {
   const std::lock_guard lock(mutex_);
-  demands_.emplace(key, demand);
-  total_demand_ += demand;
+  demands_.emplace(key, Demand{demand, demand});
+  total_demand_.initial += demand;
+  total_demand_.remaining += demand;
 }
 
 void TransferBacklog::remove_demand(Key key) {
   const std::lock_guard lock(mutex_);
-  if (const auto node = demands_.extract(key)) total_demand_ -= node.mapped();
+  if (const auto node = demands_.extract(key)) subtract_demand(node.mapped());
+}
+
+void TransferBacklog::subtract_demand(const Demand& demand) {
+  total_demand_.initial -= demand.initial;
+  total_demand_.remaining -= demand.remaining;
 }
 
 double TransferBacklog::update_demand(TimePoint now) {
   while (!demands_.empty() && demands_.begin()->first.first <= now)
-    total_demand_ -= demands_.extract(demands_.begin()).mapped();
-  return static_cast<double>(total_demand_);
+    subtract_demand(demands_.extract(demands_.begin()).mapped());
+  return static_cast<double>(total_demand_.initial);
 }
 
 bool TransferBacklog::admit_transfer(double expected_demand, TimePoint now) {
@@ -31,17 +37,28 @@ bool TransferBacklog::admit_transfer(double expected_demand, TimePoint now) {
   return limiter_.admit_work((is_idle ? 0 : update_demand(now)) + expected_demand, now);
 }
 
-bool TransferBacklog::is_too_long(double timeout_fraction, TimePoint now) {
+bool TransferBacklog::is_too_long(double timeout_fraction, double size_fraction, TimePoint now) {
+  // The throughput follows the largest of its samples, so it can exceed the link's rate.
+  constexpr double kThroughputMargin = 1.125;
   const std::lock_guard lock(mutex_);
-  return limiter_.is_overloaded(now) && update_demand(now) > timeout_fraction * limiter_.get_throughput() &&
-         demands_.size() > 1;
+  if (!limiter_.is_overloaded(now)) return false;
+  const double max_demand = size_fraction * update_demand(now);
+  const double demand =
+      std::min(max_demand, kThroughputMargin * static_cast<double>(total_demand_.remaining));
+  return demand > timeout_fraction * limiter_.get_throughput() && demands_.size() > 1;
 }
 
 // Equal shares of a link make all transfers late together, so that is predicted instead of awaited.
-void TransferBacklog::record_progress(std::size_t byte_count, Duration timeout, TimePoint now) {
+void TransferBacklog::record_progress(Key key, std::size_t byte_count, Duration timeout, TimePoint now) {
   // The limiter's samples last in proportion to `timeout`, which is days for a call without a deadline.
   constexpr Duration kMaxTimeout = std::chrono::minutes(1);
   const std::lock_guard lock(mutex_);
+  if (const auto entry = demands_.find(key); entry != demands_.end()) {
+    const auto met_demand =
+        static_cast<std::int64_t>(BacklogLimiter::compute_rate(static_cast<double>(byte_count), timeout));
+    entry->second.remaining -= met_demand;
+    total_demand_.remaining -= met_demand;
+  }
   if (limiter_.record_progress(static_cast<double>(byte_count), std::min(timeout, kMaxTimeout), now))
     limiter_.record_lateness(
         update_demand(now) > limiter_.get_throughput() && !limiter_.is_throughput_growing(), now);
@@ -94,7 +111,8 @@ bool TrackedTransfer::record_range(std::size_t end_offset, TimePoint now) {
   backlog_.record_activity(now);
   // The backlog's lock is too costly for every fragment.
   if (!is_complete && end_offset - reported_offset_ < kMaxShortTransferBytes / 8) return false;
-  backlog_.record_progress(end_offset - std::exchange(reported_offset_, end_offset), get_timeout(), now);
+  backlog_.record_progress({get_expiry_time(), this},
+                           end_offset - std::exchange(reported_offset_, end_offset), get_timeout(), now);
   if (is_complete) leave_backlog();
   return true;
 }
@@ -108,9 +126,9 @@ bool TrackedTransfer::check_infeasibility(TimePoint now) {
   const double elapsed_fraction = std::chrono::duration<double>(now - parameters_.start_time) / get_timeout();
   const double done_fraction =
       static_cast<double>(reported_offset_) / static_cast<double>(parameters_.message_bytes);
-  // A younger transfer may still be in slow start. The others are taken to be as far as this one.
+  // A younger transfer may still be in slow start. The others are taken to be at least as far as this one.
   const bool is_infeasible = is_active() && elapsed_fraction > 0.25 && done_fraction < elapsed_fraction &&
-                             backlog_.is_too_long((1 - elapsed_fraction) / (1 - done_fraction), now);
+                             backlog_.is_too_long(1 - elapsed_fraction, 1 - done_fraction, now);
   if (is_infeasible) set_slow_flags(true);
   return is_infeasible;
 }

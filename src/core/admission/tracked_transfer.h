@@ -22,9 +22,9 @@ class TransferBacklog {
   /// `expected_demand` is that of admitted transfers that have not started yet.
   bool admit_transfer(double expected_demand, TimePoint now);
   /// True if it is overloaded, needs more than `timeout_fraction` of its transfers' timeouts, and has a
-  /// second transfer, which gains if one leaves.
-  bool is_too_long(double timeout_fraction, TimePoint now);
-  void record_progress(std::size_t byte_count, Duration timeout, TimePoint now);
+  /// second transfer, which gains if one leaves. Its remaining bytes count, up to `size_fraction` of all.
+  bool is_too_long(double timeout_fraction, double size_fraction, TimePoint now);
+  void record_progress(Key key, std::size_t byte_count, Duration timeout, TimePoint now);
   /// A transfer has moved. It takes no lock, and rarely writes.
   void record_activity(TimePoint now) {
     if (now - activity_time_.load(std::memory_order_relaxed) >= kIdleDuration / 16)
@@ -47,13 +47,21 @@ class TransferBacklog {
   /// Transfers that have all stalled for this long, as those of dead clients, do not use the link.
   static constexpr Duration kIdleDuration = std::chrono::milliseconds(100);
 
-  /// Returns the sum of the demands that have not expired. Requires the lock.
+  /// Of whole messages, and of their bytes that have not moved yet.
+  struct Demand {
+    std::int64_t initial = 0;
+    std::int64_t remaining = 0;
+  };
+
+  /// Requires the lock.
+  void subtract_demand(const Demand& demand);
+  /// Returns the sum of the initial demands that have not expired. Requires the lock.
   double update_demand(TimePoint now);
 
   std::atomic<TimePoint> activity_time_{};
   std::mutex mutex_;
-  std::map<Key, std::int64_t> demands_;
-  std::int64_t total_demand_ = 0;
+  std::map<Key, Demand> demands_;
+  Demand total_demand_;
   BacklogLimiter limiter_;
   std::size_t prioritized_count_ = 0;
   /// These change under the lock.
