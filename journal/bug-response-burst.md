@@ -47,3 +47,7 @@ A second attempt was not kept. On that path the server decides after 450 ms, whe
 | Growth of 50% and a margin of 70% | 4 | 6 | 6 |
 
 A margin that grows with the ratio of the needed rate to the current one is untried.
+
+A third attempt decided earlier: after an eighth of the timeout, without a confirmed overload, and with progress counted per 1,000 B. It was not kept either.
+With margins of 35, 70, 120 and 200%, it finished 0, 5, 4 and 3 of 50 responses over 20 ms, and 8, 7, 5 and 4 over the short path.
+Of 50 *requests* over 20 ms none finishes either, because the server starts to refuse them only after 700 ms. They end as `not_executed`.
