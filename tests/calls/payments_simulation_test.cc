@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <numeric>
+#include <set>
 
 #include "calls/payments_deployment.h"
 
@@ -72,13 +73,16 @@ TEST_P(PaymentsCrashTest, CrashAtEveryStepWithTheStartDelayKeepsTheSumOfBalances
 }
 
 /// Promotes a standby while its primary may still run. Then that primary either stays and redirects, or is
-/// cut off for ever.
+/// cut off for ever. For the last 100 attempts, `exempt_nodes` holds the shard's two processes.
 void fail_over_shard(Deployment& deployment, std::uint32_t index,
-                     std::vector<crpc::testing::Node*>& crashing_nodes) {
+                     std::vector<crpc::testing::Node*>& crashing_nodes,
+                     std::set<crpc::testing::Node*>& exempt_nodes) {
   for (int attempt = 0; !deployment.promote_standby(*deployment.standbys[index]).is_ok(); ++attempt) {
     ASSERT_LT(attempt, 1000);
+    if (attempt == 900) exempt_nodes = {deployment.shards[index], deployment.standbys[index]};
     deployment.simulation.run_for(10ms);
   }
+  exempt_nodes.clear();
   if (deployment.random() % 2 == 0) return;
   for (const crpc::testing::Node* node : crashing_nodes)
     deployment.simulation.partition_nodes(*deployment.shards[index], *node);
@@ -95,14 +99,20 @@ void check_history_under_faults(std::uint64_t seed, bool has_standbys, crpc::Dur
   std::vector nodes = deployment.shards;
   nodes.insert(nodes.end(), deployment.standbys.begin(), deployment.standbys.end());
   nodes.insert(nodes.end(), {deployment.gateway, deployment.frontend});
+  std::set<crpc::testing::Node*> exempt_nodes;
   deployment.before_send = [&] {
-    if (random() % 40 == 0) deployment.crash_node(*nodes[random() % nodes.size()], 1ms * (random() % 20));
+    if (random() % 40 != 0) return;
+    const crpc::Duration downtime = 1ms * (random() % 20);
+    crpc::testing::Node* node = nodes[random() % nodes.size()];
+    // The mean uptime is about 150 ms, and a standby must not catch up before `start_delay` has passed.
+    if (start_delay == kNoStartDelay || !exempt_nodes.contains(node)) deployment.crash_node(*node, downtime);
   };
   std::vector<std::pair<TransferRequest, std::shared_ptr<Deployment::Result>>> history;
   // The amounts differ, so the transfers are distinct, although many of them share an id.
   for (std::int32_t amount = 400; amount < 460; ++amount) {
     deployment.simulation.run_for(1ms * (random() % 5));
-    if (has_standbys && amount % 20 == 15) fail_over_shard(deployment, (amount - 400) / 20, nodes);
+    if (has_standbys && amount % 20 == 15)
+      fail_over_shard(deployment, (amount - 400) / 20, nodes, exempt_nodes);
     ASSERT_TRUE(deployment.simulation.run_until([&] { return deployment.frontend->is_running(); }));
     TransferRequest transfer = make_transfer(random() % 30, 0, 0, amount);
     transfer.set_source_account(random() % Deployment::kShardCount);
@@ -232,6 +242,21 @@ TEST_F(PaymentsStandbyTest, PromotedStandbyHasEveryConfirmedTransferAndGetsItsOw
   ASSERT_TRUE(promote_standby(*shards[0]).is_ok());
   ASSERT_TRUE(move_shard(0, *shards[0]).is_ok());
   EXPECT_EQ(read_balances(), (Balances{-110, 110, 0}));
+}
+
+TEST(PaymentsTest, RestartedStandbyIsPromotableOneReconnectionAfterItsStartDelay) {
+  for (auto offset = 0ms; offset < ShardOptions().start_delay; offset += 30ms) {
+    for (const bool restarts_primary : {false, true}) {
+      Deployment deployment(1, true);
+      deployment.simulation.run_for(2s + offset);
+      deployment.standbys[0]->restart();
+      if (restarts_primary)
+        deployment.simulation.schedule_task(offset, [&] { deployment.shards[0]->restart(); });
+      deployment.simulation.run_for(ShardOptions().start_delay + 110ms);
+      const auto result = deployment.promote_standby(*deployment.standbys[0]);
+      EXPECT_TRUE(result.is_ok()) << "offset " << offset.count() << " ms: " << result.error_message;
+    }
+  }
 }
 
 TEST_F(PaymentsStandbyTest, StandbyAndOldPrimaryRedirect) {
