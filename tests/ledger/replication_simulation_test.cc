@@ -508,6 +508,25 @@ TEST_F(ReplicationReplacement, PollOfANamedReplicaOfTheFirstReleaseStopsIt) {
   EXPECT_EQ(look_up_account(), crpc::Status::kUnavailable);
 }
 
+TEST_F(ReplicationReplacement, DistantNamedReplicaOfTheFirstReleaseStopsItAgain) {
+  const auto poll_server = [this] {
+    const crpc::Session session = client.open_session(server, {.service_name = "balances/7"});
+    std::ignore = session.call_blocking(kStatusMethod, crpc::ByteView(), {.timeout = kPeerTimeout});
+    simulation.run_for(10ms);
+  };
+  poll_server();
+  guard.check_handshakes(server.get_endpoint());
+  guard.start_serving();
+  for (const auto latency : {50ms, 150ms, 240ms}) {
+    simulation.run_for(StandaloneGuard::kResumeDelay + 1s);
+    ASSERT_EQ(guard.get_state(), StandaloneGuard::State::kServing);
+    simulation.set_default_link({.latency = latency});
+    for (int poll_count = 0; poll_count < 3; ++poll_count) poll_server();
+    simulation.run_for(StandaloneGuard::kStartDelay);
+    EXPECT_EQ(guard.get_state(), StandaloneGuard::State::kRefusing) << latency.count();
+  }
+}
+
 TEST_F(ReplicationReplacement, ServesOnceNoCallerExpectsANameUnlessAReplicaHasPolled) {
   const auto call_with_name = [this] {
     EXPECT_EQ(client.open_session(server, {.service_name = "balances/7"})

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <functional>
 #include <mutex>
@@ -44,14 +46,18 @@ class StandaloneGuard {
 
   /// Run it on each endpoint before start_serving. The poll of a named replica of the first release ends in
   /// the handshake. So does the call of any named client, and this refusal therefore ends with those
-  /// handshakes.
-  void check_handshakes(crpc::Endpoint& endpoint, std::uint64_t previous_count = 0) {
+  /// handshakes. `previous_counts` has the counts of the last checks, the latest first.
+  void check_handshakes(crpc::Endpoint& endpoint, std::array<std::uint64_t, 8> previous_counts = {}) {
     const std::uint64_t count = endpoint.get_statistics().wrong_service_handshakes;
     if (has_service_name_ || count == 0) return;
-    // A replica that returns polls several times per check. One caller must not stop a server that serves.
-    if (count - previous_count >= (get_state() == State::kServing ? 3 : 1))
+    // Those checks span three polls that each take kPeerTimeout. One call must not stop a server that serves.
+    if (get_state() == State::kServing ? count - previous_counts.back() >= 3
+                                       : count > previous_counts.front())
       start_refusing(endpoint, /*is_from_replica=*/false);
-    endpoint.schedule_task(kStartDelay, [this, &endpoint, count] { check_handshakes(endpoint, count); });
+    std::shift_right(previous_counts.begin(), previous_counts.end(), 1);
+    previous_counts.front() = count;
+    endpoint.schedule_task(
+        kStartDelay, [this, &endpoint, previous_counts] { check_handshakes(endpoint, previous_counts); });
   }
   /// Does nothing after a poll by a replica with data.
   void start_serving() {
