@@ -1,7 +1,8 @@
 #include "gateway.h"
 
 #include <algorithm>
-#include <iostream>
+
+#include "log.h"
 
 namespace payments {
 namespace {
@@ -41,9 +42,21 @@ crpc::Metadata copy_caller_metadata(crpc::MetadataView caller_metadata) {
   return metadata;
 }
 
+/// Returns whether shard `first` is forced, and shard `second` is too or has all of that one's transfers with
+/// it.
+bool is_loss_accepted(const std::vector<JournalSummary>& summaries, int first, int second) {
+  if (!summaries[first].is_forced()) return false;
+  if (summaries[second].is_forced()) return true;
+  // The hashes are missing if shard `first` was not yet forced at its previous summary.
+  const auto& hashes = summaries[second].transfer_hashes();
+  return hashes.contains(first) &&
+         std::ranges::includes(hashes.at(first).hashes(),
+                               summaries[first].transfer_hashes().at(second).hashes());
+}
+
 /// Logs `message` unless it equals `logged_message`, which it replaces.
 void log_once(const std::string& message, std::string& logged_message) {
-  if (std::exchange(logged_message, message) != message) std::cerr << message + '\n';
+  if (std::exchange(logged_message, message) != message) log_message(message);
 }
 
 }  // namespace
@@ -73,6 +86,8 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
                std::to_string(stored_receipt.entry_count() > 0 ? stored_receipt.checksum() : 0));
   metadata.set(kPromotionEntryCountKey, std::to_string(promotion_entry_count));
   metadata.set(kRevokeTokensKey, revokes_tokens ? "1" : "0");
+  metadata.set(kAcceptJournalsKey, accepts_journals_ ? "1" : "0");
+  metadata.set(kJournalMismatchKey, has_journal_mismatch_ ? "1" : "0");
   options.metadata = metadata;
   auto result = co_await method.call(shard.session, request, options, stop_token);
   lock.lock();
@@ -116,7 +131,8 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
 
 Gateway::Gateway(crpc::Server& server, crpc::Client& client,
                  const std::vector<crpc::Address>& shard_addresses,
-                 const std::filesystem::path& receipt_directory, bool accepts_journals) {
+                 const std::filesystem::path& receipt_directory, bool accepts_journals)
+    : accepts_journals_(accepts_journals) {
   for (const crpc::Address& address : shard_addresses) {
     const crpc::SessionOptions options{.service_name = get_shard_service_name(shards_.size())};
     const crpc::MutableServerName server_name(std::vector{address});
@@ -136,7 +152,14 @@ Gateway::Gateway(crpc::Server& server, crpc::Client& client,
   for (const ShardRoute& shard : shards_) {
     crpc::spawn_task(initialize_shard(shard));
     crpc::spawn_task(recover_transfers(shard));
+    crpc::spawn_task(maintain_receipt_file(shard));
   }
+}
+
+crpc::Task<> Gateway::maintain_receipt_file(const ShardRoute& shard) {
+  for (bool is_running = true; is_running;
+       is_running = co_await crpc::sleep_for(shard.session, kHeartbeatInterval))
+    shard.receipt_file.store_receipt(Receipt());
 }
 
 crpc::Task<> Gateway::initialize_shard(const ShardRoute& shard) const {
@@ -172,8 +195,10 @@ crpc::Task<> Gateway::initialize_journals() const {
   std::vector<JournalSummary> summaries = co_await fetch_summaries(request);
   if (summaries.empty()) co_return;
   request.set_includes_digests(true);
-  for (const JournalSummary& summary : summaries)
+  for (const JournalSummary& summary : summaries) {
     request.mutable_excluded_hashes()->MergeFrom(summary.pending_hashes());
+    request.add_is_forced(summary.is_forced());
+  }
   summaries = co_await fetch_summaries(request);
   if (summaries.empty() || !compare_journals(summaries)) co_return;
   // Every shard list starts with shard 0, so two gateways cannot record different counts.
@@ -205,14 +230,18 @@ bool Gateway::compare_journals(const std::vector<JournalSummary>& summaries) con
   for (int index = 0; index < std::ssize(summaries); ++index) {
     const JournalSummary& summary = summaries[index];
     // Two initialized shards may have settled a transfer between their answers.
-    if (summary.entry_count() > 0 || summary.is_forced()) continue;
+    if (summary.entry_count() > 0) continue;
     for (int peer_index = 0; peer_index < std::ssize(summaries); ++peer_index) {
       const JournalSummary& peer = summaries[peer_index];
-      if (peer.is_forced() || summary.digests().at(peer_index) == peer.digests().at(index)) continue;
+      if (summary.digests().at(peer_index) == peer.digests().at(index) ||
+          is_loss_accepted(summaries, index, peer_index) || is_loss_accepted(summaries, peer_index, index))
+        continue;
+      has_journal_mismatch_ = true;
       log_once("transfers wait, because the journals of shards " + std::to_string(index) + " and " +
                    std::to_string(peer_index) +
                    " differ in the transfers between them; check --shards and --journal, or "
-                   "pass --force-primary to the shard that has lost transfers",
+                   "pass --force-primary to the shard that has lost transfers and --accept-journals to the "
+                   "gateway",
                logged_mismatch_);
       return false;
     }

@@ -96,6 +96,8 @@ class Gateway {
                                                      crpc::Method<Request, Response> method, Request request,
                                                      crpc::CallOptions options,
                                                      std::stop_token stop_token = {}) const;
+  /// Restores a deleted receipt file, also while the shard is silent, until the client is destroyed.
+  static crpc::Task<> maintain_receipt_file(const ShardRoute& shard);
   /// Gets the shard's first receipt, and then repeats InitializeShard as the heartbeat, until the client is
   /// destroyed.
   crpc::Task<> initialize_shard(const ShardRoute& shard) const;
@@ -115,7 +117,9 @@ class Gateway {
   /// Completes the pending transfers of one shard, every second, until the client is destroyed.
   crpc::Task<> recover_transfers(const ShardRoute& shard) const;
 
+  const bool accepts_journals_;
   std::deque<ShardRoute> shards_;
+  mutable std::atomic<bool> has_journal_mismatch_ = false;
   /// Whether initialize_journals is running. Only that task uses `logged_mismatch_`.
   mutable std::atomic<bool> is_initializing_ = false;
   mutable std::string logged_mismatch_;

@@ -10,8 +10,9 @@
 #include <boost/crc.hpp>
 #include <filesystem>
 #include <fstream>
-#include <iostream>
 #include <utility>
+
+#include "log.h"
 
 namespace payments {
 namespace {
@@ -112,7 +113,7 @@ void Journal::read_entries() {
                 "read");
   if (!is_torn_write(tail))
     throw crpc::Error("the journal " + path_ + " is corrupt at byte " + std::to_string(size_bytes_));
-  std::cerr << "removing a torn write of " << tail.size() << " bytes from the journal " << path_ << '\n';
+  log_message("removing a torn write of " + std::to_string(tail.size()) + " bytes from the journal " + path_);
 }
 
 std::uint32_t Journal::get_last_checksum() const {

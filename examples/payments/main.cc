@@ -10,6 +10,7 @@
 
 #include "frontend.h"
 #include "gateway.h"
+#include "log.h"
 #include "shard.h"
 
 namespace payments {
@@ -84,7 +85,7 @@ void serve_until_signal(crpc::Server& server, const sigset_t& signals) {
   server.start();
   int signal_number = 0;
   sigwait(&signals, &signal_number);
-  if (!server.drain(std::chrono::seconds(5))) std::cerr << "exiting with unanswered calls\n";
+  if (!server.drain(std::chrono::seconds(5))) log_message("exiting with unanswered calls");
 }
 
 // A service is declared first, so that it is destroyed after the threads that run it have ended.
@@ -214,7 +215,7 @@ void run_analytics(const Arguments& arguments) {
 
 int main(int argc, char** argv) {
   if (!payments::protect_standard_descriptors()) {
-    std::cerr << "cannot open /dev/null\n";
+    payments::log_message("cannot open /dev/null");
     return 1;
   }
   payments::Arguments arguments;
@@ -257,7 +258,7 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error);
   } catch (const std::exception& error) {
-    std::cerr << error.what() << '\n';
+    payments::log_message(error.what());
     return 1;
   }
 }

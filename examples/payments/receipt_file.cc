@@ -7,9 +7,10 @@
 #include <unistd.h>
 
 #include <boost/crc.hpp>
-#include <iostream>
 #include <sstream>
 #include <utility>
+
+#include "log.h"
 
 namespace payments {
 namespace {
@@ -32,6 +33,11 @@ bool write_record(int descriptor, const Receipt& receipt) {
          fdatasync(descriptor) == 0;
 }
 
+bool is_newer(const Receipt& receipt, const Receipt& other) {
+  return std::pair(receipt.entry_count(), receipt.checksum()) >
+         std::pair(other.entry_count(), other.checksum());
+}
+
 bool synchronize_path(const std::filesystem::path& path) {
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), "re"), fclose);
   return file && fsync(fileno(file.get())) == 0;
@@ -41,7 +47,7 @@ bool synchronize_path(const std::filesystem::path& path) {
 
 ReceiptFile::ReceiptFile(const std::filesystem::path& path) : path_(std::filesystem::absolute(path)) {
   open_file();
-  initial_receipt_ = stored_receipt_;
+  initial_receipt_ = latest_receipt_ = stored_receipt_;
 }
 
 void ReceiptFile::open_file() {
@@ -91,18 +97,17 @@ bool ReceiptFile::is_file_linked() const {
 
 bool ReceiptFile::store_receipt(const Receipt& receipt) {
   const std::lock_guard lock(mutex_);
+  if (is_newer(receipt, latest_receipt_)) latest_receipt_ = receipt;
   try {
     if (!is_file_linked()) open_file();
-    if (std::pair(receipt.entry_count(), receipt.checksum()) <=
-        std::pair(stored_receipt_.entry_count(), stored_receipt_.checksum()))
-      return true;
-    if (!write_record(fileno(file_.get()), receipt)) throw crpc::Error(format_error("write"));
+    if (!is_newer(latest_receipt_, stored_receipt_)) return true;
+    if (!write_record(fileno(file_.get()), latest_receipt_)) throw crpc::Error(format_error("write"));
   } catch (const std::runtime_error& error) {
-    if (!std::exchange(has_last_write_failed_, true)) std::cerr << std::string(error.what()) + '\n';
+    if (!std::exchange(has_last_write_failed_, true)) log_message(error.what());
     return false;
   }
   has_last_write_failed_ = false;
-  stored_receipt_ = receipt;
+  stored_receipt_ = latest_receipt_;
   return true;
 }
 

@@ -19,7 +19,7 @@ class ReceiptFile {
   /// Returns what the file held when it was opened. The receipt of a new file is empty.
   const Receipt& get_initial_receipt() const { return initial_receipt_; }
   /// Returns true once `receipt`, or one with a higher `entry_count`, is on disk. Restores a file that was
-  /// deleted or replaced. Logs a failure.
+  /// deleted or replaced, also for an empty `receipt`. Logs a failure.
   bool store_receipt(const Receipt& receipt);
 
  private:
@@ -36,6 +36,8 @@ class ReceiptFile {
   std::mutex mutex_;
   /// What `file_` holds.
   Receipt stored_receipt_;
+  /// The highest of `initial_receipt_` and the arguments of store_receipt.
+  Receipt latest_receipt_;
   bool has_last_write_failed_ = false;
 };
 

@@ -1,6 +1,6 @@
 #include "replicator.h"
 
-#include <iostream>
+#include "log.h"
 
 namespace payments {
 
@@ -53,7 +53,7 @@ crpc::Task<> Replicator::maintain_stream(crpc::Session standby, std::string proc
     const crpc::StreamProgress end = co_await writer->wait_for_end();
     if (end.status != crpc::Status::kClosed &&
         std::exchange(logged_error, end.error_message) != end.error_message)
-      std::cerr << "replication is interrupted: " + end.error_message + '\n';
+      log_message("replication is interrupted: " + end.error_message);
   }
 }
 
@@ -65,9 +65,14 @@ crpc::Task<> Replicator::catch_up_standby(WriterPointer writer) {
       co_return;
     }
     const crpc::Buffer message = messages_.at(position);
+    const bool is_last = position + 1 == messages_.size();
     lock.unlock();
     const bool is_written = (co_await writer->write(message)).has_value();
     if (!is_written) co_return;
+    if (!is_last) continue;
+    // The window can hold the whole journal, and each admitted call would block a worker until it is stored.
+    const crpc::Execution execution = co_await writer->wait_for_message(position);
+    if (execution != crpc::Execution::kExecuted) co_return;
   }
 }
 

@@ -20,7 +20,7 @@ class Replicator {
  public:
   Replicator(const crpc::Session& standby, std::string process_id, const std::vector<JournalEntry>& entries);
 
-  /// False while the standby is unreachable, is still being sent old entries, or rejects this journal.
+  /// False while the standby is unreachable, has not confirmed the old entries, or rejects this journal.
   bool is_connected();
   void add_entry(const JournalEntry& entry);
   /// Blocks until the standby has every added entry on its disk. Throws crpc::Error if the stream breaks.

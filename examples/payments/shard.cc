@@ -3,8 +3,10 @@
 #include <google/protobuf/util/message_differencer.h>
 #include <unistd.h>
 
-#include <iostream>
+#include <numeric>
 #include <random>
+
+#include "log.h"
 
 namespace payments {
 namespace {
@@ -131,10 +133,9 @@ void Shard::get_journal_summary(const SummaryRequest& request, crpc::TypedCall<J
   const auto fill_summary = [&] {
     is_initialized = shard_count_ != 0;
     summary.set_has_balances(!balances_.empty());
-    summary.set_is_forced(options_.force_primary);
+    summary.set_is_forced(is_journal_forced(call.get_call()));
     if (request.includes_digests()) {
-      for (const std::uint64_t digest : compute_digests(request, read_count(call.get_call(), kShardCountKey)))
-        summary.add_digests(digest);
+      compute_digests(request, read_count(call.get_call(), kShardCountKey), summary);
     } else {
       for (const TransferKey& key : pending_transfers_)
         summary.add_pending_hashes(hash_transfer(decisions_.at(key).transfer()));
@@ -145,11 +146,11 @@ void Shard::get_journal_summary(const SummaryRequest& request, crpc::TypedCall<J
   respond_after_transaction(call, receipt, std::move(summary));
 }
 
-std::vector<std::uint64_t> Shard::compute_digests(const SummaryRequest& request,
-                                                  std::uint32_t shard_count) const {
+void Shard::compute_digests(const SummaryRequest& request, std::uint32_t shard_count,
+                            JournalSummary& summary) const {
   const std::set<std::uint64_t> excluded_hashes(request.excluded_hashes().begin(),
                                                 request.excluded_hashes().end());
-  std::vector<std::uint64_t> digests(shard_count);
+  std::vector<std::vector<std::uint64_t>> shard_hashes(shard_count);
   for (const JournalEntry& entry : journal_.get_entries()) {
     const bool is_credit = entry.step() == JournalEntry::CREDIT;
     if (!is_credit && entry.step() != JournalEntry::SETTLEMENT) continue;
@@ -157,9 +158,20 @@ std::vector<std::uint64_t> Shard::compute_digests(const SummaryRequest& request,
     const std::uint32_t other_account =
         is_credit ? transfer.source_account() : transfer.destination_account();
     const std::uint64_t hash = hash_transfer(transfer);
-    if (!excluded_hashes.contains(hash)) digests[other_account % shard_count] += hash;
+    if (!excluded_hashes.contains(hash)) shard_hashes[other_account % shard_count].push_back(hash);
   }
-  return digests;
+  for (int index = 0; index < std::ssize(shard_hashes); ++index) {
+    std::vector<std::uint64_t>& hashes = shard_hashes[index];
+    summary.add_digests(std::accumulate(hashes.begin(), hashes.end(), std::uint64_t{0}));
+    const bool is_peer_forced = index < request.is_forced_size() && request.is_forced(index);
+    if (!summary.is_forced() && !is_peer_forced) continue;
+    std::ranges::sort(hashes);
+    (*summary.mutable_transfer_hashes())[index].mutable_hashes()->Add(hashes.begin(), hashes.end());
+  }
+}
+
+bool Shard::is_journal_forced(const crpc::ServerCall& call) const {
+  return options_.force_primary && read_count(call, kAcceptJournalsKey) != 0;
 }
 
 void Shard::debit_account(const TransferRequest& transfer, crpc::TypedCall<Receipt> call) {
@@ -311,7 +323,7 @@ void Shard::admit_call(crpc::ServerCall& call, CallKind kind) {
   if (!dropped_standbys_.empty() && (!is_initialization || receipt.entry_count() == 0))
     return call.refuse("the former standby " + dropped_standbys_.begin()->to_string() +
                        " may have been promoted; start it, or pass --force-primary if it was not");
-  refuse_unverified_call(call, receipt);
+  refuse_unverified_call(call, kind, receipt);
   if (!call) return;
 
   // A read needs no recorded shard count, but a gateway must state one that fits the journal.
@@ -320,7 +332,8 @@ void Shard::admit_call(crpc::ServerCall& call, CallKind kind) {
                                                           (!is_gateway || shard_count != 0));
   if (shard_count_ == 0 && !is_initialization && !is_readable)
     return call.refuse("no gateway has initialized the journal");
-  if (is_gateway && !matches_shard_count(shard_count)) {
+  if (is_gateway && !matches_shard_count(shard_count, is_journal_forced(call))) {
+    allows_unverified_reads_ = false;
     return call.refuse("the journal is not that of shard " + std::to_string(options_.shard_index) + " of " +
                            std::to_string(shard_count) + "; check --shards, --index and --journal",
                        crpc::Status::kWrongService);
@@ -336,13 +349,16 @@ void Shard::admit_call(crpc::ServerCall& call, CallKind kind) {
 void Shard::check_stored_receipt(const crpc::ServerCall& call) {
   const Receipt stored_receipt = read_receipt(call, kStoredEntryCountKey, kStoredChecksumKey);
   if (!journal_.contains_receipt(stored_receipt) && journal_.contains_receipt(missing_receipt_)) {
-    std::cerr << "refusing calls: this journal lacks the receipt in the gateway's --receipt-directory\n";
+    log_message("refusing calls: this journal lacks the receipt in the gateway's --receipt-directory");
     missing_receipt_ = stored_receipt;
   }
 }
 
-void Shard::refuse_unverified_call(crpc::ServerCall& call, const Receipt& receipt) {
+void Shard::refuse_unverified_call(crpc::ServerCall& call, CallKind kind, const Receipt& receipt) {
   const bool is_gateway = call.get_identity() == "gateway";
+  if (is_gateway && read_count(call, kJournalMismatchKey) != 0) has_journal_mismatch_ = true;
+  if (kind == CallKind::kTotal && shard_count_ == 0 && has_journal_mismatch_)
+    return call.refuse("the journal may be an old backup's: the gateway has found two journals to differ");
   // A journal of the first release stays readable while a gateway calls but does not initialize it: one of
   // that release, which sends no metadata, or one that is waiting for shard 0.
   const bool has_metadata = call.get_metadata().find(kShardCountKey).has_value();
@@ -368,10 +384,10 @@ bool Shard::is_blocked_by_promotion(const crpc::ServerCall& call, bool is_initia
   return promotion_entry_count > 0 && std::ranges::any_of(drop_entry_counts_, is_promotable);
 }
 
-bool Shard::matches_shard_count(std::uint32_t shard_count) {
+bool Shard::matches_shard_count(std::uint32_t shard_count, bool is_forced) {
   if (shard_count_ != 0) return shard_count == shard_count_;
   if (shard_count <= options_.shard_index) return false;
-  if (shard_count == matching_shard_count_) return true;
+  if (is_forced || shard_count == matching_shard_count_) return true;
   // A journal of the first release has transfers but no INITIALIZATION.
   const bool is_match = std::ranges::all_of(journal_.get_entries(), [&](const JournalEntry& entry) {
     const TransferRequest& transfer = entry.transfer();

@@ -83,13 +83,17 @@ class Shard {
   /// Sets `missing_receipt_` if the journal lacks the receipt that an earlier gateway process stored.
   void check_stored_receipt(const crpc::ServerCall& call);
   /// Refuses `call` while the shard waits for a gateway or a standby that could expose an old journal.
-  void refuse_unverified_call(crpc::ServerCall& call, const Receipt& receipt);
+  void refuse_unverified_call(crpc::ServerCall& call, CallKind kind, const Receipt& receipt);
   /// Returns whether the promotion that `call` reports as pending may promote a dropped standby.
   bool is_blocked_by_promotion(const crpc::ServerCall& call, bool is_initialization) const;
   /// Returns whether the journal's transfers are those of this shard in a deployment of `shard_count` shards.
-  bool matches_shard_count(std::uint32_t shard_count);
-  /// Returns JournalSummary::digests for a deployment of `shard_count` shards.
-  std::vector<std::uint64_t> compute_digests(const SummaryRequest& request, std::uint32_t shard_count) const;
+  /// With `is_forced`, only a recorded count and the shard's index are compared.
+  bool matches_shard_count(std::uint32_t shard_count, bool is_forced);
+  /// Returns JournalSummary::is_forced for a gateway's call. --force-primary alone may be a mere promotion.
+  bool is_journal_forced(const crpc::ServerCall& call) const;
+  /// Sets `digests` and `transfer_hashes` of `summary` for a deployment of `shard_count` shards.
+  void compute_digests(const SummaryRequest& request, std::uint32_t shard_count,
+                       JournalSummary& summary) const;
   /// Writes an entry to the journal, and only then applies it.
   void commit_entry(const JournalEntry& entry);
   void commit_step(JournalEntry::Step step, const TransferRequest& transfer);
@@ -148,6 +152,8 @@ class Shard {
   bool is_journal_verified_ = false;
   /// Exempts callers other than a gateway from that rule, after `start_delay`.
   bool allows_unverified_reads_ = false;
+  /// Whether a gateway has sent kJournalMismatchKey as 1.
+  bool has_journal_mismatch_ = false;
   /// The `process_id_` of the standby that confirmed the last read.
   std::string standby_id_;
   /// The last `standby_id_` that a gateway has sent back. A later process may have replaced a promoted one,

@@ -1,6 +1,5 @@
 // How the processes of a shard decide which of them is the primary.
-#include <iostream>
-
+#include "log.h"
 #include "shard.h"
 
 namespace payments {
@@ -94,7 +93,7 @@ void Shard::apply_peer_state(const ReplicaState& state, const crpc::Address& pee
           journal_.contains_receipt(state.prefix_receipt()))
         return yield_to_peer(peer);
       if (!is_standby_ && newer_peers_.insert(peer).second)
-        std::cerr << "refusing calls: " + peer.to_string() + " has entries that this journal lacks\n";
+        log_message("refusing calls: " + peer.to_string() + " has entries that this journal lacks");
       return;
     case JournalComparison::kSuperseded:
       return yield_to_peer(peer);
@@ -106,8 +105,8 @@ void Shard::yield_to_peer(const std::optional<crpc::Address>& peer) {
   // A second DEPOSITION only adds the address to redirect to.
   if (role_entry_.step() == JournalEntry::DEPOSITION && (!peer || !role_entry_.peer_address().empty()))
     return;
-  std::cerr << "this process is not the primary: " + (peer ? peer->to_string() : "a caller") +
-                   " knows of a newer one\n";
+  log_message("this process is not the primary: " + (peer ? peer->to_string() : "a caller") +
+              " knows of a newer one");
   if (options_.primary) {
     is_standby_ = true;
     return;
@@ -115,7 +114,7 @@ void Shard::yield_to_peer(const std::optional<crpc::Address>& peer) {
   try {
     commit_role(JournalEntry::DEPOSITION, peer);
   } catch (const crpc::Error& error) {
-    std::cerr << error.what() << '\n';
+    log_message(error.what());
     missing_receipt_.set_entry_count(std::numeric_limits<std::uint64_t>::max());  // Refuses every call.
   }
 }

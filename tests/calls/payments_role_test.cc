@@ -1139,6 +1139,42 @@ TEST_F(PaymentsShardTest, GatewayRestoresDeletedReceipts) {
   EXPECT_TRUE(try_transfer(make_transfer(4, 1, 2, 5)));
 }
 
+TEST_F(PaymentsShardTest, GatewayRestoresTheDeletedReceiptOfADeadShard) {
+  std::uint64_t transfer_id = 1;
+  ASSERT_TRUE(run_transfer(make_transfer(transfer_id, 1, 0, 100)).is_ok());
+  for (const bool restarts_gateway : {false, true}) {
+    shards[1]->crash();
+    if (restarts_gateway) gateway->restart();
+    std::filesystem::remove_all(get_receipt_directory());
+    simulation.run_for(2 * kHeartbeatInterval);
+    gateway->restart();
+    shards[1]->start();
+    ASSERT_TRUE(try_transfer(make_transfer(++transfer_id, 1, 0, 100))) << restarts_gateway;
+  }
+}
+
+TEST_F(PaymentsShardTest, PrimaryRefusesCallsUntilItsStandbyHasConfirmedTheOldEntries) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  crpc::testing::Node& primary = *shards[0];
+  primary.crash();
+  {
+    Journal journal(get_options(primary).journal_path);
+    JournalEntry entry;
+    entry.set_step(JournalEntry::DECLINE);
+    for (std::uint64_t transfer_id = 2; transfer_id < 5000; ++transfer_id) {
+      *entry.mutable_transfer() = make_transfer(transfer_id, 0, 1, 5000);
+      journal.append_entry(entry);
+    }
+  }
+  crpc::testing::Node& standby = add_shard(0);
+  simulation.set_link(standby, primary, {.latency = 100ms});
+  pair_shards(primary, standby);
+  const auto has_entries = [&] { return std::filesystem::file_size(get_options(standby).journal_path) > 0; };
+  ASSERT_TRUE(simulation.run_until(has_entries, 10s));
+  EXPECT_THAT(read_own_total(primary).error_message, HasSubstr("the standby is unavailable"));
+  EXPECT_TRUE(run_transfer(make_transfer(5000, 0, 1, 5)).is_ok());
+}
+
 TEST_F(PaymentsShardTest, GatewayAcceptsMetadataNearTheSizeLimit) {
   ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
   const GatewayClient client(frontend->open_session(*gateway));

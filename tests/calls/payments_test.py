@@ -318,6 +318,26 @@ class PaymentsTest(unittest.TestCase):
         self.assertEqual(self.check_next_result(), "ok")
         self.check_shards()
 
+    def test_primary_logs_again_after_a_failed_write_to_its_log(self) -> None:
+        self.confirm_transfer()
+        self.stop_server("shard0")
+        read_descriptor, write_descriptor = os.pipe2(os.O_NONBLOCK)
+        self.addCleanup(os.close, read_descriptor)
+        self.addCleanup(os.close, write_descriptor)
+        # A write to the full pipe fails until it is read, as one to a full disk does.
+        capacity_bytes = os.write(write_descriptor, bytes(1 << 21))
+        command = [sys.argv[1], *format_shard_arguments("shard0", *SHARD_FLAGS["shard0"])]
+        self.servers["shard0"] = subprocess.Popen(command, cwd=self.directory, text=True,
+                                                  stdout=subprocess.DEVNULL, stderr=write_descriptor)
+        self.addCleanup(self.stop_server, "shard0")
+        self.confirm_transfer()
+        self.restart_server("standby0")
+        self.confirm_transfer()
+        os.read(read_descriptor, capacity_bytes)
+        self.restart_server("standby0")
+        self.confirm_transfer()
+        self.assertIn(b"replication is interrupted", os.read(read_descriptor, capacity_bytes))
+
     def test_shard_reports_a_file_size_limit(self) -> None:
         self.stop_server("shard1")
         # Before main, ThreadSanitizer writes a file to TMPDIR if that directory exists.

@@ -128,7 +128,7 @@ TEST_F(PaymentsUpgradeTest, ShortShardListIsNotRecordedBeforeShardZeroIsUpgraded
   const std::vector complete_addresses = shard_addresses;
   // An empty journal fits every shard count.
   lose_disk(*shards[1]);
-  get_options(*shards[1]).force_primary = true;
+  get_options(*shards[1]).force_primary = accepts_journals = true;
   shards[1]->start();
   add_first_release_shard_zero();
   shard_addresses.resize(2);
@@ -576,6 +576,92 @@ TEST_F(PaymentsUpgradeTest, EmptyOrOldJournalIsNotRecorded) {
   EXPECT_EQ(run_transfer(overdraft).error_code, INSUFFICIENT_FUNDS);
 }
 
+TEST_F(PaymentsUpgradeTest, ForcedShardExemptsNoOtherJournal) {
+  const std::vector history{make_transfer(1, 1, 0, 900), make_transfer(2, 1, 0, 50)};
+  start_on_history({history[0]});
+  const std::string backup_path = back_up_journal(*shards[0]);
+  lose_disk(*shards[1]);
+  shards[1]->start();
+  get_options(*shards[0]).force_primary = true;
+  shards[0]->restart();
+  const TransferRequest overdraft = make_transfer(3, 1, 0, 900);
+  for (const bool has_flag : {false, true}) {
+    accepts_journals = has_flag;
+    gateway->restart();
+    ASSERT_FALSE(try_transfer(overdraft)) << has_flag;
+  }
+
+  start_on_history(history);
+  restore_journal(*shards[0], backup_path);
+  shards[0]->start();
+  EXPECT_EQ(run_transfer(overdraft).error_code, INSUFFICIENT_FUNDS);
+}
+
+TEST_F(PaymentsUpgradeTest, ForcedShardAllowsNoShortShardList) {
+  // With 2 shards, shard 0 seems to have lost the debit.
+  const TransferRequest transfer = make_transfer(1, 2, 1, 900);
+  get_options(*shards[0]).force_primary = true;
+  start_on_history({transfer});
+  shard_addresses.pop_back();
+  gateway->start();
+  EXPECT_FALSE(try_transfer(transfer));
+
+  shard_addresses.push_back(shards[2]->get_address());
+  gateway->restart();
+  ASSERT_TRUE(try_transfer(transfer));
+  EXPECT_EQ(read_balances(), (Balances{0, 900, -900}));
+}
+
+TEST_F(PaymentsUpgradeTest, JournalWithAMisroutedEntryIsAcceptedOnlyWithBothFlags) {
+  JournalEntry entry;
+  entry.set_step(JournalEntry::DECLINE);
+  *entry.mutable_transfer() = make_transfer(8, 5, 6, 5000);
+  shards[1]->crash();
+  Journal(get_options(*shards[1]).journal_path).append_entry(entry);
+  for (const bool is_forced : {false, true}) {
+    for (const bool has_flag : {false, true}) {
+      gateway->crash();
+      get_options(*shards[1]).force_primary = is_forced;
+      accepts_journals = has_flag;
+      shards[1]->restart();
+      gateway->start();
+      ASSERT_EQ(try_transfer(make_transfer(1, 0, 1, 250)), is_forced && has_flag);
+    }
+  }
+  get_options(*shards[1]).force_primary = accepts_journals = false;
+  shards[1]->restart();
+  check_history();
+}
+
+TEST_F(PaymentsUpgradeTest, MismatchedJournalAnswersNoRead) {
+  const std::vector history{make_transfer(1, 1, 0, 100), make_transfer(2, 1, 0, 700)};
+  start_on_history({history[0]});
+  const std::string old_backup_path = get_options(*shards[1]).journal_path + ".old";
+  std::filesystem::rename(back_up_journal(*shards[1]), old_backup_path);
+  start_on_history(history);
+  const std::string backup_path = back_up_journal(*shards[1]);
+  restore_journal(*shards[1], old_backup_path);
+  shards[1]->start();
+  for (crpc::testing::Node* node : {gateway, shards[1]}) {
+    node->restart();
+    simulation.run_for(3s);
+    EXPECT_FALSE(read_total(1).is_ok());
+    EXPECT_FALSE(GatewayClient(frontend->open_session(*gateway)).get_total_blocking({}).is_ok());
+  }
+
+  restore_journal(*shards[1], backup_path);
+  shards[1]->start();
+  simulation.run_for(3s);
+  EXPECT_EQ(read_balances(), (Balances{800, -800, 0}));
+}
+
+TEST_F(PaymentsUpgradeTest, JournalOfAnotherShardAnswersNoRead) {
+  start_on_fixture(*shards[2], "shard1");
+  gateway->start();
+  simulation.run_for(3s);
+  EXPECT_FALSE(read_total(2).is_ok());
+}
+
 TEST_F(PaymentsUpgradeTest, InterruptedInitializationResumesUnderLoad) {
   for (const std::uint32_t index : {0, 1}) {
     JournalEntry entry;
@@ -610,6 +696,20 @@ TEST_F(KnownIssuePaymentsUpgradeTest, OmittedShardWithoutSharedTransfersIsDetect
   gateway->start();
   const bool is_confirmed = try_transfer(transfer);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "a second debit", "a second debit");
+}
+
+TEST_F(KnownIssuePaymentsUpgradeTest, OldJournalAnswersNoReadBeforeTheComparison) {
+  const std::vector history{make_transfer(1, 1, 0, 100), make_transfer(2, 1, 0, 700)};
+  start_on_history({history[0]});
+  const std::string backup_path = back_up_journal(*shards[1]);
+  start_on_history(history);
+  restore_journal(*shards[1], backup_path);
+  shards[1]->start();
+  shards[0]->crash();
+  gateway->start();
+  simulation.run_for(3s);
+  const bool is_answered = read_total(1).is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered) << "a stale total", "a stale total");
 }
 
 }  // namespace
