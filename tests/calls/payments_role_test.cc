@@ -804,6 +804,22 @@ TEST_F(PaymentsRoleTest, GatewayWithoutReceiptsDetectsAnOldPromotion) {
   EXPECT_FALSE(try_overdraft(standby));
 }
 
+TEST_F(KnownIssuePaymentsRoleTest, GatewayThatAcceptsJournalsDetectsAnOldPrimary) {
+  simulation.partition_nodes(fail_over_twice(), standby);
+  standby.start();
+  primary.resume();
+  simulation.run_for(3s);
+  const bool is_confirmed = try_overdraft_on_old_primary();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
+}
+
+TEST_F(KnownIssuePaymentsRoleTest, GatewayThatAcceptsJournalsDetectsAnOldPromotion) {
+  restart_cut_off_standby_on_its_own_promotion();
+  lose_gateway_disk();
+  const bool is_confirmed = try_overdraft(standby);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
+}
+
 TEST_F(PaymentsRoleTest, RepeatedPromotionBlocksNoDropOfTheNextStandby) {
   ASSERT_TRUE(request_latest_receipt(0).is_ok());  // The request of a `promote` that is then killed.
   primary.crash();
@@ -1119,6 +1135,18 @@ TEST_F(KnownIssuePaymentsShardTest, GatewayWithOldReceiptsDetectsAnOldJournal) {
   restore_journal(*shards[0], backup_path);
   lose_gateway_disk(/*passes_flag=*/false);
   std::filesystem::rename(backup_directory, get_receipt_directory());
+  gateway->start();
+  shards[0]->start();
+  const bool is_confirmed = try_transfer(make_transfer(3, 0, 1, 700));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
+}
+
+TEST_F(KnownIssuePaymentsShardTest, GatewayThatAcceptsJournalsDetectsAnOldJournal) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  const std::string backup_path = back_up_journal(*shards[0]);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+  restore_journal(*shards[0], backup_path);
+  lose_gateway_disk();
   gateway->start();
   shards[0]->start();
   const bool is_confirmed = try_transfer(make_transfer(3, 0, 1, 700));

@@ -149,7 +149,9 @@ TEST_P(PaymentsSimulationTest, ResultsAreFinalAndExplainTheBalancesUnderOverlapp
 
 TEST_P(PaymentsSimulationTest, ResultsAreFinalAndExplainTheBalancesAcrossFailovers) {
   check_history_under_faults(GetParam(), true, kNoStartDelay);
-  check_history_under_faults(GetParam(), true, kNoStartDelay, /*initializes_first=*/true);
+  // The other two configurations rarely write a transfer before a promotion, so this one has three seeds.
+  for (const std::uint64_t seed_offset : {0, 100, 200})
+    check_history_under_faults(GetParam() + seed_offset, true, kNoStartDelay, /*initializes_first=*/true);
   check_history_under_faults(GetParam(), true, ShardOptions().start_delay);
 }
 

@@ -518,6 +518,27 @@ TEST_F(PaymentsUpgradeTest, RefusalOfShardZeroAllowsNoMisroutedDebit) {
   EXPECT_EQ(*debit_count, 0);
 }
 
+TEST_F(PaymentsUpgradeTest, ShardOfTheFirstReleaseGetsNoCredit) {
+  check_history();
+  lose_gateway_disk();
+  const auto credit_count = std::make_shared<int>();
+  const crpc::testing::Node& old_shard = simulation.add_service(
+      [credit_count](crpc::Server& server, crpc::Client& /*client*/) {
+        server.register_method(ShardService::kCreditAccount.id, [credit_count](crpc::ServerCall call) {
+          ++*credit_count;
+          call.respond(crpc::ByteView());
+        });
+        return credit_count;
+      },
+      {.credentials = crpc::ClusterKey{{std::byte{1}}, "gateway"}, .service_name = get_shard_service_name(1)},
+      {.credentials = crpc::ClusterKey{{std::byte{3}}, "shard"}});
+  shard_addresses[1] = old_shard.get_address();
+  gateway->start();
+  EXPECT_FALSE(try_transfer(make_transfer(8, 0, 1, 5)));
+  EXPECT_EQ(read_total(0).get_response().amount(), -315);
+  EXPECT_EQ(*credit_count, 0);
+}
+
 TEST_F(PaymentsUpgradeTest, ExchangedJournalsAreNotRecorded) {
   const auto exchange_journals = [&] {
     shards[1]->crash();
