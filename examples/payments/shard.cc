@@ -333,7 +333,6 @@ void Shard::admit_call(crpc::ServerCall& call, CallKind kind) {
   if (shard_count_ == 0 && !is_initialization && !is_readable)
     return call.refuse("no gateway has initialized the journal");
   if (is_gateway && !matches_shard_count(shard_count, is_journal_forced(call))) {
-    allows_unverified_reads_ = false;
     return call.refuse("the journal is not that of shard " + std::to_string(options_.shard_index) + " of " +
                            std::to_string(shard_count) + "; check --shards, --index and --journal",
                        crpc::Status::kWrongService);
@@ -362,9 +361,11 @@ void Shard::refuse_unverified_call(crpc::ServerCall& call, CallKind kind, const 
   // A journal of the first release stays readable while a gateway calls but does not initialize it: one of
   // that release, which sends no metadata, or one that is waiting for shard 0.
   const bool has_metadata = call.get_metadata().find(kShardCountKey).has_value();
-  if (is_gateway)
+  if (is_gateway) {
+    const bool is_match = matches_shard_count(read_count(call, kShardCountKey), is_journal_forced(call));
     allows_unverified_reads_ =
-        shard_count_ == 0 && (has_metadata ? !is_in_gateway_delay_ : !options_.primary);
+        shard_count_ == 0 && (has_metadata ? is_match && !is_in_gateway_delay_ : !options_.primary);
+  }
   const bool is_verified =
       is_journal_verified_ || (!is_gateway && allows_unverified_reads_ && !is_in_start_delay_);
   if (!is_gateway && !is_verified)
