@@ -521,7 +521,7 @@ TEST_F(PaymentsUpgradeTest, RefusalOfShardZeroAllowsNoMisroutedDebit) {
 TEST_F(PaymentsUpgradeTest, ShardOfTheFirstReleaseGetsNoCredit) {
   check_history();
   lose_gateway_disk();
-  const auto credit_count = std::make_shared<int>();
+  auto credit_count = std::make_shared<int>();
   const crpc::testing::Node& old_shard = simulation.add_service(
       [credit_count](crpc::Server& server, crpc::Client& /*client*/) {
         server.register_method(ShardService::kCreditAccount.id, [credit_count](crpc::ServerCall call) {
