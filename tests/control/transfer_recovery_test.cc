@@ -57,6 +57,31 @@ TEST_P(TransferRecovery, TransfersWithoutADeadlineDoNotProlongAnOverload) {
   EXPECT_EQ(count_failures(), 0);
 }
 
+using HandlerOverload = ControlTest;
+
+// The handlers need 1 ms. At the lower rate no request is late in the socket, but its pulls are.
+TEST_F(HandlerOverload, LongResponsesKeepTheGoodput) {
+  for (const double calls_per_second : {1600, 4000}) {
+    Star star;
+    star.start_inline_server(1ms);
+    star.add_open_loop_clients(40, calls_per_second, {32, 70'000, {.timeout = 100ms}});
+    EXPECT_GT(star.measure_goodput(1s, 500ms), 850) << calls_per_second;
+  }
+}
+
+// A pull passes the socket's queue again, behind further handlers.
+TEST(KnownIssue, FewClientsWithLargeResponsesKeepTheGoodputOfSlowHandlers) {
+  const auto measure_with_size = [](std::uint32_t response_bytes) {
+    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    star.start_inline_server(1ms);
+    star.add_open_loop_clients(4, 1600, {32, response_bytes, {.timeout = 100ms}});
+    return star.measure_goodput(800ms, 500ms);
+  };
+  ASSERT_GT(measure_with_size(32), 850);
+  const double goodput = measure_with_size(60'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 850), "goodput");
+}
+
 using RequestBackoff = TransferRecovery;
 
 TEST_P(RequestBackoff, RefusedLongRequestsFailNoShortRequest) {

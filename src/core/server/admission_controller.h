@@ -94,10 +94,9 @@ class AdmissionController {
     const auto verdict = socket_limiter_.check_call(
         {now_ - arrival_time_, time_remaining, method.inline_time}, now_ - oldest_arrival_time_, now_);
     if (verdict != QueueDelayLimiter::Verdict::kRun) [[unlikely]] {
-      // Long transfers have a limiter of their own.
-      if (verdict == QueueDelayLimiter::Verdict::kOverloaded &&
-          std::max(request_bytes, method.large_response_bytes) <= kMaxShortTransferBytes &&
-          refuse_for_overload(connection, method))
+      // Long transfers have a limiter of their own, but that of responses does not see their handlers.
+      if (verdict == QueueDelayLimiter::Verdict::kOverloaded && request_bytes <= kMaxShortTransferBytes &&
+          !is_limited_by_response(method) && refuse_for_overload(connection, method))
         return RefusalReason::kOverloaded;
       if (is_call_late(method, time_remaining)) return RefusalReason::kDeadlineExpired;
     }
@@ -118,6 +117,8 @@ class AdmissionController {
   /// refused, so that others finish. A response cannot be, and yields the link instead.
   bool record_range(ServerConnection& connection, const SideEntry& entry, std::size_t end_offset) {
     connection.transfers.is_yielding = entry.transfer && entry.transfer->is_yielding(now_);
+    if (entry.transfer && !entry.request && now_ >= entry.transfer->get_parameters().lifetime.deadline)
+      socket_limiter_.record_late_pull(now_ - arrival_time_, now_);
     if (!entry.transfer || !entry.transfer->is_active()) return true;
     has_transfer_range_ = true;
     if (!entry.transfer->record_range(end_offset, now_)) return true;
@@ -136,6 +137,13 @@ class AdmissionController {
   bool offer_batch(const ReceivedBatch& batch, TimePoint now);
   /// Charges the current batch to the time share of `connection`.
   void charge_batch(ServerConnection& connection, TimePoint start_time);
+  /// True if the responses of `method` are long, and their batches cost more than its handler.
+  bool is_limited_by_response(const RegisteredMethod& method) const {
+    const std::size_t response_bytes = method.large_response_bytes;
+    const auto batch_count = static_cast<Duration::rep>(response_bytes / kMaxShortTransferBytes + 1);
+    return response_bytes > kMaxShortTransferBytes &&
+           method.inline_time < batch_count * batch_cost_.get_cost();
+  }
   /// Returns whether a call that has waited too long is refused. If so, `connection` has a retry time.
   bool refuse_for_overload(ServerConnection& connection, const RegisteredMethod& method);
   RefusalReason check_backlog(bool is_connection_slow, TransferBacklog& backlog, std::size_t message_bytes,
