@@ -4,6 +4,6 @@
 
 **Cause.** The table had one row per address, and each connection attempt overwrote its service name.
 
-**Fix.** Each service name at an address has its own row.
+**Fix.** Each service name at an address has its own row. A second model tester found that a name still took over the row of a server without one. Only a row without a successful call is named now.
 
-**Test.** `ShardDiagnosisTest.SessionWithAStaleAddressHasItsOwnSeries`.
+**Test.** `ShardDiagnosisTest.SessionWithAStaleAddressHasItsOwnSeries`, `StaleAddressDoesNotNameTheSeriesOfAnUnnamedServer`.

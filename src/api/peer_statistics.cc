@@ -30,7 +30,11 @@ PeerStatisticsTable::Row* PeerStatisticsTable::find_row(const std::string& addre
                                                         std::string_view service_name) {
   for (auto [entry, end] = rows_.equal_range(address); entry != end; ++entry) {
     Row& row = entry->second;
-    if (service_name.empty() || row.service_name.empty() || row.service_name == service_name) return &row;
+    // A row without a name but with a successful call is that of a server that has none.
+    std::uint64_t call_count = 0;
+    for (const auto& count : row.statistics->latency_buckets) call_count += count;
+    const bool is_name_unknown = row.service_name.empty() && call_count == row.statistics->failed_calls;
+    if (service_name.empty() || is_name_unknown || row.service_name == service_name) return &row;
   }
   return nullptr;
 }

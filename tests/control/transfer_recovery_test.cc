@@ -1,5 +1,7 @@
 // The limit of a server's transfer backlog refuses only what the link cannot carry.
 
+#include <gtest/gtest-spi.h>
+
 #include "control/control_fixture.h"
 
 namespace crpc::testing {

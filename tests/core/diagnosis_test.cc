@@ -79,6 +79,17 @@ class ShardDiagnosisTest : public ::testing::Test {
   std::vector<Session> sessions;
 };
 
+TEST_F(ShardDiagnosisTest, StaleAddressDoesNotNameTheSeriesOfAnUnnamedServer) {
+  testing::Node& server = simulation.add_server([](Endpoint& endpoint) {
+    endpoint.register_method(kDebit, [](ServerCall call) { call.respond(ByteView()); });
+  });
+  ASSERT_TRUE(client.open_session(server).call_blocking(kDebit, ByteView()).is_ok());
+  const Session session = client.open_session(server, {.service_name = "shard/0"});
+  ASSERT_EQ(session.call_blocking(kDebit, ByteView()).status, Status::kWrongService);
+  Series counts = find_series(client.get_endpoint().get_statistics(), "crpc_peer_latency_seconds_count");
+  EXPECT_EQ(counts[fmt::format(R"({{peer="{}",service="shard/0"}})", server.get_address().to_string())], 1);
+}
+
 TEST_F(ShardDiagnosisTest, SessionWithAStaleAddressHasItsOwnSeries) {
   const Session session = client.open_session(get_slow_shard(), {.service_name = "shard/0"});
   ASSERT_EQ(session.call_blocking(kDebit, ByteView()).status, Status::kWrongService);

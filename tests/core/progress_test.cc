@@ -131,6 +131,14 @@ TEST_F(ProgressTest, UploadThatEndsInTheGracePeriodSurvivesADroppedKey) {
   EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
 }
 
+TEST_F(ProgressTest, DroppedKeyWorksForTheWholeGracePeriod) {
+  start_nodes();
+  ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  simulation.set_default_link({.latency = 490ms});
+  server->set_credentials(ClusterKey{{std::byte{1}}});
+  EXPECT_THAT(run_call(kEcho, "b", {.timeout = 10s}), HasResponse("b"));
+}
+
 TEST_F(ProgressTest, UploadThatOutlastsADroppedKeyKeepsItsConnectionAndIsRefused) {
   start_nodes({.hardware = {.ingress_bits_per_second = 100e6}});
   const std::string request = make_payload(std::size_t{16} << 20);

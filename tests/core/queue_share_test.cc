@@ -85,6 +85,21 @@ TEST_F(QueueShareTest, ReturnedCallsCountAgainstMaxQueuedBytes) {
   expect_returned_calls_to_fill_the_queue({.max_queued_bytes = 1'000'000});
 }
 
+class ReturnedCallReserveTest : public QueueShareTest, public ::testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(IsByteLimit, ReturnedCallReserveTest, ::testing::Bool());
+
+TEST_P(ReturnedCallReserveTest, ReserveCountsReturnedCalls) {
+  start_nodes(
+      {}, {.limits = GetParam() ? Limits{.max_queued_bytes = 2'700'000} : Limits{.max_queued_calls = 27}});
+  const Session healthy_session = client->open_session(add_server());
+  lose_connection_with_full_queue();
+  for (std::size_t index = 17; index < calls.size(); ++index) session.cancel(calls[index].id);
+  simulation.run_for(1ms);
+  for (int count = 0; count < 27; ++count) submit_call(kEcho, large_request);
+  EXPECT_EQ(get_client_statistics().queued_calls, 24U);  // Eight ninths of 27.
+}
+
 using KnownIssueQueueShareTest = QueueShareTest;
 
 TEST_F(KnownIssueQueueShareTest, ReturnedCallsCountAgainstOtherServers) {

@@ -667,6 +667,24 @@ TEST_F(QueuedStreamTest, OldestMessageCountsAgainstOtherCalls) {
   EXPECT_EQ(*call_status, Status::kQueueFull);
 }
 
+TEST_F(QueuedStreamTest, OldestMessageTakesNoSpaceFromAnotherServer) {
+  const Session other_session = caller.open_session(add_server());
+  queue_message();
+  other_session.call(kStream + 1, as_bytes(request), {},
+                     [status = call_status](const CallResult& result) { *status = result.status; });
+  simulation.run_for(100ms);
+  EXPECT_EQ(*call_status, Status::kUnknownMethod);
+}
+
+TEST_F(QueuedStreamTest, OldestMessagesLeaveSpaceForSmallCalls) {
+  queue_call();
+  queue_message();
+  session.call(kStream + 1, as_bytes("a"), {},
+               [status = call_status](const CallResult& result) { *status = result.status; });
+  EXPECT_EQ(*call_status, std::nullopt);
+  EXPECT_EQ(get_queued_bytes(), 2 * kRequestBytes + 1);
+}
+
 using KnownIssueQueuedStreamTest = QueuedStreamTest;
 
 TEST_F(KnownIssueQueuedStreamTest, OldestMessageStaysWithinMaxQueuedBytes) {

@@ -99,6 +99,7 @@ void CallQueues::enqueue_call(DetachedCall& call, bool is_returned) {
   if (call.get_queued_bytes() == 0) {
     session.peer->exempt_bytes += call.request_bytes;
     exempt_bytes_ += call.request_bytes;
+    if (call.is_oldest_stream_chunk) session.peer->stream_chunk_bytes += call.request_bytes;
   }
   ++statistics_.queued_calls;
   statistics_.queued_bytes += call.request_bytes;
@@ -126,6 +127,7 @@ void CallQueues::remove_from_queue(DetachedCall& call) {
   if (call.get_queued_bytes() == 0) {
     session.peer->exempt_bytes -= call.request_bytes;
     exempt_bytes_ -= call.request_bytes;
+    if (call.is_oldest_stream_chunk) session.peer->stream_chunk_bytes -= call.request_bytes;
   }
   --statistics_.queued_calls;
   statistics_.queued_bytes -= call.request_bytes;

@@ -73,9 +73,11 @@ std::optional<CallError> ClientEngine::check_limits(const ClientSession& session
         Status::kQueueFull,
         {"the client's endpoint queue is full: max_queued_calls is {limit}", 0, limits.max_queued_calls}};
   }
+  // The oldest chunks of streams can exceed the limit, and would then get every small call refused.
+  const std::size_t omitted_bytes = request_bytes <= kMaxSmallMessageBytes ? peer.stream_chunk_bytes : 0;
+  const std::size_t queued_bytes = queues_.count_queued_bytes(peer) - omitted_bytes;
+  const std::size_t reserved_bytes = count_reserved(peer.queued_bytes + peer.exempt_bytes - omitted_bytes);
   // An empty queue accepts any legal message, so that waiting for capacity always ends.
-  const std::size_t queued_bytes = queues_.count_queued_bytes(peer);
-  const std::size_t reserved_bytes = count_reserved(peer.queued_bytes + peer.exempt_bytes);
   if (request_bytes > 0 && queued_bytes > 0 &&
       queued_bytes + request_bytes + reserved_bytes > limits.max_queued_bytes) {
     return CallError{

@@ -193,6 +193,8 @@ struct Peer {
   std::size_t returned_count = 0;
   /// The queued request bytes that `queued_bytes` omits.
   std::size_t exempt_bytes = 0;
+  /// The part of `exempt_bytes` that is the oldest chunks of streams.
+  std::size_t stream_chunk_bytes = 0;
   /// See CallQueues::set_exemption_share.
   bool has_exemption_share = false;
   /// Without sessions, the connection closes at this time.
