@@ -274,11 +274,13 @@ void CallExchange::handle_frames(const AckHeader& ack, ByteView frames, TimePoin
 
 void CallExchange::handle_frame(const AnswersFrame& frame, TimePoint now) {
   std::uint32_t answer_count = 0;
+  std::uint32_t pending_count = 0;
   Completion success;
   calls_.window.prefetch_calls({frame.first_sequence, requests_.get_next_unsent()});
   visit_entries(frame, [&](std::uint64_t sequence, const AnswerEntry& answer) {
     ++answer_count;
     if (answer.get_kind() != AnswerKind::kResponse || !calls_.is_requested(sequence)) [[unlikely]] {
+      if (answer.get_kind() == AnswerKind::kPending) ++pending_count;
       handle_answer(sequence, answer, now);
       return;
     }
@@ -292,14 +294,19 @@ void CallExchange::handle_frame(const AnswersFrame& frame, TimePoint now) {
     delays_.record_outcome(call, success, now);
     queues_.postpone_callback(std::move(call), success.payload);
   });
-  predictor_.record_answers(answer_count, frame.payload_bytes);
+  // A deferred call draws its outcome too, so that counts in place of its PENDING.
+  predictor_.record_answers(answer_count - pending_count,
+                            frame.payload_bytes - pending_count * sizeof(AnswerEntry));
 }
 
 void CallExchange::handle_frame(const OutcomesFrame& frame, TimePoint now) {
+  std::uint32_t outcome_count = 0;
   visit_entries(frame, [&](std::uint64_t sequence, const AnswerEntry& answer) {
+    ++outcome_count;
     if (!handle_answer(sequence, answer, now)) return;
     releases_.release_call(sequence, answer.get_entry_bytes(), now);
   });
+  predictor_.record_answers(outcome_count, frame.payload_bytes);
 }
 
 DetachedCall* CallExchange::find_open_call(std::uint64_t sequence) {

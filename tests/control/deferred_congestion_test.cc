@@ -1,0 +1,100 @@
+// Outcomes that follow the acks of their requests, on a link that limits the responses.
+
+#include <gtest/gtest-spi.h>
+
+#include "control/control_fixture.h"
+
+namespace crpc::testing {
+namespace {
+
+constexpr std::uint32_t kResponseBytes = 500;
+const CallShape kShape{32, kResponseBytes, {.timeout = 100ms}};
+/// Carries 4,400 responses per second, and queues them for up to 120 ms.
+constexpr HardwareOptions kDeepQueue{.egress_bits_per_second = 20e6, .egress_queue_bytes = 300'000};
+/// Carries 54,000 responses per second, and queues them for up to 2 ms.
+constexpr HardwareOptions kShallowQueue{.egress_bits_per_second = 250e6};
+
+void start_deferring_server(Star& star, Duration handler_time, const HardwareOptions& hardware,
+                            bool withholds_responses = false) {
+  const auto register_method = [=](Endpoint& endpoint) {
+    endpoint.register_method(
+        kSizedMethod, [=, &endpoint, group_id = ResponseGroupId{0}](ServerCall call) mutable {
+          if (!withholds_responses ||
+              !call.try_withhold_response(++group_id, std::vector<std::byte>(kResponseBytes)))
+            return respond_after(endpoint, handler_time, std::move(call));
+          endpoint.schedule_task(handler_time,
+                                 [&endpoint, group_id] { endpoint.send_withheld_responses(group_id); });
+        });
+  };
+  star.server = &star.simulation.add_server(register_method, {.hardware = hardware});
+}
+
+/// The parameter is true if the handler withholds its response, and false if it moves the call.
+class DeferredCongestion : public ControlTest, public ::testing::WithParamInterface<bool> {};
+
+TEST_P(DeferredCongestion, CallsSucceedAgainAfterASpike) {
+  start_deferring_server(*this, 1ms, kDeepQueue, GetParam());
+  add_open_loop_clients(40, 3000, kShape);
+  ASSERT_GT(measure_goodput(0s, 1s), 2700);
+  add_open_loop_clients(40, 3000, kShape);
+  simulation.run_for(1s);
+  for (std::size_t index = 40; index < 80; ++index) workload.streams[index].stop_calls();
+  EXPECT_GT(measure_goodput(200ms, 1s), 2700);
+  EXPECT_LT(count_failures(), 30);
+}
+
+TEST_P(DeferredCongestion, ManyClientsDoNotOverflowAShallowQueue) {
+  start_deferring_server(*this, 200us, kShallowQueue, GetParam());
+  add_open_loop_clients(300, 80'000, kShape);
+  EXPECT_GT(measure_goodput(700ms, 300ms), 45'000);
+  EXPECT_LT(compute_unknown_ratio(), 0.01);
+}
+
+INSTANTIATE_TEST_SUITE_P(, DeferredCongestion, ::testing::Bool(),
+                         [](const auto& instance) { return instance.param ? "Withheld" : "Moved"; });
+
+using LostOutcomes = ControlTest;
+
+TEST_F(LostOutcomes, SlowHandlersDoNotMakeTheRateOscillate) {
+  start_deferring_server(*this, 30ms, kShallowQueue);
+  add_open_loop_clients(30, 80'000, kShape);
+  EXPECT_GT(measure_goodput(1s, 4s), 35'000);
+  EXPECT_LT(compute_unknown_ratio(), 0.15);
+}
+
+double measure_closed_loop_goodput(const FaultOptions& faults, bool has_transfers) {
+  Star star;
+  star.simulation.set_default_link({.latency = 25us, .faults = faults});
+  start_deferring_server(star, 200us, kKernelCosts);
+  CallStream& stream = star.add_client(kShape);
+  stream.start_closed_loop(32);
+  if (has_transfers)
+    star.workload.add_stream(star.last_client->open_session(*star.server), {32, 1'000'000})
+        .start_closed_loop(2);
+  star.workload.measure_interval(50ms, 100ms);
+  return static_cast<double>(stream.ok_count);
+}
+
+TEST_F(LostOutcomes, ReorderingIsNoCongestion) {
+  EXPECT_GT(measure_closed_loop_goodput({.reorder = 0.1}, false),
+            0.85 * measure_closed_loop_goodput({}, false));
+}
+
+TEST_F(LostOutcomes, RandomLossIsNoCongestion) {
+  for (const bool has_transfers : {false, true}) {
+    EXPECT_GT(measure_closed_loop_goodput(kStandardLoss, has_transfers),
+              0.8 * measure_closed_loop_goodput({}, has_transfers));
+  }
+}
+
+TEST(KnownIssue, FewClientsOfSlowHandlersDoNotOverflowAShallowQueue) {
+  Star star(true, 1);
+  start_deferring_server(star, 30ms, kShallowQueue);
+  star.add_open_loop_clients(4, 80'000, kShape);
+  ASSERT_GT(star.measure_goodput(1s, 2s), 15'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(star.compute_unknown_ratio(), 0.01) << "the rate oscillates",
+                          "the rate oscillates");
+}
+
+}  // namespace
+}  // namespace crpc::testing
