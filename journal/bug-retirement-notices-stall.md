@@ -18,4 +18,6 @@ A drain does not end by silence during a round. In three runs each, the dropped 
 **Cost.** A socket notifies at most 16,000 idle connections within the 500 ms of a dropped key. The first calls of a later one can be refused as `not_executed`.
 The documented check of `crpc_key_connections` before step 3 rules this out.
 
+Two regressions followed: [one notice per drain](bug-drain-sends-one-notice.md) and [late notices of a busy server](bug-dropped-key-notices-starve.md).
+
 **Tests.** `SuccessionTest.NoticesOfADroppedKeyTakeSeveralPolls` and `DrainNotifiesEveryIdleClientBeforeItEnds`.

@@ -14,6 +14,6 @@ The same followed if the server had confirmed the successor, and the partition t
 was silent. The server takes the id of a replaced connection for that of its successor, and assigns a socket by load if it does not have the predecessor.
 The script failed 8 of 10 trials, and now fails none, also as `run pause`.
 
-**Cost.** A handshake that starts before a stuck thread is detected waits 50 ms for that thread. A server of f66760e does not redirect it.
+**Cost.** A handshake that starts before a stuck thread is detected waits 50 ms for that thread. A server of f66760e does not redirect it, so [the client does](bug-rotation-waits-for-blocked-old-thread.md).
 
 **Tests.** `RotationDuringAPartitionOfAFullServerFailsNoCall`, `IdleClientKeepsItsEntryIfAPartitionInterruptsTheRotation` and `UnknownPredecessorDoesNotSelectTheSocket` of `SuccessionTest`.

@@ -1,3 +1,6 @@
+#include <gtest/gtest-spi.h>
+
+#include <map>
 #include <set>
 
 #include "core/server/server_group.h"
@@ -19,6 +22,16 @@ class SuccessionTest : public SimulationTest {
   std::ptrdiff_t count_connections(const ClusterKey& cluster_key) const {
     return std::ranges::count(client->get_endpoint().list_connections(),
                               detail::KeyRing(cluster_key).get_key_ids().front(), &ConnectionInfo::key_id);
+  }
+
+  /// Returns the number of the server's recorded data datagrams per connection id.
+  std::map<std::uint64_t, int> count_notices() const {
+    std::map<std::uint64_t, int> notice_counts;
+    for (const RecordedDatagram& datagram : datagrams) {
+      if (datagram.get_type() == DatagramType::kServerData)
+        ++notice_counts[detail::read_layout<detail::DataHeader>(as_bytes(datagram.bytes))->connection_id];
+    }
+    return notice_counts;
   }
 
   const ClusterKey new_key{{std::byte{2}}};
@@ -280,7 +293,125 @@ TEST_F(SuccessionTest, DrainNotifiesEveryIdleClientBeforeItEnds) {
   datagrams.clear();
   server->get_endpoint().start_drain();
   wait_until([&] { return server->get_endpoint().is_drained(); });
-  EXPECT_GE(datagrams.size(), 500U);
+  const auto notice_counts = count_notices();
+  EXPECT_EQ(notice_counts.size(), 500U);
+  for (const auto& [connection_id, notice_count] : notice_counts) ASSERT_GE(notice_count, 5);
+}
+
+TEST_F(SuccessionTest, RepeatedStartOfADrainDoesNotRestartItsNotices) {
+  start_nodes({.hardware = {.cpu_per_poll = 5ms}});
+  open_connections(100);
+  simulation.run_for(1s);
+  client->pause();
+  for (int count = 0; count < 100; ++count) {
+    server->get_endpoint().start_drain();
+    simulation.run_for(10ms);
+  }
+  EXPECT_TRUE(server->get_endpoint().is_drained());
+}
+
+TEST_F(SuccessionTest, BusyServerAnnouncesADroppedKeyWithinTheGracePeriod) {
+  start_nodes(
+      {.credentials = old_key_first, .tuning = {.idle_timeout = 1h}, .hardware = {.cpu_per_poll = 20ms}},
+      {.credentials = old_key_first});
+  open_connections(1000);
+  simulation.run_for(6s);  // The connections of repeated HELLOs expire.
+  ASSERT_EQ(get_server_statistics().server_connections, 1000U);
+  datagrams.clear();
+  server->set_credentials(new_key);
+  simulation.run_for(500ms);
+  EXPECT_EQ(count_notices().size(), 1000U);
+}
+
+using KnownIssueSuccessionTest = SuccessionTest;
+
+TEST_F(KnownIssueSuccessionTest, DroppedKeyOfVeryManyConnectionsIsAnnouncedInTime) {
+  start_nodes({.credentials = old_key_first});
+  open_connections(17'000);
+  simulation.run_for(1s);
+  datagrams.clear();
+  server->set_credentials(new_key);
+  simulation.run_for(500ms);
+  ASSERT_GT(count_notices().size(), 15'000U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_notices().size(), 17'000U), "count_notices");
+}
+
+class AbandonedConnectionTest : public SuccessionTest {
+ public:
+  /// The server keeps a connection that the client has closed during a partition.
+  void abandon_connection(std::uint32_t max_connections) {
+    start_nodes({.credentials = old_key_first, .limits = {.max_connections = max_connections}});
+    connect_session();
+    simulation.run_for(100ms);
+    simulation.partition_nodes(*client, *server);
+    client->set_credentials(new_key);
+    simulation.run_for(5s);
+    ASSERT_EQ(get_client_statistics().client_connections, 0U);
+    simulation.heal_partitions();
+  }
+
+  /// Forwards only the first data datagram of each connection, which confirms it to the server.
+  void drop_data_after_confirmation() {
+    drop_filter = [confirmed_ids = std::set<std::uint64_t>()](const RecordedDatagram& datagram) mutable {
+      if (datagram.get_type() != DatagramType::kClientData)
+        return datagram.get_type() == DatagramType::kServerData;
+      const std::uint64_t id =
+          detail::read_layout<detail::DataHeader>(as_bytes(datagram.bytes))->connection_id;
+      return !confirmed_ids.insert(id).second;
+    };
+  }
+
+  /// Models a server that steers each HELLO with a predecessor to a blocked thread.
+  void drop_successor_hellos() {
+    drop_filter = [](const RecordedDatagram& datagram) {
+      return datagram.get_type() == DatagramType::kHello &&
+             detail::read_layout<detail::Hello>(as_bytes(datagram.bytes))->predecessor_id != 0;
+    };
+  }
+};
+
+TEST_F(AbandonedConnectionTest, HandshakeLeavesItsBlockedThread) {
+  abandon_connection(2);
+  drop_successor_hellos();
+  EXPECT_THAT(run_call(kEcho, "a", {.timeout = 400ms}), HasResponse("a"));
+}
+
+TEST_F(AbandonedConnectionTest, HandshakeWaitsForItsBlockedThreadIfTheServerIsFull) {
+  for (const Duration latency : {1ms, 60ms}) {
+    drop_filter = {};
+    simulation.set_default_link({});
+    abandon_connection(1);
+    simulation.set_default_link({.latency = latency});
+    drop_successor_hellos();
+    simulation.schedule_task(2s, [this] { drop_filter = {}; });
+    EXPECT_THAT(run_call(kEcho, "a", {.timeout = 5s}), HasResponse("a"));
+  }
+}
+
+TEST_F(AbandonedConnectionTest, IsNotNamedAfterAReconnection) {
+  abandon_connection(1);
+  connect_session();
+  client->set_credentials(key);
+  simulation.run_for(1s);
+  ASSERT_EQ(get_client_statistics().client_connections, 0U);
+  drop_data_after_confirmation();
+  submit_call(kEcho, "a", {.timeout = 3s});
+  simulation.run_for(20ms);
+  client->set_credentials(new_key);
+  simulation.schedule_task(20ms, [this] { drop_filter = {}; });
+  EXPECT_THAT(run_call(kEcho, "b", {.timeout = 3s}), HasResponse("b"));
+}
+
+TEST_F(AbandonedConnectionTest, EntryPassesThroughSeveralSuccessorsWithoutAnAck) {
+  abandon_connection(1);
+  drop_data_after_confirmation();
+  for (const ClusterKey& cluster_key : {key, new_key, key}) {
+    client->set_credentials(cluster_key);
+    submit_call(kEcho, "a", {.timeout = 3s});
+    simulation.run_for(20ms);
+  }
+  drop_filter = {};
+  EXPECT_THAT(wait_for_completion(calls.back()), HasResponse("a"));
 }
 
 }  // namespace

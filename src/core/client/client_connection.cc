@@ -135,6 +135,10 @@ void ClientConnection::handle_notice(const Notice& notice, const Address& source
     ++context_.statistics.datagrams_stale;
     return;
   }
+  if (notice.reason == NoticeReason::kConnectionLimit && expected_refusal_count_ > 0) {
+    --expected_refusal_count_;
+    return;
+  }
   // Answers to a key check can arrive after its end.
   const bool is_current_key_rejected = notice.reason == NoticeReason::kKeyNotAccepted &&
                                        KeyRejection::decode_notice(notice).key_id == handshake_.get_key_id();
@@ -183,6 +187,9 @@ void ClientConnection::handle_reset(const Reset& reset, const Address& source, T
 
 void ClientConnection::record_new_ack(Duration answer_delay, TimePoint arrival_time, Duration queue_delay,
                                       TimePoint now) {
+  if (peer_.abandoned_connection.expiry_time != TimePoint{} && peer_.connection == this &&
+      peer_.abandoned_connection.address == link_->channel.address)
+    peer_.abandoned_connection = {};
   if (link_->recovery.get_acked_class() == TrafficClass::kBulk)
     context_.client_bulk_delay.record_batch(get_id(), queue_delay, now);
   peer_.answer_delay.record_answer(answer_delay, arrival_time);

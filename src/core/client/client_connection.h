@@ -314,6 +314,10 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   std::uint8_t notice_answer_count_ = 0;
   bool is_comparing_ports_ = false;
   bool may_server_name_keys_ = true;
+  /// The last HELLO omitted its predecessor.
+  bool has_omitted_predecessor_ = false;
+  /// The number of such HELLOs that the server may still refuse for max_connections.
+  std::uint8_t expected_refusal_count_ = 0;
   /// Consecutive probe timeouts although the server answers route probes.
   std::uint8_t stuck_probe_count_ = 0;
   /// The peer had parallel connections when this one retired for its stuck thread.

@@ -22,6 +22,8 @@ constexpr CallError kThreadStuck{Status::kSessionReset,
 constexpr Duration kMinTrialDuration = std::chrono::milliseconds(20);
 /// After this much silence a key check gives up, and another handshake, which can change the route, follows.
 constexpr Duration kKeyCheckTimeout = std::chrono::seconds(1);
+/// Limits how long unanswered HELLOs without a predecessor can hide the refusal of one that names it.
+constexpr std::uint8_t kMaxExpectedRefusalCount = 8;
 
 }  // namespace
 
@@ -59,6 +61,7 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
   if (receive_horizon < handshake_.get_hello_time()) return;
   const Route& route = handshake_.get_route();
   if (peer_.routes.get_route() != route) return set_state(State::kClosed);
+  const bool may_thread_be_stuck = handshake_.has_unanswered_hello() && peer_.routes.is_server_answering(0);
   if (!handshake_.has_unanswered_hello()) {
     peer_.routes.refresh_name(now);
   } else {
@@ -73,8 +76,15 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
                        is_inspection_method(peer_.ready_sessions.front().get_ready_call()->method);
   const Duration silence_duration = handshake_.get_silence_duration();
   silent_peer_entry_.set_silent(true);
+  // The predecessor may steer a HELLO to a stuck thread, but a full server requires it, so HELLOs alternate.
+  const Predecessor predecessor = select_predecessor(now);
+  has_omitted_predecessor_ =
+      may_thread_be_stuck && predecessor.connection_id != 0 && !has_omitted_predecessor_;
+  if (has_omitted_predecessor_ && expected_refusal_count_ < kMaxExpectedRefusalCount)
+    ++expected_refusal_count_;
   handshake_.send_hello(awaits_inspection_ ? HelloPurpose::kInspect : HelloPurpose::kConnect,
-                        peer_.verifier.get_service_name(), select_predecessor(now),
+                        peer_.verifier.get_service_name(),
+                        has_omitted_predecessor_ ? Predecessor{} : predecessor,
                         compute_min_backoff(silence_duration, now), now);
 }
 

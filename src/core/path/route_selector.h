@@ -45,6 +45,7 @@ class RouteSelector {
   bool is_chosen_by_application() const { return has_replaced_list_ && route_.address == first_address_; }
   /// True if `incarnation` has answered the search on the current route. A connection that stays silent
   /// nevertheless is on a thread of that server that hangs.
+  /// An `incarnation` of zero matches any server.
   bool is_server_answering(std::uint64_t incarnation) const;
 
   /// Changes to `route`, on which `incarnation` has answered unless it is zero.

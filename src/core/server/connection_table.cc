@@ -9,8 +9,6 @@ namespace crpc::detail {
 namespace {
 
 constexpr Duration kUnconfirmedTimeout = std::chrono::seconds(5);
-/// Calls that were already on their way when a key was retired still run.
-constexpr Duration kRetiredKeyGracePeriod = std::chrono::milliseconds(500);
 constexpr std::size_t kMaxExpiriesPerPoll = 32;
 /// A long call or a lost CLOSE keeps a replaced connection beyond the next replacement. Each such part of
 /// max_server_memory_bytes allows one further replaced connection.
@@ -140,9 +138,8 @@ void ConnectionTable::admit_connection(const ReceivedHello& received, TimePoint 
   if (is_draining_ && received.hello.purpose != HelloPurpose::kInspect)
     return send_notice(received, NoticeReason::kDraining, 0);
   std::uint64_t predecessor_id = received.hello.predecessor_id;
-  // The client may have abandoned a successor whose first ack was lost.
-  if (const auto entry = replacement_ids_.find(predecessor_id); entry != replacement_ids_.end())
-    predecessor_id = entry->second;
+  // The client may have abandoned successors whose acks were lost.
+  while (replacement_ids_.contains(predecessor_id)) predecessor_id = replacement_ids_.at(predecessor_id);
   const ServerConnection* const predecessor = find_connection(predecessor_id);
   // The connection of an earlier HELLO now needs an entry of its own.
   ServerConnection* const earlier_successor = detach_successor(predecessor_id);

@@ -10,6 +10,9 @@
 
 namespace crpc::detail {
 
+/// Calls that were already on their way when a key was retired still run.
+inline constexpr Duration kRetiredKeyGracePeriod = std::chrono::milliseconds(500);
+
 /// The lifetime of incoming connections: handshake, confirmation, expiry, retirement and RESET.
 class ConnectionTable {
  public:

@@ -29,6 +29,11 @@ class DrainMonitor {
     check_time_ = now;
   }
 
+  /// Records that one more retirement notice has left for every connection by `now`.
+  void record_notice_round(TimePoint now) {
+    if (++notice_round_count_ == kMinNoticeRoundCount) min_silence_end_time_ = now + kLastNoticeTimeout;
+  }
+
   DrainState get_state() const {
     if (clients_.empty()) return DrainState::kComplete;
     return are_all_silent_ ? DrainState::kIncomplete : DrainState::kWaiting;
@@ -42,7 +47,7 @@ class DrainMonitor {
     std::erase_if(clients_, [&](const Client& client) {
       return connections.find_connection(client.connection_id) == nullptr;
     });
-    are_all_silent_ = true;
+    are_all_silent_ = receive_horizon >= min_silence_end_time_;
     for (Client& client : clients_) {
       const ServerConnection& connection = *connections.find_connection(client.connection_id);
       const std::uint64_t packet_number = connection.channel.received_packets.get_highest();
@@ -64,6 +69,9 @@ class DrainMonitor {
 
  private:
   static constexpr Duration kCheckInterval = std::chrono::milliseconds(5);
+  /// Rounds that take no time fill kIdleSilence with these two. Longer rounds extend the wait.
+  static constexpr std::uint64_t kMinNoticeRoundCount = 5;
+  static constexpr Duration kLastNoticeTimeout = std::chrono::milliseconds(25);
 
   struct Client {
     std::uint64_t connection_id;
@@ -75,6 +83,8 @@ class DrainMonitor {
 
   std::vector<Client> clients_;
   TimePoint check_time_;
+  std::uint64_t notice_round_count_ = 0;
+  TimePoint min_silence_end_time_ = TimePoint::max();
   bool are_all_silent_ = false;
 };
 

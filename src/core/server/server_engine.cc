@@ -229,10 +229,13 @@ bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
   if (receive_horizon >= replies_.get_release_time()) replies_.release_held_replies(receive_horizon);
   receive_horizon = std::min(receive_horizon, admission_.get_oldest_arrival_time());
   connections_.expire_connections(receive_horizon);
-  // The silence of a client means nothing before its notice has left.
+  // A check visits every connection, so it would delay the remaining notices of a round.
   if (receive_horizon >= drain_monitor_.get_check_time() && retirement_notice_ids_.empty())
     drain_monitor_.check_connections(connections_, receive_horizon);
-  if (receive_horizon >= notice_time_) send_retirement_notices(receive_horizon);
+  // The grace period of a dropped key runs by the clock, so its notices cannot wait for the socket's backlog.
+  const bool is_notice_urgent = notice_time_ < grace_period_end_time_ && !connections_.is_draining();
+  if ((is_notice_urgent ? context_.clock->get_time() : receive_horizon) >= notice_time_)
+    send_retirement_notices();
   if (receive_horizon >= named_key_notice_time_) send_named_key_notices(receive_horizon);
   memory_.publish_usage(mailbox_->get_published_memory());
   return has_replies;
@@ -249,9 +252,9 @@ TimePoint ServerEngine::get_next_deadline() const {
 
 void ServerEngine::start_drain() {
   if (!connections_.is_draining()) drain_monitor_.start_waiting(connections_, context_.clock->get_time());
+  schedule_retirement_notices(TimePoint{});
   connections_.start_drain();
   dispatcher_.revoke_admission();
-  schedule_retirement_notices();
 }
 
 DrainState ServerEngine::get_drain_state() const {
@@ -268,17 +271,19 @@ void ServerEngine::handle_key_change(TimePoint change_time) {
     named_key_notice_time_ = TimePoint{};
   }
   has_named_key_ = context_.key_ring.has_named_key();
-  schedule_retirement_notices();
+  grace_period_end_time_ = change_time + kRetiredKeyGracePeriod;
+  schedule_retirement_notices(change_time);
 }
 
-void ServerEngine::schedule_retirement_notices() {
-  notice_time_ = TimePoint{};
+void ServerEngine::schedule_retirement_notices(TimePoint start_time) {
+  notice_time_ = start_time;
   notice_interval_ = kFirstNoticeInterval;
-  retirement_notice_ids_.clear();
+  // A round of a drain already includes every connection.
+  if (!connections_.is_draining()) retirement_notice_ids_.clear();
 }
 
-void ServerEngine::send_next_notices(std::vector<std::uint64_t>& connection_ids) {
-  for (std::size_t count = 0; count < kNoticesPerStep && !connection_ids.empty(); connection_ids.pop_back()) {
+void ServerEngine::send_next_notices(std::vector<std::uint64_t>& connection_ids, std::size_t max_count) {
+  for (std::size_t count = 0; count < max_count && !connection_ids.empty(); connection_ids.pop_back()) {
     ServerConnection* const connection = connections_.find_connection(connection_ids.back());
     if (connection == nullptr) continue;
     replies_.begin_reply(*connection);
@@ -290,21 +295,30 @@ void ServerEngine::send_next_notices(std::vector<std::uint64_t>& connection_ids)
 
 // An idle client must hear of a drain too. Otherwise its next call would go to a connection of a stopped
 // server and complete with unknown execution.
-void ServerEngine::send_retirement_notices(TimePoint now) {
+void ServerEngine::send_retirement_notices() {
   if (retirement_notice_ids_.empty()) {
     for (const ServerConnection& connection : connections_.get_confirmed_connections()) {
       if (connections_.is_retiring(connection)) retirement_notice_ids_.push_back(connection.id);
     }
-    notice_time_ = TimePoint::max();
-    if (retirement_notice_ids_.empty()) return;
+    if (retirement_notice_ids_.empty()) {
+      notice_time_ = TimePoint::max();
+      return;
+    }
   }
-  send_next_notices(retirement_notice_ids_);
-  // Each notice causes a CLOSE. `now` is the receive horizon, so the clock's time makes the next step wait
-  // until the socket's current backlog is handled.
-  notice_time_ =
-      context_.clock->get_time() + (connections_.is_draining() ? Duration{} : kKeyNoticeStepInterval);
+  // A busy server makes up for the steps that it has missed within the grace period of a dropped key.
+  const Duration delay = connections_.is_draining()
+                             ? Duration{}
+                             : std::min(context_.clock->get_time(), grace_period_end_time_) - notice_time_;
+  const auto missed_step_count =
+      static_cast<std::size_t>(std::max(delay, Duration{}) / kKeyNoticeStepInterval);
+  send_next_notices(retirement_notice_ids_, (1 + missed_step_count) * kNoticesPerStep);
+  // Each notice causes a CLOSE. The receive horizon reaches `send_time` once the socket's current backlog
+  // is handled.
+  const TimePoint send_time = context_.clock->get_time();
+  notice_time_ = send_time + (connections_.is_draining() ? Duration{} : kKeyNoticeStepInterval);
   if (!retirement_notice_ids_.empty()) return;
-  notice_time_ = now + notice_interval_;
+  if (connections_.is_draining()) drain_monitor_.record_notice_round(send_time);
+  notice_time_ = send_time + notice_interval_;
   notice_interval_ = std::min(2 * notice_interval_, kMaxNoticeInterval);
 }
 
@@ -315,7 +329,7 @@ void ServerEngine::send_named_key_notices(TimePoint now) {
       if (connection.has_named_key_feature) named_key_notice_ids_.push_back(connection.id);
     }
   }
-  send_next_notices(named_key_notice_ids_);
+  send_next_notices(named_key_notice_ids_, kNoticesPerStep);
   named_key_notice_time_ = now + kKeyNoticeStepInterval;
   if (!named_key_notice_ids_.empty()) return;
   named_key_notice_time_ = named_key_notice_count_ > 0 ? now + kFirstNoticeInterval : TimePoint::max();

@@ -90,10 +90,10 @@ class ServerEngine {
                      TimePoint now);
   /// Challenges the source of `batch`, from which the authentic `datagram` came, if that is the newest.
   void challenge_path(ServerConnection& connection, ByteView datagram, const ReceivedBatch& batch);
-  void schedule_retirement_notices();
-  /// Sends an ack to the last few of `connection_ids`, and removes those.
-  void send_next_notices(std::vector<std::uint64_t>& connection_ids);
-  void send_retirement_notices(TimePoint now);
+  void schedule_retirement_notices(TimePoint start_time);
+  /// Sends an ack to the last `max_count` of `connection_ids`, and removes those.
+  void send_next_notices(std::vector<std::uint64_t>& connection_ids, std::size_t max_count);
+  void send_retirement_notices();
   void send_named_key_notices(TimePoint now);
 
   CoreContext& context_;
@@ -107,6 +107,8 @@ class ServerEngine {
   AdmissionController admission_;
   TimePoint notice_time_ = TimePoint::max();
   Duration notice_interval_{};
+  /// That of the latest key change.
+  TimePoint grace_period_end_time_;
   /// The retiring connections that the current round has not reached.
   std::vector<std::uint64_t> retirement_notice_ids_;
   bool has_named_key_ = context_.key_ring.has_named_key();
