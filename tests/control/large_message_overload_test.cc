@@ -29,6 +29,41 @@ TEST_F(LargeMessageOverload, ShortResponsesKeepTheLinkUseful) {
   EXPECT_GT(measure_goodput(3s, 2s), 700);
 }
 
+/// The clients offer 1,300 calls per second. The server's link carries about 440 messages of 64 KiB each way.
+double measure_short_transfer_goodput(int client_count, const CallShape& shape,
+                                      std::uint64_t seed = get_test_seed()) {
+  Star star(/*isolated_endpoints=*/true, seed);
+  star.start_server({}, {.ingress_bits_per_second = 250e6, .egress_bits_per_second = 250e6});
+  star.add_open_loop_clients(client_count, 1300, shape);
+  return star.measure_goodput(4s, 2s);
+}
+
+TEST_F(LargeMessageOverload, ShortTransfersOfManyConnectionsKeepTheLinkUseful) {
+  EXPECT_GT(measure_short_transfer_goodput(40, {64 << 10, 32}), 350);
+  EXPECT_GT(measure_short_transfer_goodput(40, {32, 64 << 10}), 350);
+  EXPECT_GT(measure_short_transfer_goodput(40, {4 << 10, 64 << 10}), 350);
+}
+
+TEST(KnownIssue, ShortTransfersOfHundredsOfConnectionsKeepTheLinkUseful) {
+  const CallShape shape{64 << 10, 64 << 10};
+  ASSERT_GT(measure_short_transfer_goodput(40, shape, /*seed=*/1), 350);
+  const double goodput = measure_short_transfer_goodput(200, shape, /*seed=*/1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 220), "goodput");
+}
+
+// The server's link carries about 960 of the responses per second.
+TEST(KnownIssue, ShortResponsesWithShortTimeoutsKeepTheLinkUseful) {
+  const auto measure_with_rate = [](double calls_per_second) {
+    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    star.start_server({.latency = 5ms}, {.ingress_bits_per_second = 250e6, .egress_bits_per_second = 250e6});
+    star.add_open_loop_clients(40, calls_per_second, {32, 30'000, {.timeout = 100ms}});
+    return star.measure_goodput(1s, 1s);
+  };
+  ASSERT_GT(measure_with_rate(800), 700);
+  const double goodput = measure_with_rate(4800);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 480), "goodput");
+}
+
 // The link carries 14 responses per second. Each attempt of a retrying session awaits its resolution.
 TEST_F(LargeMessageOverload, RetryingSessionRecoversAfterASpike) {
   const Session session = make_retrying_session(open_session_on_slow_link());

@@ -213,5 +213,43 @@ TEST_F(ReorderingWindow, IsAtMostOneRoundTrip) {
   EXPECT_EQ(measure_window(), kRtt);
 }
 
+/// Eight clients with large requests lose 90% of their datagrams for 4 s, beside 400 sparse clients. Returns
+/// how many of their calls fail that start over 100 ms after that.
+int count_failures_after_heavy_loss(Duration latency, std::uint64_t seed = get_test_seed()) {
+  int failure_count = 0;
+  Star star(/*isolated_endpoints=*/true, seed);
+  star.start_server({.latency = latency});
+  const TimePoint recovery_time = star.simulation.get_time() + 5100ms;
+  for (int index = 0; index < 8; ++index) {
+    CallStream& calls = star.add_client({100'000, 32});
+    calls.result_observer = [&failure_count, recovery_time](TimePoint start_time, const CallResult& result) {
+      if (start_time > recovery_time && !result.is_ok()) ++failure_count;
+    };
+    calls.start_bursts(star.last_client->get_endpoint(), 1, 50ms);
+  }
+  const std::vector<Node*> lossy_clients = star.clients;
+  star.add_open_loop_clients(400, 4000);
+  star.simulation.run_for(1s);
+  for (const double loss : {0.9, 0.0}) {
+    for (const Node* client : lossy_clients)
+      star.simulation.set_link(*client, *star.server, {.latency = latency, .faults = {.loss = loss}});
+    star.simulation.run_for(4s);
+  }
+  EXPECT_GT(star.count_failures(), failure_count);
+  return failure_count;
+}
+
+TEST(HeavyLoss, TransfersBesideManySparseClientsRecoverAtOnce) {
+  EXPECT_EQ(count_failures_after_heavy_loss(25us), 0);
+}
+
+// About one seed in 40 shows this, and fails the test above.
+TEST(KnownIssue, NoTransferFailsShortlyAfterHeavyLoss) {
+  const int failure_count =
+      count_failures_after_heavy_loss(25us, /*seed=*/6) + count_failures_after_heavy_loss(25us, /*seed=*/119);
+  ASSERT_LT(failure_count, 30);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+}
+
 }  // namespace
 }  // namespace crpc::testing

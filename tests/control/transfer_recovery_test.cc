@@ -80,7 +80,8 @@ TEST(KnownIssue, FewClientsWithLargeResponsesKeepTheGoodputOfSlowHandlers) {
     return star.measure_goodput(800ms, 500ms);
   };
   ASSERT_GT(measure_with_size(32), 850);
-  const double goodput = measure_with_size(60'000);
+  ASSERT_GT(measure_with_size(60'000), 850);
+  const double goodput = measure_with_size(300'000);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 850), "goodput");
 }
 

@@ -128,7 +128,7 @@ class CallExchange {
   void write_bulk_frames(PacketBuilder& builder, std::size_t max_pull_bytes) {
     shed_late_transfers(builder.get_time());
     if (!releases_.has_frames() || releases_.write_frames(builder))
-      transfers_.write_frames(builder, max_pull_bytes);
+      transfers_.write_frames(builder, max_pull_bytes, shedder_.has_transfer_overload(builder.get_time()));
   }
   /// Writes copies of the oldest unanswered requests and queries. The probe's ack settles the originals.
   void write_probe_frames(PacketBuilder& builder);

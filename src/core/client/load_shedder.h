@@ -35,9 +35,10 @@ class LoadShedder {
     record_late_call(awaits_slot(call) ? call.session->overload_detector : detector_, call, now);
   }
 
+  bool has_transfer_overload(TimePoint now) const { return transfer_detector_.is_overloaded(now); }
   /// As is_too_late, for a call that has its slot and waits behind other transfers.
   bool is_transfer_too_late(const Call& call, TimePoint now) const {
-    return has_spent_half_of_timeout(call, now) && transfer_detector_.is_overloaded(now);
+    return has_spent_half_of_timeout(call, now) && has_transfer_overload(now);
   }
   void record_shed_transfer(const Call& call, TimePoint now) {
     record_late_call(transfer_detector_, call, now);

@@ -274,7 +274,7 @@ TransferSet::Demand TransferSet::get_demand() const {
   return {};
 }
 
-void TransferSet::write_frames(PacketBuilder& builder, std::size_t max_pull_bytes) {
+void TransferSet::write_frames(PacketBuilder& builder, std::size_t max_pull_bytes, bool is_overloaded) {
   // A request that fits an entry is pushed only for its allowance, and its response may be small. Behind a
   // higher priority it therefore leaves at once, without an allowance, as a small call would.
   const int min_priority = transfers_.back().transfer->rank / 2;
@@ -298,14 +298,21 @@ void TransferSet::write_frames(PacketBuilder& builder, std::size_t max_pull_byte
     };
     write_transfer(builder, *std::min_element(transfers_.begin(), transfers_.end(), is_older), pull_budget);
   }
+  // A request far shorter than its response would leave early, and its call would time out behind the pulls.
+  const bool has_pull_backlog = is_overloaded && get_demand().is_pull;
+  const auto serve_call = [&](DetachedCall& call) {
+    const bool must_wait = has_pull_backlog && is_unsent(call) &&
+                           predictor_.predict_transfer_bytes(call.method) / 2 > call.request_bytes;
+    return must_wait || write_transfer(builder, call, pull_budget);
+  };
   const int long_rank = transfers_.front().transfer->rank & ~1;
   if (overtaking_bytes_ > kMaxOvertakingBytes && transfers_.back().transfer->rank <= long_rank) {
     for (DetachedCall& call : transfers_) {
-      if (call.transfer->rank == long_rank && !write_transfer(builder, call, pull_budget)) break;
+      if (call.transfer->rank == long_rank && !serve_call(call)) break;
     }
   }
   for (DetachedCall& call : transfers_) {
-    if (!write_transfer(builder, call, pull_budget)) break;
+    if (!serve_call(call)) break;
   }
 }
 

@@ -68,8 +68,9 @@ class TransferSet {
   };
   /// Describes the transfer that write_frames would serve first.
   Demand get_demand() const;
-  /// Pushes and pulls byte ranges; the pulls ask for at most `max_pull_bytes`.
-  void write_frames(PacketBuilder& builder, std::size_t max_pull_bytes);
+  /// Pushes and pulls byte ranges; the pulls ask for at most `max_pull_bytes`. If `is_overloaded`, a call
+  /// whose predicted response is over twice its request waits unsent behind pulls, so it can still be shed.
+  void write_frames(PacketBuilder& builder, std::size_t max_pull_bytes, bool is_overloaded);
 
   /// Returns when run_timers next has work.
   TimePoint get_timer_time() const { return std::min(allocation_retry_time_, backoff_.get_end_time()); }

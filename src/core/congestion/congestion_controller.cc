@@ -65,6 +65,8 @@ constexpr double kPathWindowGain = 2;
 constexpr double kFastLinkRate = 4000;
 /// All senders together keep about 11 Mbit/s under any loss.
 constexpr double kMaxAckGapPerSender = 1000;
+/// Covers the error of the measured number of cwnd-limited flows.
+constexpr double kSenderCountMargin = 2;
 constexpr double kPacingGain = 1.15;
 /// A burst is kBurstTime plus a part of the flow's target, or else a part of the link's.
 constexpr double kBurstTargetFraction = 0.25;
@@ -352,9 +354,12 @@ double CongestionController::compute_growth(bool is_window_used) {
 
 double CongestionController::compute_max_ack_gap(const AckSample& sample) const {
   if (limited_rounds_ == 0) return 0;
+  double client_count = sample.client_count;
+  // A transfer waits for one gap per datagram, so it cannot afford to count clients that hardly use the link.
+  if (traffic_class_ == TrafficClass::kBulk)
+    client_count = std::min(client_count, std::max(1 / kIncastShare, kSenderCountMargin / share_.fraction));
   // The link's total rate includes bytes that were lost later, and its mean rate does not.
-  const double sender_count =
-      std::max<double>(sample.client_count, (1 - losses_.get_mean_rate()) / share_.fraction);
+  const double sender_count = std::max(client_count, (1 - losses_.get_mean_rate()) / share_.fraction);
   return kMaxAckGapPerSender * sender_count;
 }
 

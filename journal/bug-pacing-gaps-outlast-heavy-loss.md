@@ -1,0 +1,18 @@
+# Transfers to a server with many clients kept failing after heavy loss
+
+**Found by** a model tester. Eight clients with requests of 100 KB lost 90% of their datagrams for 4 s. Beside 400 sparse connections, calls failed for up to 3.6 s after that.
+
+**Cause.** The gap after an ack could grow to 1 ms per client of the server, whether or not those used the link. A round lasts one gap, and the recovery takes many rounds.
+
+**Fix.** Beyond 12 clients, a transfer counts at most twice the measured number of cwnd-limited flows. In the tester's script, no call fails from 100 ms after the loss.
+The same holds in virtual time, with seed 1, for 1 to 200 lossy clients, and for eight on paths of up to 10 ms. The gaps of small calls are unchanged.
+
+**Cost.** In nine incasts of 4 KB requests on links of 10 to 50 Mbit/s, the goodput stayed within one point, and the drops rose by at most 15%.
+
+**Failed attempts.** Counting only the flows, less the loss rate and without the margin, cut 100 senders at 10 Mbit/s from 69 to 54% of the link, and tripled their drops.
+A limit of one round trip per client helped on a path of 50 us, but not on one of 2 ms.
+
+**Test.** `HeavyLoss.TransfersBesideManySparseClientsRecoverAtOnce`.
+
+**Open.** That test fails with 3 of the seeds 1 to 120 (6, 39 and 119), where 1 to 7 calls fail. Before the fix, about 300 did. Removing the margin does not change those seeds,
+and the cause is not known. The expected failure is `KnownIssue.NoTransferFailsShortlyAfterHeavyLoss`.
