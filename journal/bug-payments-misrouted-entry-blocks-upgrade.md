@@ -6,7 +6,7 @@
 
 **Cause.** The check that a journal holds only its own accounts had no override, and since 3e7be4f every shard waits for it.
 
-**Fix.** `--force-primary` with the gateway's `--accept-journals` skips it.
+**Fix.** `--force-primary` with the gateway's `--accept-journals` skips it. That [allowed a double debit](bug-payments-misrouted-pending-debit.md), so they now exempt only declines.
 
 **Tests.** `PaymentsUpgradeTest.JournalWithAMisroutedEntryIsAcceptedOnlyWithBothFlags`.
 

@@ -7,6 +7,7 @@
 namespace payments {
 namespace {
 
+constexpr std::uint32_t kMaxPartitionCount = 1024;
 /// After this time, the gateway asks the standby to revoke the token of a pending promotion.
 constexpr std::chrono::seconds kPromotionTimeout{10};
 
@@ -199,8 +200,12 @@ crpc::Task<> Gateway::initialize_journals() const {
     request.mutable_excluded_hashes()->MergeFrom(summary.pending_hashes());
     request.add_is_forced(summary.is_forced());
   }
-  summaries = co_await fetch_summaries(request);
-  if (summaries.empty() || !compare_journals(summaries)) co_return;
+  request.set_partition_count(partition_count_);
+  for (std::uint32_t index = 0; index < request.partition_count(); ++index) {
+    request.set_partition_index(index);
+    summaries = co_await fetch_summaries(request);
+    if (summaries.empty() || !compare_journals(summaries)) co_return;
+  }
   // Every shard list starts with shard 0, so two gateways cannot record different counts.
   const crpc::CallOptions options;
   for (const ShardRoute& shard : shards_) {
@@ -220,7 +225,14 @@ crpc::Task<std::vector<JournalSummary>> Gateway::fetch_summaries(SummaryRequest 
   std::vector<JournalSummary> summaries;
   for (const ShardRoute& shard : shards_) {
     const auto result = co_await call_shard(shard, ShardService::kGetJournalSummary, request, options);
-    if (!result.is_ok()) co_return std::vector<JournalSummary>();
+    if (!result.is_ok()) {
+      log_once("transfers wait for the journal summary of shard " + std::to_string(summaries.size()) + ": " +
+                   std::string(crpc::to_string(result.status)),
+               logged_summary_error_);
+      if (result.status == crpc::Status::kResponseTooLarge && request.includes_digests())
+        partition_count_ = std::min(2 * partition_count_, kMaxPartitionCount);
+      co_return std::vector<JournalSummary>();
+    }
     summaries.push_back(result.get_response());
   }
   co_return summaries;

@@ -103,7 +103,7 @@ class Gateway {
   crpc::Task<> initialize_shard(const ShardRoute& shard) const;
   /// Records the shard count in each journal that lacks it, if all shards answer and their journals match.
   crpc::Task<> initialize_journals() const;
-  /// Returns one summary for each shard, or none after any failure.
+  /// Returns one summary for each shard, or none after any failure, which it logs.
   crpc::Task<std::vector<JournalSummary>> fetch_summaries(SummaryRequest request) const;
   /// Returns whether each uninitialized journal has the same settled transfers as the other shards have with
   /// it. Logs a mismatch.
@@ -120,9 +120,12 @@ class Gateway {
   const bool accepts_journals_;
   std::deque<ShardRoute> shards_;
   mutable std::atomic<bool> has_journal_mismatch_ = false;
-  /// Whether initialize_journals is running. Only that task uses `logged_mismatch_`.
+  /// Whether initialize_journals is running. Only that task uses the members after this one.
   mutable std::atomic<bool> is_initializing_ = false;
   mutable std::string logged_mismatch_;
+  mutable std::string logged_summary_error_;
+  /// SummaryRequest::partition_count. Doubles whenever a summary exceeds the message limit.
+  mutable std::uint32_t partition_count_ = 1;
 };
 
 }  // namespace payments

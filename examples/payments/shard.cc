@@ -5,6 +5,7 @@
 
 #include <numeric>
 #include <random>
+#include <utility>
 
 #include "log.h"
 
@@ -158,13 +159,14 @@ void Shard::compute_digests(const SummaryRequest& request, std::uint32_t shard_c
     const std::uint32_t other_account =
         is_credit ? transfer.source_account() : transfer.destination_account();
     const std::uint64_t hash = hash_transfer(transfer);
+    if (hash % std::max(request.partition_count(), 1U) != request.partition_index()) continue;
     if (!excluded_hashes.contains(hash)) shard_hashes[other_account % shard_count].push_back(hash);
   }
   for (int index = 0; index < std::ssize(shard_hashes); ++index) {
     std::vector<std::uint64_t>& hashes = shard_hashes[index];
     summary.add_digests(std::accumulate(hashes.begin(), hashes.end(), std::uint64_t{0}));
     const bool is_peer_forced = index < request.is_forced_size() && request.is_forced(index);
-    if (!summary.is_forced() && !is_peer_forced) continue;
+    if (std::cmp_equal(index, options_.shard_index) || (!summary.is_forced() && !is_peer_forced)) continue;
     std::ranges::sort(hashes);
     (*summary.mutable_transfer_hashes())[index].mutable_hashes()->Add(hashes.begin(), hashes.end());
   }
@@ -388,14 +390,18 @@ bool Shard::is_blocked_by_promotion(const crpc::ServerCall& call, bool is_initia
 bool Shard::matches_shard_count(std::uint32_t shard_count, bool is_forced) {
   if (shard_count_ != 0) return shard_count == shard_count_;
   if (shard_count <= options_.shard_index) return false;
-  if (is_forced || shard_count == matching_shard_count_) return true;
+  const auto [cached_match, is_new] = shard_count_matches_.try_emplace({shard_count, is_forced});
+  if (!is_new) return cached_match->second;
   // A journal of the first release has transfers but no INITIALIZATION.
-  const bool is_match = std::ranges::all_of(journal_.get_entries(), [&](const JournalEntry& entry) {
+  const std::vector<JournalEntry>& entries = journal_.get_entries();
+  const auto mismatch = std::ranges::find_if_not(entries, [&](const JournalEntry& entry) {
     const TransferRequest& transfer = entry.transfer();
     const bool owns_source = transfer.source_account() % shard_count == options_.shard_index;
     const bool owns_destination = transfer.destination_account() % shard_count == options_.shard_index;
     switch (entry.step()) {
       case JournalEntry::DECLINE:
+        // No other step has an override: the account's owner would move the same money again.
+        return owns_source || is_forced;
       case JournalEntry::DEBIT:
         return owns_source;
       case JournalEntry::CREDIT:
@@ -406,8 +412,16 @@ bool Shard::matches_shard_count(std::uint32_t shard_count, bool is_forced) {
         return true;
     }
   });
-  if (is_match) matching_shard_count_ = shard_count;
-  return is_match;
+  cached_match->second = mismatch == entries.end();
+  if (cached_match->second) return true;
+  const TransferRequest& transfer = mismatch->transfer();
+  log_message("refusing the gateway: journal entry " + std::to_string(mismatch - entries.begin() + 1) + " (" +
+              JournalEntry::Step_Name(mismatch->step()) + " of transfer " +
+              std::to_string(transfer.transfer_id()) + " from account " +
+              std::to_string(transfer.source_account()) + " to " +
+              std::to_string(transfer.destination_account()) + ") does not fit shard " +
+              std::to_string(options_.shard_index) + " of " + std::to_string(shard_count));
+  return false;
 }
 
 void Shard::commit_entry(const JournalEntry& entry) {
@@ -427,7 +441,7 @@ void Shard::commit_step(JournalEntry::Step step, const TransferRequest& transfer
 void Shard::apply_entry(const JournalEntry& entry, std::size_t entry_count) {
   const TransferRequest& transfer = entry.transfer();
   const TransferKey key = get_key(transfer);
-  matching_shard_count_ = 0;
+  shard_count_matches_.clear();
   if (entry.has_transfer()) dropped_standbys_.clear();
   if (entry.step() == JournalEntry::DECLINE) {
     decisions_[key] = entry;

@@ -87,7 +87,7 @@ class Shard {
   /// Returns whether the promotion that `call` reports as pending may promote a dropped standby.
   bool is_blocked_by_promotion(const crpc::ServerCall& call, bool is_initialization) const;
   /// Returns whether the journal's transfers are those of this shard in a deployment of `shard_count` shards.
-  /// With `is_forced`, only a recorded count and the shard's index are compared.
+  /// With `is_forced`, declines are ignored. Logs the first entry that does not fit.
   bool matches_shard_count(std::uint32_t shard_count, bool is_forced);
   /// Returns JournalSummary::is_forced for a gateway's call. --force-primary alone may be a mere promotion.
   bool is_journal_forced(const crpc::ServerCall& call) const;
@@ -165,8 +165,8 @@ class Shard {
   // The journal determines the rest.
   /// Zero before the INITIALIZATION.
   std::uint32_t shard_count_ = 0;
-  /// Caches the last count that matches_shard_count accepted, because it reads the whole journal.
-  std::uint32_t matching_shard_count_ = 0;
+  /// Caches the results of matches_shard_count by its arguments, because it reads the whole journal.
+  std::map<std::pair<std::uint32_t, bool>, bool> shard_count_matches_;
   std::uint64_t epoch_ = 0;
   /// The last PROMOTION, STANDBY_CHANGE or DEPOSITION, and the journal's length after it.
   JournalEntry role_entry_;

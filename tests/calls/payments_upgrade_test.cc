@@ -710,6 +710,94 @@ TEST_F(PaymentsUpgradeTest, InterruptedInitializationResumesUnderLoad) {
   EXPECT_EQ(read_balances(), (Balances{281, -245, -36}));
 }
 
+TEST_F(PaymentsUpgradeTest, AcceptedLossAllowsNoShortShardList) {
+  const TransferRequest transfer = make_transfer(1, 1, 0, 900);
+  get_options(*shards[0]).force_primary = accepts_journals = true;
+  start_on_history({transfer});
+  const auto all_addresses = shard_addresses;
+  shard_addresses.resize(1);
+  gateway->start();
+  EXPECT_FALSE(try_transfer(transfer));
+
+  shard_addresses = all_addresses;
+  gateway->restart();
+  ASSERT_TRUE(try_transfer(transfer));
+  EXPECT_EQ(read_balances(), (Balances{900, -900, 0}));
+}
+
+TEST_F(PaymentsUpgradeTest, MisroutedPendingDebitIsNotRepeated) {
+  start_on_history({});
+  JournalEntry entry;
+  entry.set_step(JournalEntry::DEBIT);
+  *entry.mutable_transfer() = make_transfer(1, 5, 6, 900);
+  shards[1]->crash();
+  Journal(get_options(*shards[1]).journal_path).append_entry(entry);
+  get_options(*shards[1]).force_primary = accepts_journals = true;
+  ::testing::internal::CaptureStderr();
+  shards[1]->start();
+  gateway->start();
+  try_transfer(entry.transfer());
+  EXPECT_THAT(::testing::internal::GetCapturedStderr(),
+              ::testing::HasSubstr("(DEBIT of transfer 1 from account 5 to 6) does not fit shard 1 of 3"));
+  shards[2]->crash();
+  const Journal journal(get_options(*shards[2]).journal_path);
+  EXPECT_EQ(std::ranges::count(journal.get_entries(), JournalEntry::DEBIT, &JournalEntry::step), 0);
+}
+
+TEST_F(PaymentsUpgradeTest, LongForcedJournalIsComparedInFull) {
+  // This limit holds fewer than 128 hashes.
+  crpc::ClientOptions client_options{.credentials = crpc::ClusterKey{{std::byte{1}}, "gateway"}};
+  client_options.limits.max_message_bytes = 1024;
+  gateway = &simulation.add_service(
+      [this](crpc::Server& server, crpc::Client& client) {
+        return std::make_shared<Gateway>(server, client, shard_addresses, get_receipt_directory(), true);
+      },
+      {.credentials = crpc::ClusterKey{{std::byte{2}}, "frontend"}, .service_name = kGatewayServiceName},
+      client_options);
+  get_options(*shards[0]).force_primary = true;
+  std::vector<TransferRequest> history;
+  while (history.size() < 130) history.push_back(make_transfer(history.size(), 0, 1, 1));
+  const auto try_upgrade_after_loss = [&](crpc::testing::Node& shard, int lost_index) {
+    lose_gateway_disk();
+    auto old_history = history;
+    old_history.erase(old_history.begin() + lost_index);
+    start_on_history(old_history);
+    const std::string backup_path = back_up_journal(shard);
+    start_on_history(history);
+    restore_journal(shard, backup_path);
+    std::filesystem::remove(backup_path);
+    shard.start();
+    gateway->start();
+    return try_transfer(make_transfer(1, 1, 2, 5));
+  };
+  for (int index = 0; index < 6; ++index) EXPECT_FALSE(try_upgrade_after_loss(*shards[1], index)) << index;
+  EXPECT_TRUE(try_upgrade_after_loss(*shards[0], 0));
+}
+
+TEST_F(KnownIssuePaymentsUpgradeTest, OmittedShardIsNotTakenForAnAcceptedLoss) {
+  // With 2 shards, shard 0 seems to have lost the debit.
+  const TransferRequest transfer = make_transfer(1, 2, 1, 900);
+  get_options(*shards[0]).force_primary = accepts_journals = true;
+  start_on_history({transfer});
+  shard_addresses.pop_back();
+  gateway->start();
+  const bool is_confirmed = try_transfer(transfer);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "a second debit", "a second debit");
+}
+
+TEST_F(KnownIssuePaymentsUpgradeTest, MisroutedDebitBlocksNoUpgrade) {
+  JournalEntry entry;
+  entry.set_step(JournalEntry::DEBIT);
+  *entry.mutable_transfer() = make_transfer(8, 5, 6, 900);
+  shards[1]->crash();
+  Journal(get_options(*shards[1]).journal_path).append_entry(entry);
+  get_options(*shards[1]).force_primary = accepts_journals = true;
+  shards[1]->start();
+  gateway->start();
+  const bool is_confirmed = try_transfer(make_transfer(9, 0, 2, 5));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_confirmed) << "a blocked upgrade", "a blocked upgrade");
+}
+
 TEST_F(KnownIssuePaymentsUpgradeTest, OmittedShardWithoutSharedTransfersIsDetected) {
   const TransferRequest transfer = make_transfer(1, 2, 5, 900);
   start_on_history({transfer});

@@ -480,6 +480,18 @@ TEST_F(KnownIssueReplicationReplacement, RefusesCallsBeforeALatePoll) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, crpc::Status::kOk) << "a new ledger", "a new ledger");
 }
 
+TEST_F(KnownIssueReplicationReplacement, LateNamedReplicaOfTheFirstReleaseStopsIt) {
+  guard.check_handshakes(server.get_endpoint());
+  guard.start_serving();
+  for (int poll_count = 0; poll_count < 100; ++poll_count) {
+    const crpc::Session session = client.open_session(server, {.service_name = "balances/7"});
+    ASSERT_EQ(session.call_blocking(kStatusMethod, crpc::ByteView()).status, crpc::Status::kWrongService);
+    simulation.run_for(20ms);
+  }
+  const crpc::Status status = look_up_account();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, crpc::Status::kOk) << "a new ledger", "a new ledger");
+}
+
 TEST_F(ReplicationReplacement, RepeatedHellosOfOneCallDoNotStopIt) {
   const auto call_with_name = [this] {
     const crpc::Session session =
