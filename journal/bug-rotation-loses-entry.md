@@ -14,14 +14,15 @@ socket if the others are full.
 
 **Tests.** `SuccessionTest.OtherClientCannotTakeTheEntryOfASuccessor` and `SuccessorThatItsDuplicateHelloEvictsDelaysNoCall`.
 
-## A second rotation during a long call was refused
+## Open: a second rotation during a long call is refused
 
 **Cause.** A socket exempted at most as many replaced connections as its limit. A long call or a lost CLOSE keeps one beyond the next rotation.
 This case was shown only in a simulation.
 
-**Fix.** One more is exempt per 8 KiB of `max_server_memory_bytes`: 65,536 per thread by default, as many as `max_deferred_calls`.
+**Failed attempts.** One more was exempt per 8 KiB of `max_server_memory_bytes`: 65,536 per thread by default, as many as `max_deferred_calls`.
 A first attempt derived the allowance from the memory that calls hold. It missed replaced connections without calls, which a partition leaves.
 
-**Cost.** A client with a key can keep that many connections beyond twice `max_connections`. They are not charged to the memory limit.
+That was undone, because it broke the bound of twice `max_connections`, which the simulator checks (seed 12262 failed), and those connections were not charged to the memory limit.
+The tests of abandoned connections need several replaced ones, so their full server has four further entries, which another client holds.
 
-**Tests.** `SuccessionTest.SecondRotationDuringALongCallFailsNoCall` and `ReplacedConnectionsAreLimited`.
+**Tests.** The expected failure `SecondRotationDuringALongCallFailsNoCall`, and `SuccessionTest.ReplacedConnectionsAreLimited`.

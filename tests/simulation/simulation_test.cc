@@ -47,6 +47,11 @@ TEST(SimulationRegressionTest, ClockJumpEndsTheGracePeriodOfAKey) {
   EXPECT_EQ(run_seed(830750329).violation, "");
 }
 
+TEST(SimulationRegressionTest, ReplyWithAnEarlierDatagramIsNotHeld) {
+  EXPECT_EQ(run_seed(17975).violation, "");
+  EXPECT_EQ(run_seed(18671).violation, "");
+}
+
 TEST(KnownIssueSimulationTest, SessionWithoutSharedCreditsResolvesItsCallsInTime) {
   const std::string violation = run_seed(840527091).violation;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "has no resolution");

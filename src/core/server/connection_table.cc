@@ -10,9 +10,6 @@ namespace {
 
 constexpr Duration kUnconfirmedTimeout = std::chrono::seconds(5);
 constexpr std::size_t kMaxExpiriesPerPoll = 32;
-/// A long call or a lost CLOSE keeps a replaced connection beyond the next replacement. Each such part of
-/// max_server_memory_bytes allows one further replaced connection.
-constexpr std::size_t kBytesPerReplacedConnection = 8192;
 
 /// Sends a Welcome or a Notice.
 template <class Answer>
@@ -145,12 +142,9 @@ void ConnectionTable::admit_connection(const ReceivedHello& received, TimePoint 
   ServerConnection* const earlier_successor = detach_successor(predecessor_id);
   if (earlier_successor != nullptr && count_used_entries() > max_connections_)
     remove_connection(*earlier_successor);
-  const std::size_t max_replaced_count =
-      max_connections_ +
-      divide_limit(context_.options.limits.max_server_memory_bytes / kBytesPerReplacedConnection);
   const bool shares_entry = predecessor != nullptr && predecessor->is_confirmed &&
                             !predecessor->is_superseded &&
-                            replacement_ids_.size() + successor_ids_.size() < max_replaced_count;
+                            replacement_ids_.size() + successor_ids_.size() < max_connections_;
   const bool is_full =
       !shares_entry && count_confirmed_connections() >= max_connections_ + replacement_ids_.size();
   if (group_ && (is_full || (predecessor_id != 0 && predecessor == nullptr))) {

@@ -19,13 +19,13 @@ void ReplyWriter::begin_reply(ServerConnection& connection) {
   end_reply();
   connection_ = &connection;
   has_deferral_ = false;
-  is_resumed_ = !connection.side_table.unreported_entries.empty();
+  must_send_ = !connection.side_table.unreported_entries.empty();
   begin_batch();
 }
 
 void ReplyWriter::end_reply() {
   if (connection_ == nullptr) return;
-  if (!has_deferral_ || is_resumed_ || writer_.get_used_bytes() > sizeof(AckHeader)) return send_reply();
+  if (!has_deferral_ || must_send_ || writer_.get_used_bytes() > sizeof(AckHeader)) return send_reply();
   const Duration duration = std::clamp(batch_delay_.get_delay(), kMinHoldDuration, kMaxHoldDuration);
   held_replies_.push_back(
       {connection_->id, connection_->channel.next_packet_number, context_.clock->get_time() + duration});
@@ -79,6 +79,7 @@ void ReplyWriter::reserve_bytes(std::size_t byte_count) {
 }
 
 void ReplyWriter::begin_datagram() {
+  must_send_ = true;
   write_ack_header(0, {});
   if (writer_.has_datagram_capacity()) {
     writer_.begin_datagram();

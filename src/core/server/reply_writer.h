@@ -134,7 +134,8 @@ class ReplyWriter {
   /// make_run_key of the entry that would continue the open run.
   std::uint64_t next_run_key_ = kNoRun;
   bool has_deferral_ = false;
-  bool is_resumed_ = false;
+  /// The reply was held before, or has an earlier datagram.
+  bool must_send_ = false;
   RingQueue<HeldReply> held_replies_;
   SaturationDetector saturation_;
 };
