@@ -7,7 +7,7 @@
 **Fix.** Beyond 12 clients, a transfer counts at most twice the measured number of cwnd-limited flows. In the tester's script, no call fails from 100 ms after the loss.
 The same holds in virtual time, with seed 1, for 1 to 200 lossy clients, and for eight on paths of up to 10 ms. The gaps of small calls are unchanged.
 
-**Cost.** In nine incasts of 4 KB requests on links of 10 to 50 Mbit/s, the goodput stayed within one point, and the drops rose by at most 15%.
+**Cost.** In nine incasts of 4 KB requests on links of 10 to 50 Mbit/s, the goodput stayed within one point, and the drops rose by at most 22%.
 
 **Failed attempts.** Counting only the flows, less the loss rate and without the margin, cut 100 senders at 10 Mbit/s from 69 to 54% of the link, and tripled their drops.
 A limit of one round trip per client helped on a path of 50 us, but not on one of 2 ms.
