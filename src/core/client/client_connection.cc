@@ -321,13 +321,6 @@ Duration ClientConnection::compute_min_backoff(Duration silence_duration, TimePo
   return std::max(queue_backoff, fleet_backoff);
 }
 
-Duration ClientConnection::compute_probe_backoff(TimePoint now) const {
-  const Duration backoff = compute_min_backoff(link_->recovery.get_silence_duration(), now);
-  // A server that sends RESET keeps up with its queue, and a closing connection sends only a few probes.
-  if (reset_error_ != nullptr || state_ == State::kClosing) return backoff;
-  return std::max(backoff, link_->recovery.compute_sparse_backoff());
-}
-
 CallError ClientConnection::record_timeout(const Call& call) {
   if (!link_ || is_checking_keys_) return handshake_.explain_timeout(call.get_timeout_us());
   const bool is_small = link_->exchange.is_small_call(call.method, call.request_bytes, call.metadata_bytes);
@@ -574,7 +567,8 @@ void ClientConnection::handle_probe_timeout(TimePoint now) {
   silent_peer_entry_.set_silent(is_silent());
   if (is_silent() && recovery.get_silence_duration() >= kYieldSilence)
     link_->exchange.get_transfers().yield_response_memory();
-  const bool copies_frames = recovery.record_probe(now, compute_probe_backoff(now));
+  const bool copies_frames =
+      recovery.record_probe(now, compute_min_backoff(recovery.get_silence_duration(), now));
   ++context_.statistics.probes_sent;
   if (state_ == State::kClosing) {
     send_close(now);

@@ -228,8 +228,6 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   bool is_silent() const { return link_->recovery.is_silent(); }
   /// Returns the minimum time from a probe or HELLO to the next.
   Duration compute_min_backoff(Duration silence_duration, TimePoint now) const;
-  /// As compute_min_backoff, for the probe that follows the one at `now`.
-  Duration compute_probe_backoff(TimePoint now) const;
   std::size_t get_call_count() const { return link_ ? link_->exchange.get_call_count() : 0; }
   bool can_admit_queued_call(TimePoint now) const;
   void admit_queued_calls(TimePoint now);

@@ -13,12 +13,6 @@ constexpr Duration kMaxProbeBackoff = std::chrono::milliseconds(32);
 /// From the second probe on, per client of the server, times the square of the probes so far. All clients
 /// together then send a stalled server fewer probes than it can discard in the same time.
 constexpr Duration kProbeSpacing = std::chrono::microseconds(2);
-/// A connection with a longer interval between its exchanges is sparse.
-constexpr Duration kMinSparseInterval = 4 * kMaxProbeBackoff;
-/// The server counts only the clients of the last 100 ms, and more than those wait behind a long queue.
-constexpr int kSparseSpacingFactor = 4;
-/// A route change takes up to seven intervals, and must complete within 2 s.
-constexpr Duration kMaxSparseBackoff = std::chrono::milliseconds(250);
 /// A server asks for a batch delay because batches queue, and its queue varies more than one client's few
 /// samples show. The first probe waits for this part of that delay too, since a needless one costs as much as
 /// a batch.
@@ -39,8 +33,6 @@ void LossRecovery::record_packet(TrafficClass traffic_class, std::size_t cost_by
   // The server does not answer an empty probe that its reply has overtaken.
   if (cost_bytes > 0) last_awaited_packet_number_ = first_packet_number_ + packets_.size() - 1;
   if (probe_time_ != TimePoint::max()) return;
-  if (acked_send_time_ != TimePoint{})
-    exchange_interval_ = std::max(exchange_interval_ / 2, now - acked_send_time_);
   probe_time_ =
       now + std::max(get_first_probe_interval() + get_batch_delay(TrafficClass::kSmall) / kProbeMarginDivisor,
                      flows_[traffic_class].get_pacer().compute_ack_gap(cost_bytes) / kAckGapDivisor);
@@ -53,17 +45,6 @@ Duration LossRecovery::get_max_probe_interval() const {
 // With few samples, the PTO reflects a queue long after it has gone, and can exceed the calls' timeout.
 Duration LossRecovery::get_first_probe_interval() const {
   return std::min(get_probe_interval(), std::max(std::ranges::min(max_waits_), 2 * rtt_.get_latest_rtt()));
-}
-
-// A server can have far more such connections than it can serve probes in kMaxProbeBackoff. Once it falls
-// behind, each waiting call would add so many probes that it never catches up.
-Duration LossRecovery::compute_sparse_backoff() const {
-  if (exchange_interval_ < kMinSparseInterval) return {};
-  const Duration limit =
-      std::min({exchange_interval_, std::ranges::min(max_waits_), max_probe_timeout_, kMaxSparseBackoff});
-  const Duration spacing = (client_count_ - 1) * std::min(min_ack_delay_, limit) * kSparseSpacingFactor;
-  const std::int64_t step = std::min(probe_count_, 1000U);
-  return std::min(std::min(spacing, limit) * step * step, limit);
 }
 
 bool LossRecovery::record_probe(TimePoint now, Duration min_backoff) {
@@ -146,7 +127,6 @@ void LossRecovery::record_rtt_sample(const SentPacket& packet, const AckHeader& 
   statistics_.round_trip_time.record_duration(rtt);
   const Duration network_rtt = std::min(rtt - ack_delay, kMaxDelaySample);
   ack_delay = std::min(ack_delay, kMaxDelaySample);
-  min_ack_delay_ = std::min(min_ack_delay_, ack_delay);
   const bool has_collapsed = rtt_.record_sample(network_rtt + ack_delay, network_rtt, arrival_time);
   pending_sample_ = AckSample({.now = arrival_time,
                                .network_rtt = network_rtt,

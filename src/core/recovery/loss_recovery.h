@@ -51,8 +51,6 @@ class LossRecovery {
   /// Returns true if the probe should copy unanswered frames. `min_backoff` bounds the mean time until the
   /// next probe from below.
   bool record_probe(TimePoint now, Duration min_backoff = {});
-  /// Returns the `min_backoff` for the next record_probe of a connection that rarely sends.
-  Duration compute_sparse_backoff() const;
 
   /// Starts to load what handle_ack needs from outside this object.
   void prefetch_state() const { packets_.prefetch_front(); }
@@ -203,10 +201,6 @@ class LossRecovery {
   Duration reorder_window_{};
   /// By TrafficClass.
   std::array<Duration, 2> max_waits_{Duration::max(), Duration::max()};
-  /// The longest recent interval between two exchanges. Each exchange halves it.
-  Duration exchange_interval_{};
-  /// Approximates the server's time for one batch.
-  Duration min_ack_delay_ = Duration::max();
   TimePoint acked_send_time_;
   TimePoint probe_time_ = TimePoint::max();
   std::uint32_t probe_count_ = 0;
