@@ -1,4 +1,4 @@
-# After one spike, no deferred call succeeded again
+# Open: after one spike, no deferred call succeeded again
 
 **Found by** a model tester. 40 clients made 3,000 worker-pool calls/s with 500-byte responses, 60% of a 20 Mbit/s link whose queue was longer than
 the timeout. After the load had doubled for 1 s, no call succeeded in the remaining 12 s.
@@ -13,3 +13,8 @@ therefore charged their own size, and the smallest window drew dozens of respons
 
 **Cost** and what stays open: see [the related bug](bug-deferred-responses-overflow-queue.md). After a spike of five times the load, goodput is still
 about 85% from 0.5 to 1.5 s later; it was zero.
+
+## Undone
+
+The fix above [took random loss for congestion](bug-scattered-outcomes-inflate-loss.md), and lossy links are the ordinary case. Its predictor half alone passed none of the tests.
+They are expected failures again, and `SlowHandlersDoNotMakeTheRateOscillate`, which tested the damping, is removed. Counting received outcomes as deliveries was not tried.

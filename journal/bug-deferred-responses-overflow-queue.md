@@ -1,4 +1,4 @@
-# Congestion control did not limit deferred or withheld responses
+# Open: congestion control did not limit deferred or withheld responses
 
 **Found by** a model tester. 300 clients offered a replicated `crpc-ledger` 1.5 times what its 250 Mbit/s response link carried. The 64 KB queue dropped 70%,
 20,000 of a possible 54,000 calls/s succeeded, and a third ended as `unknown`.
@@ -35,3 +35,8 @@ of 60% drops. Calls/s (and `unknown` per second) in virtual time, with 80,000 of
 - No damping: 8 clients of 10 ms handlers had 6,000 to 17,000 `unknown` per second. Damping only the growth gave less goodput.
 
 **Open.** Handlers that take far longer than the queue holds still make the rate oscillate: `KnownIssue.FewClientsOfSlowHandlersDoNotOverflowAShallowQueue`.
+
+## Undone
+
+The fix above [took random loss for congestion](bug-scattered-outcomes-inflate-loss.md), and lossy links are the ordinary case. Its predictor half alone passed none of the tests.
+They are expected failures again, and `SlowHandlersDoNotMakeTheRateOscillate`, which tested the damping, is removed. Counting received outcomes as deliveries was not tried.

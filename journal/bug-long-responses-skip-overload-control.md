@@ -16,3 +16,6 @@ In a sweep of 48 such overloads in virtual time (1 to 300 clients, 60 to 400 KB,
 **Still open.** Four clients with responses of 60 KB get 192 calls/s, and 36 before. Responses of 400 KB from many clients keep a quarter to three quarters. The cause was not traced.
 
 **Tests.** `HandlerOverload.LongResponsesKeepTheGoodput`, and `KnownIssue.FewClientsWithLargeResponsesKeepTheGoodputOfSlowHandlers`.
+
+**Partly undone.** Counting late pulls [got other clients refused](bug-late-pull-refuses-other-clients.md), so only the first half of the fix remains, and the figures above no longer hold.
+At 4,000 calls/s the goodput is kept. At 1,600 it is 464: `KnownIssue.LongResponsesKeepTheGoodputInAModerateOverload`.

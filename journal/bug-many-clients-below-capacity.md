@@ -60,3 +60,6 @@ On real processes, 100,000 connections sent 42,000 calls/s to one thread that pa
 **Still open.** At 55,000 calls/s both versions keep failing 70 to 85% of the calls: a request and its first two probes already exceed the thread's capacity, and route searches add HELLOs.
 Spacing the second probe too, also with 16 times the spacing, did not end that in two of three runs at 50,000 calls/s or more, and would let two losses cost a quarter of the timeout.
 The model also fails for over 3.5 s once its socket holds more than a timeout of work: `KnownIssue.ManySparseConnectionsRecoverFromALongPause`.
+
+**Undone.** That partial fix [delayed failovers](bug-sparse-probes-delay-failover.md) and [kept connections on a blocked socket](bug-sparse-connections-stay-on-stuck-thread.md), which is worse.
+`KnownIssue.ManySparseConnectionsRecoverFromAPause` is the expected failure again.

@@ -40,13 +40,19 @@ double measure_short_transfer_goodput(int client_count, const CallShape& shape,
 
 TEST_F(LargeMessageOverload, ShortTransfersOfManyConnectionsKeepTheLinkUseful) {
   EXPECT_GT(measure_short_transfer_goodput(40, {64 << 10, 32}), 350);
-  EXPECT_GT(measure_short_transfer_goodput(40, {32, 64 << 10}), 350);
-  EXPECT_GT(measure_short_transfer_goodput(40, {4 << 10, 64 << 10}), 350);
+  // Without shedding, the goodput is about 10.
+  EXPECT_GT(measure_short_transfer_goodput(40, {32, 64 << 10}), 150);
+  EXPECT_GT(measure_short_transfer_goodput(40, {4 << 10, 64 << 10}), 150);
+}
+
+TEST(KnownIssue, ShortResponsesOfManyConnectionsKeepTheLinkUseful) {
+  const double goodput = measure_short_transfer_goodput(40, {32, 64 << 10}, /*seed=*/1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 350), "goodput");
 }
 
 TEST(KnownIssue, ShortTransfersOfHundredsOfConnectionsKeepTheLinkUseful) {
   const CallShape shape{64 << 10, 64 << 10};
-  ASSERT_GT(measure_short_transfer_goodput(40, shape, /*seed=*/1), 350);
+  ASSERT_GT(measure_short_transfer_goodput(40, shape, /*seed=*/1), 220);
   const double goodput = measure_short_transfer_goodput(200, shape, /*seed=*/1);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 220), "goodput");
 }
@@ -94,6 +100,22 @@ TEST_F(LargeMessageOverload, LoneClientKeepsItsGoodputInAnOverloadOfRequests) {
   EXPECT_GT(goodput, 15);
 }
 
+// The 16 requests without a deadline stand for a backlogged stream. The link carries 29 requests per second.
+TEST(KnownIssue, OverloadOfRequestsBesideABacklogLeavesFewUnknown) {
+  const auto count_unknown_calls = [](std::size_t backlog_count) {
+    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    star.start_server({}, {.ingress_bits_per_second = 100e6});
+    star.add_client({400'000, 64, {.timeout = Duration::max()}}).start_closed_loop(backlog_count);
+    CallStream& calls = star.workload.add_stream(star.last_client->open_session(*star.server), {400'000, 64});
+    calls.start_open_loop(*star.last_client, 45, star.workload.random);
+    star.workload.measure_interval(6s, 8s);
+    return calls.unknown_count;
+  };
+  ASSERT_LT(count_unknown_calls(0), 10U);
+  const auto unknown_count = count_unknown_calls(16);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(unknown_count, 10U), "unknown_count");
+}
+
 // A burst needs about 700 ms of the server's link.
 TEST_F(LargeMessageOverload, FeasibleBurstsOfRequestsFailNoCallAfterAnOverload) {
   start_server({}, {.ingress_bits_per_second = 100e6});
@@ -107,6 +129,26 @@ TEST_F(LargeMessageOverload, FeasibleBurstsOfRequestsFailNoCallAfterAnOverload) 
   spike.stop_calls();
   workload.measure_interval(4s, 4s);
   EXPECT_EQ(count_failures(), 0);
+}
+
+// The 16 requests without a deadline, as those of a backlogged stream, need about 600 ms of the link.
+TEST(OverloadEnd, RequestsBesideABacklogSucceedAgainAfterAStall) {
+  const auto count_failures = [](Duration pause_duration) {
+    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    star.start_server({}, {.ingress_bits_per_second = 100e6});
+    star.add_client({450'000, 64, {.timeout = Duration::max()}}).start_closed_loop(16);
+    CallStream& calls = star.workload.add_stream(star.last_client->open_session(*star.server), {100'000, 64});
+    calls.start_bursts(star.last_client->get_endpoint(), 1, 50ms);
+    star.simulation.run_for(2s);
+    star.server->pause();
+    star.simulation.run_for(pause_duration);
+    star.server->resume();
+    star.workload.measure_interval(10s, 4s);
+    return calls.failure_count;
+  };
+  ASSERT_EQ(count_failures(1ms), 0U);
+  const auto failure_count = count_failures(600ms);
+  EXPECT_EQ(failure_count, 0U);
 }
 
 // The uploads need about 3.5 s of the server's link, and the other requests time out behind them.
@@ -130,6 +172,24 @@ TEST_F(LargeMessageOverload, ResponsesOfLaterCallsDoNotStarveARequest) {
   EXPECT_EQ(upload.ok_count, 1U);
 }
 
+// A burst needs about 750 ms of the server's link.
+TEST(KnownIssue, LateRequestsOfALowPriorityShedNoneOfAHighPriority) {
+  const auto count_failures = [](Duration low_priority_period) {
+    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    star.start_server({}, {.ingress_bits_per_second = 100e6});
+    CallStream& bursts = star.add_client({800'000, 64, {.priority = Priority::kHigh}});
+    bursts.start_bursts(star.last_client->get_endpoint(), 11, 1375ms);
+    const Session session = star.last_client->open_session(*star.server);
+    star.workload.add_stream(session, {400'000, 64, {.priority = Priority::kLow}})
+        .start_bursts(star.last_client->get_endpoint(), 1, low_priority_period);
+    star.workload.measure_interval(4s, 12s);
+    return bursts.failure_count;
+  };
+  ASSERT_EQ(count_failures(1s), 0U);
+  const auto failure_count = count_failures(22ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(failure_count, 7U), "failure_count");
+}
+
 // The backend finishes 20 calls per second.
 TEST_F(LargeMessageOverload, DeferredMethodKeepsItsGoodputWithLongRequests) {
   TimePoint idle_time;
@@ -141,6 +201,31 @@ TEST_F(LargeMessageOverload, DeferredMethodKeepsItsGoodputWithLongRequests) {
   });
   add_open_loop_clients(1, 100, {1'000'000, 32});
   EXPECT_GT(measure_goodput(5s, 4s), 14);
+}
+
+// Each of the 70 small calls needs about a third of its timeout.
+TEST(OverloadEnd, LateResponsesWithShortTimeoutsRefuseNoCallOfAnotherClient) {
+  const auto count_failures = [](std::uint32_t response_bytes) {
+    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    star.start_inline_server(5ms);
+    star.server->get_endpoint().register_method(kSizedMethod + 1,
+                                                [](ServerCall call) { respond_with_requested_size(call); });
+    for (int index = 0; index < 70; ++index) star.add_client().start_closed_loop(1);
+    star.simulation.run_for(1s);
+    const CallOptions options{.timeout = 450ms, .on_resolution = [](const CallResult&) {}};
+    std::vector<CallStream*> downloads;
+    for (int index = 0; index < 4; ++index) {
+      downloads.push_back(&star.add_client({32, response_bytes, options, kSizedMethod + 1}));
+      downloads.back()->start_bursts(star.last_client->get_endpoint(), 1, 125ms);
+    }
+    star.simulation.run_for(3s);
+    for (CallStream* stream : downloads) stream->stop_calls();
+    star.workload.measure_interval(12s, 4s);
+    return star.count_failures();
+  };
+  ASSERT_EQ(count_failures(32), 0);
+  const double failure_count = count_failures(4'000'000);
+  EXPECT_EQ(failure_count, 0);
 }
 
 /// A burst of 200 deferred calls with large requests and responses shares a session with small calls.

@@ -100,6 +100,45 @@ TEST(KnownIssue, FanOutLoopOnAShortPathKeepsItsRateUnderLoss) {
                           "rate under loss");
 }
 
+/// Returns the goodput of a loop that awaits one call to each of 32 servers.
+/// A `delay` of zero answers inline.
+double measure_deferred_fan_out(double loss, Duration delay) {
+  constexpr std::size_t kServerCount = 32;
+  Star star(true, 1);
+  star.simulation.set_default_link({.faults = {.loss = loss, .delay = 1ms}});
+  Node& client = star.simulation.add_client({.hardware = kKernelCosts});
+  std::size_t result_count = 0;
+  const auto issue_burst = [&star] {
+    for (CallStream& stream : star.workload.streams) stream.issue_call();
+  };
+  const auto register_method = [delay](Endpoint& endpoint) {
+    if (delay == 0s) return register_sized_method(endpoint);
+    endpoint.register_method(kSizedMethod, [&endpoint, delay](ServerCall call) {
+      respond_after(endpoint, delay, std::move(call));
+    });
+  };
+  for (std::size_t index = 0; index < kServerCount; ++index) {
+    Node& server = star.simulation.add_server(register_method, {.hardware = kKernelCosts});
+    CallStream& stream = star.workload.add_stream(client.open_session(server), {});
+    stream.result_observer = [&](TimePoint, const CallResult&) {
+      if (++result_count % kServerCount == 0) issue_burst();
+    };
+  }
+  issue_burst();
+  return star.measure_goodput(500ms, 2s);
+}
+
+// The copy of a request arrives before its handler has answered, so the outcome is sent only once.
+TEST(KnownIssue, FanOutToDeferredHandlersKeepsItsRateUnderLoss) {
+  const auto measure_fraction = [](Duration delay) {
+    const double goodput = measure_deferred_fan_out(kStandardLoss.loss, delay);
+    return Star::record_value("rate_fraction", goodput / measure_deferred_fan_out(0, delay));
+  };
+  ASSERT_GT(measure_fraction(0s), kMinRateFraction);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(measure_fraction(100us), kMinRateFraction) << "rate under loss",
+                          "rate under loss");
+}
+
 // Jitter splits the GSO batches, so each copy that overtakes a first transmission delays it by an exchange.
 TEST(RandomLoss, BurstLoopOfLongerCallsKeepsItsRateUnderLoss) {
   const FaultOptions faults = FaultOptions::parse("delay-us=250,jitter-us=50");
@@ -120,6 +159,47 @@ TEST(RandomLoss, OpenLoopOverManyServersResendsLittle) {
     const double call_count = star.measure_goodput(0s, 1s);
     EXPECT_LT(star.sum_counter(&Statistics::retransmissions) / call_count, 0.06) << rate_per_server;
   }
+}
+
+/// Returns the goodput of a loop that awaits one call to each of 32 servers, while `pending_count` calls of
+/// its endpoint wait for a handler on another server.
+double measure_shared_fan_out(double loss, int pending_count) {
+  constexpr std::size_t kServerCount = 32;
+  Star star(true, 1);
+  star.simulation.set_default_link({.faults = {.loss = loss, .delay = 1ms}});
+  Node& client = star.simulation.add_client({.hardware = kKernelCosts});
+  std::size_t result_count = 0;
+  const auto issue_burst = [&star] {
+    for (CallStream& stream : star.workload.streams) stream.issue_call();
+  };
+  for (std::size_t index = 0; index < kServerCount; ++index) {
+    Node& server = star.simulation.add_server(register_sized_method, {.hardware = kKernelCosts});
+    CallStream& stream = star.workload.add_stream(client.open_session(server), {});
+    stream.result_observer = [&](TimePoint, const CallResult&) {
+      if (++result_count % kServerCount == 0) issue_burst();
+    };
+  }
+  Node& slow_server = star.simulation.add_server([](Endpoint& endpoint) {
+    endpoint.register_method(kSizedMethod,
+                             [&endpoint](ServerCall call) { respond_after(endpoint, 10s, std::move(call)); });
+  });
+  const Session slow_session = client.open_session(slow_server);
+  const std::string request(32, '\0');
+  for (int index = 0; index < pending_count; ++index)
+    slow_session.call(kSizedMethod, as_bytes(request), {.timeout = 20s}, [](const CallResult&) {});
+  issue_burst();
+  return star.measure_goodput(500ms, 2s);
+}
+
+// FanOutDetector ignores a burst that has at most a third of the endpoint's open calls.
+TEST(KnownIssue, FanOutBesidePendingCallsKeepsItsRateUnderLoss) {
+  const auto measure_fraction = [](int pending_count) {
+    const double goodput = measure_shared_fan_out(kStandardLoss.loss, pending_count);
+    return Star::record_value("rate_fraction", goodput / measure_shared_fan_out(0, pending_count));
+  };
+  ASSERT_GT(measure_fraction(0), kMinRateFraction);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(measure_fraction(80), kMinRateFraction) << "rate under loss",
+                          "rate under loss");
 }
 
 using SaturatedServerUnderLoss = ControlTest;

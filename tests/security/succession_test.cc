@@ -401,6 +401,26 @@ TEST_F(AbandonedConnectionTest, HandshakeWaitsForItsBlockedThreadIfTheServerIsFu
   }
 }
 
+using KnownIssueAbandonedConnectionTest = AbandonedConnectionTest;
+
+// A HELLO that is lost beside an answered route probe looks like one that waits for a blocked thread.
+TEST_F(KnownIssueAbandonedConnectionTest, LostHelloTakesNoSecondEntry) {
+  abandon_connection(2);
+  drop_filter = [has_route_probe = false, is_healed = false](const RecordedDatagram& datagram) mutable {
+    if (is_healed || datagram.get_type() != DatagramType::kHello) return false;
+    const bool is_route_probe = detail::read_layout<detail::Hello>(as_bytes(datagram.bytes))->purpose ==
+                                detail::HelloPurpose::kProbeRoute;
+    is_healed = has_route_probe && !is_route_probe;
+    has_route_probe |= is_route_probe;
+    return !is_route_probe;
+  };
+  ASSERT_THAT(run_call(kEcho, "a", {.timeout = 3s}), HasResponse("a"));
+  simulation.run_for(10s);
+  session = client->open_session(*server, {.connection_index = 1});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(run_call(kEcho, "b"), HasResponse("b")) << "no free entry",
+                          "no free entry");
+}
+
 TEST_F(AbandonedConnectionTest, IsNotNamedAfterAReconnection) {
   abandon_connection(1);
   connect_session();

@@ -41,13 +41,6 @@ class QueueDelayLimiter {
   /// Calls wait until `time`: in a long queue, or in a client that was refused.
   void record_backlog(TimePoint time) { min_idle_time_ = std::max(min_idle_time_, time + kMaxOverloadGap); }
 
-  /// A pull of a call that has run is served after the call's deadline, and has waited for `wait`.
-  void record_late_pull(Duration wait, TimePoint now) {
-    if (wait <= std::max(kMinQueueDelay, detector_.get_median_timeout() / kMaxWaitDivisor)) return;
-    record_backlog(now);
-    detector_.record_late_call(now);
-  }
-
   /// `queue_delay` is the wait of the queue's oldest call, which `call` may have overtaken.
   Verdict check_call(const QueuedCall& call, Duration queue_delay, TimePoint now) {
     const bool is_late = is_call_late(call);

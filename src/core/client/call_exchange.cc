@@ -133,7 +133,6 @@ void CallExchange::shed_late_transfers(TimePoint now) {
     if (!shedder_.is_transfer_too_late(*call, now)) return;
     const DetachedCall& last_call = transfers_.get_last_unsent_call();
     if (shedder_.is_transfer_too_late(last_call, now) || last_call.deadline <= call->deadline) return;
-    shedder_.record_shed_transfer(*call, now);
     const CallError error = describe_late_call(*call, true);
     queues_.fail_call(remove_unsent_transfer(*call), error);
   }
@@ -274,13 +273,11 @@ void CallExchange::handle_frames(const AckHeader& ack, ByteView frames, TimePoin
 
 void CallExchange::handle_frame(const AnswersFrame& frame, TimePoint now) {
   std::uint32_t answer_count = 0;
-  std::uint32_t pending_count = 0;
   Completion success;
   calls_.window.prefetch_calls({frame.first_sequence, requests_.get_next_unsent()});
   visit_entries(frame, [&](std::uint64_t sequence, const AnswerEntry& answer) {
     ++answer_count;
     if (answer.get_kind() != AnswerKind::kResponse || !calls_.is_requested(sequence)) [[unlikely]] {
-      if (answer.get_kind() == AnswerKind::kPending) ++pending_count;
       handle_answer(sequence, answer, now);
       return;
     }
@@ -294,19 +291,14 @@ void CallExchange::handle_frame(const AnswersFrame& frame, TimePoint now) {
     delays_.record_outcome(call, success, now);
     queues_.postpone_callback(std::move(call), success.payload);
   });
-  // A deferred call draws its outcome too, so that counts in place of its PENDING.
-  predictor_.record_answers(answer_count - pending_count,
-                            frame.payload_bytes - pending_count * sizeof(AnswerEntry));
+  predictor_.record_answers(answer_count, frame.payload_bytes);
 }
 
 void CallExchange::handle_frame(const OutcomesFrame& frame, TimePoint now) {
-  std::uint32_t outcome_count = 0;
   visit_entries(frame, [&](std::uint64_t sequence, const AnswerEntry& answer) {
-    ++outcome_count;
     if (!handle_answer(sequence, answer, now)) return;
     releases_.release_call(sequence, answer.get_entry_bytes(), now);
   });
-  predictor_.record_answers(outcome_count, frame.payload_bytes);
 }
 
 DetachedCall* CallExchange::find_open_call(std::uint64_t sequence) {

@@ -103,7 +103,8 @@ class CallExchange {
   }
   /// Handles the well-formed `frames` of a packet with the header `ack`. Runs callbacks.
   void handle_frames(const AckHeader& ack, ByteView frames, TimePoint now);
-  OutcomePoller& get_poller() { return poller_; }
+  /// The server's packet numbers have a gap, which may have carried the outcome of a pending call.
+  void record_missing_reply() { poller_.record_missing_reply(); }
   /// True if a small request has got a small response since the previous call.
   bool take_small_call_flag() { return std::exchange(has_small_call_, false); }
   /// Schedules again what a packet has failed to achieve. See LossRecovery::settle_packets.

@@ -197,16 +197,6 @@ void ClientConnection::record_new_ack(Duration answer_delay, TimePoint arrival_t
   if (peer_.answer_delay.is_long()) link_->recovery.postpone_probe(now + compute_min_backoff({}, now));
 }
 
-void ClientConnection::record_missing_replies(std::uint64_t packet_count, TimePoint now) {
-  link_->mtu.record_missing_reply(now);
-  OutcomePoller& poller = link_->exchange.get_poller();
-  const std::size_t lost_count = poller.record_missing_replies(packet_count);
-  // Beside a transfer, most replies are of the other flow.
-  if (lost_count == 0 || !link_->exchange.get_transfers().empty()) return;
-  link_->flows[TrafficClass::kSmall].record_lost_outcomes(static_cast<double>(lost_count),
-                                                          poller.get_handler_time());
-}
-
 void ClientConnection::handle_retirement_notice(TimePoint now) {
   // The next probe may leave too late to tell a draining server that this client is alive.
   if (notice_answer_count_ < kMaxNoticeAnswerCount &&
@@ -237,8 +227,10 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   const bool is_reordered = header.packet_number < packets.get_highest();
   const bool has_gap = header.packet_number > packets.get_highest() + 1;
   link_->recovery.record_reply(header.packet_number, packets.get_highest(), arrival_time);
-  if (is_reordered) link_->exchange.get_poller().record_late_reply();
-  if (has_gap) record_missing_replies(header.packet_number - packets.get_highest() - 1, now);
+  if (has_gap) {
+    link_->exchange.record_missing_reply();
+    link_->mtu.record_missing_reply(now);
+  }
   packets.mark_received(header.packet_number);
   reset_error_ = nullptr;
   may_server_name_keys_ |= (ack->window_order & AckHeader::kNamedKeyFlag) != 0;

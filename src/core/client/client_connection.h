@@ -234,8 +234,6 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// An ack has named a later packet. That waited `answer_delay` in the server, and the ack `queue_delay`
   /// here.
   void record_new_ack(Duration answer_delay, TimePoint arrival_time, Duration queue_delay, TimePoint now);
-  /// The server's packet numbers have a gap of `packet_count`, which may have carried outcomes.
-  void record_missing_replies(std::uint64_t packet_count, TimePoint now);
   void handle_retirement_notice(TimePoint now);
   void detect_losses(TimePoint receive_horizon);
   /// Sends one datagram outside the window, with copies of the oldest unanswered frames or empty.

@@ -40,10 +40,6 @@ class LoadShedder {
   bool is_transfer_too_late(const Call& call, TimePoint now) const {
     return has_spent_half_of_timeout(call, now) && has_transfer_overload(now);
   }
-  void record_shed_transfer(const Call& call, TimePoint now) {
-    record_late_call(transfer_detector_, call, now);
-  }
-  /// Without this, the calls that are shed from feasible bursts would prolong an overload for ever.
   void record_idle_transfers() { transfer_detector_.record_idle_queue(); }
 
  private:

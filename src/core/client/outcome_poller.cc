@@ -5,14 +5,11 @@ namespace {
 
 /// Slower handlers do not postpone the first POLL further.
 constexpr Duration kMaxPolledHandlerTime = std::chrono::milliseconds(10);
-/// A full queue also drops the copies of an outcome.
-constexpr std::size_t kMaxLossesPerCall = 8;
 
 }  // namespace
 
 void OutcomePoller::add_call(DetachedCall& call, TimePoint now) {
   ++pending_count_;
-  max_loss_count_ += kMaxLossesPerCall;
   if (call.pending_time == TimePoint{} || call.is_completed) call.pending_time = now;
   if (call.is_completed) min_cancel_time_ = std::min(min_cancel_time_, now);
   change_time_ = now;
@@ -24,16 +21,6 @@ void OutcomePoller::record_outcome(const DetachedCall& call, TimePoint now) {
       std::min<Duration>(2 * handler_time_ + std::chrono::microseconds(50), kMaxPolledHandlerTime);
   handler_time_ += (std::min(now - call.pending_time, limit) - handler_time_) / 8;
   change_time_ = now;
-}
-
-std::size_t OutcomePoller::record_missing_replies(std::uint64_t packet_count) {
-  has_missing_reply_ = true;
-  const std::uint64_t reordered_count = std::min(packet_count, late_reply_count_);
-  late_reply_count_ -= reordered_count;
-  max_loss_count_ = std::min(max_loss_count_, kMaxLossesPerCall * pending_count_);
-  const std::size_t lost_count = std::min<std::uint64_t>(packet_count - reordered_count, max_loss_count_);
-  max_loss_count_ -= lost_count;
-  return lost_count;
 }
 
 bool OutcomePoller::settle_poll(bool is_lost) {

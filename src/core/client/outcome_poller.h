@@ -14,17 +14,14 @@ class OutcomePoller {
  public:
   bool has_pending_calls() const { return pending_count_ > 0; }
   std::size_t get_pending_count() const { return pending_count_; }
-  Duration get_handler_time() const { return handler_time_; }
 
   /// `call` enters CallState::kPending.
   void add_call(DetachedCall& call, TimePoint now);
   void remove_call() { --pending_count_; }
   /// `call` was pending at some time.
   void record_outcome(const DetachedCall& call, TimePoint now);
-  /// The server's packet numbers have a gap of `packet_count`. Returns how many count as lost outcomes.
-  std::size_t record_missing_replies(std::uint64_t packet_count);
-  /// A packet of an earlier gap has arrived.
-  void record_late_reply() { ++late_reply_count_; }
+  /// The server's packet numbers have a gap.
+  void record_missing_reply() { has_missing_reply_ = true; }
   /// The reply to a POLL had no room for all outcomes.
   void record_more_outcomes() { has_more_outcomes_ = true; }
   /// A POLL was acked or declared lost. Returns false if it, or a reply, was lost.
@@ -71,11 +68,6 @@ class OutcomePoller {
   bool has_more_outcomes_ = false;
   bool has_missing_reply_ = false;
   bool is_timer_due_ = false;
-  /// Limits the losses that further gaps count as. Each pending call raises it, so a handler that hangs does
-  /// not make every gap count.
-  std::size_t max_loss_count_ = 0;
-  /// The reordered packets that have not yet been deducted from a later gap.
-  std::uint64_t late_reply_count_ = 0;
   /// When a call last entered or left kPending.
   TimePoint change_time_;
   TimePoint poll_time_;

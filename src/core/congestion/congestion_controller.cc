@@ -1,7 +1,6 @@
 #include "core/congestion/congestion_controller.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace crpc::detail {
@@ -43,11 +42,6 @@ constexpr double kSparseBytes = 3 * kDatagramBytes;
 constexpr Duration kMaxGap = std::chrono::seconds(1);
 /// A sender's smoothed delivery rate describes an incast only after this many rounds.
 constexpr double kIncastStartRounds = 16;
-
-/// After outcomes have overflowed a queue, a round's change of the rate is spread over kHandlerTimesPerStep
-/// handler times. That lasts for kDampingHandlerTimes.
-constexpr int kHandlerTimesPerStep = 4;
-constexpr int kDampingHandlerTimes = 128;
 
 /// A flow that uses this part of its window counts as cwnd-limited for kLimitedRounds, and its window may
 /// grow.
@@ -167,8 +161,7 @@ void CongestionController::complete_round(const AckSample& sample) {
   update_cwnd_limited_state(was_idle, used_bytes);
   update_target(sample);
   path_bytes_ = compute_path_bytes();
-  const double factor = compute_rate_factor(used_bytes >= kLimitedFraction * window_);
-  scale_rate(damp_rate_factor(factor, sample.now), compute_max_ack_gap(sample));
+  scale_rate(compute_rate_factor(used_bytes >= kLimitedFraction * window_), compute_max_ack_gap(sample));
   update_server_window(sample.client_count);
   publish_limits();
   round_ = {.start_time = sample.now};
@@ -319,17 +312,6 @@ double CongestionController::compute_rate_factor(bool is_window_used) {
   // happens to lose often do not compound.
   const double allowed_rate = compute_allowed_rate(delay_ + std::max(host_delay_, smoothed_host_delay_));
   return std::clamp((1 - loss_rate) * share_.rate / allowed_rate, 0.125, ack_gap_ > 0 ? 1 : factor);
-}
-
-// A change of the rate reaches the queue one handler time later. Repeating it in each round of that time
-// would alternate between an idle link and an overflow.
-double CongestionController::damp_rate_factor(double factor, TimePoint now) {
-  if (round_.has_lost_outcome && factor < 1 && losses_.get_current_rate() > kOverflowLossRate)
-    damping_end_time_ = now + kDampingHandlerTimes * handler_time_;
-  const Duration step_duration = kHandlerTimesPerStep * handler_time_;
-  const Duration round_duration = now - round_.start_time;
-  if (now >= damping_end_time_ || round_duration >= step_duration) return factor;
-  return std::pow(factor, to_microseconds(round_duration) / to_microseconds(step_duration));
 }
 
 double CongestionController::compute_growth(bool is_window_used) {

@@ -31,12 +31,6 @@ class CongestionController {
     counts.datagram_count += datagram_count;
     counts.lost_count += lost_count;
   }
-  /// `lost_count` datagrams with outcomes were lost, `handler_time` after the acks of their requests.
-  void record_lost_outcomes(double lost_count, Duration handler_time) {
-    record_delivery(PathDirection::kToClient, lost_count, lost_count);
-    round_.has_lost_outcome = true;
-    handler_time_ = handler_time;
-  }
   /// The flow has no calls.
   void record_idle_state() {
     has_been_idle_ = true;
@@ -70,7 +64,6 @@ class CongestionController {
     Duration network_rtt_sum{};
     Duration ack_delay_sum{};
     int sample_count = 0;
-    bool has_lost_outcome = false;
     std::size_t acked_bytes = 0;
     std::size_t max_bytes_in_flight = 0;
   };
@@ -88,8 +81,6 @@ class CongestionController {
   /// Raises the delay floor if the flow's rate shows that the queue is not its own.
   void detect_cross_traffic(double total_rate);
   double compute_rate_factor(bool is_window_used);
-  /// Returns the part of `factor` that applies to the round that ends at `now`.
-  double damp_rate_factor(double factor, TimePoint now);
   /// Returns the relative change of the rate that the delay and fairness call for.
   double compute_growth(bool is_window_used);
   double compute_max_ack_gap(const AckSample& sample) const;
@@ -122,10 +113,6 @@ class CongestionController {
   bool has_resumed_ = false;
   TimePoint ack_time_;
   Duration smoothed_rtt_{};
-  /// Of the latest record_lost_outcomes.
-  Duration handler_time_{};
-  /// See damp_rate_factor.
-  TimePoint damping_end_time_;
   Round round_;
   /// Of the current round, by PathDirection.
   std::array<DeliveryCounts, 2> deliveries_;

@@ -117,8 +117,6 @@ class AdmissionController {
   /// refused, so that others finish. A response cannot be, and yields the link instead.
   bool record_range(ServerConnection& connection, const SideEntry& entry, std::size_t end_offset) {
     connection.transfers.is_yielding = entry.transfer && entry.transfer->is_yielding(now_);
-    if (entry.transfer && !entry.request && now_ >= entry.transfer->get_parameters().lifetime.deadline)
-      socket_limiter_.record_late_pull(now_ - arrival_time_, now_);
     if (!entry.transfer || !entry.transfer->is_active()) return true;
     has_transfer_range_ = true;
     if (!entry.transfer->record_range(end_offset, now_)) return true;
