@@ -44,3 +44,19 @@ Commit 98e6d81 against f61475b, by the same method. The first four cases ran for
 
 The fivefold overload lost about 4%. The bulk row shows no gain: the plain echo beside it was also twice as fast in the second commit's runs, for an unknown reason. In the run with a p99 of 3.57 ms,
 the vCPUs waited 1.4 s for the host, against at most 0.3 s in the others; that has no control.
+
+Commit 8f00bb5 against c6d90bc, with 1.5 s per case:
+
+| Case | 8f00bb5 | c6d90bc |
+|---|---|---|
+| `dense/7x1024`, million calls/s | 11.8, 13.2, 15.0 | 14.5, 11.9, 12.8 |
+| The same with 10M accounts | 13.5, 12.4, 12.8 | 12.5, 11.6, 11.9 |
+| `bulk/requests`, 4 MB at 1% loss, Gbit/s | 12.3, 11.5, 12.5 | 9.4, 9.4, 12.3 |
+| The plain echo beside it | 40.9, 31.6, 40.7 | 18.7, 18.2, 38.3 |
+| `loss/switched`, rate kept in the worst row | 96.7%, 89.7%, 89.0% | 93.6%, 88.1%, 91.4% |
+| `isolation/short`, p99 beside 8 senders of requests, us | 705, 729, 696 | 737, 803, 770 |
+| `incast/short`, goodput on 12 threads | 95.0%, 95.0%, 93.2% | 94.9%, 95.0%, 91.7% |
+| `overload/short`, 5 times the capacity, thousand calls/s | 82.6, 80.4, 80.7 | 81.5, 81.5, 81.3 |
+| `recovery/short`, late failures | none | none |
+
+The isolation row rose by about 8%, and the row with 10M accounts fell by about 7% in each pair. The two slow bulk runs are those in which the echo was slow too.
