@@ -202,6 +202,34 @@ TEST_P(WorkerResponseAdmissionTest, NoResponseSizeMakesAnEmptyServerRefuseCalls)
   }
 }
 
+// A large request has its entry before its handler runs, and a small one has none.
+TEST_P(WorkerResponseAdmissionTest, NoResponseSizeMakesAnEmptyServerRefuseLargeRequests) {
+  constexpr std::size_t kCapacityBytes = (4 << 20) / 16 * 15;
+  for (std::size_t free_bytes = 0; free_bytes < 600; free_bytes += 100) {
+    session = simulation.add_client().open_session(start_server(kCapacityBytes - free_bytes));
+    const Status first_status = run_call(kCustom, make_payload(10'000)).status;
+    simulation.run_for(100ms);
+    EXPECT_EQ(run_call(kCustom, make_payload(10'000)).status, first_status) << free_bytes;
+  }
+}
+
+TEST_P(WorkerResponseAdmissionTest, WindowsOfIdleConnectionsMakeNoServerRefuseCalls) {
+  constexpr std::size_t kCapacityBytes = (4 << 20) / 16 * 15;
+  for (std::size_t free_bytes = 3000; free_bytes < 100'000; free_bytes *= 2) {
+    testing::Node& service = start_server(kCapacityBytes - free_bytes);
+    std::vector<Session> sessions;
+    for (int count = 0; count < 16; ++count) {
+      session = sessions.emplace_back(simulation.add_client().open_session(service, {.slot_count = 1024}));
+      for (int index = 0; index < 1024; ++index)
+        session.call(kEcho, ByteView(), {}, [](const CallResult&) {});
+    }
+    simulation.run_for(100ms);
+    const Status first_status = run_call(kCustom, "").status;
+    simulation.run_for(100ms);
+    EXPECT_EQ(run_call(kCustom, "").status, first_status) << free_bytes;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(ThreadCount, WorkerResponseAdmissionTest, ::testing::Values(1, 2),
                          ::testing::PrintToStringParamName());
 

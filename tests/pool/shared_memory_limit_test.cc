@@ -15,10 +15,11 @@ TEST_P(SharedMemoryLimitTest, BlockedSocketLeavesFreeMemoryToTheOthers) {
   BlockPool pool(0);
   Counter gauge;
   std::atomic<std::size_t> total_bytes{0};
+  std::atomic<std::size_t> window_bytes{0};
   ServerMemory blocked_memory(pool, gauge, 1 << 20);
   ServerMemory other_memory(pool, gauge, 1 << 20);
-  blocked_memory.share_limit(total_bytes, 2);
-  other_memory.share_limit(total_bytes, 2);
+  blocked_memory.share_limit(total_bytes, window_bytes, 2);
+  other_memory.share_limit(total_bytes, window_bytes, 2);
   blocked_memory.charge_bytes(kHeldBytes);
   blocked_memory.return_lease();
 
@@ -39,10 +40,11 @@ TEST_P(ResponseLeaseTest, SmallCallsOfAnotherSocketDoNotRevokeTheLease) {
   BlockPool pool(0);
   Counter gauge;
   std::atomic<std::size_t> total_bytes{0};
+  std::atomic<std::size_t> window_bytes{0};
   ServerMemory memory(pool, gauge, 1 << 20);
   ServerMemory other_memory(pool, gauge, 1 << 20);
-  memory.share_limit(total_bytes, 2);
-  other_memory.share_limit(total_bytes, 2);
+  memory.share_limit(total_bytes, window_bytes, 2);
+  other_memory.share_limit(total_bytes, window_bytes, 2);
   other_memory.charge_bytes(GetParam());
   other_memory.return_lease();
 

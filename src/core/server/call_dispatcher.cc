@@ -274,7 +274,7 @@ void CallDispatcher::execute_transfer(SideEntry& entry, const CallParameters& pa
   if (const std::size_t response_bytes = target->estimate_response_bytes();
       response_bytes > 0 &&
       !memory_.lease_response_bytes(response_bytes, get_connection().side_table.get_charged_bytes(),
-                                    Quota::Share::kMost)) {
+                                    Quota::Share::kMost, /*has_entry=*/true)) {
     count_refusal(parameters.method, RefusalReason::kTransferBacklog);
     return refuse_transfer(entry, RefusalReason::kTransferBacklog);
   }

@@ -39,7 +39,7 @@ ServerEngine::ServerEngine(CoreContext& context, const std::shared_ptr<ServerGro
   context.server_link = LinkMeterPort({group, &group->get_link_meter()});
   get_inbox().set_wake_callback(wake_endpoint);
   ServerGroup::QuotaTotals& totals = group->get_quota_totals(socket_index);
-  memory_.share_limit(totals.memory_bytes, group->count_home_sockets());
+  memory_.share_limit(totals.memory_bytes, totals.window_bytes, group->count_home_sockets());
   admission_.get_deferred_calls().share_limit(totals.deferred_calls);
   dispatcher_.share_deferring_methods(group->get_deferring_methods());
   dispatcher_.share_response_estimates(group->get_response_estimates());

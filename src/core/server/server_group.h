@@ -27,6 +27,7 @@ class ServerGroup {
   /// The sums of the leases of a thread's home sockets; see Quota.
   struct alignas(64) QuotaTotals {
     std::atomic<std::size_t> memory_bytes{0};
+    std::atomic<std::size_t> window_bytes{0};
     std::atomic<std::size_t> deferred_calls{0};
     std::shared_ptr<PublishedMemory> published_memory = std::make_shared<PublishedMemory>();
   };

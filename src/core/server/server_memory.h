@@ -19,9 +19,12 @@ class ServerMemory {
   ServerMemory(BlockPool& pool, Counter& gauge, std::size_t max_bytes)
       : pool_(pool), call_bytes_(max_bytes, gauge) {}
 
-  /// Shares the limit among `sharer_count` sockets; see Quota.
-  void share_limit(std::atomic<std::size_t>& total_bytes, std::size_t sharer_count) {
+  /// Shares the limit among `sharer_count` sockets; see Quota. `total_window_bytes` is the part of
+  /// `total_bytes` that their sequence windows hold.
+  void share_limit(std::atomic<std::size_t>& total_bytes, std::atomic<std::size_t>& total_window_bytes,
+                   std::size_t sharer_count) {
     call_bytes_.share_limit(total_bytes);
+    total_window_bytes_ = &total_window_bytes;
     max_window_bytes_ /= sharer_count;
     slack_bytes_ = (sharer_count - 1) * call_bytes_.get_lease_slack();
   }
@@ -37,21 +40,27 @@ class ServerMemory {
                                          is_inspection_method(method) ? 0 : inspection_reserve_bytes_);
   }
   /// What calls hold, in the sockets that share the limit too.
-  std::size_t get_used_bytes() const { return call_bytes_.get_total_amount() - window_bytes_; }
+  std::size_t get_used_bytes() const {
+    const std::size_t total_bytes = call_bytes_.get_total_amount();
+    return total_bytes - std::min(total_bytes, get_total_window_bytes());
+  }
   /// `held_bytes` is what the message's connection already holds. Large messages leave a sixteenth of the
   /// limit to small calls.
   bool has_room_for_message(std::size_t byte_count, std::size_t held_bytes = 0,
                             Quota::Share share = Quota::Share::kMost) const {
     return call_bytes_.has_room(byte_count, held_bytes, share, get_reserve_bytes());
   }
-  /// Precedes a handler. Returns false if its response of `byte_count` is expected to find no room.
-  bool lease_response_bytes(std::size_t byte_count, std::size_t held_bytes, Quota::Share share) const {
-    byte_count += kResponseEntryBytes;
+  /// Precedes a handler. Returns false if its response of `response_bytes` is expected to find no room.
+  /// `has_entry` is true if the call's SideEntry is already charged.
+  bool lease_response_bytes(std::size_t response_bytes, std::size_t held_bytes, Quota::Share share,
+                            bool has_entry = false) const {
+    const std::size_t byte_count = response_bytes + (has_entry ? 0 : kResponseEntryBytes);
     if (has_room_for_message(byte_count + slack_bytes_, held_bytes, share)) return true;
     if (!is_nearly_empty()) return false;
     // Only a call that runs lowers the estimate, so one that no server state satisfies must refuse no call
     // here.
-    return has_room_for_message(byte_count, held_bytes) || byte_count > get_capacity_bytes();
+    return has_room_for_message(byte_count, held_bytes) ||
+           response_bytes + kResponseEntryBytes > get_capacity_bytes();
   }
   /// True if a large response of `method` may take any free memory. A connection that holds much, as
   /// `held_bytes`, has the limits of other large messages, so that it leaves the reserve for small calls.
@@ -78,12 +87,14 @@ class ServerMemory {
   bool reserve_window_bytes(std::size_t byte_count) {
     if (window_bytes_ + byte_count > max_window_bytes_ || !has_room_for_message(byte_count)) return false;
     window_bytes_ += byte_count;
+    if (total_window_bytes_ != nullptr) *total_window_bytes_ += byte_count;
     call_bytes_.reserve_amount(byte_count);
     return true;
   }
   void refund_window_bytes(std::size_t byte_count) {
     CRPC_ASSERT(byte_count <= window_bytes_);
     window_bytes_ -= byte_count;
+    if (total_window_bytes_ != nullptr) *total_window_bytes_ -= byte_count;
     call_bytes_.unreserve_amount(byte_count);
   }
 
@@ -92,14 +103,20 @@ class ServerMemory {
   static constexpr std::size_t kMaxInspectionReserveBytes = std::size_t{1} << 20;
 
   std::size_t get_reserve_bytes() const { return call_bytes_.get_limit() / 16; }
+  std::size_t get_total_window_bytes() const {
+    return total_window_bytes_ != nullptr ? total_window_bytes_->load(std::memory_order_relaxed)
+                                          : window_bytes_;
+  }
   /// What large messages can use while no call holds memory.
   std::size_t get_capacity_bytes() const {
-    return call_bytes_.get_limit() - get_reserve_bytes() - window_bytes_;
+    return call_bytes_.get_limit() - get_reserve_bytes() - get_total_window_bytes();
   }
 
   BlockPool& pool_;
   Quota call_bytes_;
   std::size_t window_bytes_ = 0;
+  /// Null unless the limit is shared.
+  std::atomic<std::size_t>* total_window_bytes_ = nullptr;
   std::size_t max_window_bytes_ = get_reserve_bytes();
   std::size_t inspection_reserve_bytes_ = std::min(get_reserve_bytes() / 2, kMaxInspectionReserveBytes);
   /// What the other sockets can lease without using it. A check for a future response leaves that free too.
