@@ -173,7 +173,7 @@ TEST_F(LargeMessageOverload, ResponsesOfLaterCallsDoNotStarveARequest) {
 }
 
 // A burst needs about 750 ms of the server's link.
-TEST(KnownIssue, LateRequestsOfALowPriorityShedNoneOfAHighPriority) {
+TEST(TransferShedding, LateRequestsOfALowPriorityShedNoneOfAHighPriority) {
   const auto count_failures = [](Duration low_priority_period) {
     Star star(/*isolated_endpoints=*/true, /*seed=*/1);
     star.start_server({}, {.ingress_bits_per_second = 100e6});
@@ -186,8 +186,22 @@ TEST(KnownIssue, LateRequestsOfALowPriorityShedNoneOfAHighPriority) {
     return bursts.failure_count;
   };
   ASSERT_EQ(count_failures(1s), 0U);
-  const auto failure_count = count_failures(22ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(failure_count, 7U), "failure_count");
+  EXPECT_LT(count_failures(22ms), 7U);
+}
+
+// A burst needs about 3.7 s of the server's link.
+TEST(TransferShedding, LateRequestsWithShortTimeoutsShedNoneWithALongTimeout) {
+  Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+  star.start_server({}, {.ingress_bits_per_second = 100e6});
+  CallStream& bursts = star.add_client({4'000'000, 64, {.timeout = 5s}});
+  bursts.start_bursts(star.last_client->get_endpoint(), 11, 6s);
+  const Session session = star.last_client->open_session(*star.server);
+  star.workload.add_stream(session, {100'000, 64, {.timeout = 100ms}})
+      .start_bursts(star.last_client->get_endpoint(), 1, 40ms);
+  star.workload.add_stream(session, {100'000, 64, {.timeout = 5s}})
+      .start_bursts(star.last_client->get_endpoint(), 1, 330ms);
+  star.workload.measure_interval(6s, 12s);
+  EXPECT_EQ(bursts.failure_count, 0U);
 }
 
 // The backend finishes 20 calls per second.

@@ -131,7 +131,7 @@ void CallExchange::shed_oldest_calls(Duration smoothed_rtt, TimePoint now) {
 void CallExchange::shed_late_transfers(TimePoint now) {
   while (DetachedCall* call = transfers_.find_first_unsent_call()) {
     if (!shedder_.is_transfer_too_late(*call, now)) return;
-    const DetachedCall& last_call = transfers_.get_last_unsent_call();
+    const DetachedCall& last_call = transfers_.get_last_unsent_call(call->priority);
     if (shedder_.is_transfer_too_late(last_call, now) || last_call.deadline <= call->deadline) return;
     const CallError error = describe_late_call(*call, true);
     queues_.fail_call(remove_unsent_transfer(*call), error);

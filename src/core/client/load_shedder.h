@@ -36,9 +36,11 @@ class LoadShedder {
   }
 
   bool has_transfer_overload(TimePoint now) const { return transfer_detector_.is_overloaded(now); }
-  /// As is_too_late, for a call that has its slot and waits behind other transfers.
+  /// As is_too_late, for a call that has its slot and waits behind other transfers. The lateness of calls
+  /// with a much shorter timeout says nothing about it.
   bool is_transfer_too_late(const Call& call, TimePoint now) const {
-    return has_spent_half_of_timeout(call, now) && has_transfer_overload(now);
+    return has_spent_half_of_timeout(call, now) && has_transfer_overload(now) &&
+           (call.deadline - call.submit_time) / 2 <= transfer_detector_.get_median_timeout();
   }
   void record_idle_transfers() { transfer_detector_.record_idle_queue(); }
 

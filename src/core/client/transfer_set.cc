@@ -97,8 +97,9 @@ DetachedCall* TransferSet::find_first_unsent_call() {
   return call != transfers_.end() ? &*call : nullptr;
 }
 
-const DetachedCall& TransferSet::get_last_unsent_call() const {
-  return *std::find_if(transfers_.rbegin(), transfers_.rend(), is_unsent);
+const DetachedCall& TransferSet::get_last_unsent_call(Priority priority) const {
+  return *std::find_if(transfers_.rbegin(), transfers_.rend(),
+                       [priority](const Call& call) { return is_unsent(call) && call.priority == priority; });
 }
 
 void TransferSet::schedule_transfer(DetachedCall& call) {

@@ -40,8 +40,8 @@ class TransferSet {
   void visit_unsent_calls(const std::function<void(DetachedCall&)>& visitor);
   /// Returns the next transfer that has sent nothing, or null.
   DetachedCall* find_first_unsent_call();
-  /// Requires such a transfer.
-  const DetachedCall& get_last_unsent_call() const;
+  /// Requires such a transfer of `priority`.
+  const DetachedCall& get_last_unsent_call(Priority priority) const;
 
   /// Returns the response once it is complete.
   std::optional<Buffer> store_fragment(DetachedCall& call, const DataFrame& frame);
