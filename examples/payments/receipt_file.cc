@@ -100,14 +100,15 @@ bool ReceiptFile::store_receipt(const Receipt& receipt) {
   if (is_newer(receipt, latest_receipt_)) latest_receipt_ = receipt;
   try {
     if (!is_file_linked()) open_file();
-    if (!is_newer(latest_receipt_, stored_receipt_)) return true;
-    if (!write_record(fileno(file_.get()), latest_receipt_)) throw crpc::Error(format_error("write"));
+    if (is_newer(latest_receipt_, stored_receipt_)) {
+      if (!write_record(fileno(file_.get()), latest_receipt_)) throw crpc::Error(format_error("write"));
+      stored_receipt_ = latest_receipt_;
+    }
   } catch (const std::runtime_error& error) {
     if (!std::exchange(has_last_write_failed_, true)) log_message(error.what());
     return false;
   }
   has_last_write_failed_ = false;
-  stored_receipt_ = latest_receipt_;
   return true;
 }
 

@@ -164,6 +164,22 @@ TEST(PaymentsReceiptFileTest, OpensAfterAnInterruptedCreation) {
     EXPECT_EQ(ReceiptFile(path).get_initial_receipt().entry_count(), 0);
 }
 
+TEST(PaymentsReceiptFileTest, LogsEachFailureAfterARecovery) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_file_path("shard-0");
+  ReceiptFile file(path);
+  for (int failure_count = 0; failure_count < 2; ++failure_count) {
+    std::filesystem::rename(path, path + ".moved");
+    std::filesystem::create_directory(path);
+    ::testing::internal::CaptureStderr();
+    EXPECT_FALSE(file.store_receipt({}));
+    EXPECT_THAT(::testing::internal::GetCapturedStderr(), HasSubstr("cannot open"));
+    std::filesystem::remove(path);
+    std::filesystem::rename(path + ".moved", path);
+    EXPECT_TRUE(file.store_receipt({}));
+  }
+}
+
 TEST(PaymentsReceiptFileTest, DoesNotOpenAfterDamage) {
   const TemporaryDirectory directory;
   const std::string path = directory.get_file_path("shard-0");
