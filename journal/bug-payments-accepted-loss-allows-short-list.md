@@ -6,7 +6,7 @@
 
 **Cause.** `Shard::matches_shard_count` accepted any count for a forced journal.
 
-**Fix.** A forced journal's debits, credits and settlements must fit the count. One case stays open as the known issue `OmittedShardIsNotTakenForAnAcceptedLoss`: the listed journals equal those of a smaller deployment whose forced shard has lost transfers, so no comparison of them can tell.
+**Fix.** A forced journal's debits, credits and settlements must fit the count. That left one case, and [`--shard-count`](bug-payments-omitted-shard.md) has since replaced this check.
 
 **Test.** `PaymentsUpgradeTest.AcceptedLossAllowsNoShortShardList`.
 

@@ -12,3 +12,5 @@ so the README of the example may only need to state the exception.
 
 **Test.** `PaymentsUpgradeTest.GatewayAnswersReadsWithAnEmptyUpgradedShard`. As a known issue it emptied a journal that had transfers, and so asked for a wrong total of 250.
 It now requires a refusal in that state, and a total of zero once the others sum to that.
+
+**Later.** Reads during an upgrade could be stale, so [they are refused now](bug-payments-read-before-comparison.md).

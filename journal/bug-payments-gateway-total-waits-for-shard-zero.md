@@ -14,3 +14,5 @@ a gateway that has a receipt would initialize that shard before shard 0.
 
 **Cost.** Until shard 0 has recorded the count, a short `--shards` that fits each listed journal gives the sum of those shards, as in 5f3382d.
 An upgraded shard still refuses a gateway of 5f3382d, which states no count.
+
+**Later.** Reads during an upgrade could be stale, so [they are refused now](bug-payments-read-before-comparison.md).

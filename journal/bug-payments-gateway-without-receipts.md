@@ -14,5 +14,4 @@
 **Tests.** `GatewayWithoutReceiptsDetectsAnOldJournal`, `GatewayWithoutReceiptsDetectsAnOldPromotion`, `GatewayWithoutReceiptsDetectsAnOldPrimary` and `GatewayNeedsToAcceptJournalsOnlyOnce`. Other tests that delete the receipts
 pass the flag, so they still exercise the shards' own checks. So does the last step of `RestartedGatewayDetectsAnOldJournal`.
 
-**Still open.** If the receipts and a journal are both outdated, they agree. A comparison with the other shards would find only the transfers between shards, and every start would need all of them.
-`KnownIssuePaymentsShardTest.GatewayWithOldReceiptsDetectsAnOldJournal`.
+**Later.** The flag [now compares the journals](bug-payments-accepted-journal-not-compared.md). That file also has the cases that stay open.

@@ -12,5 +12,4 @@
 
 **Cost.** After a mismatch, the correct shards refuse reads too.
 
-**Still open.** Before the comparison, an old journal is readable, because shards answer reads during an upgrade and 5f3382d left no receipt.
-The backup equals a current journal byte for byte, so a refusal would contradict `ShardAnswersReadsWhileShardZeroIsDown`. `KnownIssuePaymentsUpgradeTest.OldJournalAnswersNoReadBeforeTheComparison`.
+**Later.** An old journal was still readable before the comparison, so [one rule](bug-payments-read-before-comparison.md) has replaced this fix.

@@ -10,4 +10,4 @@
 
 **Test.** `PaymentsUpgradeTest.MisroutedPendingDebitIsNotRepeated`.
 
-**Cost.** Such a journal blocks the upgrade, as it did before af430c1: the known issue `MisroutedDebitBlocksNoUpgrade`. The owner does not know of an exempted decline either, so it decides that transfer anew, once, if it is submitted again.
+**Cost.** Such a journal blocked the upgrade, until [the entries were copied to their owners](bug-payments-misrouted-debit-blocks-upgrade.md).

@@ -11,3 +11,6 @@
 **Cost.** The list is built from all pending transfers.
 
 **Tests.** `PaymentsShardTest.TransfersToADeadShardDelayNoOtherCredit`.
+
+**Recovery time.** The gateway pauses 1 s between lists. 3,000 pending transfers took 4 s with the files in memory, beside 1,000 to a dead shard, and 8 to 26 s on a disk
+that builds were using. All completed.

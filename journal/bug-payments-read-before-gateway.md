@@ -18,3 +18,5 @@ under such a gateway, `analytics` had its total after at most 1.3 s.
 
 **Tests.** `PaymentsShardTest.RestartedShardAnswersNoReadBeforeTheGatewayHasCalled`, `PaymentsRoleTest.PrimaryOnAnOldJournalAnswersNoReadThroughAnEmptyStandby`,
 `PaymentsUpgradeTest.BackupFromBeforeTheUpgradeAnswersNoReadWhileTheGatewayRuns` and `BackupFromBeforeTheUpgradeAnswersNoReadWithoutTheGateway`.
+
+**Later.** Reads during an upgrade could be stale, so [they are refused now](bug-payments-read-before-comparison.md).

@@ -17,4 +17,7 @@ In the third, all four run, and the operator does both but deletes nothing. P an
 confirms transfers that the promoted S lacks. [Stored receipts](bug-payments-only-copy.md) do not help, because each gateway has its own. It takes a quorum
 that stores the configuration, which refuses one of the first two executions, or an operator who deletes the journal as the README says.
 
+Admitting one gateway at a time does not help either. Let G2 be the admitted one. In the first execution the operator must be able to replace the dead G2 by G1, and neither S nor G2
+learns of that. In the second, G2 stays admitted. The third is unchanged.
+
 **Test.** `KnownIssuePaymentsRoleTest.SecondGatewayKeepsAFormerStandbyFromBeingPromoted`, an expected failure.

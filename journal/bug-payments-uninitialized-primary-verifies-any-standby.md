@@ -14,3 +14,5 @@ standby's process, and the next verifies it. The first standby process needs one
 **Tests.** `UninitializedPrimaryAnswersNoReadAfterARestartOfItsStandby` and `GatewayVerifiesTheRestartedStandbyOfAnUninitializedPrimary` of `PaymentsUpgradeTest`.
 
 **Cost.** After its standby's restart, an uninitialized primary refuses reads for two calls of the gateway, which are 1 s apart.
+
+**Later.** Reads during an upgrade could be stale, so [they are refused now](bug-payments-read-before-comparison.md).

@@ -41,5 +41,4 @@ Three stopped a shard before the first start had finished, and now let it finish
 
 **Failed attempt.** Each transfer first asked a shard without a receipt for one. Two simulation tests then missed their time limits, so the gateway refuses with the result of its own last call.
 
-**Still open.** The first list may omit shards that have settled no transfer with a listed one. If the listed journals fit the shorter count, they are those of a correct smaller deployment, byte for byte,
-because 5f3382d stored its count nowhere. No rule can refuse the one and serve the other. `KnownIssuePaymentsUpgradeTest.OmittedShardWithoutSharedTransfersIsDetected`.
+**Later.** The first list could still omit a shard that had settled no transfer with a listed one. [`--shard-count`](bug-payments-omitted-shard.md) fixes that.

@@ -19,3 +19,5 @@ after its upgrade still waits for one answer of shard 0.
 
 **Tests.** `PaymentsUpgradeTest.ShardAnswersReadsAndDelaysTransfersUntilShardZeroIsUpgraded` and `ShardAnswersReadsWhileShardZeroIsDown`.
 `BackupFromBeforeTheUpgradeAnswersNoReadWhileShardZeroIsDown` checks that the fix allows no stale read.
+
+**Later.** Reads during an upgrade could be stale, so [they are refused now](bug-payments-read-before-comparison.md).

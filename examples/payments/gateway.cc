@@ -11,14 +11,14 @@ constexpr std::uint32_t kMaxPartitionCount = 1024;
 /// After this time, the gateway asks the standby to revoke the token of a pending promotion.
 constexpr std::chrono::seconds kPromotionTimeout{10};
 
-/// A stored receipt with this checksum and no entries shows that this gateway began the shard's
-/// initialization.
-constexpr std::uint32_t kInitializingChecksum = 1;
-
 constexpr const char* kMissingReceiptMessage =
     "the gateway has no receipt of an initialized shard; check --receipt-directory, or pass "
     "--accept-journals "
     "once if no other gateway runs and --shards names the primaries with the newest journals";
+
+constexpr const char* kMismatchAdvice =
+    "; check --shards, --shard-count and --journal, or pass --force-primary to the shard that has lost "
+    "transfers and --accept-journals to the gateway";
 
 /// A nested call inherits the deadline and the metadata, which includes the traceparent.
 crpc::CallOptions make_nested_options(const crpc::ServerCall& call) {
@@ -32,14 +32,16 @@ crpc::TypedResult<Response> make_unknown_result(const std::string& error_message
   return result;
 }
 
-/// Omits each entry that would leave too few bytes for those of shard_protocol.h.
+/// Omits each entry that would leave too few bytes for those of shard_protocol.h. The traceparent has
+/// priority.
 crpc::Metadata copy_caller_metadata(crpc::MetadataView caller_metadata) {
   constexpr std::size_t kMaxCopiedBytes = crpc::kMaxMetadataBytes - 384;
   crpc::Metadata metadata;
-  for (const crpc::MetadataEntry entry : caller_metadata) {
-    if (metadata.get_bytes().size() + entry.key.size() + entry.value.size() <= kMaxCopiedBytes)
-      metadata.set(entry.key, entry.value);
-  }
+  const auto copy_entry = [&](std::string_view key, std::string_view value) {
+    if (metadata.get_bytes().size() + key.size() + value.size() <= kMaxCopiedBytes) metadata.set(key, value);
+  };
+  if (const auto traceparent = caller_metadata.find("traceparent")) copy_entry("traceparent", *traceparent);
+  for (const crpc::MetadataEntry entry : caller_metadata) copy_entry(entry.key, entry.value);
   return metadata;
 }
 
@@ -53,6 +55,12 @@ bool is_loss_accepted(const std::vector<JournalSummary>& summaries, int first, i
   return hashes.contains(first) &&
          std::ranges::includes(hashes.at(first).hashes(),
                                summaries[first].transfer_hashes().at(second).hashes());
+}
+
+/// Returns whether the answers of `method_id` serve only the comparison of the journals.
+bool is_comparison_method(crpc::MethodId method_id) {
+  return method_id == ShardService::kGetJournalSummary.id ||
+         method_id == ShardService::kListMisroutedEntries.id || method_id == ShardService::kImportEntries.id;
 }
 
 /// Logs `message` unless it equals `logged_message`, which it replaces.
@@ -88,7 +96,6 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
   metadata.set(kPromotionEntryCountKey, std::to_string(promotion_entry_count));
   metadata.set(kRevokeTokensKey, revokes_tokens ? "1" : "0");
   metadata.set(kAcceptJournalsKey, accepts_journals_ ? "1" : "0");
-  metadata.set(kJournalMismatchKey, has_journal_mismatch_ ? "1" : "0");
   options.metadata = metadata;
   auto result = co_await method.call(shard.session, request, options, stop_token);
   lock.lock();
@@ -105,8 +112,11 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
     co_return make_unknown_result<Response>("the shard's entry_count is below that of its latest receipt");
   }
   // The answer may be that of a former primary, or of a process on an old backup.
-  if (entry_count > 0 && !shard.accepts_receipts)
-    co_return make_unknown_result<Response>(kMissingReceiptMessage);
+  if (entry_count > 0 && !shard.accepts_receipts) {
+    if (accepts_journals_ && is_comparison_method(method.id)) co_return result;
+    co_return make_unknown_result<Response>(accepts_journals_ ? "the journals are not yet compared"
+                                                              : kMissingReceiptMessage);
+  }
   const std::string process_id = is_declined ? "" : result.get_response().process_id();
   if (process_id != shard.latest_receipt.process_id() &&
       (receipt.process_id() != shard.latest_receipt.process_id() ||
@@ -140,8 +150,8 @@ Gateway::Gateway(crpc::Server& server, crpc::Client& client,
     shards_.emplace_back(server_name, crpc::make_retrying_session(client.open_session(server_name, options)),
                          receipt_directory / ("shard-" + std::to_string(shards_.size())));
     const Receipt& stored_receipt = shards_.back().receipt_file.get_initial_receipt();
-    shards_.back().accepts_receipts = accepts_journals || stored_receipt.entry_count() > 0 ||
-                                      stored_receipt.checksum() == kInitializingChecksum;
+    shards_.back().accepts_receipts =
+        stored_receipt.entry_count() > 0 || stored_receipt.checksum() == kInitializingChecksum;
   }
   // Resolving a host name blocks, so move_shard runs on a worker.
   GatewayService::register_methods(
@@ -195,6 +205,12 @@ crpc::Task<> Gateway::initialize_journals() const {
   SummaryRequest request;
   std::vector<JournalSummary> summaries = co_await fetch_summaries(request);
   if (summaries.empty()) co_return;
+  // A journal that is not forced has no misrouted entries, or its shard would have refused the call.
+  for (std::size_t index = 0; index < shards_.size(); ++index) {
+    if (!summaries[index].is_forced()) continue;
+    const bool is_copied = co_await copy_misrouted_entries(shards_[index]);
+    if (!is_copied) co_return;
+  }
   request.set_includes_digests(true);
   for (const JournalSummary& summary : summaries) {
     request.mutable_excluded_hashes()->MergeFrom(summary.pending_hashes());
@@ -220,6 +236,29 @@ crpc::Task<> Gateway::initialize_journals() const {
   }
 }
 
+crpc::Task<bool> Gateway::copy_misrouted_entries(const ShardRoute& source) const {
+  const crpc::CallOptions options;
+  const auto check_result = [&](const auto& result) {
+    if (!result.is_ok())
+      log_once("transfers wait for the copy of misrouted journal entries: " + result.error_message,
+               logged_summary_error_);
+    return result.is_ok();
+  };
+  PageRequest request;
+  do {
+    const auto page = co_await call_shard(source, ShardService::kListMisroutedEntries, request, options);
+    if (!check_result(page)) co_return false;
+    if (page.get_response().entries().empty()) break;
+    for (const ShardRoute& shard : shards_) {
+      const auto result =
+          co_await call_shard(shard, ShardService::kImportEntries, page.get_response(), options);
+      if (!check_result(result)) co_return false;
+    }
+    request.set_start_index(page.get_response().next_index());
+  } while (request.start_index() != 0);
+  co_return true;
+}
+
 crpc::Task<std::vector<JournalSummary>> Gateway::fetch_summaries(SummaryRequest request) const {
   const crpc::CallOptions options;
   std::vector<JournalSummary> summaries;
@@ -241,19 +280,21 @@ crpc::Task<std::vector<JournalSummary>> Gateway::fetch_summaries(SummaryRequest 
 bool Gateway::compare_journals(const std::vector<JournalSummary>& summaries) const {
   for (int index = 0; index < std::ssize(summaries); ++index) {
     const JournalSummary& summary = summaries[index];
-    // Two initialized shards may have settled a transfer between their answers.
-    if (summary.entry_count() > 0) continue;
+    // Two routable shards may have settled a transfer between their answers.
+    if (summary.entry_count() > 0 && shards_[index].accepts_receipts) continue;
+    if (summary.digests().at(index) != 0 && !summary.is_forced()) {
+      log_once("transfers wait, because the journal of shard " + std::to_string(index) +
+                   " has only one side of a transfer between its own accounts" + kMismatchAdvice,
+               logged_mismatch_);
+      return false;
+    }
     for (int peer_index = 0; peer_index < std::ssize(summaries); ++peer_index) {
       const JournalSummary& peer = summaries[peer_index];
       if (summary.digests().at(peer_index) == peer.digests().at(index) ||
           is_loss_accepted(summaries, index, peer_index) || is_loss_accepted(summaries, peer_index, index))
         continue;
-      has_journal_mismatch_ = true;
       log_once("transfers wait, because the journals of shards " + std::to_string(index) + " and " +
-                   std::to_string(peer_index) +
-                   " differ in the transfers between them; check --shards and --journal, or "
-                   "pass --force-primary to the shard that has lost transfers and --accept-journals to the "
-                   "gateway",
+                   std::to_string(peer_index) + " differ in the transfers between them" + kMismatchAdvice,
                logged_mismatch_);
       return false;
     }
@@ -349,19 +390,12 @@ void Gateway::finish_promotion(const Promotion& promotion, crpc::TypedCall<Recei
   call.respond({});
 }
 
-crpc::Task<std::optional<Gateway::ShardTotal>> Gateway::fetch_total(const ShardRoute& shard,
-                                                                    crpc::CallOptions options,
-                                                                    std::stop_source stop_source) const {
+crpc::Task<std::optional<std::int64_t>> Gateway::fetch_total(const ShardRoute& shard,
+                                                             crpc::CallOptions options,
+                                                             std::stop_source stop_source) const {
   const std::stop_token stop_token = stop_source.get_token();
-  if (!shard.is_routable()) {
-    // A shard on an empty journal refuses GetTotal.
-    const auto summary =
-        co_await call_shard(shard, ShardService::kGetJournalSummary, SummaryRequest(), options, stop_token);
-    if (summary.is_ok() && !summary.get_response().has_balances() && !shard.is_routable())
-      co_return ShardTotal{.is_journal_empty = true};
-  }
   const auto result = co_await call_shard(shard, ShardService::kGetTotal, Query(), options, stop_token);
-  if (result.is_ok()) co_return ShardTotal{.amount = result.get_response().amount()};
+  if (result.is_ok()) co_return result.get_response().amount();
   stop_source.request_stop();
   co_return std::nullopt;
 }
@@ -369,22 +403,16 @@ crpc::Task<std::optional<Gateway::ShardTotal>> Gateway::fetch_total(const ShardR
 crpc::Task<> Gateway::get_total(const Query& /*query*/, crpc::TypedCall<Total> call) const {
   const crpc::CallOptions options = make_nested_options(call.get_call());
   const std::stop_source stop_source;
-  std::vector<crpc::Task<std::optional<ShardTotal>>> tasks;
+  std::vector<crpc::Task<std::optional<std::int64_t>>> tasks;
   tasks.reserve(shards_.size());
   for (const ShardRoute& shard : shards_) tasks.push_back(fetch_total(shard, options, stop_source));
   const auto shard_totals = co_await crpc::when_all(std::move(tasks));
 
   Total total;
-  bool has_empty_journal = false;
   for (const auto& shard_total : shard_totals) {
     if (!shard_total) co_return call.refuse("a shard is unavailable");
-    total.set_amount(total.amount() + shard_total->amount);
-    has_empty_journal |= shard_total->is_journal_empty;
+    total.set_amount(total.amount() + *shard_total);
   }
-  if (has_empty_journal && total.amount() != 0)
-    co_return call.refuse(
-        "a shard has an empty journal, and the other totals do not sum to zero; check its --journal, and "
-        "upgrade every shard");
   call.respond(total);
 }
 

@@ -16,6 +16,10 @@ namespace payments {
 
 inline const std::string kGatewayServiceName = "payments/gateway";
 
+/// A stored receipt with this checksum and no entries shows that the shard's journal has passed this
+/// gateway's comparison.
+inline constexpr std::uint32_t kInitializingChecksum = 1;
+
 /// Turns a transfer into a debit, a credit and a settlement. Account `n` is on shard
 /// `n % shard_addresses.size()`. The gateway stores only receipts: the source's shard records each pending
 /// transfer, and any gateway completes it. Must outlive its server and its client, whose threads run its
@@ -23,7 +27,8 @@ inline const std::string kGatewayServiceName = "payments/gateway";
 class Gateway {
  public:
   /// Throws crpc::Error if it cannot use the files in `receipt_directory`. Without `accepts_journals`, it
-  /// uses no initialized shard of which that directory has no receipt.
+  /// uses no initialized shard of which that directory has no receipt. With it, it first compares the
+  /// journals.
   Gateway(crpc::Server& server, crpc::Client& client, const std::vector<crpc::Address>& shard_addresses,
           const std::filesystem::path& receipt_directory, bool accepts_journals = false);
 
@@ -83,12 +88,6 @@ class Gateway {
     mutable Refusal refusal;
   };
 
-  struct ShardTotal {
-    std::int64_t amount = 0;
-    /// The journal has neither balances nor a shard count, so it may have replaced a lost one.
-    bool is_journal_empty = false;
-  };
-
   const ShardRoute& get_shard(std::uint32_t account) const { return shards_[account % shards_.size()]; }
   /// Adds the metadata that the shard checks against its journal, and stores the answer's receipt.
   template <class Request, class Response>
@@ -101,17 +100,21 @@ class Gateway {
   /// Gets the shard's first receipt, and then repeats InitializeShard as the heartbeat, until the client is
   /// destroyed.
   crpc::Task<> initialize_shard(const ShardRoute& shard) const;
-  /// Records the shard count in each journal that lacks it, if all shards answer and their journals match.
+  /// Records the shard count in each journal that lacks it, and accepts the first receipt of each shard, if
+  /// all shards answer and their journals match.
   crpc::Task<> initialize_journals() const;
+  /// Copies the misrouted entries of `source` to the shards that own their accounts. Returns false after any
+  /// failure, which it logs.
+  crpc::Task<bool> copy_misrouted_entries(const ShardRoute& source) const;
   /// Returns one summary for each shard, or none after any failure, which it logs.
   crpc::Task<std::vector<JournalSummary>> fetch_summaries(SummaryRequest request) const;
-  /// Returns whether each uninitialized journal has the same settled transfers as the other shards have with
-  /// it. Logs a mismatch.
+  /// Returns whether each journal without an accepted receipt has the same settled transfers as the other
+  /// shards have with it, and both steps of those between its own accounts. Logs a mismatch.
   bool compare_journals(const std::vector<JournalSummary>& summaries) const;
   static crpc::Task<> expire_promotion(const ShardRoute& shard, std::uint64_t promotion_id);
   /// One failure cancels the calls to the other shards.
-  crpc::Task<std::optional<ShardTotal>> fetch_total(const ShardRoute& shard, crpc::CallOptions options,
-                                                    std::stop_source stop_source) const;
+  crpc::Task<std::optional<std::int64_t>> fetch_total(const ShardRoute& shard, crpc::CallOptions options,
+                                                      std::stop_source stop_source) const;
   /// Completes a transfer whose debit is durable. Returns whether the credit is known to be durable too.
   crpc::Task<bool> credit_and_settle(TransferRequest transfer, crpc::CallOptions options) const;
   /// Completes the pending transfers of one shard, every second, until the client is destroyed.
@@ -119,7 +122,6 @@ class Gateway {
 
   const bool accepts_journals_;
   std::deque<ShardRoute> shards_;
-  mutable std::atomic<bool> has_journal_mismatch_ = false;
   /// Whether initialize_journals is running. Only that task uses the members after this one.
   mutable std::atomic<bool> is_initializing_ = false;
   mutable std::string logged_mismatch_;

@@ -22,6 +22,7 @@ struct Arguments {
   std::string address;
   std::string journal_path;
   std::uint32_t shard_index = 0;
+  std::uint32_t shard_count = 0;
   std::string primary_address;
   std::string standby_address;
   bool force_primary = false;
@@ -93,6 +94,7 @@ void run_shard(const Arguments& arguments) {
   const sigset_t signals = block_exit_signals();
   ShardOptions options{.journal_path = arguments.journal_path,
                        .shard_index = arguments.shard_index,
+                       .shard_count = arguments.shard_count,
                        .force_primary = arguments.force_primary};
   if (!arguments.primary_address.empty()) options.primary = crpc::Address::resolve(arguments.primary_address);
   if (!arguments.standby_address.empty()) options.standby = crpc::Address::resolve(arguments.standby_address);
@@ -198,7 +200,7 @@ void run_promotion(const Arguments& arguments) {
 /// Reads a shard's total, and shows that its key cannot debit.
 void run_analytics(const Arguments& arguments) {
   crpc::Client client(make_client_options(arguments, arguments.key_path));
-  // The attempts outlast ShardOptions::start_delay, and the call interval of a gateway of the first release.
+  // The attempts outlast ShardOptions::start_delay, and the gateway's first call after it.
   const ShardClient shard(
       crpc::make_retrying_session(client.open_session(arguments.address), {.max_attempts = 16}));
   const crpc::CallOptions options{.timeout = std::chrono::seconds(30)};
@@ -232,6 +234,8 @@ int main(int argc, char** argv) {
   };
   CLI::App* shard = add_role("shard", "Hold balances", payments::run_shard);
   shard->add_option("--index", arguments.shard_index, "The position in the gateway's --shards")->required();
+  shard->add_option("--shard-count", arguments.shard_count,
+                    "The number of shards; required once for a journal of the first release");
   shard->add_option("--journal", arguments.journal_path)->required();
   CLI::Option* standby_of =
       shard->add_option("--standby-of", arguments.primary_address, "The address of the primary");
@@ -247,7 +251,7 @@ int main(int argc, char** argv) {
   gateway->add_option("--receipt-directory", arguments.receipt_directory,
                       "Holds each shard's latest receipt; receipts-ADDRESS by default");
   gateway->add_flag("--accept-journals", arguments.accepts_journals,
-                    "Use shards without a stored receipt, although they may lack confirmed transfers");
+                    "Use shards without a stored receipt if their journals match each other");
   add_role("frontend", "Submit the transfers on standard input to the gateway", payments::run_frontend);
   CLI::App* promote = add_role("promote", "Make a standby the primary", payments::run_promotion);
   promote->add_option("--index", arguments.shard_index)->required();

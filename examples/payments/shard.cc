@@ -3,6 +3,8 @@
 #include <google/protobuf/util/message_differencer.h>
 #include <unistd.h>
 
+#include <filesystem>
+#include <fstream>
 #include <numeric>
 #include <random>
 #include <utility>
@@ -11,6 +13,18 @@
 
 namespace payments {
 namespace {
+
+constexpr const char* kMissingShardCountMessage =
+    "the journal has no shard count; restart each shard with --shard-count N, where N is the number of "
+    "shards that the deployment had before the upgrade";
+
+/// Returns whether this version created the journal at `path`, or is about to. The first release's journal of
+/// an unused shard is empty too, so a marker file records that.
+bool mark_new_journal(const std::string& path) {
+  const std::string marker_path = path + ".created";
+  if (!std::filesystem::exists(path)) std::ofstream(marker_path).close();
+  return std::filesystem::exists(marker_path);
+}
 
 /// Returns 0 if the call's metadata lacks `key`.
 std::uint64_t read_count(const crpc::ServerCall& call, std::string_view key) {
@@ -73,10 +87,16 @@ Shard::Shard(crpc::Server& server, crpc::Client& client, ShardOptions options)
     : options_(std::move(options)),
       address_(format_owner_address(server.get_local_address())),
       process_id_(generate_process_id()),
+      is_new_journal_(mark_new_journal(options_.journal_path)),
       journal_(options_.journal_path) {
   std::size_t entry_count = 0;
   for (const JournalEntry& entry : journal_.get_entries()) apply_entry(entry, ++entry_count);
+  if (options_.shard_count != 0 && shard_count_ != 0 && options_.shard_count != shard_count_)
+    throw crpc::Error("the journal " + options_.journal_path + " has recorded " +
+                      std::to_string(shard_count_) + " shards, but --shard-count is " +
+                      std::to_string(options_.shard_count));
   assume_role();
+  if (!is_standby_ && needs_shard_count()) log_message(kMissingShardCountMessage);
 
   // The handlers block on the journal, its mutex and the standby, so they run on workers.
   const auto allow_only = [](const std::string& identity) {
@@ -85,6 +105,8 @@ Shard::Shard(crpc::Server& server, crpc::Client& client, ShardOptions options)
   ShardService::register_methods(server, *this,
                                  {.initialize_shard = allow_only("gateway"),
                                   .get_journal_summary = allow_only("gateway"),
+                                  .list_misrouted_entries = allow_only("gateway"),
+                                  .import_entries = allow_only("gateway"),
                                   .debit_account = allow_only("gateway"),
                                   .credit_account = allow_only("gateway"),
                                   .settle_transfer = allow_only("gateway"),
@@ -130,10 +152,7 @@ void Shard::initialize_shard(const Query& /*query*/, crpc::TypedCall<Receipt> ca
 
 void Shard::get_journal_summary(const SummaryRequest& request, crpc::TypedCall<JournalSummary> call) {
   JournalSummary summary;
-  bool is_initialized = false;
   const auto fill_summary = [&] {
-    is_initialized = shard_count_ != 0;
-    summary.set_has_balances(!balances_.empty());
     summary.set_is_forced(is_journal_forced(call.get_call()));
     if (request.includes_digests()) {
       compute_digests(request, read_count(call.get_call(), kShardCountKey), summary);
@@ -142,9 +161,71 @@ void Shard::get_journal_summary(const SummaryRequest& request, crpc::TypedCall<J
         summary.add_pending_hashes(hash_transfer(decisions_.at(key).transfer()));
     }
   };
-  auto receipt = run_transaction(call.get_call(), fill_summary, CallKind::kSummary);
-  if (receipt && !is_initialized) receipt->Clear();  // As in get_total.
+  const auto receipt = run_summary_transaction(call.get_call(), fill_summary);
   respond_after_transaction(call, receipt, std::move(summary));
+}
+
+void Shard::list_misrouted_entries(const PageRequest& request, crpc::TypedCall<MisroutedEntries> call) {
+  constexpr int kMaxPageEntryCount = 100;
+  MisroutedEntries page;
+  const auto fill_page = [&] {
+    if (shard_count_ != 0) return;
+    const std::uint32_t shard_count = read_count(call.get_call(), kShardCountKey);
+    const std::vector<JournalEntry>& entries = journal_.get_entries();
+    std::size_t index = request.start_index();
+    for (; index < entries.size() && page.entries_size() < kMaxPageEntryCount; ++index) {
+      if (is_misrouted(entries[index], shard_count)) *page.add_entries() = entries[index];
+    }
+    if (index < entries.size()) page.set_next_index(index);
+  };
+  const auto receipt = run_summary_transaction(call.get_call(), fill_page);
+  respond_after_transaction(call, receipt, std::move(page));
+}
+
+void Shard::import_entries(const MisroutedEntries& page, crpc::TypedCall<Receipt> call) {
+  std::optional<TransferRequest> conflict;
+  const auto import_page = [&] {
+    const std::uint32_t shard_count = read_count(call.get_call(), kShardCountKey);
+    for (const JournalEntry& entry : page.entries()) {
+      if (is_misrouted(entry, shard_count) || import_entry(entry)) continue;
+      conflict = entry.transfer();
+      return;
+    }
+  };
+  const auto receipt = run_summary_transaction(call.get_call(), import_page);
+  if (receipt && conflict)
+    return call.fail("account " + std::to_string(conflict->source_account()) +
+                     " has two different debits with transfer_id " + std::to_string(conflict->transfer_id()));
+  respond_after_transaction(call, receipt);
+}
+
+bool Shard::import_entry(const JournalEntry& entry) {
+  const TransferKey key = get_key(entry.transfer());
+  const auto decision = decisions_.find(key);
+  const bool is_debited = decision != decisions_.end() && decision->second.step() == JournalEntry::DEBIT;
+  if (entry.step() == JournalEntry::DEBIT && is_debited)
+    return hash_transfer(decision->second.transfer()) == hash_transfer(entry.transfer());
+  const bool is_missing = entry.step() == JournalEntry::DEBIT ||
+                          (entry.step() == JournalEntry::DECLINE && decision == decisions_.end()) ||
+                          (entry.step() == JournalEntry::CREDIT && !credited_transfers_.contains(key)) ||
+                          (entry.step() == JournalEntry::SETTLEMENT && pending_transfers_.contains(key));
+  if (is_missing) commit_step(entry.step(), entry.transfer());
+  return true;
+}
+
+bool Shard::is_misrouted(const JournalEntry& entry, std::uint32_t shard_count) const {
+  const std::uint32_t account = entry.step() == JournalEntry::CREDIT ? entry.transfer().destination_account()
+                                                                     : entry.transfer().source_account();
+  return entry.has_transfer() && account % shard_count != options_.shard_index;
+}
+
+void Shard::erase_misrouted_state() {
+  const auto is_foreign = [&](std::uint32_t account) {
+    return account % shard_count_ != options_.shard_index;
+  };
+  std::erase_if(balances_, [&](const auto& balance) { return is_foreign(balance.first); });
+  std::erase_if(decisions_, [&](const auto& decision) { return is_foreign(decision.first.first); });
+  std::erase_if(pending_transfers_, [&](const TransferKey& key) { return is_foreign(key.first); });
 }
 
 void Shard::compute_digests(const SummaryRequest& request, std::uint32_t shard_count,
@@ -155,12 +236,16 @@ void Shard::compute_digests(const SummaryRequest& request, std::uint32_t shard_c
   for (const JournalEntry& entry : journal_.get_entries()) {
     const bool is_credit = entry.step() == JournalEntry::CREDIT;
     if (!is_credit && entry.step() != JournalEntry::SETTLEMENT) continue;
+    if (is_misrouted(entry, shard_count)) continue;
     const TransferRequest& transfer = entry.transfer();
     const std::uint32_t other_account =
         is_credit ? transfer.source_account() : transfer.destination_account();
     const std::uint64_t hash = hash_transfer(transfer);
     if (hash % std::max(request.partition_count(), 1U) != request.partition_index()) continue;
-    if (!excluded_hashes.contains(hash)) shard_hashes[other_account % shard_count].push_back(hash);
+    const std::uint32_t other_index = other_account % shard_count;
+    const bool is_own_settlement = other_index == options_.shard_index && !is_credit;
+    if (!excluded_hashes.contains(hash))
+      shard_hashes[other_index].push_back(is_own_settlement ? -hash : hash);
   }
   for (int index = 0; index < std::ssize(shard_hashes); ++index) {
     std::vector<std::uint64_t>& hashes = shard_hashes[index];
@@ -229,15 +314,23 @@ void Shard::list_pending_transfers(const Query& /*query*/, crpc::TypedCall<Trans
 
 void Shard::get_total(const Query& /*query*/, crpc::TypedCall<Total> call) {
   Total total;
-  bool is_initialized = false;
   const auto sum_balances = [&] {
-    is_initialized = shard_count_ != 0;
     for (const auto& [account, balance] : balances_) total.set_amount(total.amount() + balance);
   };
-  auto receipt = run_transaction(call.get_call(), sum_balances, CallKind::kTotal);
-  // A gateway takes any receipt as proof that the shard has recorded the shard count.
-  if (receipt && !is_initialized) receipt->Clear();
+  const auto receipt = run_transaction(call.get_call(), sum_balances);
   respond_after_transaction(call, receipt, total);
+}
+
+std::optional<Receipt> Shard::run_summary_transaction(crpc::ServerCall& call,
+                                                      const std::function<void()>& operation) {
+  bool is_initialized = false;
+  const auto run_operation = [&] {
+    is_initialized = shard_count_ != 0;
+    operation();
+  };
+  auto receipt = run_transaction(call, run_operation, CallKind::kSummary);
+  if (receipt && !is_initialized) receipt->Clear();
+  return receipt;
 }
 
 std::optional<Receipt> Shard::run_transaction(crpc::ServerCall& call, const std::function<void()>& operation,
@@ -245,10 +338,7 @@ std::optional<Receipt> Shard::run_transaction(crpc::ServerCall& call, const std:
   const bool is_gateway = call.get_identity() == "gateway";
   std::unique_lock lock(mutex_);
   admit_call(call, kind);
-  if (!call) {
-    if (is_gateway && shard_count_ == 0) verify_standby_without_receipt(lock);
-    return std::nullopt;
-  }
+  if (!call) return std::nullopt;
   const std::size_t previous_entry_count = journal_.get_entries().size();
   operation();
   Receipt receipt = journal_.make_receipt(journal_.get_entries().size());
@@ -271,8 +361,7 @@ std::optional<Receipt> Shard::run_transaction(crpc::ServerCall& call, const std:
     standby_id_ = standby.process_id();
     receipt.set_standby_id(standby_id_);
     // A gateway of an earlier version sends no `standby_id`.
-    if ((is_gateway && receipt_standby_id.value_or(standby_id_) == standby_id_) ||
-        (options_.force_primary && verified_standby_id_.empty()))
+    if (is_gateway && receipt_standby_id.value_or(standby_id_) == standby_id_)
       verified_standby_id_ = standby_id_;
     if (is_gateway || standby_id_ == verified_standby_id_) return receipt;
     call.refuse("the standby may have lost its promotion: no gateway has called since it started");
@@ -281,17 +370,6 @@ std::optional<Receipt> Shard::run_transaction(crpc::ServerCall& call, const std:
   if (has_written) throw crpc::Error("the standby has not revoked its promotion tokens");
   call.refuse("the standby is unavailable or promoted");
   return std::nullopt;
-}
-
-void Shard::verify_standby_without_receipt(std::unique_lock<std::mutex>& lock) {
-  if (!replicator_ || !replicator_->is_connected()) return;
-  verified_standby_id_ = standby_id_;
-  lock.unlock();
-  const ReplicaState standby = fetch_peer_state();
-  lock.lock();
-  if (!standby.is_standby() || standby.writer_id() != process_id_) return;
-  standby_id_ = standby.process_id();
-  if (verified_standby_id_.empty()) verified_standby_id_ = standby_id_;
 }
 
 void Shard::admit_call(crpc::ServerCall& call, CallKind kind) {
@@ -325,18 +403,18 @@ void Shard::admit_call(crpc::ServerCall& call, CallKind kind) {
   if (!dropped_standbys_.empty() && (!is_initialization || receipt.entry_count() == 0))
     return call.refuse("the former standby " + dropped_standbys_.begin()->to_string() +
                        " may have been promoted; start it, or pass --force-primary if it was not");
-  refuse_unverified_call(call, kind, receipt);
+  if (shard_count_ == 0 && kind == CallKind::kTransfer)
+    return call.refuse(needs_shard_count() ? kMissingShardCountMessage
+                                           : "no gateway has initialized the journal");
+  refuse_unverified_call(call, receipt);
   if (!call) return;
 
-  // A read needs no recorded shard count, but a gateway must state one that fits the journal.
   const std::uint64_t shard_count = read_count(call, kShardCountKey);
-  const bool is_readable = kind == CallKind::kSummary || (kind == CallKind::kTotal && !balances_.empty() &&
-                                                          (!is_gateway || shard_count != 0));
-  if (shard_count_ == 0 && !is_initialization && !is_readable)
-    return call.refuse("no gateway has initialized the journal");
+  if (needs_shard_count()) return call.refuse(kMissingShardCountMessage, crpc::Status::kWrongService);
   if (is_gateway && !matches_shard_count(shard_count, is_journal_forced(call))) {
     return call.refuse("the journal is not that of shard " + std::to_string(options_.shard_index) + " of " +
-                           std::to_string(shard_count) + "; check --shards, --index and --journal",
+                           std::to_string(shard_count) +
+                           "; check --shards, --shard-count, --index and --journal",
                        crpc::Status::kWrongService);
   }
   // A gateway of an earlier version sends no `process_id`.
@@ -355,24 +433,11 @@ void Shard::check_stored_receipt(const crpc::ServerCall& call) {
   }
 }
 
-void Shard::refuse_unverified_call(crpc::ServerCall& call, CallKind kind, const Receipt& receipt) {
-  const bool is_gateway = call.get_identity() == "gateway";
-  if (is_gateway && read_count(call, kJournalMismatchKey) != 0) has_journal_mismatch_ = true;
-  if (kind == CallKind::kTotal && shard_count_ == 0 && has_journal_mismatch_)
-    return call.refuse("the journal may be an old backup's: the gateway has found two journals to differ");
-  // A journal of the first release stays readable while a gateway calls but does not initialize it: one of
-  // that release, which sends no metadata, or one that is waiting for shard 0.
-  const bool has_metadata = call.get_metadata().find(kShardCountKey).has_value();
-  if (is_gateway) {
-    const bool is_match = matches_shard_count(read_count(call, kShardCountKey), is_journal_forced(call));
-    allows_unverified_reads_ =
-        shard_count_ == 0 && (has_metadata ? is_match && !is_in_gateway_delay_ : !options_.primary);
-  }
-  const bool is_verified =
-      is_journal_verified_ || (!is_gateway && allows_unverified_reads_ && !is_in_start_delay_);
-  if (!is_gateway && !is_verified)
+void Shard::refuse_unverified_call(crpc::ServerCall& call, const Receipt& receipt) const {
+  if (is_journal_verified_) return;
+  if (call.get_identity() != "gateway")
     return call.refuse("the journal may be an old backup's: no gateway has called since the shard started");
-  if (is_in_gateway_delay_ && receipt.entry_count() == 0 && !is_verified)
+  if (is_in_gateway_delay_ && receipt.entry_count() == 0 && !options_.force_primary)
     return call.refuse("the journal may be an old backup's: the shard is waiting for a standby's call");
 }
 
@@ -387,31 +452,22 @@ bool Shard::is_blocked_by_promotion(const crpc::ServerCall& call, bool is_initia
   return promotion_entry_count > 0 && std::ranges::any_of(drop_entry_counts_, is_promotable);
 }
 
+bool Shard::needs_shard_count() const {
+  const bool has_transfers = !decisions_.empty() || !credited_transfers_.empty();
+  return shard_count_ == 0 && options_.shard_count == 0 && (has_transfers || !is_new_journal_);
+}
+
 bool Shard::matches_shard_count(std::uint32_t shard_count, bool is_forced) {
   if (shard_count_ != 0) return shard_count == shard_count_;
   if (shard_count <= options_.shard_index) return false;
-  const auto [cached_match, is_new] = shard_count_matches_.try_emplace({shard_count, is_forced});
+  if (options_.shard_count != 0 && shard_count != options_.shard_count) return false;
+  if (is_forced) return true;
+  const auto [cached_match, is_new] = shard_count_matches_.try_emplace(shard_count);
   if (!is_new) return cached_match->second;
   // A journal of the first release has transfers but no INITIALIZATION.
   const std::vector<JournalEntry>& entries = journal_.get_entries();
-  const auto mismatch = std::ranges::find_if_not(entries, [&](const JournalEntry& entry) {
-    const TransferRequest& transfer = entry.transfer();
-    const bool owns_source = transfer.source_account() % shard_count == options_.shard_index;
-    const bool owns_destination = transfer.destination_account() % shard_count == options_.shard_index;
-    switch (entry.step()) {
-      case JournalEntry::DECLINE:
-        // No other step has an override: the account's owner would move the same money again.
-        return owns_source || is_forced;
-      case JournalEntry::DEBIT:
-        return owns_source;
-      case JournalEntry::CREDIT:
-        return owns_destination && owns_source == decisions_.contains(get_key(transfer));
-      case JournalEntry::SETTLEMENT:
-        return owns_destination == credited_transfers_.contains(get_key(transfer));
-      default:
-        return true;
-    }
-  });
+  const auto mismatch = std::ranges::find_if(
+      entries, [&](const JournalEntry& entry) { return is_misrouted(entry, shard_count); });
   cached_match->second = mismatch == entries.end();
   if (cached_match->second) return true;
   const TransferRequest& transfer = mismatch->transfer();
@@ -460,6 +516,7 @@ void Shard::apply_entry(const JournalEntry& entry, std::size_t entry_count) {
                         std::to_string(entry.shard_index()) + ", but --index is " +
                         std::to_string(options_.shard_index));
     shard_count_ = entry.shard_count();
+    erase_misrouted_state();
     if (!entry.address().empty()) {
       role_entry_.set_address(entry.address());
       role_entry_.set_peer_address(entry.peer_address());

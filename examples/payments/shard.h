@@ -21,7 +21,10 @@ struct ShardOptions {
   /// Makes this process answer only what that standby has stored too.
   std::optional<crpc::Address> standby{};
   std::uint32_t shard_index = 0;
-  /// Promotes this process at its start. Nothing is checked.
+  /// The only shard count that the journal may record, or 0. Required until the journal has recorded one,
+  /// unless this version created it and it has no transfer.
+  std::uint32_t shard_count = 0;
+  /// Promotes this process at its start. Only a gateway's receipt is checked.
   bool force_primary = false;
   /// How long after its start a shard refuses a journal stream, so that a process that an old journal does
   /// not name can call first. It refuses a gateway without a receipt for twice as long.
@@ -39,6 +42,8 @@ class Shard {
 
   void initialize_shard(const Query& query, crpc::TypedCall<Receipt> call);
   void get_journal_summary(const SummaryRequest& request, crpc::TypedCall<JournalSummary> call);
+  void list_misrouted_entries(const PageRequest& request, crpc::TypedCall<MisroutedEntries> call);
+  void import_entries(const MisroutedEntries& page, crpc::TypedCall<Receipt> call);
   void debit_account(const TransferRequest& transfer, crpc::TypedCall<Receipt> call);
   void credit_account(const TransferRequest& transfer, crpc::TypedCall<Receipt> call);
   void settle_transfer(const TransferRequest& transfer, crpc::TypedCall<Receipt> call);
@@ -62,20 +67,23 @@ class Shard {
     kSuperseded,
   };
 
-  /// What a call needs of the INITIALIZATION: it writes that entry, requires it, or reads without it.
-  enum class CallKind : std::uint8_t { kInitialization, kTransfer, kTotal, kSummary };
+  /// What a call needs of the INITIALIZATION: it writes that entry, requires it, or prepares it.
+  enum class CallKind : std::uint8_t { kInitialization, kTransfer, kSummary };
 
   static TransferKey get_key(const TransferRequest& transfer) {
     return {transfer.source_account(), transfer.transfer_id()};
   }
+  /// Returns whether `entry` is a step of a transfer that belongs to another of `shard_count` shards.
+  bool is_misrouted(const JournalEntry& entry, std::uint32_t shard_count) const;
+  /// Runs a transaction of CallKind::kSummary. The receipt of an uninitialized journal is empty, because a
+  /// gateway takes any other as proof that the shard has recorded the shard count.
+  std::optional<Receipt> run_summary_transaction(crpc::ServerCall& call,
+                                                 const std::function<void()>& operation);
   /// Runs `operation` under `mutex_`, and returns the journal's receipt once the standby has all that it
   /// wrote or read. Returns nullopt after answering `call`. After an exception, the caller's outcome is
   /// unknown.
   std::optional<Receipt> run_transaction(crpc::ServerCall& call, const std::function<void()>& operation,
                                          CallKind kind = CallKind::kTransfer);
-  /// Follows a gateway's refused call to an uninitialized journal, which has given it no `standby_id` to send
-  /// back. Verifies the standby that was known before that call, or the first one. Blocks without `lock`.
-  void verify_standby_without_receipt(std::unique_lock<std::mutex>& lock);
 
   // The caller of these holds `mutex_`.
   /// Refuses or redirects `call` unless this process may answer it.
@@ -83,17 +91,24 @@ class Shard {
   /// Sets `missing_receipt_` if the journal lacks the receipt that an earlier gateway process stored.
   void check_stored_receipt(const crpc::ServerCall& call);
   /// Refuses `call` while the shard waits for a gateway or a standby that could expose an old journal.
-  void refuse_unverified_call(crpc::ServerCall& call, CallKind kind, const Receipt& receipt);
+  void refuse_unverified_call(crpc::ServerCall& call, const Receipt& receipt) const;
   /// Returns whether the promotion that `call` reports as pending may promote a dropped standby.
   bool is_blocked_by_promotion(const crpc::ServerCall& call, bool is_initialization) const;
+  /// Returns whether the journal may be of the first release, and only a gateway would state its shard count.
+  bool needs_shard_count() const;
   /// Returns whether the journal's transfers are those of this shard in a deployment of `shard_count` shards.
-  /// With `is_forced`, declines are ignored. Logs the first entry that does not fit.
+  /// With `is_forced`, misrouted entries are accepted. Otherwise logs the first one.
   bool matches_shard_count(std::uint32_t shard_count, bool is_forced);
   /// Returns JournalSummary::is_forced for a gateway's call. --force-primary alone may be a mere promotion.
   bool is_journal_forced(const crpc::ServerCall& call) const;
   /// Sets `digests` and `transfer_hashes` of `summary` for a deployment of `shard_count` shards.
   void compute_digests(const SummaryRequest& request, std::uint32_t shard_count,
                        JournalSummary& summary) const;
+  /// Commits another journal's `entry` unless this one has that step. A debit replaces a decline, because it
+  /// has moved money. Returns false if the transfer's key has a debit of a different transfer.
+  bool import_entry(const JournalEntry& entry);
+  /// Removes the balances and the decisions of other shards' accounts, which those shards have imported.
+  void erase_misrouted_state();
   /// Writes an entry to the journal, and only then applies it.
   void commit_entry(const JournalEntry& entry);
   void commit_step(JournalEntry::Step step, const TransferRequest& transfer);
@@ -126,6 +141,8 @@ class Shard {
   std::optional<Replicator> replicator_;
   std::optional<ShardClient> peer_client_;
   std::mutex mutex_;
+  /// Precedes `journal_`, whose constructor creates the file.
+  const bool is_new_journal_;
   Journal journal_;
   bool is_standby_ = false;
   /// Whether this standby has held its primary's whole journal since it started. Its disk may be old.
@@ -150,10 +167,6 @@ class Shard {
   /// Any start may be on an old backup, so only a gateway is answered until the journal has been compared
   /// with a gateway's latest receipt.
   bool is_journal_verified_ = false;
-  /// Exempts callers other than a gateway from that rule, after `start_delay`.
-  bool allows_unverified_reads_ = false;
-  /// Whether a gateway has sent kJournalMismatchKey as 1.
-  bool has_journal_mismatch_ = false;
   /// The `process_id_` of the standby that confirmed the last read.
   std::string standby_id_;
   /// The last `standby_id_` that a gateway has sent back. A later process may have replaced a promoted one,
@@ -165,8 +178,8 @@ class Shard {
   // The journal determines the rest.
   /// Zero before the INITIALIZATION.
   std::uint32_t shard_count_ = 0;
-  /// Caches the results of matches_shard_count by its arguments, because it reads the whole journal.
-  std::map<std::pair<std::uint32_t, bool>, bool> shard_count_matches_;
+  /// Caches the results of matches_shard_count by `shard_count`, because it reads the whole journal.
+  std::map<std::uint32_t, bool> shard_count_matches_;
   std::uint64_t epoch_ = 0;
   /// The last PROMOTION, STANDBY_CHANGE or DEPOSITION, and the journal's length after it.
   JournalEntry role_entry_;

@@ -26,8 +26,6 @@ inline constexpr std::string_view kPromotionEntryCountKey = "promotion-entry-cou
 inline constexpr std::string_view kRevokeTokensKey = "revoke-tokens";
 /// 1 if the gateway has --accept-journals.
 inline constexpr std::string_view kAcceptJournalsKey = "accept-journals";
-/// 1 once the gateway has found two journals to differ. An uninitialized journal then answers no read.
-inline constexpr std::string_view kJournalMismatchKey = "journal-mismatch";
 
 /// How often a gateway calls each shard. A restarted shard answers other callers only after such a call.
 inline constexpr std::chrono::milliseconds kHeartbeatInterval{100};

@@ -19,7 +19,6 @@ void Shard::assume_role() {
   } else {
     if (options_.force_primary) {
       commit_role(JournalEntry::PROMOTION, std::nullopt);
-      is_journal_verified_ = true;
     } else if (is_replica || !is_own_role) {
       throw crpc::Error("the journal " + options_.journal_path + " was written by " +
                         (is_replica ? "a standby" : "the primary at " + role_entry_.address()) +

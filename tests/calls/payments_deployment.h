@@ -114,12 +114,22 @@ class Deployment {
 
   std::string get_receipt_directory() const { return directory_.get_file_path("receipts"); }
 
-  /// Crashes the gateway and deletes its receipts. With `passes_flag`, it restarts with --accept-journals, so
-  /// that only the shards' own checks apply.
+  /// Crashes the gateway and deletes its receipts. With `passes_flag`, it restarts with --accept-journals,
+  /// and with the receipt files that a passed comparison leaves, so that only the shards' own checks apply.
   void lose_gateway_disk(bool passes_flag = true) {
     accepts_journals = passes_flag;
     gateway->crash();
     std::filesystem::remove_all(get_receipt_directory());
+    Receipt marker;
+    marker.set_checksum(kInitializingChecksum);
+    for (std::size_t index = 0; passes_flag && index < kShardCount; ++index)
+      ReceiptFile(get_receipt_directory() + "/shard-" + std::to_string(index)).store_receipt(marker);
+  }
+
+  /// Crashes the gateway and deletes its receipts. It restarts with --accept-journals.
+  void replace_gateway() {
+    lose_gateway_disk(/*passes_flag=*/false);
+    accepts_journals = true;
   }
 
   /// What `shard` starts with.

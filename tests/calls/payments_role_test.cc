@@ -522,6 +522,8 @@ TEST_F(PaymentsRoleTest, ForcedPromotionDoesNotOverrideStandbyOf) {
   get_options(standby).primary.reset();
   get_options(standby).force_primary = true;
   standby.restart();
+  ASSERT_TRUE(move_shard(0, standby).is_ok());
+  simulation.run_for(3s);
   ASSERT_TRUE(read_own_total(standby).is_ok());
   get_options(standby).force_primary = false;
   get_options(standby).primary = primary.get_address();
@@ -804,20 +806,21 @@ TEST_F(PaymentsRoleTest, GatewayWithoutReceiptsDetectsAnOldPromotion) {
   EXPECT_FALSE(try_overdraft(standby));
 }
 
-TEST_F(KnownIssuePaymentsRoleTest, GatewayThatAcceptsJournalsDetectsAnOldPrimary) {
+TEST_F(PaymentsRoleTest, GatewayThatAcceptsJournalsDetectsAnOldPrimary) {
   simulation.partition_nodes(fail_over_twice(), standby);
   standby.start();
   primary.resume();
   simulation.run_for(3s);
-  const bool is_confirmed = try_overdraft_on_old_primary();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
+  replace_gateway();
+  const bool is_confirmed = try_overdraft(primary);
+  EXPECT_FALSE(is_confirmed);
 }
 
-TEST_F(KnownIssuePaymentsRoleTest, GatewayThatAcceptsJournalsDetectsAnOldPromotion) {
+TEST_F(PaymentsRoleTest, GatewayThatAcceptsJournalsDetectsAnOldPromotion) {
   restart_cut_off_standby_on_its_own_promotion();
-  lose_gateway_disk();
+  replace_gateway();
   const bool is_confirmed = try_overdraft(standby);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
+  EXPECT_FALSE(is_confirmed);
 }
 
 TEST_F(PaymentsRoleTest, RepeatedPromotionBlocksNoDropOfTheNextStandby) {
@@ -975,7 +978,7 @@ TEST_F(PaymentsShardTest, RestartedGatewayDetectsAnOldJournal) {
 
   // The README's procedure to accept the loss.
   std::filesystem::remove(get_receipt_directory() + "/shard-0");
-  accepts_journals = true;
+  get_options(*shards[0]).force_primary = accepts_journals = true;
   gateway->restart();
   shards[0]->restart();
   EXPECT_TRUE(try_transfer(make_transfer(3, 0, 1, 700)));
@@ -1118,7 +1121,7 @@ TEST_F(PaymentsShardTest, GatewayWithoutReceiptsDetectsAnOldJournal) {
 
 TEST_F(PaymentsShardTest, GatewayNeedsToAcceptJournalsOnlyOnce) {
   ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
-  lose_gateway_disk();
+  replace_gateway();
   gateway->start();
   simulation.run_for(1s);
   accepts_journals = false;
@@ -1141,16 +1144,62 @@ TEST_F(KnownIssuePaymentsShardTest, GatewayWithOldReceiptsDetectsAnOldJournal) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
 }
 
-TEST_F(KnownIssuePaymentsShardTest, GatewayThatAcceptsJournalsDetectsAnOldJournal) {
+TEST_F(PaymentsShardTest, GatewayThatAcceptsJournalsDetectsAnOldJournal) {
   ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
   const std::string backup_path = back_up_journal(*shards[0]);
   ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
   restore_journal(*shards[0], backup_path);
-  lose_gateway_disk();
+  replace_gateway();
+  gateway->start();
+  shards[0]->start();
+  const bool is_confirmed = try_transfer(make_transfer(3, 0, 1, 700));
+  EXPECT_FALSE(is_confirmed);
+}
+
+TEST_F(KnownIssuePaymentsShardTest, GatewayThatAcceptsJournalsDetectsALossWithinOneShard) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  const std::string backup_path = back_up_journal(*shards[0]);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 3, 700)).is_ok());
+  restore_journal(*shards[0], backup_path);
+  replace_gateway();
   gateway->start();
   shards[0]->start();
   const bool is_confirmed = try_transfer(make_transfer(3, 0, 1, 700));
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
+}
+
+TEST_F(PaymentsShardTest, AcceptedLossOfAnInitializedJournalNeedsBothFlags) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  const std::string backup_path = back_up_journal(*shards[0]);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+  restore_journal(*shards[0], backup_path);
+  gateway->crash();
+  std::filesystem::remove(get_receipt_directory() + "/shard-0");
+  accepts_journals = true;
+  gateway->start();
+  shards[0]->start();
+  EXPECT_FALSE(try_transfer(make_transfer(3, 0, 1, 5)));
+  EXPECT_FALSE(read_total(0).is_ok());
+  EXPECT_TRUE(try_transfer(make_transfer(4, 1, 2, 5)));
+
+  for (const bool is_forced : {true, false}) {
+    get_options(*shards[0]).force_primary = accepts_journals = is_forced;
+    shards[0]->restart();
+    gateway->restart();
+    EXPECT_TRUE(try_transfer(make_transfer(is_forced ? 3 : 5, 0, 1, 5)));
+  }
+}
+
+TEST_F(PaymentsShardTest, GatewayThatAcceptsJournalsWaitsForEveryShardAndCompletesPendingTransfers) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  shards[2]->crash();
+  ASSERT_FALSE(try_transfer(make_transfer(2, 0, 2, 50)));
+  replace_gateway();
+  gateway->start();
+  EXPECT_FALSE(try_transfer(make_transfer(3, 0, 1, 5)));
+  shards[2]->start();
+  simulation.run_for(5s);
+  EXPECT_EQ(read_balances(), (Balances{-150, 100, 50}));
 }
 
 TEST_F(PaymentsShardTest, GatewayRestoresDeletedReceipts) {
@@ -1213,6 +1262,41 @@ TEST_F(PaymentsShardTest, GatewayAcceptsMetadataNearTheSizeLimit) {
         client.transfer_funds_blocking(make_transfer(size_bytes, 0, 1, 1), {.metadata = metadata});
     ASSERT_TRUE(result.is_ok()) << size_bytes << ": " << result.error_message;
   }
+}
+
+TEST_F(PaymentsShardTest, GatewayForwardsATraceparentAfterLargeMetadata) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  auto traceparent = std::make_shared<std::string>();
+  const crpc::testing::Node& shard = simulation.add_service(
+      [traceparent](crpc::Server& server, crpc::Client& /*client*/) {
+        server.register_method(ShardService::kDebitAccount.id, [traceparent](crpc::ServerCall call) {
+          *traceparent = call.get_metadata().find("traceparent").value_or("");
+          call.fail("this server only records the metadata");
+        });
+        return traceparent;
+      },
+      {.credentials = crpc::ClusterKey{{std::byte{1}}, "gateway"}, .service_name = get_shard_service_name(0)},
+      {.credentials = crpc::ClusterKey{{std::byte{3}}, "shard"}});
+  ASSERT_TRUE(move_shard(0, shard).is_ok());
+  shards[0]->crash();
+  simulation.run_for(3s);
+  crpc::Metadata metadata;
+  metadata.set("baggage", std::string(600, 'x'));
+  metadata.set("traceparent", std::string(55, '0'));
+  std::ignore = GatewayClient(frontend->open_session(*gateway))
+                    .transfer_funds_blocking(make_transfer(2, 0, 1, 1), {.metadata = metadata});
+  EXPECT_EQ(*traceparent, std::string(55, '0'));
+}
+
+TEST_F(PaymentsShardTest, ForcedShardAnswersNoReadBeforeTheGatewayHasCalled) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  const std::string backup_path = back_up_journal(*shards[0]);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+  restore_journal(*shards[0], backup_path);
+  simulation.partition_nodes(*gateway, *shards[0]);
+  get_options(*shards[0]).force_primary = true;
+  shards[0]->start();
+  EXPECT_THAT(read_total(0).error_message, HasSubstr("no gateway has called"));
 }
 
 TEST_F(PaymentsShardTest, ShardListOfAnotherLengthMovesNoMoney) {

@@ -258,6 +258,11 @@ class PaymentsTest(unittest.TestCase):
 
         self.start_process(format_shard_arguments("standby0", "--index", "0", "--force-primary"),
                            subprocess.DEVNULL)
+        self.start_process(["gateway", ADDRESSES["gateway"], "--key-file", "gateway.keys", "--shard-key-file",
+                            "gateway.key", "--shards", ADDRESSES["standby0"], ADDRESSES["shard1"]],
+                           subprocess.DEVNULL)
+        self.run_tool("ping", "gateway")
+        self.run_tool("ping", "standby0")
         output = self.run_command(sys.argv[1], "analytics", ADDRESSES["standby0"],
                                   "--key-file", "analytics.key")
         self.assertIn("total: -100\n", output)

@@ -21,22 +21,58 @@ class PaymentsUpgradeTest : public ::testing::Test, public Deployment {
 
   void start_on_fixture(crpc::testing::Node& shard, const std::string& name) {
     restore_journal(shard, PAYMENTS_JOURNALS + name);
+    prepare_upgrade(shard);
     shard.start();
+  }
+
+  /// Removes the marker file, which the first release did not write, and passes --shard-count.
+  void prepare_upgrade(const crpc::testing::Node& shard) {
+    std::filesystem::remove(get_options(shard).journal_path + ".created");
+    get_options(shard).shard_count = kShardCount;
+  }
+
+  /// Lists the first `shard_count` shards, and restarts them with that --shard-count, so that only their
+  /// journals can show it to be wrong.
+  void set_shard_count(std::uint32_t shard_count) {
+    shard_addresses.clear();
+    for (crpc::testing::Node* shard : std::span(shards).first(shard_count)) {
+      shard_addresses.push_back(shard->get_address());
+      get_options(*shard).shard_count = shard_count;
+      shard->restart();
+    }
+  }
+
+  /// Stops that shard.
+  void append_step(std::size_t shard_index, JournalEntry::Step step, const TransferRequest& transfer) {
+    JournalEntry entry;
+    entry.set_step(step);
+    *entry.mutable_transfer() = transfer;
+    shards[shard_index]->crash();
+    Journal(get_options(*shards[shard_index]).journal_path).append_entry(entry);
+  }
+
+  /// Appends what a gateway of the first release with `shard_count` shards writes for `transfer`.
+  void append_transfer(const TransferRequest& transfer, std::size_t shard_count) {
+    append_step(transfer.source_account() % shard_count, JournalEntry::DEBIT, transfer);
+    append_step(transfer.destination_account() % shard_count, JournalEntry::CREDIT, transfer);
+    append_step(transfer.source_account() % shard_count, JournalEntry::SETTLEMENT, transfer);
+  }
+
+  /// Restarts all processes with or without --force-primary and --accept-journals.
+  void restart_deployment(bool is_forced) {
+    accepts_journals = is_forced;
+    gateway->crash();
+    for (crpc::testing::Node* shard : shards) {
+      get_options(*shard).force_primary = is_forced;
+      shard->restart();
+    }
+    gateway->start();
   }
 
   /// Restarts all shards on journals that hold the settled `transfers` and no shard count.
   void start_on_history(const std::vector<TransferRequest>& transfers) {
     for (crpc::testing::Node* shard : shards) lose_disk(*shard);
-    for (const TransferRequest& transfer : transfers) {
-      for (const auto step : {JournalEntry::DEBIT, JournalEntry::CREDIT, JournalEntry::SETTLEMENT}) {
-        JournalEntry entry;
-        entry.set_step(step);
-        *entry.mutable_transfer() = transfer;
-        const std::uint32_t account =
-            step == JournalEntry::CREDIT ? transfer.destination_account() : transfer.source_account();
-        Journal(get_options(*shards[account % kShardCount]).journal_path).append_entry(entry);
-      }
-    }
+    for (const TransferRequest& transfer : transfers) append_transfer(transfer, kShardCount);
     for (crpc::testing::Node* shard : shards) shard->start();
   }
 
@@ -102,18 +138,19 @@ class PaymentsUpgradeTest : public ::testing::Test, public Deployment {
 using KnownIssuePaymentsUpgradeTest = PaymentsUpgradeTest;
 
 TEST_F(PaymentsUpgradeTest, JournalsOpenWholeAndThePendingTransferCompletes) {
-  for (const crpc::testing::Node* shard : shards) call_as_first_release_gateway(*shard);
-  EXPECT_EQ(read_balances(), (Balances{-310, 250, -40}));
+  gateway->start();
+  simulation.run_for(5s);
+  EXPECT_EQ(read_balances(), (Balances{-310, 350, -40}));
   check_history();
 }
 
-TEST_F(PaymentsUpgradeTest, ShardAnswersReadsAndDelaysTransfersUntilShardZeroIsUpgraded) {
+TEST_F(PaymentsUpgradeTest, ShardRefusesReadsAndDelaysTransfersUntilShardZeroIsUpgraded) {
   crpc::testing::Node& old_shard = add_first_release_shard_zero();
   gateway->start();
   const auto result = submit_transfer(make_transfer(8, 1, 2, 5));
   simulation.run_for(3s);
   EXPECT_FALSE(result->has_value());
-  EXPECT_EQ(read_total(1).get_response().amount(), 250);
+  EXPECT_FALSE(read_total(1).is_ok());
 
   old_shard.crash();
   ASSERT_TRUE(move_shard(0, *shards[0]).is_ok());
@@ -125,23 +162,21 @@ TEST_F(PaymentsUpgradeTest, ShardAnswersReadsAndDelaysTransfersUntilShardZeroIsU
 }
 
 TEST_F(PaymentsUpgradeTest, ShortShardListIsNotRecordedBeforeShardZeroIsUpgraded) {
-  const std::vector complete_addresses = shard_addresses;
   // An empty journal fits every shard count.
   lose_disk(*shards[1]);
   get_options(*shards[1]).force_primary = accepts_journals = true;
-  shards[1]->start();
+  set_shard_count(2);
   add_first_release_shard_zero();
-  shard_addresses.resize(2);
   gateway->start();
   simulation.run_for(3s);
 
-  shard_addresses = complete_addresses;
+  set_shard_count(kShardCount);
   gateway->restart();
   EXPECT_TRUE(try_transfer(make_transfer(8, 0, 1, 500)));
   EXPECT_EQ(read_balances(), (Balances{-810, 600, -40}));
 }
 
-TEST_F(PaymentsUpgradeTest, GatewayAnswersReadsBeforeShardZeroIsUpgraded) {
+TEST_F(PaymentsUpgradeTest, GatewayRefusesReadsBeforeShardZeroIsUpgraded) {
   // A shard of the first release has GetTotal, but lacks InitializeShard.
   const crpc::testing::Node& old_shard = simulation.add_service(
       [](crpc::Server& server, crpc::Client& /*client*/) {
@@ -154,47 +189,10 @@ TEST_F(PaymentsUpgradeTest, GatewayAnswersReadsBeforeShardZeroIsUpgraded) {
   shard_addresses[0] = old_shard.get_address();
   gateway->start();
   simulation.run_for(3s);
-  ASSERT_EQ(read_total(1).get_response().amount(), 250);
-  const auto total = GatewayClient(frontend->open_session(*gateway)).get_total_blocking({});
-  ASSERT_TRUE(total.is_ok()) << total.error_message;
-  EXPECT_EQ(total.get_response().amount(), 250 - 40);
+  EXPECT_FALSE(GatewayClient(frontend->open_session(*gateway)).get_total_blocking({}).is_ok());
   // The read must not make the gateway initialize shard 1 before shard 0.
   simulation.run_for(3s);
-  EXPECT_EQ(read_total(1).get_response().entry_count(), 0U);
-}
-
-TEST_F(PaymentsUpgradeTest, GatewayAnswersReadsWithAnEmptyUpgradedShard) {
-  const auto old_total = std::make_shared<Total>();
-  const crpc::testing::Node& old_shard = simulation.add_service(
-      [old_total](crpc::Server& server, crpc::Client& /*client*/) {
-        server.register_method(ShardService::kGetTotal.id, [old_total](crpc::ServerCall call) {
-          call.respond(crpc::as_bytes(old_total->SerializeAsString()));
-        });
-        return std::make_shared<int>();
-      },
-      {.credentials = crpc::ClusterKey{{std::byte{1}}, "gateway"}, .service_name = get_shard_service_name(0)},
-      {.credentials = crpc::ClusterKey{{std::byte{3}}, "shard"}});
-  shard_addresses[0] = old_shard.get_address();
-  lose_disk(*shards[2]);
-  shards[2]->start();
-  gateway->start();
-  simulation.run_for(3s);
-  ASSERT_EQ(read_total(1).get_response().amount(), 250);
-  // No shard has the debit of that amount, so the empty journal has replaced a lost one.
-  const GatewayClient client(frontend->open_session(*gateway));
-  EXPECT_THAT(client.get_total_blocking({}).error_message, ::testing::HasSubstr("empty journal"));
-
-  old_total->set_amount(-250);
-  const auto total = client.get_total_blocking({});
-  ASSERT_TRUE(total.is_ok()) << total.error_message;
-  EXPECT_EQ(total.get_response().amount(), 0);
-}
-
-TEST_F(PaymentsUpgradeTest, ShardAnswersReadsWhileShardZeroIsDown) {
-  shards[0]->crash();
-  gateway->start();
-  simulation.run_for(3s);
-  EXPECT_EQ(read_total(1).get_response().amount(), 250);
+  EXPECT_THAT(read_total(1).error_message, ::testing::HasSubstr("no gateway has initialized"));
 }
 
 TEST_F(PaymentsUpgradeTest, BackupFromBeforeTheUpgradeAnswersNoReadWhileShardZeroIsDown) {
@@ -222,7 +220,7 @@ TEST_F(PaymentsUpgradeTest, CopyOfTheJournalDeposesNoPrimaryInEitherStartOrder) 
   start_on_fixture(copy, "promoted0");
   start_with_mutual_flags(copy, primary);
   call_as_first_release_gateway(copy);
-  EXPECT_THAT(read_own_total(copy).error_message, ::testing::HasSubstr("no gateway has called"));
+  EXPECT_THAT(read_own_total(copy).error_message, ::testing::HasSubstr("no gateway has initialized"));
   check_history();
   const std::string upgraded_backup_path = back_up_journal(primary);
   ASSERT_TRUE(run_transfer(make_transfer(6, 0, 1, 600)).is_ok());
@@ -264,26 +262,18 @@ TEST_F(PaymentsUpgradeTest, BackupFromBeforeTheUpgradeAnswersNoReadWithoutTheGat
   std::ignore = read_own_total(*shards[1]);  // Finds the connection reset.
   EXPECT_FALSE(read_total(1).is_ok());
   simulation.run_for(10s);
-  EXPECT_THAT(read_total(1).error_message, ::testing::HasSubstr("no gateway has called"));
+  EXPECT_THAT(read_total(1).error_message, ::testing::HasSubstr("no gateway has initialized"));
 }
 
-TEST_F(PaymentsUpgradeTest, UninitializedJournalAnswersNoReadWithinTheStartDelay) {
-  const crpc::testing::Node& shard = *shards[1];
-  call_as_first_release_gateway(shard);
-  EXPECT_THAT(read_own_total(shard).error_message, ::testing::HasSubstr("old backup"));
-  simulation.run_for(600ms);
-  EXPECT_TRUE(read_own_total(shard).is_ok());
-
-  // An upgraded gateway may have lost its receipts, so its delay is twice as long.
-  crpc::testing::Node& caller =
-      simulation.add_client({.credentials = crpc::ClusterKey{{std::byte{1}}, "gateway"}});
-  crpc::Metadata metadata;
-  metadata.set(kShardCountKey, "3");
-  for (const bool is_readable : {false, true}) {
-    std::ignore =
-        ShardClient(caller.open_session(shard)).list_pending_transfers_blocking({}, {.metadata = metadata});
-    EXPECT_EQ(read_own_total(shard).is_ok(), is_readable);
-    simulation.run_for(500ms);
+TEST_F(PaymentsUpgradeTest, UninitializedJournalAnswersNoReadUnderAGatewayOfTheFirstRelease) {
+  for (const bool is_forced : {false, true}) {
+    get_options(*shards[1]).force_primary = is_forced;
+    shards[1]->restart();
+    for (int call_count = 0; call_count < 3; ++call_count) {
+      call_as_first_release_gateway(*shards[1]);
+      EXPECT_FALSE(read_total(1).is_ok());
+      simulation.run_for(1s);
+    }
   }
 }
 
@@ -333,8 +323,8 @@ TEST_F(PaymentsUpgradeTest, StandbyOfTheFirstReleaseGetsNoEntry) {
   constexpr crpc::MethodId kFirstJournalStream = 1;
   crpc::testing::Node& standby = add_shard(0);
   pair_shards(*shards[0], standby);
+  gateway->start();
   simulation.run_for(3s);
-  call_as_first_release_gateway(*shards[0]);
   ASSERT_TRUE(read_own_total(*shards[0]).is_ok());
   // Both sides use one method id, so a standby that lacks the old one is not sent it either.
   EXPECT_EQ(open_operator_session(standby).call_blocking(kFirstJournalStream, crpc::ByteView()).status,
@@ -385,11 +375,12 @@ TEST_F(PaymentsUpgradeTest, UninitializedPrimaryAnswersNoReadAfterARestartOfItsS
   add_first_release_shard_zero();
   gateway->start();
   simulation.run_for(3s);
-  ASSERT_EQ(read_total(1).get_response().amount(), 250);
+  ASSERT_FALSE(read_total(1).is_ok());
 
   simulation.partition_nodes(primary, standby);
   get_options(standby).primary.reset();
   get_options(standby).force_primary = true;
+  prepare_upgrade(standby);
   standby.restart();
   shard_addresses[0] = shards[0]->get_address();
   shard_addresses[1] = standby.get_address();
@@ -407,17 +398,6 @@ TEST_F(PaymentsUpgradeTest, UninitializedPrimaryAnswersNoReadAfterARestartOfItsS
   EXPECT_FALSE(is_stale);
 }
 
-TEST_F(PaymentsUpgradeTest, GatewayVerifiesTheRestartedStandbyOfAnUninitializedPrimary) {
-  crpc::testing::Node& standby = add_shard(1);
-  pair_shards(*shards[1], standby);
-  add_first_release_shard_zero();
-  gateway->start();
-  simulation.run_for(3s);
-  standby.restart();
-  simulation.run_for(5s);
-  EXPECT_EQ(read_total(1).get_response().amount(), 250);
-}
-
 TEST_F(PaymentsUpgradeTest, ForcedStandbyDeposesItsPrimary) {
   crpc::testing::Node& standby = add_shard(0);
   get_options(standby).force_primary = true;
@@ -429,13 +409,12 @@ TEST_F(PaymentsUpgradeTest, ForcedStandbyDeposesItsPrimary) {
 }
 
 TEST_F(PaymentsUpgradeTest, ShortShardListIsNotRecorded) {
-  const std::vector complete_addresses = shard_addresses;
   for (const std::size_t shard_count : {2, 1}) {
-    shard_addresses.resize(shard_count);
+    set_shard_count(shard_count);
     gateway->restart();
     EXPECT_FALSE(try_transfer(make_transfer(3, 2, 0, 40))) << shard_count;
   }
-  shard_addresses = complete_addresses;
+  set_shard_count(kShardCount);
   check_history();
 }
 
@@ -568,11 +547,11 @@ TEST_F(PaymentsUpgradeTest, ShortShardListThatFitsEachJournalIsNotRecorded) {
   // Account 6 is on shard 0 of both 2 and 3 shards, and every total is zero.
   const TransferRequest transfer = make_transfer(1, 5, 6, 900);
   start_on_history({transfer, make_transfer(2, 6, 5, 900)});
-  shard_addresses.pop_back();
+  set_shard_count(2);
   gateway->start();
   EXPECT_FALSE(try_transfer(transfer));
 
-  shard_addresses.push_back(shards[2]->get_address());
+  set_shard_count(kShardCount);
   gateway->restart();
   ASSERT_TRUE(try_transfer(transfer));
   EXPECT_EQ(read_balances(), (Balances{0, 0, 0}));
@@ -623,11 +602,11 @@ TEST_F(PaymentsUpgradeTest, ForcedShardAllowsNoShortShardList) {
   const TransferRequest transfer = make_transfer(1, 2, 1, 900);
   get_options(*shards[0]).force_primary = true;
   start_on_history({transfer});
-  shard_addresses.pop_back();
+  set_shard_count(2);
   gateway->start();
   EXPECT_FALSE(try_transfer(transfer));
 
-  shard_addresses.push_back(shards[2]->get_address());
+  set_shard_count(kShardCount);
   gateway->restart();
   ASSERT_TRUE(try_transfer(transfer));
   EXPECT_EQ(read_balances(), (Balances{0, 900, -900}));
@@ -694,7 +673,7 @@ TEST_F(PaymentsUpgradeTest, InterruptedInitializationResumesUnderLoad) {
     shards[index]->start();
   }
   shards[2]->crash();
-  accepts_journals = true;
+  lose_gateway_disk();
   gateway->start();
   ASSERT_TRUE(try_transfer(make_transfer(8, 0, 1, 5)));
   ASSERT_FALSE(try_transfer(make_transfer(9, 0, 2, 5)));
@@ -726,22 +705,22 @@ TEST_F(PaymentsUpgradeTest, AcceptedLossAllowsNoShortShardList) {
 }
 
 TEST_F(PaymentsUpgradeTest, MisroutedPendingDebitIsNotRepeated) {
+  const TransferRequest transfer = make_transfer(1, 5, 6, 900);
   start_on_history({});
-  JournalEntry entry;
-  entry.set_step(JournalEntry::DEBIT);
-  *entry.mutable_transfer() = make_transfer(1, 5, 6, 900);
-  shards[1]->crash();
-  Journal(get_options(*shards[1]).journal_path).append_entry(entry);
-  get_options(*shards[1]).force_primary = accepts_journals = true;
+  append_step(1, JournalEntry::DEBIT, transfer);
   ::testing::internal::CaptureStderr();
-  shards[1]->start();
-  gateway->start();
-  try_transfer(entry.transfer());
+  restart_deployment(/*is_forced=*/false);
+  EXPECT_FALSE(try_transfer(transfer));
   EXPECT_THAT(::testing::internal::GetCapturedStderr(),
               ::testing::HasSubstr("(DEBIT of transfer 1 from account 5 to 6) does not fit shard 1 of 3"));
-  shards[2]->crash();
-  const Journal journal(get_options(*shards[2]).journal_path);
-  EXPECT_EQ(std::ranges::count(journal.get_entries(), JournalEntry::DEBIT, &JournalEntry::step), 0);
+  for (const bool is_forced : {true, false}) {
+    restart_deployment(is_forced);
+    simulation.run_for(3s);
+    EXPECT_EQ(read_balances(), (Balances{900, 0, -900}));
+    EXPECT_TRUE(try_transfer(transfer));
+    EXPECT_EQ(run_transfer(make_transfer(2, 5, 6, 101)).error_code, INSUFFICIENT_FUNDS);
+    EXPECT_EQ(read_balances(), (Balances{900, 0, -900}));
+  }
 }
 
 TEST_F(PaymentsUpgradeTest, LongForcedJournalIsComparedInFull) {
@@ -774,7 +753,7 @@ TEST_F(PaymentsUpgradeTest, LongForcedJournalIsComparedInFull) {
   EXPECT_TRUE(try_upgrade_after_loss(*shards[0], 0));
 }
 
-TEST_F(KnownIssuePaymentsUpgradeTest, OmittedShardIsNotTakenForAnAcceptedLoss) {
+TEST_F(PaymentsUpgradeTest, OmittedShardIsNotTakenForAnAcceptedLoss) {
   // With 2 shards, shard 0 seems to have lost the debit.
   const TransferRequest transfer = make_transfer(1, 2, 1, 900);
   get_options(*shards[0]).force_primary = accepts_journals = true;
@@ -782,10 +761,10 @@ TEST_F(KnownIssuePaymentsUpgradeTest, OmittedShardIsNotTakenForAnAcceptedLoss) {
   shard_addresses.pop_back();
   gateway->start();
   const bool is_confirmed = try_transfer(transfer);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "a second debit", "a second debit");
+  EXPECT_FALSE(is_confirmed);
 }
 
-TEST_F(KnownIssuePaymentsUpgradeTest, MisroutedDebitBlocksNoUpgrade) {
+TEST_F(PaymentsUpgradeTest, MisroutedDebitBlocksNoUpgrade) {
   JournalEntry entry;
   entry.set_step(JournalEntry::DEBIT);
   *entry.mutable_transfer() = make_transfer(8, 5, 6, 900);
@@ -795,19 +774,19 @@ TEST_F(KnownIssuePaymentsUpgradeTest, MisroutedDebitBlocksNoUpgrade) {
   shards[1]->start();
   gateway->start();
   const bool is_confirmed = try_transfer(make_transfer(9, 0, 2, 5));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_confirmed) << "a blocked upgrade", "a blocked upgrade");
+  EXPECT_TRUE(is_confirmed);
 }
 
-TEST_F(KnownIssuePaymentsUpgradeTest, OmittedShardWithoutSharedTransfersIsDetected) {
+TEST_F(PaymentsUpgradeTest, OmittedShardWithoutSharedTransfersIsDetected) {
   const TransferRequest transfer = make_transfer(1, 2, 5, 900);
   start_on_history({transfer});
   shard_addresses.pop_back();
   gateway->start();
   const bool is_confirmed = try_transfer(transfer);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "a second debit", "a second debit");
+  EXPECT_FALSE(is_confirmed);
 }
 
-TEST_F(KnownIssuePaymentsUpgradeTest, OldJournalAnswersNoReadBeforeTheComparison) {
+TEST_F(PaymentsUpgradeTest, OldJournalAnswersNoReadBeforeTheComparison) {
   const std::vector history{make_transfer(1, 1, 0, 100), make_transfer(2, 1, 0, 700)};
   start_on_history({history[0]});
   const std::string backup_path = back_up_journal(*shards[1]);
@@ -818,7 +797,114 @@ TEST_F(KnownIssuePaymentsUpgradeTest, OldJournalAnswersNoReadBeforeTheComparison
   gateway->start();
   simulation.run_for(3s);
   const bool is_answered = read_total(1).is_ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered) << "a stale total", "a stale total");
+  EXPECT_FALSE(is_answered);
+}
+
+TEST_F(PaymentsUpgradeTest, JournalOfTheFirstReleaseNeedsTheShardCountOnce) {
+  // The listed journals are empty, as those of a new deployment are.
+  const TransferRequest transfer = make_transfer(1, 2, 5, 900);
+  for (const crpc::testing::Node* shard : shards) get_options(*shard).shard_count = 0;
+  start_on_history({transfer});
+  shard_addresses.pop_back();
+  for (const bool is_forced : {false, true}) {
+    restart_deployment(is_forced);
+    EXPECT_THAT(run_transfer(transfer).error_message, ::testing::HasSubstr("--shard-count N"));
+  }
+
+  set_shard_count(kShardCount);
+  gateway->restart();
+  ASSERT_TRUE(try_transfer(transfer));
+  for (const crpc::testing::Node* shard : shards) get_options(*shard).shard_count = 0;
+  restart_deployment(/*is_forced=*/false);
+  EXPECT_TRUE(try_transfer(make_transfer(2, 0, 1, 5)));
+  get_options(*shards[0]).shard_count = 2;
+  EXPECT_THROW(shards[0]->restart(), crpc::Error);
+}
+
+TEST_F(PaymentsUpgradeTest, JournalThatReplacesANewOneNeedsTheShardCount) {
+  crpc::testing::Node& shard = add_shard(1);
+  restore_journal(shard, PAYMENTS_JOURNALS "shard1");
+  shard.start();
+  shard_addresses[1] = shard.get_address();
+  gateway->start();
+  EXPECT_THAT(run_transfer(make_transfer(8, 1, 2, 5)).error_message, ::testing::HasSubstr("--shard-count N"));
+}
+
+TEST_F(PaymentsUpgradeTest, JournalThatLostAStepBetweenItsOwnAccountsNeedsBothFlags) {
+  // The first release restarted on a backup between the debit and the credit.
+  const TransferRequest transfer = make_transfer(1, 0, 3, 900);
+  start_on_history({});
+  append_step(0, JournalEntry::CREDIT, transfer);
+  for (const bool is_forced : {false, true}) {
+    restart_deployment(is_forced);
+    EXPECT_EQ(try_transfer(transfer), is_forced);
+  }
+  EXPECT_EQ(read_balances(), (Balances{0, 0, 0}));
+}
+
+TEST_F(PaymentsUpgradeTest, RepeatedMisroutedDeclineBlocksNoUpgrade) {
+  const TransferRequest transfer = make_transfer(1, 5, 6, 1500);
+  start_on_history({});
+  for (const std::size_t index : {0, 2}) append_step(index, JournalEntry::DECLINE, transfer);
+  restart_deployment(/*is_forced=*/true);
+  EXPECT_EQ(run_transfer(transfer).error_code, INSUFFICIENT_FUNDS);
+}
+
+TEST_F(PaymentsUpgradeTest, MisroutedDeclineStaysFinal) {
+  const TransferRequest transfer = make_transfer(1, 5, 6, 1500);
+  start_on_history({make_transfer(2, 0, 5, 900)});
+  append_step(1, JournalEntry::DECLINE, transfer);
+  restart_deployment(/*is_forced=*/true);
+  EXPECT_EQ(run_transfer(transfer).error_code, INSUFFICIENT_FUNDS);
+}
+
+TEST_F(PaymentsUpgradeTest, MisroutedTransfersTakeEffectOnceWhicheverProcessCrashes) {
+  for (int crash_index = 0; crash_index < 40; ++crash_index) {
+    lose_gateway_disk();
+    start_on_history({});
+    Balances expected_balances{};
+    std::vector<TransferRequest> transfers;
+    for (std::uint32_t index = 0; index < 144; ++index) {
+      const TransferRequest& transfer =
+          transfers.emplace_back(make_transfer(index, index % 6, index / 6 % 6, index % 7 + 1));
+      append_transfer(transfer, 2);
+      // The first release executed a resubmitted transfer again if both accounts had moved.
+      const bool has_moved = std::min(transfer.source_account(), transfer.destination_account()) >= 2;
+      if (has_moved && index < 72) append_transfer(transfer, kShardCount);
+      expected_balances[transfer.source_account() % kShardCount] -= transfer.amount();
+      expected_balances[transfer.destination_account() % kShardCount] += transfer.amount();
+    }
+    restart_deployment(/*is_forced=*/true);
+    const std::string path = get_options(*shards[2]).journal_path;
+    const std::uintmax_t size_bytes = std::filesystem::file_size(path);
+    ASSERT_TRUE(simulation.run_until([&] { return std::filesystem::file_size(path) > size_bytes; }, 10s));
+    simulation.run_for(crash_index / 4 * 150us);
+    (crash_index % 4 == 3 ? gateway : shards[crash_index % 4])->restart();
+    for (const TransferRequest& transfer : transfers) ASSERT_TRUE(run_transfer(transfer).is_ok());
+    // These calls find the connections reset.
+    for (const crpc::testing::Node* shard : shards) std::ignore = read_own_total(*shard);
+    ASSERT_EQ(read_balances(), expected_balances) << crash_index;
+  }
+}
+
+TEST_F(KnownIssuePaymentsUpgradeTest, TwoDebitsWithOneKeyBlockNoUpgrade) {
+  start_on_history({make_transfer(1, 5, 6, 100)});
+  append_transfer(make_transfer(1, 5, 7, 200), 2);
+  ::testing::internal::CaptureStderr();
+  restart_deployment(/*is_forced=*/true);
+  const bool is_confirmed = try_transfer(make_transfer(9, 0, 2, 5));
+  EXPECT_THAT(::testing::internal::GetCapturedStderr(),
+              ::testing::HasSubstr("account 5 has two different debits"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_confirmed) << "a blocked upgrade", "a blocked upgrade");
+}
+
+TEST_F(KnownIssuePaymentsUpgradeTest, SameWrongShardCountInBothPlacesIsDetected) {
+  const TransferRequest transfer = make_transfer(1, 2, 5, 900);
+  start_on_history({transfer});
+  set_shard_count(2);
+  gateway->start();
+  const bool is_confirmed = try_transfer(transfer);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "a second debit", "a second debit");
 }
 
 }  // namespace
