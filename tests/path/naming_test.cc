@@ -98,14 +98,16 @@ TEST_F(HostNameTest, FailedLookupKeepsTheAddresses) {
   EXPECT_EQ(get_client_statistics().handshakes_completed, 2U);
 }
 
-TEST_F(HostNameTest, HungResolverBlocksOnlyANewServerWithoutAServiceName) {
+TEST_F(HostNameTest, HungResolverBlocksANewServerUntilItAnswers) {
   start_shard(first, "a", Naming::kNamed);
   set_record(first);
   simulation.set_dns_latency(5s);
   open_host_session();
   EXPECT_THAT(run_call(kCustom, ""), match_refusal(Status::kTimeout, "check the resolver"));
   open_host_session({.service_name = "a"});
-  EXPECT_THAT(run_call(kCustom, "", {.timeout = 300ms}), HasResponse("a"));
+  EXPECT_THAT(run_call(kCustom, "", {.timeout = 300ms}),
+              match_refusal(Status::kTimeout, "check the resolver"));
+  EXPECT_THAT(run_call(kCustom, "", {.timeout = 6s}), HasResponse("a"));
 }
 
 TEST_F(HostNameTest, OutageOfManyNamesCausesFewLookupsAndFlows) {
