@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <filesystem>
 #include <nlohmann/json.hpp>
@@ -83,8 +84,10 @@ class LedgerFixture : public testing::Test {
   }
   ~LedgerFixture() override { std::filesystem::remove_all(directory); }
 
-  ServerProcess start_server(const Arguments& arguments = {},
-                             const std::string& address = make_listen_address()) {
+  /// The server is standalone unless `arguments` makes it a replica.
+  ServerProcess start_server(Arguments arguments = {}, const std::string& address = make_listen_address()) {
+    if (std::ranges::count(arguments, "--replicate-to") + std::ranges::count(arguments, "--backup-of") == 0)
+      arguments.emplace_back("--standalone");
     return ServerProcess(join_arguments({"--key-file", directory / "key", "--workers=4"}, arguments),
                          address);
   }

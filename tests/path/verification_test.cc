@@ -197,7 +197,7 @@ TEST_F(VerificationTest, NewProcessAtARemovedAddressGetsNoCall) {
     simulation.set_dns_latency(dns_latency);
     set_record(second);
     for (testing::Node* node : {&first, &second}) start_shard(*node, "a", Naming::kNamed);
-    EXPECT_THAT(collect_shards(2s), ElementsAre("a"));
+    EXPECT_THAT(collect_shards(std::max<Duration>(2s, 4 * dns_latency)), ElementsAre("a"));
     return std::uint64_t{first.get_endpoint().get_statistics().handlers_run};
   };
   EXPECT_EQ(count_calls_at_removed_address(240ms), 0U);
@@ -213,6 +213,15 @@ TEST_F(VerificationTest, HungLookupDoesNotBlockANamedSessionAfterALaterOne) {
   EXPECT_THAT(run_call(kCustom, ""), match_refusal(Status::kTimeout, "check the resolver"));
   simulation.set_dns_latency(1ms);
   EXPECT_THAT(run_call(kCustom, "", {.timeout = 2s}), HasResponse("a"));
+}
+
+TEST_F(VerificationTest, RepeatedHellosForAnotherServiceCountAsOneHandshake) {
+  simulation.set_default_link({.latency = 10ms});
+  open_session(first.get_address(), {.service_name = "a"});
+  EXPECT_EQ(run_call(kEcho, "").status, Status::kWrongService);
+  simulation.run_for(200ms);
+  EXPECT_GT(first.get_endpoint().get_statistics().datagrams_received, 1U);
+  EXPECT_EQ(first.get_endpoint().get_statistics().wrong_service_handshakes, 1U);
 }
 
 using KnownIssueUnnamedServerTest = VerificationTest;

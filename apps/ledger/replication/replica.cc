@@ -31,23 +31,10 @@ const char* Replica::admit_backup_operation(Operation operation) const {
 
 void Replica::query_peer(crpc::Endpoint& endpoint, std::function<void(const PeerReport&)> callback) const {
   endpoint.open_session(options_.peer_address, {.service_name = options_.service_name})
-      .call(kStatusMethod, view_value(get_status()), {.timeout = kPeerTimeout},
-            [this, &endpoint, callback = std::move(callback)](const crpc::CallResult& result) {
-              if (result.status == crpc::Status::kWrongService)
-                return query_other_service(endpoint, make_peer_report(result), callback);
+      .call(kStatusMethod, crpc::ByteView(), {.timeout = kPeerTimeout},
+            [this, callback = std::move(callback)](const crpc::CallResult& result) {
               if (result.status != crpc::Status::kClosed) callback(make_peer_report(result));
             });
-}
-
-void Replica::query_other_service(crpc::Endpoint& endpoint, PeerReport report,
-                                  std::function<void(const PeerReport&)> callback) const {
-  endpoint.open_session(options_.peer_address)
-      .call(
-          kUnnamedStatusMethod, view_value(get_status()), {.timeout = kPeerTimeout},
-          [this, report = std::move(report), callback = std::move(callback)](const crpc::CallResult& result) {
-            if (result.status == crpc::Status::kClosed) return;
-            callback(result.is_ok() ? make_peer_report(result) : report);
-          });
 }
 
 PeerReport Replica::make_peer_report(const crpc::CallResult& result) const {
