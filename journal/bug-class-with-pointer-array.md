@@ -20,6 +20,11 @@ of arrays. An aggregate's members are therefore enumerated through its initializ
 | Store the cast value in a `constexpr` variable | GCC 12 accepts the invalid pointers. |
 | Cast a value back to bytes | Accepted too, for null and for other pointers. |
 | Reject every class that is not an aggregate and is large enough for a pointer | Not built: it would reject `std::chrono` durations and every wrapper of an amount. |
+| Make the evaluator inspect the value again: assign it, allocate it, store it in a union, or in a partly initialized object | All four accept the invalid pointers. |
+| Pass the value as a template argument | It tells `long[2]` from `const char*[2]` if all members are public. It rejects every class with a private member, so also any with a view or a duration, valid or not. |
+| Ask the alias analysis, through `__builtin_constant_p`, whether a copy can overwrite a pointer | At `-O2` it separates all five test classes, but it also reports a pointer in a class with a `char` array, and at `-O0` in every class. It gives no constant expression. |
+
+C++20 offers no other access to the type of a private member. What remains is to reject valid classes too, which breaks programs that follow the manual in order to diagnose ones that do not.
 
 ## Test
 

@@ -13,3 +13,5 @@ count as a conflict at all.
 **Cost.** None in a healthy pair. A backup that never hears from the new primary still cannot know of its ledger.
 
 **Test.** `ReplicationConflict.BackupRefusesLookupsWhileItsPrimaryHoldsAnotherLedger`.
+
+A [lease](bug-ledger-isolated-backup.md) has since replaced this rule.

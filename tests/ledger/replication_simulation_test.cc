@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "initialize/initialize_command.h"
 #include "ledger/checked_workload.h"
@@ -322,26 +321,53 @@ TEST(ReplicationStandalone, CallsAtTheStartOverflowNoQueue) {
   EXPECT_THAT(status_counts, testing::ElementsAre(testing::Pair(crpc::Status::kOk, 20'000)));
 }
 
-TEST(KnownIssue, BackupThatIsCutOffFromAnotherLedgerRefusesLookups) {
-  Random random(1);
-  crpc::testing::Simulation simulation;
-  SimulatedReplica primary(simulation, random, Role::kPrimary);
-  SimulatedReplica old_backup(simulation, random, Role::kBackup);
-  SimulatedReplica new_backup(simulation, random, Role::kBackup);
-  crpc::testing::Node& client = simulation.add_client({.log = [](auto, auto) {}});
-  for (SimulatedReplica* backup : {&old_backup, &new_backup}) {
+/// A synchronized pair, whose primary is then replaced by one with a new ledger and another backup.
+class ReplicationLease : public testing::Test {
+ protected:
+  ReplicationLease() { initialize_ledger(old_backup); }
+
+  void initialize_ledger(SimulatedReplica& backup) {
     primary.crash_process();
-    if (backup == &new_backup) simulation.partition_nodes(primary.get_node(), old_backup.get_node());
-    primary.start_process(*backup);
-    backup->start_process(primary);
-    initialize_pair(client.get_endpoint(), backup->get_node().get_address(), 2s);
+    primary.start_process(backup);
+    backup.start_process(primary);
+    initialize_pair(client.get_endpoint(), backup.get_node().get_address(), 2s);
   }
-  ASSERT_TRUE(simulation.run_until([&] { return old_backup.has_pair_state(PairState::kPeerUnavailable); }));
-  const bool is_answered =
-      client.open_session(old_backup.get_node())
-          .call_blocking(kAccountMethod, MessageEncoder().encode_fields(Request(), kHeaderBytes))
-          .is_ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_answered) << "the old ledger", "the old ledger");
+  crpc::Status look_up_account() {
+    return session.call_blocking(kAccountMethod, MessageEncoder().encode_fields(Request(), kHeaderBytes))
+        .status;
+  }
+
+  Random random{1};
+  crpc::testing::Simulation simulation;
+  SimulatedReplica primary{simulation, random, Role::kPrimary};
+  SimulatedReplica old_backup{simulation, random, Role::kBackup};
+  SimulatedReplica new_backup{simulation, random, Role::kBackup};
+  crpc::testing::Node& client = simulation.add_client({.log = [](auto, auto) {}});
+  crpc::Session session = client.open_session(old_backup.get_node());
+};
+
+TEST_F(ReplicationLease, BackupThatIsCutOffFromAnotherLedgerRefusesLookups) {
+  ASSERT_EQ(look_up_account(), crpc::Status::kOk);
+  simulation.partition_nodes(primary.get_node(), old_backup.get_node());
+  initialize_ledger(new_backup);
+  for (int index = 0; index < 200; ++index) {
+    ASSERT_EQ(look_up_account(), crpc::Status::kUnavailable) << index;
+    simulation.run_for(10ms);
+  }
+}
+
+TEST_F(ReplicationLease, BackupThatWasPausedRefusesLookupsBeforeItsNextPollEnds) {
+  ASSERT_EQ(look_up_account(), crpc::Status::kOk);
+  old_backup.get_node().pause();
+  simulation.partition_nodes(primary.get_node(), old_backup.get_node());
+  initialize_ledger(new_backup);
+  old_backup.get_node().resume();
+  EXPECT_EQ(look_up_account(), crpc::Status::kUnavailable);
+}
+
+TEST_F(ReplicationLease, BackupOfADistantPrimaryAnswersEveryLookup) {
+  simulation.set_default_link({.latency = 100ms});
+  for (int index = 0; index < 50; ++index) ASSERT_EQ(look_up_account(), crpc::Status::kOk) << index;
 }
 
 TEST(ReplicationConflict, BackupRefusesLookupsWhileItsPrimaryHoldsAnotherLedger) {
@@ -364,22 +390,23 @@ TEST(ReplicationConflict, BackupRefusesLookupsWhileItsPrimaryHoldsAnotherLedger)
     return client.open_session(old_backup.get_node())
         .call_blocking(kAccountMethod, encoder.encode_fields(Request(), kHeaderBytes));
   };
-  const auto expect_refusal = [&] {
+  const auto expect_refusal = [&](const char* expected_text) {
     const crpc::CallResult result = call_old_backup();
     EXPECT_EQ(result.execution, crpc::Execution::kNotExecuted);
-    EXPECT_THAT(result.get_error_message(), HasSubstr("stale data"));
+    EXPECT_THAT(result.get_error_message(), HasSubstr(expected_text));
   };
-  expect_refusal();
+  expect_refusal("stale data");
   primary.crash_process();
   ASSERT_TRUE(simulation.run_until([&] { return old_backup.has_pair_state(PairState::kPeerUnavailable); }));
-  expect_refusal();
+  expect_refusal("unavailable");
 
   // The operator chooses the old ledger.
   primary.start_process(old_backup);
   ASSERT_TRUE(simulation.run_until([&] { return old_backup.has_pair_state(PairState::kSynchronized); }));
+  EXPECT_TRUE(call_old_backup().is_ok());
   primary.crash_process();
   simulation.run_for(1s);
-  EXPECT_TRUE(call_old_backup().is_ok());
+  expect_refusal("unavailable");
 }
 
 // The case arises if an IP address moves back to a process that was replaced but not killed.

@@ -197,7 +197,7 @@ TEST_F(Replication, LookupDoesNotShowAnUpdateThatTheBackupLacks) {
   EXPECT_FALSE(call_server(client, primary, {}, 100ms).is_ok());
   backup.resume_process();
   const std::int64_t balance = read_balance(primary);
-  primary.kill_process();
+  primary.restart_process();
   EXPECT_EQ(read_balance(backup), balance);
 }
 
@@ -220,6 +220,7 @@ TEST_F(Replication, StoppingPrimaryFirstCompletesARestartedBackup) {
   primary.get_process().send_signal(SIGTERM);
   primary.resume_process();
   EXPECT_EQ(primary.get_process().wait_for_exit(), 0);
+  primary.start_process();
   EXPECT_EQ(read_balance(backup), kInitialBalance + kCredit.amount);
 }
 
@@ -279,6 +280,7 @@ TEST_F(Replication, BackupFailureDuringTheDrainPostponesTheExit) {
   ASSERT_TRUE(is_exit_postponed(primary));
   backup.start_process();
   primary.stop_process();
+  primary.start_process();
   EXPECT_EQ(read_balance(backup), kInitialBalance + kCredit.amount);
 }
 

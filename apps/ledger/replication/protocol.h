@@ -19,6 +19,11 @@ inline constexpr crpc::MethodId kReadChunkMethod = 19;   ///< ChunkRequest; retu
 
 /// A peer that does not answer within this time counts as unavailable.
 inline constexpr crpc::Duration kPeerTimeout = std::chrono::milliseconds(500);
+/// A backup answers lookups for this long after it sent a poll that found the pair synchronized.
+inline constexpr crpc::Duration kLeaseDuration = kPeerTimeout;
+/// The replicas of a new ledger must be this old, so that any lease from the predecessor of its primary has
+/// expired, also on a slower clock.
+inline constexpr crpc::Duration kInitializeDelay = kLeaseDuration * 11 / 10;
 
 enum class Role : std::uint8_t { kPrimary, kBackup };
 

@@ -19,21 +19,23 @@ void Replica::register_methods(crpc::Endpoint& endpoint) {
     endpoint.register_method(kCommitMethod, [this](crpc::ServerCall call) { commit_records(call); });
 }
 
-const char* Replica::admit_backup_operation(Operation operation) const {
+const char* Replica::admit_backup_operation(Operation operation, crpc::TimePoint now) const {
   if (operation != Operation::kLookup) return "a backup accepts lookups only; send updates to its primary";
   const PairState state = get_pair_state();
-  if (state == PairState::kSynchronized) return nullptr;
-  // The other ledger may still change while its server is silent.
-  if (has_seen_other_ledger_)
-    return "the primary's address has served another ledger, so this one may be stale data";
-  return get_status().data_state == DataState::kComplete ? nullptr : describe_pair_state(state);
+  if (state != PairState::kSynchronized) return describe_pair_state(state);
+  return now < lease_end_time_.load() ? nullptr : describe_pair_state(PairState::kPeerUnavailable);
 }
 
 void Replica::query_peer(crpc::Endpoint& endpoint, std::function<void(const PeerReport&)> callback) const {
+  const crpc::TimePoint start_time = endpoint.get_time();
   endpoint.open_session(options_.peer_address, {.service_name = options_.service_name})
       .call(kStatusMethod, crpc::ByteView(), {.timeout = kPeerTimeout},
-            [this, callback = std::move(callback)](const crpc::CallResult& result) {
-              if (result.status != crpc::Status::kClosed) callback(make_peer_report(result));
+            [this, &endpoint, start_time, callback = std::move(callback)](const crpc::CallResult& result) {
+              if (result.status == crpc::Status::kClosed) return;
+              PeerReport report = make_peer_report(result);
+              report.start_time = start_time;
+              report.end_time = endpoint.get_time();
+              callback(report);
             });
 }
 
@@ -82,15 +84,13 @@ void Replica::check_exit(crpc::Endpoint& endpoint, std::function<void(const std:
 
 void Replica::apply_peer_report(const PeerReport& report) {
   const std::unique_lock lock(mutex_);
-  if (report.status && can_accept_peer(make_status(), *report.status)) peer_id_ = report.status->process_id;
-  const PairState state = report.pair_state;
-  const bool is_mismatch = state == PairState::kConflictingData || state == PairState::kRoleMismatch ||
-                           state == PairState::kAccountCountMismatch;
-  // A server without replication reports no status, and always has a ledger.
-  const bool has_peer_data = !report.status || report.status->data_state != DataState::kEmpty;
-  if (is_mismatch && has_peer_data && data_state_ != DataState::kEmpty) has_seen_other_ledger_ = true;
-  if (state == PairState::kSynchronized) has_seen_other_ledger_ = false;
-  pair_state_ = state;
+  if (report.status && report.status->process_id != peer_id_ &&
+      can_accept_peer(make_status(), *report.status)) {
+    peer_id_ = report.status->process_id;
+    peer_accept_time_ = report.end_time;
+  }
+  if (report.pair_state == PairState::kSynchronized) lease_end_time_ = report.start_time + kLeaseDuration;
+  pair_state_ = report.pair_state;
 }
 
 void Replica::merge_chunk(crpc::ByteView records, bool is_last_chunk) {
@@ -131,7 +131,8 @@ void Replica::initialize_ledger(crpc::ServerCall& call, const PeerReport& report
   if (report.pair_state == PairState::kRoleMismatch || report.pair_state == PairState::kAccountCountMismatch)
     return call.fail(report.description);
   if (report.pair_state != PairState::kUninitialized) return call.refuse(report.description);
-  if (report.status->process_id != peer_id_) return call.refuse(format_peer_name() + " has just started");
+  if (report.status->process_id != peer_id_ || report.end_time < peer_accept_time_ + kInitializeDelay)
+    return call.refuse(format_peer_name() + " has just started");
   data_state_ = DataState::kComplete;
   call.respond(crpc::ByteView());
 }

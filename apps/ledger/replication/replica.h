@@ -26,6 +26,8 @@ struct PeerReport {
   PairState pair_state = PairState::kPeerUnavailable;
   std::optional<ReplicaStatus> status;  ///< Empty if the call failed.
   std::string description;              ///< Names the peer address, `pair_state` and its cause.
+  crpc::TimePoint start_time;           ///< Of the call.
+  crpc::TimePoint end_time;
 };
 
 /// One member of a replicated pair: its data, its accepted peer and the methods that the peer calls.
@@ -40,8 +42,8 @@ class Replica {
   void register_methods(crpc::Endpoint& endpoint);
 
   /// Returns why a client's `operation` must be refused, or null if it may run.
-  const char* admit_operation(Operation operation) const {
-    if (options_.role == Role::kBackup) return admit_backup_operation(operation);
+  const char* admit_operation(const crpc::Endpoint& endpoint, Operation operation) const {
+    if (options_.role == Role::kBackup) return admit_backup_operation(operation, endpoint.get_time());
     if (is_stopping_.load(std::memory_order_relaxed)) return "the primary is stopping";
     const PairState state = get_pair_state();
     return state == PairState::kSynchronized ? nullptr : describe_pair_state(state);
@@ -72,7 +74,7 @@ class Replica {
   VersionedTable& get_table() { return table_; }
 
  private:
-  const char* admit_backup_operation(Operation operation) const;
+  const char* admit_backup_operation(Operation operation, crpc::TimePoint now) const;
   /// Needs mutex_.
   ReplicaStatus make_status() const;
   PeerReport make_peer_report(const crpc::CallResult& result) const;
@@ -85,13 +87,14 @@ class Replica {
   ReplicaOptions options_;
   VersionedTable table_;
   std::atomic<PairState> pair_state_{PairState::kPeerUnavailable};
-  /// Whether a process at the peer address has had another ledger since the pair was last synchronized.
-  std::atomic<bool> has_seen_other_ledger_{false};
+  /// A paused backup still has the `pair_state_` from before the pause, so its lookups depend on this too.
+  std::atomic<crpc::TimePoint> lease_end_time_{};
   std::atomic<bool> is_stopping_{false};
   /// Held exclusively to change the members below, so that no record of the previous peer is merged
   /// afterwards. Aligned, because every commit writes to it and every client call reads the members above.
   alignas(64) mutable std::shared_mutex mutex_;
   std::uint64_t peer_id_ = 0;
+  crpc::TimePoint peer_accept_time_;
   DataState data_state_ = DataState::kEmpty;
 };
 

@@ -17,6 +17,7 @@ AccountHandler::AccountHandler(AccountTable& accounts, Replica* replica, Executi
 }
 
 void AccountHandler::attach_endpoint(crpc::Endpoint& endpoint) {
+  endpoint_ = &endpoint;
   if (replica_ != nullptr) {
     replica_->register_methods(endpoint);
     if (replica_->get_options().role == Role::kPrimary)
@@ -57,7 +58,7 @@ void AccountHandler::handle_call(crpc::ServerCall& call) {
   const std::optional<Request> request = decode_request(call.request());
   if (!request) return reject_request(call);
   if (replica_ != nullptr) {
-    const char* refusal = replica_->admit_operation(request->operation);
+    const char* refusal = replica_->admit_operation(*endpoint_, request->operation);
     if (refusal == nullptr && commit_stream_) refusal = commit_stream_->admit_call();
     if (refusal != nullptr) return call.refuse(refusal);
   }

@@ -30,6 +30,7 @@ class AccountHandler {
 
   AccountTable& accounts_;
   Replica* replica_;
+  const crpc::Endpoint* endpoint_ = nullptr;
   crpc::Duration handler_time_;
   crpc::Counter run_count_;
   crpc::Counter invalid_request_count_;
