@@ -39,4 +39,4 @@ of 60% drops. Calls/s (and `unknown` per second) in virtual time, with 80,000 of
 ## Undone
 
 The fix above [took random loss for congestion](bug-scattered-outcomes-inflate-loss.md), and lossy links are the ordinary case. Its predictor half alone passed none of the tests.
-They are expected failures again, and `SlowHandlersDoNotMakeTheRateOscillate`, which tested the damping, is removed. Counting received outcomes as deliveries was not tried.
+They are expected failures again, as is `SlowHandlersDoNotMakeTheRateOscillate`. Counting received outcomes as deliveries was not tried.

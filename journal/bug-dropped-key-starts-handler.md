@@ -12,3 +12,6 @@ its last bytes late.
 
 **Test.** `RotationTest.RequestThatIsIncompleteAfterTheGracePeriodIsRefused`. `ProgressTest.UploadOutlastsKeyRotation` required the old
 behavior; its server now drops the key once the upload is complete.
+
+**Open.** That cost breaks the released promise, which refuses only *new* calls. The released test is the expected failure `KnownIssueProgressTest.UploadOutlastsADroppedKey`.
+Letting every upload finish would bring this bug back, which is worse. A bound on the upload's remaining time was not tried.

@@ -10,4 +10,4 @@
 
 **Cost.** Two hash lookups per replaced connection in the chain.
 
-**Tests.** `AbandonedConnectionTest.EntryPassesThroughSeveralSuccessorsWithoutAnAck`.
+**Tests.** `ReplacementChainTest.EntryPassesThroughSeveralSuccessorsWithoutAnAck`.

@@ -63,3 +63,6 @@ The model also fails for over 3.5 s once its socket holds more than a timeout of
 
 **Undone.** That partial fix [delayed failovers](bug-sparse-probes-delay-failover.md) and [kept connections on a blocked socket](bug-sparse-connections-stay-on-stuck-thread.md), which is worse.
 `KnownIssue.ManySparseConnectionsRecoverFromAPause` is the expected failure again.
+
+**No pause is needed.** A model reviewer restored the partial fix's guard for 1% loss. In 11 s of the model, seven of the seeds 1 to 8 fail 58 to 2,576 of about 16,500 calls, in
+episodes of up to 3 s. 5f3382d fails 64 to 2,578 in the same seconds. This was not run on real processes. The expected failure is `KnownIssue.RandomLossFailsNoCallOfSparseConnections`.

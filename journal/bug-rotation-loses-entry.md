@@ -23,6 +23,7 @@ This case was shown only in a simulation.
 A first attempt derived the allowance from the memory that calls hold. It missed replaced connections without calls, which a partition leaves.
 
 That was undone, because it broke the bound of twice `max_connections`, which the simulator checks (seed 12262 failed), and those connections were not charged to the memory limit.
-The tests of abandoned connections need several replaced ones, so their full server has four further entries, which another client holds.
+Three tests need several replaced connections, so their full server has four further entries, which another client holds. With their original single entry they are the expected failures
+of `KnownIssueInterruptedRotationTest` and `KnownIssueReplacementChainTest`. The first needs only one rotation, and a partition of 3 s at one of two steps of its handshake.
 
 **Tests.** The expected failure `SecondRotationDuringALongCallFailsNoCall`, and `SuccessionTest.ReplacedConnectionsAreLimited`.

@@ -22,5 +22,5 @@ Admitting short transfers in the server was not tried; it would take the backlog
 
 The fix also cured the case of 60,000 B in `KnownIssue.FewClientsWithLargeResponsesKeepTheGoodputOfSlowHandlers`. That test now requires it, and expects the failure at 300,000 B.
 
-Since [shedding no longer prolongs an overload](bug-stall-sheds-requests-for-ever.md), the responses of 40 connections keep 247 and 338 calls/s. The limit of 350 is the expected failure
-`ShortResponsesOfManyConnectionsKeepTheLinkUseful`, and the ordinary test requires 150.
+Since [shedding no longer prolongs an overload](bug-stall-sheds-requests-for-ever.md), the responses of 40 connections keep 247, 338 and 260 calls/s with requests of 32 B, 4 KiB and 64 KiB.
+Each misses the limit of 350 in the expected failure `ShortResponsesOfManyConnectionsKeepTheLinkUseful`. `ShortResponsesOfManyConnectionsDoNotCollapse` guards what remains of the fix.

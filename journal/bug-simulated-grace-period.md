@@ -10,4 +10,4 @@ grace period within one round trip. A call that was submitted 15 us after the ju
 A model tester found this looser than needed, because it did not ask which key the call used. The checker now also requires that the server dropped the key of the call's
 connection at least 500 ms earlier, which the original check did not. The excuse was [narrowed again](bug-weakened-fault-checks.md) later.
 
-**Test.** `SimulationRegressionTest.ClockJumpEndsTheGracePeriodOfAKey`.
+**Undone.** The checker was right: 5f3382d completes such a call. The excuse is deleted, and the refusal is [an open bug](bug-new-call-uses-old-connection.md).

@@ -10,4 +10,4 @@
 
 **Cost.** One comparison per new ack.
 
-**Tests.** `AbandonedConnectionTest.IsNotNamedAfterAReconnection`.
+**Tests.** `ReplacementChainTest.AbandonedConnectionIsNotNamedAfterAReconnection`.

@@ -4,7 +4,7 @@
 
 | Check | What it missed | Now | Its own test |
 |---|---|---|---|
-| `hang` | Deferred calls, cancellations and hung stream handlers | All three run during the hang. The reduced workload stays as `hang-inline`. | |
+| `hang` | Deferred calls, cancellations and hung stream handlers | All three run during the hang, in the scenario now named `hang-tasks`. The reduced workload is `hang` again. | |
 | `drain`, and every other API scenario | A stream could break with any status | Only the scenario's statuses, and `session_reset` | `test_scenario_rejects_unknown_outcomes_other_statuses_and_unexercised_checks` |
 | The relay | An expiry from the deadline on, also without feature `0x20` | From 9/8 of the budget, with the feature | `ReportsExpiryBeforeNineEighthsOfTheBudget`, `FeaturelessAuditorTest` |
 | The simulator's resets | A slow handler excused every lost connection of its seed | The call must be abandoned and unanswered for `give_up_timeout`. That excuses only its client and server. | |
@@ -15,7 +15,7 @@
 failures were all in time. The changed outcome that had led to the relay's exception did not recur; its record no longer exists, so it stays unexplained.
 Streams in `drain` broke only with `session_reset`.
 
-**`hang` has a longer limit than 5 s,** for a documented reason: a task of the hung thread never moves, so its call keeps a slot until its timeout and twice
+**`hang-tasks` has a longer limit than 5 s,** for a documented reason: a task of the hung thread never moves, so its call keeps a slot until its timeout and twice
 `give_up_timeout` have passed. The C++ clients set that to 2 s, which gives 11 s. The stream whose handler hangs need not recover, because its successor waits for the handler.
 The hung server posts no new tasks to other threads, since each one for the hung thread would block a session again.
 
@@ -49,3 +49,5 @@ Three bugs resulted: [uncounted calls](bug-uncounted-queued-calls.md), [slow loo
 **Limits.** An empty request is still admitted above `max_queued_bytes`, because it adds no byte. With a fifth of `ExpiryLimiter`'s tolerance, three of the four `ExcessRate...` loads still miss 5 ms.
 A first `QueueChecker` allowed one returned call per slot, and seed 20871 has two. Nothing promises that bound; it now bounds a server's queue by the limit plus its slots.
 15,000 seeds did not catch the eviction of a returned call, so `ReclaimSparesReturnedCallsWithTheLatestDeadlines` does.
+
+A [later review](fault-checks.md#strictness-against-5f3382d) restored the checks of the grace period and of the upload.

@@ -99,6 +99,14 @@ TEST_F(LostOutcomes, RandomLossOfScatteredOutcomesIsNoCongestion) {
   EXPECT_GT(measure_scattered_outcome_goodput(0.04), 27'000);
 }
 
+TEST(KnownIssue, SlowHandlersDoNotMakeTheRateOscillate) {
+  Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+  start_deferring_server(star, 30ms, kShallowQueue);
+  star.add_open_loop_clients(30, 80'000, kShape);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(star.measure_goodput(1s, 4s), 35'000), "goodput");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(star.compute_unknown_ratio(), 0.15), "unknown_ratio");
+}
+
 TEST(KnownIssue, FewClientsOfSlowHandlersDoNotOverflowAShallowQueue) {
   Star star(true, 1);
   start_deferring_server(star, 30ms, kShallowQueue);

@@ -55,29 +55,6 @@ TEST(KnownIssue, TwoThousandClientsWithShortTimeoutsFailNoCallBelowCapacity) {
                           "calls fail below capacity");
 }
 
-// A model of 100,000 connections, of which each makes a call every few seconds: with a hundredth of the
-// connections, each batch costs the server 25 times as much.
-// The calls need 15% of its time.
-TEST(KnownIssue, ManySparseConnectionsRecoverFromAPause) {
-  constexpr int kClientCount = 1000;
-  Star star(true, 1);
-  star.start_inline_server(0s, {.hardware = {.cpu_per_batch = 100us}});
-  for (int index = 0; index < kClientCount; ++index) {
-    star.add_client().issue_call();
-    star.simulation.run_for(1ms);
-  }
-  for (std::size_t index = 0; index < kClientCount; ++index)
-    star.workload.streams[index].start_open_loop(*star.clients[index], 1.5, star.workload.random);
-  ASSERT_GT(star.measure_goodput(0s, 1s), 1300);
-  ASSERT_EQ(star.count_failures(), 0);
-  star.server->pause();
-  star.simulation.run_for(200ms);
-  star.server->resume();
-  star.workload.measure_interval(1500ms, 500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(star.count_failures(), 0) << "probes keep the queue full",
-                          "probes keep the queue full");
-}
-
 // As Incast.RepeatedWavesDoNotSlowDown, with more loss, so that every seed has consecutive losses.
 TEST(KnownIssue, ConsecutiveLossesDoNotDelayTheEndOfAWave) {
   constexpr Duration kWireTime = Duration(300 * 2 * 1212 * 8);

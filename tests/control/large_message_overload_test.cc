@@ -40,20 +40,26 @@ double measure_short_transfer_goodput(int client_count, const CallShape& shape,
 
 TEST_F(LargeMessageOverload, ShortTransfersOfManyConnectionsKeepTheLinkUseful) {
   EXPECT_GT(measure_short_transfer_goodput(40, {64 << 10, 32}), 350);
-  // Without shedding, the goodput is about 10.
+}
+
+// Without shedding, the goodput is about 10, which the expected failure below would not detect.
+TEST_F(LargeMessageOverload, ShortResponsesOfManyConnectionsDoNotCollapse) {
   EXPECT_GT(measure_short_transfer_goodput(40, {32, 64 << 10}), 150);
   EXPECT_GT(measure_short_transfer_goodput(40, {4 << 10, 64 << 10}), 150);
+  EXPECT_GT(measure_short_transfer_goodput(40, {64 << 10, 64 << 10}, /*seed=*/1), 220);
 }
 
 TEST(KnownIssue, ShortResponsesOfManyConnectionsKeepTheLinkUseful) {
-  const double goodput = measure_short_transfer_goodput(40, {32, 64 << 10}, /*seed=*/1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 350), "goodput");
+  for (const CallShape& shape :
+       {CallShape{32, 64 << 10}, CallShape{4 << 10, 64 << 10}, CallShape{64 << 10, 64 << 10}}) {
+    SCOPED_TRACE(shape.request_bytes);
+    const double goodput = measure_short_transfer_goodput(40, shape, /*seed=*/1);
+    EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 350), "goodput");
+  }
 }
 
 TEST(KnownIssue, ShortTransfersOfHundredsOfConnectionsKeepTheLinkUseful) {
-  const CallShape shape{64 << 10, 64 << 10};
-  ASSERT_GT(measure_short_transfer_goodput(40, shape, /*seed=*/1), 220);
-  const double goodput = measure_short_transfer_goodput(200, shape, /*seed=*/1);
+  const double goodput = measure_short_transfer_goodput(200, {64 << 10, 64 << 10}, /*seed=*/1);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 220), "goodput");
 }
 

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "core/simulation_fixture.h"
 
 namespace crpc::test {
@@ -84,32 +86,48 @@ TEST_F(CreditTest, RefusalIsReportedAtOnceButDoesNotFreeCreditsOfPush) {
   }
 }
 
-TEST_F(CreditTest, CallOfLostConnectionCompletesBeforeItsCreditsAreReused) {
-  const ClusterKey new_key = ClusterKey::parse_hex(std::string(64, '7'));
-  start_nodes({.credentials = Credentials({key, new_key})}, {.tuning = {.give_up_timeout = 100ms}},
-              {.slot_count = 4, .credit_count = 6});
-  connect_session();
-  // The type, key hint and connection id.
-  drop_filter = [header = find_last_datagram(DatagramType::kClientData).bytes.substr(0, 10)](
-                    const RecordedDatagram& datagram) { return datagram.bytes.starts_with(header); };
-  std::optional<std::uint64_t> credits_at_completion;
-  session.call(kEcho, as_bytes(make_payload(1 << 20)), {.timeout = 60s}, [&](const CallResult& result) {
-    EXPECT_EQ(result.status, Status::kSessionReset);
-    credits_at_completion = get_client_statistics().shared_credits_in_use;
-  });
-  wait_until([&] { return get_client_statistics().shared_credits_in_use == 2; });
+class LostConnectionTest : public CreditTest {
+ public:
+  /// Changes the client's first key while a silent connection holds the session's credits. Returns the result
+  /// of the next call.
+  CallResult run_call_after_key_change(bool keeps_old_key) {
+    const ClusterKey new_key = ClusterKey::parse_hex(std::string(64, '7'));
+    start_nodes({.credentials = Credentials({key, new_key})}, {.tuning = {.give_up_timeout = 100ms}},
+                {.slot_count = 4, .credit_count = 6});
+    connect_session();
+    // The type, key hint and connection id.
+    drop_filter = [header = find_last_datagram(DatagramType::kClientData).bytes.substr(0, 10)](
+                      const RecordedDatagram& datagram) { return datagram.bytes.starts_with(header); };
+    std::optional<std::uint64_t> credits_at_completion;
+    session.call(kEcho, as_bytes(make_payload(1 << 20)), {.timeout = 60s}, [&](const CallResult& result) {
+      EXPECT_EQ(result.status, Status::kSessionReset);
+      credits_at_completion = get_client_statistics().shared_credits_in_use;
+    });
+    wait_until([&] { return get_client_statistics().shared_credits_in_use == 2; });
 
-  client->set_credentials(new_key);  // Retires the connection.
-  const TrackedCall& successor = submit_call(kEcho, make_payload(1 << 20), {.timeout = 60s});
-  // After each pause, both connections have work in the same poll.
-  while (!credits_at_completion) {
-    client->pause();
-    simulation.run_for(50ms);
-    client->resume();
-    simulation.run_for(1us);
+    client->set_credentials(keeps_old_key ? Credentials({new_key, key}) : Credentials(new_key));
+    const TrackedCall& successor = submit_call(kEcho, make_payload(1 << 20), {.timeout = 60s});
+    // After each pause, both connections have work in the same poll.
+    while (!credits_at_completion) {
+      client->pause();
+      simulation.run_for(50ms);
+      client->resume();
+      simulation.run_for(1us);
+    }
+    EXPECT_EQ(credits_at_completion, 0U);
+    return wait_for_completion(successor);
   }
-  EXPECT_EQ(credits_at_completion, 0U);
-  EXPECT_TRUE(wait_for_completion(successor).is_ok());
+};
+
+TEST_F(LostConnectionTest, CallOfLostConnectionCompletesBeforeItsCreditsAreReused) {
+  EXPECT_TRUE(run_call_after_key_change(/*keeps_old_key=*/false).is_ok());
+}
+
+using KnownIssueLostConnectionTest = LostConnectionTest;
+
+TEST_F(KnownIssueLostConnectionTest, CallAfterAKeyChangeAvoidsTheOldConnection) {
+  const CallResult result = run_call_after_key_change(/*keeps_old_key=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(result.is_ok()) << result, "session_reset");
 }
 
 using DefaultSlotsTest = SimulationTest;

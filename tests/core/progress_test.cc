@@ -1,5 +1,7 @@
 // No call holds back another, or its own resources, for longer than its cause lasts.
 
+#include <gtest/gtest-spi.h>
+
 #include "core/frame_client.h"
 
 namespace crpc::test {
@@ -139,18 +141,46 @@ TEST_F(ProgressTest, DroppedKeyWorksForTheWholeGracePeriod) {
   EXPECT_THAT(run_call(kEcho, "b", {.timeout = 10s}), HasResponse("b"));
 }
 
-TEST_F(ProgressTest, UploadThatOutlastsADroppedKeyKeepsItsConnectionAndIsRefused) {
+using KnownIssueProgressTest = ProgressTest;
+
+TEST_F(KnownIssueProgressTest, UploadOutlastsADroppedKey) {
   start_nodes({.hardware = {.ingress_bits_per_second = 100e6}});
   const std::string request = make_payload(std::size_t{16} << 20);
-  const TrackedCall& call = submit_call(kEcho, request, {.timeout = 10s});
+  const TrackedCall& call = submit_call(kDefer, request, {.timeout = 10s});
   simulation.run_for(100ms);
   const ClusterKey new_key{{std::byte{1}}};
   server->set_credentials(new_key);
   client->set_credentials(new_key);
-  EXPECT_THAT(wait_for_completion(call), match_refusal(Status::kAuthenticationFailed, "retired"));
+  simulation.run_for(1s);
+  ASSERT_THAT(deferred_calls, IsEmpty());
+  wait_until([&] { return !deferred_calls.empty() || !call.completions.empty(); });
+  for (ServerCall& deferred_call : deferred_calls) {
+    EXPECT_TRUE(as_text(deferred_call.request()) == request);
+    deferred_call.respond(as_bytes("a"));
+  }
+  const CallResult result = wait_for_completion(call);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("a")), "retired");
+
+  // The refusal is explicit, and a second attempt succeeds.
+  EXPECT_THAT(result, match_refusal(Status::kAuthenticationFailed, "retired"));
   EXPECT_EQ(run_call(kEcho, request, {.timeout = 10s}).status, Status::kOk);
   EXPECT_EQ(execution_count, 1U);
   EXPECT_EQ(get_client_statistics().connections_lost, 0U);
+}
+
+// The server's grace period ends before the client's handshake under the new key does.
+TEST_F(KnownIssueProgressTest, CallAfterAKeyChangeUsesTheNewKey) {
+  const ClusterKey new_key{{std::byte{1}}};
+  simulation.set_default_link({.latency = 5ms});
+  start_nodes({.credentials = Credentials({key, new_key})});
+  connect_session();
+  client->set_credentials(Credentials({new_key, key}));
+  simulation.run_for(1ms);
+  server->set_credentials(new_key);
+  simulation.run_for(1ms);
+  server->advance_clock(600ms);
+  const CallResult result = run_call(kEcho, "a");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("a")), "retired");
 }
 
 TEST_F(ProgressTest, DownloadOutlastsADroppedKey) {

@@ -110,6 +110,14 @@ TEST_F(KnownIssueQueueShareTest, ReturnedCallsCountAgainstOtherServers) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(queued_count, 20U), "queued_count");
 }
 
+TEST_F(KnownIssueQueueShareTest, ReturnedBytesCountAgainstOtherServers) {
+  expect_space_after_connection_loss({.max_queued_bytes = 2'000'000});
+  ASSERT_THAT(submit_call(kEcho, large_request).completions, IsEmpty());
+  const std::uint64_t queued_bytes = get_client_statistics().queued_bytes;
+  EXPECT_LE(queued_bytes, 2'000'000U + 16 * large_request.size());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(queued_bytes, 2'000'000U), "queued_bytes");
+}
+
 TEST_F(QueueShareTest, ReclaimCountsNoCallOfALostConnection) {
   start_nodes({}, {.limits = {.max_queued_calls = 18}});
   lose_connection_with_full_queue();

@@ -98,6 +98,14 @@ TEST_F(HostNameTest, FailedLookupKeepsTheAddresses) {
   EXPECT_EQ(get_client_statistics().handshakes_completed, 2U);
 }
 
+TEST_F(HostNameTest, FailedLookupKeepsTheAddressesForTheFirstConnection) {
+  start_shard(first, "a", Naming::kNamed);
+  set_record(first);
+  open_host_session({.service_name = "a"});
+  simulation.set_dns_record(kHostName, {});
+  EXPECT_THAT(run_call(kCustom, ""), HasResponse("a"));
+}
+
 TEST_F(HostNameTest, HungResolverBlocksANewServerUntilItAnswers) {
   start_shard(first, "a", Naming::kNamed);
   set_record(first);

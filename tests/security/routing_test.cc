@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "core/simulation_fixture.h"
 
 namespace crpc::test {
@@ -59,6 +61,19 @@ TEST_F(RoutingTest, ConnectionDivertedToAnotherServerTimesOutWithExplanation) {
   misroute_datagrams(Original::kDropped);
   EXPECT_THAT(run_call(kEcho, "a"), match_refusal(Status::kTimeout, "answered from another address"));
   EXPECT_EQ(execution_count, 0U);
+}
+
+using KnownIssueRoutingTest = RoutingTest;
+
+// The client cannot tell this from the NAT of EveryServerThreadIsReachableThroughDestinationNat.
+TEST_F(KnownIssueRoutingTest, ConnectionDivertedInBothDirectionsRunsNothingThere) {
+  start_nodes();
+  rewrite_datagrams(Original::kDropped, [&](RecordedDatagram& datagram) {
+    if (datagram.destination == server->get_address()) datagram.destination = other_server.get_address();
+    if (datagram.source == other_server.get_address()) datagram.source = server->get_address();
+  });
+  run_call(kEcho, "a");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_misplaced_executions(), 0U), "count_misplaced_executions");
 }
 
 TEST_F(RoutingTest, ForgedSourceOfWelcomeDoesNotValidateAnotherServer) {

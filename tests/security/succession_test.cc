@@ -19,12 +19,12 @@ class SuccessionTest : public SimulationTest {
     }
   }
 
-  /// Starts nodes with `old_key_first`. Another client takes all entries of max_connections but `free_count`.
+  /// Starts nodes with `old_key_first`. Another client takes `used_entry_count` further entries.
   void start_nodes_with_free_entries(std::size_t free_count) {
-    constexpr std::uint32_t kUsedCount = 4;
-    start_nodes({.credentials = old_key_first, .limits = {.max_connections = kUsedCount + free_count}});
+    start_nodes({.credentials = old_key_first, .limits = {.max_connections = used_entry_count + free_count}});
+    if (used_entry_count == 0) return;
     testing::Node& other_client = simulation.add_client({.credentials = old_key_first});
-    for (std::uint32_t index = 0; index < kUsedCount; ++index) {
+    for (std::uint32_t index = 0; index < used_entry_count; ++index) {
       sessions.push_back(other_client.open_session(*server, {.connection_index = index}));
       ASSERT_TRUE(sessions.back().call_blocking(kEcho, ByteView{}).is_ok());
     }
@@ -49,6 +49,8 @@ class SuccessionTest : public SimulationTest {
   const Credentials old_key_first{{key, new_key}};
   const Credentials new_key_first{{new_key, key}};
   std::vector<Session> sessions;
+  /// A server also keeps one replaced connection per entry of max_connections.
+  std::uint32_t used_entry_count = 0;
 };
 
 TEST_F(SuccessionTest, RotationOfManyConnectionsFailsNoCall) {
@@ -268,10 +270,12 @@ TEST_F(SuccessionTest, RotationDuringAPartitionOfAFullServerFailsNoCall) {
   EXPECT_THAT(wait_for_completion(call), HasResponse("b"));
 }
 
-// The partitions start at each step of the handshake, and the longer ones outlast the repetitions of CLOSE.
-TEST_F(SuccessionTest, IdleClientKeepsItsEntryIfAPartitionInterruptsTheRotation) {
-  simulation.set_default_link({.latency = 500us});
-  for (const Duration duration : {100ms, 1500ms, 3000ms, 20'000ms}) {
+class InterruptedRotationTest : public SuccessionTest {
+ public:
+  /// Starts a partition at each step of the handshake. Returns the errors of the calls after those.
+  std::vector<std::string> collect_errors(Duration partition_duration) {
+    simulation.set_default_link({.latency = 500us});
+    std::vector<std::string> errors;
     for (int step = 0; step < 12; ++step) {
       start_nodes_with_free_entries(1);
       connect_session();
@@ -279,10 +283,30 @@ TEST_F(SuccessionTest, IdleClientKeepsItsEntryIfAPartitionInterruptsTheRotation)
       client->set_credentials(new_key_first);
       simulation.run_for(step * 250us);
       simulation.partition_nodes(*client, *server);
-      simulation.run_for(duration);
+      simulation.run_for(partition_duration);
       simulation.heal_partitions();
-      EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a")) << duration.count() << " ns, step " << step;
+      const CallResult result = run_call(kEcho, "a");
+      if (as_text(result.response()) != "a")
+        errors.push_back("step " + std::to_string(step) + ": " + std::string(result.get_error_message()));
     }
+    return errors;
+  }
+};
+
+// The longer partitions outlast the repetitions of CLOSE.
+TEST_F(InterruptedRotationTest, IdleClientKeepsItsEntryIfAPartitionInterruptsTheRotation) {
+  for (const Duration duration : {100ms, 1500ms}) EXPECT_THAT(collect_errors(duration), IsEmpty());
+  used_entry_count = 4;
+  for (const Duration duration : {100ms, 1500ms, 3000ms, 20'000ms})
+    EXPECT_THAT(collect_errors(duration), IsEmpty()) << duration.count() << " ns";
+}
+
+using KnownIssueInterruptedRotationTest = InterruptedRotationTest;
+
+TEST_F(KnownIssueInterruptedRotationTest, IdleClientKeepsTheOnlyEntryAfterALongPartition) {
+  for (const Duration duration : {3s, 20s}) {
+    const std::vector<std::string> errors = collect_errors(duration);
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(errors, IsEmpty()), "max_connections is 1");
   }
 }
 
@@ -421,30 +445,56 @@ TEST_F(KnownIssueAbandonedConnectionTest, LostHelloTakesNoSecondEntry) {
                           "no free entry");
 }
 
-TEST_F(AbandonedConnectionTest, IsNotNamedAfterAReconnection) {
-  abandon_connection(1);
-  connect_session();
-  client->set_credentials(key);
-  simulation.run_for(1s);
-  ASSERT_EQ(get_client_statistics().client_connections, 0U);
-  drop_data_after_confirmation();
-  submit_call(kEcho, "a", {.timeout = 3s});
-  simulation.run_for(20ms);
-  client->set_credentials(new_key);
-  simulation.schedule_task(20ms, [this] { drop_filter = {}; });
-  EXPECT_THAT(run_call(kEcho, "b", {.timeout = 3s}), HasResponse("b"));
-}
-
-TEST_F(AbandonedConnectionTest, EntryPassesThroughSeveralSuccessorsWithoutAnAck) {
-  abandon_connection(1);
-  drop_data_after_confirmation();
-  for (const ClusterKey& cluster_key : {key, new_key, key}) {
-    client->set_credentials(cluster_key);
+class ReplacementChainTest : public AbandonedConnectionTest {
+ public:
+  /// Changes the key after a reconnection, while the current connection has no ack.
+  CallResult run_call_after_reconnection() {
+    abandon_connection(1);
+    connect_session();
+    client->set_credentials(key);
+    simulation.run_for(1s);
+    EXPECT_EQ(get_client_statistics().client_connections, 0U);
+    drop_data_after_confirmation();
     submit_call(kEcho, "a", {.timeout = 3s});
     simulation.run_for(20ms);
+    client->set_credentials(new_key);
+    simulation.schedule_task(20ms, [this] { drop_filter = {}; });
+    return run_call(kEcho, "b", {.timeout = 3s});
   }
-  drop_filter = {};
-  EXPECT_THAT(wait_for_completion(calls.back()), HasResponse("a"));
+
+  CallResult run_call_after_successors_without_ack() {
+    abandon_connection(1);
+    drop_data_after_confirmation();
+    for (const ClusterKey& cluster_key : {key, new_key, key}) {
+      client->set_credentials(cluster_key);
+      submit_call(kEcho, "a", {.timeout = 3s});
+      simulation.run_for(20ms);
+    }
+    drop_filter = {};
+    return wait_for_completion(calls.back());
+  }
+};
+
+TEST_F(ReplacementChainTest, AbandonedConnectionIsNotNamedAfterAReconnection) {
+  used_entry_count = 4;
+  EXPECT_THAT(run_call_after_reconnection(), HasResponse("b"));
+}
+
+TEST_F(ReplacementChainTest, EntryPassesThroughSeveralSuccessorsWithoutAnAck) {
+  used_entry_count = 4;
+  EXPECT_THAT(run_call_after_successors_without_ack(), HasResponse("a"));
+}
+
+using KnownIssueReplacementChainTest = ReplacementChainTest;
+
+TEST_F(KnownIssueReplacementChainTest, OnlyEntryPassesToASuccessorAfterAReconnection) {
+  const CallResult result = run_call_after_reconnection();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("b")), "max_connections is 1");
+}
+
+TEST_F(KnownIssueReplacementChainTest, OnlyEntryPassesThroughSeveralSuccessorsWithoutAnAck) {
+  const CallResult result = run_call_after_successors_without_ack();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("a")), "max_connections is 1");
 }
 
 }  // namespace

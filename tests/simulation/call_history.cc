@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "endpoint/event_loop.h"
-
 namespace crpc::simulation {
 namespace {
 
@@ -50,12 +48,8 @@ CallRecord& CallHistory::add_call(SessionRecord& session, CallPlan plan, TimePoi
       plan.request_bytes = kCallIndexBytes;
     }
   }
-  const Machine& server = *session.server;
-  const bool has_key_overlap =
-      session.client.is_alive() &&
-      detail::EventLoop::get_loop(*session.client.endpoint).get_client().has_key_overlap();
-  return calls_.emplace_back(CallRecord{index, &session, plan, deadline, cluster_.get_local_time(server),
-                                        server.clock_offset, has_key_overlap});
+  return calls_.emplace_back(
+      CallRecord{index, &session, plan, deadline, cluster_.get_local_time(*session.server)});
 }
 
 CallRecord* CallHistory::find_call(MethodId method, ByteView request_prefix) {
@@ -256,12 +250,8 @@ bool CallHistory::is_overtaken_by_key_rotation(const CallRecord& call) const {
   const Machine& server = *call.session->server;
   const auto entry = server.key_retirements.find(call.key_id);
   const TimePoint now = cluster_.get_local_time(server);
-  if (entry == server.key_retirements.end() || now - entry->second.time < kKeyGracePeriod) return false;
-  if (now - call.submit_time >= kKeyGracePeriod) return true;
-  // A younger call is refused only if a clock jump ended the grace period during the client's handshake.
-  const Duration jump = call.server_clock_offset - entry->second.clock_offset;
-  return call.is_submitted_in_key_overlap && jump > Duration::zero() &&
-         call.submit_time - jump - entry->second.time < kKeyGracePeriod;
+  return entry != server.key_retirements.end() &&
+         now - std::max(entry->second, call.submit_time) >= kKeyGracePeriod;
 }
 
 // The clocks of all machines start together, and only jump forward.
@@ -300,7 +290,9 @@ bool CallHistory::is_status_justified(const CallRecord& call, const CallResult& 
     case Status::kCancelled:
       return can_be_abandoned && (call.is_cancelled || is_resolution);
     case Status::kQueueFull:
-      return is_refused && !call.addressed_generation;
+      // An empty request takes nothing of max_queued_bytes.
+      return is_refused && !call.addressed_generation &&
+             result.get_error_message().find("no room for 0 bytes") == std::string::npos;
     case Status::kServerOverloaded:
       return is_refused;
     case Status::kOutcomeUnknown:

@@ -78,10 +78,6 @@ struct CallRecord {
   TimePoint deadline;
   /// On the server's clock.
   TimePoint submit_time;
-  /// Machine::clock_offset of the server at `submit_time`.
-  Duration server_clock_offset{};
-  /// At `submit_time`, the client had not finished replacing its connections after a key change.
-  bool is_submitted_in_key_overlap = false;
   CallId id = 0;
   bool is_cancelled = false;
   /// The server process that issued the connection on which the request was transmitted.

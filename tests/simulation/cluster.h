@@ -32,12 +32,8 @@ struct Machine {
   /// The generations that ended with an exit and not with a crash.
   std::set<std::uint32_t> exited_generations{};
   Duration clock_offset{};
-  /// The local time and the `clock_offset` at which the machine dropped a key.
-  struct KeyRetirement {
-    TimePoint time;
-    Duration clock_offset;
-  };
-  std::map<detail::KeyId, KeyRetirement> key_retirements{};
+  /// The local time at which the machine dropped each key.
+  std::map<detail::KeyId, TimePoint> key_retirements{};
   /// For each thread, the local time at the end of its last pause, clock jump or stall.
   std::vector<TimePoint> stall_ends{};
   /// The local time at the end of the last pause.

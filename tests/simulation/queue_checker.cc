@@ -47,6 +47,13 @@ QueueChecker::QueuedCalls QueueChecker::list_queued_calls() const {
   return calls;
 }
 
+QueueChecker::QueuedCalls QueueChecker::omit_returned_calls_of_others(QueuedCalls calls) const {
+  std::erase_if(calls, [this](const QueuedCall& call) {
+    return call.is_returned && call.peer_id != call_.session->peer_id;
+  });
+  return calls;
+}
+
 bool QueueChecker::has_capacity(const QueuedCalls& calls, bool needs_reserve) const {
   std::size_t call_count = 0;
   std::size_t byte_count = 0;
@@ -54,8 +61,6 @@ bool QueueChecker::has_capacity(const QueuedCalls& calls, bool needs_reserve) co
   std::size_t own_byte_count = 0;
   for (const QueuedCall& call : calls) {
     const bool is_own = call.peer_id == call_.session->peer_id;
-    // See KnownIssueQueueShareTest.ReturnedCallsCountAgainstOtherServers.
-    if (call.is_returned && !is_own) continue;
     ++call_count;
     byte_count += call.request_bytes;
     if (!is_own || !needs_reserve) continue;
@@ -72,8 +77,8 @@ bool QueueChecker::has_capacity(const QueuedCalls& calls, bool needs_reserve) co
 void QueueChecker::check_eviction(const QueuedCalls& evicted_calls,
                                   const QueuedCalls& remaining_calls) const {
   const std::uint64_t peer_id = evicted_calls.front().peer_id;
-  cluster_.require(!has_capacity(previous_calls_, /*needs_reserve=*/true), "limit",
-                   "call {} evicted calls although the queue had capacity", call_.index);
+  cluster_.require(!has_capacity(omit_returned_calls_of_others(previous_calls_), /*needs_reserve=*/true),
+                   "limit", "call {} evicted calls although the queue had capacity", call_.index);
   cluster_.require(peer_id != call_.session->peer_id && peer_id == evicted_calls.back().peer_id &&
                        std::ranges::none_of(evicted_calls, &QueuedCall::is_returned),
                    "limit", "call {} evicted returned calls, or calls of its own or of several servers",
@@ -107,8 +112,11 @@ void QueueChecker::check_submission() {
   if (!evicted_calls.empty()) check_eviction(evicted_calls, remaining_calls);
   // A call that is refused or finds a free slot needs no capacity.
   if (calls.size() == remaining_calls.size()) return;
-  cluster_.require(has_capacity(remaining_calls, /*needs_reserve=*/false), "limit",
-                   "call {} was admitted to a full queue", call_.index);
+  if (has_capacity(remaining_calls, /*needs_reserve=*/false)) return;
+  // Only the cause that KnownIssueQueueShareTest shows lets the seed continue.
+  cluster_.require(has_capacity(omit_returned_calls_of_others(remaining_calls), /*needs_reserve=*/false),
+                   "limit", "call {} was admitted to a full queue", call_.index);
+  cluster_.count_event("known_issue", "admission_to_full_queue");
 }
 
 }  // namespace crpc::simulation

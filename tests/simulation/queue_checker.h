@@ -30,6 +30,8 @@ class QueueChecker {
 
   /// Returns the queued calls in ascending order, and requires that the metrics count all of them.
   QueuedCalls list_queued_calls() const;
+  /// Returns `calls` without those that the lost connections to other servers have returned.
+  QueuedCalls omit_returned_calls_of_others(QueuedCalls calls) const;
   /// True if the call fits beside `calls`. With `needs_reserve`, its server must also leave an eighth of
   /// what it holds free.
   bool has_capacity(const QueuedCalls& calls, bool needs_reserve) const;

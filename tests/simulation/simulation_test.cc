@@ -43,10 +43,6 @@ TEST(SimulationRegressionTest, GapAfterHeavyLossDoesNotHoldACancellation) {
   EXPECT_EQ(run_seed(870277617).violation, "");
 }
 
-TEST(SimulationRegressionTest, ClockJumpEndsTheGracePeriodOfAKey) {
-  EXPECT_EQ(run_seed(830750329).violation, "");
-}
-
 TEST(SimulationRegressionTest, ReplyWithAnEarlierDatagramIsNotHeld) {
   EXPECT_EQ(run_seed(17975).violation, "");
   EXPECT_EQ(run_seed(18671).violation, "");

@@ -205,7 +205,7 @@ class Service {
             calls.erase(record);
           }
           // Tasks never move, so new ones for the hung thread would block their sessions again and again.
-          if (header.call_id % 4 != 0 || (must_hang_ && must_recover_while_hung_))
+          if (header.call_id % 4 != 0 || (must_hang_ && must_recover_while_hung_ && !is_inline_only_))
             return send_response(call, header);
           server_->post_task(
               header.call_id / 4 % options_.thread_count,
