@@ -18,5 +18,8 @@ A transfer that 5f3382d executed twice counts once, and one that it both decline
 **Tests.** `PaymentsUpgradeTest.MisroutedDebitBlocksNoUpgrade`, `MisroutedDeclineStaysFinal` and `MisroutedTransfersTakeEffectOnceWhicheverProcessCrashes`.
 `MisroutedPendingDebitIsNotRepeated` required that the owner has no debit, and now requires the balances of exactly one.
 
+**Failed attempt.** The first version took each entry with a transfer for a step. A promotion of 5f3382d has an empty one, so it blocked the upgrade of any shard but 0. A model tester's
+rolling upgrade showed that. `PromotionOfTheFirstReleaseFitsEveryShard`.
+
 **Still open.** Two different debits with one idempotency key were both confirmed, but a shard holds one transfer for each key, so the upgrade stops.
 `KnownIssuePaymentsUpgradeTest.TwoDebitsWithOneKeyBlockNoUpgrade`.

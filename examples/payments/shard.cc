@@ -214,9 +214,16 @@ bool Shard::import_entry(const JournalEntry& entry) {
 }
 
 bool Shard::is_misrouted(const JournalEntry& entry, std::uint32_t shard_count) const {
-  const std::uint32_t account = entry.step() == JournalEntry::CREDIT ? entry.transfer().destination_account()
-                                                                     : entry.transfer().source_account();
-  return entry.has_transfer() && account % shard_count != options_.shard_index;
+  switch (entry.step()) {
+    case JournalEntry::CREDIT:
+      return entry.transfer().destination_account() % shard_count != options_.shard_index;
+    case JournalEntry::DECLINE:
+    case JournalEntry::DEBIT:
+    case JournalEntry::SETTLEMENT:
+      return entry.transfer().source_account() % shard_count != options_.shard_index;
+    default:
+      return false;  // A PROMOTION of the first release has an empty transfer.
+  }
 }
 
 void Shard::erase_misrouted_state() {

@@ -850,6 +850,14 @@ TEST_F(PaymentsUpgradeTest, RepeatedMisroutedDeclineBlocksNoUpgrade) {
   EXPECT_EQ(run_transfer(transfer).error_code, INSUFFICIENT_FUNDS);
 }
 
+TEST_F(PaymentsUpgradeTest, PromotionOfTheFirstReleaseFitsEveryShard) {
+  // That release wrote an empty transfer into the entry, and its standby stored that as NO_STEP.
+  append_step(1, JournalEntry::PROMOTION, TransferRequest());
+  append_step(2, JournalEntry::NO_STEP, TransferRequest());
+  restart_deployment(/*is_forced=*/false);
+  check_history();
+}
+
 TEST_F(PaymentsUpgradeTest, MisroutedDeclineStaysFinal) {
   const TransferRequest transfer = make_transfer(1, 5, 6, 1500);
   start_on_history({make_transfer(2, 0, 5, 900)});
