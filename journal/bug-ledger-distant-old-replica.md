@@ -11,5 +11,3 @@
 **Tests.** `ReplicationReplacement.DistantNamedReplicaOfTheFirstReleaseStopsItAgain`.
 
 **Cost.** Three stray calls within 1.6 s stop an unnamed server for 10 s, if a caller also expected a name during its start.
-
-A [mandatory role](bug-ledger-late-poll.md) has since replaced this guard and its tests.

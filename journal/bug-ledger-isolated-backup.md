@@ -12,7 +12,7 @@ So a backup either answers from a replaced ledger, or refuses while its primary 
 a replica has known its peer for 550 ms. The new primary has then held its address for that long, so every lease from its predecessor has expired. The [memory of another ledger](bug-ledger-stale-backup-lookups.md) is deleted. The wire is unchanged.
 
 **Cost.** A backup refuses lookups while its primary is down, draining or copying, and now and then above a round trip of about 245 ms. The only copy of a ledger can be read only after a primary has started at its address.
-`initialize` of a pair that has just started takes 550 ms longer. A server with `--standalone`, and a replica of 5f3382d that gets the `initialize`, do not wait for the lease.
+`initialize` of a pair that has just started takes 550 ms longer. A server without replication, and a replica of 5f3382d that gets the `initialize`, do not wait for the lease.
 
 **Failed attempt.** A refusal without the lease missed a paused backup, and the first 500 ms of a partition. It was dropped because fault tests read the only copy from the backup.
 

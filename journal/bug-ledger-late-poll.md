@@ -1,18 +1,17 @@
-# Ledger: a replacement without its flag served until the first poll
+# Ledger, open: a replacement without its flag serves until the first poll
 
-**Found by** a model tester.
+**Found by** a model, as a limit of [its own fix](bug-ledger-replacement-without-flag.md).
 
-**How it showed.** A primary restarted without `--replicate-to` while its backup was paused. After 200 ms it confirmed all 496 calls of a load on a new ledger.
+**How it shows.** A replica restarts without its replication flag while the other is paused or cut off. After 200 ms it confirms updates on a new
+ledger, until a poll arrives, and [again](bug-ledger-stray-poll.md) 10 s after the last one. A peer of 5f3382d never stops it after that time.
 
-**Cause.** The absence of a flag meant "create a ledger". Such a process has the command line of a single server and no disk, and while its peer is silent it receives what a single server does. No rule that waits for a poll can tell the two apart.
+**Cause.** It has the command line of a single server, no disk, and has received nothing.
 
-**Fix.** `serve` on a fixed port needs a role, and only `--standalone` creates a ledger at the start. Without a role it exits before it binds its socket. `StandaloneGuard` is deleted, with its start delay, its count of handshakes, the status in a poll and the poll
-without a name. That also ends the bugs of a [late replica of the first release](bug-ledger-late-old-replica.md) and of [held calls](bug-ledger-start-delay.md). The polls are again those of 5f3382d.
+**Why it is open.** Until a poll arrives, its command line and its input are those of a single server, which the released documents say serves. No rule can refuse the one and serve the other.
+A longer wait only moves the limit.
 
-`CRPC_LEDGER_STANDALONE=1` equals the flag, for a command line that must also run the release. A replica does not start in that environment, so the variable cannot be left over for one that later loses its flag.
+**Undone attempt.** Commit c75f2c7 made a role mandatory (`--standalone`), and deleted the guard. Its tests passed, and a replica without its flag did not start. But the released command line of every
+single server then failed, those of the fleet's procedures included, and `--standalone` at a pair's address confirmed updates even while the peer polled it. Whoever accepts
+that break of compatibility can apply the commit again.
 
-**Cost.** The released command line of a single server on a fixed port fails, with a message that names the flag. `--standalone` at a pair's address is obeyed, like `initialize`.
-
-**Failed attempts.** The [guard](bug-ledger-replacement-without-flag.md) kept that command line working, and needed several further fixes without closing the case.
-
-**Tests.** `Replication.ReplacementWithoutItsFlagDoesNotStart`, `ReplicaDoesNotStartInTheEnvironmentOfAStandaloneServer` and `ReplicaRefusesCallsWhileItsPeerIsStandalone`. The guard's tests are deleted with it.
+**Test.** `KnownIssueReplicationReplacement.RefusesCallsBeforeALatePoll`, an expected failure.

@@ -22,5 +22,3 @@ The third stopped again for any handshake, also for a fourth tester's single `cr
 
 **Tests.** `ReplicationReplacement.PollOfANamedReplicaOfTheFirstReleaseStopsIt`, and `ReplicationWithoutAName.*` on real processes. The tester's script with a replica of
 5f3382d confirmed 1,004 calls on a new ledger before the fix, and none after it.
-
-A [mandatory role](bug-ledger-late-poll.md) has since replaced this guard and its tests.

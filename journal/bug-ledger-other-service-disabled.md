@@ -13,5 +13,3 @@ without a name: those of an unnamed pair must still stop it, because that pair's
 **Cost.** None.
 
 **Test.** `ReplicationStandalone.PollStopsANamedServerUnlessItExpectsAnotherName`.
-
-A [mandatory role](bug-ledger-late-poll.md) has since replaced this guard and its tests.

@@ -17,5 +17,3 @@ Requiring `initialize` or a flag of every single server would close the case wit
 A [late poll](bug-ledger-late-poll.md) remains open.
 
 **Tests.** `Replication.ReplacementWithoutItsFlagRefusesCalls` and `ReplicationStandalone.CallWaitsForTheStartAndIsRefusedAfterAPollByAReplicaWithData`.
-
-A [mandatory role](bug-ledger-late-poll.md) has since replaced this guard and its tests.

@@ -13,5 +13,3 @@ service never becomes the peer. A poll without a status stops a server during it
 **Cost.** Two calls for each poll while the peer's name is wrong. An empty replica of 5f3382d with a wrong address, or an `initialize`, can stop a starting server.
 
 **Tests.** `ReplicationReplacement.*`.
-
-A [mandatory role](bug-ledger-late-poll.md) has since replaced this guard and its tests.

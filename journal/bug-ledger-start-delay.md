@@ -1,4 +1,4 @@
-# Ledger: calls that were held during the start ran after their deadline
+# Ledger, partly open: calls that were held during the start ran after their deadline
 
 **Found by** a model tester, before the change was released.
 
@@ -15,6 +15,4 @@ that a restart gives anyway.
 **Failed attempt.** Held calls still fill a session's slots, so its queue overflows above 80,000 calls/s. Holding at most 16 ended that, but refused 9,546 calls of the
 documented `serve &` and `load`, and failed four network tests that start the same way. The server cannot see the client's queue: until it answers, a closed loop that fills its slots looks like an open loop that will overflow.
 
-**Final fix.** A server [states its role](bug-ledger-late-poll.md), so the start delay is deleted and no call is held.
-
-**Test.** `ReplicationStandalone.CallsAtTheStartOverflowNoQueue`.
+**Tests.** `ReplicationStartDelay.*`, and the expected failure `KnownIssueReplicationStartDelay.HeldCallsOverflowNoQueue`.

@@ -13,5 +13,3 @@ stopped during its start has nothing to lose, and stays stopped.
 **Cost.** After a [late poll](bug-ledger-late-poll.md), a replacement without its flag serves again if the replica is silent for 10 s.
 
 **Tests.** `ReplicationReplacement.ServerThatHasServedResumesAfterThePollsEnd` and `ServerThatNeverServedStaysStoppedAfterThePollsEnd`.
-
-A [mandatory role](bug-ledger-late-poll.md) has since replaced this guard and its tests.

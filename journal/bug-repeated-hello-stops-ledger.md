@@ -10,6 +10,4 @@ met a server pause of 100 ms. The ledger then refused about 10,300 calls of anot
 
 **Cost.** 128 bytes for each socket. More than 8 interleaved handshakes may still be counted repeatedly.
 
-**Test.** `VerificationTest.RepeatedHellosForAnotherServiceCountAsOneHandshake`.
-
-A [mandatory role](bug-ledger-late-poll.md) has since replaced the ledger's guard.
+**Test.** `ReplicationReplacement.RepeatedHellosOfOneCallDoNotStopIt`.

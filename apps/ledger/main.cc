@@ -53,14 +53,9 @@ CLI::App* add_serve_command(CLI::App& parent, ServeCommand& command) {
   auto* replicate =
       app.add_option("--replicate-to", command.backup_address, "Confirm a call only after this backup has it")
           ->type_name("HOST:PORT");
-  auto* backup =
-      app.add_option("--backup-of", command.primary_address, "Be the backup of the primary at this address")
-          ->type_name("HOST:PORT")
-          ->excludes(replicate);
-  app.add_flag("--standalone", command.is_standalone, "Create a new ledger and serve it without replication")
-      ->envname("CRPC_LEDGER_STANDALONE")
-      ->excludes(replicate)
-      ->excludes(backup);
+  app.add_option("--backup-of", command.primary_address, "Be the backup of the primary at this address")
+      ->type_name("HOST:PORT")
+      ->excludes(replicate);
   app.add_option("--execution-log", command.execution_log_path, "Append the call id of every handler run")
       ->type_name("FILE");
   auto* peers = app.add_option("--chunk-peers", command.chunk_peers, "Servers that receive background chunks")

@@ -75,8 +75,7 @@ class LocalFleet:
         return process
 
     def start_servers(self) -> list[Process]:
-        servers = [self.start_process("serve", "--standalone", "--listen", address)
-                   for address in self.addresses]
+        servers = [self.start_process("serve", "--listen", address) for address in self.addresses]
         for address, server in zip(self.addresses, servers):
             while "listening on" not in self.output_paths[server].read_text():
                 if server.poll() is not None:

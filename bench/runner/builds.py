@@ -19,10 +19,6 @@ class Build:
         return "--backup-of" in self._read_output("serve", "--help")
 
     @cached_property
-    def has_standalone_flag(self) -> bool:
-        return "--standalone" in self._read_output("serve", "--help")
-
-    @cached_property
     def has_periodic_loss(self) -> bool:
         # The error for an unknown fault option lists the known ones.
         return "loss-period-us" in self._read_output("serve", "--listen", "127.0.0.1:0", "--faults", "x=1")

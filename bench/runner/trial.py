@@ -143,8 +143,6 @@ class Trial:
         ]
         address = f"0.0.0.0:{SERVER_PORT}" if configuration.alias_count > 1 else get_server_address(index)
         busy_poll = self.environment.uses_busy_poll(configuration) and not self._servers_share_cpus
-        if configuration.program is Program.CRPC and not self.configuration.has_backup:
-            flags = {"standalone": self.environment.get_build(configuration).has_standalone_flag, **flags}
         self.servers[index] = self._start_program(
             configuration, "serve", {"listen": address, "busy_poll": busy_poll, **flags}, cpus
         )

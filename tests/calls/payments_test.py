@@ -221,7 +221,7 @@ class PaymentsTest(unittest.TestCase):
         self.stop_server("standby0")
         # Like a standby of the first release, this server has no GetPromotionToken.
         command = [sys.argv[3], "serve", "--listen", ADDRESSES["standby0"], "--key-file", "shard.keys",
-                   "--service", "payments/shard-0", "--accounts", "10", "--standalone"]
+                   "--service", "payments/shard-0", "--accounts", "10"]
         self.servers["standby0"] = subprocess.Popen(command, cwd=self.directory, text=True,
                                                     stdout=subprocess.DEVNULL)
         self.addCleanup(self.stop_server, "standby0")

@@ -137,9 +137,6 @@ class LedgerCluster(Cluster):
         if name == "backup":
             command += ["--backup-of", self._format_address(REVERSE_RELAY, 0)]
         self.nodes[name] = self._servers[name] = Server(name, command, self._record_directory, relay)
-        if name not in ("primary", "backup"):
-            # Not --standalone, which the release of `mixed` and `upgrade` rejects.
-            self.nodes[name].environment["CRPC_LEDGER_STANDALONE"] = "1"
         self.nodes[name].start_process()
 
     def _select_program(self, is_old: bool) -> str:

@@ -1,7 +1,6 @@
 """The processes of a cluster under test. A node keeps its address over several incarnations."""
 
 import json
-import os
 import signal
 import subprocess
 import threading
@@ -67,7 +66,6 @@ class Node(ABC):
         self.name = name
         self.process: subprocess.Popen[bytes] | None = None
         self.command = command
-        self.environment: dict[str, str] = {}
         self._record_directory = record_directory
         self._output_path = Path()
         self._monitor: DelayMonitor | None = None
@@ -114,8 +112,7 @@ class Node(ABC):
     def _spawn_process(self, arguments: list[str], output_path: Path) -> subprocess.Popen[bytes]:
         self._output_path = output_path
         with output_path.open("w") as output:
-            self.process = subprocess.Popen([*self.command, *arguments], stdout=output, stderr=output,
-                                            env={**os.environ, **self.environment})
+            self.process = subprocess.Popen([*self.command, *arguments], stdout=output, stderr=output)
         return self.process
 
     def _wait_until_ready(self, is_ready: Callable[[], bool]) -> None:

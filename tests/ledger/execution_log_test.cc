@@ -29,9 +29,8 @@ class ExecutionLogTest : public LedgerFixture {
 
 TEST_F(ExecutionLogTest, ClosedStandardOutputOverwritesNoEntry) {
   const std::string address = make_listen_address();
-  ChildProcess server("/bin/sh",
-                      {"-c", R"(exec "$0" "$@" >&-)", LEDGER_EXECUTABLE, "serve", "--standalone", "--listen",
-                       address, "--key-file", directory / "key", "--execution-log", log_path});
+  ChildProcess server("/bin/sh", {"-c", R"(exec "$0" "$@" >&-)", LEDGER_EXECUTABLE, "serve", "--listen",
+                                  address, "--key-file", directory / "key", "--execution-log", log_path});
   call_with_id(address, 1);
   call_with_id(address, 2);
   server.send_signal(SIGTERM);
@@ -41,9 +40,9 @@ TEST_F(ExecutionLogTest, ClosedStandardOutputOverwritesNoEntry) {
 
 TEST_F(ExecutionLogTest, FileSizeLimitRefusesCallsAndKeepsTheServerRunning) {
   const auto original_handler = std::signal(SIGXFSZ, SIG_DFL);
-  ChildProcess server("/bin/sh", {"-c", R"(ulimit -f 1; exec "$0" "$@")", LEDGER_EXECUTABLE, "serve",
-                                  "--standalone", "--listen", make_listen_address(), "--key-file",
-                                  directory / "key", "--execution-log", log_path});
+  ChildProcess server("/bin/sh",
+                      {"-c", R"(ulimit -f 1; exec "$0" "$@")", LEDGER_EXECUTABLE, "serve", "--listen",
+                       make_listen_address(), "--key-file", directory / "key", "--execution-log", log_path});
   std::signal(SIGXFSZ, original_handler);
   const crpc::CallResult result =
       client.open_session(server.read_listen_address())

@@ -5,7 +5,6 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <csignal>
 #include <filesystem>
 #include <nlohmann/json.hpp>
@@ -84,10 +83,8 @@ class LedgerFixture : public testing::Test {
   }
   ~LedgerFixture() override { std::filesystem::remove_all(directory); }
 
-  /// The server is standalone unless `arguments` makes it a replica.
-  ServerProcess start_server(Arguments arguments = {}, const std::string& address = make_listen_address()) {
-    if (std::ranges::count(arguments, "--replicate-to") + std::ranges::count(arguments, "--backup-of") == 0)
-      arguments.emplace_back("--standalone");
+  ServerProcess start_server(const Arguments& arguments = {},
+                             const std::string& address = make_listen_address()) {
     return ServerProcess(join_arguments({"--key-file", directory / "key", "--workers=4"}, arguments),
                          address);
   }

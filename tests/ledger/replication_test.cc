@@ -1,5 +1,7 @@
 #include <deque>
+#include <thread>
 
+#include "crpc/client.h"
 #include "ledger/ledger_fixture.h"
 #include "replication/protocol.h"
 
@@ -321,33 +323,18 @@ TEST_F(Replication, LossOfBothCopiesIsReportedUntilANewInitialize) {
   EXPECT_EQ(read_balance(primary), kInitialBalance);
 }
 
-TEST_F(Replication, ReplacementWithoutItsFlagDoesNotStart) {
-  ASSERT_EQ(execute_credit(primary), crpc::Execution::kExecuted);
-  for (const auto& [replaced, holder] : {std::pair(&primary, &backup), std::pair(&backup, &primary)}) {
-    holder->pause_process();  // No poll reaches the replacement, whatever the release and name of `holder`.
-    replaced->kill_process();
-    for (const Arguments& arguments : {Arguments{}, {"--service=balances/7"}, {"--backup-of", ""}}) {
-      ChildProcess replacement(LEDGER_EXECUTABLE, join_arguments({"serve", "--key-file", directory / "key",
-                                                                  "--listen", replaced->get_address()},
-                                                                 arguments));
-      ASSERT_THROW(replacement.read_listen_address(), crpc::Error);
-      EXPECT_EQ(replacement.wait_for_exit(), 1);
-    }
-    holder->resume_process();
-    replaced->start_process();
-    EXPECT_EQ(read_balance(primary), kInitialBalance + kCredit.amount);
-    EXPECT_EQ(read_balance(backup), kInitialBalance + kCredit.amount);
-  }
-}
-
-TEST_F(Replication, ReplicaRefusesCallsWhileItsPeerIsStandalone) {
+TEST_F(Replication, ReplacementWithoutItsFlagRefusesCalls) {
   ASSERT_EQ(execute_credit(primary), crpc::Execution::kExecuted);
   for (const auto& [replaced, holder] : {std::pair(&primary, &backup), std::pair(&backup, &primary)}) {
     replaced->kill_process();
     ServerProcess standalone = start_server({}, replaced->get_address());
-    const ServerProcess& replica = *holder;
-    EXPECT_TRUE(
-        wait_until([&] { return call_server(client, replica, {}).status == crpc::Status::kUnavailable; }));
+    for (const ServerProcess* server : {&std::as_const(standalone), &std::as_const(*holder)}) {
+      EXPECT_TRUE(
+          wait_until([&] { return call_server(client, *server, {}).status == crpc::Status::kUnavailable; }));
+    }
+    EXPECT_THAT(call_server(client, standalone, kCredit).get_error_message(),
+                testing::HasSubstr("restart this server with --replicate-to"));
+    EXPECT_EQ(standalone.query_statistics()["ready"], false);
     standalone.kill_process();
     replaced->start_process();
     EXPECT_EQ(read_balance(primary), kInitialBalance + kCredit.amount);
@@ -355,15 +342,24 @@ TEST_F(Replication, ReplicaRefusesCallsWhileItsPeerIsStandalone) {
   }
 }
 
-TEST_F(Replication, ReplicaDoesNotStartInTheEnvironmentOfAStandaloneServer) {
-  const Arguments arguments{"CRPC_LEDGER_STANDALONE=1", LEDGER_EXECUTABLE, "serve", "--insecure", "--listen",
-                            make_listen_address()};
-  EXPECT_NO_THROW(ChildProcess("/usr/bin/env", arguments).read_listen_address());
-  for (const char* flag : {"--replicate-to", "--backup-of"}) {
-    ChildProcess replica("/usr/bin/env", join_arguments(arguments, {flag, primary_address}));
-    ASSERT_THROW(replica.read_listen_address(), crpc::Error);
-    EXPECT_EQ(replica.wait_for_exit(), 1);
-  }
+using ReplicationWithoutAName = LedgerFixture;
+
+TEST_F(ReplicationWithoutAName, ReplacementRefusesCallsAfterAHandshakeThatExpectsAName) {
+  const std::string address = make_listen_address();
+  crpc::Client replica({.credentials = key});
+  const std::jthread poller([&](const std::stop_token& token) {
+    while (!token.stop_requested()) {
+      std::ignore = replica.open_session(address, {.service_name = "balances/7"})
+                        .call_blocking(kStatusMethod, crpc::ByteView(), {.timeout = kPeerTimeout});
+      std::this_thread::sleep_for(10ms);
+    }
+  });
+  // On a loaded machine, `poller` may miss a start.
+  EXPECT_TRUE(wait_until([&] {
+    const ServerProcess replacement = start_server({}, address);
+    return call_server(client, replacement, kCredit).get_error_message().find("--service") !=
+           std::string::npos;
+  }));
 }
 
 TEST_F(Replication, RolesProtectExistingData) {

@@ -49,7 +49,7 @@ TEST_F(Serve, FullStandardOutputDoesNotDisableSignals) {
   };
   const std::string address = make_listen_address();
   const std::string key_path = directory / "key";
-  ChildProcess server = start_process({"serve", "--standalone", "--listen", address, "--key-file", key_path});
+  ChildProcess server = start_process({"serve", "--listen", address, "--key-file", key_path});
   ASSERT_TRUE(wait_until([&] { return is_answering(client, address); }));
 
   const auto new_key = crpc::ClusterKey::generate();

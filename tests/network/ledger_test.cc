@@ -19,7 +19,7 @@ TEST_P(KernelLedger, LoadRunsThroughOneTranslatedPortAndASmallLink) {
   // The load waits for the server's start.
   const auto report = parse_last_line(
       run_on_host(kServer, fmt::format(R"(
-      "{0}" serve --standalone --insecure --listen '{1}' --threads 4 --accounts 1000 >/dev/null 2>&1 &
+      "{0}" serve --insecure --listen '{1}' --threads 4 --accounts 1000 >/dev/null 2>&1 &
       trap "kill -KILL $!" EXIT
       nsenter --net={2} "{0}" load --insecure --servers '{3}' --accounts 1000 --seconds 1 --rate 2000 \
           --endpoints 8 --bulk-request-bytes 200000 --bulk-rate 2e6 --timeout-ms 20000 --json)",

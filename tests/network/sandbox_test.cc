@@ -27,7 +27,7 @@ void expect_ledger_to_work(const std::string& shell_prefix, const std::string& p
   }
 
   const std::string output = run_in_sandbox(R"(
-      serve="$run serve --standalone --insecure --listen 127.0.0.1:7400 --threads 3 --accounts 1000"
+      serve="$run serve --insecure --listen 127.0.0.1:7400 --threads 3 --accounts 1000"
       load="$run load --insecure --accounts 1000 --seconds 1 --rate 500"
       $serve >/dev/null &
       trap "kill -KILL $!" EXIT

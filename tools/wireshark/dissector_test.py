@@ -37,8 +37,7 @@ class DissectorTest(unittest.TestCase):
         return process
 
     def start_server(self) -> subprocess.Popen[bytes]:
-        server = self.start_ledger(f"serve --standalone --listen 127.0.0.2:{self.port} --mtu 1500 "
-                                   "--service ledger/7")
+        server = self.start_ledger(f"serve --listen 127.0.0.2:{self.port} --mtu 1500 --service ledger/7")
         assert server.stdout
         self.assertIn(b"listening", server.stdout.readline())
         return server

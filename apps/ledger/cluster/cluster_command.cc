@@ -118,8 +118,6 @@ class Cluster {
             backups_,
             {"serve", service_argument, "--listen=127.0.0.1:0", format_flag("backup-of", addresses_[index])});
         arguments.push_back(format_flag("replicate-to", backup_address));
-      } else {
-        arguments.emplace_back("--standalone");
       }
       reservations.pop_front();
       start_server(servers_, arguments);

@@ -12,10 +12,13 @@
 // account, so records may be repeated, reordered and mixed with a snapshot that is taken under load.
 namespace ledger {
 
-inline constexpr crpc::MethodId kStatusMethod = 16;      ///< Empty request; returns ReplicaStatus.
+/// The request is empty or the caller's ReplicaStatus. Returns ReplicaStatus, or nothing without replication.
+inline constexpr crpc::MethodId kStatusMethod = 16;
 inline constexpr crpc::MethodId kInitializeMethod = 17;  ///< Empty request and response.
 inline constexpr crpc::MethodId kCommitMethod = 18;      ///< RecordsHeader and records.
 inline constexpr crpc::MethodId kReadChunkMethod = 19;   ///< ChunkRequest; returns records.
+/// As kStatusMethod, but only a server with neither replication nor a service name has it.
+inline constexpr crpc::MethodId kUnnamedStatusMethod = 20;
 
 /// A peer that does not answer within this time counts as unavailable.
 inline constexpr crpc::Duration kPeerTimeout = std::chrono::milliseconds(500);

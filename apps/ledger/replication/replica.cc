@@ -29,14 +29,27 @@ const char* Replica::admit_backup_operation(Operation operation, crpc::TimePoint
 void Replica::query_peer(crpc::Endpoint& endpoint, std::function<void(const PeerReport&)> callback) const {
   const crpc::TimePoint start_time = endpoint.get_time();
   endpoint.open_session(options_.peer_address, {.service_name = options_.service_name})
-      .call(kStatusMethod, crpc::ByteView(), {.timeout = kPeerTimeout},
+      .call(kStatusMethod, view_value(get_status()), {.timeout = kPeerTimeout},
             [this, &endpoint, start_time, callback = std::move(callback)](const crpc::CallResult& result) {
               if (result.status == crpc::Status::kClosed) return;
               PeerReport report = make_peer_report(result);
               report.start_time = start_time;
               report.end_time = endpoint.get_time();
+              if (result.status == crpc::Status::kWrongService)
+                return query_other_service(endpoint, report, callback);
               callback(report);
             });
+}
+
+void Replica::query_other_service(crpc::Endpoint& endpoint, PeerReport report,
+                                  std::function<void(const PeerReport&)> callback) const {
+  endpoint.open_session(options_.peer_address)
+      .call(
+          kUnnamedStatusMethod, view_value(get_status()), {.timeout = kPeerTimeout},
+          [this, report = std::move(report), callback = std::move(callback)](const crpc::CallResult& result) {
+            if (result.status == crpc::Status::kClosed) return;
+            callback(result.is_ok() ? make_peer_report(result) : report);
+          });
 }
 
 PeerReport Replica::make_peer_report(const crpc::CallResult& result) const {

@@ -77,6 +77,10 @@ class Replica {
   const char* admit_backup_operation(Operation operation, crpc::TimePoint now) const;
   /// Needs mutex_.
   ReplicaStatus make_status() const;
+  /// Repeats a poll without the service name, so that it reaches the StandaloneGuard of a replacement that
+  /// lacks --service too. For any other server it passes on `report`, which has no status.
+  void query_other_service(crpc::Endpoint& endpoint, PeerReport report,
+                           std::function<void(const PeerReport&)> callback) const;
   PeerReport make_peer_report(const crpc::CallResult& result) const;
   void initialize_ledger(crpc::ServerCall& call, const PeerReport& report);
   void commit_records(crpc::ServerCall& call);

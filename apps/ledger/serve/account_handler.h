@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "replication/commit_stream.h"
+#include "replication/standalone_guard.h"
 #include "serve/execution_log.h"
 
 namespace ledger {
@@ -10,11 +11,13 @@ namespace ledger {
 /// Serves the debits, credits and lookups of one endpoint thread. Must outlive the endpoint.
 class AccountHandler {
  public:
-  /// `replica` and `execution_log` may be null. Every call spins for `handler_time`.
+  /// Exactly one of `replica` and `guard` is null. `execution_log` may be null. Every call spins for
+  /// `handler_time`.
   AccountHandler(AccountTable& accounts, Replica* replica, ExecutionLog* execution_log,
-                 crpc::Duration handler_time);
+                 crpc::Duration handler_time, StandaloneGuard* guard = nullptr);
 
-  /// Registers kAccountMethod and the methods of the replica. Any previous endpoint must be destroyed.
+  /// Registers kAccountMethod and the methods of the replica or the guard. Any previous endpoint must be
+  /// destroyed.
   void attach_endpoint(crpc::Endpoint& endpoint);
   void handle_call(crpc::ServerCall& call);
   /// Refuses `call` as an invalid message and counts it.
@@ -26,10 +29,13 @@ class AccountHandler {
 
  private:
   void prefetch_account(crpc::MethodId method, crpc::ByteView message);
+  /// Postpones or refuses `call`, which `guard_` does not admit.
+  void hold_call(crpc::ServerCall& call);
   void apply_request(crpc::ServerCall& call, const Request& request);
 
   AccountTable& accounts_;
   Replica* replica_;
+  StandaloneGuard* guard_;
   const crpc::Endpoint* endpoint_ = nullptr;
   crpc::Duration handler_time_;
   crpc::Counter run_count_;

@@ -14,18 +14,10 @@
 namespace ledger {
 namespace {
 
-/// Returns null for a standalone server. Throws crpc::Error if `command` states no role: a replica that has
-/// lost its flag must not create a ledger, and nothing else tells it from a standalone server.
+/// Returns null unless `command` has --replicate-to or --backup-of.
 std::unique_ptr<Replica> create_replica(const ServeCommand& command, AccountTable& accounts) {
   const bool is_primary = !command.backup_address.empty();
-  if (!is_primary && command.primary_address.empty()) {
-    // A replacement needs its predecessor's port, which port 0 does not select.
-    if (command.is_standalone || command.listen.ends_with(":0")) return nullptr;
-    throw crpc::Error(fmt::format(
-        "--listen {} needs a role: --replicate-to or --backup-of for a member of a replicated pair, or "
-        "--standalone to create a new ledger without replication",
-        command.listen));
-  }
+  if (!is_primary && command.primary_address.empty()) return nullptr;
   std::random_device device;
   return std::make_unique<Replica>(
       accounts, ReplicaOptions{.role = is_primary ? Role::kPrimary : Role::kBackup,
@@ -53,16 +45,23 @@ LedgerServer::LedgerServer(const ServeCommand& command)
       endpoint_options_(make_endpoint_options(command.endpoint, command.process)),
       accounts_(command.account_count, command.process.thread_count > 1),
       replica_(create_replica(command, accounts_)),
+      guard_(log_message, !command.endpoint.service_name.empty()),
       threads_(command.process.thread_count) {
   if (!command.execution_log_path.empty()) execution_log_.emplace(command.execution_log_path);
   for (ThreadState& thread : threads_) {
     thread.account_handler.emplace(accounts_, replica_.get(), execution_log_ ? &*execution_log_ : nullptr,
-                                   command.handler_time);
+                                   command.handler_time, replica_ ? nullptr : &guard_);
   }
   create_server(command.listen);
   if (!command.chunk_peers.empty() && command.chunk_rate > 0) start_chunk_senders();
   start_time_ = read_clock();
   server_->start();
+  // No replica can have been given a port that the kernel chooses.
+  if (!replica_ && !command.listen.ends_with(":0")) std::this_thread::sleep_for(StandaloneGuard::kStartDelay);
+  if (!replica_)
+    server_->run_on_endpoints(
+        [this](crpc::Endpoint& endpoint, std::size_t) { guard_.check_handshakes(endpoint); });
+  guard_.start_serving();
 }
 
 void LedgerServer::create_server(const std::string& listen) {
@@ -140,7 +139,8 @@ bool LedgerServer::is_waiting_for_backup() const {
 }
 
 bool LedgerServer::check_readiness() {
-  return !replica_ || run_replica_check<bool>(*server_, *replica_, &Replica::check_readiness);
+  if (!replica_) return guard_.get_state() == StandaloneGuard::State::kServing;
+  return run_replica_check<bool>(*server_, *replica_, &Replica::check_readiness);
 }
 
 std::string LedgerServer::check_exit() {

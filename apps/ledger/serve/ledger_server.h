@@ -22,7 +22,7 @@ class LedgerServer {
   /// True for a primary that is neither synchronized nor known to need `crpc-ledger initialize`.
   bool is_waiting_for_backup() const;
   /// These two call the Replica member of the same name and block for up to kPeerTimeout. A server without
-  /// replication is always ready and may always exit.
+  /// replication is ready unless it refuses calls, and may always exit.
   bool check_readiness();
   std::string check_exit();
   void set_credentials(const crpc::Credentials& credentials);
@@ -58,6 +58,8 @@ class LedgerServer {
   AccountTable accounts_;
   std::optional<ExecutionLog> execution_log_;
   std::unique_ptr<Replica> replica_;
+  /// Used only without `replica_`.
+  StandaloneGuard guard_;
   std::optional<PeerMonitor> peer_monitor_;
   BulkResponseCache bulk_responses_;
   std::vector<BulkRequest> chunks_;

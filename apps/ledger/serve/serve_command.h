@@ -19,7 +19,6 @@ struct ServeCommand {
   std::string execution_log_path;
   std::string backup_address;
   std::string primary_address;
-  bool is_standalone = false;
   std::vector<std::string> chunk_peers;
   double chunk_rate = 50e6;
   SizeRange chunk_bytes{64U << 10, 4U << 20};
