@@ -872,5 +872,26 @@ TEST_F(StreamTest, MisuseFailsWithItsCause) {
   static_assert(!std::is_constructible_v<StreamHandler, bool (*)(StreamMessage&)>);
 }
 
+using KnownIssueSharedLinkTest = StreamTest;
+
+// One message takes 0.33 s on the link, but the last stream waits for the windows of the others.
+TEST_F(KnownIssueSharedLinkTest, StreamsThatShareALinkDoNotTimeOut) {
+  testing::Node& server = simulation.add_service([](Server& started_server, Client&) {
+    register_stream(started_server, kStream,
+                    [](ServerCall&) { return StreamHandler([](StreamMessage&) {}); });
+    return nullptr;
+  });
+  server.set_ingress_rate(100e6);
+  const Buffer message = make_message(1, 4'000'000);
+  std::vector<StreamWriter> writers(4);
+  for (StreamWriter& writer : writers) writer = open_writer(server);
+  for (const StreamWriter& writer : writers) {
+    for (int count = 0; count < 8; ++count) ASSERT_TRUE(writer.try_write(message));
+  }
+  int broken_count = 0;
+  for (const StreamWriter& writer : writers) broken_count += sync_wait(writer.close()).is_ok() ? 0 : 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(broken_count, 0), "broken_count");
+}
+
 }  // namespace
 }  // namespace crpc::stream_test
