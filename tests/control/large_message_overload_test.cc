@@ -76,6 +76,42 @@ TEST(KnownIssue, ShortResponsesWithShortTimeoutsKeepTheLinkUseful) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 480), "goodput");
 }
 
+/// One client makes 2,000 small calls per second beside the calls of `start_large_calls`, on a link of
+/// 250 Mbit/s. Returns how many small calls fail in 3 s.
+double count_small_call_failures(MethodId small_method, Duration timeout,
+                                 const std::function<void(Star&)>& start_large_calls) {
+  Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+  star.server = &star.simulation.add_server(
+      [](Endpoint& endpoint) {
+        register_sized_method(endpoint);
+        endpoint.register_method(kSizedMethod + 1,
+                                 [](ServerCall call) { respond_with_requested_size(call); });
+      },
+      {.hardware = {.egress_bits_per_second = 250e6}});
+  start_large_calls(star);
+  CallStream& small_calls = star.workload.add_stream(star.last_client->open_session(*star.server),
+                                                     {128, 256, {.timeout = timeout}, small_method});
+  small_calls.start_open_loop(*star.last_client, 2000, star.workload.random);
+  star.workload.measure_interval(2s, 3s);
+  return Star::record_value("small_failure_count", static_cast<double>(small_calls.failure_count));
+}
+
+// The link carries about 440 responses of 64 KiB per second.
+TEST(MixedResponses, OverloadOfShortResponsesFailsNoSmallCallOfTheirMethod) {
+  const auto start_large_calls = [](Star& star) {
+    star.add_open_loop_clients(1, 600, {32, 64 << 10, {.timeout = 100ms}});
+  };
+  EXPECT_EQ(count_small_call_failures(kSizedMethod, 100ms, start_large_calls), 0);
+}
+
+// The link carries about seven responses of 4 MiB per second.
+TEST(KnownIssue, OverloadOfLongResponsesFailsNoSmallCallOfTheirMethod) {
+  const auto start_large_calls = [](Star& star) { star.add_client({32, 4 << 20}).start_closed_loop(8); };
+  ASSERT_EQ(count_small_call_failures(kSizedMethod + 1, 1s, start_large_calls), 0);
+  const double failure_count = count_small_call_failures(kSizedMethod, 1s, start_large_calls);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+}
+
 // The link carries 14 responses per second. Each attempt of a retrying session awaits its resolution.
 TEST_F(LargeMessageOverload, RetryingSessionRecoversAfterASpike) {
   const Session session = make_retrying_session(open_session_on_slow_link());

@@ -333,6 +333,7 @@ bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answ
   has_small_call_ |= !call->transfer;
   if (call->transfer && kind != AnswerKind::kRefusal)
     transfers_.get_backoff().record_admission(call->request_bytes);
+  if (kind == AnswerKind::kResponse) predictor_.record_small_response(call->method);
   record_outcome(*call, 0, now);
   record_refusal(*call, answer, now);
   finish_call(*call, describe_answer(*call, answer), now);

@@ -30,9 +30,19 @@ class ResponseSizePredictor {
     }
   }
 
+  /// True if `method` has had both a short transfer and a small response, so that any of its calls may be a
+  /// small one. It may also be true for another method with the same low bits.
+  bool has_mixed_responses(MethodId method) const { return (mixed_method_mask_ & get_bit(method)) != 0; }
+  void record_small_response(MethodId method) {
+    if (method == method_) mixed_method_mask_ |= get_bit(method);
+  }
+
  private:
   static constexpr std::size_t kScale = 4;
 
+  static std::uint64_t get_bit(MethodId method) { return std::uint64_t{1} << (method % 64); }
+
+  std::uint64_t mixed_method_mask_ = 0;
   std::size_t scaled_answer_bytes_ = 0;
   std::uint32_t transfer_bytes_ = 0;
   MethodId method_ = 0;

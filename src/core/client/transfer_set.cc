@@ -303,6 +303,7 @@ void TransferSet::write_frames(PacketBuilder& builder, std::size_t max_pull_byte
   const bool has_pull_backlog = is_overloaded && get_demand().is_pull;
   const auto serve_call = [&](DetachedCall& call) {
     const bool must_wait = has_pull_backlog && is_unsent(call) &&
+                           !predictor_.has_mixed_responses(call.method) &&
                            predictor_.predict_transfer_bytes(call.method) / 2 > call.request_bytes;
     return must_wait || write_transfer(builder, call, pull_budget);
   };

@@ -70,6 +70,7 @@ class TransferSet {
   Demand get_demand() const;
   /// Pushes and pulls byte ranges; the pulls ask for at most `max_pull_bytes`. If `is_overloaded`, a call
   /// whose predicted response is over twice its request waits unsent behind pulls, so it can still be shed.
+  /// That excludes a method with small responses too.
   void write_frames(PacketBuilder& builder, std::size_t max_pull_bytes, bool is_overloaded);
 
   /// Returns when run_timers next has work.
