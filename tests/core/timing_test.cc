@@ -79,6 +79,13 @@ TEST_F(TimingTest, InlineHandlerOfLargeRequestThatOutlastsTheTimeoutIsNotNetwork
   EXPECT_GT(timing.unattributed, 12ms);
 }
 
+TEST_F(TimingTest, UntransmittedTransferHasOnlyQueueTime) {
+  server->pause();
+  const std::string request = make_payload(1'000'000);
+  for (int index = 0; index < 2; ++index) submit_call(kEcho, request, timed_options);
+  EXPECT_EQ(describe_timing(run_call(kEcho, request, timed_options)), "queued 20");
+}
+
 TEST_F(TimingTest, PartitionIsNeitherServerNorHandlerTime) {
   CallOptions options = timed_options;
   options.timeout = 200ms;

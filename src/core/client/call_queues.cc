@@ -150,7 +150,7 @@ void CallQueues::report_with_extras(Call& call, Completion completion, bool is_f
   if (call.extras == nullptr) return;
   CallExtras& extras = *call.extras;
   if (call.is_timed()) {
-    if (!call.is_transmitted) extras.timing.queued = now - call.submit_time;
+    if (!call.is_transmitted) extras.timing = {.queued = now - call.submit_time};
     completion.timing = &extras.timing;
   }
   if (!call.is_completed) {
