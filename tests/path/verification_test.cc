@@ -224,6 +224,61 @@ TEST_F(VerificationTest, RepeatedHellosForAnotherServiceCountAsOneHandshake) {
   EXPECT_EQ(first.get_endpoint().get_statistics().wrong_service_handshakes, 1U);
 }
 
+TEST_F(VerificationTest, CallsThatEndBeforeTheRouteSearchReachTheSecondAddress) {
+  start_shard(second, "standby");
+  first.pause();
+  for (const bool opens_session_per_call : {false, true}) {
+    for (const Duration timeout : {1ms, 5ms, 100ms}) {
+      for (const Duration interval : {10ms, 600ms}) {
+        SCOPED_TRACE(fmt::format("{} {} {}", opens_session_per_call, timeout.count(), interval.count()));
+        client = &add_client();
+        open_session(make_list());
+        const TimePoint start_time = simulation.get_time();
+        while (simulation.get_time() < start_time + 3s) {
+          const bool is_success_due = simulation.get_time() > start_time + 500ms;
+          if (opens_session_per_call) open_session(make_list());
+          const CallResult result = run_call(kCustom, "", {.timeout = timeout});
+          ASSERT_TRUE(result.is_ok() || !is_success_due) << result.get_error_message();
+          if (opens_session_per_call) session = {};
+          simulation.run_for(interval);
+        }
+        session = {};
+        simulation.run_for(2s);
+      }
+    }
+  }
+}
+
+TEST_F(VerificationTest, RouteSearchWithoutCallsEndsAndItsRouteExpires) {
+  start_shard(first, "first");
+  start_shard(second, "second");
+  first.pause();
+  for (const bool is_second_paused : {false, true}) {
+    if (is_second_paused) second.pause();
+    open_session(make_list());
+    run_call(kCustom, "", {.timeout = 1ms});
+    session = {};
+    simulation.run_for(1100ms);
+    datagrams.clear();
+    simulation.run_for(10s);
+    EXPECT_THAT(datagrams, IsEmpty());
+    EXPECT_EQ(client->get_endpoint().get_next_deadline(), TimePoint::max());
+  }
+}
+
+TEST_F(VerificationTest, SessionsThatEndBeforeTheLookupReachTheServer) {
+  start_shard(first, "a", Naming::kNamed);
+  set_record(first);
+  const ServerName name = simulation.resolve_name(kHostName);
+  simulation.set_dns_latency(30ms);
+  for (int index = 0; index < 20; ++index) {
+    open_session(name, {.service_name = "a"});
+    EXPECT_EQ(run_call(kCustom, "", {.timeout = 20ms}).is_ok(), index > 0) << index;
+    session = {};
+    simulation.run_for(20ms);
+  }
+}
+
 using KnownIssueUnnamedServerTest = VerificationTest;
 
 // The client receives the same datagrams as after a restart of "a":

@@ -250,6 +250,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   Predecessor select_predecessor(TimePoint now) const;
   /// Sets Peer::abandoned_connection if the server may still have this closed connection.
   void record_abandonment();
+  bool is_searching_other_address() const;
   void run_handshake(TimePoint receive_horizon, TimePoint now);
   void run_key_check(TimePoint receive_horizon, TimePoint now);
   /// Reports a timeout or a refusal to the peer's RouteSelector. Returns whether that now prefers another

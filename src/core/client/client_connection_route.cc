@@ -22,6 +22,9 @@ constexpr CallError kThreadStuck{Status::kSessionReset,
 constexpr Duration kMinTrialDuration = std::chrono::milliseconds(20);
 /// After this much silence a key check gives up, and another handshake, which can change the route, follows.
 constexpr Duration kKeyCheckTimeout = std::chrono::seconds(1);
+/// A route search can take longer than the calls that started it, so without calls an unanswered handshake
+/// continues until this much silence.
+constexpr Duration kMaxSearchSilence = std::chrono::seconds(1);
 /// Limits how long unanswered HELLOs without a predecessor can hide the refusal of one that names it.
 constexpr std::uint8_t kMaxExpectedRefusalCount = 8;
 
@@ -55,9 +58,15 @@ void ClientConnection::record_abandonment() {
                                   now + 3 * link_->validity_period};
 }
 
+bool ClientConnection::is_searching_other_address() const {
+  return is_awaiting_answer() && handshake_.has_unanswered_hello() &&
+         handshake_.get_silence_duration() < kMaxSearchSilence && peer_.routes.has_other_address();
+}
+
 void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
   const bool awaits_target = peer_.routes.is_redirect_target_unidentified() && peer_.get_session_count() > 0;
-  if (peer_.queued_count == 0 && !awaits_target) return set_state(State::kClosed);
+  if (peer_.queued_count == 0 && !awaits_target && !is_searching_other_address())
+    return set_state(State::kClosed);
   if (receive_horizon < handshake_.get_hello_time()) return;
   const Route& route = handshake_.get_route();
   if (peer_.routes.get_route() != route) return set_state(State::kClosed);

@@ -130,11 +130,14 @@ void ConnectionPool::destroy_session(ClientSession& session, TimePoint now) {
   if (peer.get_session_count() > 0) return;
   peer.close_time = now + kLingerDuration;
   schedule_peer(peer, now);
-  erase_unused_peer(peer);
+  erase_unused_peer(peer, now);
 }
 
-void ConnectionPool::erase_unused_peer(Peer& peer) {
+void ConnectionPool::erase_unused_peer(Peer& peer, TimePoint now) {
   if (peer.get_session_count() > 0 || !peer.connections.empty()) return;
+  // The next session must not repeat the search that has left the first address.
+  if (now < peer.close_time && peer.routes.has_left_first_address())
+    return peer_timers_.move_timer(peer.id, peer.timer_time, std::min(peer.timer_time, peer.close_time));
   peer_timers_.move_timer(peer.id, peer.timer_time, TimePoint::max());
   peers_by_id_.erase(peer.id);
   peers_.erase(find_entry(peers_, peer));
@@ -178,7 +181,7 @@ void ConnectionPool::update_connection(ClientConnection& connection, TimePoint n
   if (connection.get_state() != ClientConnection::State::kClosed) return;
   if (const Channel* channel = connection.get_channel()) local_ids_.erase(channel->peer_connection_id);
   connections_.destroy_object(connection);
-  erase_unused_peer(peer);
+  erase_unused_peer(peer, now);
 }
 
 void ConnectionPool::update_receiving_connection(TimePoint now) {
@@ -268,7 +271,8 @@ void ConnectionPool::accept_welcome(ClientConnection& connection, const Received
   if (verdict == ServerVerifier::Verdict::kAwaitingLookup) {
     connection.get_handshake().hold_welcome(received, peer.verifier.get_lookup_failure_message());
     // A failing lookup is repeated only while calls wait for it.
-    if (peer.queued_count == 0) connection.start_retirement();
+    if (peer.queued_count == 0 && !peer.verifier.get_lookup_failure_message().empty())
+      connection.start_retirement();
   }
   if (verdict == ServerVerifier::Verdict::kAccepted)
     connection.handle_welcome(received.welcome, received.source, received.arrival_time);
@@ -345,7 +349,8 @@ void ConnectionPool::update_route(Peer& peer, TimePoint now) {
     if (received && peer.connection == connection) accept_welcome(*connection, *received, now);
   }
   arm_peer_timer(peer, now);
-  if (connection != nullptr) update_connection(*connection, now);
+  if (connection != nullptr) return update_connection(*connection, now);
+  erase_unused_peer(peer, now);
 }
 
 void ConnectionPool::apply_redirect(Peer& peer, const Address& address, const AttemptStart& attempt_start,

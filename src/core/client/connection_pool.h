@@ -80,7 +80,7 @@ class ConnectionPool {
                             std::uint32_t connection_index, bool follows_redirects);
   /// Keeps later sessions from joining `peer`.
   void detach_peer(Peer& peer);
-  void erase_unused_peer(Peer& peer);
+  void erase_unused_peer(Peer& peer, TimePoint now);
 
   /// As open_authenticated for a Welcome or a Notice, and sets `service_name`.
   template <class Answer>

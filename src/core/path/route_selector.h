@@ -37,6 +37,7 @@ class RouteSelector {
   bool has_host_name() const;
   /// True if the name has an address other than that of the route.
   bool has_other_address() const;
+  bool has_left_first_address() const { return route_.address != first_address_; }
   /// True if the route is that of a redirect whose target has not answered, and no service name identifies
   /// it. The peer then connects even without calls, until the target or an address of the name answers.
   bool is_redirect_target_unidentified() const { return redirect_incarnation_ == 0U && is_redirect_unnamed_; }
