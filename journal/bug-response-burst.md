@@ -51,3 +51,5 @@ A margin that grows with the ratio of the needed rate to the current one is untr
 A third attempt decided earlier: after an eighth of the timeout, without a confirmed overload, and with progress counted per 1,000 B. It was not kept either.
 With margins of 35, 70, 120 and 200%, it finished 0, 5, 4 and 3 of 50 responses over 20 ms, and 8, 7, 5 and 4 over the short path.
 Of 50 *requests* over 20 ms none finishes either, because the server starts to refuse them only after 700 ms. They end as `not_executed`.
+
+Requests have the same failure on that path: none of 50 finishes in `KnownIssue.OneBurstOfRequestsOnALongPathFinishesMostOfWhatFits`. No fix was tried for them.

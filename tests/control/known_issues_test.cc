@@ -9,26 +9,31 @@
 namespace crpc::testing {
 namespace {
 
-/// Returns how many of `client_count` simultaneous responses finish. The link carries 14 within the timeout.
-double count_responses_on_long_path(std::size_t client_count) {
+/// Returns how many of `client_count` simultaneous transfers finish. The link carries 14 within the timeout.
+double count_transfers_on_long_path(std::size_t client_count, const CallShape& shape) {
+  const HardwareOptions link{.ingress_bits_per_second = 100e6, .ingress_queue_bytes = 250'000};
   Star star(true, 1);
   star.simulation.set_default_link({.latency = 10ms});
-  star.start_inline_server(0s);
-  Node& client = star.simulation.add_client(
-      {.thread_count = client_count,
-       .hardware = {.ingress_bits_per_second = 100e6, .ingress_queue_bytes = 250'000}});
+  star.start_inline_server(0s, {.hardware = link});
+  Node& client = star.simulation.add_client({.thread_count = client_count, .hardware = link});
   for (std::size_t index = 0; index < client_count; ++index) {
-    star.workload
-        .add_stream(client.get_endpoint(index).open_session(star.server->get_address()), {32, 800'000, {}})
+    star.workload.add_stream(client.get_endpoint(index).open_session(star.server->get_address()), shape)
         .issue_call();
   }
   return star.measure_goodput(0s, 1s);
 }
 
 TEST(KnownIssue, OneBurstOfResponsesOnALongPathFinishesMostOfWhatFits) {
-  ASSERT_EQ(count_responses_on_long_path(8), 8);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(count_responses_on_long_path(50), 8) << "windows adapt too slowly",
+  ASSERT_EQ(count_transfers_on_long_path(8, {32, 800'000}), 8);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(count_transfers_on_long_path(50, {32, 800'000}), 8)
+                              << "windows adapt too slowly",
                           "windows adapt too slowly");
+}
+
+TEST(KnownIssue, OneBurstOfRequestsOnALongPathFinishesMostOfWhatFits) {
+  ASSERT_EQ(count_transfers_on_long_path(8, {800'000, 32}), 8);
+  const double success_count = count_transfers_on_long_path(50, {800'000, 32});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(success_count, 8), "success_count");
 }
 
 // All outstanding calls together need 47 ms of the link.
