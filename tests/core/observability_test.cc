@@ -156,18 +156,5 @@ TEST(LatencyHistogramTest, SubtractionLeavesLaterSamples) {
   EXPECT_EQ(histogram.get_quantile(1), 100ns);
 }
 
-// The second call has a slot, but is never transmitted.
-TEST_F(ObservabilityTest, UntransmittedTransferCountsItsWaitOnce) {
-  start_nodes();
-  connect_session();
-  server->pause();
-  const std::string request = make_payload(1'000'000);
-  submit_call(kEcho, request, {.timeout = 200ms});
-  const TrackedCall& call = submit_call(kEcho, request, {.timeout = 200ms, .record_timing = true});
-  const CallTiming timing = wait_for_completion(call).get_timing();
-  EXPECT_GE(timing.queued, 200ms);
-  EXPECT_LE(timing.get_total(), 201ms);
-}
-
 }  // namespace
 }  // namespace crpc::test

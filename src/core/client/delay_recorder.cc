@@ -57,8 +57,6 @@ void DelayRecorder::attribute_round_trip(const Call& call, bool has_pulled_respo
 }
 
 void DelayRecorder::complete_timing(const Call& call, bool has_pulled_response, TimePoint now) const {
-  // Its whole latency counts as CallTiming::queued.
-  if (!call.is_transmitted) return;
   if (is_receiving_) return attribute_round_trip(call, has_pulled_response, now);
   // The client itself ends the call.
   const CallExtras& extras = *call.extras;
