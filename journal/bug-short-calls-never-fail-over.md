@@ -10,6 +10,8 @@
 The two programs now succeed after 51 and 375 ms.
 
 **Cost.** Up to 1 s of HELLOs and route probes after the last call, and perhaps a connection that no call uses. A call in that time joins the handshake's backoff. A client that has had no session of the name for 1 s starts at the first address again.
-A name with one address keeps the old rule, so that a large fleet sends a dead server no more HELLOs than before.
+
+**Open.** A name with one address keeps the old rule, so that a large fleet sends a dead server no more HELLOs than before. In the simulator, calls with a timeout of 1 ms therefore never leave a dropped flow:
+`KnownIssueShortTimeoutTest.CallsToASingleAddressLeaveADroppedFlow`. The rule was not tried for such names, because their next call would then wait for the backoff after every restart.
 
 **Tests.** `VerificationTest.CallsThatEndBeforeTheRouteSearchReachTheSecondAddress` and `RouteSearchWithoutCallsEndsAndItsRouteExpires`.

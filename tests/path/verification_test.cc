@@ -279,6 +279,25 @@ TEST_F(VerificationTest, SessionsThatEndBeforeTheLookupReachTheServer) {
   }
 }
 
+using KnownIssueShortTimeoutTest = VerificationTest;
+
+TEST_F(KnownIssueShortTimeoutTest, CallsToASingleAddressLeaveADroppedFlow) {
+  const auto count_successes = [this](Duration timeout) {
+    client = &add_client();
+    drop_default_flow(first);
+    open_session(first.get_address());
+    int success_count = 0;
+    for (int index = 0; index < 200; ++index) {
+      success_count += run_call(kEcho, "", {.timeout = timeout}).is_ok() ? 1 : 0;
+      simulation.run_for(10ms);
+    }
+    return success_count;
+  };
+  EXPECT_GT(count_successes(100ms), 0);
+  const int success_count = count_successes(1ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(success_count, 0), "success_count");
+}
+
 using KnownIssueUnnamedServerTest = VerificationTest;
 
 // The client receives the same datagrams as after a restart of "a":
