@@ -1,18 +1,15 @@
-# A slow lookup skipped the address check
+# Open: a slow lookup skips the address check
 
-**Found by** a model tester. The release behaves the same.
+**Found by** a model reviewer. The first guarantee had gained this case as an exception; the release behaves the same.
 
-**How it showed.** A process with the session's service name started at an address that the host name had lost, as a deposed primary does. If the lookup took 500 ms, calls ran there; at 240 ms none did.
+**Symptom.** A process with the session's service name starts at an address that the host name has lost. If the lookup takes 500 ms, calls run there; at 240 ms none does.
 
-**Cause.** `ServerVerifier` accepted a matching service name after 250 ms without the lookup's result.
+**Cause.** `ServerVerifier` accepts a matching service name after 250 ms without the lookup's result.
 
-**Fix.** That rule is deleted. Every session waits for the lookup, and one that hangs is overtaken by another after 1 s. A service name still substitutes for a lookup that has failed, as the first guarantee states.
+**No fix.** The guarantee requires the result, and the protocol promises that such calls wait at most 250 ms. Until the result arrives, the client cannot tell a removed address from a kept one,
+so one of the two must fail. The exception is deleted from the guarantee, and the README lists the bug.
 
-The two released statements contradict each other: the guarantee requires the result, and the manual limited the wait to 250 ms. Until the result arrives, the client cannot tell a removed address from a kept one.
-An earlier attempt therefore left the bug open. The guarantee is the one to keep, because the other costs only time.
+**Undone attempt.** Commit c21ec9f deleted the limit of 250 ms, and a script's 73 calls at the removed address became none. But a hung resolver then stopped every first connection and every restart of a named service,
+against that promise, and a lookup that timed out still admitted the process.
 
-**Cost.** After a server's restart, and for a first connection, calls of a named session wait as long as the resolver does. If no name server answers, that is the timeout of `getaddrinfo`, and calls end as `timeout` and `not_executed` meanwhile.
-A connection to a process that was confirmed before is not affected.
-
-**Tests.** `VerificationTest.NewProcessAtARemovedAddressGetsNoCall` and `HungLookupDoesNotBlockANamedSessionAfterALaterOne`. `HostNameTest.HungResolverBlocksOnlyANewServerWithoutAServiceName` asserted the deleted rule.
-As `HungResolverBlocksANewServerUntilItAnswers`, it requires the refusal and then the answer.
+**Test.** `KnownIssueSlowLookupTest.NewProcessAtARemovedAddressGetsNoCall`.

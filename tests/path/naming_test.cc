@@ -106,16 +106,14 @@ TEST_F(HostNameTest, FailedLookupKeepsTheAddressesForTheFirstConnection) {
   EXPECT_THAT(run_call(kCustom, ""), HasResponse("a"));
 }
 
-TEST_F(HostNameTest, HungResolverBlocksANewServerUntilItAnswers) {
+TEST_F(HostNameTest, HungResolverBlocksOnlyANewServerWithoutAServiceName) {
   start_shard(first, "a", Naming::kNamed);
   set_record(first);
   simulation.set_dns_latency(5s);
   open_host_session();
   EXPECT_THAT(run_call(kCustom, ""), match_refusal(Status::kTimeout, "check the resolver"));
   open_host_session({.service_name = "a"});
-  EXPECT_THAT(run_call(kCustom, "", {.timeout = 300ms}),
-              match_refusal(Status::kTimeout, "check the resolver"));
-  EXPECT_THAT(run_call(kCustom, "", {.timeout = 6s}), HasResponse("a"));
+  EXPECT_THAT(run_call(kCustom, "", {.timeout = 300ms}), HasResponse("a"));
 }
 
 TEST_F(HostNameTest, OutageOfManyNamesCausesFewLookupsAndFlows) {

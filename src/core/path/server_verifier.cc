@@ -20,10 +20,15 @@ constexpr Duration kMinRecheckInterval = std::chrono::microseconds(250);
 
 bool ServerVerifier::check_lookup(NameState& state, const Address& address, TimePoint now) {
   const NameState::LookupStatus lookup = state.get_lookup_status(lookup_number_);
-  if (lookup.has_succeeded || (lookup.has_ended && !service_name_.empty())) return true;
+  if (lookup.has_succeeded) return true;
   const Duration interval = (now - first_answer_time_) / 4;
   recheck_time_ = now + std::clamp(interval, kMinRecheckInterval, NameState::kMinRefreshInterval);
-  // Only the lookup tells whether the name still has the address, so the wait for it has no limit.
+  if (!service_name_.empty()) {
+    recheck_time_ = std::min(recheck_time_, first_answer_time_ + kGracePeriod);
+    lookup_failure_message_.clear();
+    return lookup.has_ended || now >= recheck_time_;
+  }
+  // Only the lookup tells the servers apart, so the wait for it has no limit.
   state.start_refresh(std::clamp(interval, NameState::kMinRefreshInterval, kMaxRefreshInterval));
   lookup_failure_message_ =
       lookup.has_ended

@@ -14,7 +14,7 @@ namespace crpc::detail {
 /// Any server of the cluster can hold the address of another. So the server must state the expected service
 /// name, and a host name must still have the address in a lookup that starts after the server's first answer.
 /// A lookup before the HELLO would not do: the address can change hands while the HELLO is repeated. Only a
-/// matching service name substitutes for a lookup that fails.
+/// matching service name substitutes for a lookup that fails or is slow.
 class ServerVerifier {
  public:
   enum class Verdict : std::uint8_t {
@@ -24,7 +24,7 @@ class ServerVerifier {
     kRefused,         ///< It is the wrong service, and the waiting calls must fail.
   };
 
-  /// How long calls wait for a lookup or a search that may find a server with the expected service name.
+  /// How long calls wait for a lookup or a search that may correct what the service name says.
   static constexpr Duration kGracePeriod = std::chrono::milliseconds(250);
 
   /// If `service_name` is empty, the first name that an accepted server states takes its position.
