@@ -4,6 +4,7 @@
 
 #include "control/control_fixture.h"
 #include "crpc/retry.h"
+#include "crpc/when_all.h"
 
 namespace crpc::testing {
 namespace {
@@ -110,6 +111,60 @@ TEST(KnownIssue, OverloadOfLongResponsesFailsNoSmallCallOfTheirMethod) {
   ASSERT_EQ(count_small_call_failures(kSizedMethod + 1, 1s, start_large_calls), 0);
   const double failure_count = count_small_call_failures(kSizedMethod, 1s, start_large_calls);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+}
+
+// A request of 1,600 bytes is a transfer at an MTU of 1,500, but is within kMaxSmallMessageBytes.
+TEST(KnownIssue, RefusedResponsesDelayNoRequestOfTwoDatagrams) {
+  const auto count_failures_with_size = [](std::uint32_t request_bytes) {
+    constexpr MethodId kOtherMethod = kSizedMethod + 1;
+    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    star.server = &star.simulation.add_server(
+        [](Endpoint& endpoint) {
+          register_sized_method(endpoint);
+          endpoint.register_method(kOtherMethod, [](ServerCall call) { respond_with_requested_size(call); });
+        },
+        {.hardware = {.egress_bits_per_second = 250e6}});
+    star.add_client({32, 4 << 20}).start_closed_loop(8);
+    CallStream& calls = star.workload.add_stream(star.last_client->open_session(*star.server),
+                                                 {request_bytes, 32, {.timeout = 50ms}, kOtherMethod});
+    calls.start_open_loop(*star.last_client, 500, star.workload.random);
+    star.workload.measure_interval(2s, 3s);
+    return Star::record_value("failure_count", static_cast<double>(calls.failure_count));
+  };
+  ASSERT_EQ(count_failures_with_size(1200), 0);
+  ASSERT_EQ(count_failures_with_size(2100), 0);
+  const double failure_count = count_failures_with_size(1600);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+}
+
+// Four workers finish 1,333 calls per second, and 250 Mbit/s carries about 900 of the responses.
+TEST(KnownIssue, OverloadedWorkersBehindASlowerLinkRunNoLateCall) {
+  const auto count_late_calls = [](double bits_per_second) {
+    int late_count = 0;
+    Star star(/*isolated_endpoints=*/false, /*seed=*/1);
+    const auto start_service = [](Server& service, Client& client) {
+      const auto handle_call = [session = client.open_session(service.get_local_address())](ServerCall call) {
+        sync_wait(when_all(sleep_for(session, 3ms)));
+        respond_with_requested_size(call);
+      };
+      service.register_method(kSizedMethod, handle_call, Dispatch::kWorkerPool);
+      return nullptr;
+    };
+    star.server = &star.simulation.add_service(
+        start_service, {.worker_thread_count = 4}, {},
+        {.egress_bits_per_second = bits_per_second, .egress_queue_bytes = 256 << 10});
+    CallStream& calls = star.add_client({32, 32'000, {.timeout = 200ms}});
+    calls.start_open_loop(*star.last_client, 1600, star.workload.random);
+    star.simulation.run_for(1500ms);
+    calls.result_observer = [&late_count](TimePoint, const CallResult& result) {
+      if (result.status == Status::kTimeout && result.execution == Execution::kExecuted) ++late_count;
+    };
+    star.simulation.run_for(3s);
+    return Star::record_value("late_count", late_count);
+  };
+  ASSERT_EQ(count_late_calls(500e6), 0);
+  const double late_count = count_late_calls(250e6);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(late_count, 30), "late_count");
 }
 
 // The link carries 14 responses per second. Each attempt of a retrying session awaits its resolution.
