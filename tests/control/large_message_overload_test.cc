@@ -4,6 +4,7 @@
 
 #include "control/control_fixture.h"
 #include "crpc/retry.h"
+#include "crpc/sleep.h"
 #include "crpc/when_all.h"
 
 namespace crpc::testing {
