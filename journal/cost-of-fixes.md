@@ -60,3 +60,19 @@ Commit 8f00bb5 against c6d90bc, with 1.5 s per case:
 | `recovery/short`, late failures | none | none |
 
 The isolation row rose by about 8%, and the row with 10M accounts fell by about 7% in each pair. The two slow bulk runs are those in which the echo was slow too.
+
+Commit 5f3382d against 05acc0d, with 3 s for `coexistence` and `sessions`, and 2 s for the others:
+
+| Case | 5f3382d | 05acc0d |
+|---|---|---|
+| `incast/small-250m` on one thread: queue drops; timeouts | 5.9%, 6.4%, 7.3%; 62, 18, 19 | 3.2%, 2.7%, 4.0%; none |
+| The same on 12 threads | 8.5%, 7.9%, 8.4%; 64, 73, 76 | 4.5%, 4.5%, 4.8%; 8, 0, 0 |
+| `incast/short`, goodput on one thread | 86.6%, 94.1%, 92.5% | 93.3%, 94.1%, 75.0% |
+| `coexistence`, small calls served beside CUBIC behind 1 MB | 100%, 99.8%, 100% | 99.8%, 100%, 99.5% |
+| The same, rate of requests over that of one flow | 0.48, 0.21, 0.23 | 0.36, 0.55, 0.23 |
+| Small calls served beside BBR behind 1 MB | 100%, 99.8%, 99.7% | 111%, 100%, 116% |
+| `overload/short`, 2.3 times the capacity with timeouts of 3 ms, thousand calls/s | 65.1, 65.0, 63.9 | 64.0, 62.3, 63.4 |
+| `sessions`, 100,000 connections, MB | 48.9, 48.8, 48.9 | 48.8, 48.7, 48.7 |
+
+The published figures of `small-250m` and `coexistence` are now these. On this host 5f3382d did not repeat its published 60% beside CUBIC, so that row shows no gain of a fix.
+A share over 100% is a backlog from the warm-up that was served later. Why it formed, and why one incast run kept only 75%, is unknown.
