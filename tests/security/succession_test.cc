@@ -186,6 +186,18 @@ TEST_F(SuccessionTest, PredecessorDoesNotCountAfterADuplicateHello) {
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }
 
+TEST_F(SuccessionTest, LateCopyOfAHelloDoesNotReplaceItsOwnConnection) {
+  used_entry_count = 4;
+  start_nodes_with_free_entries(1);
+  start_deferred_call();
+  client->set_credentials(new_key_first);
+  simulation.run_for(10ms);
+  ASSERT_EQ(get_server_statistics().server_connections, 6U);
+  inject_datagram(find_last_datagram(DatagramType::kHello));
+  simulation.run_for(1ms);
+  EXPECT_EQ(get_server_statistics().server_connections, 6U);
+}
+
 TEST(ServerGroupTest, SuccessorWaitsForItsBlockedSocketIfTheOthersAreFull) {
   detail::ServerGroup group(2, 2, detail::fill_from_system_entropy);
   const detail::Hello hello{.handshake = {1}, .predecessor_id = 1, .predecessor_thread_index = 1};
@@ -398,6 +410,32 @@ class AbandonedConnectionTest : public SuccessionTest {
     };
   }
 
+  /// Clears the features of each WELCOME, as a server of the first release does.
+  void remove_server_features() {
+    drop_filter = [this](RecordedDatagram datagram) {
+      if (datagram.get_type() != DatagramType::kWelcome) return false;
+      detail::Welcome welcome = *detail::read_layout<detail::Welcome>(as_bytes(datagram.bytes));
+      if (std::exchange(welcome.features, 0) == 0) return false;
+      const ByteView body = std::as_bytes(std::span(&welcome, 1));
+      datagram.bytes = as_text(body);
+      datagram.bytes += as_text(detail::KeyRing(key).compute_tag(welcome.header.key_id, body));
+      inject_datagram(datagram);
+      return true;
+    };
+  }
+
+  /// Drops each HELLO that asks for a connection, up to the first one after a route probe.
+  void drop_hellos_until_route_probe() {
+    drop_filter = [has_route_probe = false, is_healed = false](const RecordedDatagram& datagram) mutable {
+      if (is_healed || datagram.get_type() != DatagramType::kHello) return false;
+      const bool is_route_probe = detail::read_layout<detail::Hello>(as_bytes(datagram.bytes))->purpose ==
+                                  detail::HelloPurpose::kProbeRoute;
+      is_healed = has_route_probe && !is_route_probe;
+      has_route_probe |= is_route_probe;
+      return !is_route_probe;
+    };
+  }
+
   /// Models a server that steers each HELLO with a predecessor to a blocked thread.
   void drop_successor_hellos() {
     drop_filter = [](const RecordedDatagram& datagram) {
@@ -408,6 +446,7 @@ class AbandonedConnectionTest : public SuccessionTest {
 };
 
 TEST_F(AbandonedConnectionTest, HandshakeLeavesItsBlockedThread) {
+  remove_server_features();
   abandon_connection(2);
   drop_successor_hellos();
   EXPECT_THAT(run_call(kEcho, "a", {.timeout = 400ms}), HasResponse("a"));
@@ -415,7 +454,7 @@ TEST_F(AbandonedConnectionTest, HandshakeLeavesItsBlockedThread) {
 
 TEST_F(AbandonedConnectionTest, HandshakeWaitsForItsBlockedThreadIfTheServerIsFull) {
   for (const Duration latency : {1ms, 60ms}) {
-    drop_filter = {};
+    remove_server_features();
     simulation.set_default_link({});
     abandon_connection(1);
     simulation.set_default_link({.latency = latency});
@@ -425,24 +464,43 @@ TEST_F(AbandonedConnectionTest, HandshakeWaitsForItsBlockedThreadIfTheServerIsFu
   }
 }
 
+TEST_F(AbandonedConnectionTest, LostHelloTakesNoSecondEntry) {
+  abandon_connection(2);
+  drop_hellos_until_route_probe();
+  ASSERT_THAT(run_call(kEcho, "a", {.timeout = 3s}), HasResponse("a"));
+  simulation.run_for(10s);
+  session = client->open_session(*server, {.connection_index = 1});
+  EXPECT_THAT(run_call(kEcho, "b"), HasResponse("b"));
+}
+
 using KnownIssueAbandonedConnectionTest = AbandonedConnectionTest;
 
 // A HELLO that is lost beside an answered route probe looks like one that waits for a blocked thread.
-TEST_F(KnownIssueAbandonedConnectionTest, LostHelloTakesNoSecondEntry) {
+TEST_F(KnownIssueAbandonedConnectionTest, LostHelloTakesNoSecondEntryOfTheFirstRelease) {
+  remove_server_features();
   abandon_connection(2);
-  drop_filter = [has_route_probe = false, is_healed = false](const RecordedDatagram& datagram) mutable {
-    if (is_healed || datagram.get_type() != DatagramType::kHello) return false;
-    const bool is_route_probe = detail::read_layout<detail::Hello>(as_bytes(datagram.bytes))->purpose ==
-                                detail::HelloPurpose::kProbeRoute;
-    is_healed = has_route_probe && !is_route_probe;
-    has_route_probe |= is_route_probe;
-    return !is_route_probe;
-  };
+  drop_hellos_until_route_probe();
   ASSERT_THAT(run_call(kEcho, "a", {.timeout = 3s}), HasResponse("a"));
   simulation.run_for(10s);
   session = client->open_session(*server, {.connection_index = 1});
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(run_call(kEcho, "b"), HasResponse("b")) << "no free entry",
                           "no free entry");
+}
+
+// The server gets the CLOSE of the predecessor, which the HELLO names, but not that of its confirmed
+// successor.
+TEST_F(KnownIssueAbandonedConnectionTest, LostCloseOfASuccessorWithoutAnAckFailsNoCall) {
+  used_entry_count = 4;
+  start_nodes_with_free_entries(1);
+  connect_session();
+  simulation.run_for(100ms);
+  drop_data_after_confirmation();
+  client->set_credentials(new_key_first);
+  simulation.run_for(5ms);
+  client->set_credentials(new_key);
+  simulation.schedule_task(1ms, [this] { drop_filter = {}; });
+  const CallResult result = run_call(kEcho, "a");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("a")), "max_connections is 5");
 }
 
 class ReplacementChainTest : public AbandonedConnectionTest {

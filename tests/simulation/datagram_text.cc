@@ -95,7 +95,9 @@ std::string describe_datagram(DatagramCipher& cipher, ByteView datagram) {
   if (const auto opened = cipher.open_datagram(datagram)) return describe_data(*opened);
   if (const auto* hello = read_layout<detail::Hello>(datagram);
       hello != nullptr && has_type(datagram, DatagramType::kHello)) {
-    return fmt::format("HELLO purpose={}", static_cast<int>(hello->purpose));
+    return fmt::format("HELLO purpose={} client_id={:x} predecessor_id={:x}",
+                       static_cast<int>(hello->purpose), std::uint64_t{hello->handshake.client_connection_id},
+                       std::uint64_t{hello->predecessor_id});
   }
   if (const auto* notice = read_layout<detail::Notice>(datagram);
       notice != nullptr && has_type(datagram, DatagramType::kNotice)) {

@@ -48,6 +48,11 @@ TEST(SimulationRegressionTest, ReplyWithAnEarlierDatagramIsNotHeld) {
   EXPECT_EQ(run_seed(18671).violation, "");
 }
 
+TEST(SimulationRegressionTest, LateCopyOfAHelloStaysWithinMaxConnections) {
+  EXPECT_EQ(run_seed(890009620).violation, "");
+  EXPECT_EQ(run_seed(890074193).violation, "");
+}
+
 TEST(KnownIssueSimulationTest, SessionWithoutSharedCreditsResolvesItsCallsInTime) {
   const std::string violation = run_seed(840527091).violation;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "has no resolution");

@@ -85,10 +85,9 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
                        is_inspection_method(peer_.ready_sessions.front().get_ready_call()->method);
   const Duration silence_duration = handshake_.get_silence_duration();
   silent_peer_entry_.set_silent(true);
-  // The predecessor may steer a HELLO to a stuck thread, but a full server requires it, so HELLOs alternate.
+  // The predecessor may pin a HELLO to a stuck thread, but a full server requires it, so HELLOs alternate.
   const Predecessor predecessor = select_predecessor(now);
-  has_omitted_predecessor_ =
-      may_thread_be_stuck && predecessor.connection_id != 0 && !has_omitted_predecessor_;
+  has_omitted_predecessor_ = may_thread_be_stuck && predecessor.pins_thread && !has_omitted_predecessor_;
   if (has_omitted_predecessor_ && expected_refusal_count_ < kMaxExpectedRefusalCount)
     ++expected_refusal_count_;
   handshake_.send_hello(awaits_inspection_ ? HelloPurpose::kInspect : HelloPurpose::kConnect,

@@ -160,6 +160,8 @@ struct Predecessor {
   /// The server's id of the connection, or zero for none.
   std::uint64_t connection_id = 0;
   std::uint8_t thread_index = 0;
+  /// The server lacks kThreadPoolFeature, so it passes the HELLO to `thread_index` even if that is blocked.
+  bool pins_thread = false;
 };
 
 /// A connection that has ended without an answer of its server, which may keep it until `expiry_time`.

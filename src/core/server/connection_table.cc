@@ -130,13 +130,28 @@ void ConnectionTable::send_notice(const ReceivedHello& received, NoticeReason re
   send_hello_answer(context_, received, notice);
 }
 
+// The client may have abandoned successors whose acks were lost.
+std::optional<std::uint64_t> ConnectionTable::find_entry_holder(const Hello& hello) const {
+  std::uint64_t id = hello.predecessor_id;
+  while (replacement_ids_.contains(id)) {
+    id = replacement_ids_.at(id);
+    const ServerConnection* const successor = find_connection(id);
+    if (successor != nullptr && successor->channel.peer_connection_id == hello.handshake.client_connection_id)
+      return std::nullopt;
+  }
+  return id;
+}
+
 // A client that replaces its connection, as in a key rotation, briefly has two, and only the new one counts.
 void ConnectionTable::admit_connection(const ReceivedHello& received, TimePoint now) {
   if (is_draining_ && received.hello.purpose != HelloPurpose::kInspect)
     return send_notice(received, NoticeReason::kDraining, 0);
-  std::uint64_t predecessor_id = received.hello.predecessor_id;
-  // The client may have abandoned successors whose acks were lost.
-  while (replacement_ids_.contains(predecessor_id)) predecessor_id = replacement_ids_.at(predecessor_id);
+  const std::optional<std::uint64_t> holder_id = find_entry_holder(received.hello);
+  if (!holder_id) {
+    ++context_.statistics.datagrams_stale;
+    return;
+  }
+  const std::uint64_t predecessor_id = *holder_id;
   const ServerConnection* const predecessor = find_connection(predecessor_id);
   // The connection of an earlier HELLO now needs an entry of its own.
   ServerConnection* const earlier_successor = detach_successor(predecessor_id);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <unordered_map>
 
 #include "core/core_context.h"
@@ -67,6 +68,9 @@ class ConnectionTable {
   void send_notice(const ReceivedHello& received, NoticeReason reason, std::uint64_t value);
   /// Ignores a retransmitted HELLO, whose nonce is in `wrong_service_nonces_`.
   void count_wrong_service_handshake(const Nonce& client_nonce);
+  /// Returns the id of the predecessor of `hello`, or of the last of its confirmed successors. Returns
+  /// nothing if `hello` is a late copy from the handshake of one of those.
+  std::optional<std::uint64_t> find_entry_holder(const Hello& hello) const;
   /// Accepts or refuses a connection that was assigned to this socket.
   void admit_connection(const ReceivedHello& received, TimePoint now);
   ServerConnection& accept_connection(const ReceivedHello& received, TimePoint now);
