@@ -218,5 +218,35 @@ TEST_F(SimulatedPoolTest, DrainReachesASocketThatAnotherThreadRuns) {
   EXPECT_EQ(execution_count, 0U);
 }
 
+TEST_F(SimulatedPoolTest, BlockedHandlerRefusesNoCallAtMaxConnections) {
+  start_pool({.max_connections = kClientCount / kThreadCount});
+  block_first_thread("1000");
+  simulation.run_for(600ms);
+  EXPECT_THAT(wait_for_completion(submit_from(0, kEcho, "a")), HasResponse("a"));
+}
+
+TEST_F(SimulatedPoolTest, ClientKeepsItsEntryAfterGivingUpABlockedConnection) {
+  start_pool({.max_connections = kClientCount / kThreadCount});
+  block_first_thread("3000");
+  for (int count = 0; count < 300; ++count) submit_from(0, kEcho, "a");
+  EXPECT_THAT(wait_for_completion(calls.back()), HasResponse("a"));
+  EXPECT_EQ(get_client(0).get_endpoint().get_statistics().connections_lost, 1U);
+}
+
+TEST_F(SimulatedPoolTest, PauseAfterABlockedHandlerResetsNoCall) {
+  start_pool();
+  session = get_client(0).open_session(*server, {.slot_count = 4});
+  const TrackedCall& call = start_deferred_call("", {.timeout = 20s});
+  submit_call(kBlock, "800");
+  simulation.run_for(3s);
+  ASSERT_THAT(run_call(kEcho, "a"), HasResponse("a"));
+  server->pause();
+  for (int count = 0; count < 8; ++count) submit_call(kEcho, "a", {.timeout = 20s});
+  simulation.run_for(2500ms);
+  server->resume();
+  deferred_calls.back().respond(as_bytes("a"));
+  EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+}
+
 }  // namespace
 }  // namespace crpc::test

@@ -187,6 +187,7 @@ void ClientConnection::handle_reset(const Reset& reset, const Address& source, T
 
 void ClientConnection::record_new_ack(Duration answer_delay, TimePoint arrival_time, Duration queue_delay,
                                       TimePoint now) {
+  stuck_probe_count_ = 0;
   if (peer_.abandoned_connection.expiry_time != TimePoint{} && peer_.connection == this &&
       peer_.abandoned_connection.address == link_->channel.address)
     peer_.abandoned_connection = {};

@@ -244,7 +244,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   bool has_ack() const { return link_->recovery.get_acked_send_time() != TimePoint{}; }
   bool is_thread_stuck() const { return stuck_probe_count_ == RouteSearch::kAttemptCount && is_silent(); }
   Predecessor describe_as_predecessor() const {
-    return {link_->channel.peer_connection_id, link_->channel.thread_index, link_->thread_count == 0};
+    return {link_->channel.peer_connection_id, link_->channel.thread_index, link_->thread_count == 0,
+            is_thread_stuck()};
   }
   /// Returns the connection whose entry this new Peer::connection takes over.
   Predecessor select_predecessor(TimePoint now) const;

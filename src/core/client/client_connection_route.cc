@@ -30,12 +30,14 @@ constexpr std::uint8_t kMaxExpectedRefusalCount = 8;
 
 }  // namespace
 
-// A predecessor steers the HELLO to its socket, so no silent one is named once a thread is known to be stuck.
+// A predecessor steers the HELLO to its socket, so once a thread is known to be stuck, a silent one is the
+// last choice.
 Predecessor ClientConnection::select_predecessor(TimePoint now) const {
   const Address& address = handshake_.get_route().address;
-  const bool has_stuck_thread = std::ranges::any_of(peer_.connections, [](const ClientConnection* other) {
-    return other->link_ && other->is_thread_stuck();
+  const auto stuck = std::ranges::find_if(peer_.connections, [&](const ClientConnection* other) {
+    return other->link_ && other->link_->channel.address == address && other->is_thread_stuck();
   });
+  const bool has_stuck_thread = stuck != peer_.connections.end();
   const ClientConnection* predecessor = nullptr;
   for (const ClientConnection* other : peer_.connections) {
     if (!other->link_ || other->link_->channel.address != address || (has_stuck_thread && other->is_silent()))
@@ -46,11 +48,12 @@ Predecessor ClientConnection::select_predecessor(TimePoint now) const {
   const AbandonedConnection& abandoned = peer_.abandoned_connection;
   if (!has_stuck_thread && abandoned.address == address && now < abandoned.expiry_time)
     return abandoned.predecessor;
+  if (predecessor == nullptr && has_stuck_thread) predecessor = *stuck;
   return predecessor != nullptr ? predecessor->describe_as_predecessor() : Predecessor{};
 }
 
 void ClientConnection::record_abandonment() {
-  if (!link_ || !is_silent() || is_thread_stuck() || reset_error_ != nullptr) return;
+  if (!link_ || !is_silent() || reset_error_ != nullptr) return;
   const TimePoint now = context_.clock->get_time();
   // The server may never have confirmed a connection without an ack.
   if (has_ack() || now >= peer_.abandoned_connection.expiry_time)
@@ -85,9 +88,11 @@ void ClientConnection::run_handshake(TimePoint receive_horizon, TimePoint now) {
                        is_inspection_method(peer_.ready_sessions.front().get_ready_call()->method);
   const Duration silence_duration = handshake_.get_silence_duration();
   silent_peer_entry_.set_silent(true);
-  // The predecessor may pin a HELLO to a stuck thread, but a full server requires it, so HELLOs alternate.
+  // The predecessor may steer a HELLO to a stuck thread, but a full server requires it, so HELLOs alternate.
   const Predecessor predecessor = select_predecessor(now);
-  has_omitted_predecessor_ = may_thread_be_stuck && predecessor.pins_thread && !has_omitted_predecessor_;
+  has_omitted_predecessor_ =
+      (predecessor.is_thread_stuck || (may_thread_be_stuck && predecessor.pins_thread)) &&
+      !has_omitted_predecessor_;
   if (has_omitted_predecessor_ && expected_refusal_count_ < kMaxExpectedRefusalCount)
     ++expected_refusal_count_;
   handshake_.send_hello(awaits_inspection_ ? HelloPurpose::kInspect : HelloPurpose::kConnect,
@@ -161,7 +166,9 @@ void ClientConnection::handle_silence(TimePoint now) {
     stuck_probe_count_ =
         has_calls && routes.is_server_answering(link_->incarnation) ? stuck_probe_count_ + 1 : 0;
     if (stuck_probe_count_ == RouteSearch::kAttemptCount) {
-      routes.record_progress();
+      // If search_own_server moves this connection, the peer's route must not look like that of another
+      // server.
+      routes.change_route(routes.get_route(), link_->incarnation);
       had_parallel_connections_ = !peer_.parallel_connections.empty();
       start_retirement();
     }

@@ -162,6 +162,8 @@ struct Predecessor {
   std::uint8_t thread_index = 0;
   /// The server lacks kThreadPoolFeature, so it passes the HELLO to `thread_index` even if that is blocked.
   bool pins_thread = false;
+  /// It was silent while its server answered route probes.
+  bool is_thread_stuck = false;
 };
 
 /// A connection that has ended without an answer of its server, which may keep it until `expiry_time`.
