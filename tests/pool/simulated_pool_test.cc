@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <malloc.h>
 
 #include "core/simulation_fixture.h"
@@ -246,6 +247,32 @@ TEST_F(SimulatedPoolTest, PauseAfterABlockedHandlerResetsNoCall) {
   server->resume();
   deferred_calls.back().respond(as_bytes("a"));
   EXPECT_THAT(wait_for_completion(call), HasResponse("a"));
+}
+
+TEST_F(SimulatedPoolTest, SlowHandlerAfterAPauseResetsNoCall) {
+  start_pool();
+  session = get_client(0).open_session(*server, {.slot_count = 4});
+  server->pause();
+  const TrackedCall& slow_call = submit_call(kBlock, "300", {.timeout = 20s});
+  for (int count = 0; count < 8; ++count) submit_call(kEcho, "a", {.timeout = 20s});
+  simulation.run_for(2s);
+  server->resume();
+  EXPECT_THAT(wait_for_completion(slow_call), HasResponse(""));
+}
+
+using KnownIssueStuckThreadTest = SimulationTest;
+
+// Under heavy loss, a route probe can be answered while no probe of the connection is.
+TEST_F(KnownIssueStuckThreadTest, HeavyLossDoesNotCountAsAStuckThread) {
+  start_nodes({}, {}, {.slot_count = 4});
+  connect_session();
+  drop_datagrams(DatagramType::kClientData);
+  const TrackedCall& call = submit_call(kEcho, "a", {.timeout = 20s});
+  for (int count = 0; count < 8; ++count) submit_call(kEcho, "a", {.timeout = 20s});
+  simulation.run_for(2s);
+  drop_filter = {};
+  const CallResult result = wait_for_completion(call);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("a")), "the thread of this connection was silent");
 }
 
 }  // namespace

@@ -332,6 +332,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   /// Only a retiring connection has one.
   std::optional<Preemption> preemption_;
   TimePoint preemption_check_time_;
+  /// When `stuck_probe_count_` last reached RouteSearch::kAttemptCount.
+  TimePoint stuck_time_;
   std::unique_ptr<RouteSearch> own_search_;
   std::unique_ptr<PortComparison> port_comparison_;
 };

@@ -14,6 +14,9 @@ namespace {
 constexpr Duration kSupersededSilence = std::chrono::milliseconds(1500);
 /// The same after the application has named the successor, as when it promotes a standby.
 constexpr Duration kReplacedSilence = std::chrono::milliseconds(40);
+/// The silence may have begun with a pause of the whole server, so this much of it must follow the detection
+/// of a stuck thread.
+constexpr Duration kMinStuckDuration = std::chrono::milliseconds(500);
 constexpr CallError kSuperseded{Status::kSessionReset,
                                 {"the server was silent, and another one answers for its name or address"}};
 constexpr CallError kThreadStuck{Status::kSessionReset,
@@ -169,6 +172,7 @@ void ClientConnection::handle_silence(TimePoint now) {
       // If search_own_server moves this connection, the peer's route must not look like that of another
       // server.
       routes.change_route(routes.get_route(), link_->incarnation);
+      stuck_time_ = now;
       had_parallel_connections_ = !peer_.parallel_connections.empty();
       start_retirement();
     }
@@ -179,8 +183,10 @@ void ClientConnection::handle_silence(TimePoint now) {
   start_retirement();
   const bool is_replaced =
       routes.is_chosen_by_application() && routes.get_route().address != link_->channel.address;
-  const Duration excess_silence =
+  Duration excess_silence =
       link_->recovery.get_silence_duration() - (is_replaced ? kReplacedSilence : kSupersededSilence);
+  if (is_stuck && !is_replaced)
+    excess_silence = std::min(excess_silence, now - stuck_time_ - kMinStuckDuration);
   // A session with more calls than slots always waits for one, although its other connections serve it.
   const bool awaits_handler = is_stuck && !is_replaced && had_parallel_connections_ &&
                               has_progress_on_other_connection(now - kSupersededSilence);
