@@ -9,7 +9,10 @@ from 3 to 4 at a limit of 2.
 although no client was replacing the successor.
 
 **Fix.** The server drops a HELLO with the client connection id of a confirmed successor of its predecessor. That handshake is complete, so nobody awaits an answer.
-The simulator's checker is unchanged.
+
+**The checker had a separate mistake,** which seed 927018849 showed. It allowed one replaced connection per named predecessor, although a second handshake that names the same one
+replaces its confirmed successor, as `EntryPassesThroughSeveralSuccessorsWithoutAnAck` requires. It now allows one more only for each further handshake, and only if as many have sent data.
+The bound of twice `max_connections` is unchanged, and both seeds above still fail without the fix.
 
 **Cost.** One table lookup per replaced connection in the chain.
 

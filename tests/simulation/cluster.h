@@ -49,8 +49,14 @@ struct Machine {
   /// Every detail::Peer::id that one of its endpoints has used.
   std::set<std::uint64_t> peer_ids{};
 
-  /// Connections of this generation that a HELLO named as its predecessor. max_connections excludes them.
-  std::set<std::uint64_t> replaced_connection_ids{};
+  /// The client connection ids of the handshakes that named one predecessor, and of those that then sent
+  /// data.
+  struct Successors {
+    std::set<std::uint64_t> client_ids;
+    std::set<std::uint64_t> confirmed_client_ids;
+  };
+  /// By the id of each connection of this generation that a HELLO named as its predecessor.
+  std::map<std::uint64_t, Successors> successors{};
   /// The methods that this generation has deferred, and how many first did while a thread was at
   /// max_deferred_calls.
   std::set<MethodId> deferring_methods{};
@@ -62,6 +68,14 @@ struct Machine {
   bool is_drained() const;
   bool has_incoming_connections() const;
   std::size_t count_threads_at_deferral_limit() const;
+  /// max_connections excludes them. A handshake replaces one: its predecessor, or a confirmed successor of
+  /// that.
+  std::size_t count_replaced_connections() const {
+    std::size_t count = 0;
+    for (const auto& [id, entry] : successors)
+      count += std::min(entry.client_ids.size(), 1 + entry.confirmed_client_ids.size());
+    return count;
+  }
   bool has_small_memory() const {
     return options.limits.max_server_memory_bytes < Limits{}.max_server_memory_bytes;
   }

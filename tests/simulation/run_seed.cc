@@ -21,7 +21,7 @@ void check_limits(Cluster& cluster, CallHistory& history, const Process& process
               limits.max_deferred_calls + process.machine->unforeseen_deferral_count);
   check_gauge("server_connections", statistics.server_connections,
               limits.max_connections +
-                  std::min(limits.max_connections, process.machine->replaced_connection_ids.size()));
+                  std::min(limits.max_connections, process.machine->count_replaced_connections()));
   // A single response may exceed the limit.
   const auto is_only_response = [&](const CallRecord& call) {
     return call.is_answered && !call.is_finished() &&

@@ -53,6 +53,10 @@ TEST(SimulationRegressionTest, LateCopyOfAHelloStaysWithinMaxConnections) {
   EXPECT_EQ(run_seed(890074193).violation, "");
 }
 
+TEST(SimulationRegressionTest, SecondHandshakeReplacesTheSuccessorOfItsPredecessor) {
+  EXPECT_EQ(run_seed(927018849).violation, "");
+}
+
 TEST(KnownIssueSimulationTest, SessionWithoutSharedCreditsResolvesItsCallsInTime) {
   const std::string violation = run_seed(840527091).violation;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "has no resolution");

@@ -53,7 +53,7 @@ void WireChecker::check_sent_datagram(const testing::Datagram& datagram) {
     Machine& server = cluster_.get_machine(datagram.destination);
     const auto predecessor = std::ranges::find(connections_, id, &Connection::id);
     if (predecessor != connections_.end() && predecessor->frames.get_server_generation() == server.generation)
-      server.replaced_connection_ids.insert(id);
+      server.successors[id].client_ids.insert(get_client_connection_id(datagram.bytes));
   }
 }
 
@@ -94,6 +94,7 @@ void WireChecker::check_control_reply(const testing::Datagram& datagram) {
       {{datagram.destination},
        datagram.source,
        welcome.connection_id,
+       welcome.handshake.client_connection_id,
        FrameChecker(cluster_, history_, credits_, connections_.size(),
                     cluster_.get_machine(datagram.source).generation, welcome.header.key_id)});
 }
@@ -105,6 +106,10 @@ void WireChecker::check_data(const testing::Datagram& datagram) {
   Connection& connection = connections_[opened->connection_index];
   const bool is_from_client = opened->header.type == DatagramType::kClientData;
   if (is_from_client) {
+    for (auto& [id, entry] : cluster_.get_machine(datagram.destination).successors) {
+      if (entry.client_ids.contains(connection.client_id))
+        entry.confirmed_client_ids.insert(connection.client_id);
+    }
     connection.client = &cluster_.get_machine(datagram.source);
     cluster_.require(datagram.destination == connection.server || cluster_.may_impersonate_server,
                      "server-identity",

@@ -21,6 +21,7 @@ class WireChecker {
     std::set<Address> validated_addresses;
     Address server;
     std::uint64_t id;
+    std::uint64_t client_id;
     FrameChecker frames;
     std::uint64_t client_packet_number = 0;
     std::uint64_t server_packet_number = 0;
