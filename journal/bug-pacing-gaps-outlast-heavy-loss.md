@@ -14,5 +14,21 @@ A limit of one round trip per client helped on a path of 50 us, but not on one o
 
 **Test.** `HeavyLoss.TransfersBesideManySparseClientsRecoverAtOnce`.
 
-**Open.** That test fails with 3 of the seeds 1 to 120 (6, 39 and 119), where 1 to 7 calls fail. Before the fix, about 300 did. Removing the margin does not change those seeds,
-and the cause is not known. The expected failure is `KnownIssue.NoTransferFailsShortlyAfterHeavyLoss`.
+**Open.** That test fails with 3 of the seeds 1 to 120 (6, 39 and 119), where 1 to 7 calls fail. Before the fix, about 300 did. Removing the margin does not change those seeds.
+The expected failure is `KnownIssue.NoTransferFailsShortlyAfterHeavyLoss`.
+
+**Cause of those seeds,** found by a model reviewer in traces. It is not the pacing: one client's probes are 0.3 to 1.5 s apart, so it gets no ack for that long after the loss.
+`AnswerDelay` has taken time that was lost on the path for a queue in the server, and `compute_min_backoff` does not bound that backoff by the calls' timeouts.
+
+| Seeds | The false delay |
+|---|---|
+| 119, and with the same symptom 6 | The route search changes the source port, and the server's answer goes to the old one. Its later path challenge acks the same packet without `kDelayFlag`, so the packet's age of 539 ms counts. The new port also needs two probes, because one is smaller than a challenge. |
+| 39 | A new connection counts the time from its first HELLO to the WELCOME, lost HELLOs included. Without that sample the seed passes. |
+
+| Proposed change, in a scratch copy | Failing seeds of 1 to 240 | Other tests |
+|---|---|---|
+| None | 6, 39, 119, 129 | |
+| Record no answer delay for an ack without `kDelayFlag` that follows a gap in the server's packet numbers | 39 | `control_test`, `core_test` and `simulation_test` pass, but for the expected failure |
+| That, and bound `queue_backoff` by `get_max_probe_interval` | None | `control_test` passes, but for the expected failure |
+
+Neither was run on real processes. The second lets clients probe a server with a long queue every quarter of their timeout, so it needs the overload benchmarks.

@@ -75,7 +75,7 @@ A model's review of every removed or changed line in `tests`, `docs/guarantees.m
 | `simulation/queue_checker.cc`: returned calls | **Still weaker** | A seed continues after [this known issue](bug-uncounted-queued-calls.md), which is counted as `known_issue`: 55 admissions in 30,000 seeds. Two expected failures apply the old rule, to calls and to bytes. |
 | `simulation/queue_checker.cc`: empty requests | Old check wrong | It required the refusal of a call that adds no byte, so a dead server blocked calls to others. Such a refusal is now a violation, and the call limit applies. |
 | Other files of `simulation`, `mutation` | Stricter | Slots, lost connections, resolutions and failed lookups |
-| `chaos/scenarios.py`, `api`, `api_cluster.py` | Weaker; restored | `hang` has the released workload and 5 s. The added workload with the longer limits is `hang-tasks`. |
+| `chaos/scenarios.py`, `api`, `api_cluster.py` | Weaker; restored | `hang` has the released workload and 5 s. The added workload with the longer limits is `hang-tasks`. `hang` [failed once](bug-hang-recovery-under-cpu-shortage.md). |
 | Other files of `chaos` | Stricter | Expiry, stream statuses and linearizability |
 | `core/progress_test.cc` | Weaker; restored | The [upload that outlasts a dropped key](bug-dropped-key-starts-handler.md) |
 | `core/credit_test.cc` | Weaker; restored | Its key change had been altered to avoid that same regression. Two other tests drop `on_resolution`, because a call with it no longer abandons its pull. |
@@ -96,3 +96,12 @@ Tests that are newer than the release:
 | `SlowHandlersDoNotMakeTheRateOscillate`, and the two guards of 2ef64a3 | Removed; restored | Expected failures with their limits. One showed that [1% loss alone collapses sparse connections](bug-many-clients-below-capacity.md). |
 | Abandoned connections | Workload changed after a failure; restored | One entry again. The three tests that fail with it are expected failures, and also run with five. |
 | `FewClientsWithLargeResponses...`, `LongResponsesKeepTheGoodput...`, `KnownIssueDeferredCongestion`, `SecondRotation...` | As strict | Expected failures with the original limits |
+
+Each of these tests failed with its fix reverted in a scratch copy:
+
+| Commit | Tests |
+|---|---|
+| b32aeb6 | `SessionWithAStaleAddressHasItsOwnSeries` |
+| c6d90bc | `StaleAddressDoesNotNameTheSeriesOfAnUnnamedServer`, `OldestMessagesLeaveSpaceForSmallCalls` |
+| f07ee1c | `LongResponsesKeepTheGoodput`: 58 calls/s against a limit of 850 |
+| 629a874 | `ReplyWithAnEarlierDatagramIsNotHeld`, with both seeds |

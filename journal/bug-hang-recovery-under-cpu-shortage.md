@@ -1,0 +1,17 @@
+# Open: lone 4 MB calls were refused for 4 s beside a hung thread
+
+**Found by** a model reviewer, with `tests/chaos/run hang --seed 2` on 3 cores of a loaded machine. The scenario is made for up to 8.
+
+**Symptom.** One workload, with one call of up to 4 MB at a time, had its first success after 5.1 s, against a limit of 5 s. Nine of its calls failed as `server_overloaded` and `not_executed`;
+the logged ones say "too many large messages are in progress". The record had no violation.
+
+Eight further runs of 15 s alternated with 5f3382d on those cores, and all passed.
+
+| | 5f3382d | Now |
+|---|---|---|
+| Worst recovery of a run | 1.4 to 2.9 s | 1.7 to 4.0 s; longer in six of the eight pairs |
+| Such calls with a timeout of 200 ms or more, in three runs | 805 | 699 |
+| Refused as `server_overloaded` | 10 | 78 |
+| Timed out | 166 | 99 |
+
+**Cause.** Not found. Calls that used to time out are now refused, and refusals of a connection with a slow transfer can follow each other. No commit was bisected, and there is no deterministic test.
