@@ -13,3 +13,6 @@ If the client then gave that connection up, it did not record it as abandoned ei
 **Cost.** At a full server the calls wait for the handler or their timeout, instead of failing at once.
 
 **Tests.** `SimulatedPoolTest.BlockedHandlerRefusesNoCallAtMaxConnections` and `ClientKeepsItsEntryAfterGivingUpABlockedConnection`.
+
+**Still open.** The tester's second trigger, 70% loss in each direction at a full server with one thread, still refused 161 to 434 of 8,000 calls in 3 of 4 runs, against 179 to 1,644 in 4 of 4 before.
+Its cause was not traced, and it has no test of its own. [A successor without an ack](bug-unacked-successor-holds-entry.md) is a candidate.
