@@ -10,7 +10,7 @@ Eight further runs of 15 s alternated with 5f3382d on those cores, and all passe
 | | 5f3382d | Now |
 |---|---|---|
 | Worst recovery of a run | 1.4 to 2.9 s | 1.7 to 4.0 s; longer in six of the eight pairs |
-| Such calls with a timeout of 200 ms or more, in three runs | 805 | 699 |
+| Such calls with a timeout of 200 ms or more, in three runs | 804 | 699 |
 | Refused as `server_overloaded` | 10 | 78 |
 | Timed out | 166 | 99 |
 

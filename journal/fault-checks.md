@@ -65,7 +65,7 @@ Commit 49816e7 fixed it instead. The unchanged short run then passed 9 of 9 time
 
 ## Strictness against 5f3382d
 
-A model's review of every removed or changed line in `tests`, `docs/guarantees.md` and `docs/security.md`, up to ab7837d. The model wrote none of those changes.
+A model's review of every removed or changed line in `tests`, `docs/guarantees.md` and `docs/security.md`, up to bd37e32. The model wrote none of those changes.
 "Restored" means that the old check is back, as an expected failure with a README row where the library fails it.
 
 | File | Verdict | Reason |
@@ -74,6 +74,7 @@ A model's review of every removed or changed line in `tests`, `docs/guarantees.m
 | `simulation/call_history.cc`, `cluster.cc`, `fault_injector.cc`: deadlines | Old check wrong; otherwise stricter | It expected a thread to [see a jump in a poll that had already run](bug-simulated-clock-jump.md). Only stalls and jumps are subtracted now. |
 | `simulation/queue_checker.cc`: returned calls | **Still weaker** | A seed continues after [this known issue](bug-uncounted-queued-calls.md), which is counted as `known_issue`: 55 admissions in 30,000 seeds. Two expected failures apply the old rule, to calls and to bytes. |
 | `simulation/queue_checker.cc`: empty requests | Old check wrong | It required the refusal of a call that adds no byte, so a dead server blocked calls to others. Such a refusal is now a violation, and the call limit applies. |
+| `simulation/run_seed.cc` | **Wider** by one case | A [successor that a second handshake replaces](bug-late-hello-replaces-its-own-connection.md) is exempt from `max_connections` too, although no HELLO names it. Each exemption still needs its own handshake, and the bound of twice the limit is unchanged. |
 | Other files of `simulation`, `mutation` | Stricter | Slots, lost connections, resolutions and failed lookups |
 | `chaos/scenarios.py`, `api`, `api_cluster.py` | Weaker; restored | `hang` has the released workload and 5 s. The added workload with the longer limits is `hang-tasks`. `hang` [failed once](bug-hang-recovery-under-cpu-shortage.md). |
 | Other files of `chaos` | Stricter | Expiry, stream statuses and linearizability |
@@ -84,7 +85,8 @@ A model's review of every removed or changed line in `tests`, `docs/guarantees.m
 | `layouts/layout_test.cc` | Old check wrong | It accepted types that [sent their padding](bug-message-padding.md). Their values are still checked. |
 | `network` | As strict | One handshake more per parallel connection, each counted. Every bulk call must succeed. |
 | `calls/payments_simulation_test.cc` | **Still weaker** with the default `start_delay` | The released workloads run unchanged only without that delay. With it, the seeds divide the crash steps, no torn write is required, and a failover spares its shard from crashes after 900 attempts. `RestartedFrontend...` waits 1 s for the first start. |
-| `bindings`, `ledger`, `pool`, `runtime`, `control/transfer_test.cc`, other files of `calls` and `core` | As strict or stricter | |
+| `ledger/replication_test.cc` | Same assertion, other fault | `LookupDoesNotShow...` restarts the primary instead of killing it, because a backup without a primary now refuses lookups. |
+| `bindings`, other files of `ledger`, `pool`, `runtime`, `control/transfer_test.cc`, other files of `calls` and `core` | As strict or stricter | |
 | `docs/security.md` | Weaker; restored | Three promises had exceptions: [diversion](bug-two-way-diversion.md), step 2 of a rotation, and incomplete requests. |
 | `docs/guarantees.md` | Stricter; one phrase restored | "usually by a few round trips" |
 
