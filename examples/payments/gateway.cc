@@ -8,6 +8,7 @@ namespace payments {
 namespace {
 
 constexpr std::uint32_t kMaxPartitionCount = 1024;
+constexpr std::chrono::seconds kMaxComparisonTimeout{1024};
 /// After this time, the gateway asks the standby to revoke the token of a pending promotion.
 constexpr std::chrono::seconds kPromotionTimeout{10};
 
@@ -111,8 +112,9 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
     // A shard of the first release does not compare its journal with the receipt.
     co_return make_unknown_result<Response>("the shard's entry_count is below that of its latest receipt");
   }
-  // The answer may be that of a former primary, or of a process on an old backup.
-  if (entry_count > 0 && !shard.accepts_receipts) {
+  // The answer may be that of a former primary, or of a process on an old backup. A shard that is not
+  // routable gets InitializeShard only after its process has passed the comparison.
+  if (entry_count > 0 && !shard.accepts_receipts && method.id != ShardService::kInitializeShard.id) {
     if (accepts_journals_ && is_comparison_method(method.id)) co_return result;
     co_return make_unknown_result<Response>(accepts_journals_ ? "the journals are not yet compared"
                                                               : kMissingReceiptMessage);
@@ -128,6 +130,7 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
   shard.latest_receipt.set_process_id(process_id);
   if (!is_declined) shard.latest_receipt.set_standby_id(result.get_response().standby_id());
   if (entry_count > shard.latest_receipt.entry_count()) {
+    shard.accepts_receipts = true;
     shard.latest_receipt.set_entry_count(entry_count);
     shard.latest_receipt.set_checksum(result.get_response().checksum());
   }
@@ -137,6 +140,19 @@ crpc::Task<crpc::TypedResult<Response>> Gateway::call_shard(const ShardRoute& sh
   // the client's thread; a real gateway gives it to a thread of its own.
   if (!shard.receipt_file.store_receipt(latest_receipt))
     co_return make_unknown_result<Response>("the gateway cannot store the shard's receipt");
+  co_return result;
+}
+
+template <class Request, class Response>
+crpc::Task<crpc::TypedResult<Response>> Gateway::call_compared_shard(const ShardRoute& shard,
+                                                                     crpc::Method<Request, Response> method,
+                                                                     Request request) const {
+  crpc::Metadata metadata;
+  metadata.set(kComparedProcessIdKey, shard.compared_process_id);
+  const crpc::CallOptions options{.timeout = comparison_timeout_, .metadata = metadata};
+  auto result = co_await call_shard(shard, method, std::move(request), options);
+  if (result.status == crpc::Status::kTimeout)
+    comparison_timeout_ = std::min(4 * comparison_timeout_, kMaxComparisonTimeout);
   co_return result;
 }
 
@@ -223,21 +239,24 @@ crpc::Task<> Gateway::initialize_journals() const {
     if (summaries.empty() || !compare_journals(summaries)) co_return;
   }
   // Every shard list starts with shard 0, so two gateways cannot record different counts.
-  const crpc::CallOptions options;
-  for (const ShardRoute& shard : shards_) {
+  for (std::size_t index = 0; index < shards_.size(); ++index) {
+    const ShardRoute& shard = shards_[index];
     if (shard.is_routable()) continue;
-    // After a crash during the call, the next gateway process must accept the shard's first receipt.
-    Receipt marker;
-    marker.set_checksum(kInitializingChecksum);
-    if (!shard.receipt_file.store_receipt(marker)) co_return;
-    shard.accepts_receipts = true;
-    const auto result = co_await call_shard(shard, ShardService::kInitializeShard, Query(), options);
+    // If the call records the count and gets no answer, this gateway or the next must accept the shard's
+    // first receipt. A journal that already has the count may be replaced by its backup, so it is compared
+    // again.
+    if (summaries[index].entry_count() == 0) {
+      Receipt marker;
+      marker.set_checksum(kInitializingChecksum);
+      if (!shard.receipt_file.store_receipt(marker)) co_return;
+      shard.accepts_receipts = true;
+    }
+    const auto result = co_await call_compared_shard(shard, ShardService::kInitializeShard, Query());
     if (!result.is_ok()) co_return;
   }
 }
 
 crpc::Task<bool> Gateway::copy_misrouted_entries(const ShardRoute& source) const {
-  const crpc::CallOptions options;
   const auto check_result = [&](const auto& result) {
     if (!result.is_ok())
       log_once("transfers wait for the copy of misrouted journal entries: " + result.error_message,
@@ -246,12 +265,12 @@ crpc::Task<bool> Gateway::copy_misrouted_entries(const ShardRoute& source) const
   };
   PageRequest request;
   do {
-    const auto page = co_await call_shard(source, ShardService::kListMisroutedEntries, request, options);
+    const auto page = co_await call_compared_shard(source, ShardService::kListMisroutedEntries, request);
     if (!check_result(page)) co_return false;
     if (page.get_response().entries().empty()) break;
     for (const ShardRoute& shard : shards_) {
       const auto result =
-          co_await call_shard(shard, ShardService::kImportEntries, page.get_response(), options);
+          co_await call_compared_shard(shard, ShardService::kImportEntries, page.get_response());
       if (!check_result(result)) co_return false;
     }
     request.set_start_index(page.get_response().next_index());
@@ -263,7 +282,10 @@ crpc::Task<std::vector<JournalSummary>> Gateway::fetch_summaries(SummaryRequest 
   const crpc::CallOptions options;
   std::vector<JournalSummary> summaries;
   for (const ShardRoute& shard : shards_) {
-    const auto result = co_await call_shard(shard, ShardService::kGetJournalSummary, request, options);
+    auto call = request.includes_digests()
+                    ? call_compared_shard(shard, ShardService::kGetJournalSummary, request)
+                    : call_shard(shard, ShardService::kGetJournalSummary, request, options);
+    const auto result = co_await std::move(call);
     if (!result.is_ok()) {
       log_once("transfers wait for the journal summary of shard " + std::to_string(summaries.size()) + ": " +
                    std::string(crpc::to_string(result.status)),
@@ -272,6 +294,7 @@ crpc::Task<std::vector<JournalSummary>> Gateway::fetch_summaries(SummaryRequest 
         partition_count_ = std::min(2 * partition_count_, kMaxPartitionCount);
       co_return std::vector<JournalSummary>();
     }
+    shard.compared_process_id = result.get_response().compared_process_id();
     summaries.push_back(result.get_response());
   }
   co_return summaries;

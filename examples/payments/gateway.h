@@ -16,8 +16,8 @@ namespace payments {
 
 inline const std::string kGatewayServiceName = "payments/gateway";
 
-/// A stored receipt with this checksum and no entries shows that the shard's journal has passed this
-/// gateway's comparison.
+/// A stored receipt with this checksum and no entries shows that the shard's journal had no shard count when
+/// it passed this gateway's comparison.
 inline constexpr std::uint32_t kInitializingChecksum = 1;
 
 /// Turns a transfer into a debit, a credit and a settlement. Account `n` is on shard
@@ -86,6 +86,8 @@ class Gateway {
     mutable std::atomic<bool> accepts_receipts = false;
     /// The answer to a transfer while the shard is not routable.
     mutable Refusal refusal;
+    /// The process that gave the first summary of the current comparison. Only initialize_journals uses it.
+    mutable std::string compared_process_id;
   };
 
   const ShardRoute& get_shard(std::uint32_t account) const { return shards_[account % shards_.size()]; }
@@ -95,6 +97,11 @@ class Gateway {
                                                      crpc::Method<Request, Response> method, Request request,
                                                      crpc::CallOptions options,
                                                      std::stop_token stop_token = {}) const;
+  /// Calls the process of `shard.compared_process_id`, with `comparison_timeout_`.
+  template <class Request, class Response>
+  crpc::Task<crpc::TypedResult<Response>> call_compared_shard(const ShardRoute& shard,
+                                                              crpc::Method<Request, Response> method,
+                                                              Request request) const;
   /// Restores a deleted receipt file, also while the shard is silent, until the client is destroyed.
   static crpc::Task<> maintain_receipt_file(const ShardRoute& shard);
   /// Gets the shard's first receipt, and then repeats InitializeShard as the heartbeat, until the client is
@@ -106,7 +113,8 @@ class Gateway {
   /// Copies the misrouted entries of `source` to the shards that own their accounts. Returns false after any
   /// failure, which it logs.
   crpc::Task<bool> copy_misrouted_entries(const ShardRoute& source) const;
-  /// Returns one summary for each shard, or none after any failure, which it logs.
+  /// Returns one summary for each shard, or none after any failure, which it logs. A request without
+  /// `includes_digests` begins a comparison, and sets each `compared_process_id`.
   crpc::Task<std::vector<JournalSummary>> fetch_summaries(SummaryRequest request) const;
   /// Returns whether each journal without an accepted receipt has the same settled transfers as the other
   /// shards have with it, and both steps of those between its own accounts. Logs a mismatch.
@@ -128,6 +136,9 @@ class Gateway {
   mutable std::string logged_summary_error_;
   /// SummaryRequest::partition_count. Doubles whenever a summary exceeds the message limit.
   mutable std::uint32_t partition_count_ = 1;
+  /// Grows after each timeout, because a call may read the whole journal. It starts short, so that a call to
+  /// a dead shard delays no later comparison.
+  mutable std::chrono::seconds comparison_timeout_{1};
 };
 
 }  // namespace payments

@@ -154,6 +154,7 @@ void Shard::get_journal_summary(const SummaryRequest& request, crpc::TypedCall<J
   JournalSummary summary;
   const auto fill_summary = [&] {
     summary.set_is_forced(is_journal_forced(call.get_call()));
+    summary.set_compared_process_id(process_id_);
     if (request.includes_digests()) {
       compute_digests(request, read_count(call.get_call(), kShardCountKey), summary);
     } else {
@@ -209,7 +210,7 @@ bool Shard::import_entry(const JournalEntry& entry) {
                           (entry.step() == JournalEntry::DECLINE && decision == decisions_.end()) ||
                           (entry.step() == JournalEntry::CREDIT && !credited_transfers_.contains(key)) ||
                           (entry.step() == JournalEntry::SETTLEMENT && pending_transfers_.contains(key));
-  if (is_missing) commit_step(entry.step(), entry.transfer());
+  if (is_missing) commit_step(entry.step(), entry.transfer(), /*is_imported=*/true);
   return true;
 }
 
@@ -265,7 +266,11 @@ void Shard::compute_digests(const SummaryRequest& request, std::uint32_t shard_c
 }
 
 bool Shard::is_journal_forced(const crpc::ServerCall& call) const {
-  return options_.force_primary && read_count(call, kAcceptJournalsKey) != 0;
+  // --force-primary covers no loss after a gateway has used this process: it may have been replaced since. A
+  // gateway with a receipt can tell, and still needs the flag to compare the remaining journals with this
+  // one.
+  const bool is_flag_valid = !is_journal_verified_ || read_count(call, kMinEntryCountKey) > 0;
+  return options_.force_primary && is_flag_valid && read_count(call, kAcceptJournalsKey) != 0;
 }
 
 void Shard::debit_account(const TransferRequest& transfer, crpc::TypedCall<Receipt> call) {
@@ -441,6 +446,9 @@ void Shard::check_stored_receipt(const crpc::ServerCall& call) {
 }
 
 void Shard::refuse_unverified_call(crpc::ServerCall& call, const Receipt& receipt) const {
+  const std::string_view compared_process_id = call.get_metadata().find(kComparedProcessIdKey).value_or("");
+  if (!compared_process_id.empty() && compared_process_id != process_id_)
+    return call.refuse("the shard has restarted or moved during the comparison of the journals");
   if (is_journal_verified_) return;
   if (call.get_identity() != "gateway")
     return call.refuse("the journal may be an old backup's: no gateway has called since the shard started");
@@ -494,8 +502,9 @@ void Shard::commit_entry(const JournalEntry& entry) {
   if (replicator_) replicator_->add_entry(entries.back());
 }
 
-void Shard::commit_step(JournalEntry::Step step, const TransferRequest& transfer) {
+void Shard::commit_step(JournalEntry::Step step, const TransferRequest& transfer, bool is_imported) {
   JournalEntry entry;
+  entry.set_is_imported(is_imported);
   entry.set_step(step);
   *entry.mutable_transfer() = transfer;
   commit_entry(entry);

@@ -90,7 +90,8 @@ class Shard {
   void admit_call(crpc::ServerCall& call, CallKind kind);
   /// Sets `missing_receipt_` if the journal lacks the receipt that an earlier gateway process stored.
   void check_stored_receipt(const crpc::ServerCall& call);
-  /// Refuses `call` while the shard waits for a gateway or a standby that could expose an old journal.
+  /// Refuses `call` while the shard waits for a gateway or a standby that could expose an old journal, or if
+  /// it continues the comparison of another process's journal.
   void refuse_unverified_call(crpc::ServerCall& call, const Receipt& receipt) const;
   /// Returns whether the promotion that `call` reports as pending may promote a dropped standby.
   bool is_blocked_by_promotion(const crpc::ServerCall& call, bool is_initialization) const;
@@ -111,7 +112,7 @@ class Shard {
   void erase_misrouted_state();
   /// Writes an entry to the journal, and only then applies it.
   void commit_entry(const JournalEntry& entry);
-  void commit_step(JournalEntry::Step step, const TransferRequest& transfer);
+  void commit_step(JournalEntry::Step step, const TransferRequest& transfer, bool is_imported = false);
   void commit_role(JournalEntry::Step step, const std::optional<crpc::Address>& peer);
   void apply_entry(const JournalEntry& entry, std::size_t entry_count);
   ReplicaState get_state() const;

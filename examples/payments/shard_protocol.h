@@ -26,6 +26,8 @@ inline constexpr std::string_view kPromotionEntryCountKey = "promotion-entry-cou
 inline constexpr std::string_view kRevokeTokensKey = "revoke-tokens";
 /// 1 if the gateway has --accept-journals.
 inline constexpr std::string_view kAcceptJournalsKey = "accept-journals";
+/// The process whose journal the gateway is comparing, or empty. Any other process refuses the call.
+inline constexpr std::string_view kComparedProcessIdKey = "compared-process-id";
 
 /// How often a gateway calls each shard. A restarted shard answers other callers only after such a call.
 inline constexpr std::chrono::milliseconds kHeartbeatInterval{100};

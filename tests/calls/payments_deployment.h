@@ -132,6 +132,17 @@ class Deployment {
     accepts_journals = true;
   }
 
+  /// Runs until a gateway that started without receipts has accepted the journal of shard 0, which is the
+  /// first step after the comparison.
+  [[nodiscard]] bool wait_for_comparison() {
+    return simulation.run_until([&] {
+      std::uint64_t entry_count = 0;
+      std::uint32_t checksum = 0;
+      std::ifstream(get_receipt_directory() + "/shard-0") >> entry_count >> checksum;
+      return entry_count != 0 || checksum != 0;
+    });
+  }
+
   /// What `shard` starts with.
   ShardOptions& get_options(const crpc::testing::Node& shard) { return find_process(shard)->options; }
 

@@ -123,6 +123,16 @@ TEST_F(PaymentsRoleTest, PrimaryKeepsItsFormerStandbyFromBeingPromoted) {
   EXPECT_EQ(read_balances(), (Balances{-800, 800, 0}));
 }
 
+using KnownIssuePaymentsRoleTest = PaymentsRoleTest;
+
+TEST_F(KnownIssuePaymentsRoleTest, ReceiptOfAnotherDeploymentBlocksNoLaterPromotion) {
+  primary.crash();
+  // Another journal's receipt is what `promote` gets from the gateway of another deployment.
+  ASSERT_FALSE(promote_standby(standby, get_latest_receipt(1)).is_ok());
+  const bool is_promoted = promote_standby(standby, get_latest_receipt(0)).is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_promoted) << "a refused promotion", "a refused promotion");
+}
+
 TEST_F(PaymentsRoleTest, PrimaryKeepsAReplacedStandbyFromBeingPromoted) {
   pair_shards(primary, add_shard(0));
   ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
@@ -1168,6 +1178,21 @@ TEST_F(KnownIssuePaymentsShardTest, GatewayThatAcceptsJournalsDetectsALossWithin
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
 }
 
+TEST_F(PaymentsShardTest, GatewayDetectsAJournalThatIsReplacedAfterTheComparison) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 2, 0, 100)).is_ok());
+  const std::string backup_path = back_up_journal(*shards[2]);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 2, 0, 700)).is_ok());
+  replace_gateway();
+  gateway->start();
+  ASSERT_TRUE(wait_for_comparison());
+  restore_journal(*shards[2], backup_path);
+  simulation.run_for(5s);
+  shards[2]->start();
+  EXPECT_FALSE(try_transfer(make_transfer(3, 2, 0, 700)));
+  gateway->restart();
+  EXPECT_FALSE(try_transfer(make_transfer(3, 2, 0, 700)));
+}
+
 TEST_F(PaymentsShardTest, AcceptedLossOfAnInitializedJournalNeedsBothFlags) {
   ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
   const std::string backup_path = back_up_journal(*shards[0]);
@@ -1200,6 +1225,44 @@ TEST_F(PaymentsShardTest, GatewayThatAcceptsJournalsWaitsForEveryShardAndComplet
   shards[2]->start();
   simulation.run_for(5s);
   EXPECT_EQ(read_balances(), (Balances{-150, 100, 50}));
+}
+
+TEST_F(PaymentsShardTest, EarlierForcedStartExemptsNoJournalFromTheComparison) {
+  get_options(*shards[0]).force_primary = true;
+  shards[0]->restart();
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
+  crpc::testing::Node& successor = add_shard(0);
+  restore_journal(successor, back_up_journal(*shards[0]));
+  get_options(successor).force_primary = true;
+  successor.start();
+  shard_addresses[0] = successor.get_address();
+  gateway->restart();
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 1, 700)).is_ok());
+
+  replace_gateway();
+  shard_addresses[0] = shards[0]->get_address();
+  gateway->start();
+  EXPECT_FALSE(try_transfer(make_transfer(3, 0, 1, 700)));
+  // A new start with the flag accepts the loss.
+  shards[0]->restart();
+  EXPECT_TRUE(try_transfer(make_transfer(3, 0, 1, 700)));
+}
+
+TEST_F(PaymentsShardTest, AcceptedLossOutlastsAnInterruptedComparison) {
+  ASSERT_TRUE(run_transfer(make_transfer(1, 0, 2, 100)).is_ok());
+  const std::string backup_path = back_up_journal(*shards[0]);
+  ASSERT_TRUE(run_transfer(make_transfer(2, 0, 2, 700)).is_ok());
+  restore_journal(*shards[0], backup_path);
+  replace_gateway();
+  get_options(*shards[0]).force_primary = true;
+  shards[0]->start();
+  gateway->start();
+  ASSERT_TRUE(wait_for_comparison());
+  shards[1]->crash();
+  ASSERT_TRUE(try_transfer(make_transfer(3, 0, 3, 5)));
+  gateway->restart();
+  shards[1]->start();
+  EXPECT_TRUE(try_transfer(make_transfer(4, 2, 0, 5)));
 }
 
 TEST_F(PaymentsShardTest, GatewayRestoresDeletedReceipts) {

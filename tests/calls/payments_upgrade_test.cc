@@ -895,6 +895,120 @@ TEST_F(PaymentsUpgradeTest, MisroutedTransfersTakeEffectOnceWhicheverProcessCras
   }
 }
 
+TEST_F(PaymentsUpgradeTest, JournalThatIsReplacedAfterTheComparisonIsNotRecorded) {
+  const std::vector history{make_transfer(1, 2, 0, 100), make_transfer(2, 2, 0, 700)};
+  start_on_history({history[0]});
+  const std::string backup_path = back_up_journal(*shards[2]);
+  start_on_history(history);
+  // While the gateway initializes shard 1, it reconnects to the new process of shard 2.
+  simulation.set_link(*shards[1], *gateway, {.latency = 300ms});
+  get_options(*shards[2]).start_delay = crpc::Duration::zero();
+  gateway->start();
+  ASSERT_TRUE(wait_for_comparison());
+  restore_journal(*shards[2], backup_path);
+  shards[2]->start();
+  EXPECT_FALSE(try_transfer(make_transfer(3, 2, 0, 700)));
+}
+
+TEST_F(PaymentsUpgradeTest, LossOfABackupFromBeforeTheUpgradeIsAcceptedOnlyWithBothFlags) {
+  check_history();
+  gateway->crash();
+  start_on_fixture(*shards[1], "shard1");
+  std::filesystem::remove(get_receipt_directory() + "/shard-1");
+  accepts_journals = true;
+  gateway->start();
+  for (const bool is_forced : {false, true}) {
+    get_options(*shards[1]).force_primary = is_forced;
+    shards[1]->restart();
+    EXPECT_EQ(try_transfer(make_transfer(8, 1, 2, 5)), is_forced);
+  }
+}
+
+TEST_F(PaymentsUpgradeTest, SlowSummaryBlocksNoUpgrade) {
+  // This server stands for a shard with a long journal. Only a request for digests reads the whole journal.
+  constexpr std::chrono::seconds kScanDuration{45};
+  auto is_initialized = std::make_shared<bool>();
+  const crpc::testing::Node& slow_shard = simulation.add_service(
+      [=, this](crpc::Server& server, crpc::Client& /*client*/) {
+        const auto respond_after = [this](crpc::Duration delay, crpc::ServerCall call,
+                                          const std::string& response) {
+          simulation.schedule_task(delay, [call = std::move(call), response]() mutable {
+            call.respond(std::as_bytes(std::span(response)));
+          });
+        };
+        server.register_method(ShardService::kGetJournalSummary.id, [=](crpc::ServerCall call) {
+          SummaryRequest request;
+          ASSERT_TRUE(crpc::Codec<SummaryRequest>::decode_message(call.request(), request));
+          JournalSummary summary;
+          summary.set_is_forced(true);
+          summary.add_digests(0);
+          respond_after(request.includes_digests() ? kScanDuration : 0s, std::move(call),
+                        summary.SerializeAsString());
+        });
+        server.register_method(ShardService::kListMisroutedEntries.id, [=](crpc::ServerCall call) {
+          respond_after(kScanDuration, std::move(call), "");
+        });
+        server.register_method(ShardService::kInitializeShard.id, [=](crpc::ServerCall call) {
+          *is_initialized = true;
+          call.respond(crpc::ByteView());
+        });
+        return is_initialized;
+      },
+      {.credentials = crpc::ClusterKey{{std::byte{1}}, "gateway"}, .service_name = get_shard_service_name(0)},
+      {.credentials = crpc::ClusterKey{{std::byte{3}}, "shard"}});
+  shard_addresses = {slow_shard.get_address()};
+  gateway->start();
+  EXPECT_TRUE(simulation.run_until([&] { return *is_initialized; }, 3 * kScanDuration));
+  gateway->crash();
+  simulation.run_for(kScanDuration);  // Answers the remaining calls while their server exists.
+}
+
+TEST_F(PaymentsUpgradeTest, ComparisonResumesSoonAfterAShardReturnsOrMoves) {
+  simulation.set_default_link({.latency = 5ms});
+  crpc::testing::Node* spare = &add_shard(1);
+  for (int crash_index = 0; crash_index < 48; ++crash_index) {
+    lose_gateway_disk(/*passes_flag=*/false);
+    start_on_history({make_transfer(1, 0, 1, 100)});
+    simulation.run_for(2s);
+    gateway->start();
+    simulation.run_for(crash_index / 4 * 10ms);
+    shards[1]->crash();
+    simulation.run_for(crash_index % 2 == 0 ? 1s : 40s);
+    if (crash_index % 4 >= 2) {
+      spare->crash();
+      get_options(*spare) = get_options(*shards[1]);
+      std::swap(shards[1], spare);
+      ASSERT_TRUE(move_shard(1, *shards[1]).is_ok());
+    }
+    shards[1]->start();
+    simulation.run_for(2s);
+    ASSERT_TRUE(try_transfer(make_transfer(2, 1, 2, 5))) << crash_index;
+  }
+}
+
+TEST_F(PaymentsUpgradeTest, FirstReleaseCannotReadAnImportedEntry) {
+  start_on_history({});
+  append_transfer(make_transfer(1, 0, 5, 900), 2);
+  append_transfer(make_transfer(2, 5, 6, 100), 2);
+  append_transfer(make_transfer(2, 5, 7, 200), kShardCount);
+  const std::string path = get_options(*shards[2]).journal_path;
+  const std::size_t entry_count = Journal(path).get_entries().size();
+  get_options(*shards[1]).force_primary = accepts_journals = true;
+  for (crpc::testing::Node* shard : shards) shard->restart();
+  gateway->start();
+  ASSERT_FALSE(try_transfer(make_transfer(3, 0, 1, 5)));
+  shards[2]->crash();
+  const Journal journal(path);
+  ASSERT_GT(journal.get_entries().size(), entry_count);
+  // That release would count the step on both shards. It does not start on a journal with an unknown field.
+  for (JournalEntry entry : std::span(journal.get_entries()).subspan(entry_count)) {
+    entry.clear_step();
+    entry.clear_transfer();
+    entry.clear_previous_checksum();
+    EXPECT_GT(entry.ByteSizeLong(), 0U);
+  }
+}
+
 TEST_F(KnownIssuePaymentsUpgradeTest, TwoDebitsWithOneKeyBlockNoUpgrade) {
   start_on_history({make_transfer(1, 5, 6, 100)});
   append_transfer(make_transfer(1, 5, 7, 200), 2);
