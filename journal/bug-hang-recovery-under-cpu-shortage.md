@@ -15,3 +15,8 @@ Eight further runs of 15 s alternated with 5f3382d on those cores, and all passe
 | Timed out | 166 | 99 |
 
 **Cause.** Not found. Calls that used to time out are now refused, and refusals of a connection with a slow transfer can follow each other. No commit was bisected, and there is no deterministic test.
+
+## `overload-faults` with too few cores
+
+With two clusters on 4 cores, that scenario missed its 5 s in 9 of 20 runs, and 5f3382d in 7 of 20 alternating ones. In the three records that were read, the late workload was a stream or the lone 4 MB call.
+That call waited up to 2.4 s for its predecessor, was admitted, and then took about 3 s beside the closed loops of small calls.

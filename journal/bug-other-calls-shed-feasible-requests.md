@@ -12,3 +12,11 @@ Both conditions narrow the rule, towards the first release, which shed no such r
 **Cost.** In an overload with very different timeouts on one connection, the requests with the long ones are sent however late they are.
 
 **Tests.** `TransferShedding.LateRequestsOfALowPriorityShedNoneOfAHighPriority` (18 failures before) and `LateRequestsWithShortTimeoutsShedNoneWithALongTimeout` (5 before, now none).
+
+## The first fix was incomplete
+
+A model tester still lost 12 of 60 `kHigh` requests, because any younger one of that priority counted as gaining. The median also caused a regression: frequent late calls with short timeouts held it down,
+so 12 to 16 of 72 possible uploads succeeded in an overload of their own.
+
+A request is now shed only if one of its priority, with at least half of its timeout, was itself late within that timeout. The scripts lose no `kHigh` request, and finish 63 to 69 uploads.
+The tests are `LateRequestsOfALowPriorityShedNoneOfSeveralHighPriorityFlows` and `RequestsWithShortTimeoutsKeepTheGoodputOfOverloadedUploads`.

@@ -9,5 +9,6 @@
 **Fix.** Once a method has had a small response after a short transfer, its connection no longer holds its calls. The script now has no failure in 18,046 small calls, and a p99 of 1.4 to 3.5 ms on a busy machine.
 
 **Cost.** Such a method sheds an overload of short responses as poorly as in 5f3382d: about 820 of the script's large calls succeed, instead of 1,070. Its first small calls can still be held.
+One small response suffices for the life of the connection, as a model tester showed; `KnownIssue.OneEarlierSmallResponseKeepsTheGoodputOfShortResponses` is an expected failure.
 
 **Test.** `MixedResponses.OverloadOfShortResponsesFailsNoSmallCallOfTheirMethod` (628 failures before).

@@ -106,6 +106,24 @@ TEST(MixedResponses, OverloadOfShortResponsesFailsNoSmallCallOfTheirMethod) {
   EXPECT_EQ(count_small_call_failures(kSizedMethod, 100ms, start_large_calls), 0);
 }
 
+// The link carries about 440 responses of 64 KiB per second.
+TEST(KnownIssue, OneEarlierSmallResponseKeepsTheGoodputOfShortResponses) {
+  const auto measure_after_response = [](std::uint32_t response_bytes) {
+    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    star.start_server({}, {.egress_bits_per_second = 250e6});
+    CallStream& calls = star.add_client({32, 64 << 10, {.timeout = 100ms}});
+    calls.issue_call();
+    star.simulation.run_for(200ms);
+    star.workload.add_stream(star.last_client->open_session(*star.server), {32, response_bytes}).issue_call();
+    star.simulation.run_for(1s);
+    calls.start_open_loop(*star.last_client, 900, star.workload.random);
+    return star.measure_goodput(1s, 4s);
+  };
+  ASSERT_GT(measure_after_response(64 << 10), 250);
+  const double goodput = measure_after_response(256);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(goodput, 250), "goodput");
+}
+
 // The link carries about seven responses of 4 MiB per second.
 TEST(KnownIssue, OverloadOfLongResponsesFailsNoSmallCallOfTheirMethod) {
   const auto start_large_calls = [](Star& star) { star.add_client({32, 4 << 20}).start_closed_loop(8); };
@@ -300,6 +318,61 @@ TEST(TransferShedding, LateRequestsWithShortTimeoutsShedNoneWithALongTimeout) {
       .start_bursts(star.last_client->get_endpoint(), 1, 330ms);
   star.workload.measure_interval(6s, 12s);
   EXPECT_EQ(bursts.failure_count, 0U);
+}
+
+// A burst needs about 700 ms of the server's link, and further requests of its priority arrive meanwhile.
+TEST(TransferShedding, LateRequestsOfALowPriorityShedNoneOfSeveralHighPriorityFlows) {
+  const auto count_failures = [](Duration low_priority_period) {
+    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    star.start_server({}, {.ingress_bits_per_second = 250e6});
+    CallStream& bursts = star.add_client({2'000'000, 64, {.priority = Priority::kHigh}});
+    Endpoint& endpoint = star.last_client->get_endpoint();
+    bursts.start_bursts(endpoint, 10, 1s);
+    star.workload
+        .add_stream(star.last_client->open_session(*star.server), {200'000, 64, {.priority = Priority::kLow}})
+        .start_bursts(endpoint, 1, low_priority_period);
+    star.workload
+        .add_stream(star.last_client->open_session(*star.server),
+                    {100'000, 64, {.priority = Priority::kHigh}})
+        .start_bursts(endpoint, 1, 200ms);
+    star.workload.measure_interval(2s, 8s);
+    return Star::record_value("failure_count", static_cast<double>(bursts.failure_count));
+  };
+  ASSERT_EQ(count_failures(100ms), 0);
+  const double failure_count = count_failures(10ms);
+  EXPECT_EQ(failure_count, 0);
+}
+
+// The link carries about 72 of the uploads in 5 s.
+TEST(TransferShedding, RequestsWithShortTimeoutsKeepTheGoodputOfOverloadedUploads) {
+  const auto count_uploads = [](bool has_short_timeouts) {
+    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    star.start_server({}, {.ingress_bits_per_second = 250e6});
+    CallStream& uploads = star.add_client({2'000'000, 64});
+    uploads.start_open_loop(*star.last_client, 30, star.workload.random);
+    if (has_short_timeouts) {
+      star.workload
+          .add_stream(star.last_client->open_session(*star.server), {100'000, 64, {.timeout = 100ms}})
+          .start_open_loop(*star.last_client, 20, star.workload.random);
+    }
+    star.workload.measure_interval(3s, 5s);
+    return Star::record_value("ok_count", static_cast<double>(uploads.ok_count));
+  };
+  ASSERT_GT(count_uploads(false), 40);
+  const double ok_count = count_uploads(true);
+  EXPECT_GT(ok_count, 40);
+}
+
+// The link carries about 480 of the requests per second.
+TEST(TransferShedding, SteadyOverloadOfShortRequestsLeavesFewUnknown) {
+  Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+  star.start_server({}, {.ingress_bits_per_second = 250e6});
+  CallStream& calls = star.add_client({60'000, 64, {.timeout = 200ms}});
+  calls.start_open_loop(*star.last_client, 800, star.workload.random);
+  star.workload.measure_interval(2s, 3s);
+  ASSERT_GT(calls.ok_count, 1000U);
+  const double unknown_count = Star::record_value("unknown_count", static_cast<double>(calls.unknown_count));
+  EXPECT_LT(unknown_count, 24);
 }
 
 // The backend finishes 20 calls per second.

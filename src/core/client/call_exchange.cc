@@ -133,6 +133,7 @@ void CallExchange::shed_late_transfers(TimePoint now) {
     if (!shedder_.is_transfer_too_late(*call, now)) return;
     const DetachedCall& last_call = transfers_.get_last_unsent_call(call->priority);
     if (shedder_.is_transfer_too_late(last_call, now) || last_call.deadline <= call->deadline) return;
+    LoadShedder::record_shed_transfer(*call, now);
     const CallError error = describe_late_call(*call, true);
     queues_.fail_call(remove_unsent_transfer(*call), error);
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "core/client/peer.h"
 
 namespace crpc::detail {
@@ -30,21 +32,39 @@ class LoadShedder {
   /// transfers.
   void record_failure(const Call& call, TimePoint now) {
     if (!has_spent_half_of_timeout(call, now)) return;
-    if (call.is_transferring()) record_late_call(transfer_detector_, call, now);
+    if (call.is_transferring()) record_late_transfer(call, now);
     if (call.is_transmitted && !awaits_slot(call)) return;
     record_late_call(awaits_slot(call) ? call.session->overload_detector : detector_, call, now);
   }
 
   bool has_transfer_overload(TimePoint now) const { return transfer_detector_.is_overloaded(now); }
   /// As is_too_late, for a call that has its slot and waits behind other transfers. The lateness of calls
-  /// with a much shorter timeout says nothing about it.
+  /// with another priority or a much shorter timeout says nothing about it.
   bool is_transfer_too_late(const Call& call, TimePoint now) const {
-    return has_spent_half_of_timeout(call, now) && has_transfer_overload(now) &&
-           (call.deadline - call.submit_time) / 2 <= transfer_detector_.get_median_timeout();
+    const LateTransfers& late = late_transfers_[static_cast<std::size_t>(call.priority)];
+    return has_spent_half_of_timeout(call, now) && has_transfer_overload(now) && now < late.end_time &&
+           (call.deadline - call.submit_time) / 2 <= late.timeout;
+  }
+  /// If calls wait for slots, the session's queue would have shed one instead. It prolongs no other overload,
+  /// which beside a backlogged stream would never end.
+  static void record_shed_transfer(const Call& call, TimePoint now) {
+    if (awaits_slot(call)) record_late_call(call.session->overload_detector, call, now);
   }
   void record_idle_transfers() { transfer_detector_.record_idle_queue(); }
 
  private:
+  /// The longest timeout that transfers of one priority have recently missed, and until when that counts.
+  struct LateTransfers {
+    Duration timeout{};
+    TimePoint end_time;
+  };
+
+  void record_late_transfer(const Call& call, TimePoint now) {
+    record_late_call(transfer_detector_, call, now);
+    LateTransfers& late = late_transfers_[static_cast<std::size_t>(call.priority)];
+    const Duration timeout = call.deadline - call.submit_time;
+    if (now >= late.end_time || timeout >= late.timeout / 2) late = {timeout, add_saturating(now, timeout)};
+  }
   static void record_late_call(OverloadDetector& detector, const Call& call, TimePoint now) {
     detector.record_timeout(call.deadline - call.submit_time);
     detector.record_late_call(now);
@@ -61,6 +81,8 @@ class LoadShedder {
   OverloadDetector detector_;
   /// Of the calls that wait in its TransferSet.
   OverloadDetector transfer_detector_;
+  /// By Priority.
+  std::array<LateTransfers, 3> late_transfers_;
   TimePoint refusal_time_;
   TimePoint retry_time_;
 };
