@@ -31,4 +31,5 @@ The expected failure is `KnownIssue.NoTransferFailsShortlyAfterHeavyLoss`.
 | Record no answer delay for an ack without `kDelayFlag` that follows a gap in the server's packet numbers | 39 | `control_test`, `core_test` and `simulation_test` pass, but for the expected failure |
 | That, and bound `queue_backoff` by `get_max_probe_interval` | None | `control_test` passes, but for the expected failure |
 
-Neither was run on real processes. The second lets clients probe a server with a long queue every quarter of their timeout, so it needs the overload benchmarks.
+The first change is applied, with the test `HeavyLoss.AckAfterALostReplyIsNoQueueInTheServer`. With the other fixes since, 4 of the seeds 1 to 1,200 still fail: 351, 379, 634 and 1084. Those were not traced.
+The second is not, because it lets clients probe a server with a long queue every quarter of their timeout, which can keep that server overloaded.

@@ -323,10 +323,14 @@ TEST(HeavyLoss, TransfersBesideManySparseClientsRecoverAtOnce) {
   EXPECT_EQ(count_failures_after_heavy_loss(25us), 0);
 }
 
-// About one seed in 40 shows this, and fails the test above.
+TEST(HeavyLoss, AckAfterALostReplyIsNoQueueInTheServer) {
+  for (const std::uint64_t seed : {6U, 119U})
+    EXPECT_EQ(count_failures_after_heavy_loss(25us, seed), 0) << seed;
+}
+
+// About one seed in 300 shows this, and fails TransfersBesideManySparseClientsRecoverAtOnce.
 TEST(KnownIssue, NoTransferFailsShortlyAfterHeavyLoss) {
-  const int failure_count =
-      count_failures_after_heavy_loss(25us, /*seed=*/6) + count_failures_after_heavy_loss(25us, /*seed=*/119);
+  const int failure_count = count_failures_after_heavy_loss(25us, /*seed=*/351);
   ASSERT_LT(failure_count, 30);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
