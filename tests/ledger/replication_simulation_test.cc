@@ -620,6 +620,76 @@ TEST_F(ReplicationLease, BackupOfADistantPrimaryAnswersEveryLookup) {
   for (int index = 0; index < 50; ++index) ASSERT_EQ(look_up_account(), crpc::Status::kOk) << index;
 }
 
+TEST_F(ReplicationLease, FailedPollsLeaveTheLeaseInForce) {
+  ASSERT_EQ(look_up_account(), crpc::Status::kOk);
+  for (std::size_t index = 0; index < primary.get_thread_count(); ++index)
+    primary.get_node().get_endpoint(index).start_drain();
+  simulation.run_for(100ms);
+  ASSERT_TRUE(old_backup.has_pair_state(PairState::kPeerUnavailable));
+  EXPECT_EQ(look_up_account(), crpc::Status::kOk);
+  simulation.run_for(kLeaseDuration);
+  EXPECT_EQ(look_up_account(), crpc::Status::kUnavailable);
+}
+
+using KnownIssueLeaseUnderOverload = ReplicationLease;
+
+// The primary answers no poll for longer than a lease.
+TEST_F(KnownIssueLeaseUnderOverload, BackupOfAnOverloadedPrimaryAnswersEveryLookup) {
+  constexpr crpc::MethodId kBusyMethod = 100;
+  for (std::size_t index = 0; index < primary.get_thread_count(); ++index) {
+    primary.get_node().get_endpoint(index).register_method(kBusyMethod, [this, index](crpc::ServerCall call) {
+      primary.get_node().consume_cpu_time(5ms, index);
+      call.respond(crpc::ByteView());
+    });
+  }
+  std::vector<crpc::Session> load_sessions;
+  for (int index = 0; index < 300; ++index)
+    load_sessions.push_back(
+        simulation.add_client({.log = [](auto, auto) {}}).open_session(primary.get_node()));
+  ASSERT_EQ(look_up_account(), crpc::Status::kOk);
+  int refusal_count = 0;
+  for (int index = 0; index < 5'000; ++index) {
+    load_sessions[random.draw_below(300)].call(kBusyMethod, crpc::ByteView(), {},
+                                               [](const crpc::CallResult&) {});
+    if (index % 5 == 0) refusal_count += look_up_account() == crpc::Status::kUnavailable ? 1 : 0;
+    simulation.run_for(1ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0), "refusal_count");
+}
+
+using KnownIssueInitialize = ReplicationLease;
+
+// The primary is synchronized one poll before its backup, and initialize asks only the given replica.
+TEST_F(KnownIssueInitialize, BackupAnswersLookupsOnceThePrimaryIsInitialized) {
+  int refusal_count = 0;
+  for (int index = 0; index < 20; ++index) {
+    primary.crash_process();
+    old_backup.crash_process();
+    primary.start_process(old_backup);
+    simulation.run_for(index * 500us);
+    old_backup.start_process(primary);
+    look_up_account();  // Detects the restart.
+    initialize_pair(simulation.add_client().get_endpoint(), primary.get_node().get_address(), 2s);
+    refusal_count += look_up_account() == crpc::Status::kUnavailable ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0), "refusal_count");
+}
+
+using KnownIssueLeaseOfAnotherBackup = ReplicationLease;
+
+// Only initialize waits for the leases of a primary's predecessor; a primary that copies a ledger does not.
+TEST_F(KnownIssueLeaseOfAnotherBackup, BackupRefusesLookupsOnceThePrimaryServesACopiedLedger) {
+  initialize_ledger(new_backup);
+  session = client.open_session(new_backup.get_node());
+  ASSERT_EQ(look_up_account(), crpc::Status::kOk);
+  simulation.partition_nodes(primary.get_node(), new_backup.get_node());
+  primary.crash_process();
+  primary.start_process(old_backup);
+  ASSERT_TRUE(simulation.run_until([&] { return primary.has_pair_state(PairState::kSynchronized); }));
+  const crpc::Status status = look_up_account();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, crpc::Status::kUnavailable), "status");
+}
+
 TEST(ReplicationConflict, BackupRefusesLookupsWhileItsPrimaryHoldsAnotherLedger) {
   Random random(1);
   crpc::testing::Simulation simulation;

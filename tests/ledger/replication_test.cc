@@ -245,7 +245,7 @@ TEST_F(Replication, EmptySecondPrimaryAndRestartedBackupCreateNoLedger) {
   backup.start_process();
   const ServerProcess second_primary = start_replica({"--replicate-to", backup.get_address()});
   ASSERT_EQ(call_server(client, second_primary, {}).status, crpc::Status::kUnavailable);
-  EXPECT_EQ(run_initialize(second_primary, 100ms), 1);
+  EXPECT_EQ(run_initialize(second_primary, 1s), 1);
   primary.resume_process();
   EXPECT_EQ(read_balance(primary), kInitialBalance + kCredit.amount);
 }

@@ -55,6 +55,7 @@ class SimulatedReplica {
   }
 
   crpc::testing::Node& get_node() const { return node_; }
+  std::size_t get_thread_count() const { return thread_count_; }
   Replica& get_replica() const { return process_->replica; }
   /// Returns 0 if no process is running.
   std::uint64_t get_process_id() const { return process_ ? get_replica().get_options().process_id : 0; }

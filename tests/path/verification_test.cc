@@ -271,6 +271,46 @@ TEST_F(VerificationTest, SessionsThatEndBeforeTheLookupReachTheServer) {
   }
 }
 
+TEST_F(VerificationTest, SessionsOfOneCallEachFailOverOnManyShards) {
+  first.pause();
+  const auto count_late_failures = [&](std::uint32_t shard_count) {
+    client = &add_client();
+    std::vector<const TrackedCall*> late_calls;
+    for (std::uint32_t index = 0; index < 20 * shard_count; ++index) {
+      open_session(make_list(), {.connection_index = index % shard_count});
+      const TrackedCall& call = submit_call(kEcho, "", {.timeout = 20ms});
+      session = {};
+      if (index >= 15 * shard_count) late_calls.push_back(&call);  // From 3 s on.
+      simulation.run_for(200'000us / shard_count);
+    }
+    return std::ranges::count_if(late_calls, [&](auto* call) { return !wait_for_completion(*call).is_ok(); });
+  };
+  EXPECT_EQ(count_late_failures(20), 0);
+  const auto failure_count = count_late_failures(400);
+  EXPECT_EQ(failure_count, 0);
+}
+
+TEST_F(VerificationTest, CallsToManyShardsSucceedShortlyAfterAPartition) {
+  constexpr std::uint32_t kShardCount = 400;
+  const auto count_late_failures = [&](const ServerName& name) {
+    client = &add_client();
+    simulation.partition_nodes(*client, first);
+    simulation.partition_nodes(*client, second);
+    std::vector<const TrackedCall*> late_calls;
+    for (std::uint32_t index = 0; index < 6 * kShardCount; ++index) {
+      if (index == 3 * kShardCount) simulation.heal_partitions();
+      open_session(name, {.connection_index = index % kShardCount});
+      const TrackedCall& call = submit_call(kEcho, "", {.timeout = 20ms});
+      if (index > 3 * kShardCount + 200) late_calls.push_back(&call);  // From 100 ms after the partition.
+      simulation.run_for(500us);
+    }
+    return std::ranges::count_if(late_calls, [&](auto* call) { return !wait_for_completion(*call).is_ok(); });
+  };
+  EXPECT_EQ(count_late_failures(first.get_address()), 0);
+  const auto failure_count = count_late_failures(make_list());
+  EXPECT_EQ(failure_count, 0);
+}
+
 using KnownIssueShortTimeoutTest = VerificationTest;
 
 TEST_F(KnownIssueShortTimeoutTest, CallsToASingleAddressLeaveADroppedFlow) {

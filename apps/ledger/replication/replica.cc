@@ -21,9 +21,9 @@ void Replica::register_methods(crpc::Endpoint& endpoint) {
 
 const char* Replica::admit_backup_operation(Operation operation, crpc::TimePoint now) const {
   if (operation != Operation::kLookup) return "a backup accepts lookups only; send updates to its primary";
+  if (now < lease_end_time_.load()) return nullptr;
   const PairState state = get_pair_state();
-  if (state != PairState::kSynchronized) return describe_pair_state(state);
-  return now < lease_end_time_.load() ? nullptr : describe_pair_state(PairState::kPeerUnavailable);
+  return describe_pair_state(state == PairState::kSynchronized ? PairState::kPeerUnavailable : state);
 }
 
 void Replica::query_peer(crpc::Endpoint& endpoint, std::function<void(const PeerReport&)> callback) const {
@@ -102,7 +102,10 @@ void Replica::apply_peer_report(const PeerReport& report) {
     peer_id_ = report.status->process_id;
     peer_accept_time_ = report.end_time;
   }
-  if (report.pair_state == PairState::kSynchronized) lease_end_time_ = report.start_time + kLeaseDuration;
+  // A failed poll, such as one that an overloaded primary has shed, leaves the lease in force.
+  if (report.pair_state != PairState::kPeerUnavailable)
+    lease_end_time_ = report.pair_state == PairState::kSynchronized ? report.start_time + kLeaseDuration
+                                                                    : crpc::TimePoint{};
   pair_state_ = report.pair_state;
 }
 

@@ -422,7 +422,7 @@ void ClientConnection::admit_queued_calls(TimePoint now) {
 }
 
 TimePoint ClientConnection::get_next_timeout(TimePoint now) const {
-  if (!link_) return handshake_.get_hello_time();
+  if (!link_) return is_search_only_ && peer_.queued_count > 0 ? TimePoint{} : handshake_.get_hello_time();
   const LossRecovery& recovery = link_->recovery;
   const CallExchange& exchange = link_->exchange;
   const SendScheduler& scheduler = link_->scheduler;

@@ -313,6 +313,8 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   bool may_server_name_keys_ = true;
   /// The last HELLO omitted its predecessor.
   bool has_omitted_predecessor_ = false;
+  /// The handshake has outlasted its calls, for a route search.
+  bool is_search_only_ = false;
   /// The number of such HELLOs that the server may still refuse for max_connections.
   std::uint8_t expected_refusal_count_ = 0;
   /// Consecutive probe timeouts although the server answers route probes.
