@@ -675,10 +675,7 @@ TEST_F(KnownIssueInitialize, BackupAnswersLookupsOnceThePrimaryIsInitialized) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0), "refusal_count");
 }
 
-using KnownIssueLeaseOfAnotherBackup = ReplicationLease;
-
-// Only initialize waits for the leases of a primary's predecessor; a primary that copies a ledger does not.
-TEST_F(KnownIssueLeaseOfAnotherBackup, BackupRefusesLookupsOnceThePrimaryServesACopiedLedger) {
+TEST_F(ReplicationLease, BackupRefusesLookupsOnceThePrimaryServesACopiedLedger) {
   initialize_ledger(new_backup);
   session = client.open_session(new_backup.get_node());
   ASSERT_EQ(look_up_account(), crpc::Status::kOk);
@@ -686,8 +683,15 @@ TEST_F(KnownIssueLeaseOfAnotherBackup, BackupRefusesLookupsOnceThePrimaryServesA
   primary.crash_process();
   primary.start_process(old_backup);
   ASSERT_TRUE(simulation.run_until([&] { return primary.has_pair_state(PairState::kSynchronized); }));
-  const crpc::Status status = look_up_account();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, crpc::Status::kUnavailable), "status");
+  EXPECT_EQ(look_up_account(), crpc::Status::kUnavailable);
+}
+
+TEST_F(ReplicationLease, PrimaryThatRestartsAtOnceWaitsForNoLease) {
+  ASSERT_EQ(look_up_account(), crpc::Status::kOk);
+  simulation.run_for(100ms);
+  primary.crash_process();
+  primary.start_process(old_backup);
+  EXPECT_TRUE(simulation.run_until([&] { return primary.has_pair_state(PairState::kSynchronized); }, 200ms));
 }
 
 TEST(ReplicationConflict, BackupRefusesLookupsWhileItsPrimaryHoldsAnotherLedger) {

@@ -24,7 +24,7 @@ inline constexpr crpc::MethodId kUnnamedStatusMethod = 20;
 inline constexpr crpc::Duration kPeerTimeout = std::chrono::milliseconds(500);
 /// A backup answers lookups for this long after it sent a poll that found the pair synchronized.
 inline constexpr crpc::Duration kLeaseDuration = kPeerTimeout;
-/// The replicas of a new ledger must be this old, so that any lease from the predecessor of its primary has
+/// A new primary must be this old before it gets a ledger, so that any lease from its predecessor has
 /// expired, also on a slower clock.
 inline constexpr crpc::Duration kInitializeDelay = kLeaseDuration * 11 / 10;
 

@@ -99,9 +99,16 @@ void Replica::apply_peer_report(const PeerReport& report) {
   const std::unique_lock lock(mutex_);
   if (report.status && report.status->process_id != peer_id_ &&
       can_accept_peer(make_status(), *report.status)) {
-    peer_id_ = report.status->process_id;
-    peer_accept_time_ = report.end_time;
+    if (std::exchange(answering_peer_id_, report.status->process_id) != report.status->process_id)
+      first_answer_time_ = report.end_time;
+    // The new primary would serve this backup's data at once. Its address may have leased another ledger
+    // meanwhile, unless this backup was synchronized more recently than a new pair can form.
+    const bool must_wait = options_.role == Role::kBackup && data_state_ != DataState::kEmpty &&
+                           first_answer_time_ >= synchronized_time_ + kInitializeDelay &&
+                           report.end_time < first_answer_time_ + kInitializeDelay;
+    if (!must_wait) peer_id_ = answering_peer_id_;
   }
+  if (report.pair_state == PairState::kSynchronized) synchronized_time_ = report.start_time;
   // A failed poll, such as one that an overloaded primary has shed, leaves the lease in force.
   if (report.pair_state != PairState::kPeerUnavailable)
     lease_end_time_ = report.pair_state == PairState::kSynchronized ? report.start_time + kLeaseDuration
@@ -147,7 +154,7 @@ void Replica::initialize_ledger(crpc::ServerCall& call, const PeerReport& report
   if (report.pair_state == PairState::kRoleMismatch || report.pair_state == PairState::kAccountCountMismatch)
     return call.fail(report.description);
   if (report.pair_state != PairState::kUninitialized) return call.refuse(report.description);
-  if (report.status->process_id != peer_id_ || report.end_time < peer_accept_time_ + kInitializeDelay)
+  if (report.status->process_id != peer_id_ || report.end_time < first_answer_time_ + kInitializeDelay)
     return call.refuse(format_peer_name() + " has just started");
   data_state_ = DataState::kComplete;
   call.respond(crpc::ByteView());

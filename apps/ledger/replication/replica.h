@@ -98,7 +98,11 @@ class Replica {
   /// afterwards. Aligned, because every commit writes to it and every client call reads the members above.
   alignas(64) mutable std::shared_mutex mutex_;
   std::uint64_t peer_id_ = 0;
-  crpc::TimePoint peer_accept_time_;
+  /// The latest acceptable process at the peer address, and when it first answered.
+  std::uint64_t answering_peer_id_ = 0;
+  crpc::TimePoint first_answer_time_;
+  /// The start of the last poll that found the pair synchronized.
+  crpc::TimePoint synchronized_time_;
   DataState data_state_ = DataState::kEmpty;
 };
 
