@@ -8,7 +8,7 @@
 
 **Fix.** The timeout of the comparison's calls starts at 1 s, and is multiplied by 4 after each timeout, up to 1,024 s.
 
-**Cost.** The shard repeats the work of the calls that timed out.
+**Cost.** The shard repeats the work of the calls that timed out. With 20 million transfers on three shared cores, the first transfer came 31 s after the start of the gateway. Without the fix none came in 90 s.
 
 **Test.** `PaymentsUpgradeTest.SlowSummaryBlocksNoUpgrade`, in which each of those calls takes 45 s of virtual time.
 
