@@ -6,6 +6,8 @@
 
 **Cause.** With many silent servers a search takes up to 2 s. The handshake closed after 1 s, and the peer was erased with its search.
 
-**Fix.** A searching peer stays until 1 s after its last session. None of the script's 5,999 calls fails now.
+**Fix.** Each call [starts a new handshake](bug-search-backoff-delays-calls.md), which keeps the peer and its search for another second. The script passes.
+
+**Failed attempt.** Also keeping every searching peer was not needed, and [kept a learned service name](bug-searching-peer-keeps-name.md).
 
 **Test.** `VerificationTest.SessionsOfOneCallEachFailOverOnManyShards`.

@@ -76,3 +76,19 @@ Commit 5f3382d against 05acc0d, with 3 s for `coexistence` and `sessions`, and 2
 
 The published figures of `small-250m` and `coexistence` are now these. On this host 5f3382d did not repeat its published 60% beside CUBIC, so that row shows no gain of a fix.
 A share over 100% is a backlog from the warm-up that was served later. Why it formed, and why one incast run kept only 75%, is unknown.
+
+Commit 5f3382d against 1eb653d, with 10 s for `server/full` and 2 s for the others:
+
+| Case | 5f3382d | 1eb653d |
+|---|---|---|
+| `server/full`, p99 in ms; no call failed | 1.31, 1.29, 2.16 | 1.18, 1.52, 1.20 |
+| `dense/7x1024`, million calls/s | 14.6, 15.9, 14.3 | 14.9, 15.0, 10.3 |
+| `loss/switched`, rate kept in the worst row | 92.6%, 93.0%, 92.9% | 96.2%, 95.1%, 88.9% |
+| `isolation/short`, p99 beside 8 senders of requests, us | 565, 696, 754 | 680, 762, 598 |
+| `incast/short`, goodput on 12 threads | 94.5%, 92.7%, 93.8% | 95.3%, 70.3%, 95.0% |
+| `overload/short`, 2.3 times the capacity with timeouts of 3 ms, thousand calls/s | 63.6, 60.7, 63.6 | 66.2, 58.6, 64.2 |
+| `recovery/short`, late failures | none | none |
+
+Two rows had an outlier, so each commit ran them 16 more times. The median of `dense/7x1024` fell from 15.9 to 15.4 million, and with 10M accounts from 13.7 to 12.9. All fixes together thus cost 3 to 6% of the peak rate.
+The incast on 12 threads kept 94.4 to 94.9% in 5f3382d. In 1eb653d it kept 94.6 to 95.4% whenever the vCPUs waited under 0.4 s for the host, and down to 84% when they waited 0.7 to 2 s.
+No run of 5f3382d in that series met such a wait, so those have no control.

@@ -311,6 +311,27 @@ TEST_F(VerificationTest, CallsToManyShardsSucceedShortlyAfterAPartition) {
   EXPECT_EQ(failure_count, 0);
 }
 
+// No call outlasts the grace period that detaches a peer from its learned name.
+TEST_F(VerificationTest, SessionAfterAWrongServiceStartsAnew) {
+  const auto run_call_in_new_session = [this] {
+    open_host_session();
+    const Status status = run_call(kCustom, "", {.timeout = 100ms}).status;
+    session = {};
+    simulation.run_for(400ms);
+    return status;
+  };
+  start_shard(first, "a", Naming::kNamed);
+  set_record(first);
+  ASSERT_EQ(run_call_in_new_session(), Status::kOk);
+  first.pause();
+  ASSERT_EQ(run_call_in_new_session(), Status::kTimeout);
+  start_shard(first, "b", Naming::kNamed);
+  int refusal_count = 0;
+  for (int index = 0; index < 20; ++index)
+    refusal_count += run_call_in_new_session() == Status::kWrongService ? 1 : 0;
+  EXPECT_LE(refusal_count, 1);
+}
+
 using KnownIssueShortTimeoutTest = VerificationTest;
 
 TEST_F(KnownIssueShortTimeoutTest, CallsToASingleAddressLeaveADroppedFlow) {

@@ -260,6 +260,25 @@ TEST_F(SimulatedPoolTest, SlowHandlerAfterAPauseResetsNoCall) {
   EXPECT_THAT(wait_for_completion(slow_call), HasResponse(""));
 }
 
+using KnownIssueBlockedSocketTest = SimulatedPoolTest;
+
+// The blocked connection closes before its successor is confirmed, so the entry is briefly free.
+TEST_F(KnownIssueBlockedSocketTest, OtherClientDoesNotTakeTheEntryOfABlockedConnection) {
+  start_pool({.max_connections = kClientCount / kThreadCount});
+  const Session other_session = add_client().open_session(*server);
+  block_first_thread("1000");
+  simulation.run_for(600ms);
+  const TrackedCall& call = submit_from(0, kEcho, "a");
+  simulation.run_for(390ms);
+  session = other_session;
+  for (int count = 0; count < 5'000; ++count) {
+    submit_call(kEcho, "b");
+    simulation.run_for(10us);
+  }
+  const CallResult result = wait_for_completion(call);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(result, HasResponse("a")), "max_connections is 4");
+}
+
 using KnownIssueStuckThreadTest = SimulationTest;
 
 // Under heavy loss, a route probe can be answered while no probe of the connection is.

@@ -135,8 +135,8 @@ void ConnectionPool::destroy_session(ClientSession& session, TimePoint now) {
 
 void ConnectionPool::erase_unused_peer(Peer& peer, TimePoint now) {
   if (peer.get_session_count() > 0 || !peer.connections.empty()) return;
-  // The next session must not repeat a search that is in progress or has left the first address.
-  if (now < peer.close_time && (peer.routes.is_searching() || peer.routes.has_left_first_address()))
+  // The next session must not repeat the search that has left the first address.
+  if (now < peer.close_time && peer.routes.has_left_first_address())
     return peer_timers_.move_timer(peer.id, peer.timer_time, std::min(peer.timer_time, peer.close_time));
   peer_timers_.move_timer(peer.id, peer.timer_time, TimePoint::max());
   peers_by_id_.erase(peer.id);
