@@ -423,6 +423,13 @@ void Shard::admit_call(crpc::ServerCall& call, CallKind kind) {
 
   const std::uint64_t shard_count = read_count(call, kShardCountKey);
   if (needs_shard_count()) return call.refuse(kMissingShardCountMessage, crpc::Status::kWrongService);
+  // Empty journals match each other, so the gateway could not tell that every path is wrong.
+  if (options_.shard_count != 0 && is_unused_new_journal() && !options_.force_primary) {
+    return call.refuse("--shard-count is for an upgrade, but the journal of shard " +
+                           std::to_string(options_.shard_index) +
+                           " is new; check --journal, or omit --shard-count for a new deployment",
+                       crpc::Status::kWrongService);
+  }
   if (is_gateway && !matches_shard_count(shard_count, is_journal_forced(call))) {
     return call.refuse("the journal is not that of shard " + std::to_string(options_.shard_index) + " of " +
                            std::to_string(shard_count) +
@@ -467,9 +474,12 @@ bool Shard::is_blocked_by_promotion(const crpc::ServerCall& call, bool is_initia
   return promotion_entry_count > 0 && std::ranges::any_of(drop_entry_counts_, is_promotable);
 }
 
+bool Shard::is_unused_new_journal() const {
+  return is_new_journal_ && shard_count_ == 0 && decisions_.empty() && credited_transfers_.empty();
+}
+
 bool Shard::needs_shard_count() const {
-  const bool has_transfers = !decisions_.empty() || !credited_transfers_.empty();
-  return shard_count_ == 0 && options_.shard_count == 0 && (has_transfers || !is_new_journal_);
+  return shard_count_ == 0 && options_.shard_count == 0 && !is_unused_new_journal();
 }
 
 bool Shard::matches_shard_count(std::uint32_t shard_count, bool is_forced) {

@@ -95,6 +95,8 @@ class Shard {
   void refuse_unverified_call(crpc::ServerCall& call, const Receipt& receipt) const;
   /// Returns whether the promotion that `call` reports as pending may promote a dropped standby.
   bool is_blocked_by_promotion(const crpc::ServerCall& call, bool is_initialization) const;
+  /// Returns whether this version created the journal, and it has neither a shard count nor a transfer.
+  bool is_unused_new_journal() const;
   /// Returns whether the journal may be of the first release, and only a gateway would state its shard count.
   bool needs_shard_count() const;
   /// Returns whether the journal's transfers are those of this shard in a deployment of `shard_count` shards.

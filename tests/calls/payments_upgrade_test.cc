@@ -1009,6 +1009,35 @@ TEST_F(PaymentsUpgradeTest, FirstReleaseCannotReadAnImportedEntry) {
   }
 }
 
+TEST_F(PaymentsUpgradeTest, WrongJournalPathOfEveryShardIsDetected) {
+  start_on_history({make_transfer(1, 0, 1, 700)});
+  for (crpc::testing::Node* shard : shards) {
+    get_options(*shard).journal_path += ".wrong";
+    shard->restart();
+  }
+  gateway->start();
+  EXPECT_FALSE(try_transfer(make_transfer(2, 0, 1, 700)));
+  EXPECT_THAT(run_transfer(make_transfer(2, 0, 1, 700)).error_message,
+              ::testing::HasSubstr("check --journal"));
+}
+
+TEST_F(KnownIssuePaymentsUpgradeTest, RestoredOwnerOfMisroutedEntriesLosesNoTransfer) {
+  start_on_history({});
+  // Shard 2 owns both accounts, and only the other shards have the transfer.
+  append_transfer(make_transfer(1, 2, 5, 700), 2);
+  const std::string backup_path = back_up_journal(*shards[2]);
+  get_options(*shards[0]).force_primary = get_options(*shards[1]).force_primary = accepts_journals = true;
+  for (crpc::testing::Node* shard : shards) shard->restart();
+  gateway->start();
+  ASSERT_TRUE(wait_for_comparison());
+  restore_journal(*shards[2], backup_path);
+  simulation.run_for(5s);
+  shards[2]->start();
+  simulation.run_for(5s);
+  const bool is_confirmed = try_transfer(make_transfer(2, 2, 0, 700));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
+}
+
 TEST_F(KnownIssuePaymentsUpgradeTest, TwoDebitsWithOneKeyBlockNoUpgrade) {
   start_on_history({make_transfer(1, 5, 6, 100)});
   append_transfer(make_transfer(1, 5, 7, 200), 2);

@@ -112,6 +112,30 @@ TEST_F(KnownIssueFeasibleLoad, LateCallsWithTheSameTimeoutRefuseNoCallOfAnotherC
                           "slow calls count as a queue");
 }
 
+// A burst needs about 700 ms of the server's link, and exceeds the slots of its session.
+TEST(OverloadEnd, FeasibleBurstsOfOneSessionSucceedAgainAfterASpike) {
+  const auto count_failures = [](double spike_calls_per_second, bool shares_session) {
+    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    star.start_server({}, {.ingress_bits_per_second = 100e6});
+    star.add_client();
+    const Session session = star.last_client->open_session(*star.server);
+    star.workload.add_stream(session, {40'000, 32})
+        .start_bursts(star.last_client->get_endpoint(), 200, 900ms);
+    star.simulation.run_for(1s);
+    CallStream& spike = star.workload.add_stream(
+        shares_session ? session : star.last_client->open_session(*star.server), {40'000, 32});
+    spike.start_open_loop(*star.last_client, spike_calls_per_second, star.workload.random);
+    star.simulation.run_for(1500ms);
+    spike.stop_calls();
+    star.workload.measure_interval(5s, 3s);
+    return star.count_failures();
+  };
+  for (const bool shares_session : {true, false}) {
+    ASSERT_EQ(count_failures(10, shares_session), 0);
+    EXPECT_EQ(count_failures(600, shares_session), 0) << shares_session;
+  }
+}
+
 TEST_F(FeasibleLoad, FastMethodDoesNotEndTheLimitOfAnOverloadedOne) {
   constexpr MethodId kFastMethod = kSizedMethod + 1;
   TimePoint idle_time;
@@ -137,6 +161,25 @@ TEST_F(FeasibleLoad, FastMethodDoesNotEndTheLimitOfAnOverloadedOne) {
   run_with_fast_calls(4000);
   // The backend finishes 1,000 calls in those 2 s.
   EXPECT_GT(workload.streams.front().ok_count - first_ok_count, 900U);
+}
+
+// A burst needs 700 ms of the server's thread.
+TEST(KnownIssue, LateCallsWithShortTimeoutsShedNoFeasibleBurstOfTheirSession) {
+  const auto count_failures = [](Duration other_timeout) {
+    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    star.start_inline_server(1ms);
+    star.add_client();
+    Endpoint& endpoint = star.last_client->get_endpoint();
+    const Session session = star.last_client->open_session(*star.server);
+    CallStream& bursts = star.workload.add_stream(session, {});
+    bursts.start_bursts(endpoint, 700, 3s);
+    star.workload.add_stream(session, {32, 32, {.timeout = other_timeout}}).start_bursts(endpoint, 1, 20ms);
+    star.simulation.run_for(5s);
+    return bursts.failure_count;
+  };
+  ASSERT_EQ(count_failures(1s), 0U);
+  const std::uint64_t failure_count = count_failures(100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0U), "failure_count");
 }
 
 TEST_F(FeasibleLoad, OnlyTransferOfAServerSurvivesASlowStart) {
