@@ -642,10 +642,9 @@ TEST_F(KnownIssueLeaseUnderOverload, BackupOfAnOverloadedPrimaryAnswersEveryLook
       call.respond(crpc::ByteView());
     });
   }
-  std::vector<crpc::Session> load_sessions;
-  for (int index = 0; index < 300; ++index)
-    load_sessions.push_back(
-        simulation.add_client({.log = [](auto, auto) {}}).open_session(primary.get_node()));
+  std::vector<crpc::Session> load_sessions(300);
+  for (crpc::Session& load_session : load_sessions)
+    load_session = simulation.add_client({.log = [](auto, auto) {}}).open_session(primary.get_node());
   ASSERT_EQ(look_up_account(), crpc::Status::kOk);
   int refusal_count = 0;
   for (int index = 0; index < 5'000; ++index) {

@@ -185,13 +185,15 @@ void ClientConnection::handle_reset(const Reset& reset, const Address& source, T
     abort_connection(*reset_error_, now);
 }
 
-void ClientConnection::record_new_ack(Duration queue_delay, TimePoint now) {
+void ClientConnection::record_new_ack(std::optional<Duration> answer_delay, TimePoint arrival_time,
+                                      Duration queue_delay, TimePoint now) {
   stuck_probe_count_ = 0;
   if (peer_.abandoned_connection.expiry_time != TimePoint{} && peer_.connection == this &&
       peer_.abandoned_connection.address == link_->channel.address)
     peer_.abandoned_connection = {};
   if (link_->recovery.get_acked_class() == TrafficClass::kBulk)
     context_.client_bulk_delay.record_batch(get_id(), queue_delay, now);
+  if (answer_delay) peer_.answer_delay.record_answer(*answer_delay, arrival_time);
   // A probe would now find the server's socket full.
   if (peer_.answer_delay.is_long()) link_->recovery.postpone_probe(now + compute_min_backoff({}, now));
 }
@@ -239,12 +241,10 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   const TimePoint send_time = link_->recovery.get_acked_send_time();
   const bool has_ack_delay = (ack->flags & AckHeader::kDelayFlag) != 0;
   const Duration ack_delay = kTick * std::int64_t{ack->ack_delay_ticks};
-  if (send_time != previous_send_time) {
-    // After a gap, a lost reply may have acked the packet much earlier, so its age is no wait in the server.
-    if (has_ack_delay || !has_gap)
-      peer_.answer_delay.record_answer(has_ack_delay ? ack_delay : arrival_time - send_time, arrival_time);
-    record_new_ack(queue_delay, now);
-  }
+  // After a gap, a lost reply may have acked the packet much earlier, so its age is no wait in the server.
+  const std::optional<Duration> packet_age = has_gap ? std::nullopt : std::optional(arrival_time - send_time);
+  const std::optional<Duration> answer_delay = has_ack_delay ? ack_delay : packet_age;
+  if (send_time != previous_send_time) record_new_ack(answer_delay, arrival_time, queue_delay, now);
   silent_peer_entry_.set_silent(is_silent());
   DelayRecorder& delays = link_->exchange.get_delays();
   delays.begin_datagram(arrival_time, now, has_gap);

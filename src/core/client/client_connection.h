@@ -231,8 +231,10 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   std::size_t get_call_count() const { return link_ ? link_->exchange.get_call_count() : 0; }
   bool can_admit_queued_call(TimePoint now) const;
   void admit_queued_calls(TimePoint now);
-  /// An ack has named a later packet, and has waited here for `queue_delay`.
-  void record_new_ack(Duration queue_delay, TimePoint now);
+  /// An ack has named a later packet. That waited `answer_delay` in the server, if known, and the ack
+  /// `queue_delay` here.
+  void record_new_ack(std::optional<Duration> answer_delay, TimePoint arrival_time, Duration queue_delay,
+                      TimePoint now);
   void handle_retirement_notice(TimePoint now);
   void detect_losses(TimePoint receive_horizon);
   /// Sends one datagram outside the window, with copies of the oldest unanswered frames or empty.
