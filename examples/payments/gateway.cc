@@ -221,9 +221,12 @@ crpc::Task<> Gateway::initialize_journals() const {
   SummaryRequest request;
   std::vector<JournalSummary> summaries = co_await fetch_summaries(request);
   if (summaries.empty()) co_return;
-  // A journal that is not forced has no misrouted entries, or its shard would have refused the call.
+  // A journal without a count has misrouted entries only if it is forced, or its shard would have refused the
+  // call. It may be a backup from before the copy, so the others repeat theirs.
+  const auto lacks_count = [](const JournalSummary& summary) { return summary.entry_count() == 0; };
+  const bool repeats_copies = std::ranges::any_of(summaries, lacks_count);
   for (std::size_t index = 0; index < shards_.size(); ++index) {
-    if (!summaries[index].is_forced()) continue;
+    if (lacks_count(summaries[index]) ? !summaries[index].is_forced() : !repeats_copies) continue;
     const bool is_copied = co_await copy_misrouted_entries(shards_[index]);
     if (!is_copied) co_return;
   }

@@ -170,7 +170,7 @@ void Shard::list_misrouted_entries(const PageRequest& request, crpc::TypedCall<M
   constexpr int kMaxPageEntryCount = 100;
   MisroutedEntries page;
   const auto fill_page = [&] {
-    if (shard_count_ != 0) return;
+    if (shard_count_ != 0 && !has_misrouted_entries_) return;
     const std::uint32_t shard_count = read_count(call.get_call(), kShardCountKey);
     const std::vector<JournalEntry>& entries = journal_.get_entries();
     std::size_t index = request.start_index();
@@ -231,8 +231,10 @@ void Shard::erase_misrouted_state() {
   const auto is_foreign = [&](std::uint32_t account) {
     return account % shard_count_ != options_.shard_index;
   };
-  std::erase_if(balances_, [&](const auto& balance) { return is_foreign(balance.first); });
-  std::erase_if(decisions_, [&](const auto& decision) { return is_foreign(decision.first.first); });
+  has_misrouted_entries_ |=
+      std::erase_if(balances_, [&](const auto& balance) { return is_foreign(balance.first); }) > 0;
+  has_misrouted_entries_ |=
+      std::erase_if(decisions_, [&](const auto& decision) { return is_foreign(decision.first.first); }) > 0;
   std::erase_if(pending_transfers_, [&](const TransferKey& key) { return is_foreign(key.first); });
 }
 

@@ -181,6 +181,8 @@ class Shard {
   // The journal determines the rest.
   /// Zero before the INITIALIZATION.
   std::uint32_t shard_count_ = 0;
+  /// Set when the journal records its shard count.
+  bool has_misrouted_entries_ = false;
   /// Caches the results of matches_shard_count by `shard_count`, because it reads the whole journal.
   std::map<std::uint32_t, bool> shard_count_matches_;
   std::uint64_t epoch_ = 0;

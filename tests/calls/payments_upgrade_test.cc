@@ -1021,7 +1021,7 @@ TEST_F(PaymentsUpgradeTest, WrongJournalPathOfEveryShardIsDetected) {
               ::testing::HasSubstr("check --journal"));
 }
 
-TEST_F(KnownIssuePaymentsUpgradeTest, RestoredOwnerOfMisroutedEntriesLosesNoTransfer) {
+TEST_F(PaymentsUpgradeTest, RestoredOwnerOfMisroutedEntriesLosesNoTransfer) {
   start_on_history({});
   // Shard 2 owns both accounts, and only the other shards have the transfer.
   append_transfer(make_transfer(1, 2, 5, 700), 2);
@@ -1034,8 +1034,8 @@ TEST_F(KnownIssuePaymentsUpgradeTest, RestoredOwnerOfMisroutedEntriesLosesNoTran
   simulation.run_for(5s);
   shards[2]->start();
   simulation.run_for(5s);
-  const bool is_confirmed = try_transfer(make_transfer(2, 2, 0, 700));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed) << "an overdraft", "an overdraft");
+  EXPECT_FALSE(try_transfer(make_transfer(2, 2, 0, 700)));
+  EXPECT_TRUE(try_transfer(make_transfer(3, 5, 0, 1700)));
 }
 
 TEST_F(KnownIssuePaymentsUpgradeTest, TwoDebitsWithOneKeyBlockNoUpgrade) {
