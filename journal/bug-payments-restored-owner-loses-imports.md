@@ -7,7 +7,8 @@ The comparison passed, the transfer was lost, and an overdraft was confirmed.
 
 **Cause.** A journal that has recorded its count listed no misrouted entries, and digests skip them.
 
-**Fix.** Whenever a journal has no count, the gateway also copies the misrouted entries of those that have one. A journal without any is not scanned.
+**Fix.** Whenever a journal has no count, the gateway also sends it the misrouted entries of those that have one. If it lacks any, it is refused, unless it is forced; then it imports them.
+A source without such entries is not scanned.
 
 **Cost.** One call per initialized shard in such a comparison.
 

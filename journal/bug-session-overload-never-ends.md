@@ -8,6 +8,8 @@
 
 **Fix.** It ends when the session has no call. No call then failed in eight runs of the script.
 
-**Cost.** One comparison per call. A session that always has a call open gains nothing.
+**Cost.** One comparison per call.
+
+**Still open.** A session that always has a call open gains nothing, as another model tester showed with one deferred call: `KnownIssue.LongCallDoesNotProlongTheOverloadOfItsSession`. Ignoring deferred calls was not tried.
 
 **Test.** `OverloadEnd.FeasibleBurstsOfOneSessionSucceedAgainAfterASpike`.

@@ -184,34 +184,46 @@ void Shard::list_misrouted_entries(const PageRequest& request, crpc::TypedCall<M
 }
 
 void Shard::import_entries(const MisroutedEntries& page, crpc::TypedCall<Receipt> call) {
-  std::optional<TransferRequest> conflict;
+  // A source has a receipt only after its entries were copied. A journal that lacks one is older than that.
+  const bool is_repeated = page.entry_count() != 0;
+  std::string error_message;
   const auto import_page = [&] {
+    if (is_repeated && shard_count_ != 0) return;
     const std::uint32_t shard_count = read_count(call.get_call(), kShardCountKey);
     for (const JournalEntry& entry : page.entries()) {
-      if (is_misrouted(entry, shard_count) || import_entry(entry)) continue;
-      conflict = entry.transfer();
-      return;
+      if (is_misrouted(entry, shard_count)) continue;
+      if (is_repeated && !is_journal_forced(call.get_call()) && lacks_step(entry)) {
+        error_message = "the journal of shard " + std::to_string(options_.shard_index) +
+                        " is from before the upgrade; check --journal, or accept its loss with "
+                        "--force-primary and --accept-journals";
+      } else if (!import_entry(entry)) {
+        error_message = "account " + std::to_string(entry.transfer().source_account()) +
+                        " has two different debits with transfer_id " +
+                        std::to_string(entry.transfer().transfer_id());
+      }
+      if (!error_message.empty()) return;
     }
   };
   const auto receipt = run_summary_transaction(call.get_call(), import_page);
-  if (receipt && conflict)
-    return call.fail("account " + std::to_string(conflict->source_account()) +
-                     " has two different debits with transfer_id " + std::to_string(conflict->transfer_id()));
+  if (receipt && !error_message.empty()) return call.fail(error_message);
   respond_after_transaction(call, receipt);
 }
 
-bool Shard::import_entry(const JournalEntry& entry) {
+bool Shard::lacks_step(const JournalEntry& entry) const {
   const TransferKey key = get_key(entry.transfer());
   const auto decision = decisions_.find(key);
   const bool is_debited = decision != decisions_.end() && decision->second.step() == JournalEntry::DEBIT;
-  if (entry.step() == JournalEntry::DEBIT && is_debited)
-    return hash_transfer(decision->second.transfer()) == hash_transfer(entry.transfer());
-  const bool is_missing = entry.step() == JournalEntry::DEBIT ||
-                          (entry.step() == JournalEntry::DECLINE && decision == decisions_.end()) ||
-                          (entry.step() == JournalEntry::CREDIT && !credited_transfers_.contains(key)) ||
-                          (entry.step() == JournalEntry::SETTLEMENT && pending_transfers_.contains(key));
-  if (is_missing) commit_step(entry.step(), entry.transfer(), /*is_imported=*/true);
-  return true;
+  return (entry.step() == JournalEntry::DEBIT && !is_debited) ||
+         (entry.step() == JournalEntry::DECLINE && decision == decisions_.end()) ||
+         (entry.step() == JournalEntry::CREDIT && !credited_transfers_.contains(key)) ||
+         (entry.step() == JournalEntry::SETTLEMENT && pending_transfers_.contains(key));
+}
+
+bool Shard::import_entry(const JournalEntry& entry) {
+  if (lacks_step(entry)) commit_step(entry.step(), entry.transfer(), /*is_imported=*/true);
+  return entry.step() != JournalEntry::DEBIT ||
+         hash_transfer(decisions_.at(get_key(entry.transfer())).transfer()) ==
+             hash_transfer(entry.transfer());
 }
 
 bool Shard::is_misrouted(const JournalEntry& entry, std::uint32_t shard_count) const {
@@ -477,7 +489,7 @@ bool Shard::is_blocked_by_promotion(const crpc::ServerCall& call, bool is_initia
 }
 
 bool Shard::is_unused_new_journal() const {
-  return is_new_journal_ && shard_count_ == 0 && decisions_.empty() && credited_transfers_.empty();
+  return is_new_journal_ && shard_count_ == 0 && !has_own_transfers_;
 }
 
 bool Shard::needs_shard_count() const {
@@ -527,6 +539,9 @@ void Shard::apply_entry(const JournalEntry& entry, std::size_t entry_count) {
   const TransferKey key = get_key(transfer);
   shard_count_matches_.clear();
   if (entry.has_transfer()) dropped_standbys_.clear();
+  const bool is_transfer_step = entry.step() == JournalEntry::DECLINE ||
+                                entry.step() == JournalEntry::DEBIT || entry.step() == JournalEntry::CREDIT;
+  has_own_transfers_ |= is_transfer_step && !entry.is_imported();
   if (entry.step() == JournalEntry::DECLINE) {
     decisions_[key] = entry;
   } else if (entry.step() == JournalEntry::DEBIT) {

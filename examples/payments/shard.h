@@ -95,7 +95,8 @@ class Shard {
   void refuse_unverified_call(crpc::ServerCall& call, const Receipt& receipt) const;
   /// Returns whether the promotion that `call` reports as pending may promote a dropped standby.
   bool is_blocked_by_promotion(const crpc::ServerCall& call, bool is_initialization) const;
-  /// Returns whether this version created the journal, and it has neither a shard count nor a transfer.
+  /// Returns whether this version created the journal, and it has neither a shard count nor its own
+  /// transfers.
   bool is_unused_new_journal() const;
   /// Returns whether the journal may be of the first release, and only a gateway would state its shard count.
   bool needs_shard_count() const;
@@ -107,6 +108,7 @@ class Shard {
   /// Sets `digests` and `transfer_hashes` of `summary` for a deployment of `shard_count` shards.
   void compute_digests(const SummaryRequest& request, std::uint32_t shard_count,
                        JournalSummary& summary) const;
+  bool lacks_step(const JournalEntry& entry) const;
   /// Commits another journal's `entry` unless this one has that step. A debit replaces a decline, because it
   /// has moved money. Returns false if the transfer's key has a debit of a different transfer.
   bool import_entry(const JournalEntry& entry);
@@ -183,6 +185,8 @@ class Shard {
   std::uint32_t shard_count_ = 0;
   /// Set when the journal records its shard count.
   bool has_misrouted_entries_ = false;
+  /// Imported entries do not count.
+  bool has_own_transfers_ = false;
   /// Caches the results of matches_shard_count by `shard_count`, because it reads the whole journal.
   std::map<std::uint32_t, bool> shard_count_matches_;
   std::uint64_t epoch_ = 0;

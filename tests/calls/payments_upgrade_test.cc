@@ -1035,7 +1035,33 @@ TEST_F(PaymentsUpgradeTest, RestoredOwnerOfMisroutedEntriesLosesNoTransfer) {
   shards[2]->start();
   simulation.run_for(5s);
   EXPECT_FALSE(try_transfer(make_transfer(2, 2, 0, 700)));
+  get_options(*shards[2]).force_primary = true;
+  shards[2]->restart();
+  simulation.run_for(5s);
+  EXPECT_FALSE(try_transfer(make_transfer(2, 2, 0, 700)));
   EXPECT_TRUE(try_transfer(make_transfer(3, 5, 0, 1700)));
+}
+
+// A repeated copy of transfer 1 would remove the only difference between the backup and the journal of shard
+// 0.
+TEST_F(PaymentsUpgradeTest, CopyOfMisroutedEntriesHidesNoOldJournal) {
+  start_on_history({});
+  append_transfer(make_transfer(1, 0, 2, 100), 2);
+  const std::string backup_path = back_up_journal(*shards[2]);
+  get_options(*shards[0]).force_primary = accepts_journals = true;
+  for (crpc::testing::Node* shard : shards) shard->restart();
+  gateway->start();
+  ASSERT_TRUE(wait_for_comparison());
+  ASSERT_TRUE(try_transfer(make_transfer(2, 5, 8, 700)));
+  gateway->crash();
+  std::filesystem::remove_all(get_receipt_directory());
+  get_options(*shards[0]).force_primary = false;
+  shards[0]->restart();
+  restore_journal(*shards[2], backup_path);
+  shards[2]->start();
+  gateway->start();
+  simulation.run_for(5s);
+  EXPECT_FALSE(try_transfer(make_transfer(3, 5, 0, 700)));
 }
 
 TEST_F(KnownIssuePaymentsUpgradeTest, TwoDebitsWithOneKeyBlockNoUpgrade) {
@@ -1047,6 +1073,21 @@ TEST_F(KnownIssuePaymentsUpgradeTest, TwoDebitsWithOneKeyBlockNoUpgrade) {
   EXPECT_THAT(::testing::internal::GetCapturedStderr(),
               ::testing::HasSubstr("account 5 has two different debits"));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_confirmed) << "a blocked upgrade", "a blocked upgrade");
+}
+
+TEST_F(PaymentsUpgradeTest, OwnerOfMisroutedEntriesRecoversOnANewJournal) {
+  start_on_history({});
+  append_transfer(make_transfer(1, 2, 5, 700), 2);
+  restart_deployment(/*is_forced=*/true);
+  ASSERT_TRUE(wait_for_comparison());
+  gateway->crash();
+  std::filesystem::remove_all(get_receipt_directory());
+  shards[2]->crash();
+  std::filesystem::remove(get_options(*shards[2]).journal_path);
+  get_options(*shards[2]).shard_count = 0;
+  restart_deployment(/*is_forced=*/true);
+  simulation.run_for(5s);
+  EXPECT_TRUE(try_transfer(make_transfer(2, 5, 0, 10)));
 }
 
 TEST_F(KnownIssuePaymentsUpgradeTest, SameWrongShardCountInBothPlacesIsDetected) {

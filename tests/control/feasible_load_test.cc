@@ -136,6 +136,36 @@ TEST(OverloadEnd, FeasibleBurstsOfOneSessionSucceedAgainAfterASpike) {
   }
 }
 
+// As above, but a deferred call keeps the session from becoming empty between the bursts.
+TEST(KnownIssue, LongCallDoesNotProlongTheOverloadOfItsSession) {
+  constexpr MethodId kLongMethod = kSizedMethod + 1;
+  const auto count_failures = [](bool shares_session) {
+    Star star(/*isolated_endpoints=*/true, /*seed=*/1);
+    star.start_server({}, {.ingress_bits_per_second = 100e6});
+    Endpoint& server = star.server->get_endpoint();
+    server.register_method(kLongMethod,
+                           [&server](ServerCall call) { respond_after(server, 20s, std::move(call)); });
+    star.add_client();
+    const Session session = star.last_client->open_session(*star.server);
+    star.workload
+        .add_stream(shares_session ? session : star.last_client->open_session(*star.server),
+                    {32, 32, {.timeout = 30s}, kLongMethod})
+        .issue_call();
+    star.workload.add_stream(session, {40'000, 32})
+        .start_bursts(star.last_client->get_endpoint(), 200, 900ms);
+    star.simulation.run_for(1s);
+    CallStream& spike = star.workload.add_stream(session, {40'000, 32});
+    spike.start_open_loop(*star.last_client, 600, star.workload.random);
+    star.simulation.run_for(1500ms);
+    spike.stop_calls();
+    star.workload.measure_interval(5s, 3s);
+    return star.count_failures();
+  };
+  ASSERT_EQ(count_failures(false), 0);
+  const auto failure_count = count_failures(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+}
+
 TEST_F(FeasibleLoad, FastMethodDoesNotEndTheLimitOfAnOverloadedOne) {
   constexpr MethodId kFastMethod = kSizedMethod + 1;
   TimePoint idle_time;

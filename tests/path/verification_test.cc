@@ -351,6 +351,24 @@ TEST_F(KnownIssueShortTimeoutTest, CallsToASingleAddressLeaveADroppedFlow) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(success_count, 0), "success_count");
 }
 
+TEST_F(KnownIssueShortTimeoutTest, SessionsPerCallToASingleAddressLeaveADroppedFlow) {
+  const auto count_successes = [this](bool keeps_session) {
+    client = &add_client();
+    drop_default_flow(first);
+    int success_count = 0;
+    for (int index = 0; index < 20; ++index) {
+      if (index == 0 || !keeps_session) open_session(first.get_address());
+      success_count += run_call(kEcho, "", {.timeout = 100ms}).is_ok() ? 1 : 0;
+      if (!keeps_session) session = {};
+      simulation.run_for(50ms);
+    }
+    return success_count;
+  };
+  EXPECT_GT(count_successes(true), 0);
+  const int success_count = count_successes(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(success_count, 0), "success_count");
+}
+
 using KnownIssueUnnamedServerTest = VerificationTest;
 
 // The client receives the same datagrams as after a restart of "a":

@@ -62,6 +62,11 @@ TEST(KnownIssueSimulationTest, SessionWithoutSharedCreditsResolvesItsCallsInTime
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "has no resolution");
 }
 
+TEST(KnownIssueSimulationTest, LowerMtuDoesNotOutlastAShortIdleTimeout) {
+  const std::string violation = run_seed(940088733).violation;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation, ""), "failed with session_reset after the last fault");
+}
+
 TEST(SimulationReplayTest, SeedDeterminesEveryDatagram) {
   std::uint64_t previous_digest = 0;
   for (std::uint64_t seed = 1; seed <= 50; ++seed) {
