@@ -12,3 +12,5 @@ A forced shard on a new journal demanded `--shard-count`.
 **Cost.** A shard that returns on such a backup needs both flags, as for any loss.
 
 **Tests.** `PaymentsUpgradeTest.CopyOfMisroutedEntriesHidesNoOldJournal` and `OwnerOfMisroutedEntriesRecoversOnANewJournal`.
+
+**A gap in that fix,** found by the next tester: a source on its own backup has no count, so its copy still hid the owner's old journal. A copy now counts as repeated if any journal has its count. The test is `RestoredSourceOfMisroutedEntriesHidesNoOldJournal`.

@@ -227,7 +227,8 @@ crpc::Task<> Gateway::initialize_journals() const {
   const bool repeats_copies = std::ranges::any_of(summaries, lacks_count);
   for (std::size_t index = 0; index < shards_.size(); ++index) {
     if (lacks_count(summaries[index]) ? !summaries[index].is_forced() : !repeats_copies) continue;
-    const bool is_copied = co_await copy_misrouted_entries(shards_[index]);
+    const bool is_copied =
+        co_await copy_misrouted_entries(shards_[index], !std::ranges::all_of(summaries, lacks_count));
     if (!is_copied) co_return;
   }
   request.set_includes_digests(true);
@@ -259,7 +260,7 @@ crpc::Task<> Gateway::initialize_journals() const {
   }
 }
 
-crpc::Task<bool> Gateway::copy_misrouted_entries(const ShardRoute& source) const {
+crpc::Task<bool> Gateway::copy_misrouted_entries(const ShardRoute& source, bool is_repeated) const {
   const auto check_result = [&](const auto& result) {
     if (!result.is_ok())
       log_once("transfers wait for the copy of misrouted journal entries: " + result.error_message,
@@ -270,10 +271,11 @@ crpc::Task<bool> Gateway::copy_misrouted_entries(const ShardRoute& source) const
   do {
     const auto page = co_await call_compared_shard(source, ShardService::kListMisroutedEntries, request);
     if (!check_result(page)) co_return false;
-    if (page.get_response().entries().empty()) break;
+    MisroutedEntries entries = page.get_response();
+    if (entries.entries().empty()) break;
+    entries.set_is_repeated(is_repeated);
     for (const ShardRoute& shard : shards_) {
-      const auto result =
-          co_await call_compared_shard(shard, ShardService::kImportEntries, page.get_response());
+      const auto result = co_await call_compared_shard(shard, ShardService::kImportEntries, entries);
       if (!check_result(result)) co_return false;
     }
     request.set_start_index(page.get_response().next_index());

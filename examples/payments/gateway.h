@@ -112,7 +112,7 @@ class Gateway {
   crpc::Task<> initialize_journals() const;
   /// Copies the misrouted entries of `source` to the shards that own their accounts. Returns false after any
   /// failure, which it logs.
-  crpc::Task<bool> copy_misrouted_entries(const ShardRoute& source) const;
+  crpc::Task<bool> copy_misrouted_entries(const ShardRoute& source, bool is_repeated) const;
   /// Returns one summary for each shard, or none after any failure, which it logs. A request without
   /// `includes_digests` begins a comparison, and sets each `compared_process_id`.
   crpc::Task<std::vector<JournalSummary>> fetch_summaries(SummaryRequest request) const;

@@ -184,15 +184,15 @@ void Shard::list_misrouted_entries(const PageRequest& request, crpc::TypedCall<M
 }
 
 void Shard::import_entries(const MisroutedEntries& page, crpc::TypedCall<Receipt> call) {
-  // A source has a receipt only after its entries were copied. A journal that lacks one is older than that.
-  const bool is_repeated = page.entry_count() != 0;
   std::string error_message;
   const auto import_page = [&] {
-    if (is_repeated && shard_count_ != 0) return;
+    if (page.entry_count() != 0 && shard_count_ != 0) return;  // Both journals are from after the copy.
+    const bool must_have_entries =
+        page.is_repeated() && shard_count_ == 0 && !is_journal_forced(call.get_call());
     const std::uint32_t shard_count = read_count(call.get_call(), kShardCountKey);
     for (const JournalEntry& entry : page.entries()) {
       if (is_misrouted(entry, shard_count)) continue;
-      if (is_repeated && !is_journal_forced(call.get_call()) && lacks_step(entry)) {
+      if (must_have_entries && lacks_step(entry)) {
         error_message = "the journal of shard " + std::to_string(options_.shard_index) +
                         " is from before the upgrade; check --journal, or accept its loss with "
                         "--force-primary and --accept-journals";

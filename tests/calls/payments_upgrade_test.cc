@@ -1064,6 +1064,29 @@ TEST_F(PaymentsUpgradeTest, CopyOfMisroutedEntriesHidesNoOldJournal) {
   EXPECT_FALSE(try_transfer(make_transfer(3, 5, 0, 700)));
 }
 
+// The restored shard 0 repeats its copy, which removes the only difference between shards 1 and 2.
+TEST_F(PaymentsUpgradeTest, RestoredSourceOfMisroutedEntriesHidesNoOldJournal) {
+  start_on_history({});
+  append_transfer(make_transfer(1, 4, 2, 100), 2);
+  const std::string source_backup_path = back_up_journal(*shards[0]);
+  const std::string owner_backup_path = back_up_journal(*shards[2]);
+  get_options(*shards[0]).force_primary = accepts_journals = true;
+  for (crpc::testing::Node* shard : shards) shard->restart();
+  gateway->start();
+  ASSERT_TRUE(wait_for_comparison());
+  ASSERT_TRUE(try_transfer(make_transfer(2, 5, 8, 700)));
+  gateway->crash();
+  std::filesystem::remove_all(get_receipt_directory());
+  restore_journal(*shards[0], source_backup_path);
+  restore_journal(*shards[2], owner_backup_path);
+  shards[0]->start();
+  shards[2]->start();
+  gateway->start();
+  simulation.run_for(5s);
+  const bool is_confirmed = try_transfer(make_transfer(3, 5, 0, 700));
+  EXPECT_FALSE(is_confirmed);
+}
+
 TEST_F(KnownIssuePaymentsUpgradeTest, TwoDebitsWithOneKeyBlockNoUpgrade) {
   start_on_history({make_transfer(1, 5, 6, 100)});
   append_transfer(make_transfer(1, 5, 7, 200), 2);
