@@ -158,8 +158,11 @@ void Shard::get_journal_summary(const SummaryRequest& request, crpc::TypedCall<J
     if (request.includes_digests()) {
       compute_digests(request, read_count(call.get_call(), kShardCountKey), summary);
     } else {
-      for (const TransferKey& key : pending_transfers_)
-        summary.add_pending_hashes(hash_transfer(decisions_.at(key).transfer()));
+      const std::uint32_t shard_count = read_count(call.get_call(), kShardCountKey);
+      for (const TransferKey& key : pending_transfers_) {
+        const JournalEntry& debit = decisions_.at(key);
+        if (!is_misrouted(debit, shard_count)) summary.add_pending_hashes(hash_transfer(debit.transfer()));
+      }
     }
   };
   const auto receipt = run_summary_transaction(call.get_call(), fill_summary);

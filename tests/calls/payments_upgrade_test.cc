@@ -1064,7 +1064,7 @@ TEST_F(PaymentsUpgradeTest, CopyOfMisroutedEntriesHidesNoOldJournal) {
   EXPECT_FALSE(try_transfer(make_transfer(3, 5, 0, 700)));
 }
 
-// The restored shard 0 repeats its copy, which removes the only difference between shards 1 and 2.
+// A repeated copy from the restored shard 0 would remove the only difference between shards 1 and 2.
 TEST_F(PaymentsUpgradeTest, RestoredSourceOfMisroutedEntriesHidesNoOldJournal) {
   start_on_history({});
   append_transfer(make_transfer(1, 4, 2, 100), 2);
@@ -1085,6 +1085,30 @@ TEST_F(PaymentsUpgradeTest, RestoredSourceOfMisroutedEntriesHidesNoOldJournal) {
   simulation.run_for(5s);
   const bool is_confirmed = try_transfer(make_transfer(3, 5, 0, 700));
   EXPECT_FALSE(is_confirmed);
+}
+
+// Transfer 1 is pending in the restored journal of shard 0, but the comparison of shards 1 and 2 needs it.
+TEST_F(PaymentsUpgradeTest, MisroutedPendingDebitHidesNoLostCredit) {
+  start_on_history({});
+  append_step(0, JournalEntry::DEBIT, make_transfer(1, 4, 5, 100));
+  const std::string source_backup_path = back_up_journal(*shards[0]);
+  const std::string owner_backup_path = back_up_journal(*shards[2]);
+  get_options(*shards[0]).force_primary = accepts_journals = true;
+  for (crpc::testing::Node* shard : shards) shard->restart();
+  gateway->start();
+  ASSERT_TRUE(wait_for_comparison());
+  ASSERT_TRUE(try_transfer(make_transfer(1, 4, 5, 100)));
+  ASSERT_TRUE(try_transfer(make_transfer(2, 2, 8, 700)));
+  simulation.run_for(2s);
+  gateway->crash();
+  std::filesystem::remove_all(get_receipt_directory());
+  restore_journal(*shards[0], source_backup_path);
+  restore_journal(*shards[2], owner_backup_path);
+  shards[0]->start();
+  shards[2]->start();
+  gateway->start();
+  simulation.run_for(5s);
+  EXPECT_FALSE(try_transfer(make_transfer(3, 2, 0, 700)));
 }
 
 TEST_F(KnownIssuePaymentsUpgradeTest, TwoDebitsWithOneKeyBlockNoUpgrade) {
