@@ -33,6 +33,19 @@ void check_openssl(bool succeeded, const char* operation) {
   throw Error(fmt::format("OpenSSL failed in {}: {}", operation, reason.data()));
 }
 
+Sha256Digest compute_sha256(std::initializer_list<ByteView> parts) {
+  // Never freed, because endpoint threads may run while the process exits.
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  const OpensslPointer<EVP_MD_CTX, EVP_MD_CTX_free> context(EVP_MD_CTX_new());
+  bool succeeded = context != nullptr && EVP_DigestInit_ex(context.get(), algorithm, nullptr) == 1;
+  for (const ByteView part : parts)
+    succeeded = succeeded && EVP_DigestUpdate(context.get(), part.data(), part.size()) == 1;
+  Sha256Digest digest;
+  check_openssl(succeeded && EVP_DigestFinal_ex(context.get(), as_unsigned(digest.data()), nullptr) == 1,
+                "SHA-256");
+  return digest;
+}
+
 void derive_hkdf(ByteView key, ByteView info, std::span<std::byte> output) {
   const OpensslPointer<EVP_KDF, EVP_KDF_free> hkdf(EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_HKDF, nullptr));
   const OpensslPointer<EVP_KDF_CTX, EVP_KDF_CTX_free> context(EVP_KDF_CTX_new(hkdf.get()));

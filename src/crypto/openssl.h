@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstddef>
+#include <initializer_list>
 #include <memory>
 #include <span>
 #include <vector>
@@ -27,6 +28,11 @@ inline const unsigned char* as_unsigned(const std::byte* bytes) {
 
 /// Throws Error with `operation` and OpenSSL's reason unless `succeeded`.
 void check_openssl(bool succeeded, const char* operation);
+
+using Sha256Digest = std::array<std::byte, 32>;
+
+/// Returns the SHA-256 of the concatenation of `parts`.
+Sha256Digest compute_sha256(std::initializer_list<ByteView> parts);
 
 /// Fills `output` with HKDF-SHA256 (RFC 5869) of `key` and `info`, with no salt.
 void derive_hkdf(ByteView key, ByteView info, std::span<std::byte> output);

@@ -112,10 +112,13 @@ TEST_P(KeyRingModeTest, PeersDeriveMirroredKeysThatDependOnBothNoncesAndTheDirec
       const ConnectionKeys server = ring_.derive_keys(id_, client_nonce, server_nonce, Role::kServer);
       EXPECT_EQ(client.send_key, server.receive_key);
       EXPECT_EQ(client.receive_key, server.send_key);
-      distinct_keys.insert({format_hex(client.send_key), format_hex(client.receive_key)});
+      const ResolutionSecret secret = export_resolution_secret(client, Role::kClient);
+      EXPECT_EQ(secret, export_resolution_secret(server, Role::kServer));
+      distinct_keys.insert({format_hex(client.send_key), format_hex(client.receive_key), format_hex(secret),
+                            format_hex(hash_resolution_secret(secret))});
     }
   }
-  EXPECT_EQ(distinct_keys.size(), 8U);
+  EXPECT_EQ(distinct_keys.size(), 16U);
 }
 
 INSTANTIATE_TEST_SUITE_P(IsInsecure, KeyRingModeTest, ::testing::Bool());
