@@ -6,8 +6,7 @@ target_include_directories(ledger_workload PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(ledger_workload PUBLIC crpc::crpc CLI11::CLI11 fmt::fmt nlohmann_json::nlohmann_json)
 
 # The commands, as a library so that tests can link their parts.
-file(GLOB command_sources CONFIGURE_DEPENDS cluster/*.cc common/*.cc initialize/*.cc
-     load/*.cc replication/*.cc serve/*.cc)
+file(GLOB command_sources CONFIGURE_DEPENDS cluster/*.cc common/*.cc load/*.cc serve/*.cc)
 add_library(ledger_commands STATIC ${command_sources})
 find_package(ZLIB REQUIRED)
 target_link_libraries(ledger_commands PUBLIC ledger_workload PRIVATE ZLIB::ZLIB)

@@ -1,6 +1,5 @@
 #include "cluster/cluster_command.h"
 #include "common/console.h"
-#include "initialize/initialize_command.h"
 #include "load/load_command.h"
 #include "serve/serve_command.h"
 #include "workload/flags.h"
@@ -38,24 +37,14 @@ void add_endpoint_flags(CLI::App& app, EndpointFlags& flags) {
 
 CLI::App* add_serve_command(CLI::App& parent, ServeCommand& command) {
   CLI::App& app = *parent.add_subcommand("serve", "Serve one in-memory balance shard");
-  app.footer(
-      "SIGTERM and SIGINT drain and exit; a replica first waits until the other one holds the ledger, "
-      "which SIGQUIT skips. SIGHUP reloads --key-file, SIGUSR1 prints statistics.");
+  app.footer("SIGTERM and SIGINT drain and exit. SIGHUP reloads --key-file, SIGUSR1 prints statistics.");
   app.add_option("--listen", command.listen, "Address to serve; port 0 selects a free port")
       ->type_name("IP:PORT")
       ->required();
-  app.add_option("--service", command.endpoint.service_name,
-                 "The shard's service name, the same on both replicas")
-      ->type_name("NAME");
+  app.add_option("--service", command.endpoint.service_name, "The service name")->type_name("NAME");
   add_account_count_flag(app, command.account_count);
   add_duration_flag<std::micro>(app, "--handler-us", command.handler_time, 0, 6e7,
                                 "Time for which every small-call handler spins");
-  auto* replicate =
-      app.add_option("--replicate-to", command.backup_address, "Confirm a call only after this backup has it")
-          ->type_name("HOST:PORT");
-  app.add_option("--backup-of", command.primary_address, "Be the backup of the primary at this address")
-      ->type_name("HOST:PORT")
-      ->excludes(replicate);
   app.add_option("--execution-log", command.execution_log_path, "Append the call id of every handler run")
       ->type_name("FILE");
   auto* peers = app.add_option("--chunk-peers", command.chunk_peers, "Servers that receive background chunks")
@@ -69,20 +58,6 @@ CLI::App* add_serve_command(CLI::App& parent, ServeCommand& command) {
                                 "Longest drain before exit");
   add_process_flags(app, command.process);
   add_endpoint_flags(app, command.endpoint);
-  return &app;
-}
-
-CLI::App* add_initialize_command(CLI::App& parent, InitializeCommand& command) {
-  CLI::App& app = *parent.add_subcommand("initialize", "Create the ledger of an empty replicated pair");
-  app.footer("It fails, and changes nothing, if either replica has data.");
-  app.add_option("--server", command.server, "Either replica of the pair")
-      ->type_name("HOST:PORT")
-      ->required();
-  app.add_option("--service", command.endpoint.service_name, "The service name that the server must state")
-      ->type_name("NAME");
-  add_duration_flag<std::milli>(app, "--timeout-ms", command.timeout, 1, 1e7,
-                                "Longest wait for both replicas");
-  add_credential_flags(app, command.endpoint.key_file, command.endpoint.is_insecure);
   return &app;
 }
 
@@ -147,7 +122,6 @@ void add_cluster_command(CLI::App& parent, ClusterCommand& command) {
                   "Client endpoints in total, at least one per client");
   add_number_flag(app, "--sessions", command.session_count, 1, 1 << 22, "Sessions per endpoint and server");
   app.add_option("--faults", command.faults, kFaultsDescription)->capture_default_str();
-  app.add_flag("--replicated", command.is_replicated, "Give each server a backup");
   add_parsed_flag(app, "--cpus", command.cpus, parse_cpu_list, "CPUs to use, such as 2-5,8");
   app.add_flag("--busy-poll", command.busy_poll, "Pin each process to a CPU of its own and never block");
   app.add_flag("--no-offload", command.disable_offload, "Do not use GSO and GRO");
@@ -162,11 +136,9 @@ int run_command_line(int argc, char** argv) {
   app.require_subcommand(1);
   app.get_formatter()->column_width(42);
   ServeCommand serve;
-  InitializeCommand initialize;
   LoadCommand load;
   ClusterCommand cluster;
   const CLI::App* serve_app = add_serve_command(app, serve);
-  const CLI::App* initialize_app = add_initialize_command(app, initialize);
   const CLI::App* load_app = add_load_command(app, load);
   add_cluster_command(app, cluster);
   try {
@@ -174,7 +146,6 @@ int run_command_line(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 1;
   }
-  if (initialize_app->parsed()) return run_initialize(initialize);
   block_signals();
   if (serve_app->parsed()) return run_serve(serve);
   if (load_app->parsed()) return run_load(load);

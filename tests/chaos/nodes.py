@@ -100,11 +100,8 @@ class Node(ABC):
         process = self._get_running_process()
         process.send_signal(signal_number)
         wait_until(lambda: process.poll() is not None, f"{self.name} to exit on {signal_number.name}")
-        expected_exit_code = {signal.SIGKILL: -signal.SIGKILL, signal.SIGQUIT: 1}.get(signal_number, 0)
-        output = self.read_output()
-        # An exception also exits with 1, but without the final statistics.
-        is_incomplete = signal_number == signal.SIGQUIT and "balance_digest" not in output
-        if process.returncode != expected_exit_code or is_incomplete or "Sanitizer" in output:
+        expected_exit_code = -signal.SIGKILL if signal_number == signal.SIGKILL else 0
+        if process.returncode != expected_exit_code or "Sanitizer" in self.read_output():
             raise self._make_exit_error(process.returncode)
         if self._monitor:
             self._monitor.close()
@@ -143,7 +140,7 @@ class Server(Node):
     def collect_manifest_entry(self) -> dict[str, object]:
         """Ends the relay."""
         return {"name": self.name, "events": f"{self.name}.events", "incarnations": self.incarnations,
-                "is_replicated": "--replicate-to" in self.command, **self.relay.collect_report()}
+                "is_replicated": False, **self.relay.collect_report()}
 
 
 class LedgerClient(Node):

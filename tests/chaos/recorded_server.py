@@ -2,7 +2,6 @@
 """Runs `crpc-ledger serve` behind a chaos-relay and records everything that chaos-checker needs from it.
 
 SIGUSR1 kills and restarts the server, SIGUSR2 drains and restarts it, and SIGTERM completes the record.
-The last replica of a pair needs SIGQUIT instead of SIGTERM.
 """
 
 import argparse
@@ -22,7 +21,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path, help="receives files whose names start with `host`")
     parser.add_argument("host", help="this machine, as the clients' --servers spells it")
-    parser.add_argument("port", type=int, help="for clients; replicas reach each other at `port` + 1")
+    parser.add_argument("port", type=int, help="for clients; the server itself listens on `port` + 1")
     parser.add_argument("key_file")
     parser.add_argument("command", nargs=argparse.REMAINDER,
                         help="crpc-ledger serve without --listen and --key-file; chaos-relay is beside it")
@@ -30,7 +29,7 @@ def main() -> None:
     directory, host, port = arguments.output_directory, arguments.host, arguments.port
     directory.mkdir(parents=True, exist_ok=True)
     received_signals: queue.SimpleQueue[int] = queue.SimpleQueue()
-    for signal_number in (*RESTART_SIGNALS, signal.SIGINT, signal.SIGTERM, signal.SIGQUIT):
+    for signal_number in (*RESTART_SIGNALS, signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, lambda number, _: received_signals.put(number))
 
     key_flags = ["--key-file", arguments.key_file]
@@ -45,7 +44,7 @@ def main() -> None:
     while (received_signal := received_signals.get()) in RESTART_SIGNALS:
         server.stop_process(RESTART_SIGNALS[received_signal])
         server.start_process()
-    server.stop_process(signal.SIGQUIT if received_signal == signal.SIGQUIT else signal.SIGTERM)
+    server.stop_process(signal.SIGTERM)
     (directory / f"{host}.server.json").write_text(json.dumps(server.collect_manifest_entry()))
 
 

@@ -39,12 +39,11 @@ NO_UNKNOWN = "outcomes_unknown stream_messages_unknown"
 LEDGER_NODES = [*ledger_cluster.CLIENT_FLAGS, *ledger_cluster.SERVER_FLAGS]
 LEDGER_FAULTS = (combine("pause kill terminate", LEDGER_NODES)
                  + combine(PARTITIONS, ledger_cluster.SERVER_FLAGS))
-REPLICA_FAULTS = combine(f"terminate terminate pause {PARTITIONS}", ["primary", "backup"])
 LEDGER_COUNTS = """
     status_timeout status_server_restarted outcomes_unknown outcomes_not_executed resolved_executed
     resolved_not_executed deadlines_reached retransmitted_requests late_copies partition_drops reset_datagrams
     pending_frames fragmented_responses slot_limit_reached credit_limit_reached bulk_calls_ok clients_killed
-    copies_after_cancel updates_verified_after_restart"""
+    copies_after_cancel updates_verified"""
 
 SERVERS = api_cluster.SERVER_FLAGS
 FIRST_SERVERS = ["first0", "first1"]
@@ -60,11 +59,9 @@ BACKLOG_COUNTS = "deadlines_reached resolved_executed untracked_unknown status_q
 
 SCENARIOS = {
     "ledger": Scenario(LedgerCluster, LEDGER_FAULTS, "", FAULT_STATUSES, LEDGER_COUNTS, concurrency=2),
-    "termination": Scenario(LedgerCluster, REPLICA_FAULTS, "unordered", FAULT_STATUSES,
-                            "updates_verified_after_restart"),
     "mixed": Scenario(LedgerCluster, LEDGER_FAULTS, "mixed", FAULT_STATUSES, LEDGER_COUNTS, concurrency=2),
     "upgrade": Scenario(LedgerCluster, combine("terminate", LEDGER_NODES), "upgrade",
-                        "server_draining unavailable queue_full", "updates_verified_after_restart",
+                        "server_draining unavailable queue_full", "updates_verified",
                         NO_UNKNOWN, concurrency=1),
     "api": Scenario(ApiCluster, API_FAULTS, "abandons_calls small_limits", ROUTING_STATUSES,
                     f"{ABANDON_COUNTS} partition_drops late_copies"),

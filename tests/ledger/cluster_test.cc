@@ -29,14 +29,14 @@ class ClusterRun : public LedgerFixture {
 };
 
 TEST_F(ClusterRun, AuditIsCleanUnderLossAndDetectsEachDiscrepancy) {
-  ChildProcess cluster = start_cluster({"--seconds=1", "--replicated", "--server-threads=2"});
+  ChildProcess cluster = start_cluster({"--seconds=1", "--server-threads=2"});
   const auto summary = cluster.read_json();
   ASSERT_EQ(cluster.wait_for_exit(), 0) << summary["audit_failures"];
   EXPECT_THAT(format_cluster_summary(summary), testing::HasSubstr("clean"));
 
-  for (const char* path : {"/clients/0/wrong_responses", "/clients/1/issued", "/clients/0/balance_digest",
-                           "/clients/0/resolutions/not_executed", "/servers/1/handler_runs",
-                           "/servers/0/invalid_requests", "/backups/1/balance_digest"}) {
+  for (const char* path :
+       {"/clients/0/wrong_responses", "/clients/1/issued", "/clients/0/balance_digest",
+        "/clients/0/resolutions/not_executed", "/servers/1/handler_runs", "/servers/0/invalid_requests"}) {
     nlohmann::json altered = summary;
     nlohmann::json& value = altered.at(nlohmann::json::json_pointer(path));
     value = value.get<std::uint64_t>() + 1;

@@ -30,7 +30,7 @@ constexpr double kMaxChunkRatePerServer = 50e6;
 
 void select_defaults(ClusterCommand& command) {
   const auto cpu_count = static_cast<std::uint32_t>(command.cpus.size());
-  const std::uint32_t threads_per_shard = command.server_thread_count * (command.is_replicated ? 2 : 1);
+  const std::uint32_t threads_per_shard = command.server_thread_count;
   if (command.server_count == 0)
     command.server_count = std::clamp(cpu_count / (4 * threads_per_shard), 2U, 4U);
   const std::uint32_t serving_count = command.server_count * threads_per_shard;
@@ -113,19 +113,8 @@ class Cluster {
       Arguments arguments{"serve", service_argument, format_flag("listen", addresses_[index]),
                           format_flag("chunk-peers", addresses_[(index + 1) % addresses_.size()]),
                           format_flag("chunk-rate", command_.chunk_rate)};
-      if (command_.is_replicated) {
-        const std::string backup_address = start_server(
-            backups_,
-            {"serve", service_argument, "--listen=127.0.0.1:0", format_flag("backup-of", addresses_[index])});
-        arguments.push_back(format_flag("replicate-to", backup_address));
-      }
       reservations.pop_front();
       start_server(servers_, arguments);
-      if (command_.is_replicated) {
-        ChildProcess(executable_, {"initialize", service_argument, format_flag("server", addresses_[index]),
-                                   credential_argument_, "--timeout-ms=60000"})
-            .read_line("initialized");
-      }
     }
   }
 
@@ -170,9 +159,7 @@ class Cluster {
     const Reports clients = collect_final_reports(clients_);
     signal_processes(servers_, SIGTERM);
     const Reports servers = collect_final_reports(servers_);
-    if (command_.is_replicated) log_message("the primaries have stopped; stopping the backups");
-    signal_processes(backups_, SIGQUIT);  // Each holds the only copy now, and would outlast SIGTERM.
-    return summarize_cluster(clients, servers, collect_final_reports(backups_));
+    return summarize_cluster(clients, servers, {});
   }
 
  private:
@@ -184,7 +171,7 @@ class Cluster {
   }
 
   ChildProcess& start_process(Processes& group, Arguments arguments, std::uint32_t thread_count = 1) {
-    const std::size_t index = backups_.size() + servers_.size() + clients_.size();
+    const std::size_t index = servers_.size() + clients_.size();
     arguments.push_back(format_flag("seed", command_.seed + index));
     arguments.push_back(format_flag("threads", thread_count));
     if (command_.busy_poll) {
@@ -203,7 +190,6 @@ class Cluster {
   std::vector<std::string> addresses_;
   std::vector<std::string> service_names_;
   std::size_t used_cpu_count_ = 0;
-  Processes backups_;
   Processes servers_;
   Processes clients_;
 };
@@ -217,11 +203,11 @@ int run_cluster(ClusterCommand command) {
   select_defaults(command);
   Cluster cluster(command);
   log_message(fmt::format(
-      "{} {}servers and {} clients on {} CPUs; per server {:.0f} calls/s, {} sessions and {:.0f} MB/s of "
+      "{} servers and {} clients on {} CPUs; per server {:.0f} calls/s, {} sessions and {:.0f} MB/s of "
       "chunks; faults: {}",
-      command.server_count, command.is_replicated ? "replicated " : "", command.client_count,
-      command.cpus.size(), command.rate, std::uint64_t{command.endpoint_count} * command.session_count,
-      command.chunk_rate / 1e6, command.faults));
+      command.server_count, command.client_count, command.cpus.size(), command.rate,
+      std::uint64_t{command.endpoint_count} * command.session_count, command.chunk_rate / 1e6,
+      command.faults));
   cluster.start_servers();
   cluster.start_clients();
   cluster.supervise_clients();

@@ -10,7 +10,6 @@ namespace ledger {
 /// The crpc settings that `serve` and `load` share.
 struct EndpointFlags {
   std::string key_file;
-  /// What `serve` states and `initialize` expects.
   std::string service_name;
   bool is_insecure = false;
   bool disable_offload = false;

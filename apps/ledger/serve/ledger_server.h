@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "crpc/server.h"
-#include "replication/peer_monitor.h"
 #include "serve/account_handler.h"
 #include "serve/chunk_sender.h"
 #include "serve/serve_command.h"
@@ -19,18 +18,10 @@ class LedgerServer {
   explicit LedgerServer(const ServeCommand& command);
 
   crpc::Address get_address() const { return server_->get_local_address(); }
-  /// True for a primary that is neither synchronized nor known to need `crpc-ledger initialize`.
-  bool is_waiting_for_backup() const;
-  /// These two call the Replica member of the same name and block for up to kPeerTimeout. A server without
-  /// replication is ready unless it refuses calls, and may always exit.
-  bool check_readiness();
-  std::string check_exit();
   void set_credentials(const crpc::Credentials& credentials);
 
   /// Returns false if the drain reached `timeout`.
   bool drain_calls(crpc::Duration timeout);
-  /// Reverses drain_calls: serves the same data at the same address, as a new incarnation.
-  void restart_server();
   void stop_server() { server_->stop(); }
 
   nlohmann::json collect_statistics() const;
@@ -57,10 +48,6 @@ class LedgerServer {
   crpc::EndpointOptions endpoint_options_;
   AccountTable accounts_;
   std::optional<ExecutionLog> execution_log_;
-  std::unique_ptr<Replica> replica_;
-  /// Used only without `replica_`.
-  StandaloneGuard guard_;
-  std::optional<PeerMonitor> peer_monitor_;
   BulkResponseCache bulk_responses_;
   std::vector<BulkRequest> chunks_;
   std::deque<ThreadState> threads_;

@@ -17,8 +17,6 @@ struct ServeCommand {
   crpc::Duration handler_time{};
   std::uint32_t worker_count = 16;
   std::string execution_log_path;
-  std::string backup_address;
-  std::string primary_address;
   std::vector<std::string> chunk_peers;
   double chunk_rate = 50e6;
   SizeRange chunk_bytes{64U << 10, 4U << 20};
