@@ -22,6 +22,8 @@
 namespace crpc {
 namespace detail {
 
+class HeldCalls;
+
 struct Reply {
   Status status = Status::kOk;
   Execution execution = Execution::kExecuted;
@@ -72,6 +74,8 @@ class CallContext {
   ByteView metadata;
   const Address* peer = nullptr;
   std::string_view identity;  ///< Valid until the process exits.
+  /// Of the socket that runs the inline handler. Null once the call is deferred.
+  HeldCalls* held_calls = nullptr;
   TimePoint deadline;
   MethodId method = 0;
   std::uint32_t key_id = 0;
@@ -220,6 +224,7 @@ class ServerCall {
 
  private:
   friend class Handler;
+  friend class detail::HeldCalls;
 
   template <class WriteResponse>
   [[gnu::noinline]] void respond_with_copy(std::size_t size, WriteResponse write_response) {

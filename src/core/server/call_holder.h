@@ -1,0 +1,118 @@
+#pragma once
+
+// The hooks with which a layer above the core, such as replication, holds calls until a commit.
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "crpc/server_call.h"
+
+namespace crpc {
+class Endpoint;
+}  // namespace crpc
+
+namespace crpc::detail {
+
+/// With the server's incarnation, it identifies a call among those of all servers.
+struct CallId {
+  std::uint64_t connection_id;
+  std::uint64_t sequence;
+};
+
+/// Identifies a held call among those of one socket.
+using HeldCallId = std::uint64_t;
+
+/// Requests a call of CallHolder::send_answers. Thread-safe, and it may outlive the server.
+class AnswerSignal {
+ public:
+  explicit AnswerSignal(std::function<void()> wake_socket) : wake_socket_(std::move(wake_socket)) {}
+
+  /// Call it after the results are published.
+  void raise_signal() {
+    if (!is_raised_.exchange(true)) wake_socket_();
+  }
+  bool is_raised() const { return is_raised_.load(); }
+  /// For the socket. Returns whether the signal was raised.
+  bool clear_signal() { return is_raised() && is_raised_.exchange(false); }
+
+ private:
+  const std::function<void()> wake_socket_;
+  alignas(64) std::atomic<bool> is_raised_{false};
+};
+
+/// The layer's state for one socket. Its members run on the thread that runs the socket. That thread varies,
+/// but only one at a time does so, and each sees the writes of the previous one. They must not throw.
+class CallHolder {
+ public:
+  virtual ~CallHolder() = default;
+
+  /// Follows the handlers of a received batch, if one of them has held its call.
+  virtual void finish_batch() = 0;
+  /// Follows AnswerSignal::raise_signal. Only it may call answer_call and abort_call.
+  virtual void send_answers() = 0;
+  /// A connection that has had a held call has ended, and runs no further call. Its client may still ask
+  /// another server for outcomes. Its held calls still need answer_call or abort_call.
+  virtual void handle_connection_end(std::uint64_t connection_id) = 0;
+};
+
+/// The calls of one socket whose handlers have returned without an answer or a ServerCall. A held call costs
+/// no allocation, and counts against Limits::max_deferred_calls. The ack of its packet leaves with its
+/// answer, so a batch of calls remains one exchange. PENDING precedes the answer only if that is late.
+class HeldCalls {
+ public:
+  /// Returns those of the sockets that `endpoint` normally runs: one, or several in a multi-threaded Server.
+  /// They live as long as the server. Throws Error unless `endpoint` listens.
+  static std::vector<HeldCalls*> list_sockets(Endpoint& endpoint);
+  /// Returns those of the socket that received `call`, whose inline handler is running.
+  static HeldCalls& get_socket(const ServerCall& call) { return *call.get_context().held_calls; }
+
+  /// Call it once, before the server starts. The socket keeps `holder` until its own destruction, during
+  /// which it calls no member.
+  void set_holder(std::shared_ptr<CallHolder> holder) { holder_ = std::move(holder); }
+  CallHolder* get_holder() const { return holder_.get(); }
+  const std::shared_ptr<AnswerSignal>& get_signal() const { return signal_; }
+  /// The same for all sockets of a server.
+  virtual std::uint64_t get_incarnation() const = 0;
+
+  // For the inline handler of a call.
+
+  virtual CallId get_call_id() const = 0;
+  /// Returns a sequence of the call's connection below which no further call is held, and the client has the
+  /// outcome of every held call or will never ask for it. It never decreases.
+  virtual std::uint64_t get_acknowledged_sequence() = 0;
+  /// Returns the secret that only the two ends of the call's connection know. It computes a hash.
+  virtual std::array<std::byte, 16> get_resolution_secret() const = 0;
+  /// Empties `call`, which must not have been moved, and so invalidates its request. Pass the result once to
+  /// answer_call or abort_call. Large, timed and observed calls take the slower path of a deferred call.
+  virtual HeldCallId hold_call(ServerCall& call) = 0;
+
+  // For CallHolder::send_answers. Any order is correct; the order of hold_call takes the fewest datagrams.
+
+  /// Runs `respond` as the call's handler, unless its connection has ended. The ServerCall has the method,
+  /// deadline and peer, but may lack the request and metadata. Reuse `respond`: its construction allocates.
+  virtual void answer_call(HeldCallId id, const Handler& respond) = 0;
+  /// Ends the call's connection without an answer, so that the client's calls on it have an unknown outcome
+  /// until another server resolves them.
+  virtual void abort_call(HeldCallId id) = 0;
+
+ protected:
+  explicit HeldCalls(std::function<void()> wake_socket)
+      : signal_(std::make_shared<AnswerSignal>(std::move(wake_socket))) {}
+  ~HeldCalls() = default;
+
+  static CallContext* get_context(const ServerCall& call) { return call.context_; }
+  static void release_context(ServerCall& call) {
+    call.context_ = nullptr;
+    call.request_copy_.reset();
+  }
+
+ private:
+  std::shared_ptr<CallHolder> holder_;
+  const std::shared_ptr<AnswerSignal> signal_;
+};
+
+}  // namespace crpc::detail
