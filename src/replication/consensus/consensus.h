@@ -1,0 +1,114 @@
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "replication/consensus/consensus_host.h"
+#include "replication/consensus/consensus_status.h"
+#include "replication/consensus/log_storage.h"
+
+namespace crpc::replication::detail {
+
+struct ConsensusOptions {
+  Address address;
+  std::uint32_t shard_index = 0;
+  /// Random and nonzero, and new for each Consensus. It also seeds the random backoff.
+  MemberId member_id = 0;
+  /// Heartbeats leave ten times as often.
+  Duration election_timeout = std::chrono::milliseconds(50);
+  /// A snapshot copy without progress for this long is abandoned.
+  Duration copy_timeout = std::chrono::seconds(10);
+  /// can_append is false while this many bytes wait for their commit.
+  std::uint64_t max_uncommitted_bytes = std::uint64_t{64} << 20;
+  /// The log in memory. A backup that lags further needs a snapshot. During a copy, the log may also grow by
+  /// half of the copied bytes.
+  std::uint64_t max_log_bytes = std::uint64_t{512} << 20;
+  /// A checkpoint is due when the log on disk exceeds both this and the last checkpoint's size.
+  std::uint64_t checkpoint_log_bytes = std::uint64_t{256} << 20;
+};
+
+/// The Buffer of append_entry starts with this many bytes for the protocol, so that it is sent without a
+/// copy.
+inline constexpr std::size_t kEntryHeaderBytes = 128;
+
+/// Increases over the life of a Consensus.
+using BarrierId = std::uint64_t;
+
+struct CommittedEntry {
+  LogIndex index = 0;
+  LogEntry entry;
+};
+
+/// One replica's part in the agreement on a shard's log; docs/agreement.md has the rules. It is deterministic
+/// and single-threaded, and has no socket, clock or thread. Each turn of its thread passes in what has
+/// arrived, appends, calls poll, and applies what take_committed_entry returns.
+class Consensus {
+ public:
+  /// `storage` is null without a data directory. It and `host` outlive this object.
+  Consensus(const ConsensusOptions& options, ConsensusHost& host, LogStorage* storage, TimePoint now);
+  ~Consensus();
+
+  // Inputs. The Buffers are kept without a copy.
+  void handle_request(RequestToken token, const Buffer& request);
+  void handle_response(const Buffer& response);
+  void handle_store_reply(StoreRequestId id, const StoreReply& reply);
+  /// Runs the timers, and the work that the inputs, the storage and the snapshots have made possible. Call it
+  /// after any of these, and by the time that it returns. It is cheap when there is nothing to do.
+  TimePoint poll(TimePoint now);
+
+  ConsensusRole get_role() const;
+  /// The highest epoch that this process knows. If it changes, the fate of the entries that were appended and
+  /// not yet taken is open: take_committed_entry may return them, or others at their indexes.
+  Epoch get_epoch() const;
+  /// Where the primary of get_epoch() runs, once it has taken over and was heard.
+  std::optional<Address> get_primary() const;
+  /// The newest record that was read, or null.
+  const ShardRecord* get_record() const;
+
+  /// True on a primary that has taken an entry of its own epoch, and hears from a majority. Otherwise refuse
+  /// new calls. A primary that loses its majority keeps its entries, and may serve again in the same epoch.
+  bool is_serving() const;
+  /// False on other roles than kPrimary, and while the log is at a limit of ConsensusOptions.
+  bool can_append() const;
+  /// Appends and sends the bytes after the first kEntryHeaderBytes of `buffer`, 1 to kMaxEntryBytes of them,
+  /// as an entry of get_epoch(). Requires the role kPrimary; can_append is only advice.
+  LogIndex append_entry(Buffer buffer);
+  /// Returns the next entry to apply, on every role. An index is skipped only by reading a snapshot.
+  std::optional<CommittedEntry> take_committed_entry();
+
+  /// Starts a barrier for the queries that have arrived so far. Requires is_serving. The next append_entry
+  /// carries it, or else the next poll sends heartbeats.
+  BarrierId start_barrier();
+  /// The queries of barriers up to this one may be answered from any state since their barrier's start that
+  /// includes the entries that take_committed_entry had returned by then. Drop them if the epoch changes
+  /// first.
+  BarrierId get_confirmed_barrier() const;
+
+  /// Asks the member at `target`, or else the most current one, to take over. This primary serves until then.
+  /// Returns why that is impossible, or an empty string. It has happened when get_epoch() changes. The
+  /// request expires after ten election timeouts.
+  std::string request_handover(const std::optional<Address>& target);
+  /// Starts a graceful stop: a primary hands over, and a member asks the primary whether the other two are
+  /// current. Only one member at a time gets that permission, so can_leave may never become true.
+  void request_leave();
+  bool can_leave() const;
+  /// The operator's recovery: continues the shard from this process's log alone, and accepts the loss of
+  /// whatever that lacks. It also rewrites a record that was restored from a backup or created anew. Returns
+  /// why that is impossible, or an empty string. The shard serves once a second process has joined.
+  std::string request_recovery();
+
+  /// True for a serving primary, and for a member that hears its primary and is current.
+  bool is_ready() const;
+  /// Allocates; not for each call.
+  ConsensusStatus get_status() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace crpc::replication::detail

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+
+#include "replication/consensus/log_entry.h"
+
+namespace crpc::replication::detail {
+
+/// Requests of one lane must not wait behind those of another, so each needs a session of its own.
+enum class Lane : std::uint8_t {
+  kControl,   ///< Small and urgent: heartbeats, votes and seals.
+  kEntries,   ///< At most kMaxEntryMessagesInFlight and kMaxEntryBytesInFlight per peer, plus one entry.
+  kSnapshot,  ///< At most kSnapshotWindowChunks chunks.
+};
+
+inline constexpr std::size_t kMaxEntryMessagesInFlight = 1024;
+inline constexpr std::size_t kMaxEntryBytesInFlight = std::size_t{8} << 20;
+inline constexpr std::size_t kMaxEntryBytes = std::size_t{8} << 20;
+inline constexpr std::size_t kSnapshotWindowChunks = 16;
+inline constexpr std::size_t kMaxSnapshotChunkBytes = std::size_t{1} << 20;
+
+/// The host's name for a received request. Any value but the maximum.
+using RequestToken = std::uint64_t;
+using StoreRequestId = std::uint64_t;
+
+struct SnapshotChunk {
+  /// At most kMaxSnapshotChunkBytes, and possibly empty. A reader may get other boundaries than the writer's.
+  SharedBytes data;
+  bool is_last = false;
+};
+
+/// Serializes the state, usually on another thread. Destroying it early aborts that. No entry is applied
+/// while it exists.
+class SnapshotWriter {
+ public:
+  virtual ~SnapshotWriter() = default;
+  /// Returns nothing until the next chunk is ready; then poll. It should buffer only a few chunks.
+  virtual std::optional<SnapshotChunk> take_chunk() = 0;
+};
+
+/// Replaces the state, usually on another thread. Destroying it early aborts that, and may leave any state:
+/// no entry is applied until a later reader has finished.
+class SnapshotReader {
+ public:
+  virtual ~SnapshotReader() = default;
+  /// Returns false while its buffer of a few chunks is full; poll when it has room.
+  virtual bool offer_chunk(const SnapshotChunk& chunk) = 0;
+  /// Returns true once the state is that of the whole snapshot; poll then.
+  virtual bool is_finished() = 0;
+};
+
+/// The outputs of a Consensus. No function may block, throw, or call that Consensus.
+class ConsensusHost {
+ public:
+  virtual ~ConsensusHost() = default;
+
+  /// Passes `request` to Consensus::handle_request at `peer`, and the response to Consensus::handle_response
+  /// here. Either may be lost, delayed, reordered or duplicated, so a failed call is just dropped. A timeout
+  /// of about 1 s suits every lane. `request` is never modified, and may be the same Buffer for several
+  /// peers.
+  virtual void send_request(const Address& peer, Lane lane, const Buffer& request) = 0;
+  /// Called once per request: mostly inside handle_request, and otherwise after the disk's sync. An empty
+  /// `response` refuses a malformed request.
+  virtual void send_response(RequestToken token, const Buffer& response) = 0;
+
+  /// These two call the ConfigurationStore, and pass its reply to Consensus::handle_store_reply.
+  virtual void read_record(StoreRequestId id) = 0;
+  virtual void swap_record(StoreRequestId id, const ShardRecord& expected,
+                           const ShardRecord& replacement) = 0;
+
+  /// At most one writer or reader exists at a time. A writer's snapshot includes exactly the entries that
+  /// take_committed_entry has returned, so those must be applied before each call of Consensus::poll.
+  virtual std::unique_ptr<SnapshotWriter> create_snapshot_writer() = 0;
+  virtual std::unique_ptr<SnapshotReader> create_snapshot_reader() = 0;
+};
+
+}  // namespace crpc::replication::detail
