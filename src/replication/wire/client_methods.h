@@ -1,0 +1,128 @@
+#pragma once
+
+// The reserved methods that clients call on replicas, and their messages. A decode function returns nothing
+// for a malformed message. It ignores trailing bytes, which later releases may add.
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "crpc/address.h"
+#include "crpc/buffer.h"
+#include "crpc/method_id.h"
+#include "crpc/status.h"
+
+namespace crpc::replication::detail {
+
+/// ShardMapRequest to ShardMap. Every replica answers it, whatever its role. One of another service refuses
+/// it with Status::kWrongService.
+inline constexpr MethodId kGetShardMapMethod = 0xFF10;
+/// OpenRequest to OpenResponse. The first call of a connection: no other is transmitted until it has
+/// succeeded. It is repeated on the same connection only after a refusal.
+inline constexpr MethodId kOpenConnectionMethod = 0xFF11;
+/// ResolveRequest to ResolveResponse, on another connection than the one that it fences.
+inline constexpr MethodId kResolveCallsMethod = 0xFF12;
+/// ConnectionProof to an empty response: the client has every outcome that it needs.
+inline constexpr MethodId kReleaseConnectionMethod = 0xFF13;
+
+/// The error code of a refusal with Status::kUnavailable by a replica that is not the serving primary, or
+/// whose epoch is not that of the connection. The message is the reason, which callers see. The client
+/// retires the connection and repeats the call.
+inline constexpr std::uint32_t kNotServingErrorCode = 0xFFFFFF01;
+/// The error code of an answer with Execution::kUnknown whose outcome only a resolution decides. The client
+/// does not acknowledge that answer, ends the connection and resolves all of its calls.
+inline constexpr std::uint32_t kUnresolvedErrorCode = 0xFFFFFF02;
+
+inline constexpr std::uint32_t kAllShards = UINT32_MAX;
+inline constexpr std::size_t kMaxCallsPerResolution = 4096;
+
+struct ShardMapRequest {
+  /// The name of the whole service.
+  std::string service;
+  /// Or kAllShards.
+  std::uint32_t shard_index = 0;
+  /// A replica of shard `shard_index` answers once it knows a higher epoch, and at the latest after
+  /// `max_wait_ms`. Any other answers at once, from the records that it last read.
+  std::uint64_t known_epoch = 0;
+  std::uint32_t max_wait_ms = 0;
+  /// The client has calls for the primary of `known_epoch`, which acknowledges no datagram.
+  bool is_primary_silent = false;
+};
+
+struct ShardLocation {
+  bool is_newer_than(const ShardLocation& other) const {
+    return std::tie(epoch, revision) > std::tie(other.epoch, other.revision);
+  }
+
+  std::uint32_t shard_index = 0;
+  std::uint64_t epoch = 0;
+  /// Of the record that `replicas` are from.
+  std::uint64_t revision = 0;
+  /// The primary of `epoch`, which may not serve yet. In epoch 0, the first replica.
+  Address primary;
+  std::vector<Address> replicas;
+};
+
+struct ShardMap {
+  std::uint64_t cluster_id = 0;
+  std::uint32_t shard_count = 0;
+  /// The requested shards, as far as they exist and the replica knows them.
+  std::vector<ShardLocation> shards;
+  /// Why the requested shard refuses calls, if the replica belongs to it and knows a reason.
+  std::string refusal_reason;
+};
+
+/// Random bytes of the client. They prove that a resolution is its own.
+using ConnectionSecret = std::array<std::byte, 16>;
+
+struct OpenRequest {
+  ConnectionSecret secret{};
+};
+
+struct OpenResponse {
+  std::uint64_t handle = 0;
+  std::uint64_t epoch = 0;
+};
+
+struct ConnectionProof {
+  std::uint64_t handle = 0;
+  ConnectionSecret secret{};
+};
+
+struct UnresolvedCall {
+  std::uint64_t sequence = 0;
+  MethodSelector method;
+};
+
+struct ResolveRequest {
+  ConnectionProof connection;
+  /// 1 to kMaxCallsPerResolution, by ascending sequence.
+  std::vector<UnresolvedCall> calls;
+};
+
+/// A final outcome. A command or query without a completion record has Status::kUnavailable,
+/// Execution::kNotExecuted and kNotServingErrorCode, which makes the client repeat it. The calls of an absent
+/// connection have Status::kOutcomeUnknown and Execution::kUnknown.
+struct ResolvedOutcome {
+  Status status = Status::kOk;
+  Execution execution = Execution::kExecuted;
+  std::uint32_t error_code = 0;
+  /// The response or the error message. It refers to the encoder's or the decoder's input.
+  ByteView payload{};
+};
+
+struct ResolveResponse {
+  /// For a prefix of the request's calls that is not empty. The client asks again for the others.
+  std::vector<ResolvedOutcome> outcomes;
+};
+
+/// `Message` is one of the requests and responses above.
+template <class Message>
+Buffer encode_client_message(const Message& message);
+template <class Message>
+std::optional<Message> decode_client_message(ByteView bytes);
+
+}  // namespace crpc::replication::detail
