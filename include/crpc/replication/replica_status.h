@@ -1,0 +1,100 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "crpc/replication/configuration_store.h"
+#include "crpc/statistics.h"
+
+namespace crpc::replication {
+
+/// The numeric values appear on the wire.
+enum class ReplicaRole : std::uint8_t {
+  kJoiner = 0,  ///< Not a member yet.
+  kBackup = 1,
+  kCandidate = 2,  ///< Taking over.
+  kPrimary = 3,
+  kFailed = 4,  ///< Stopped by an error, until the process is restarted.
+};
+
+/// Returns the lower-case name, such as "primary".
+std::string_view to_string(ReplicaRole role);
+
+/// What a primary knows of another replica.
+struct BackupStatus {
+  Address address;
+  bool is_member = false;
+  bool is_responding = false;
+  /// The committed entries that it has not acknowledged.
+  std::uint64_t lag_entries = 0;
+  /// Of the snapshot that it is receiving, if any.
+  std::uint64_t copied_bytes = 0;
+};
+
+struct ReplicaStatus {
+  Address address;
+  std::uint32_t shard_index = 0;
+  ReplicaRole role = ReplicaRole::kJoiner;
+  Epoch epoch = 0;
+  /// The primary of `epoch`, if this replica has heard from it.
+  std::optional<Address> primary;
+  /// It is a current member, so it counts towards the shard's majority.
+  bool is_ready = false;
+  /// It is the primary, and accepts calls.
+  bool is_serving = false;
+  /// It is serving, and all three replicas are current members.
+  bool is_healthy = false;
+  /// Why the shard refuses calls, or why this replica has failed. Otherwise empty.
+  std::string reason;
+  /// Why takeovers and changes of members are impossible. Otherwise empty.
+  std::string store_error;
+
+  /// The end of its log. The best copy to recover from has the greatest (last_epoch, last_index).
+  Epoch last_epoch = 0;
+  std::uint64_t last_index = 0;
+  std::uint64_t commit_index = 0;
+  std::uint64_t applied_index = 0;
+  /// False while it reads a snapshot.
+  bool has_state = true;
+  /// Covers the results of all commands up to `applied_index`.
+  std::uint64_t result_checksum = 0;
+  /// Empty unless it is the primary.
+  std::vector<BackupStatus> backups;
+};
+
+/// Calls X(name, Prometheus type, description) for each number in ReplicaStatistics.
+#define CRPC_FOR_EACH_REPLICA_METRIC(X)                                                            \
+  X(epoch, gauge, "The highest epoch that the replica knows")                                      \
+  X(is_primary, gauge, "1 while the replica is the primary and accepts calls")                     \
+  X(is_ready, gauge, "1 while the replica is a current member")                                    \
+  X(takeovers, counter, "Times that the replica became the primary")                               \
+  X(commit_index, gauge, "The last entry that the replica knows to be committed")                  \
+  X(applied_index, gauge, "The last entry that the replica has applied")                           \
+  X(lag_entries, gauge, "On a primary: committed entries that the slowest replica lacks")          \
+  X(commands_applied, counter, "Commands given to apply_command")                                  \
+  X(queries_run, counter, "Queries given to run_query")                                            \
+  X(operations_aborted, counter, "Commands and queries that threw an exception")                   \
+  X(calls_resolved, counter, "Calls whose outcome the replica has reported to a resolving client") \
+  X(connections, gauge, "Client connections that are open in the log")                             \
+  X(completion_record_bytes, gauge, "Commands and results that clients have not acknowledged")     \
+  X(snapshot_bytes_written, counter, "Bytes of snapshots written, for copies and checkpoints")     \
+  X(snapshot_bytes_read, counter, "Bytes of snapshots read, from other replicas and from the disk")
+
+/// The numbers of one replica's log. Server::get_statistics has those of its calls.
+struct ReplicaStatistics {
+#define CRPC_DECLARE_METRIC(name, type, description) Counter name;
+  CRPC_FOR_EACH_REPLICA_METRIC(CRPC_DECLARE_METRIC)
+#undef CRPC_DECLARE_METRIC
+
+  /// On a primary: the creation of an entry to its commit.
+  LatencyHistogram commit_latency;
+};
+
+/// Returns `statistics` in the Prometheus text exposition format, with the prefix "crpc_replica_". It can be
+/// appended to the text of a Server.
+std::string format_prometheus(const ReplicaStatistics& statistics);
+
+}  // namespace crpc::replication

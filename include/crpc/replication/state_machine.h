@@ -1,0 +1,116 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string_view>
+#include <utility>
+
+#include "crpc/detail/byte_buffer.h"
+#include "crpc/replication/snapshot.h"
+#include "crpc/typed.h"
+
+namespace crpc::replication {
+
+/// The primary's wall-clock time. It never decreases along the log.
+using LogTime = std::chrono::sys_time<Duration>;
+
+namespace detail {
+
+class OperationRunner;
+
+enum class ResultKind : std::uint8_t { kSuccess, kDecline, kAbort, kRejection };
+
+template <class Request, class Response>
+constexpr MethodSelector get_selector(const Method<Request, Response>& method) {
+  return method.id;
+}
+
+}  // namespace detail
+
+/// One command or query, and its result. The result is empty until it is set, and the last one set counts.
+class Operation {
+ public:
+  Operation(const Operation&) = delete;
+  Operation& operator=(const Operation&) = delete;
+  ~Operation() = default;
+
+  MethodSelector get_method() const { return method_; }
+  /// Returns what Prepare has produced; by default the request. The bytes are not aligned.
+  ByteView get_input() const { return input_; }
+  /// Throws Error if the input does not parse.
+  template <class Message>
+  Message decode_input() const {
+    return decode_message<Message>(input_);
+  }
+  /// The same on every replica. Use it instead of a clock.
+  LogTime get_time() const { return time_; }
+
+  /// Makes the result `size` bytes long. The caller fills them completely.
+  std::span<std::byte> allocate_result(std::size_t size) {
+    kind_ = detail::ResultKind::kSuccess;
+    output_->truncate(result_offset_);
+    return {output_->append_space(size), size};
+  }
+  void set_result(ByteView result) { std::ranges::copy(result, allocate_result(result.size()).begin()); }
+  template <class Message>
+  void encode_result(const Message& result) {
+    Codec<Message>::encode_message(result, allocate_result(Codec<Message>::get_encoded_size(result)));
+  }
+  /// Answers as ServerCall::fail does, without Respond.
+  void decline(std::string_view message, std::uint32_t error_code = 0);
+
+  /// If this is an operation of `method`, runs `handler` and returns true. The handler is
+  /// `Response(Request)`, or `void(Request, Operation&)`, which sets the result or declines.
+  template <class Request, class Response, class Function>
+  bool dispatch_method(const Method<Request, Response>& method, Function&& handler) {
+    if (method_ != detail::get_selector(method)) return false;
+    if constexpr (std::invocable<Function&, Request>) {
+      encode_result<Response>(handler(decode_input<Request>()));
+    } else {
+      handler(decode_input<Request>(), *this);
+    }
+    return true;
+  }
+
+ private:
+  friend class detail::OperationRunner;
+
+  Operation() = default;
+
+  MethodSelector method_;
+  ByteView input_;
+  LogTime time_;
+  crpc::detail::ByteBuffer* output_ = nullptr;
+  std::size_t result_offset_ = 0;
+  detail::ResultKind kind_ = detail::ResultKind::kSuccess;
+};
+
+/// The state of a shard. Each replica has one object, and uses it from one thread at a time, so it needs no
+/// locks. All objects start in the same state.
+///
+/// If apply_command or run_query throws, that call gets Status::kHandlerAborted, and the changes before the
+/// exception stay. std::bad_alloc, and any exception of the other members, stops the replica.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  /// Changes the state. It runs on every replica, once per command and in log order, and must be
+  /// deterministic: the same state and command give the same new state and result. It must not block.
+  virtual void apply_command(Operation& command) = 0;
+  /// Reads the state. It runs only on the primary, and sees every command that was confirmed before the
+  /// query.
+  virtual void run_query(Operation& query) const = 0;
+
+  /// Writes the whole state, to initialize another replica or to shorten the log. No command is applied
+  /// meanwhile. It usually runs on a backup.
+  virtual void write_snapshot(SnapshotWriter& writer) const = 0;
+  /// Replaces the whole state. It reads exactly what write_snapshot wrote, possibly in an earlier release of
+  /// the application.
+  virtual void read_snapshot(SnapshotReader& reader) = 0;
+
+  /// Sees a command or query shortly before it may run, to prefetch the memory that it will read. It must
+  /// have no other effect.
+  virtual void prefetch_operation(MethodSelector /*method*/, ByteView /*input*/) const {}
+};
+
+}  // namespace crpc::replication
