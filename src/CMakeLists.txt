@@ -17,3 +17,4 @@ target_link_libraries(crpc PUBLIC Threads::Threads PRIVATE ${CMAKE_DL_LIBS} fmt:
 
 add_subdirectory(crypto)
 add_subdirectory(testing)
+add_subdirectory(replication)

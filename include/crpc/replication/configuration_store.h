@@ -1,0 +1,103 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "crpc/address.h"
+#include "crpc/types.h"
+
+namespace crpc::replication {
+
+inline constexpr std::size_t kReplicaCount = 3;
+/// Leaves room for the index in the service name of a shard.
+inline constexpr std::size_t kMaxServiceBytes = 56;
+
+/// Random ids. Zero means none.
+using ClusterId = std::uint64_t;
+using MemberId = std::uint64_t;
+using DirectoryId = std::uint64_t;
+using Epoch = std::uint64_t;
+
+/// The addresses of one shard. The first is its first primary.
+using ShardAddresses = std::array<Address, kReplicaCount>;
+
+/// One of a shard's replicas.
+struct Member {
+  Address address;
+  /// One life of one process. Zero means no member.
+  MemberId id = 0;
+  /// That process's data directory. Zero if it has none.
+  DirectoryId directory_id = 0;
+
+  friend bool operator==(const Member&, const Member&) = default;
+};
+
+/// What the replicas of one shard agree on. A new record has `addresses`, epoch 0, no primary and no members.
+struct ShardRecord {
+  ClusterId cluster_id = 0;
+  std::uint32_t shard_index = 0;
+  std::uint32_t shard_count = 0;
+  /// 1 for a new record. Every compare_and_swap that takes effect adds 1.
+  std::uint64_t revision = 0;
+  /// Where the replicas should run. The primary moves a member that runs elsewhere.
+  ShardAddresses addresses{};
+  Epoch epoch = 0;
+  /// The process that leads `epoch`, which need not be one of `members`.
+  Member primary;
+  std::array<Member, kReplicaCount> members{};
+
+  friend bool operator==(const ShardRecord&, const ShardRecord&) = default;
+};
+
+struct StoreReply {
+  /// Why the store gave no answer. A write may then have taken effect, or may still do so.
+  std::string error;
+  /// If `error` is empty: the requested records that exist, by shard index, as of a moment between the
+  /// request and this reply.
+  std::vector<ShardRecord> records;
+};
+
+/// A linearizable compare-and-swap register per shard. All functions are thread-safe and return at once.
+///
+/// Each callback runs once, within a few seconds, on a thread of the store and never inside the request. It
+/// must not block or throw. Requests are not ordered. The destructor waits for a running callback, and drops
+/// the others.
+///
+/// The reply to a write has no success flag, because a hedged or delayed copy of the request can land at any
+/// time. It has the record after the write: only a higher revision than the expected one tells the outcome.
+class ConfigurationStore {
+ public:
+  using ReplyCallback = std::function<void(StoreReply)>;
+
+  virtual ~ConfigurationStore() = default;
+
+  virtual void read_record(std::string_view service, std::uint32_t shard_index, ReplyCallback callback) = 0;
+  virtual void list_records(std::string_view service, ReplyCallback callback) = 0;
+  /// Stores `record` with revision 1, unless its shard has a record.
+  virtual void create_record(std::string_view service, const ShardRecord& record, ReplyCallback callback) = 0;
+  /// Stores `replacement` with the revision after that of `expected`, if the stored record equals `expected`.
+  /// Comparing all of it also stops a late copy after the store was restored or the cluster was created anew.
+  virtual void compare_and_swap(std::string_view service, const ShardRecord& expected,
+                                const ShardRecord& replacement, ReplyCallback callback) = 0;
+};
+
+/// Opens "file:DIRECTORY", a store for the processes of one machine. For "etcd:...", see etcd_store.h. Throws
+/// Error if `location` is malformed.
+std::shared_ptr<ConfigurationStore> open_store(std::string_view location);
+
+/// Returns the records of `service`. Blocks. Throws Error if the store does not answer.
+std::vector<ShardRecord> list_shards(ConfigurationStore& store, std::string_view service);
+
+/// Writes the records of a new service, or those that an interrupted call with the same `shards` left out,
+/// and returns all of them. Blocks. Throws Error if the service exists, an address repeats or the store
+/// fails.
+std::vector<ShardRecord> create_cluster(ConfigurationStore& store, std::string_view service,
+                                        const std::vector<ShardAddresses>& shards);
+
+}  // namespace crpc::replication

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "crpc/replication/configuration_store.h"
+
+/// Link with crpc::etcd, which needs libcurl.
+namespace crpc::replication {
+
+/// Any of the PEM files enables TLS, and so does a member that is written as "https://HOST:PORT".
+struct EtcdOptions {
+  /// The authority that signed the members' certificates. If empty, the system's authorities.
+  std::string ca_file{};
+  /// This client's certificate and private key, if etcd requires them.
+  std::string certificate_file{};
+  std::string key_file{};
+  /// A request that no member has answered by then fails.
+  SaturatingDuration timeout = std::chrono::seconds(2);
+};
+
+/// Opens "etcd:HOST:PORT,...", which lists the members of one etcd cluster, or "file:DIRECTORY". Does not
+/// wait for a connection. Throws Error if `location` or `options` is invalid.
+std::shared_ptr<ConfigurationStore> open_store(std::string_view location, const EtcdOptions& options);
+
+}  // namespace crpc::replication

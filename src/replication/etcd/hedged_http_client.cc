@@ -1,0 +1,279 @@
+#include "replication/etcd/hedged_http_client.h"
+
+#include <curl/curl.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <list>
+#include <mutex>
+#include <system_error>
+
+#include "util/start_thread.h"
+
+namespace crpc::replication::detail {
+namespace {
+
+using std::chrono::milliseconds;
+
+/// Above a usual write of etcd, and far below TCP's retransmission timeout of 200 ms.
+constexpr milliseconds kHedgeDelay{10};
+/// Once every server has a copy, further copies follow at this interval. An etcd member drops a request that
+/// it has forwarded to a dead leader, so only a new copy gets an answer after the election.
+constexpr milliseconds kRepeatInterval{50};
+/// A further copy replaces the oldest one that is not among the first of each server.
+constexpr std::size_t kMaxAttemptsPerServer = 3;
+constexpr milliseconds kKeepaliveInterval{5000};
+constexpr std::size_t kMaxResponseBytes = std::size_t{16} << 20;
+
+template <auto kRelease>
+struct CurlDeleter {
+  void operator()(auto* handle) const { kRelease(handle); }
+};
+
+void check_readable(const std::string& path) {
+  if (!path.empty() && access(path.c_str(), R_OK) != 0) {
+    throw Error(fmt::format("cannot read the TLS file {}: {}", path, std::generic_category().message(errno)));
+  }
+}
+
+}  // namespace
+
+std::optional<std::string> make_url(const std::string& origin, const std::string& path) {
+  const std::unique_ptr<CURLU, CurlDeleter<curl_url_cleanup>> url(curl_url());
+  const auto get_part = [&](CURLUPart part) -> std::optional<std::string> {
+    char* text = nullptr;
+    if (curl_url_get(url.get(), part, &text, 0) != CURLUE_OK) return std::nullopt;
+    return std::unique_ptr<char, CurlDeleter<curl_free>>(text).get();
+  };
+  if (!url || curl_url_set(url.get(), CURLUPART_URL, origin.c_str(), 0) != CURLUE_OK ||
+      !get_part(CURLUPART_PORT) || get_part(CURLUPART_USER) || get_part(CURLUPART_PATH) != "/" ||
+      curl_url_set(url.get(), CURLUPART_PATH, path.c_str(), 0) != CURLUE_OK) {
+    return std::nullopt;
+  }
+  return get_part(CURLUPART_URL);
+}
+
+class HedgedHttpClient::Loop {
+ public:
+  Loop(const std::vector<std::string>& urls, const EtcdOptions& options, std::string keepalive_body)
+      : options_(options), keepalive_body_(std::move(keepalive_body)) {
+    for (const std::string& path : {options.ca_file, options.certificate_file, options.key_file}) {
+      check_readable(path);
+    }
+    static const CURLcode initialization_result = curl_global_init(CURL_GLOBAL_DEFAULT);
+    if (initialization_result == CURLE_OK) multi_.reset(curl_multi_init());
+    if (!multi_) throw Error("cannot initialize libcurl");
+    // Requests that share a connection would all wait for one lost segment.
+    curl_multi_setopt(multi_.get(), CURLMOPT_PIPELINING, CURLPIPE_NOTHING);
+    curl_multi_setopt(multi_.get(), CURLMOPT_MAXCONNECTS, static_cast<long>(2 * urls.size()));
+    for (const std::string& url : urls) servers_.push_back({url});
+    thread_ =
+        crpc::detail::start_thread("crpc-etcd", [this](const std::stop_token& stop) { run_loop(stop); });
+  }
+
+  void post_request(std::string body, ResultCallback callback) {
+    const std::lock_guard lock(mutex_);
+    new_requests_.push_back(std::make_shared<Request>(
+        Request{std::move(body), std::move(callback), get_time() + options_.timeout}));
+    curl_multi_wakeup(multi_.get());
+  }
+
+ private:
+  struct Server {
+    std::string url;
+    TimePoint keepalive_time{};
+    /// Of its latest attempt that has ended.
+    std::string error{};
+  };
+
+  struct Request {
+    std::string body;
+    /// Empty in a keepalive, and after completion.
+    ResultCallback callback;
+    TimePoint deadline;
+    TimePoint next_attempt_time{};
+    std::size_t first_server_index = 0;
+    std::size_t attempt_count = 0;
+  };
+
+  /// One copy of a request. It outlives the request's completion, because aborting it closes its connection.
+  struct Attempt {
+    CURLM* multi;
+    std::shared_ptr<Request> request;
+    std::size_t server_index;
+    bool is_repetition;
+    std::unique_ptr<CURL, CurlDeleter<curl_easy_cleanup>> handle{curl_easy_init()};
+    std::string response{};
+    std::array<char, CURL_ERROR_SIZE> error{};
+
+    ~Attempt() { curl_multi_remove_handle(multi, handle.get()); }
+  };
+
+  static TimePoint get_time() { return std::chrono::steady_clock::now(); }
+
+  void run_loop(const std::stop_token& stop) {
+    const std::stop_callback wake_on_stop(stop, [this] { curl_multi_wakeup(multi_.get()); });
+    while (!stop.stop_requested()) {
+      int running_count = 0;
+      curl_multi_perform(multi_.get(), &running_count);
+      finish_attempts();
+      const TimePoint wake_time = std::min(advance_requests(), send_keepalives());
+      const auto wait_ms =
+          std::chrono::ceil<milliseconds>(std::max(wake_time - get_time(), Duration{})).count();
+      curl_multi_poll(multi_.get(), nullptr, 0, static_cast<int>(wait_ms), nullptr);
+    }
+  }
+
+  /// Returns when it next has work.
+  TimePoint advance_requests() {
+    {
+      const std::lock_guard lock(mutex_);
+      requests_.splice(requests_.end(), new_requests_);
+    }
+    const TimePoint now = get_time();
+    TimePoint wake_time = TimePoint::max();
+    for (const std::shared_ptr<Request>& request : requests_) {
+      if (request->callback && now >= request->deadline) {
+        std::exchange(request->callback, nullptr)({.error = describe_servers()});
+      }
+      if (!request->callback) continue;
+      if (now >= request->next_attempt_time) {
+        if (request->attempt_count == 0) request->first_server_index = preferred_server_index_;
+        start_attempt(request, (request->first_server_index + request->attempt_count) % servers_.size());
+        request->next_attempt_time =
+            now + (request->attempt_count < servers_.size() ? kHedgeDelay : kRepeatInterval);
+      }
+      wake_time = std::min({wake_time, request->next_attempt_time, request->deadline});
+    }
+    requests_.remove_if([](const auto& request) { return !request->callback; });
+    return wake_time;
+  }
+
+  /// Returns when it next has work.
+  TimePoint send_keepalives() {
+    const TimePoint now = get_time();
+    for (std::size_t index = 0; index < servers_.size(); ++index) {
+      if (now < servers_[index].keepalive_time) continue;
+      start_attempt(std::make_shared<Request>(Request{keepalive_body_, nullptr, now + options_.timeout}),
+                    index);
+    }
+    return std::ranges::min_element(servers_, {}, &Server::keepalive_time)->keepalive_time;
+  }
+
+  void start_attempt(const std::shared_ptr<Request>& request, std::size_t server_index) {
+    const bool is_repetition = request->attempt_count++ >= servers_.size();
+    const auto is_earlier_repetition = [&](const Attempt& attempt) {
+      return attempt.is_repetition && attempt.request == request && attempt.server_index == server_index;
+    };
+    if (std::ranges::count_if(attempts_, is_earlier_repetition) + std::size_t{1} >= kMaxAttemptsPerServer) {
+      attempts_.erase(std::ranges::find_if(attempts_, is_earlier_repetition));
+    }
+    Server& server = servers_[server_index];
+    server.keepalive_time = get_time() + kKeepaliveInterval;
+    Attempt& attempt = attempts_.emplace_back();
+    attempt.multi = multi_.get();
+    attempt.request = request;
+    attempt.server_index = server_index;
+    attempt.is_repetition = is_repetition;
+    if (attempt.handle) set_attempt_options(attempt);
+    if (curl_multi_add_handle(multi_.get(), attempt.handle.get()) != CURLM_OK) {
+      server.error = "libcurl cannot start a request";
+      attempts_.pop_back();
+    }
+  }
+
+  void set_attempt_options(Attempt& attempt) const {
+    CURL* handle = attempt.handle.get();
+    const auto timeout = std::chrono::ceil<milliseconds>(attempt.request->deadline - get_time());
+    curl_easy_setopt(handle, CURLOPT_URL, servers_[attempt.server_index].url.c_str());
+    curl_easy_setopt(handle, CURLOPT_POSTFIELDS, attempt.request->body.c_str());
+    curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, static_cast<long>(CURL_HTTP_VERSION_1_1));
+    curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, std::max<long>(timeout.count(), 1));
+    curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+    curl_easy_setopt(handle, CURLOPT_PROXY, "");  // Ignores http_proxy of the environment.
+    curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, attempt.error.data());
+    curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, &append_response);
+    curl_easy_setopt(handle, CURLOPT_WRITEDATA, &attempt.response);
+    if (!options_.ca_file.empty()) {
+      curl_easy_setopt(handle, CURLOPT_CAINFO, options_.ca_file.c_str());
+      curl_easy_setopt(handle, CURLOPT_CAPATH, nullptr);
+    }
+    if (!options_.certificate_file.empty()) {
+      curl_easy_setopt(handle, CURLOPT_SSLCERT, options_.certificate_file.c_str());
+      curl_easy_setopt(handle, CURLOPT_SSLKEY, options_.key_file.c_str());
+    }
+  }
+
+  static std::size_t append_response(char* bytes, std::size_t /*one*/, std::size_t size, void* context) {
+    auto& response = *static_cast<std::string*>(context);
+    if (response.size() + size > kMaxResponseBytes) return 0;
+    response.append(bytes, size);
+    return size;
+  }
+
+  void finish_attempts() {
+    int queued_count = 0;
+    while (const CURLMsg* message = curl_multi_info_read(multi_.get(), &queued_count)) {
+      const auto attempt = std::ranges::find_if(
+          attempts_, [&](const Attempt& other) { return other.handle.get() == message->easy_handle; });
+      Request& request = *attempt->request;
+      std::string& error = servers_[attempt->server_index].error;
+      error = get_attempt_error(*attempt, message->data.result);
+      if (error.empty() && request.callback) {
+        preferred_server_index_ = attempt->server_index;
+        std::exchange(request.callback, nullptr)({.body = std::move(attempt->response)});
+      } else if (request.attempt_count < servers_.size()) {
+        request.next_attempt_time = {};
+      }
+      attempts_.erase(attempt);
+    }
+  }
+
+  static std::string get_attempt_error(const Attempt& attempt, CURLcode result) {
+    if (result != CURLE_OK)
+      return attempt.error[0] != '\0' ? attempt.error.data() : curl_easy_strerror(result);
+    long status = 0;
+    curl_easy_getinfo(attempt.handle.get(), CURLINFO_RESPONSE_CODE, &status);
+    if (status == 200) return {};
+    std::string excerpt = attempt.response.substr(0, 200);
+    std::ranges::replace_if(
+        excerpt, [](char character) { return character < ' ' || character > '~'; }, ' ');
+    return fmt::format("HTTP status {}: {}", status, excerpt);
+  }
+
+  std::string describe_servers() const {
+    std::vector<std::string> descriptions;
+    for (const Server& server : servers_) {
+      descriptions.push_back(
+          fmt::format("{} ({})", server.url, server.error.empty() ? "timeout" : server.error));
+    }
+    return fmt::format("{}", fmt::join(descriptions, ", "));
+  }
+
+  EtcdOptions options_;
+  std::string keepalive_body_;
+  std::unique_ptr<CURLM, CurlDeleter<curl_multi_cleanup>> multi_;
+  std::vector<Server> servers_;
+  std::size_t preferred_server_index_ = 0;
+  std::list<std::shared_ptr<Request>> requests_;
+  std::list<Attempt> attempts_;
+  std::mutex mutex_;
+  /// Guarded by `mutex_`.
+  std::list<std::shared_ptr<Request>> new_requests_;
+  std::jthread thread_;
+};
+
+HedgedHttpClient::HedgedHttpClient(const std::vector<std::string>& urls, const EtcdOptions& options,
+                                   std::string keepalive_body)
+    : loop_(std::make_unique<Loop>(urls, options, std::move(keepalive_body))) {}
+
+HedgedHttpClient::~HedgedHttpClient() = default;
+
+void HedgedHttpClient::post_request(std::string body, ResultCallback callback) {
+  loop_->post_request(std::move(body), std::move(callback));
+}
+
+}  // namespace crpc::replication::detail

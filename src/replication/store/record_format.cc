@@ -1,0 +1,156 @@
+#include "replication/store/record_format.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "crypto/crc32c.h"
+#include "wire/integer.h"
+
+namespace crpc::replication::detail {
+namespace {
+
+using crpc::detail::WireInteger;
+
+constexpr std::array<char, 8> kRecordMagic = {'c', 'r', 'p', 'c', 's', 'h', 'r', 'd'};
+constexpr std::uint32_t kRecordVersion = 1;
+constexpr std::size_t kMaxShardCount = 4096;
+
+struct StoredAddress {
+  std::array<std::uint8_t, 16> ip;
+  WireInteger<4> scope_id;
+  WireInteger<2> port;
+};
+
+struct StoredMember {
+  StoredAddress address;
+  WireInteger<8> id;
+  WireInteger<8> directory_id;
+};
+
+struct StoredRecordPrefix {
+  std::array<char, 8> magic;
+  WireInteger<4> version;
+};
+
+/// Every version starts with the prefix, and is followed by the CRC32C of all its bytes.
+struct StoredRecord {
+  StoredRecordPrefix prefix;
+  WireInteger<8> cluster_id;
+  WireInteger<4> shard_index;
+  WireInteger<4> shard_count;
+  WireInteger<8> revision;
+  std::array<StoredAddress, kReplicaCount> addresses;
+  WireInteger<8> epoch;
+  StoredMember primary;
+  std::array<StoredMember, kReplicaCount> members;
+};
+
+StoredAddress encode_stored_address(const Address& address) {
+  return {address.ip, address.scope_id, address.port};
+}
+
+Address decode_stored_address(const StoredAddress& address) {
+  return {address.ip, address.scope_id, address.port};
+}
+
+StoredMember encode_stored_member(const Member& member) {
+  return {encode_stored_address(member.address), member.id, member.directory_id};
+}
+
+Member decode_stored_member(const StoredMember& member) {
+  return {decode_stored_address(member.address), member.id, member.directory_id};
+}
+
+void validate_replica_address(const Address& address) {
+  const auto host_bytes = std::span(address.ip).last(address.is_ipv4() ? 4 : 16);
+  if (address.port == 0 || std::ranges::count(host_bytes, 0) == std::ssize(host_bytes)) {
+    throw Error(fmt::format("the replica address {} needs a specific IP address and a nonzero port",
+                            address.to_string()));
+  }
+}
+
+}  // namespace
+
+std::string encode_record(const ShardRecord& record) {
+  StoredRecord stored{{kRecordMagic, kRecordVersion},
+                      record.cluster_id,
+                      record.shard_index,
+                      record.shard_count,
+                      record.revision,
+                      {},
+                      record.epoch,
+                      encode_stored_member(record.primary)};
+  std::ranges::transform(record.addresses, stored.addresses.begin(), encode_stored_address);
+  std::ranges::transform(record.members, stored.members.begin(), encode_stored_member);
+  const ByteView bytes = crpc::detail::get_layout_bytes(stored);
+  const auto checksum = crpc::detail::compute_crc32c({bytes});
+  return std::string(as_text(bytes)).append(as_text(checksum));
+}
+
+ShardRecord decode_record(std::string_view bytes, std::string_view source) {
+  constexpr std::size_t kChecksumBytes = sizeof(crpc::detail::Checksum);
+  const auto* prefix = crpc::detail::read_layout<StoredRecordPrefix>(as_bytes(bytes));
+  if (prefix == nullptr || prefix->magic != kRecordMagic) {
+    throw Error(fmt::format("{} is not a shard record ({} bytes)", source, bytes.size()));
+  }
+  const ByteView body = as_bytes(bytes).first(bytes.size() - kChecksumBytes);
+  if (!std::ranges::equal(crpc::detail::compute_crc32c({body}), as_bytes(bytes).last(kChecksumBytes))) {
+    throw Error(fmt::format("the shard record {} is damaged: its checksum does not match", source));
+  }
+  if (prefix->version != kRecordVersion || body.size() != sizeof(StoredRecord)) {
+    throw Error(fmt::format("the shard record {} has format version {} and {} bytes; expected version {}",
+                            source, std::uint32_t{prefix->version}, bytes.size(), kRecordVersion));
+  }
+  const StoredRecord& stored = *crpc::detail::read_layout<StoredRecord>(body);
+  ShardRecord record{stored.cluster_id,
+                     stored.shard_index,
+                     stored.shard_count,
+                     stored.revision,
+                     {},
+                     stored.epoch,
+                     decode_stored_member(stored.primary)};
+  std::ranges::transform(stored.addresses, record.addresses.begin(), decode_stored_address);
+  std::ranges::transform(stored.members, record.members.begin(), decode_stored_member);
+  return record;
+}
+
+std::string escape_service_name(std::string_view service) {
+  std::string escaped;
+  for (const char character : service) {
+    const bool is_plain = (character >= 'a' && character <= 'z') || (character >= 'A' && character <= 'Z') ||
+                          (character >= '0' && character <= '9') || character == '-' || character == '_';
+    escaped +=
+        is_plain ? std::string(1, character) : fmt::format("%{:02X}", static_cast<unsigned char>(character));
+  }
+  return escaped;
+}
+
+std::string format_record_name(std::uint32_t shard_index) { return fmt::format("shard-{:05}", shard_index); }
+
+std::vector<ShardRecord> make_initial_records(ClusterId cluster_id,
+                                              const std::vector<ShardAddresses>& shards) {
+  if (shards.empty() || shards.size() > kMaxShardCount) {
+    throw Error(fmt::format("a cluster has 1 to {} shards, not {}", kMaxShardCount, shards.size()));
+  }
+  std::set<Address> used_addresses;
+  std::vector<ShardRecord> records;
+  for (const ShardAddresses& addresses : shards) {
+    for (const Address& address : addresses) {
+      validate_replica_address(address);
+      if (!used_addresses.insert(address).second) {
+        throw Error(
+            fmt::format("the address {} is listed twice; each replica needs its own", address.to_string()));
+      }
+    }
+    records.push_back({.cluster_id = cluster_id,
+                       .shard_index = static_cast<std::uint32_t>(records.size()),
+                       .shard_count = static_cast<std::uint32_t>(shards.size()),
+                       .revision = 1,
+                       .addresses = addresses});
+  }
+  return records;
+}
+
+}  // namespace crpc::replication::detail

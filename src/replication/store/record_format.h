@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "crpc/replication/configuration_store.h"
+
+namespace crpc::replication::detail {
+
+/// Equal records have equal encodings, so a store can compare the bytes.
+std::string encode_record(const ShardRecord& record);
+/// Throws Error, which names `source`, if `bytes` is damaged or of a later format.
+ShardRecord decode_record(std::string_view bytes, std::string_view source);
+
+/// Returns `service` as one component of a path or key: other characters than letters, digits, '-' and '_'
+/// become %XX.
+std::string escape_service_name(std::string_view service);
+/// Returns the last component of a record's path or key. These sort by index.
+std::string format_record_name(std::uint32_t shard_index);
+
+/// Returns the records of a new cluster. Throws Error if `shards` is invalid.
+std::vector<ShardRecord> make_initial_records(ClusterId cluster_id,
+                                              const std::vector<ShardAddresses>& shards);
+
+}  // namespace crpc::replication::detail
