@@ -47,6 +47,9 @@ class EventLoop {
     const auto session = std::make_shared<EndpointSession>(*this, handle_);
     session->follows_redirects = follows_redirects;
     client_.open_session(session, server, options);
+    const NameState* const name = NameState::find_state(server);
+    if (name != nullptr && name->resolver_factory && !session->peer->resolver)
+      session->peer->resolver = name->resolver_factory(*this, *session);
     sessions_.push_back(*session);
     return EndpointSession::make_handle(session);
   }

@@ -60,8 +60,8 @@ DetachedCall& CallExchange::detach_call(std::uint64_t sequence, bool keeps_reque
   CRPC_ASSERT(record.state == CallState::kRequested);
   record.state = CallState::kDetached;
   const ByteView metadata = get_block_metadata(record);
-  DetachedCall& call = keeps_request ? queues_.detach_request(std::move(record), metadata)
-                                     : queues_.detach_call(std::move(record));
+  DetachedCall& call = keeps_request || has_resolver() ? queues_.detach_request(std::move(record), metadata)
+                                                       : queues_.detach_call(std::move(record));
   call.state = CallState::kRequested;
   call.sequence = sequence;
   insert_call(calls_.detached_calls, call);
@@ -72,7 +72,7 @@ DetachedCall& CallExchange::detach_call(std::uint64_t sequence, bool keeps_reque
 void CallExchange::set_state(DetachedCall& call, CallState state) {
   if (call.state == CallState::kPending) poller_.remove_call();
   transfers_.stop_transfer(call);
-  if (state > CallState::kPushing) call.message = {};
+  if (state > CallState::kPushing && !has_resolver()) call.message = {};
   const bool was_deferred = call.is_deferred();
   call.state = state;
   if (call.is_deferred() != was_deferred) CallQueues::count_deferred_call(call, !was_deferred);
@@ -100,6 +100,17 @@ void CallExchange::finish_call(DetachedCall& call, const Completion& completion,
   release_resources(call);
   end_call(call, completion, now);
   queues_.destroy_call(call);
+}
+
+DetachedCall& CallExchange::split_call(DetachedCall& call) {
+  DetachedCall& moved_call = queues_.move_call(call);
+  moved_call.sequence = call.sequence;
+  moved_call.state = CallState::kQueued;
+  moved_call.has_copy_credit = false;
+  call.is_completed = true;
+  call.extras = nullptr;
+  ++call.session->reference_count;
+  return moved_call;
 }
 
 void CallExchange::query_call(DetachedCall& call) {
@@ -213,9 +224,15 @@ void CallExchange::return_unsent_calls() {
 }
 
 void CallExchange::fail_calls(const CallError& error, TimePoint now) {
+  for (std::uint64_t sequence = calls_.window.get_watermark();
+       has_resolver() && sequence < calls_.window.get_end(); ++sequence) {
+    if (calls_.is_requested(sequence)) detach_call(sequence, true);
+  }
   while (!calls_.detached_calls.empty()) {
     DetachedCall& call = *calls_.detached_calls.begin();
     if (call.transfer) call.transfer->unsettled_range_count = 0;
+    if (is_resolvable(call) && (!call.is_completed || call.awaits_resolution()))
+      resolver_->take_unresolved_call(connection_id_, split_call(call));
     finish_call(call, describe_error(call, error), now);
   }
   for (std::uint64_t sequence = calls_.window.get_watermark(); sequence < calls_.window.get_end();
@@ -320,6 +337,10 @@ bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answ
   if (kind == AnswerKind::kRefusal &&
       read_layout<Refusal>(answer.get_payload())->reason == RefusalReason::kMemoryLimit)
     releases_.record_memory_refusal(now);
+  if (has_resolver() && (kind == AnswerKind::kFailure || kind == AnswerKind::kRefusal)) [[unlikely]] {
+    DetachedCall* call = find_open_call(sequence);
+    if (call != nullptr && !consult_resolver(*call, answer, now)) return false;
+  }
   if (kind != AnswerKind::kPending && calls_.is_requested(sequence)) {
     record_refusal(calls_.window[sequence], answer, now);
     end_call(calls_.window[sequence], describe_answer(calls_.window[sequence], answer), now);
@@ -339,6 +360,15 @@ bool CallExchange::handle_answer(std::uint64_t sequence, const AnswerEntry& answ
   record_refusal(*call, answer, now);
   finish_call(*call, describe_answer(*call, answer), now);
   return true;
+}
+
+bool CallExchange::consult_resolver(DetachedCall& call, const AnswerEntry& answer, TimePoint now) {
+  if (!is_resolvable(call)) return true;
+  const Completion completion = describe_answer(call, answer);
+  const CallResolver::Verdict verdict = resolver_->judge_answer(connection_id_, call, completion, now);
+  if (verdict == CallResolver::Verdict::kTakeCall)
+    resolver_->take_refused_call(split_call(call), completion, now);
+  return verdict != CallResolver::Verdict::kDropAnswer;
 }
 
 void CallExchange::record_refusal(const Call& call, const AnswerEntry& answer, TimePoint now) {

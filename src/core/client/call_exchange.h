@@ -20,8 +20,7 @@ inline constexpr std::size_t kFullBatchBytes = 16384;
 /// writes.
 class CallExchange {
  public:
-  /// Returns the error with which a call is to be abandoned, or nothing to keep it.
-  using CallSelector = std::function<std::optional<CallError>(const Call&)>;
+  using CallSelector = detail::CallSelector;
 
   CallExchange(CoreContext& context, CallQueues& queues, const Channel& channel,
                std::shared_ptr<PeerStatistics> peer_statistics)
@@ -32,8 +31,17 @@ class CallExchange {
   /// True if one more call can take a slot. Other calls stay in their sessions' queues, which take turns.
   bool has_room() const {
     // The last sequence is left to transfers.
-    return calls_.count_free_sequences() > 1 && requests_.get_unsent_bytes() < max_unsent_bytes_;
+    return calls_.count_free_sequences() > 1 && requests_.get_unsent_bytes() < max_unsent_bytes_ &&
+           !is_admission_paused_;
   }
+  /// While it is set, has_room is false.
+  void set_admission_paused(bool is_paused) { is_admission_paused_ = is_paused; }
+  /// Call it before the first call. `resolver` outlives the exchange, and knows it by `connection_id`.
+  void attach_resolver(CallResolver& resolver, std::uint64_t connection_id) {
+    resolver_ = &resolver;
+    connection_id_ = connection_id;
+  }
+  bool has_resolver() const { return resolver_ != nullptr; }
   void set_max_unsent_bytes(std::size_t byte_count) { max_unsent_bytes_ = byte_count; }
   /// True if a call travels as an entry of a run, and not as a transfer.
   bool is_small_call(MethodId method, std::size_t request_bytes, std::size_t metadata_bytes) const {
@@ -92,7 +100,7 @@ class CallExchange {
   void expire_calls(const CallSelector& explain_timeout, TimePoint now);
   /// Returns the calls that were never transmitted to their sessions' queues.
   void return_unsent_calls();
-  /// Ends every call, after return_unsent_calls.
+  /// Ends every call, or passes it to the resolver, after return_unsent_calls.
   void fail_calls(const CallError& error, TimePoint now);
 
   // Receiving.
@@ -168,6 +176,8 @@ class CallExchange {
   std::size_t get_call_count() const { return call_count_; }
   std::size_t get_unsent_count() const { return requests_.get_unsent_count(); }
   std::uint64_t get_next_sequence() const { return calls_.window.get_end(); }
+  /// Returns the submission time of the call with the lowest sequence, or TimePoint::max() without one.
+  TimePoint get_oldest_submit_time() const { return calls_.get_oldest_submit_time(); }
   /// True once the transmissions for some call have failed for the whole give_up_timeout.
   bool is_stalled() const { return is_stalled_; }
   /// Returns the longest time for which a handler has run on after the cancellation of its call, or zero if
@@ -244,6 +254,13 @@ class CallExchange {
   void abandon_call(DetachedCall& call, const CallError& error, TimePoint now);
   /// Takes `call` out of the lists of its previous state, and frees what the new state does not need.
   void set_state(DetachedCall& call, CallState state);
+  /// True if the resolver is to continue `call` where this connection cannot.
+  bool is_resolvable(const Call& call) const { return resolver_ != nullptr && !call.session->is_pinned; }
+  /// Moves the request and the callbacks of `call` to the result, which holds no slot. `call` remains as a
+  /// completed one, because its byte ranges in flight still hold credits.
+  DetachedCall& split_call(DetachedCall& call);
+  /// Applies the resolver's verdict on a failure or a refusal. Returns false if `answer` is to be dropped.
+  bool consult_resolver(DetachedCall& call, const AnswerEntry& answer, TimePoint now);
   void query_call(DetachedCall& call);
   void start_push(DetachedCall& call);
 
@@ -281,6 +298,7 @@ class CallExchange {
   // A submission touches the members before `items_`.
   std::size_t call_count_ = 0;
   std::size_t max_unsent_bytes_ = kFullBatchBytes;
+  bool is_admission_paused_ = false;
   CallQueues& queues_;
   const Channel& channel_;
   std::size_t min_window_demand_ = 0;
@@ -301,6 +319,8 @@ class CallExchange {
   OutcomePoller poller_;
   LoadShedder shedder_;
   CallBackoff backoff_;
+  CallResolver* resolver_ = nullptr;
+  std::uint64_t connection_id_ = 0;
 
   bool has_small_call_ = false;
   bool is_stalled_ = false;

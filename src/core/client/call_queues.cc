@@ -186,6 +186,7 @@ void CallQueues::run_postponed_callbacks(TimePoint now) {
 }
 
 void CallQueues::fail_queued_calls(Peer& peer, const CallError& error) {
+  if (peer.resolver && peer.resolver->handle_connect_error(error)) return;
   for (const auto& session : peer.sessions) {
     if (!session) continue;
     for (CallList* queue : {&session->large_queue, &session->queue}) {

@@ -37,6 +37,11 @@ class CallQueues {
   }
   /// Moves `call` to the heap with `metadata` and its request, which has at most kMaxSmallMessageBytes.
   DetachedCall& detach_request(Call&& call, ByteView metadata);
+  /// Moves `call` to another block. Both then have its request and metadata.
+  DetachedCall& move_call(DetachedCall& call) {
+    void* const block = slabs_.allocate_block(context_.pool, sizeof(DetachedCall) + call.trailing_bytes);
+    return construct_detached_call(block, std::move(static_cast<Call&>(call)), call.message);
+  }
   void destroy_call(DetachedCall& call) {
     const std::size_t byte_count = sizeof(DetachedCall) + call.trailing_bytes;
     call.~DetachedCall();
@@ -48,6 +53,11 @@ class CallQueues {
 
   /// Adds a call that holds no slot to its session's queue: at the back, or at the front if `is_returned`.
   void enqueue_call(DetachedCall& call, bool is_returned);
+  /// Returns a call that its server did not execute to the front of its session's queue.
+  void repeat_call(DetachedCall& call) {
+    ++statistics_.calls_retried;
+    enqueue_call(call, true);
+  }
   /// Removes a call that takes a slot from its session's queue.
   void dequeue_call(DetachedCall& call) {
     if (has_backlog()) call.session->dequeue_time = context_.clock->get_recent_time();

@@ -33,6 +33,13 @@ struct CallTable {
     return std::any_of(detached_calls.begin(), detached_calls.end(), predicate);
   }
 
+  TimePoint get_oldest_submit_time() const {
+    const TimePoint time = detached_calls.empty() ? TimePoint::max() : detached_calls.begin()->submit_time;
+    const bool has_first_call =
+        window.size() > 0 && window[window.get_watermark()].state <= CallState::kRequested;
+    return has_first_call ? std::min(time, window[window.get_watermark()].submit_time) : time;
+  }
+
   /// Gives the next sequence to a call that was never in the window. Requires a free sequence.
   void assign_sequence(DetachedCall& call) {
     call.sequence = window.get_end();

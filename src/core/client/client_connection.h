@@ -40,6 +40,7 @@ class ClientConnection : public TimerHook, public DeadlineHook, public ListHook<
   Peer& get_peer() const { return peer_; }
   /// Returns null until the connection is established.
   const Channel* get_channel() const { return link_ ? &link_->channel : nullptr; }
+  CallExchange* find_exchange() { return link_ ? &link_->exchange : nullptr; }
 
   bool is_parallel() const { return is_parallel_; }
   /// Returns the connection of `peer` that has room and the fewest calls, or else Peer::connection.

@@ -18,6 +18,7 @@ constexpr Duration kCapacityCheckInterval = std::chrono::milliseconds(1);
 
 CallError record_queue_timeout(const Call& call) {
   const Peer& peer = *call.session->peer;
+  if (const auto error = peer.resolver ? peer.resolver->explain_queue_timeout() : std::nullopt) return *error;
   if (peer.connection != nullptr) return peer.connection->record_timeout(call);
   // Without a free slot, no handshake starts that could report this.
   if (std::ranges::any_of(peer.connections, &ClientConnection::is_key_rejected))

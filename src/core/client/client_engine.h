@@ -16,6 +16,7 @@ class ClientEngine {
       : context_(context), queues_(context), connections_(context, queues_, max_pulled_bytes) {}
 
   ConnectionPool& get_connections() { return connections_; }
+  CallQueues& get_queues() { return queues_; }
 
   /// Takes a new session, and keeps it at least until release_session. Throws Error.
   void open_session(std::shared_ptr<ClientSession> session, const ServerName& server,

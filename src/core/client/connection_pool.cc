@@ -144,7 +144,8 @@ void ConnectionPool::erase_unused_peer(Peer& peer, TimePoint now) {
 }
 
 void ConnectionPool::schedule_peer(Peer& peer, TimePoint now) {
-  if (peer.connection == nullptr && !peer.ready_sessions.empty())
+  const bool may_connect = !peer.resolver || peer.resolver->handle_queue_change(now);
+  if (peer.connection == nullptr && !peer.ready_sessions.empty() && may_connect)
     connections_.create_object(context_, queues_, peer);
   if (peer.connection != nullptr && peer.connection != receiving_connection_)
     scheduler_.schedule_connection(*peer.connection, now);
@@ -169,8 +170,9 @@ void ConnectionPool::update_connection(ClientConnection& connection, TimePoint n
       scheduler_.schedule_connection(*predecessor, now);
     }
   }
-  scheduler_.schedule_connection(connection, now);
   Peer& peer = connection.get_peer();
+  if (peer.resolver) peer.resolver->handle_connection_change(connection, now);
+  scheduler_.schedule_connection(connection, now);
   if (connection.take_parallel_request() && peer.connection != nullptr) [[unlikely]]
     connections_.create_object(context_, queues_, peer);
   if (peer.connection == &connection && peer.parallel_connections.empty()) return;
@@ -400,6 +402,7 @@ void ConnectionPool::handle_reset(ByteView datagram, const Address& source, Time
 }
 
 void ConnectionPool::abandon_calls(Peer& peer, const CallExchange::CallSelector& select_call, TimePoint now) {
+  if (peer.resolver) peer.resolver->abandon_calls(select_call, now);
   // A callback can add a connection.
   for (ClientConnection* connection : std::vector(peer.connections)) {
     connection->abandon_calls(select_call, now);
@@ -561,7 +564,10 @@ void ConnectionPool::cancel_successions(bool requires_named_keys, TimePoint now)
 
 void ConnectionPool::close_connections(const CallError& error, TimePoint now) {
   connections_.visit_objects([&](ClientConnection& connection) { connection.close_immediately(error, now); });
-  for (auto& [name, peer] : peers_) queues_.fail_queued_calls(peer, error);
+  for (auto& [name, peer] : peers_) {
+    if (peer.resolver) peer.resolver->fail_calls(error, now);
+    queues_.fail_queued_calls(peer, error);
+  }
 }
 
 void ConnectionPool::list_connections(std::vector<ConnectionInfo>& output, TimePoint now) const {

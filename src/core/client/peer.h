@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "core/admission/overload_detector.h"
-#include "core/client/call.h"
+#include "core/client/call_resolver.h"
 #include "core/client/connection_count_controller.h"
 #include "core/path/name_state.h"
 #include "core/path/route_selector.h"
@@ -201,6 +201,8 @@ struct Peer {
   std::size_t stream_chunk_bytes = 0;
   /// See CallQueues::set_exemption_share.
   bool has_exemption_share = false;
+  /// Set if the name has a NameState::resolver_factory.
+  std::shared_ptr<CallResolver> resolver;
   /// Without sessions, the connection closes at this time.
   TimePoint close_time = TimePoint::max();
 

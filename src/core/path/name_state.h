@@ -15,6 +15,10 @@
 
 namespace crpc::detail {
 
+class CallResolver;
+class EventLoop;
+struct ClientSession;
+
 /// The source of a host name's addresses: the system's resolver, or a simulated one.
 class Resolver {
  public:
@@ -87,6 +91,9 @@ class NameState : public std::enable_shared_from_this<NameState> {
   std::uint64_t request_lookup();
   /// A lookup that fails, or that a later one has overtaken, leaves the addresses unchanged.
   LookupStatus get_lookup_status(std::uint64_t min_lookup_number) const;
+
+  /// Creates the resolver of the peer of a first session. It is set before the name is used, or never.
+  std::function<std::shared_ptr<CallResolver>(EventLoop&, ClientSession&)> resolver_factory;
 
  private:
   using Lock = std::unique_lock<std::mutex>;

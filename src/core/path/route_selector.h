@@ -51,6 +51,11 @@ class RouteSelector {
 
   /// Changes to `route`, on which `incarnation` has answered unless it is zero.
   void change_route(Route route, std::uint64_t incarnation);
+  /// Replaces the name by the single `address`.
+  void set_only_address(const Address& address) {
+    name_ = first_address_ = address;
+    change_route({address, ports_.acquire_default_port()}, 0);
+  }
   /// Does nothing if the name has changed since `attempt_start`, or if a later attempt was redirected.
   void apply_redirect(const Address& address, const AttemptStart& attempt_start, bool has_service_name,
                       TimePoint now);
