@@ -27,6 +27,9 @@ class TaskThread {
     condition_.notify_one();
   }
 
+  /// As the destructor. Later tasks are accepted, and never run.
+  void stop_tasks() { thread_ = {}; }
+
  private:
   void run_tasks(const std::stop_token& stop) {
     while (true) {
