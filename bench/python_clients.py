@@ -102,7 +102,8 @@ async def run_tasks(call: Callable[[bytes], Awaitable[bytes]], recorder: Recorde
 def run_crpc_client(address: str, key_file: str, style: str, concurrency: int, recorder: Recorder) -> None:
     import crpc
 
-    session = crpc.Client(crpc.Credentials.load_file(key_file)).open_session(address)
+    client = crpc.Client(crpc.Credentials.load_file(key_file))
+    session = client.open_session(address, service_name=crpc.UNNAMED)
 
     async def call_server(request: bytes) -> bytes:
         return (await session.call(ACCOUNT_METHOD, request)).response

@@ -53,7 +53,7 @@ int main() {
   const crpc::ClusterKey key = crpc::ClusterKey::generate();
   asio::io_context context;
 
-  crpc::Endpoint server({.listen = "127.0.0.1:0", .credentials = key});
+  crpc::Endpoint server({.listen = "127.0.0.1:0", .credentials = key, .service_name = "echo"});
   server.register_method(kEcho, [&context](crpc::ServerCall call) {
     // A deferred reply from an Asio completion handler.
     auto timer = std::make_shared<asio::steady_timer>(context, std::chrono::milliseconds(1));
@@ -67,7 +67,7 @@ int main() {
   AsioDriver client_driver(context, client);
 
   std::string response;
-  client.open_session(server.get_local_address())
+  client.open_session(server.get_local_address(), {.service_name = "echo"})
       .call(kEcho, crpc::as_bytes("hello, Asio"), {}, [&](crpc::CallResult result) {
         response = result.is_ok() ? crpc::as_text(result.response()) : to_string(result.status);
         context.stop();

@@ -31,7 +31,8 @@ int main() {
   backend.start();
 
   // Each gateway thread calls the backend through its own endpoint, so a call never changes threads.
-  crpc::Server gateway({.listen = "127.0.0.1:0", .thread_count = 2, .credentials = key});
+  crpc::Server gateway(
+      {.listen = "127.0.0.1:0", .thread_count = 2, .credentials = key, .service_name = "gateway"});
   gateway.run_on_endpoints([&](crpc::Endpoint& endpoint, std::size_t /*thread_index*/) {
     const crpc::Session session =
         endpoint.open_session(backend.get_local_address(), {.service_name = "backend"});
@@ -41,8 +42,8 @@ int main() {
   gateway.start();
 
   crpc::Client client({.credentials = key});
-  const std::string reversed =
-      crpc::sync_wait(reverse_text(client.open_session(gateway.get_local_address()), "ledger"));
+  const std::string reversed = crpc::sync_wait(
+      reverse_text(client.open_session(gateway.get_local_address(), {.service_name = "gateway"}), "ledger"));
   std::cout << reversed << '\n';
   return reversed == "regdel" ? 0 : 1;
 }

@@ -65,10 +65,10 @@ std::string fetch_metrics(const tcp::endpoint& address) {
 
 int main(int argc, char** argv) try {
   const crpc::ClusterKey key = crpc::ClusterKey::generate();
-  crpc::Server server({.listen = "127.0.0.1:0", .credentials = key});
+  crpc::Server server({.listen = "127.0.0.1:0", .credentials = key, .service_name = "echo"});
   server.start();
   const crpc::CallResult ping = crpc::Client({.credentials = key})
-                                    .open_session(server.get_local_address())
+                                    .open_session(server.get_local_address(), {.service_name = "echo"})
                                     .call_blocking(crpc::kPingMethod, crpc::ByteView{});
   if (!ping.is_ok()) return 1;
 

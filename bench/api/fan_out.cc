@@ -28,8 +28,12 @@ class ServerThread {
   ServerThread(const crpc::ClusterKey& key, std::size_t server_count, double loss,
                const std::vector<int>& cpus) {
     for (std::size_t index = 0; index < server_count; ++index) {
-      crpc::Endpoint& endpoint = endpoints_.emplace_back(crpc::EndpointOptions{
-          .listen = "127.0.0.1:0", .credentials = key, .tuning = {.mtu = kMtu}, .faults = make_faults(loss)});
+      crpc::Endpoint& endpoint =
+          endpoints_.emplace_back(crpc::EndpointOptions{.listen = "127.0.0.1:0",
+                                                        .credentials = key,
+                                                        .tuning = {.mtu = kMtu},
+                                                        .faults = make_faults(loss),
+                                                        .service_name = crpc::ServiceName::make_unnamed()});
       endpoint.register_method(kEchoMethod, [](crpc::ServerCall call) { call.respond(call.request()); });
       epoll_event event{.events = EPOLLIN, .data = {.ptr = &endpoint}};
       if (epoll_ctl(epoll_descriptor_, EPOLL_CTL_ADD, endpoint.get_file_descriptor(), &event) != 0) {
@@ -62,7 +66,8 @@ class ServerThread {
     crpc::Endpoint client({.credentials = key});
     const std::string request(512, 'x');
     for (crpc::Endpoint& server : endpoints_) {
-      const crpc::Session session = client.open_session(server.get_local_address(), {.slot_count = 256});
+      const crpc::Session session = client.open_session(
+          server.get_local_address(), {.slot_count = 256, .service_name = crpc::ServiceName::make_unnamed()});
       std::size_t pending_count = 0;
       for (std::size_t burst_size = 1; burst_size <= 256; burst_size += burst_size / 8 + 1) {
         for (; pending_count < burst_size; ++pending_count)
@@ -186,7 +191,7 @@ bool run_fan_out_benchmark(const Settings& settings) {
   for (const ServerThread& server_thread : server_threads) {
     for (const crpc::Endpoint& server : server_thread.get_endpoints()) {
       for (std::size_t index = 0; index < settings.sessions_per_server; ++index) {
-        sessions.push_back(client.open_session(server.get_local_address()));
+        sessions.push_back(client.open_session(server.get_local_address(), crpc::kUnnamedSession));
         if (settings.uses_retrying_sessions) sessions.back() = crpc::make_retrying_session(sessions.back());
         const crpc::CallResult result = sessions.back().call_blocking(kEchoMethod, crpc::ByteView{});
         if (!result.is_ok()) throw crpc::Error("a warm-up call failed: " + result.get_error_message());

@@ -269,8 +269,11 @@ bool run_case(const Case& benchmark_case, const Settings& settings) {
   const crpc::Tuning tuning{.mtu = kMtu, .busy_poll = benchmark_case.busy_poll};
 
   ledger::set_thread_affinity(settings.select_cpus(3, 3));  // The workers inherit these.
-  crpc::Server server(
-      {.listen = "127.0.0.1:0", .credentials = key, .cpus = settings.select_cpus(1, 1), .tuning = tuning});
+  crpc::Server server({.listen = "127.0.0.1:0",
+                       .credentials = key,
+                       .cpus = settings.select_cpus(1, 1),
+                       .tuning = tuning,
+                       .service_name = crpc::ServiceName::make_unnamed()});
   register_handlers(server, benchmark_case.handler);
   server.start();
   ledger::set_thread_affinity(settings.select_cpus(0, 1));
@@ -279,7 +282,8 @@ bool run_case(const Case& benchmark_case, const Settings& settings) {
   std::optional<crpc::Client> client;
   const auto open_session = [&](auto& owner) {
     return owner.open_session(server.get_local_address(),
-                              {.slot_count = std::max(32U, benchmark_case.depth)});
+                              {.slot_count = std::max(32U, benchmark_case.depth),
+                               .service_name = crpc::ServiceName::make_unnamed()});
   };
   const crpc::Session session =
       benchmark_case.uses_client

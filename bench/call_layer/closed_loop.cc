@@ -216,13 +216,14 @@ bool run_benchmark(const Settings& settings) {
        .thread_count = settings.server_thread_count,
        .credentials = key,
        .cpus = {settings.cpus.begin() + (settings.cpus.size() > 1 ? 1 : 0), settings.cpus.end()},
-       .tuning = kTuning});
+       .tuning = kTuning,
+       .service_name = crpc::ServiceName::make_unnamed()});
   server.register_method(kRawMethod, [&workload](crpc::ServerCall call) { workload.handle_raw_call(call); });
   AccountService::register_methods(server, workload);
   server.start();
 
   crpc::Client client({.credentials = key, .cpus = {settings.cpus.front()}, .tuning = kTuning});
-  crpc::SessionOptions session_options;
+  crpc::SessionOptions session_options = crpc::kUnnamedSession;
   session_options.slot_count = settings.slot_count.value_or(session_options.slot_count);
   std::vector<crpc::Session> sessions(settings.session_count);
   for (crpc::Session& session : sessions)

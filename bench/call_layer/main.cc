@@ -71,9 +71,14 @@ class Trial {
  public:
   Trial(const Case& benchmark_case, const crpc::ClusterKey& key)
       : style_(benchmark_case.style),
-        server_({.listen = "127.0.0.1:0", .credentials = key, .interceptor = benchmark_case.interceptor}),
+        server_({.listen = "127.0.0.1:0",
+                 .credentials = key,
+                 .interceptor = benchmark_case.interceptor,
+                 .service_name = crpc::ServiceName::make_unnamed()}),
         client_({.credentials = key}),
-        session_(client_.open_session(server_.get_local_address(), {.slot_count = kDepth})),
+        session_(
+            client_.open_session(server_.get_local_address(),
+                                 {.slot_count = kDepth, .service_name = crpc::ServiceName::make_unnamed()})),
         stub_(session_) {
     crpc::MethodOptions method_options;
     if (benchmark_case.checks_identity) method_options.allowed_identities = {"operator", key.name};

@@ -69,7 +69,8 @@ void run_benchmark(const Settings& settings) {
     crpc::Server& server = servers.emplace_back(
         crpc::ServerOptions{.listen = fmt::format("127.1.{}.{}:0", number / 256, number % 256),
                             .credentials = key,
-                            .faults = seed_faults()});
+                            .faults = seed_faults(),
+                            .service_name = crpc::ServiceName::make_unnamed()});
     server.register_method(kReadMethod, [&response](crpc::ServerCall call) { call.respond(response); });
     server.start();
   }
@@ -77,7 +78,7 @@ void run_benchmark(const Settings& settings) {
   crpc::Client client(
       {.thread_count = settings.client_thread_count, .credentials = key, .faults = seed_faults()});
   for (const crpc::Server& server : servers)
-    loops.issue_call(client.open_session(server.get_local_address()));
+    loops.issue_call(client.open_session(server.get_local_address(), crpc::kUnnamedSession));
 
   std::this_thread::sleep_for(settings.warmup);
   loops.ok_count = 0;

@@ -122,7 +122,8 @@ void run_benchmark(const Settings& settings) {
                        .credentials = key,
                        .cpus = {settings.cpus[0]},
                        .tuning = tuning,
-                       .faults = faults});
+                       .faults = faults,
+                       .service_name = crpc::ServiceName::make_unnamed()});
   register_receivers(server, workload);
   server.start();
 
@@ -131,7 +132,8 @@ void run_benchmark(const Settings& settings) {
   crpc::Endpoint endpoint({.credentials = key, .tuning = tuning, .faults = faults});
   // Large requests may take only half of the slots.
   const crpc::Session session = endpoint.open_session(
-      server.get_local_address(), {.slot_count = std::max(32U, 2 * settings.unordered_depth)});
+      server.get_local_address(), {.slot_count = std::max(32U, 2 * settings.unordered_depth),
+                                   .service_name = crpc::ServiceName::make_unnamed()});
   const auto measure_rate = [&](crpc::Duration duration) {
     const crpc::TimePoint start_time = endpoint.get_time();
     const crpc::TimePoint end_time = start_time + duration;

@@ -17,6 +17,15 @@ std::vector<crpc::Address> resolve_addresses(const char* const* texts, std::size
   return addresses;
 }
 
+const crpc::SessionOptions& require_session_options(const crpc_session_options* options) {
+  if (options == nullptr || options->value.service_name.is_missing()) {
+    throw crpc::Error(
+        "the session's service name is missing: pass options with crpc_session_options_set_service_name, or "
+        "with crpc_session_options_set_unnamed to accept any server");
+  }
+  return options->value;
+}
+
 }  // namespace
 
 crpc_error* crpc::c::make_error(const char* message) noexcept {
@@ -136,14 +145,17 @@ crpc_error* crpc_session_options_set_service_name(crpc_session_options* options,
   });
 }
 
+void crpc_session_options_set_unnamed(crpc_session_options* options) {
+  options->value.service_name = crpc::ServiceName::make_unnamed();
+}
+
 void crpc_session_options_destroy(crpc_session_options* options) { delete options; }
 
 crpc_error* crpc_client_open_session(crpc_client* client, const char* server,
                                      const crpc_session_options* options, crpc_session** session) {
   return create_handle(session, "session", [&] {
     return require_argument(client, "client")
-        ->value.open_session(require_argument(server, "server"),
-                             options != nullptr ? options->value : crpc::SessionOptions{});
+        ->value.open_session(require_argument(server, "server"), require_session_options(options));
   });
 }
 
@@ -172,8 +184,7 @@ crpc_error* crpc_client_open_session_to_name(crpc_client* client, const crpc_mut
                                              const crpc_session_options* options, crpc_session** session) {
   return create_handle(session, "session", [&] {
     return require_argument(client, "client")
-        ->value.open_session(require_argument(name, "name")->value,
-                             options != nullptr ? options->value : crpc::SessionOptions{});
+        ->value.open_session(require_argument(name, "name")->value, require_session_options(options));
   });
 }
 

@@ -201,8 +201,8 @@ void run_promotion(const Arguments& arguments) {
 void run_analytics(const Arguments& arguments) {
   crpc::Client client(make_client_options(arguments, arguments.key_path));
   // The attempts outlast ShardOptions::start_delay, and the gateway's first call after it.
-  const ShardClient shard(
-      crpc::make_retrying_session(client.open_session(arguments.address), {.max_attempts = 16}));
+  const ShardClient shard(crpc::make_retrying_session(
+      client.open_session(arguments.address, crpc::kUnnamedSession), {.max_attempts = 16}));
   const crpc::CallOptions options{.timeout = std::chrono::seconds(30)};
   const auto total = shard.get_total_blocking({}, options);
   if (!total.is_ok()) throw crpc::Error(total.error_message);

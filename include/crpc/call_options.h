@@ -86,15 +86,30 @@ struct SessionOptions {
   /// Binds the session to the first server incarnation that it sends a call to. After that server
   /// restarts, every call fails with Status::kServerRestarted.
   bool pin_incarnation = false;
-  /// The service_name that the server must state, or calls fail with Status::kWrongService. If empty, the
-  /// session keeps the first name that its connection meets.
+  /// Required: the service_name that the server must state, or calls fail with Status::kWrongService.
+  /// ServiceName::make_unnamed() accepts any server.
   ServiceName service_name{};
   /// Sessions to one server share their connections only if this is equal. A further value gives independent
   /// congestion control and, in a Client, the next thread, but smaller batches.
   std::uint32_t connection_index = 0;
 };
 
-/// Throws Error if a value is out of range.
+/// The default options of a session that accepts any server; see ServiceName::make_unnamed.
+inline constexpr SessionOptions kUnnamedSession{.service_name = ServiceName::make_unnamed()};
+
+/// Throws Error if a value is out of range or the service name is missing.
 void validate_options(const SessionOptions& options);
+
+namespace detail {
+
+/// Explains at compile time why open_session needs its second argument.
+template <class Server>
+constexpr void require_session_options() {
+  static_assert(sizeof(Server) == 0,
+                "a session needs a service name: pass {.service_name = NAME} with the server's service_name "
+                "to open_session, or crpc::kUnnamedSession to accept any server");
+}
+
+}  // namespace detail
 
 }  // namespace crpc

@@ -43,9 +43,14 @@ class Client {
   ~Client();
 
   /// Does not wait for the server: the first call establishes the connection. Throws Error.
-  Session open_session(const ServerName& server, const SessionOptions& options = {});
-  Session open_session(std::string_view server, const SessionOptions& options = {}) {
+  Session open_session(const ServerName& server, const SessionOptions& options);
+  Session open_session(std::string_view server, const SessionOptions& options) {
     return open_session(ServerName::resolve(server), options);
+  }
+  template <class Server>
+  Session open_session(const Server& /*server*/) {
+    detail::require_session_options<Server>();
+    return {};
   }
 
   /// True in a child process that inherited this object through fork. There its sessions refuse calls with

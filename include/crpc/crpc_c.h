@@ -143,14 +143,15 @@ void crpc_session_options_set_slot_count(crpc_session_options* options, uint32_t
 void crpc_session_options_set_credit_count(crpc_session_options* options, uint32_t credit_count);
 void crpc_session_options_set_max_queued_calls(crpc_session_options* options, uint32_t max_queued_calls);
 void crpc_session_options_set_pin_incarnation(crpc_session_options* options, bool pin_incarnation);
-/* Calls to a server that states another name complete with CRPC_STATUS_WRONG_SERVICE. Without this option, a
- * session keeps the first name that it meets. */
+/* A session needs one of the next two. Calls to a server that states another name than `service_name`
+ * complete with CRPC_STATUS_WRONG_SERVICE. An unnamed session calls whichever server has its address. */
 CRPC_NODISCARD crpc_error* crpc_session_options_set_service_name(crpc_session_options* options,
                                                                  const char* service_name);
+void crpc_session_options_set_unnamed(crpc_session_options* options);
 void crpc_session_options_destroy(crpc_session_options* options);
 
 /* `server` is "10.0.0.1:7400", "[::1]:7400" or "host:7400". The first call establishes the connection.
- * `options` may be NULL. */
+ * `options` must have a service name, or be set to unnamed. */
 CRPC_NODISCARD crpc_error* crpc_client_open_session(crpc_client* client, const char* server,
                                                     const crpc_session_options* options,
                                                     crpc_session** session);

@@ -52,9 +52,14 @@ class Endpoint {
 
   /// Sessions to the same address or name share one connection, which the first call establishes. Throws
   /// Error.
-  Session open_session(const ServerName& server, const SessionOptions& options = {});
-  Session open_session(std::string_view server, const SessionOptions& options = {}) {
+  Session open_session(const ServerName& server, const SessionOptions& options);
+  Session open_session(std::string_view server, const SessionOptions& options) {
     return open_session(ServerName::resolve(server), options);
+  }
+  template <class Server>
+  Session open_session(const Server& /*server*/) {
+    detail::require_session_options<Server>();
+    return {};
   }
 
   /// Runs one bounded iteration without blocking: receives, runs timers and transmits. Calls leave only

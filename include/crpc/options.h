@@ -9,6 +9,7 @@
 #include "crpc/credentials.h"
 #include "crpc/fault_options.h"
 #include "crpc/method_options.h"
+#include "crpc/service_name.h"
 #include "crpc/types.h"
 
 namespace crpc {
@@ -78,12 +79,12 @@ struct EndpointOptions {
   /// If empty, warnings and errors go to standard error, without waiting for its reader.
   LogCallback log{};
   Interceptor interceptor{};
-  /// Names what this server holds, such as "balances/shard-7": up to 64 letters, digits and ._:/-. A session
-  /// sends no call to a server with another name than it expects. A primary and its standby share one.
-  std::string service_name{};
+  /// Required with `listen`: what this server holds, such as "balances/shard-7", or
+  /// ServiceName::make_unnamed(). Servers share a name only if any of them may run its calls.
+  ServiceName service_name{};
 };
 
-/// Throws Error if a value is out of range or the credentials are missing.
+/// Throws Error if a value is out of range or the credentials or a server's service name are missing.
 void validate_options(const EndpointOptions& options);
 
 }  // namespace crpc

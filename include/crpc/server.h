@@ -39,9 +39,9 @@ struct ServerOptions {
   LogCallback log{};
   /// Runs on each endpoint thread, for the built-in methods too.
   Interceptor interceptor{};
-  /// Names what this server holds, such as "balances/shard-7": up to 64 letters, digits and ._:/-. A session
-  /// sends no call to a server with another name than it expects. A primary and its standby share one.
-  std::string service_name{};
+  /// Required: what this server holds, such as "balances/shard-7", or
+  /// ServiceName::make_unnamed(). Servers share a name only if any of them may run its calls.
+  ServiceName service_name{};
 };
 
 /// A server with one address, several endpoint threads and a worker pool. Members are thread-safe,

@@ -65,7 +65,7 @@ struct NodeOptions {
   std::size_t thread_count = 1;
   HardwareOptions hardware{};
   Interceptor interceptor{};
-  std::string service_name{};
+  ServiceName service_name = ServiceName::make_unnamed();
 };
 
 /// Runs for each endpoint of a node at every start, to register methods or open sessions.
@@ -82,10 +82,13 @@ class Node {
 
   /// Returns the address of endpoint 0, which stays the same across restarts.
   virtual Address get_address() const = 0;
+  virtual const ServiceName& get_service_name() const = 0;
   /// The reference is valid until the node crashes or stops. Throws Error if it is not running.
   virtual Endpoint& get_endpoint(std::size_t thread_index) = 0;
   Endpoint& get_endpoint() { return get_endpoint(0); }
-  Session open_session(const Node& server, const SessionOptions& options = {}) {
+  /// Without `options.service_name`, the session expects the name that `server` has now.
+  Session open_session(const Node& server, SessionOptions options = {}) {
+    if (options.service_name.is_missing()) options.service_name = server.get_service_name();
     return get_endpoint().open_session(server.get_address(), options);
   }
 
@@ -116,7 +119,7 @@ class Node {
   /// Replaces the keys of the running endpoints and of later starts.
   virtual void set_credentials(const Credentials& credentials) = 0;
   /// Replaces the service name of later starts.
-  virtual void set_service_name(const std::string& service_name) = 0;
+  virtual void set_service_name(const ServiceName& service_name) = 0;
   /// Drops what the node sends in the next poll that runs a handler, which includes an inline reply.
   virtual void drop_next_reply() = 0;
   /// As a NAT that loses its mappings: every port of the node but a server's own gets a new number on the
@@ -177,11 +180,12 @@ class Simulation {
   /// As add_server, for code that is written against Server and Client. Each start creates both anew, and the
   /// references stay valid as long as the simulation. Server::stop stops the node. Empty credentials select
   /// the shared key. `listen`, `cpus`, `faults`, `ring_bytes` and the client's `thread_count` are ignored.
+  /// `server_options.service_name` is required, as outside a simulation.
   ///
   /// Worker-pool handlers run one at a time, and yield only in call_blocking, sync_wait and wait_for_result.
   /// So they must not hold a lock there that other code takes. From this call on, those functions advance
   /// this simulation, which must be the only one in use on the calling thread.
-  Node& add_service(ServiceCallback on_start, const ServerOptions& server_options = {},
+  Node& add_service(ServiceCallback on_start, const ServerOptions& server_options,
                     const ClientOptions& client_options = {}, const HardwareOptions& hardware = {});
 
   /// Sets every link that set_link has not set. Throws Error on an invalid option.

@@ -45,6 +45,11 @@ void validate_options(const SessionOptions& options) {
                 detail::kMaxCreditCount);
   }
   check_range("max_queued_calls", options.max_queued_calls, 1, 1U << 30);
+  if (options.service_name.is_missing()) {
+    throw Error(
+        "the session's service_name is missing: set it to the service_name of the server, or choose "
+        "ServiceName::make_unnamed() to accept any server");
+  }
   check_service_name(options.service_name);
 }
 
@@ -53,6 +58,11 @@ void validate_options(const EndpointOptions& options) {
     throw Error(
         "credentials are missing: supply a cluster key (crpc keygen writes one), or choose "
         "Credentials::make_insecure()");
+  }
+  if (!options.listen.empty() && options.service_name.is_missing()) {
+    throw Error(
+        "the server's service_name is missing: name what it holds, such as \"balances/7\", and give its "
+        "sessions the same name, or choose ServiceName::make_unnamed()");
   }
   check_service_name(options.service_name);
   const Limits& limits = options.limits;

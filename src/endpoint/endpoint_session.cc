@@ -115,7 +115,9 @@ std::shared_ptr<SessionBackend> EndpointSession::follow_redirect(const Address& 
   if (loop == nullptr || is_pinned || is_closed) return nullptr;
   if (!redirected_session_) {
     SessionOptions redirected_options = options;
-    redirected_options.service_name = peer->verifier.get_service_name();
+    const std::string& service_name = peer->verifier.get_service_name();
+    redirected_options.service_name =
+        service_name.empty() ? ServiceName::make_unnamed() : ServiceName(service_name);
     redirected_session_ = loop->open_session(peer->routes.get_name(), redirected_options, true);
   }
   loop->get_client().get_connections().apply_redirect(

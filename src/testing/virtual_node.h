@@ -27,6 +27,7 @@ class VirtualNode final : public testing::Node, private VirtualSocket {
               testing::StartCallback on_start);
 
   Address get_address() const override { return address_; }
+  const ServiceName& get_service_name() const override { return endpoint_options_.service_name; }
   Endpoint& get_endpoint(std::size_t thread_index) override;
   bool is_running() const override { return !threads_.empty(); }
   void crash() override { terminate_threads(true); }
@@ -38,7 +39,7 @@ class VirtualNode final : public testing::Node, private VirtualSocket {
   void advance_clock(Duration jump) override;
   void consume_cpu_time(Duration duration, std::size_t thread_index) override;
   void set_credentials(const Credentials& credentials) override;
-  void set_service_name(const std::string& service_name) override {
+  void set_service_name(const ServiceName& service_name) override {
     endpoint_options_.service_name = service_name;
   }
   void drop_next_reply() override { ++state_.replies_to_drop; }

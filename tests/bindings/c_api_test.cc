@@ -83,7 +83,14 @@ class CApiTest : public testing::Test {
     crpc_call_options_set_timeout_ns(options.get(), kLongTimeout.count());
   }
 
-  Owned<crpc_session> open_session(const crpc_session_options* session_options = nullptr) {
+  static Owned<crpc_session_options> create_unnamed_options() {
+    auto session_options = create_owned(crpc_session_options_destroy, crpc_session_options_create);
+    crpc_session_options_set_unnamed(session_options.get());
+    return session_options;
+  }
+
+  Owned<crpc_session> open_session(
+      const crpc_session_options* session_options = create_unnamed_options().get()) {
     return create_owned(crpc_session_destroy, crpc_client_open_session, client.get(),
                         server.get_local_address().to_string().c_str(), session_options);
   }
@@ -112,7 +119,9 @@ class CApiTest : public testing::Test {
   }
 
   ResultLog log;
-  crpc::Server server{{.listen = "127.0.0.1:0", .credentials = crpc::ClusterKey::parse_hex(kKey)}};
+  crpc::Server server{{.listen = "127.0.0.1:0",
+                       .credentials = crpc::ClusterKey::parse_hex(kKey),
+                       .service_name = crpc::ServiceName::make_unnamed()}};
   Owned<crpc_credentials> credentials =
       create_owned(crpc_credentials_destroy, crpc_credentials_parse_hex, kKey);
   Owned<crpc_client> client =
@@ -392,11 +401,21 @@ TEST_F(CApiTest, OptionsReachTheLibrary) {
   for (const auto& [set_option, name] : {std::pair{&crpc_session_options_set_slot_count, "slot_count"},
                                          {&crpc_session_options_set_credit_count, "credit_count"},
                                          {&crpc_session_options_set_max_queued_calls, "max_queued_calls"}}) {
-    const auto session_options = create_owned(crpc_session_options_destroy, crpc_session_options_create);
+    const auto session_options = create_unnamed_options();
     set_option(session_options.get(), UINT32_MAX);
     EXPECT_THAT([&] { open_session(session_options.get()); },
                 testing::ThrowsMessage<std::runtime_error>(HasSubstr(std::string(name) + " is 4294967295")));
   }
+}
+
+TEST_F(CApiTest, SessionNeedsAServiceNameOrTheOptOut) {
+  const auto throws_error = testing::ThrowsMessage<std::runtime_error>(testing::AllOf(
+      HasSubstr("crpc_session_options_set_service_name"), HasSubstr("crpc_session_options_set_unnamed")));
+  const auto session_options = create_owned(crpc_session_options_destroy, crpc_session_options_create);
+  EXPECT_THAT([&] { open_session(nullptr); }, throws_error);
+  EXPECT_THAT([&] { open_session(session_options.get()); }, throws_error);
+  EXPECT_EQ(take_message(crpc_session_options_set_service_name(session_options.get(), "")), "");
+  EXPECT_THAT([&] { open_session(session_options.get()); }, throws_error);
 }
 
 TEST_F(CApiTest, ErrorsNameTheirCauseAndClearTheOutput) {
@@ -409,7 +428,8 @@ TEST_F(CApiTest, ErrorsNameTheirCauseAndClearTheOutput) {
   EXPECT_THAT(take_message(crpc_credentials_make_insecure(nullptr)), HasSubstr("`credentials`"));
 
   crpc_session* new_session = session.get();
-  EXPECT_THAT(take_message(crpc_client_open_session(client.get(), "127.0.0.1", nullptr, &new_session)),
+  EXPECT_THAT(take_message(crpc_client_open_session(client.get(), "127.0.0.1", create_unnamed_options().get(),
+                                                    &new_session)),
               HasSubstr("127.0.0.1"));
   EXPECT_EQ(new_session, nullptr);
   EXPECT_THAT(take_message(crpc_call_options_set_priority(options.get(), 3)), HasSubstr("priority is 3"));

@@ -17,7 +17,10 @@ TEST(AccountOwnerTest, MovedCallsRunOnTheOwnerOfTheirAccount) {
   const auto key = crpc::ClusterKey::generate();
   std::array<std::map<std::uint64_t, std::uint64_t>, kThreadCount> balances;
   std::array<std::thread::id, kThreadCount> thread_ids;
-  crpc::Server server({.listen = "127.0.0.1:0", .thread_count = kThreadCount, .credentials = key});
+  crpc::Server server({.listen = "127.0.0.1:0",
+                       .thread_count = kThreadCount,
+                       .credentials = key,
+                       .service_name = crpc::ServiceName::make_unnamed()});
   kIncrement.register_handler(server, [&](std::uint64_t account, crpc::TypedCall<std::uint64_t> call) {
     const std::size_t owner = account % kThreadCount;
     server.post_task(owner, [&, owner, account, call = std::move(call)](crpc::Endpoint&) mutable {
@@ -33,7 +36,7 @@ TEST(AccountOwnerTest, MovedCallsRunOnTheOwnerOfTheirAccount) {
 
   const auto send_calls = [&] {
     crpc::Endpoint endpoint({.credentials = key});
-    const crpc::Session session = endpoint.open_session(server.get_local_address());
+    const crpc::Session session = endpoint.open_session(server.get_local_address(), crpc::kUnnamedSession);
     for (std::uint64_t index = 0; index < kAccountCount * kCallsPerAccount; ++index)
       EXPECT_TRUE(kIncrement.call_blocking(session, index % kAccountCount, {.timeout = 60s}).is_ok());
   };

@@ -38,7 +38,7 @@ TEST_F(ConcurrencyTest, ThreadsShareARetryingSession) {
 
 TEST_F(ConcurrencyTest, ThreadsCallThroughRedirectsAndReplacedAddresses) {
   create_server();
-  Server standby({.listen = "127.0.0.1:0", .credentials = key});
+  Server standby({.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
   const std::array<Server*, 2> replicas{&*server, &standby};
   std::atomic<std::size_t> primary_index = 0;
   std::atomic<int> run_count = 0;
@@ -52,7 +52,7 @@ TEST_F(ConcurrencyTest, ThreadsCallThroughRedirectsAndReplacedAddresses) {
   standby.start();
   start_and_connect();
   const MutableServerName name({server->get_local_address()});
-  const Session plain_session = client->open_session(name);
+  const Session plain_session = client->open_session(name, kUnnamedSession);
   session =
       make_retrying_session(plain_session, {.max_attempts = 1000, .max_backoff = 2ms, .budget_ratio = 100});
   std::vector<std::jthread> threads;
@@ -77,7 +77,7 @@ TEST_F(ConcurrencyTest, ThreadsCallThroughRedirectsAndReplacedAddresses) {
 TEST_F(ConcurrencyTest, ReplacedAddressesWakeAnIdleEndpoint) {
   start_and_connect();
   const MutableServerName name({server->get_local_address()});
-  session = client->open_session(name);
+  session = client->open_session(name, kUnnamedSession);
   EXPECT_THAT(call_text(kEcho, "a"), HasResponse("a"));
   const std::uint64_t connection_count = client->get_statistics().client_connections;
   std::this_thread::sleep_for(100ms);  // The last ack has arrived, and the thread blocks.

@@ -180,8 +180,9 @@ class Deployment {
 
   /// Returns an empty token after a failure.
   std::string fetch_promotion_token(const crpc::testing::Node& standby) {
-    const auto result = ShardClient(crpc::make_retrying_session(operator_->open_session(standby)))
-                            .get_promotion_token_blocking({});
+    const auto result =
+        ShardClient(crpc::make_retrying_session(operator_->open_session(standby, crpc::kUnnamedSession)))
+            .get_promotion_token_blocking({});
     return result.is_ok() ? result.get_response().promotion_token() : "";
   }
 
@@ -189,7 +190,7 @@ class Deployment {
   crpc::TypedResult<Receipt> promote_standby(const crpc::testing::Node& standby, Receipt latest_receipt) {
     if (latest_receipt.promotion_token().empty())
       latest_receipt.set_promotion_token(fetch_promotion_token(standby));
-    return ShardClient(crpc::make_retrying_session(operator_->open_session(standby)))
+    return ShardClient(crpc::make_retrying_session(operator_->open_session(standby, crpc::kUnnamedSession)))
         .promote_standby_blocking(latest_receipt);
   }
 
@@ -198,7 +199,8 @@ class Deployment {
   crpc::TypedResult<Receipt> request_latest_receipt(std::uint32_t index) {
     ShardAddress request;
     request.set_shard_index(index);
-    return GatewayClient(operator_->open_session(*gateway)).get_latest_receipt_blocking(request);
+    return GatewayClient(operator_->open_session(*gateway, crpc::kUnnamedSession))
+        .get_latest_receipt_blocking(request);
   }
 
   /// Also changes the address with which the gateway restarts.
@@ -207,7 +209,8 @@ class Deployment {
     ShardAddress request;
     request.set_shard_index(index);
     request.set_address(shard.get_address().to_string());
-    return GatewayClient(crpc::make_retrying_session(operator_->open_session(*gateway)))
+    return GatewayClient(
+               crpc::make_retrying_session(operator_->open_session(*gateway, crpc::kUnnamedSession)))
         .move_shard_blocking(request);
   }
 
@@ -215,7 +218,8 @@ class Deployment {
   std::shared_ptr<Result> submit_transfer(const TransferRequest& transfer) const {
     auto result = std::make_shared<Result>();
     crpc::spawn_task(
-        store_result(crpc::make_retrying_session(frontend->open_session(*gateway)), transfer, result));
+        store_result(crpc::make_retrying_session(frontend->open_session(*gateway, crpc::kUnnamedSession)),
+                     transfer, result));
     return result;
   }
 
@@ -249,18 +253,19 @@ class Deployment {
   }
 
   crpc::TypedResult<Total> read_total(std::size_t index) {
-    const crpc::Session session = operator_->get_endpoint().open_session(shard_addresses[index]);
+    const crpc::Session session =
+        operator_->get_endpoint().open_session(shard_addresses[index], crpc::kUnnamedSession);
     return ShardClient(crpc::make_retrying_session(session))
         .get_total_blocking({}, {.timeout = std::chrono::seconds(10)});
   }
 
   crpc::Session open_operator_session(const crpc::testing::Node& node) {
-    return operator_->open_session(node);
+    return operator_->open_session(node, crpc::kUnnamedSession);
   }
 
   /// Makes one call to that process, and follows no redirect.
   crpc::TypedResult<Total> read_own_total(const crpc::testing::Node& shard) {
-    return ShardClient(operator_->open_session(shard))
+    return ShardClient(operator_->open_session(shard, crpc::kUnnamedSession))
         .get_total_blocking({}, {.timeout = std::chrono::seconds(10)});
   }
 

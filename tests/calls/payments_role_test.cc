@@ -259,7 +259,9 @@ TEST_F(PaymentsRoleTest, AbandonedRepeatOfAPromotionBlocksNoNewStandby) {
 }
 
 TEST_F(PaymentsRoleTest, FrontendCannotFinishAPromotion) {
-  EXPECT_EQ(GatewayClient(frontend->open_session(*gateway)).finish_promotion_blocking({}).status,
+  EXPECT_EQ(GatewayClient(frontend->open_session(*gateway, crpc::kUnnamedSession))
+                .finish_promotion_blocking({})
+                .status,
             crpc::Status::kPermissionDenied);
 }
 
@@ -356,7 +358,7 @@ TEST(PaymentsPromotionTest, GatewayDiscardsTheLateAnswerOfEachTransferStep) {
       const TransferRequest transfer = make_transfer(2, 0, 1, 5);
       std::ignore = co_await GatewayClient(session).transfer_funds(transfer);
       *has_result = true;
-    }(deployment.frontend->open_session(*deployment.gateway), &is_answered));
+    }(deployment.frontend->open_session(*deployment.gateway, crpc::kUnnamedSession), &is_answered));
     for (std::size_t step = 0; step <= late_step; ++step) {
       const std::string& path = deployment.get_options(*deployment.shards[kShardIndices[step]]).journal_path;
       const std::uintmax_t size_bytes = std::filesystem::file_size(path);
@@ -1317,7 +1319,7 @@ TEST_F(PaymentsShardTest, PrimaryRefusesCallsUntilItsStandbyHasConfirmedTheOldEn
 
 TEST_F(PaymentsShardTest, GatewayAcceptsMetadataNearTheSizeLimit) {
   ASSERT_TRUE(run_transfer(make_transfer(1, 0, 1, 100)).is_ok());
-  const GatewayClient client(frontend->open_session(*gateway));
+  const GatewayClient client(frontend->open_session(*gateway, crpc::kUnnamedSession));
   for (std::size_t size_bytes = 600; size_bytes <= 1010; size_bytes += 10) {
     crpc::Metadata metadata;
     metadata.set("baggage", std::string(size_bytes, 'x'));
@@ -1346,7 +1348,7 @@ TEST_F(PaymentsShardTest, GatewayForwardsATraceparentAfterLargeMetadata) {
   crpc::Metadata metadata;
   metadata.set("baggage", std::string(600, 'x'));
   metadata.set("traceparent", std::string(55, '0'));
-  std::ignore = GatewayClient(frontend->open_session(*gateway))
+  std::ignore = GatewayClient(frontend->open_session(*gateway, crpc::kUnnamedSession))
                     .transfer_funds_blocking(make_transfer(2, 0, 1, 1), {.metadata = metadata});
   EXPECT_EQ(*traceparent, std::string(55, '0'));
 }

@@ -125,7 +125,7 @@ class PaymentsTest(unittest.TestCase):
             for transfer_id, (source, destination, _) in self.transfers.items():
                 if self.results[transfer_id] == "ok" and index in (source % 2, destination % 2):
                     self.assertIn(f"{format_traceparent(transfer_id)} gateway ok", audit_records)
-        report = json.loads(self.run_tool("call", "gateway", "payments.Gateway/GetTotal"))
+        report = json.loads(self.run_tool("call", "gateway", "payments.Gateway/GetTotal", "--any-service"))
         self.assertEqual(report["response_hex"], "")  # The encoding of a total of zero.
 
     def test_balances_match_the_results_across_restarts(self) -> None:

@@ -189,7 +189,8 @@ TEST_F(PaymentsUpgradeTest, GatewayRefusesReadsBeforeShardZeroIsUpgraded) {
   shard_addresses[0] = old_shard.get_address();
   gateway->start();
   simulation.run_for(3s);
-  EXPECT_FALSE(GatewayClient(frontend->open_session(*gateway)).get_total_blocking({}).is_ok());
+  EXPECT_FALSE(
+      GatewayClient(frontend->open_session(*gateway, crpc::kUnnamedSession)).get_total_blocking({}).is_ok());
   // The read must not make the gateway initialize shard 1 before shard 0.
   simulation.run_for(3s);
   EXPECT_THAT(read_total(1).error_message, ::testing::HasSubstr("no gateway has initialized"));
@@ -537,7 +538,8 @@ TEST_F(PaymentsUpgradeTest, CorrectedJournalEndsTheRejectionOfTheShardCount) {
   start_on_fixture(*shards[2], "shard1");
   gateway->start();
   simulation.run_for(3s);
-  ASSERT_FALSE(GatewayClient(frontend->open_session(*gateway)).get_total_blocking({}).is_ok());
+  ASSERT_FALSE(
+      GatewayClient(frontend->open_session(*gateway, crpc::kUnnamedSession)).get_total_blocking({}).is_ok());
 
   start_on_fixture(*shards[2], "shard2");
   EXPECT_TRUE(try_transfer(make_transfer(8, 1, 4, 5)));
@@ -646,7 +648,9 @@ TEST_F(PaymentsUpgradeTest, MismatchedJournalAnswersNoRead) {
     node->restart();
     simulation.run_for(3s);
     EXPECT_FALSE(read_total(1).is_ok());
-    EXPECT_FALSE(GatewayClient(frontend->open_session(*gateway)).get_total_blocking({}).is_ok());
+    EXPECT_FALSE(GatewayClient(frontend->open_session(*gateway, crpc::kUnnamedSession))
+                     .get_total_blocking({})
+                     .is_ok());
   }
 
   restore_journal(*shards[1], backup_path);

@@ -18,7 +18,7 @@ class RedirectTest : public SimulationTest {
     open_retrying_session();
   }
 
-  void restart_replica(std::size_t index, const std::string& service_name = "") {
+  void restart_replica(std::size_t index, const ServiceName& service_name = ServiceName::make_unnamed()) {
     replicas[index]->set_service_name(service_name);
     replicas[index]->restart();
     replicas[index]->get_endpoint().register_method(kCustom, [this, index](ServerCall call) {
@@ -28,7 +28,8 @@ class RedirectTest : public SimulationTest {
     });
   }
 
-  void open_retrying_session(const RetryOptions& options = {}, const SessionOptions& session_options = {}) {
+  void open_retrying_session(const RetryOptions& options = {}, SessionOptions session_options = {}) {
+    if (session_options.service_name.is_missing()) session_options.service_name = ServiceName::make_unnamed();
     plain_session = client->get_endpoint().open_session(name, session_options);
     session = make_retrying_session(plain_session, options);
   }
@@ -41,7 +42,8 @@ class RedirectTest : public SimulationTest {
   void open_host_session(const RetryOptions& options = {}) {
     simulation.set_dns_record("a.test:7400", {replicas[0]->get_address()});
     host_name = simulation.resolve_name("a.test:7400");
-    session = make_retrying_session(client->get_endpoint().open_session(*host_name), options);
+    session =
+        make_retrying_session(client->get_endpoint().open_session(*host_name, kUnnamedSession), options);
   }
 
   /// Replica 0 redirects to replica 1 and exits. Neither runs for the next 5 s.
@@ -144,8 +146,8 @@ TEST_F(RedirectTest, SessionReturnsToItsNameWhenTheAddressIsSilent) {
 
 TEST_F(RedirectTest, RedirectOutlivesItsSenderAndALookup) {
   simulation.set_dns_record("a.test:7400", {replicas[0]->get_address()});
-  session =
-      make_retrying_session(client->get_endpoint().open_session(simulation.resolve_name("a.test:7400")));
+  session = make_retrying_session(
+      client->get_endpoint().open_session(simulation.resolve_name("a.test:7400"), kUnnamedSession));
   move_to_replica(1);
   replicas[0]->crash();
   simulation.run_for(20s);

@@ -13,7 +13,8 @@ class SimulatedServiceTest : public SimulationTest {
     const auto start_service = [this](Server& service_server, Client& service_client) {
       proxy_server = &service_server;
       proxy_client = &service_client;
-      const auto backend = std::make_shared<Session>(service_client.open_session(server->get_address()));
+      const auto backend =
+          std::make_shared<Session>(service_client.open_session(server->get_address(), kUnnamedSession));
       const auto forward_call = [this, backend = backend.get()](ServerCall call) {
         call.forward_result(
             backend->call_blocking(call.get_method(), call.request(), {.deadline = call.get_deadline()}));
@@ -31,7 +32,9 @@ class SimulatedServiceTest : public SimulationTest {
       application = backend;
       return std::shared_ptr<void>(backend);
     };
-    proxy = &simulation.add_service(start_service, options, {.credentials = key});
+    ServerOptions named_options = options;
+    named_options.service_name = "proxy";
+    proxy = &simulation.add_service(start_service, named_options, {.credentials = key});
     session = client->open_session(*proxy);
   }
 
@@ -88,7 +91,8 @@ TEST_F(SimulatedServiceTest, RestartEndsBlockedHandlersAndThenTheApplication) {
   proxy->restart();
   EXPECT_EQ(finished_handler_count, 1U);
   EXPECT_TRUE(old_application.expired());
-  EXPECT_THAT([&] { old_client.open_session(server->get_address()); }, match_error("has ended"));
+  EXPECT_THAT([&] { old_client.open_session(server->get_address(), kUnnamedSession); },
+              match_error("has ended"));
   EXPECT_THAT(wait_for_completion(call), HasError(Status::kServerRestarted, Execution::kUnknown, ""));
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }
@@ -116,13 +120,16 @@ TEST(SimulatedService, SameSeedGivesTheSameRun) {
     std::vector<std::pair<int, TimePoint>> completions;
     testing::Simulation simulation({.seed = seed});
     simulation.set_default_link({.faults = {.loss = 0.2}});
-    const testing::Node& node = simulation.add_service([](Server& server, Client& client) {
-      const auto forward_call = [session = client.open_session(server.get_local_address())](ServerCall call) {
-        call.forward_result(session.call_blocking(kPingMethod, call.request()));
-      };
-      server.register_method(kEcho, forward_call, Dispatch::kWorkerPool);
-      return nullptr;
-    });
+    const testing::Node& node = simulation.add_service(
+        [](Server& server, Client& client) {
+          const auto forward_call =
+              [session = client.open_session(server.get_local_address(), kUnnamedSession)](ServerCall call) {
+                call.forward_result(session.call_blocking(kPingMethod, call.request()));
+              };
+          server.register_method(kEcho, forward_call, Dispatch::kWorkerPool);
+          return nullptr;
+        },
+        {.service_name = ServiceName::make_unnamed()});
     const Session session = simulation.add_client().open_session(node);
     for (int index = 0; index < 50; ++index) {
       session.call(kEcho, ByteView(), {.timeout = 10s}, [&, index](const CallResult& result) {

@@ -49,7 +49,7 @@ class Star {
   /// Starts a server and 300 clients at once, each with `depth` calls of 272 bytes and a timeout of 100 ms,
   /// at 1% loss.
   void start_simultaneous_clients(double bits_per_second, std::size_t depth,
-                                  const std::string& service_name = {}) {
+                                  const ServiceName& service_name = ServiceName::make_unnamed()) {
     simulation.set_default_link({.faults = kStandardLoss});
     server = &simulation.add_server(
         register_sized_method,

@@ -16,15 +16,17 @@ class WorkerOverload : public ControlTest {
 
   void start_workers(std::size_t worker_count = 4, Duration handler_time = 10ms) {
     const auto start_service = [handler_time](Server& service, Client& client) {
-      const auto handle_call = [handler_time,
-                                session = client.open_session(service.get_local_address())](ServerCall call) {
-        sync_wait(when_all(sleep_for(session, handler_time)));
-        respond_with_requested_size(call);
-      };
+      const auto handle_call =
+          [handler_time,
+           session = client.open_session(service.get_local_address(), kUnnamedSession)](ServerCall call) {
+            sync_wait(when_all(sleep_for(session, handler_time)));
+            respond_with_requested_size(call);
+          };
       service.register_method(kSizedMethod, handle_call, Dispatch::kWorkerPool);
       return nullptr;
     };
-    server = &simulation.add_service(start_service, {.worker_thread_count = worker_count});
+    server = &simulation.add_service(
+        start_service, {.worker_thread_count = worker_count, .service_name = ServiceName::make_unnamed()});
   }
 
   void expect_full_goodput(int client_count, double load_factor) {

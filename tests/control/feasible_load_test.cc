@@ -41,14 +41,16 @@ TEST_P(BurstsAfterSpike, SucceedInTheSocket) {
 
 TEST_P(BurstsAfterSpike, SucceedInTheWorkerPool) {
   const auto start_service = [](Server& service, Client& client) {
-    const auto handle_call = [session = client.open_session(service.get_local_address())](ServerCall call) {
-      sync_wait(when_all(sleep_for(session, 5ms)));
-      respond_with_requested_size(call);
-    };
+    const auto handle_call =
+        [session = client.open_session(service.get_local_address(), kUnnamedSession)](ServerCall call) {
+          sync_wait(when_all(sleep_for(session, 5ms)));
+          respond_with_requested_size(call);
+        };
     service.register_method(kSizedMethod, handle_call, Dispatch::kWorkerPool);
     return nullptr;
   };
-  server = &simulation.add_service(start_service, {.worker_thread_count = 4});
+  server = &simulation.add_service(start_service,
+                                   {.worker_thread_count = 4, .service_name = ServiceName::make_unnamed()});
   CallStream& stream = add_client();
   stream.start_bursts(last_client->get_endpoint(), 160, GetParam());
   expect_no_failure_after_spike(800);

@@ -17,7 +17,9 @@ double count_transfers_on_long_path(std::size_t client_count, const CallShape& s
   star.start_inline_server(0s, {.hardware = link});
   Node& client = star.simulation.add_client({.thread_count = client_count, .hardware = link});
   for (std::size_t index = 0; index < client_count; ++index) {
-    star.workload.add_stream(client.get_endpoint(index).open_session(star.server->get_address()), shape)
+    star.workload
+        .add_stream(client.get_endpoint(index).open_session(star.server->get_address(), kUnnamedSession),
+                    shape)
         .issue_call();
   }
   return star.measure_goodput(0s, 1s);

@@ -162,15 +162,16 @@ TEST(KnownIssue, OverloadedWorkersBehindASlowerLinkRunNoLateCall) {
     int late_count = 0;
     Star star(/*isolated_endpoints=*/false, /*seed=*/1);
     const auto start_service = [](Server& service, Client& client) {
-      const auto handle_call = [session = client.open_session(service.get_local_address())](ServerCall call) {
-        sync_wait(when_all(sleep_for(session, 3ms)));
-        respond_with_requested_size(call);
-      };
+      const auto handle_call =
+          [session = client.open_session(service.get_local_address(), kUnnamedSession)](ServerCall call) {
+            sync_wait(when_all(sleep_for(session, 3ms)));
+            respond_with_requested_size(call);
+          };
       service.register_method(kSizedMethod, handle_call, Dispatch::kWorkerPool);
       return nullptr;
     };
     star.server = &star.simulation.add_service(
-        start_service, {.worker_thread_count = 4}, {},
+        start_service, {.worker_thread_count = 4, .service_name = ServiceName::make_unnamed()}, {},
         {.egress_bits_per_second = bits_per_second, .egress_queue_bytes = 256 << 10});
     CallStream& calls = star.add_client({32, 32'000, {.timeout = 200ms}});
     calls.start_open_loop(*star.last_client, 1600, star.workload.random);

@@ -96,7 +96,8 @@ double measure_failover_ms(Duration idle_duration, Duration busy_duration) {
   star.simulation.run_for(500ms);
   Node& client = star.simulation.add_client();
   const ServerName name(std::vector{star.server->get_address(), standby_address});
-  CallStream& stream = star.workload.add_stream(client.get_endpoint().open_session(name), {});
+  CallStream& stream =
+      star.workload.add_stream(client.get_endpoint().open_session(name, kUnnamedSession), {});
   stream.issue_call();
   star.simulation.run_for(idle_duration);
   for (Duration time{}; time < busy_duration; time += 200us) {

@@ -47,10 +47,12 @@ TEST_F(FastRequests, AreIndependentOfAnOverloadOfResponses) {
   Node& client = simulation.add_client({.thread_count = kClientCount, .hardware = kLink});
   for (std::size_t index = 0; index < kClientCount; ++index) {
     Endpoint& endpoint = client.get_endpoint(index);
-    workload.add_stream(endpoint.open_session(server->get_address()), {32, 1'000'000, {.timeout = 500ms}})
+    workload
+        .add_stream(endpoint.open_session(server->get_address(), kUnnamedSession),
+                    {32, 1'000'000, {.timeout = 500ms}})
         .start_open_loop(endpoint, 75.0 / kClientCount, workload.random);
     workload
-        .add_stream(endpoint.open_session(server->get_address()),
+        .add_stream(endpoint.open_session(server->get_address(), kUnnamedSession),
                     {80'000, 32, {.timeout = 2s, .priority = Priority::kHigh}, kOtherMethod})
         .start_bursts(endpoint, 1, 160ms);
   }

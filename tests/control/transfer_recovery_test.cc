@@ -22,7 +22,7 @@ class TransferRecovery : public ControlTest, public ::testing::WithParamInterfac
   }
   CallStream& start_calls(std::size_t thread_index, const CallShape& shape) {
     CallStream& stream = workload.add_stream(
-        last_client->get_endpoint(thread_index).open_session(server->get_address()), shape);
+        last_client->get_endpoint(thread_index).open_session(server->get_address(), kUnnamedSession), shape);
     stream.start_closed_loop(1);
     return stream;
   }
@@ -97,8 +97,8 @@ TEST_P(RequestBackoff, RefusedLongRequestsFailNoShortRequest) {
   std::vector<const CallStream*> short_streams;
   for (std::size_t index = 0; index < 50; ++index) {
     Endpoint& endpoint = last_client->get_endpoint(index);
-    CallStream& stream =
-        workload.add_stream(endpoint.open_session(server->get_address()), make_shape(10'000, 1s));
+    CallStream& stream = workload.add_stream(endpoint.open_session(server->get_address(), kUnnamedSession),
+                                             make_shape(10'000, 1s));
     stream.start_open_loop(endpoint, 5, workload.random);
     short_streams.push_back(&stream);
   }

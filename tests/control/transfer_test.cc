@@ -20,7 +20,9 @@ class TransferOverload : public ControlTest, public ::testing::WithParamInterfac
     start_inline_server(0s, {.limits = limits, .thread_count = thread_count, .hardware = kBottleneck});
     last_client = &simulation.add_client({.thread_count = client_count, .hardware = kBottleneck});
     for (std::size_t index = 0; index < client_count; ++index)
-      workload.add_stream(last_client->get_endpoint(index).open_session(server->get_address()), make_shape());
+      workload.add_stream(
+          last_client->get_endpoint(index).open_session(server->get_address(), kUnnamedSession),
+          make_shape());
   }
   void start_closed_loops() {
     for (CallStream& stream : workload.streams) stream.start_closed_loop(1);
@@ -60,7 +62,7 @@ TEST_F(DeferredPullOverload, FiftyClientsKeepLinkUseful) {
   last_client = &simulation.add_client({.thread_count = 50, .hardware = kBottleneck});
   for (std::size_t index = 0; index < 50; ++index) {
     workload
-        .add_stream(last_client->get_endpoint(index).open_session(server->get_address()),
+        .add_stream(last_client->get_endpoint(index).open_session(server->get_address(), kUnnamedSession),
                     {32, kMessageBytes, {}})
         .start_closed_loop(1);
   }
@@ -144,7 +146,8 @@ TEST(PushOverload, RequestIsNotRefusedIfTheOthersHaveNearlyFinished) {
   Node& client = star.simulation.add_client({.thread_count = 50, .hardware = kBottleneck});
   for (std::size_t index = 0; index < 50; ++index) {
     star.workload
-        .add_stream(client.get_endpoint(index).open_session(star.server->get_address()), {kMessageBytes, 32})
+        .add_stream(client.get_endpoint(index).open_session(star.server->get_address(), kUnnamedSession),
+                    {kMessageBytes, 32})
         .issue_call();
   }
   EXPECT_GE(star.measure_goodput(0s, 1s), 8);
@@ -170,9 +173,9 @@ TEST_P(PullOverload, YieldingResponsesDoNotDelayShortTransfersOfTheirConnections
   for (CallStream& stream : workload.streams) stream.issue_call();
   simulation.run_for(500ms);
   for (std::size_t index = 0; index < 50; ++index) {
-    CallStream& stream =
-        workload.add_stream(last_client->get_endpoint(index).open_session(server->get_address()),
-                            {3000, 32, {.timeout = 40ms}, kUploadMethod});
+    CallStream& stream = workload.add_stream(
+        last_client->get_endpoint(index).open_session(server->get_address(), kUnnamedSession),
+        {3000, 32, {.timeout = 40ms}, kUploadMethod});
     stream.issue_call();
     simulation.run_for(2ms);
   }
@@ -199,7 +202,10 @@ TEST_P(PullOverload, ResponseDoesNotYieldToOneWithALongerTimeout) {
   last_client = &simulation.add_client(
       {.thread_count = 2, .hardware = {.ingress_bits_per_second = 15e6, .ingress_queue_bytes = 250'000}});
   const auto issue_call = [this](std::size_t thread_index, const CallShape& shape) {
-    workload.add_stream(last_client->get_endpoint(thread_index).open_session(server->get_address()), shape)
+    workload
+        .add_stream(
+            last_client->get_endpoint(thread_index).open_session(server->get_address(), kUnnamedSession),
+            shape)
         .issue_call();
   };
   issue_call(0, make_shape(16'000'000, 8s));

@@ -42,7 +42,8 @@ TEST(AddressSpaceTest, IdleWorkersMapOnlyTheirStacks) {
   Server server({.listen = "127.0.0.1:0",
                  .thread_count = 1,
                  .credentials = ClusterKey::generate(),
-                 .worker_thread_count = kWorkerCount});
+                 .worker_thread_count = kWorkerCount,
+                 .service_name = ServiceName::make_unnamed()});
   server.register_method(1, [](ServerCall call) { call.respond(call.request()); },
                          {.dispatch = Dispatch::kWorkerPool});
   const std::size_t initial_bytes = read_mapped_bytes();

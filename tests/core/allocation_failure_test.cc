@@ -111,9 +111,10 @@ TEST_F(AllocationFailureTest, WaitForTheMemoryLimitDoesNotCountAsAFailedAllocati
 }
 
 TEST_F(AllocationFailureTest, EveryKindOfSessionRefusesARequestThatItCannotCopy) {
-  const Endpoint listener({.listen = "127.0.0.1:0", .credentials = key});
+  const Endpoint listener(
+      {.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
   Client threaded_client({.credentials = key});
-  const Session proxy_session = threaded_client.open_session(listener.get_local_address());
+  const Session proxy_session = threaded_client.open_session(listener.get_local_address(), kUnnamedSession);
   const auto await_call = [](const Session& caller, ByteView request,
                              std::vector<CallResult>& results) -> Task<> {
     results.push_back(co_await caller.call(kEcho, request));
@@ -206,7 +207,8 @@ TEST_F(AllocationFailureTest, ClosedSessionReportsClosedForAnUnallocatableReques
     const TypedResult<std::string> result = co_await kMethod.call(caller, request);
     status = result.status;
   };
-  const Endpoint listener({.listen = "127.0.0.1:0", .credentials = key});
+  const Endpoint listener(
+      {.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
   std::optional<Client> threaded_client(std::in_place, ClientOptions{.credentials = key});
   const auto expect_closed = [&](const Session& plain_session) {
     for (const Session& caller : {plain_session, make_retrying_session(plain_session)}) {
@@ -222,10 +224,11 @@ TEST_F(AllocationFailureTest, ClosedSessionReportsClosedForAnUnallocatableReques
       EXPECT_EQ(awaited_status, Status::kClosed);
     }
   };
-  const Session closed_session = threaded_client->open_session(listener.get_local_address());
-  const Session orphaned_session = threaded_client->open_session(listener.get_local_address());
+  const Session closed_session = threaded_client->open_session(listener.get_local_address(), kUnnamedSession);
+  const Session orphaned_session =
+      threaded_client->open_session(listener.get_local_address(), kUnnamedSession);
   const Session orphaned_endpoint_session =
-      Endpoint({.credentials = key}).open_session(listener.get_local_address());
+      Endpoint({.credentials = key}).open_session(listener.get_local_address(), kUnnamedSession);
   fail_large_allocations();
   for (const Session& caller : {session, closed_session}) {
     caller.close();
@@ -285,7 +288,8 @@ using KnownIssueOfAllocation = SimulationTest;
 
 // On a thread of a Server or Client, the exception ends the process.
 TEST_F(KnownIssueOfAllocation, ServerSurvivesAFailedSmallAllocation) {
-  Endpoint endpoint({.listen = "127.0.0.1:0", .credentials = key});
+  Endpoint endpoint(
+      {.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
   bool has_run = false;
   endpoint.register_method(kEcho, [&](ServerCall call) {
     call.respond(call.request());
@@ -294,7 +298,7 @@ TEST_F(KnownIssueOfAllocation, ServerSurvivesAFailedSmallAllocation) {
     failing_allocation_number = allocation_count + 1;
   });
   Endpoint caller({.credentials = key});
-  caller.open_session(endpoint.get_local_address())
+  caller.open_session(endpoint.get_local_address(), kUnnamedSession)
       .call(kEcho, as_bytes("a"), {.timeout = 60s}, [](const CallResult&) {});
   bool has_thrown = false;
   while (!has_run) {

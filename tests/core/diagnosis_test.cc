@@ -303,7 +303,7 @@ TEST_F(DiagnosisTest, SeriesPerServerAreBoundedAndFollowTheServersInUse) {
   const auto call_port = [&](std::uint16_t port) {
     Address address = server->get_address();
     address.port = port;
-    session = sessions.emplace_back(client->get_endpoint().open_session(address));
+    session = sessions.emplace_back(client->get_endpoint().open_session(address, kUnnamedSession));
     submit_call(kEcho, "", {.timeout = 1ms});
     return fmt::format(R"({{peer="{}"}})", address.to_string());
   };

@@ -13,8 +13,10 @@ namespace {
 /// An endpoint on a loopback socket that calls itself.
 class EventLoopTest : public ::testing::Test {
  public:
-  Endpoint endpoint{{.listen = "127.0.0.1:0", .credentials = ClusterKey::generate()}};
-  Session session = endpoint.open_session(endpoint.get_local_address());
+  Endpoint endpoint{{.listen = "127.0.0.1:0",
+                     .credentials = ClusterKey::generate(),
+                     .service_name = ServiceName::make_unnamed()}};
+  Session session = endpoint.open_session(endpoint.get_local_address(), kUnnamedSession);
 };
 
 TEST_F(EventLoopTest, SmallCallsDoNotAllocateInSteadyState) {
@@ -47,7 +49,7 @@ TEST_F(EventLoopTest, CallCompletesIfItsLargeRequestCannotBeCopied) {
   const std::string request(std::size_t{4} << 20, 'x');
   std::promise<CallResult> result;
   Client client({.credentials = ClusterKey::generate()});
-  const Session client_session = client.open_session(endpoint.get_local_address());
+  const Session client_session = client.open_session(endpoint.get_local_address(), kUnnamedSession);
   detail::get_buffer_pool().free_cached_blocks();
   client.run_on_endpoints([&](Endpoint&, std::size_t) {
     max_allocation_bytes = request.size();

@@ -137,9 +137,11 @@ TEST_F(HandlerTest, NestedCallInheritsDeadline) {
   server->get_endpoint().register_method(kCustom, [backup](ServerCall call) {
     const Buffer request = call.share_request();
     const CallOptions options{.deadline = call.get_deadline()};
-    Endpoint::get_current()->open_session(backup).call(
-        kDefer, request, options,
-        [call = std::move(call)](const CallResult& result) mutable { call.respond(result.response()); });
+    Endpoint::get_current()
+        ->open_session(backup, kUnnamedSession)
+        .call(kDefer, request, options, [call = std::move(call)](const CallResult& result) mutable {
+          call.respond(result.response());
+        });
   });
   const TrackedCall& call = submit_call(kCustom, "a", {.timeout = 20ms});
   wait_until([&] { return !deferred_calls.empty(); });

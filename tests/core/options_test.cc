@@ -42,7 +42,8 @@ TEST_F(OptionsTest, InvalidSessionArgumentThrows) {
   for (const auto& entry : cases) {
     EXPECT_THAT([&] { client->open_session(*server, entry.first); }, match_error(entry.second));
   }
-  EXPECT_THAT([&] { client->get_endpoint().open_session("10.0.0.1:0"); }, match_error("port"));
+  EXPECT_THAT([&] { client->get_endpoint().open_session("10.0.0.1:0", kUnnamedSession); },
+              match_error("port"));
   EXPECT_THAT([&] { session.call(kEcho, ByteView(), {}, CallCallback()); }, match_error("callback is empty"));
 }
 

@@ -134,7 +134,7 @@ class WorkerResponseAdmissionTest : public SimulationTest, public ::testing::Wit
       service.register_method(kDefer, [this](ServerCall call) { deferred_calls.push_back(std::move(call)); });
       return nullptr;
     };
-    ServerOptions options{.thread_count = GetParam(), .worker_thread_count = 2};
+    ServerOptions options{.thread_count = GetParam(), .worker_thread_count = 2, .service_name = "test"};
     options.limits.max_server_memory_bytes = 4 << 20;
     return simulation.add_service(start_service, options);
   }
@@ -172,7 +172,7 @@ TEST_P(WorkerResponseAdmissionTest, QueuedCallGetsItsResponseOrIsRefused) {
     service.register_method(kCustom, handle_call, Dispatch::kWorkerPool);
     return nullptr;
   };
-  ServerOptions options{.thread_count = GetParam(), .worker_thread_count = 2};
+  ServerOptions options{.thread_count = GetParam(), .worker_thread_count = 2, .service_name = "test"};
   options.limits.max_server_memory_bytes = 4 << 20;
   session = simulation.add_client().open_session(simulation.add_service(start_service, options));
   for (int burst = 1; burst <= 2; ++burst) {
@@ -242,7 +242,7 @@ TEST_F(ResponseEstimateTest, ResponseSizeOfOneSocketAppliesToTheOthers) {
     service.register_method(kDefer, [this](ServerCall call) { deferred_calls.push_back(std::move(call)); });
     return nullptr;
   };
-  ServerOptions options{.thread_count = 2};
+  ServerOptions options{.thread_count = 2, .service_name = "test"};
   options.limits.max_server_memory_bytes = 1 << 20;
   server = &simulation.add_service(start_service, options);
   client = &simulation.add_client();

@@ -30,7 +30,12 @@ void expect_setup_errors(const std::string& text) {
   const ClusterKey key = ClusterKey::generate();
   EXPECT_THAT([&] { const Endpoint endpoint({.credentials = key}); }, throws_error);
   EXPECT_THAT([&] { const Client client({.credentials = key}); }, throws_error);
-  EXPECT_THAT([&] { const Server server({.listen = "127.0.0.1:0", .credentials = key}); }, throws_error);
+  EXPECT_THAT(
+      [&] {
+        const Server server(
+            {.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
+      },
+      throws_error);
   EXPECT_NO_THROW(Endpoint({.credentials = Credentials::make_insecure()}));
 }
 

@@ -63,7 +63,7 @@ class EndpointPair {
                        .max_unconfirmed_connections = 2},
             .tuning = {.mtu = (flags_ & 2) != 0 ? 576U : 1500U},
             .log = [](LogLevel, std::string_view) {},
-            .service_name = (flags_ & 4) != 0 ? "shard/1" : ""};
+            .service_name = (flags_ & 4) != 0 ? "shard/1" : ServiceName::make_unnamed()};
   }
 
   void register_methods(Endpoint& endpoint) {
@@ -79,11 +79,12 @@ class EndpointPair {
 
   void open_session(Session& session) {
     const std::uint32_t bits = input_.read_byte();
-    session = client_.open_session(
-        server_, {.slot_count = 1 + (bits & 7),
-                  .credit_count = (bits & 8) != 0 ? 8U : 0U,
-                  .pin_incarnation = (bits & 16) != 0,
-                  .service_name = std::array{"", "", "shard/1", "shard/2"}[(bits >> 5) & 3]});
+    session = client_.open_session(server_, {.slot_count = 1 + (bits & 7),
+                                             .credit_count = (bits & 8) != 0 ? 8U : 0U,
+                                             .pin_incarnation = (bits & 16) != 0,
+                                             .service_name = std::array<ServiceName, 4>{
+                                                 ServiceName::make_unnamed(), ServiceName::make_unnamed(),
+                                                 "shard/1", "shard/2"}[(bits >> 5) & 3]});
   }
 
   void submit_call(const Session& session) {

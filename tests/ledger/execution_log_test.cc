@@ -10,8 +10,10 @@ class ExecutionLogTest : public LedgerFixture {
   void call_with_id(const std::string& address, std::uint64_t call_id) {
     Request request{};
     request.call_id = call_id;
-    const crpc::CallResult result = client.open_session(address).call_blocking(
-        kAccountMethod, MessageEncoder().encode_fields(request, kHeaderBytes), {.timeout = kTestTimeout / 4});
+    const crpc::CallResult result =
+        client.open_session(address, crpc::kUnnamedSession)
+            .call_blocking(kAccountMethod, MessageEncoder().encode_fields(request, kHeaderBytes),
+                           {.timeout = kTestTimeout / 4});
     ASSERT_TRUE(result.is_ok()) << result.get_error_message();
   }
 
@@ -45,7 +47,7 @@ TEST_F(ExecutionLogTest, FileSizeLimitRefusesCallsAndKeepsTheServerRunning) {
                        make_listen_address(), "--key-file", directory / "key", "--execution-log", log_path});
   std::signal(SIGXFSZ, original_handler);
   const crpc::CallResult result =
-      client.open_session(server.read_listen_address())
+      client.open_session(server.read_listen_address(), crpc::kUnnamedSession)
           .call_blocking(kAccountMethod, MessageEncoder().encode_fields(Request{}, kHeaderBytes),
                          {.timeout = kTestTimeout});
   EXPECT_THAT(result.get_error_message(), testing::HasSubstr("cannot extend the execution log"));

@@ -115,7 +115,7 @@ class LedgerFixture : public testing::Test {
 
   static crpc::CallResult call_server(crpc::Endpoint& endpoint, const ServerProcess& server,
                                       const Request& request, crpc::Duration timeout = kTestTimeout) {
-    return endpoint.open_session(server.get_address())
+    return endpoint.open_session(server.get_address(), crpc::kUnnamedSession)
         .call_blocking(kAccountMethod, MessageEncoder().encode_fields(request, kHeaderBytes),
                        {.timeout = timeout});
   }

@@ -45,7 +45,9 @@ TEST_F(Serve, FullStandardOutputDoesNotDisableSignals) {
         "/bin/sh", join_arguments({"-c", R"(exec "$@" 3>&1 >"$0")", path, LEDGER_EXECUTABLE}, arguments));
   };
   const auto is_answering = [](crpc::Endpoint& endpoint, const std::string& address) {
-    return endpoint.open_session(address).call_blocking(crpc::kPingMethod, crpc::ByteView()).is_ok();
+    return endpoint.open_session(address, crpc::kUnnamedSession)
+        .call_blocking(crpc::kPingMethod, crpc::ByteView())
+        .is_ok();
   };
   const std::string address = make_listen_address();
   const std::string key_path = directory / "key";
@@ -110,7 +112,7 @@ TEST_F(Serve, LoadForAnotherShardRunsNothing) {
 
 TEST_F(Serve, RefusesCorruptRequests) {
   ServerProcess server = start_server();
-  const crpc::Session session = client.open_session(server.get_address());
+  const crpc::Session session = client.open_session(server.get_address(), crpc::kUnnamedSession);
   const crpc::Buffer chunk = build_bulk_requests({500'000, 500'000}, {32, 32}).front().message;
   chunk.data()[chunk.size() - 1] ^= std::byte{1};
   for (const crpc::MethodId method : {kAccountMethod, kSlowAccountMethod, kBulkMethod}) {

@@ -52,7 +52,7 @@ TEST_P(KernelMtu, OptionStillAppliesAfterAMoveToTheOtherIpVersion) {
   const std::string other_address =
       is_ipv4() ? "[" + get_ip(3, 2, false) + "]:7400" : get_ip(3, 2, true) + ":7400";
   session = client->open_session(
-      ServerName({Address::resolve(get_address(3, 2)), Address::resolve(other_address)}));
+      ServerName({Address::resolve(get_address(3, 2)), Address::resolve(other_address)}), kUnnamedSession);
   expect_calls_to_succeed();
   set_rules(kServerRouter, "filter", "forward", fmt::format("meta protocol {} drop", get_family()));
   expect_calls_to_succeed();

@@ -17,6 +17,7 @@ class DrainResultTest : public SimulationTest {
       service->start();
       return std::shared_ptr<void>();
     };
+    options.service_name = "test";
     server = &simulation.add_service(register_methods, options, {.credentials = key});
     client = &add_client(client_options);
     session = client->open_session(*server);

@@ -14,7 +14,8 @@ class HeldResourcesTest : public SimulationTest {
     start_nodes();
     standby = &add_server();
     name.emplace(std::vector{server->get_address(), standby->get_address()});
-    session = client->get_endpoint().open_session(*name, {.slot_count = 4, .credit_count = 68});
+    session = client->get_endpoint().open_session(
+        *name, {.slot_count = 4, .credit_count = 68, .service_name = ServiceName::make_unnamed()});
     for (testing::Node* node : {server, standby}) {
       node->get_endpoint().register_method(kCustom, [this](ServerCall call) {
         call.respond(call.request().empty() ? as_bytes(payload) : ByteView());
@@ -65,7 +66,7 @@ TEST_F(HeldResourcesTest, CreditLimitOfAReplacedServerLastsAsLongAsItsConnection
   start_nodes({.limits = {.max_slots_per_session = 8, .max_credits_per_session = 16}});
   simulation.set_default_link({.latency = 1ms});
   name.emplace(std::vector{server->get_address()});
-  session = client->get_endpoint().open_session(*name);
+  session = client->get_endpoint().open_session(*name, kUnnamedSession);
   connect_session();
   const auto count_peak_credits = [&](const TrackedCall& call) {
     std::uint64_t peak_count = 0;

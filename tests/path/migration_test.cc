@@ -9,7 +9,8 @@ namespace {
 class MigrationTest : public PathTest {
  public:
   /// Opens `session` through a load balancer that binds each new client address to the current `backend`.
-  void connect_through_load_balancer(const SessionOptions& options = {}) {
+  void connect_through_load_balancer(SessionOptions options = {}) {
+    options.service_name = ServiceName::make_unnamed();
     start_nodes();
     backend = server;
     const Address service = service_address = {.ip = client->get_address().ip, .port = 9000};
@@ -185,7 +186,8 @@ TEST_F(MigrationTest, ReplacedBackendGetsOnlyUntransmittedCallsWithinTwoSeconds)
 
 TEST_F(MigrationTest, SlotsOnReplacedBackendAreFreedWhileAnotherSessionIsBacklogged) {
   connect_through_load_balancer({.slot_count = 1});
-  const Session busy_session = client->get_endpoint().open_session(service_address, {.slot_count = 1024});
+  const Session busy_session = client->get_endpoint().open_session(
+      service_address, {.slot_count = 1024, .service_name = ServiceName::make_unnamed()});
   server->crash();
   backend = &other_server;
   submit_call(kEcho, "a", {.timeout = 60s});
@@ -246,8 +248,10 @@ TEST_F(MigrationTest, ClientLeavesADrainingBackend) {
 TEST_F(MigrationTest, FirstCallReachesTheLastAddressOfAName) {
   start_nodes();
   server->crash();
-  session = client->get_endpoint().open_session(ServerName(
-      {server->get_address(), {.ip = server->get_address().ip, .port = 1}, other_server.get_address()}));
+  session = client->get_endpoint().open_session(
+      ServerName(
+          {server->get_address(), {.ip = server->get_address().ip, .port = 1}, other_server.get_address()}),
+      kUnnamedSession);
   EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
 }
 

@@ -15,14 +15,15 @@ class NamingTest : public PathTest {
 
   /// Restarts `node` with the data of `shard`.
   static void start_shard(testing::Node& node, const std::string& shard, Naming naming = Naming::kUnnamed) {
-    node.set_service_name(naming == Naming::kNamed ? shard : "");
+    node.set_service_name(naming == Naming::kNamed ? ServiceName(shard) : ServiceName::make_unnamed());
     node.restart();
     node.get_endpoint().register_method(kCustom, [shard](ServerCall call) { call.respond(as_bytes(shard)); });
   }
 
   void set_record(const testing::Node& node) { simulation.set_dns_record(kHostName, {node.get_address()}); }
 
-  void open_session(const ServerName& name, const SessionOptions& options = {}) {
+  void open_session(const ServerName& name, SessionOptions options = {}) {
+    if (options.service_name.is_missing()) options.service_name = ServiceName::make_unnamed();
     session = client->get_endpoint().open_session(name, options);
   }
   void open_host_session(const SessionOptions& options = {}) {

@@ -9,7 +9,7 @@ TEST_F(SharedPortTest, EveryServerThreadCanCallAnotherServer) {
   start_nodes({.thread_count = 3});
   testing::Node& backend = add_server({.thread_count = 2});
   for (std::size_t index = 0; index < 3; ++index) {
-    session = server->get_endpoint(index).open_session(backend.get_address());
+    session = server->get_endpoint(index).open_session(backend.get_address(), kUnnamedSession);
     EXPECT_THAT(run_call(kEcho, "a", {.timeout = 1ms}), HasResponse("a"));
   }
 }

@@ -279,7 +279,7 @@ TEST_F(ParallelConnectionsTest, AllConnectionsLeaveAReplacedServer) {
   connect_client(4);
   const testing::Node& successor = add_slow_server(4);
   const MutableServerName name({server->get_address()});
-  session = client->get_endpoint().open_session(name);
+  session = client->get_endpoint().open_session(name, kUnnamedSession);
   start_closed_loop(32);
   simulation.run_for(100ms);
   ASSERT_EQ(get_client_statistics().client_connections, 4U);
@@ -298,7 +298,8 @@ TEST_F(ParallelConnectionsTest, NoCallAfterSetAddressesRunsOnTheReplacedServer) 
     connect_client(8);
     const testing::Node& successor = add_slow_server(8);
     const MutableServerName name({server->get_address()});
-    session = client->get_endpoint().open_session(name, {.slot_count = 1024});
+    session = client->get_endpoint().open_session(
+        name, {.slot_count = 1024, .service_name = ServiceName::make_unnamed()});
     start_closed_loop(64);
     simulation.run_for(200ms);
     ASSERT_EQ(get_client_statistics().client_connections, 8U);
@@ -329,7 +330,8 @@ TEST_F(ParallelConnectionsTest, NoTransferStartsOnAParallelConnectionAfterSetAdd
     connect_client(8);
     const testing::Node& successor = add_slow_server(8);
     const MutableServerName name({server->get_address()});
-    session = client->get_endpoint().open_session(name, {.slot_count = 1024});
+    session = client->get_endpoint().open_session(
+        name, {.slot_count = 1024, .service_name = ServiceName::make_unnamed()});
     start_closed_loop(64);
     simulation.run_for(200ms);
     ASSERT_EQ(get_client_statistics().client_connections, 8U);

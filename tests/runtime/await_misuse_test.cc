@@ -87,7 +87,7 @@ TEST_F(AwaitMisuseTest, AnotherThreadMayStopTheCallOfAnEndpoint) {
   for (const bool is_retrying : {false, true}) {
     std::stop_source stop_source;
     client->run_on_endpoints([&](Endpoint& endpoint, std::size_t) {
-      const Session endpoint_session = endpoint.open_session(server->get_local_address());
+      const Session endpoint_session = endpoint.open_session(server->get_local_address(), kUnnamedSession);
       spawn_task(
           await_stoppable_call(is_retrying ? make_retrying_session(endpoint_session) : endpoint_session,
                                stop_source.get_token(), results));
@@ -145,7 +145,8 @@ static_assert(std::is_trivially_copyable_v<SessionOptions> && std::is_trivially_
               std::is_trivially_copyable_v<StreamOptions>);
 
 Task<bool> await_calls_of_temporary_sessions(Client& client, Address address, std::string service_name) {
-  const CallResult first = co_await client.open_session(address).call(kEcho, ByteView(), kCallOptions);
+  const CallResult first =
+      co_await client.open_session(address, kUnnamedSession).call(kEcho, ByteView(), kCallOptions);
   const CallResult second = co_await client.open_session(address, {.service_name = service_name})
                                 .call(kEcho, ByteView(), kCallOptions);
   co_return first.is_ok() && second.is_ok();

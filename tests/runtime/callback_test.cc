@@ -89,8 +89,8 @@ TEST_F(CallbackTest, MutableInterceptorHasOneStateForAllMethodsAndThreads) {
   EXPECT_THAT(call_text(kPingMethod, ""), IsRefusal(Status::kPermissionDenied));
   std::deque<Client> clients;
   for (int index = 0; index < 8; ++index) {
-    session =
-        clients.emplace_back(ClientOptions{.credentials = key}).open_session(server->get_local_address());
+    session = clients.emplace_back(ClientOptions{.credentials = key})
+                  .open_session(server->get_local_address(), kUnnamedSession);
     EXPECT_THAT(call_text(kEcho, "a"), IsRefusal(Status::kPermissionDenied));
   }
 }
@@ -105,8 +105,8 @@ TEST_F(CallbackTest, TypeErasedInterceptorHasOneStateForAllMethodsAndThreads) {
   EXPECT_THAT(call_text(kDefer, ""), HasResponse("2"));
   std::deque<Client> clients;
   for (int call_count = 3; call_count <= 10; ++call_count) {
-    session =
-        clients.emplace_back(ClientOptions{.credentials = key}).open_session(server->get_local_address());
+    session = clients.emplace_back(ClientOptions{.credentials = key})
+                  .open_session(server->get_local_address(), kUnnamedSession);
     EXPECT_THAT(call_text(kEcho, ""), HasResponse(std::to_string(call_count)));
   }
 }

@@ -237,7 +237,8 @@ class ClientFaultTest : public ::testing::TestWithParam<std::uint64_t> {
                                  .worker_thread_count = 2,
                                  .max_queued_worker_calls = 8,
                                  .faults = make_network_faults(),
-                                 .log = [](LogLevel, std::string_view) {}});
+                                 .log = [](LogLevel, std::string_view) {},
+                                 .service_name = ServiceName::make_unnamed()});
     const auto handler = [this](ServerCall call) {
       std::uint64_t index = 0;
       std::memcpy(&index, call.request().data(), sizeof(index));
@@ -283,12 +284,14 @@ TEST_P(ClientFaultTest, EveryCallCompletesOnceAndRunsAtMostOnce) {
                                .ring_bytes = 1 << 16,
                                .faults = make_network_faults(),
                                .log = [](LogLevel, std::string_view) {}});
-  const Session shared_session =
-      client->open_session(server->get_local_address(), {.slot_count = 16, .max_queued_calls = 32});
+  const Session shared_session = client->open_session(
+      server->get_local_address(),
+      {.slot_count = 16, .max_queued_calls = 32, .service_name = ServiceName::make_unnamed()});
   std::vector<std::jthread> threads;
   for (std::size_t index = 0; index < 2 * kStyleCount; ++index) {
-    const Session session =
-        index < kStyleCount ? shared_session : client->open_session(server->get_local_address());
+    const Session session = index < kStyleCount
+                                ? shared_session
+                                : client->open_session(server->get_local_address(), kUnnamedSession);
     threads.emplace_back([this, session, index](const std::stop_token& stop_token) {
       Caller caller(history, session, static_cast<Style>(index % kStyleCount), GetParam() * 100 + index);
       while (!stop_token.stop_requested()) {

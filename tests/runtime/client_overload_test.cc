@@ -50,15 +50,17 @@ TEST_F(ClientOverloadTest, CancellationDoesNotWaitForTheBacklogInTheRing) {
 TEST_F(ClientOverloadTest, BacklogStaysInTheRingWhileTheThreadServesEarlierCalls) {
   // The server answers before each poll of the client, so the client's thread is the bottleneck whatever the
   // machine's load.
-  Endpoint inner_server({.listen = "127.0.0.1:0", .credentials = key});
+  Endpoint inner_server(
+      {.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
   inner_server.register_method(kEcho, [](ServerCall call) { call.respond(call.request()); });
   std::function<void()> poll_server = [&] {
     inner_server.poll();
     session.get_backend().post_continuation(std::ref(poll_server));
   };
   client.emplace(ClientOptions{.credentials = key});
-  session =
-      client->open_session(inner_server.get_local_address(), {.slot_count = 32, .max_queued_calls = 4096});
+  session = client->open_session(
+      inner_server.get_local_address(),
+      {.slot_count = 32, .max_queued_calls = 4096, .service_name = ServiceName::make_unnamed()});
   client->run_on_endpoints([&](Endpoint&, std::size_t) { poll_server(); });
   block_client_thread();
   constexpr std::size_t kCallCount = 20'000;
@@ -70,8 +72,9 @@ TEST_F(ClientOverloadTest, BacklogStaysInTheRingWhileTheThreadServesEarlierCalls
 
 TEST_F(ClientOverloadTest, SilentServerDoesNotHoldUpTheRing) {
   start_and_connect();
-  const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = key});
-  const Session silent_session = client->open_session(silent_server.get_local_address());
+  const Endpoint silent_server(
+      {.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
+  const Session silent_session = client->open_session(silent_server.get_local_address(), kUnnamedSession);
   block_client_thread();
   constexpr std::size_t kCallCount = 4000;
   for (std::size_t index = 0; index < kCallCount; ++index)
@@ -115,7 +118,9 @@ TEST_F(ClientOverloadTest, SubmitterRefusesACallThatWouldWaitTooLongInTheRing) {
 TEST_F(ClientOverloadTest, SubmitterRefusesCallsWhileTheirQueueIsFull) {
   start_and_connect();
   const Session other_session = std::exchange(
-      session, client->open_session(server->get_local_address(), {.slot_count = 1, .max_queued_calls = 16}));
+      session, client->open_session(
+                   server->get_local_address(),
+                   {.slot_count = 1, .max_queued_calls = 16, .service_name = ServiceName::make_unnamed()}));
   submit_text(kDefer, "");
   ServerCall deferred_call = deferred_calls.take_value();
   for (int index = 0; index < 17; ++index) submit_text(kEcho, "a");
@@ -133,9 +138,11 @@ TEST_F(ClientOverloadTest, SubmitterRefusesCallsWhileTheirQueueIsFull) {
 TEST_F(ClientOverloadTest, IdleSessionAcceptsCallsBesideTheBacklogOfASilentServer) {
   // The backlog leaves 8 entries free, which is less than an eighth of the limit.
   start_and_connect({.limits = {.max_queued_calls = 72}});
-  const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = key});
-  const Session silent_session = client->open_session(silent_server.get_local_address());
-  session = client->open_session(server->get_local_address(), {.slot_count = 1});
+  const Endpoint silent_server(
+      {.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
+  const Session silent_session = client->open_session(silent_server.get_local_address(), kUnnamedSession);
+  session = client->open_session(server->get_local_address(),
+                                 {.slot_count = 1, .service_name = ServiceName::make_unnamed()});
   submit_text(kDefer, "");
   ServerCall deferred_call = deferred_calls.take_value();
   for (int index = 0; index < 64; ++index)
@@ -150,10 +157,12 @@ TEST_F(ClientOverloadTest, IdleSessionAcceptsCallsBesideTheBacklogOfASilentServe
 // Only these refusals apply the expiry limit to a Client.
 TEST_F(ClientOverloadTest, SubmitterRefusesTheCallsOfEveryFullSession) {
   constexpr std::size_t kSessionCount = 1500;
-  const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = key});
+  const Endpoint silent_server(
+      {.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
   client.emplace(ClientOptions{.credentials = key, .limits = {.max_queued_calls = 1}});
   std::vector<Session> sessions(kSessionCount);
-  for (Session& caller : sessions) caller = client->open_session(silent_server.get_local_address());
+  for (Session& caller : sessions)
+    caller = client->open_session(silent_server.get_local_address(), kUnnamedSession);
   sessions.front().call(kEcho, ByteView{}, kCallOptions, [](const CallResult&) {});
   std::atomic<std::size_t> submitter_refusal_count = 0;
   const auto record_result = [&, submitter_id = std::this_thread::get_id()](const CallResult& result) {
@@ -170,10 +179,11 @@ TEST_F(ClientOverloadTest, SubmitterRefusesTheCallsOfEveryFullSession) {
 TEST_F(ClientOverloadTest, OnePollChecksABoundedNumberOfRefusedSessions) {
   constexpr std::size_t kSessionCount = 10'000;
   constexpr std::size_t kQueuedCount = 16;
-  const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = key});
+  const Endpoint silent_server(
+      {.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
   client.emplace(ClientOptions{.credentials = key, .limits = {.max_queued_calls = kQueuedCount}});
   const CallOptions options{.timeout = Duration::max()};
-  session = client->open_session(silent_server.get_local_address());
+  session = client->open_session(silent_server.get_local_address(), kUnnamedSession);
   // Blocks the thread at the start of the second poll after the cancellation.
   const CallId id = session.call(kEcho, ByteView{}, options, [this](const CallResult&) {
     session.get_backend().post_continuation(
@@ -183,7 +193,7 @@ TEST_F(ClientOverloadTest, OnePollChecksABoundedNumberOfRefusedSessions) {
     session.call(kEcho, ByteView{}, options, [](const CallResult&) {});
   std::vector<Session> sessions(kSessionCount);
   for (Session& caller : sessions) {
-    caller = client->open_session(silent_server.get_local_address());
+    caller = client->open_session(silent_server.get_local_address(), kUnnamedSession);
     caller.call(kEcho, ByteView{}, options, results.make_callback());
   }
   EXPECT_THAT(results.take_values(kSessionCount), Each(IsRefusal(Status::kQueueFull)));
@@ -206,7 +216,8 @@ TEST_F(ClientOverloadTest, SessionsShareOneBudgetForRetriesOfRefusedSubmissions)
   start_and_connect({.ring_bytes = 16384});
   std::vector<Session> sessions(100);
   for (Session& retrying_session : sessions)
-    retrying_session = make_retrying_session(client->open_session(server->get_local_address()));
+    retrying_session =
+        make_retrying_session(client->open_session(server->get_local_address(), kUnnamedSession));
   block_client_thread();
   for (std::size_t index = 0; index < kCallCount; ++index)
     sessions[index % sessions.size()].call(kEcho, as_bytes("a"), kCallOptions, results.make_callback());
@@ -221,8 +232,9 @@ TEST_F(ClientOverloadTest, FullQueueBoundsRetriesWhateverTheBudget) {
   constexpr std::size_t kQueuedCount = 16;
   constexpr std::size_t kCallCount = 3000;
   start_and_connect();
-  const Session inner_session =
-      client->open_session(server->get_local_address(), {.slot_count = 1, .max_queued_calls = kQueuedCount});
+  const Session inner_session = client->open_session(
+      server->get_local_address(),
+      {.slot_count = 1, .max_queued_calls = kQueuedCount, .service_name = ServiceName::make_unnamed()});
   session = make_retrying_session(
       inner_session,
       {.initial_backoff = 1ns, .max_backoff = 1ns, .budget_ratio = 100, .budget_burst = 1'000'000});
@@ -271,14 +283,15 @@ TEST_F(ClientOverloadTest, OnePollTakesBoundedRequestBytes) {
 TEST_F(ClientOverloadTest, DueTasksDoNotDelayADeadlineAndKeepTheirOrder) {
   constexpr std::size_t kTaskCount = 10'000;
   Endpoint endpoint({.credentials = key});
-  const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = key});
+  const Endpoint silent_server(
+      {.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
   std::vector<std::size_t> posted_indices;
   std::vector<std::size_t> scheduled_indices;
   for (std::size_t index = 0; index < kTaskCount; ++index) {
     endpoint.post_task([&, index] { posted_indices.push_back(index); });
     endpoint.schedule_task(0s, [&, index] { scheduled_indices.push_back(index); });
   }
-  EXPECT_THAT(endpoint.open_session(silent_server.get_local_address())
+  EXPECT_THAT(endpoint.open_session(silent_server.get_local_address(), kUnnamedSession)
                   .call_blocking(kEcho, ByteView{}, {.timeout = 0s}),
               IsRefusal(Status::kTimeout));
   EXPECT_LT(posted_indices.size() + scheduled_indices.size(), kTaskCount / 10);

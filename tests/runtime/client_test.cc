@@ -24,9 +24,13 @@ TEST_F(ClientTest, RejectsInvalidOptionsByName) {
   EXPECT_THAT([&] { Client({.credentials = key, .cpus = {-1}}); }, ThrowsError("cpus is -1"));
   EXPECT_THAT([&] { Client({.credentials = key, .cpus = {1023}}); }, ThrowsError("cpus contains 1023"));
   start_and_connect();
-  EXPECT_THAT([&] { client->open_session("127.0.0.1:0"); }, ThrowsError("port"));
-  EXPECT_THAT([&] { client->open_session(server->get_local_address(), {.slot_count = 4097}); },
-              ThrowsError("slot_count"));
+  EXPECT_THAT([&] { client->open_session("127.0.0.1:0", kUnnamedSession); }, ThrowsError("port"));
+  EXPECT_THAT(
+      [&] {
+        client->open_session(server->get_local_address(),
+                             {.slot_count = 4097, .service_name = ServiceName::make_unnamed()});
+      },
+      ThrowsError("slot_count"));
 }
 
 TEST_F(ClientTest, EchoesEverySizeAsViewAndAsBuffer) {
@@ -50,20 +54,24 @@ TEST_F(ClientTest, EchoesEverySizeAsViewAndAsBuffer) {
 
 TEST_F(ClientTest, ReachesIpv6AddressesAndHostNames) {
   try {
-    Endpoint({.listen = "[::1]:0", .credentials = key});
+    Endpoint({.listen = "[::1]:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
   } catch (const Error& error) {
     GTEST_SKIP() << error.what();
   }
-  Server ipv6_server({.listen = "[::1]:0", .thread_count = 2, .credentials = key});
+  Server ipv6_server({.listen = "[::1]:0",
+                      .thread_count = 2,
+                      .credentials = key,
+                      .service_name = ServiceName::make_unnamed()});
   ipv6_server.start();
   create_server({.listen = "localhost:0", .thread_count = 2});
   server->start();
   // The second client is redirected to the second thread of each server.
   for (int index = 0; index < 2; ++index) {
     client.emplace(ClientOptions{.credentials = key});
-    session = client->open_session(fmt::format("localhost:{}", server->get_local_address().port));
+    session =
+        client->open_session(fmt::format("localhost:{}", server->get_local_address().port), kUnnamedSession);
     EXPECT_THAT(call_text(kEcho, "name"), HasResponse("name"));
-    session = client->open_session(ipv6_server.get_local_address().to_string());
+    session = client->open_session(ipv6_server.get_local_address().to_string(), kUnnamedSession);
     EXPECT_THAT(call_text(kPingMethod, "IPv6"), HasResponse("IPv6"));
   }
 }
@@ -76,7 +84,7 @@ TEST_F(ClientTest, ConcurrentCallersShareOneConnectionAndGetTheirOwnResponses) {
   callers.reserve(4);
   for (int caller_index = 0; caller_index < 4; ++caller_index) {
     callers.emplace_back([&, caller_index] {
-      const Session own_session = client->open_session(server->get_local_address());
+      const Session own_session = client->open_session(server->get_local_address(), kUnnamedSession);
       for (int index = 0; index < 250; ++index) {
         const std::string request = std::to_string(caller_index * 1000 + index);
         const Session& selected = index % 2 == 0 ? session : own_session;
@@ -92,9 +100,10 @@ TEST_F(ClientTest, ConcurrentCallersShareOneConnectionAndGetTheirOwnResponses) {
 
 TEST_F(ClientTest, AssignsServersToThreadsEvenly) {
   start_and_connect({.thread_count = 2});
-  Server second_server({.listen = "127.0.0.1:0", .credentials = key});
+  Server second_server(
+      {.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
   second_server.start();
-  const Session second_session = client->open_session(second_server.get_local_address());
+  const Session second_session = client->open_session(second_server.get_local_address(), kUnnamedSession);
   ASSERT_TRUE(call_text(kEcho, "").is_ok());
   ASSERT_TRUE(second_session.call_blocking(kPingMethod, ByteView{}, kCallOptions).is_ok());
   std::vector<std::size_t> connection_counts;
@@ -108,7 +117,9 @@ TEST_F(ClientTest, EachConnectionIndexHasItsOwnConnectionOnTheNextThread) {
   start_and_connect({.thread_count = 2});
   std::vector<Session> sessions;
   for (const std::uint32_t index : {0, 7, 8, 7, 9, 0}) {
-    sessions.push_back(client->open_session(server->get_local_address(), {.connection_index = index}));
+    sessions.push_back(
+        client->open_session(server->get_local_address(),
+                             {.service_name = ServiceName::make_unnamed(), .connection_index = index}));
     EXPECT_THAT(sessions.back().call_blocking(kEcho, as_bytes("a"), kCallOptions), HasResponse("a"));
   }
   client->run_on_endpoints(
@@ -149,8 +160,9 @@ TEST_F(ClientTest, RingBoundsTheBytesOfLargeRequests) {
 
 TEST_F(ClientTest, DeadServerLeavesRoomForTheFirstCallOfAnotherSession) {
   start_and_connect({.limits = {.max_queued_calls = 90}});
-  const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = key});
-  const Session silent_session = client->open_session(silent_server.get_local_address());
+  const Endpoint silent_server(
+      {.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
+  const Session silent_session = client->open_session(silent_server.get_local_address(), kUnnamedSession);
   client->run_on_endpoints([](Endpoint&, std::size_t) {});
   std::atomic<bool> is_full{false};
   for (int index = 0; index < 100; ++index) {
@@ -177,7 +189,7 @@ TEST_F(ClientTest, CallbacksBypassTheRingAndCannotBlock) {
   session.call(kEcho, ByteView{}, kCallOptions, [this](const CallResult&) {
     EXPECT_THAT(call_text(kEcho, ""), IsRefusal(Status::kWouldDeadlock));
     EXPECT_THAT([&] { client->list_connections(); }, ThrowsError("Client::list_connections blocks"));
-    const Session opened = client->open_session(server->get_local_address());
+    const Session opened = client->open_session(server->get_local_address(), kUnnamedSession);
     for (int index = 0; index < 1000; ++index)
       opened.call(kEcho, as_bytes("nested"), kCallOptions, results.make_callback());
   });
@@ -243,7 +255,7 @@ TEST_F(ClientTest, CallsOutliveTheirSessionHandlesAndTheSessionsAreFreed) {
   start_and_connect();
   block_client_thread();
   for (int index = 0; index < 100; ++index) {
-    session = client->open_session(server->get_local_address());
+    session = client->open_session(server->get_local_address(), kUnnamedSession);
     submit_text(kEcho, "released");
   }
   session = {};
@@ -290,15 +302,16 @@ TEST_F(ClientTest, EveryCallCompletesOnceWhenDestructionRacesWithSubmission) {
     std::atomic<int> next_index{0};
     std::vector<std::jthread> callers(3);
     for (std::jthread& caller : callers) {
-      caller = std::jthread([&, own_session = client->open_session(server->get_local_address())] {
-        for (int index = 0; index < kCallsPerThread; ++index) {
-          const CallId id =
-              own_session.call(kEcho, as_bytes("race"), kCallOptions,
-                               [&count = completion_counts[next_index++]](const CallResult&) { ++count; });
-          if (index % 50 == 0) own_session.cancel(id);
-          if (index % 100 == 0) std::this_thread::sleep_for(50us);
-        }
-      });
+      caller =
+          std::jthread([&, own_session = client->open_session(server->get_local_address(), kUnnamedSession)] {
+            for (int index = 0; index < kCallsPerThread; ++index) {
+              const CallId id = own_session.call(
+                  kEcho, as_bytes("race"), kCallOptions,
+                  [&count = completion_counts[next_index++]](const CallResult&) { ++count; });
+              if (index % 50 == 0) own_session.cancel(id);
+              if (index % 100 == 0) std::this_thread::sleep_for(50us);
+            }
+          });
     }
     ASSERT_TRUE(wait_until([&] { return next_index >= round * 250; }));
     client.reset();

@@ -39,7 +39,9 @@ class ColdStartTest : public LoopbackTest {
     server->register_method(kCustom, [this](ServerCall call) { held_calls_.push_back(std::move(call)); });
     // The client's reserve follows this. A call that passes through the queue takes 2.5 KB.
     start_and_connect({.ring_bytes = 8 << 20});
-    session = client->open_session(server->get_local_address(), {.slot_count = kMaxHeldCalls});
+    session =
+        client->open_session(server->get_local_address(),
+                             {.slot_count = kMaxHeldCalls, .service_name = ServiceName::make_unnamed()});
     hold_calls(1, 800);
   }
 
@@ -60,8 +62,9 @@ class ColdStartTest : public LoopbackTest {
 
   /// Makes the client queue `call_count` calls at once, and then refuse them.
   void queue_calls(std::size_t call_count, std::size_t request_bytes) {
-    const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = key});
-    const Session silent_session = client->open_session(silent_server.get_local_address());
+    const Endpoint silent_server(
+        {.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
+    const Session silent_session = client->open_session(silent_server.get_local_address(), kUnnamedSession);
     const std::string request(request_bytes, 'x');
     for (std::size_t index = 0; index < call_count; ++index)
       silent_session.call(kCustom, as_bytes(request), kCallOptions, results.make_callback());
@@ -100,8 +103,9 @@ TEST_F(ColdStartTest, LoadStepAfterATrimTakesFewPageFaults) {
 TEST_F(ColdStartTest, BacklogDoesNotExtendTheHeapAndAnIdleClientReturnsItsPages) {
   constexpr std::size_t kCallCount = 16'000;
   constexpr std::size_t kToleranceBytes = std::size_t{2} << 20;
-  const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = key});
-  const Session silent_session = client->open_session(silent_server.get_local_address());
+  const Endpoint silent_server(
+      {.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
+  const Session silent_session = client->open_session(silent_server.get_local_address(), kUnnamedSession);
   const std::string request(1400, 'x');
   const std::size_t heap_bytes = mallinfo2().arena;
   const std::size_t resident_bytes = read_resident_bytes();

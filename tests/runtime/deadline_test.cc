@@ -34,7 +34,8 @@ TEST_F(DeadlineTest, LongDeadlinesReachTheServerThroughClientAndEndpoint) {
   });
   start_and_connect();
   Endpoint endpoint({.credentials = key});
-  for (const Session& caller : {session, endpoint.open_session(server->get_local_address())}) {
+  for (const Session& caller :
+       {session, endpoint.open_session(server->get_local_address(), kUnnamedSession)}) {
     EXPECT_THAT(
         caller.call_blocking(kCustom, ByteView{}, {.deadline = endpoint.get_time() + 2 * kTestTimeout}),
         HasResponse("long"));

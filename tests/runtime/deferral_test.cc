@@ -10,9 +10,10 @@ namespace {
 class DeferralTest : public LoopbackTest {
  protected:
   DeferralTest() {
-    endpoint.emplace(EndpointOptions{.listen = "127.0.0.1:0", .credentials = key});
+    endpoint.emplace(EndpointOptions{
+        .listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
     endpoint->register_method(kDefer, deferred_calls.make_callback());
-    session = endpoint->open_session(endpoint->get_local_address());
+    session = endpoint->open_session(endpoint->get_local_address(), kUnnamedSession);
   }
 
   template <class Value>

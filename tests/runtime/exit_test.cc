@@ -30,8 +30,10 @@ class ExitTest : public ::testing::Test {
 
   static void start_server(const ClusterKey& key, const Handler& handler,
                            Dispatch dispatch = Dispatch::kInline, std::uint32_t thread_count = 2) {
-    static_server.emplace(
-        ServerOptions{.listen = "127.0.0.1:0", .thread_count = thread_count, .credentials = key});
+    static_server.emplace(ServerOptions{.listen = "127.0.0.1:0",
+                                        .thread_count = thread_count,
+                                        .credentials = key,
+                                        .service_name = ServiceName::make_unnamed()});
     static_server->register_method(kEcho, handler, dispatch);
     static_server->start();
     static_client.emplace(ClientOptions{.credentials = key});
@@ -40,13 +42,13 @@ class ExitTest : public ::testing::Test {
   static void echo_request(ServerCall call) { call.respond(call.request()); }
 
   static bool call_server() {
-    return static_client->open_session(static_server->get_local_address())
+    return static_client->open_session(static_server->get_local_address(), kUnnamedSession)
         .call_blocking(kEcho, ByteView{}, kCallOptions)
         .is_ok();
   }
 
   static void call_server_and_pause() {
-    const Session session = static_client->open_session(static_server->get_local_address());
+    const Session session = static_client->open_session(static_server->get_local_address(), kUnnamedSession);
     session.call(kEcho, ByteView{}, kCallOptions, [](const CallResult&) {});
     while (true) pause();
   }
@@ -54,7 +56,7 @@ class ExitTest : public ::testing::Test {
   static void exit_in_server_handler(Dispatch dispatch) {
     start_server(
         ClusterKey::generate(), [](ServerCall) { std::exit(kExpectedExitCode); }, dispatch);
-    static_client->open_session(static_server->get_local_address())
+    static_client->open_session(static_server->get_local_address(), kUnnamedSession)
         .call(kEcho, ByteView{}, kCallOptions, [](const CallResult&) {});
     while (true) pause();
   }
@@ -95,7 +97,7 @@ TEST_F(ExitTest, CallbackOfAStaticClientCallsExit) {
   expect_exit([] {
     start_server(ClusterKey::generate(), echo_request);
     static std::atomic<bool> is_submitted{false};
-    static_client->open_session(static_server->get_local_address())
+    static_client->open_session(static_server->get_local_address(), kUnnamedSession)
         .call(kEcho, ByteView{}, kCallOptions, [](const CallResult&) {
           if (wait_until([] { return is_submitted.load(); })) std::exit(kExpectedExitCode);
         });
@@ -110,7 +112,8 @@ TEST_F(ExitTest, CallbackCallsExitWhileAWorkerWaitsForItsThread) {
         ClusterKey::generate(),
         [](ServerCall) {
           static std::atomic<bool> is_submitted{false};
-          const Session session = static_client->open_session(static_server->get_local_address());
+          const Session session =
+              static_client->open_session(static_server->get_local_address(), kUnnamedSession);
           session.call(kCustom, ByteView{}, kCallOptions, [](const CallResult&) {
             if (wait_until([] { return is_submitted.load(); })) std::exit(kExpectedExitCode);
           });
@@ -149,7 +152,7 @@ TEST_F(ExitTest, WorkerCallsExitWhileAnOrphanedThreadIsBlocked) {
           if (wait_until([] { return is_orphaned.load(); })) std::exit(kExpectedExitCode);
         },
         Dispatch::kWorkerPool);
-    const Session session = static_client->open_session(static_server->get_local_address());
+    const Session session = static_client->open_session(static_server->get_local_address(), kUnnamedSession);
     session.call(kEcho, ByteView{}, kCallOptions, [](const CallResult&) {});
     if (!wait_until([] { return has_handler_started.load(); })) return;
     session.call(kCustom, ByteView{}, kCallOptions, [](const CallResult&) {
@@ -172,7 +175,7 @@ TEST_F(ExitTest, HandlerCallsExitWhileAnotherThreadStopsTheServer) {
     };
     // The blocked stop would not join a second thread, which ThreadSanitizer reports as a leak.
     start_server(ClusterKey::generate(), exit_after_stop, Dispatch::kInline, /*thread_count=*/1);
-    const Session session = static_client->open_session(static_server->get_local_address());
+    const Session session = static_client->open_session(static_server->get_local_address(), kUnnamedSession);
     session.call(kEcho, ByteView{}, kCallOptions, [](const CallResult&) {});
     if (wait_until([] { return has_handler_started.load(); })) static_server->stop();
   });
@@ -187,8 +190,10 @@ TEST_F(ExitTest, ForkedChildDoesNotJoinTheOrphanedThreadOfItsParent) {
     std::atomic<bool> is_submitted{false};
     std::atomic<pid_t> thread_id{0};
     static_client.emplace(options);
-    const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = options.credentials});
-    static_client->open_session(silent_server.get_local_address())
+    const Endpoint silent_server({.listen = "127.0.0.1:0",
+                                  .credentials = options.credentials,
+                                  .service_name = ServiceName::make_unnamed()});
+    static_client->open_session(silent_server.get_local_address(), kUnnamedSession)
         .call(kEcho, ByteView{}, {.timeout = 1ms}, [&](const CallResult&) {
           if (wait_until([&] { return is_submitted.load(); })) static_client.reset();
           thread_id = gettid();

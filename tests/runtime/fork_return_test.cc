@@ -37,7 +37,7 @@ class ForkReturnTest : public LoopbackTest {
 
   /// Submits calls that share a datagram, so that one poll runs all their handlers and callbacks.
   void submit_calls(Endpoint& target) {
-    session = target.open_session(target.get_local_address());
+    session = target.open_session(target.get_local_address(), kUnnamedSession);
     ASSERT_EQ(call_text(kEcho, "").status, Status::kUnknownMethod);
     for (int index = 0; index < kRunCount; ++index) submit_text(kCustom, "");
   }
@@ -64,7 +64,8 @@ class ForkReturnTest : public LoopbackTest {
   }
 
   std::atomic<int> run_count{0};
-  Endpoint endpoint{{.listen = "127.0.0.1:0", .credentials = key}};
+  Endpoint endpoint{
+      {.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()}};
 
  private:
   const pid_t parent_id_ = getpid();
@@ -92,8 +93,10 @@ TEST_F(ForkReturnTest, FromAHandlerWithAReplyObserver) {
 }
 
 TEST_F(ForkReturnTest, FromAnInterceptor) {
-  Endpoint intercepted(
-      {.listen = "127.0.0.1:0", .credentials = key, .interceptor = [this](ServerCall&) { record_run(); }});
+  Endpoint intercepted({.listen = "127.0.0.1:0",
+                        .credentials = key,
+                        .interceptor = [this](ServerCall&) { record_run(); },
+                        .service_name = ServiceName::make_unnamed()});
   register_echo(intercepted);
   submit_calls(intercepted);
   expect_responses(intercepted);
@@ -109,7 +112,7 @@ TEST_F(ForkReturnTest, FromAPrefetchCallback) {
 }
 
 TEST_F(ForkReturnTest, FromACallback) {
-  session = endpoint.open_session(endpoint.get_local_address());
+  session = endpoint.open_session(endpoint.get_local_address(), kUnnamedSession);
   for (int index = 0; index < kRunCount; ++index)
     session.call(kCustom, ByteView{}, kCallOptions, [this](const CallResult&) { record_run(); });
   run_until(endpoint, [this] { return run_count == kRunCount; });
@@ -126,7 +129,7 @@ TEST_F(ForkReturnTest, FromATaskByAnException) {
 }
 
 TEST_F(ForkReturnTest, FromTheDestructorOfACapture) {
-  session = endpoint.open_session(endpoint.get_local_address());
+  session = endpoint.open_session(endpoint.get_local_address(), kUnnamedSession);
   for (int index = 0; index < kRunCount; ++index) {
     session.call(kCustom, ByteView{}, kCallOptions,
                  [this, capture = std::shared_ptr<void>(nullptr, [this, index](void*) {
@@ -148,7 +151,7 @@ TEST_F(ForkReturnTest, FromAWorkerPoolHandler) {
       },
       Dispatch::kWorkerPool);
   server->start();
-  session = endpoint.open_session(server->get_local_address());
+  session = endpoint.open_session(server->get_local_address(), kUnnamedSession);
   for (int index = 0; index < kRunCount; ++index) submit_text(kCustom, "");
   run_until(endpoint, [this] { return results.get_count() == kRunCount; });
   results.take_values(kRunCount);
@@ -157,7 +160,7 @@ TEST_F(ForkReturnTest, FromAWorkerPoolHandler) {
 TEST_F(ForkReturnTest, FromAStreamHandler) {
   register_stream(endpoint, kCustom,
                   [this](ServerCall&) -> StreamHandler { return [this](StreamMessage&) { record_run(); }; });
-  session = endpoint.open_session(endpoint.get_local_address());
+  session = endpoint.open_session(endpoint.get_local_address(), kUnnamedSession);
   const StreamWriter writer = sync_wait(endpoint, open_stream(session, kCustom));
   for (int index = 0; index < kRunCount; ++index) ASSERT_TRUE(writer.try_write(as_bytes("message")));
   run_until(endpoint, [this] { return run_count == kRunCount; });

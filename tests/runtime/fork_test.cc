@@ -69,13 +69,14 @@ TEST_F(ForkTest, InheritedEndpointRefusesCallsAndTheParentGetsItsOwnResponse) {
   create_server();
   server->start();
   std::optional<Endpoint> endpoint(std::in_place, EndpointOptions{.credentials = key});
-  session = endpoint->open_session(server->get_local_address());
+  session = endpoint->open_session(server->get_local_address(), kUnnamedSession);
   ASSERT_THAT(call_text(kEcho, "first"), HasResponse("first"));
   submit_text(kEcho, "queued");
   if (fork_child()) {
     EXPECT_THAT(call_text(kEcho, "a"), match_fork_refusal());
     EXPECT_THAT([&] { endpoint->poll(); }, ThrowsError("Endpoint was inherited through fork"));
-    EXPECT_THAT([&] { endpoint->open_session(server->get_local_address()); }, ThrowsError("fork"));
+    EXPECT_THAT([&] { endpoint->open_session(server->get_local_address(), kUnnamedSession); },
+                ThrowsError("fork"));
     const int socket = endpoint->get_socket_descriptor();
     endpoint.reset();
     EXPECT_EQ(fcntl(socket, F_GETFD), -1);
@@ -101,7 +102,7 @@ TEST_F(ForkTest, InheritedClientAndServerFailAtOnceAndCanBeDestroyed) {
   if (fork_child()) {
     EXPECT_THAT(call_text(kEcho, "a"), match_fork_refusal());
     EXPECT_THAT(sync_wait(await_echo(session)), match_fork_refusal());
-    EXPECT_THAT([&] { client->open_session(server->get_local_address()); },
+    EXPECT_THAT([&] { client->open_session(server->get_local_address(), kUnnamedSession); },
                 ThrowsError("Client was inherited"));
     EXPECT_THAT([&] { client->list_connections(); }, ThrowsError("Client was inherited"));
     EXPECT_THAT([&] { server->drain(kTestTimeout); }, ThrowsError("Server was inherited"));
@@ -126,7 +127,7 @@ TEST_F(ForkTest, ChildCallsThroughItsOwnEndpoint) {
   ASSERT_TRUE(call_text(kEcho, request).is_ok());
   if (fork_child()) {
     Endpoint endpoint({.credentials = key});
-    session = endpoint.open_session(server->get_local_address());
+    session = endpoint.open_session(server->get_local_address(), kUnnamedSession);
     EXPECT_THAT(call_text(kEcho, request), HasResponse(request));
     exit_child();
   }
@@ -134,13 +135,14 @@ TEST_F(ForkTest, ChildCallsThroughItsOwnEndpoint) {
 }
 
 TEST_F(ForkTest, ChildThatReturnsFromAHandlerSendsNothing) {
-  Endpoint endpoint({.listen = "127.0.0.1:0", .credentials = key});
+  Endpoint endpoint(
+      {.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
   bool is_child = false;
   endpoint.register_method(kCustom, [&](ServerCall call) {
     is_child = fork_child(/*expected_exit_code=*/1);
     call.respond(as_bytes(is_child ? "child" : "parent"));
   });
-  session = endpoint.open_session(endpoint.get_local_address());
+  session = endpoint.open_session(endpoint.get_local_address(), kUnnamedSession);
   submit_text(kCustom, "");
   while (results.get_count() == 0) {
     endpoint.run_once();
@@ -150,7 +152,8 @@ TEST_F(ForkTest, ChildThatReturnsFromAHandlerSendsNothing) {
 }
 
 TEST_F(ForkTest, ChildThatAnswersInAHandlerSendsNothing) {
-  Endpoint endpoint({.listen = "127.0.0.1:0", .credentials = key});
+  Endpoint endpoint(
+      {.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
   endpoint.register_method(kCustom, [&](ServerCall call) {
     if (fork_child()) {
       call.respond(as_bytes(std::string(100'000, 'c')));
@@ -158,7 +161,7 @@ TEST_F(ForkTest, ChildThatAnswersInAHandlerSendsNothing) {
     }
     call.respond(as_bytes("parent"));
   });
-  session = endpoint.open_session(endpoint.get_local_address());
+  session = endpoint.open_session(endpoint.get_local_address(), kUnnamedSession);
   EXPECT_THAT(call_text(kCustom, ""), HasResponse("parent"));
 }
 

@@ -40,7 +40,8 @@ TEST_P(HandlerStateTest, OneThreadKeepsOneState) {
   server->register_method(kCustom, counting_handler, GetParam());
   start_and_connect();
   for (std::uint32_t index = 1; index <= 8; ++index) {
-    session = client->open_session(server->get_local_address(), {.connection_index = index});
+    session = client->open_session(server->get_local_address(),
+                                   {.service_name = ServiceName::make_unnamed(), .connection_index = index});
     EXPECT_THAT(call_text(kCustom, ""), HasResponse(std::to_string(index)));
   }
 }

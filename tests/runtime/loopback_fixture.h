@@ -131,6 +131,7 @@ class LoopbackTest : public ::testing::Test {
   /// Creates the server without starting it. `listen` and `credentials` have defaults.
   void create_server(ServerOptions options = {}) {
     if (options.listen.empty()) options.listen = "127.0.0.1:0";
+    if (options.service_name.is_missing()) options.service_name = ServiceName::make_unnamed();
     if (!options.credentials.is_insecure()) options.credentials = key;
     server.emplace(options);
     server->register_method(kEcho, [this](ServerCall call) {
@@ -145,7 +146,7 @@ class LoopbackTest : public ::testing::Test {
     server->start();
     options.credentials = key;
     client.emplace(options);
-    session = client->open_session(server->get_local_address());
+    session = client->open_session(server->get_local_address(), kUnnamedSession);
   }
 
   CallResult call_text(MethodId method, std::string_view request) const {

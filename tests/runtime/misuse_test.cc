@@ -74,7 +74,7 @@ TEST_F(MisuseTest, SessionOfARunningEndpointThrowsOnOtherThreadsAndCanBeReleased
   Endpoint* server_endpoint = nullptr;
   server->run_on_endpoints([&](Endpoint& endpoint, std::size_t) {
     server_endpoint = &endpoint;
-    endpoint_session = endpoint.open_session(server->get_local_address());
+    endpoint_session = endpoint.open_session(server->get_local_address(), kUnnamedSession);
   });
   server->register_method(
       kCustom,
@@ -99,7 +99,8 @@ TEST_F(MisuseTest, SessionsMayBeReleasedWhileTheirServerStops) {
     create_server();
     std::vector<Session> sessions(2000);
     server->run_on_endpoints([&](Endpoint& endpoint, std::size_t) {
-      for (Session& element : sessions) element = endpoint.open_session(server->get_local_address());
+      for (Session& element : sessions)
+        element = endpoint.open_session(server->get_local_address(), kUnnamedSession);
     });
     ASSERT_EQ(server->get_statistics().client_sessions, sessions.size());
     server->start();
@@ -129,14 +130,15 @@ TEST_F(MisuseTest, OwnerMayDestroyAnEndpointBeforeStopOrPostTaskReturns) {
 
 TEST_F(MisuseTest, RequestViewFromBeforeAMoveIsReportedByAddressSanitizer) {
   if (!CRPC_HAS_ADDRESS_SANITIZER) GTEST_SKIP() << "this build has no AddressSanitizer";
-  Endpoint endpoint({.listen = "127.0.0.1:0", .credentials = key});
+  Endpoint endpoint(
+      {.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
   ByteView stale_request;
   ServerCall deferred_call;
   endpoint.register_method(kDefer, [&](ServerCall call) {
     stale_request = call.request();
     deferred_call = std::move(call);
   });
-  endpoint.open_session(endpoint.get_local_address())
+  endpoint.open_session(endpoint.get_local_address(), kUnnamedSession)
       .call(kDefer, as_bytes("request"), kCallOptions, [](CallResult) {});
   while (!deferred_call) endpoint.run_once();
   EXPECT_EQ(as_text(deferred_call.request()), "request");
@@ -158,7 +160,7 @@ using ResourceLimitTest = LoopbackTest;
 TEST_F(ResourceLimitTest, ServerThatCannotOpenItsWakeDescriptorStillAnswers) {
   create_server();
   client.emplace(ClientOptions{.credentials = key});
-  session = client->open_session(server->get_local_address());
+  session = client->open_session(server->get_local_address(), kUnnamedSession);
   const DescriptorLimit limit;
   server->start();
   submit_text(kDefer, "");
@@ -175,7 +177,7 @@ TEST_F(ResourceLimitTest, SessionBeyondTheLimitFailsItsCallsUntilAnotherIsFreed)
   std::vector<Session> other_sessions;
   const auto open_all_sessions = [&](Endpoint& endpoint, std::size_t) {
     for (const Address address = server->get_local_address();;)
-      other_sessions.push_back(endpoint.open_session(address));
+      other_sessions.push_back(endpoint.open_session(address, kUnnamedSession));
   };
   ASSERT_THAT([&] { client->run_on_endpoints(open_all_sessions); }, ThrowsError("maximum of"));
   session.cancel(std::numeric_limits<CallId>::max());  // Not 1, which the next call gets.

@@ -13,17 +13,18 @@ class OperationsTest : public LoopbackTest {
     server->start();
     for (int index = 0; index < 6; ++index) {
       if (index % 2 == 0) load_clients.emplace_back(ClientOptions{.credentials = key});
-      callers.emplace_back([this, caller_session = load_clients.back().open_session(
-                                      server->get_local_address())](const std::stop_token& stop_token) {
-        while (!stop_token.stop_requested()) {
-          const CallResult result = caller_session.call_blocking(kEcho, as_bytes("load"), kCallOptions);
-          if (result.is_ok()) {
-            ++success_count;
-          } else {
-            failures.add_value(result);
-          }
-        }
-      });
+      callers.emplace_back(
+          [this, caller_session = load_clients.back().open_session(
+                     server->get_local_address(), kUnnamedSession)](const std::stop_token& stop_token) {
+            while (!stop_token.stop_requested()) {
+              const CallResult result = caller_session.call_blocking(kEcho, as_bytes("load"), kCallOptions);
+              if (result.is_ok()) {
+                ++success_count;
+              } else {
+                failures.add_value(result);
+              }
+            }
+          });
     }
     wait_for_progress();
   }
@@ -76,7 +77,7 @@ TEST_F(OperationsTest, DrainCompletesWithAnIdleClient) {
 TEST_F(OperationsTest, KeyRotationUnderLoadFailsNoCallAndRetiresTheOldKey) {
   start_load();
   client.emplace(ClientOptions{.credentials = key});
-  session = client->open_session(server->get_local_address());
+  session = client->open_session(server->get_local_address(), kUnnamedSession);
   ASSERT_TRUE(call_text(kPingMethod, "").is_ok());
 
   const ClusterKey new_key = ClusterKey::generate();
@@ -94,7 +95,7 @@ TEST_F(OperationsTest, KeyRotationUnderLoadFailsNoCallAndRetiresTheOldKey) {
 
   EXPECT_FALSE(session.call_blocking(kEcho, ByteView{}, {.timeout = 200ms}).is_ok());
   client.emplace(ClientOptions{.credentials = key});
-  session = client->open_session(server->get_local_address());
+  session = client->open_session(server->get_local_address(), kUnnamedSession);
   EXPECT_THAT(session.call_blocking(kEcho, ByteView{}), IsRefusal(Status::kAuthenticationFailed));
   EXPECT_EQ(echo_count, success_count);
 }

@@ -73,7 +73,8 @@ TEST_F(PreemptedSubmitterTest, CapacityIsReportedOnlyAfterTheCommitOrAClose) {
   while (result.is_ok()) result = call_text(kEcho, request);
   ASSERT_EQ(result.status, Status::kQueueFull);
   const auto notification_count = std::make_shared<std::atomic<int>>(0);
-  const Session other_session = client->open_session(server->get_local_address().to_string());
+  const Session other_session =
+      client->open_session(server->get_local_address().to_string(), kUnnamedSession);
   for (const Session& target : {session, other_session})
     target.notify_on_capacity(request.size(), [notification_count] { ++*notification_count; });
   for (int index = 0; index < 10; ++index) client->run_on_endpoints([](Endpoint&, std::size_t) {});

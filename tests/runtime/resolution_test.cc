@@ -27,7 +27,8 @@ Task<> collect_resolution(Resolution resolution, Collector<CallResult>& resoluti
 TEST_F(ResolutionTest, LateResponseReachesEveryKindOfWaiter) {
   start_and_connect();
   Endpoint endpoint({.credentials = key});
-  for (const Session& caller : {session, endpoint.open_session(server->get_local_address())}) {
+  for (const Session& caller :
+       {session, endpoint.open_session(server->get_local_address(), kUnnamedSession)}) {
     session = caller;
     const CallResult result = time_out_deferred_call();
     ASSERT_THAT(result, HasOutcome(Status::kTimeout, Execution::kUnknown));
@@ -74,7 +75,7 @@ TEST_F(ResolutionTest, CallbackOfAnEndpointRunsAfterTheBlockingCallReturns) {
   create_server({.listen = get_restartable_address()});
   server->start();
   Endpoint endpoint({.credentials = key});
-  session = endpoint.open_session(server->get_local_address());
+  session = endpoint.open_session(server->get_local_address(), kUnnamedSession);
   const std::jthread restarter([this] {
     const ServerCall call = deferred_calls.take_value();
     create_server({.listen = get_restartable_address()});
@@ -110,7 +111,7 @@ class GatewayTest : public LoopbackTest, public ::testing::WithParamInterface<Di
 
 TEST_P(GatewayTest, ForwardsTheExecutionOfANestedCall) {
   start_and_connect();
-  Server gateway({.listen = "127.0.0.1:0", .credentials = key});
+  Server gateway({.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
   const Session backend = session;
   gateway.register_method(
       kDefer,
@@ -119,7 +120,7 @@ TEST_P(GatewayTest, ForwardsTheExecutionOfANestedCall) {
       },
       GetParam());
   gateway.start();
-  session = client->open_session(gateway.get_local_address());
+  session = client->open_session(gateway.get_local_address(), kUnnamedSession);
 
   const std::string response(100'000, 'x');
   submit_text(kDefer, "");

@@ -11,7 +11,7 @@ TEST(RetryBudgetTableTest, ErasesOnlyTheSpentBudgetsOfDestroyedMutableNames) {
   const MutableServerName live_name({address});
   Client client({.credentials = Credentials::make_insecure()});
   const auto take_token = [&](const ServerName& name) {
-    const auto budget = client.open_session(name).get_backend().share_retry_budget(0.1, 10);
+    const auto budget = client.open_session(name, kUnnamedSession).get_backend().share_retry_budget(0.1, 10);
     budget->take_token();
     client.run_on_endpoints([](Endpoint&, std::size_t) {});  // Waits for the release of the session.
     return std::weak_ptr(budget);

@@ -18,7 +18,9 @@ TEST_F(ServerTest, RejectsInvalidSetUpByName) {
   EXPECT_THAT([&] { create_server({.worker_thread_count = 0}); }, ThrowsError("worker_thread_count is 0"));
   create_server();
   const std::string address = server->get_local_address().to_string();
-  EXPECT_THAT([&] { Server({.listen = address, .credentials = key}); }, ThrowsError(address));
+  EXPECT_THAT(
+      [&] { Server({.listen = address, .credentials = key, .service_name = ServiceName::make_unnamed()}); },
+      ThrowsError(address));
   EXPECT_THAT([&] { server->register_method(kEcho, handler); }, ThrowsError("already registered"));
   EXPECT_THAT([&] { server->register_method(0xFF10, handler); }, ThrowsError("65296 is reserved"));
   EXPECT_THAT([&] { server->register_method(kCustom, {}, Dispatch::kWorkerPool); }, ThrowsError("is empty"));
@@ -34,8 +36,8 @@ TEST_F(ServerTest, SpreadsClientsOverThreadsAndSumsTheirStatistics) {
   std::deque<Client> clients;
   std::vector<Session> sessions;  // A client closes a connection that has no session.
   for (int index = 0; index < 12; ++index) {
-    session =
-        clients.emplace_back(ClientOptions{.credentials = key}).open_session(server->get_local_address());
+    session = clients.emplace_back(ClientOptions{.credentials = key})
+                  .open_session(server->get_local_address(), kUnnamedSession);
     ASSERT_THAT(call_text(kEcho, "spread"), HasResponse("spread"));
     sessions.push_back(session);
   }
@@ -74,7 +76,7 @@ TEST_F(ServerTest, HandlerMakesNestedCallThroughItsEndpoint) {
     const Buffer request = call.share_request();
     const CallOptions options{.timeout = kTestTimeout, .deadline = call.get_deadline()};
     Endpoint::get_current()
-        ->open_session(server->get_local_address())
+        ->open_session(server->get_local_address(), kUnnamedSession)
         .call(kEcho, request, options,
               [call = std::move(call)](CallResult result) mutable { call.respond(result.response()); });
   });
@@ -114,8 +116,8 @@ TEST_F(ServerTest, ClientsOfEveryThreadRecoverFromRestartWithOtherPorts) {
   std::deque<Client> clients;
   std::vector<Session> sessions(4);
   for (Session& client_session : sessions) {
-    client_session =
-        clients.emplace_back(ClientOptions{.credentials = key}).open_session(server->get_local_address());
+    client_session = clients.emplace_back(ClientOptions{.credentials = key})
+                         .open_session(server->get_local_address(), kUnnamedSession);
     client_session.call(kDefer, ByteView{}, kCallOptions, results.make_callback());
   }
   const std::vector<ServerCall> old_calls = deferred_calls.take_values(4);
@@ -246,7 +248,7 @@ TEST_F(WorkerPoolTest, FinalStatisticsCountTheRepliesOfTheShutdown) {
   ServerCall call = deferred_calls.take_value();
   // The destructor of the server's endpoint completes this call.
   server->run_on_endpoints([&](Endpoint& endpoint, std::size_t /*index*/) {
-    endpoint.open_session(server->get_local_address())
+    endpoint.open_session(server->get_local_address(), kUnnamedSession)
         .call(kDefer, ByteView{}, kCallOptions,
               [&call](const CallResult&) { call.respond(as_bytes("last")); });
   });

@@ -24,20 +24,24 @@ bool deny_new_sockets() {
 
 TEST(SourcePortTest, NestedCallWithoutASocketNamesTheDescriptorLimit) {
   const ClusterKey key = ClusterKey::generate();
-  Server backend({.listen = "127.0.0.1:0", .credentials = key});
+  Server backend({.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
   backend.start();
-  Server gateway({.listen = "127.0.0.1:0", .thread_count = 2, .credentials = key});
+  Server gateway({.listen = "127.0.0.1:0",
+                  .thread_count = 2,
+                  .credentials = key,
+                  .service_name = ServiceName::make_unnamed()});
   gateway.register_method(kCustom, [&backend](ServerCall call) -> Task<> {
     EXPECT_TRUE(deny_new_sockets());
-    const Session session = Endpoint::get_current()->open_session(backend.get_local_address());
+    const Session session =
+        Endpoint::get_current()->open_session(backend.get_local_address(), kUnnamedSession);
     const CallOptions options{.timeout = 100ms};
     call.forward_result(co_await session.call(kEcho, call.request(), options));
   });
   gateway.start();
   Client client({.credentials = key});
-  EXPECT_THAT(
-      client.open_session(gateway.get_local_address()).call_blocking(kCustom, ByteView{}, kCallOptions),
-      AllOf(IsRefusal(Status::kUnavailable), HasErrorText("descriptor limit (RLIMIT_NOFILE)")));
+  EXPECT_THAT(client.open_session(gateway.get_local_address(), kUnnamedSession)
+                  .call_blocking(kCustom, ByteView{}, kCallOptions),
+              AllOf(IsRefusal(Status::kUnavailable), HasErrorText("descriptor limit (RLIMIT_NOFILE)")));
 }
 
 }  // namespace

@@ -35,7 +35,7 @@ TEST_F(StuckThreadTest, DelaysNoRevocationAndDoesNotRestoreOlderKeys) {
     int success_count = 0;
     for (int index = 0; index < 16; ++index) {
       const Session entry = endpoints.emplace_back(EndpointOptions{.credentials = client_key})
-                                .open_session(server->get_local_address());
+                                .open_session(server->get_local_address(), kUnnamedSession);
       if (entry.call_blocking(kEcho, ByteView{}, {.timeout = timeout}).is_ok()) ++success_count;
     }
     return success_count;
@@ -98,8 +98,9 @@ TEST_F(ClientKeyChangeTest, CallOfABlockedTaskUsesTheNewKey) {
 }
 
 TEST_F(ClientKeyChangeTest, CallOfABlockedTimeoutCallbackUsesTheNewKey) {
-  const Endpoint silent_server({.listen = "127.0.0.1:0", .credentials = key});
-  const Session silent_session = client->open_session(silent_server.get_local_address());
+  const Endpoint silent_server(
+      {.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
+  const Session silent_session = client->open_session(silent_server.get_local_address(), kUnnamedSession);
   silent_session.call(kEcho, ByteView{}, {.timeout = 50ms}, [this](const CallResult&) {
     blocker.block_thread();
     submit_text(kCustom, "");
@@ -134,7 +135,7 @@ TEST_F(StuckThreadTest, OnlyThreadOfAServerGetsNoNewGracePeriodForARevokedKey) {
   create_server();
   server->start();
   Endpoint endpoint({.credentials = key});
-  session = endpoint.open_session(server->get_local_address());
+  session = endpoint.open_session(server->get_local_address(), kUnnamedSession);
   ASSERT_TRUE(call_text(kEcho, "").is_ok());
   server->post_task(0, [this](Endpoint&) { blocker.block_thread(); });
   blocker.wait_until_blocked();
@@ -156,7 +157,7 @@ TEST_F(StuckThreadTest, SocketOfABlockedHandlerGetsNoNewGracePeriodForARevokedKe
   });
   server->start();
   Endpoint endpoint({.credentials = key});
-  session = endpoint.open_session(server->get_local_address());
+  session = endpoint.open_session(server->get_local_address(), kUnnamedSession);
   ASSERT_TRUE(call_text(kEcho, "").is_ok());
   submit_text(kCustom, "");
   transmit_calls(endpoint);
@@ -178,7 +179,7 @@ TEST_F(StuckThreadTest, StopRefusesWorkerCallsThatArriveBehindABacklogOfTasks) {
       kCustom, [](ServerCall) { ADD_FAILURE() << "a handler ran after stop"; }, Dispatch::kWorkerPool);
   server->start();
   Endpoint endpoint({.credentials = key});
-  session = endpoint.open_session(server->get_local_address());
+  session = endpoint.open_session(server->get_local_address(), kUnnamedSession);
   ASSERT_TRUE(call_text(kEcho, "").is_ok());
   server->post_task(0, [this](Endpoint& server_endpoint) {
     blocker.block_thread();

@@ -40,7 +40,8 @@ TEST_F(TaskTest, AwaitsNestedTasksOnClientAndEndpoint) {
   start_and_connect();
   EXPECT_EQ(*sync_wait(concatenate_echoes(session)), "01234");
   Endpoint endpoint({.credentials = key});
-  EXPECT_EQ(*sync_wait(endpoint, concatenate_echoes(endpoint.open_session(server->get_local_address()))),
+  EXPECT_EQ(*sync_wait(endpoint, concatenate_echoes(
+                                     endpoint.open_session(server->get_local_address(), kUnnamedSession))),
             "01234");
   EXPECT_EQ(*sync_wait(endpoint, concatenate_echoes(session)), "01234");
 }
@@ -104,7 +105,8 @@ Task<> repeat_refused_call(Session session, MethodId method, Collector<CallResul
   }
 }
 
-constexpr SessionOptions kSmallQueue{.slot_count = 1, .max_queued_calls = 4};
+constexpr SessionOptions kSmallQueue{
+    .slot_count = 1, .max_queued_calls = 4, .service_name = ServiceName::make_unnamed()};
 
 TEST_F(TaskTest, ImmediateRetriesLetAnEndpointPoll) {
   start_and_connect();
@@ -132,10 +134,10 @@ TEST_F(TaskTest, ImmediateRetriesBlockNeitherOtherSessionsNorTheDestructionOfACl
 TEST_F(TaskTest, DestroyingASuspendedTaskDiscardsItsResult) {
   start_and_connect();
   std::optional<Endpoint> endpoint(std::in_place, EndpointOptions{.credentials = key});
-  const Session refusing_session = endpoint->open_session(server->get_local_address());
+  const Session refusing_session = endpoint->open_session(server->get_local_address(), kUnnamedSession);
   refusing_session.close();
   for (const Session& caller :
-       {session, endpoint->open_session(server->get_local_address()), refusing_session}) {
+       {session, endpoint->open_session(server->get_local_address(), kUnnamedSession), refusing_session}) {
     Task<> task = collect_result(caller, kDefer, results);
     EXPECT_TRUE(task.await_suspend(std::noop_coroutine()));
   }
@@ -174,15 +176,17 @@ TEST_F(TaskTest, CoroutineHandlerRunsAndReportsItsException) {
 
 TEST_F(TaskTest, CapturesOfACoroutineHandlerOutliveItsServer) {
   start_and_connect();
-  std::optional<Server> gateway(std::in_place, ServerOptions{.listen = "127.0.0.1:0", .credentials = key});
+  std::optional<Server> gateway(std::in_place, ServerOptions{.listen = "127.0.0.1:0",
+                                                             .credentials = key,
+                                                             .service_name = ServiceName::make_unnamed()});
   Collector<std::string> captures;
   gateway->register_method(kCustom, [&, capture = std::string(100, 'x')](ServerCall) -> Task<> {
     std::ignore = co_await session.call(kDefer, ByteView{}, kCallOptions);
     captures.add_value(capture);
   });
   gateway->start();
-  client->open_session(gateway->get_local_address()).call(kCustom, ByteView{}, kCallOptions, [](CallResult) {
-  });
+  client->open_session(gateway->get_local_address(), kUnnamedSession)
+      .call(kCustom, ByteView{}, kCallOptions, [](CallResult) {});
   ServerCall call = deferred_calls.take_value();
   gateway.reset();
   call.respond(ByteView{});

@@ -21,8 +21,8 @@ class ThreadPoolTest : public LoopbackTest, public ::testing::WithParamInterface
 
   /// Returns a connected session of a new client.
   Session connect_client() {
-    Session result =
-        clients.emplace_back(ClientOptions{.credentials = key}).open_session(server->get_local_address());
+    Session result = clients.emplace_back(ClientOptions{.credentials = key})
+                         .open_session(server->get_local_address(), kUnnamedSession);
     EXPECT_TRUE(result.call_blocking(kEcho, ByteView(), kCallOptions).is_ok());
     return result;
   }
@@ -102,14 +102,14 @@ TEST_P(ThreadPoolTest, ConnectionDumpDoesNotWaitForAStuckThread) {
 
 // The response wakes the thread, so the callback runs before the thread has looked at any of its sockets.
 TEST_P(ThreadPoolTest, ThreadThatIsStuckInACallbackStrandsNoClient) {
-  Server backend({.listen = "127.0.0.1:0", .credentials = key});
+  Server backend({.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
   backend.register_method(kDefer, deferred_calls.make_callback());
   backend.start();
   create_pool(2);
   server->start();
   const std::vector<Session> sessions = connect_all_sockets();
   server->post_task(0, [&](Endpoint& endpoint) {
-    session = endpoint.open_session(backend.get_local_address());
+    session = endpoint.open_session(backend.get_local_address(), kUnnamedSession);
     session.call(kDefer, ByteView(), kCallOptions, [this](const CallResult&) { blocker.block_thread(); });
   });
   ServerCall call = deferred_calls.take_value();
@@ -176,7 +176,7 @@ TEST_P(ThreadPoolTest, DrainReachesTheSocketsOfAStuckThreadAndKeepsItsTimeout) {
 // Each thread answers calls of the same socket in its last callbacks, while the others may hold that socket.
 TEST_P(ThreadPoolTest, AnswersOfTheLastCallbacksLeaveWhenAllThreadsStopAtOnce) {
   constexpr std::size_t kThreadCount = 4;
-  Server backend({.listen = "127.0.0.1:0", .credentials = key});
+  Server backend({.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
   Collector<ServerCall> backend_calls;
   backend.register_method(kDefer, backend_calls.make_callback());
   backend.start();
@@ -195,7 +195,7 @@ TEST_P(ThreadPoolTest, AnswersOfTheLastCallbacksLeaveWhenAllThreadsStopAtOnce) {
           while (std::chrono::steady_clock::now() < answer_time) continue;
           call->respond(as_bytes("stopped"));
         };
-        backend_sessions[index] = endpoint.open_session(backend.get_local_address());
+        backend_sessions[index] = endpoint.open_session(backend.get_local_address(), kUnnamedSession);
         backend_sessions[index].call(kDefer, ByteView(), kCallOptions, answer_call);
       });
     }
@@ -256,7 +256,8 @@ TEST_P(ThreadPoolTest, DatagramBehindOneForAnotherSocketReachesItsOwn) {
       }
     }
   });
-  session = client.emplace(ClientOptions{.credentials = key}).open_session(relay.get_local_address());
+  session = client.emplace(ClientOptions{.credentials = key})
+                .open_session(relay.get_local_address(), kUnnamedSession);
   for (const std::size_t size : {1, 1000, 5000})
     EXPECT_THAT(call_text(kEcho, std::string(size, 'a')), HasResponse(std::string(size, 'a')));
   EXPECT_EQ(echo_count, 3U);

@@ -68,7 +68,10 @@ TEST_F(FloodTest, LoopbackServerServesNewClientsDuringFlood) {
   connect_session();
   const std::string hello = find_last_datagram(DatagramType::kHello).bytes;
 
-  Endpoint listener({.listen = "127.0.0.1:0", .credentials = key, .limits = kLimits});
+  Endpoint listener({.listen = "127.0.0.1:0",
+                     .credentials = key,
+                     .limits = kLimits,
+                     .service_name = ServiceName::make_unnamed()});
   listener.register_method(kEcho, [](ServerCall call) { call.respond(call.request()); });
   const detail::FileDescriptor sender(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   const sockaddr_in address{AF_INET, htons(listener.get_local_address().port), {htonl(INADDR_LOOPBACK)}, {}};
@@ -84,7 +87,7 @@ TEST_F(FloodTest, LoopbackServerServesNewClientsDuringFlood) {
   for (int client_index = 0; client_index < 50; ++client_index) {
     std::optional<CallResult> result;
     Endpoint caller({.credentials = key});
-    caller.open_session(listener.get_local_address())
+    caller.open_session(listener.get_local_address(), kUnnamedSession)
         .call(kEcho, as_bytes("a"), {.timeout = 60s},
               [&](const CallResult& completed) { result = completed; });
     while (!result) {

@@ -65,7 +65,7 @@ TEST_F(KeyChoiceTest, RestartedServerGetsTheFirstKeyThatItAccepts) {
 
 TEST_F(KeyChoiceTest, ServerAtANewAddressGetsTheFirstKey) {
   MutableServerName name({add_identity_server(operator_key).get_address()});
-  session = client->get_endpoint().open_session(name);
+  session = client->get_endpoint().open_session(name, kUnnamedSession);
   ASSERT_THAT(run_call(kCustom, ""), HasResponse("operator"));
   name.set_addresses({add_identity_server(all_keys).get_address()});
   EXPECT_THAT(run_call(kCustom, ""), HasResponse("gateway"));

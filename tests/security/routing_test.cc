@@ -105,7 +105,7 @@ TEST_F(RoutingTest, EveryServerThreadIsReachableThroughDestinationNat) {
     translate_address(datagram.source, server->get_address(), public_address);
   });
   for (std::size_t index = 0; index < 2; ++index) {
-    session = add_client().get_endpoint().open_session(public_address);
+    session = add_client().get_endpoint().open_session(public_address, kUnnamedSession);
     EXPECT_THAT(run_call(kEcho, "a"), HasResponse("a"));
     EXPECT_EQ(server->get_endpoint(index).get_statistics().handlers_run, 1U);
   }

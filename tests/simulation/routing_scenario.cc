@@ -119,6 +119,7 @@ class RoutingScenario {
       for (std::size_t index = 0; index < 2 * kShardCount; ++index) {
         const std::size_t shard = index % kShardCount;
         SessionOptions options{.slot_count = random_.draw_value<std::uint32_t>({1, 4, 32})};
+        options.service_name = ServiceName::make_unnamed();
         if (has_service_names_ && random_.draw_event(0.5)) options.service_name = get_service_name(shard);
         const bool has_host_name = random_.draw_event(0.5);
         const bool is_retrying = random_.draw_event(0.6);

@@ -152,6 +152,7 @@ SessionRecord& Workload::open_session(const Process& client, Machine& server, st
   }
   if (options.slot_count == 32 && sessions_.size() % 2 == 0) options.slot_count = 0;  // The default.
   if (random_.draw_event(0.15)) options.max_queued_calls = random_.draw_value<std::uint32_t>({1, 2, 8});
+  options.service_name = server.node->get_service_name();
   cluster_.write_trace("m{} opens session {} to m{}: slots={} credits={} pinned={}", client.machine->index,
                        sessions_.size(), server.index, options.slot_count, options.credit_count,
                        options.pin_incarnation);

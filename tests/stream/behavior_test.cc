@@ -10,7 +10,8 @@ namespace {
 class StreamTest : public ::testing::Test {
  protected:
   /// Starts a server whose streams append to `log`, and continue at its end.
-  testing::Node& add_server(const StreamLimits& limits = {}, const ServerOptions& options = {}) {
+  testing::Node& add_server(const StreamLimits& limits = {}, ServerOptions options = {}) {
+    options.service_name = ServiceName::make_unnamed();
     return simulation.add_service(
         [this, limits](Server& server, Client&) {
           latest_server = &server;
@@ -86,11 +87,13 @@ TEST_F(StreamTest, IdleStreamEndsWithItsConnection) {
 
 TEST_F(StreamTest, IdleStreamEndsWhenAnotherProgramHasItsAddress) {
   bool is_first_start = true;
-  testing::Node& server = simulation.add_service([&](Server& started_server, Client&) {
-    if (std::exchange(is_first_start, false))
-      register_stream(started_server, kStream, [this](ServerCall& call) { return accept_stream(call); });
-    return nullptr;
-  });
+  testing::Node& server = simulation.add_service(
+      [&](Server& started_server, Client&) {
+        if (std::exchange(is_first_start, false))
+          register_stream(started_server, kStream, [this](ServerCall& call) { return accept_stream(call); });
+        return nullptr;
+      },
+      {.service_name = ServiceName::make_unnamed()});
   const StreamWriter writer = open_writer(server);
   server.restart();
   simulation.run_for(3s);
@@ -214,7 +217,8 @@ TEST_F(StreamTest, RestartLeavesTheSentMessagesUnknownAndReopeningResolvesThem) 
 TEST_F(StreamTest, AnotherServerAppliesNoMessage) {
   testing::Node& primary = add_server();
   const ServerName name(std::vector{primary.get_address(), add_server().get_address()});
-  const StreamWriter writer = sync_wait(open_stream(client.get_endpoint().open_session(name), kStream));
+  const StreamWriter writer =
+      sync_wait(open_stream(client.get_endpoint().open_session(name, kUnnamedSession), kStream));
   write_texts(writer, {"a"});
   ASSERT_EQ(sync_wait(writer.wait_for_message(0)), Execution::kExecuted);
   primary.crash();
@@ -433,7 +437,8 @@ TEST_F(StreamTest, BackloggedStreamsShareTheWorkers) {
   std::size_t applied_count = 0;
   testing::Node& server = simulation.add_service(
       [&](Server& started_server, Client& own_client) {
-        const Session timer_session = own_client.open_session(started_server.get_local_address());
+        const Session timer_session =
+            own_client.open_session(started_server.get_local_address(), kUnnamedSession);
         auto apply_slowly = [&applied_count, timer_session](StreamMessage&) {
           sync_wait([](Session session) -> Task<> { co_await sleep_for(session, 10ms); }(timer_session));
           ++applied_count;
@@ -443,7 +448,9 @@ TEST_F(StreamTest, BackloggedStreamsShareTheWorkers) {
                         {.dispatch = Dispatch::kWorkerPool});
         return nullptr;
       },
-      {.worker_thread_count = 1, .max_queued_worker_calls = kStreamCount});
+      {.worker_thread_count = 1,
+       .max_queued_worker_calls = kStreamCount,
+       .service_name = ServiceName::make_unnamed()});
   std::vector<StreamWriter> writers;
   while (writers.size() < kStreamCount) writers.push_back(open_writer(server, {.timeout = 1s}));
   for (const StreamWriter& writer : writers)
@@ -462,13 +469,14 @@ TEST_F(StreamTest, StreamAndQueuedCallsShareTheTimeOfAWorker) {
     Duration call_time{};
     testing::Node& server = simulation.add_service(
         [&, costs = Costs(message_cost, call_cost)](Server& started_server, Client& own_client) {
-          const auto block_worker = [timer_session =
-                                         own_client.open_session(started_server.get_local_address())](
-                                        Duration duration, Duration& total_time) {
-            sync_wait([](Session session, Duration delay) -> Task<> { co_await sleep_for(session, delay); }(
-                                                              timer_session, duration));
-            total_time += duration;
-          };
+          const auto block_worker =
+              [timer_session = own_client.open_session(started_server.get_local_address(), kUnnamedSession)](
+                  Duration duration, Duration& total_time) {
+                sync_wait([](Session session, Duration delay) -> Task<> {
+                  co_await sleep_for(session, delay);
+                }(timer_session, duration));
+                total_time += duration;
+              };
           const auto apply_slowly = [=, &stream_time](StreamMessage&) {
             block_worker(costs.first, stream_time);
           };
@@ -482,7 +490,7 @@ TEST_F(StreamTest, StreamAndQueuedCallsShareTheTimeOfAWorker) {
           started_server.register_method(kStream + 1, answer_slowly, {.dispatch = Dispatch::kWorkerPool});
           return nullptr;
         },
-        {.worker_thread_count = 1});
+        {.worker_thread_count = 1, .service_name = ServiceName::make_unnamed()});
     const StreamWriter writer = open_writer(server);
     write_texts(writer, std::vector(3000, std::string("a")));
     simulation.run_for(1ms);
@@ -499,11 +507,12 @@ TEST_F(StreamTest, StreamAndQueuedCallsShareTheTimeOfAWorker) {
 TEST_F(StreamTest, SlowCallsTimeOutNoLightlyLoadedStream) {
   const testing::Node& server = simulation.add_service(
       [](Server& started_server, Client& own_client) {
-        const auto block_worker =
-            [timer_session = own_client.open_session(started_server.get_local_address())](Duration duration) {
-              sync_wait([](Session session, Duration delay) -> Task<> { co_await sleep_for(session, delay); }(
-                                                                timer_session, duration));
-            };
+        const auto block_worker = [timer_session =
+                                       own_client.open_session(started_server.get_local_address(),
+                                                               kUnnamedSession)](Duration duration) {
+          sync_wait([](Session session, Duration delay) -> Task<> { co_await sleep_for(session, delay); }(
+                                                            timer_session, duration));
+        };
         const auto apply_message = [=](StreamMessage&) { block_worker(1ms); };
         register_stream(started_server, kStream, [=](ServerCall&) { return StreamHandler(apply_message); },
                         {.dispatch = Dispatch::kWorkerPool});
@@ -514,7 +523,7 @@ TEST_F(StreamTest, SlowCallsTimeOutNoLightlyLoadedStream) {
         started_server.register_method(kStream + 1, answer_slowly, {.dispatch = Dispatch::kWorkerPool});
         return nullptr;
       },
-      {.worker_thread_count = 1});
+      {.worker_thread_count = 1, .service_name = ServiceName::make_unnamed()});
   std::vector<StreamWriter> writers;
   while (writers.size() < 60) writers.push_back(open_writer(server));
   const auto repeat_call = [](Session session) -> Task<> {
@@ -537,12 +546,14 @@ TEST_F(StreamTest, SlowCallsTimeOutNoLightlyLoadedStream) {
 
 TEST_F(StreamTest, FullClientQueueAppliesBackpressureInsteadOfBreakingTheStream) {
   constexpr std::size_t kMessageBytes = 100'000;
-  const testing::Node& server = simulation.add_service([](Server& started_server, Client&) {
-    register_stream(started_server, kStream, [](ServerCall&) {
-      return StreamHandler([](StreamMessage&) -> Task<> { co_await sleep_for(50ms); });
-    });
-    return nullptr;
-  });
+  const testing::Node& server = simulation.add_service(
+      [](Server& started_server, Client&) {
+        register_stream(started_server, kStream, [](ServerCall&) {
+          return StreamHandler([](StreamMessage&) -> Task<> { co_await sleep_for(50ms); });
+        });
+        return nullptr;
+      },
+      {.service_name = ServiceName::make_unnamed()});
   const Session session = simulation.add_client({.limits = {.max_queued_bytes = 2 * kMessageBytes}})
                               .open_session(server, {.slot_count = 8});
   std::vector<StreamWriter> writers;
@@ -608,15 +619,17 @@ TEST_F(StreamTest, LoneStreamKeepsItsRateWithASmallQueue) {
 
 TEST_F(StreamTest, SmallCallsLeaveQueueSpaceForAStream) {
   constexpr std::size_t kMessageBytes = 100'000;
-  const testing::Node& server = simulation.add_service([](Server& started_server, Client&) {
-    register_stream(started_server, kStream,
-                    [](ServerCall&) { return StreamHandler([](StreamMessage&) {}); });
-    started_server.register_method(kStream + 1, [](ServerCall call) -> Task<> {
-      co_await sleep_for(10ms);
-      call.respond(ByteView{});
-    });
-    return nullptr;
-  });
+  const testing::Node& server = simulation.add_service(
+      [](Server& started_server, Client&) {
+        register_stream(started_server, kStream,
+                        [](ServerCall&) { return StreamHandler([](StreamMessage&) {}); });
+        started_server.register_method(kStream + 1, [](ServerCall call) -> Task<> {
+          co_await sleep_for(10ms);
+          call.respond(ByteView{});
+        });
+        return nullptr;
+      },
+      {.service_name = ServiceName::make_unnamed()});
   testing::Node& caller = simulation.add_client({.limits = {.max_queued_bytes = 2 * kMessageBytes}});
   const StreamWriter writer = sync_wait(open_stream(caller.open_session(server), kStream, {.timeout = 1s}));
   const Session session = caller.open_session(server, {.slot_count = 8});
@@ -876,11 +889,13 @@ using KnownIssueSharedLinkTest = StreamTest;
 
 // One message takes 0.33 s on the link, but the last stream waits for the windows of the others.
 TEST_F(KnownIssueSharedLinkTest, StreamsThatShareALinkDoNotTimeOut) {
-  testing::Node& server = simulation.add_service([](Server& started_server, Client&) {
-    register_stream(started_server, kStream,
-                    [](ServerCall&) { return StreamHandler([](StreamMessage&) {}); });
-    return nullptr;
-  });
+  testing::Node& server = simulation.add_service(
+      [](Server& started_server, Client&) {
+        register_stream(started_server, kStream,
+                        [](ServerCall&) { return StreamHandler([](StreamMessage&) {}); });
+        return nullptr;
+      },
+      {.service_name = ServiceName::make_unnamed()});
   server.set_ingress_rate(100e6);
   const Buffer message = make_message(1, 4'000'000);
   std::vector<StreamWriter> writers(4);

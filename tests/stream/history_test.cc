@@ -44,7 +44,9 @@ class StreamScenario {
                 options, limits);
             return nullptr;
           },
-          {.thread_count = 1 + draw_below(3), .log = discard_log}));
+          {.thread_count = 1 + draw_below(3),
+           .log = discard_log,
+           .service_name = ServiceName::make_unnamed()}));
     }
     const ServerName name = name_.emplace(std::vector{nodes_[0]->get_address(), nodes_[1]->get_address()});
     // Two machines may write the same log, as an old and a new primary do.
@@ -52,7 +54,8 @@ class StreamScenario {
       const Tuning tuning{.give_up_timeout = draw_below(2) == 0 ? Duration(200ms) : Duration(30s)};
       nodes_.push_back(
           &simulation_.add_client({.tuning = tuning, .log = discard_log}, [this, name](Endpoint& endpoint) {
-            const SessionOptions options{.slot_count = draw_below(4) == 0 ? 2U : 32U};
+            const SessionOptions options{.slot_count = draw_below(4) == 0 ? 2U : 32U,
+                                         .service_name = ServiceName::make_unnamed()};
             spawn_task(run_writer(endpoint.open_session(name, options), draw_below(2) == 0 ? "even" : "odd"));
           }));
     }

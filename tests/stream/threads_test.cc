@@ -22,13 +22,21 @@ class StreamThreadsTest : public ::testing::TestWithParam<Dispatch> {
 
   std::vector<Buffer> log;
   const ClusterKey key = ClusterKey::generate();
-  Server server{{.listen = "127.0.0.1:0", .thread_count = 3, .credentials = key, .faults = {.loss = 0.02}}};
+  Server server{{.listen = "127.0.0.1:0",
+                 .thread_count = 3,
+                 .credentials = key,
+                 .faults = {.loss = 0.02},
+                 .service_name = ServiceName::make_unnamed()}};
 };
 
 TEST(StreamIdleCheckTest, StuckThreadDoesNotKeepAnAbandonedStream) {
   std::promise<void> handler_destroyed;
   const ClusterKey key = ClusterKey::generate();
-  Server server({.listen = "127.0.0.1:0", .thread_count = 2, .credentials = key, .log = discard_log});
+  Server server({.listen = "127.0.0.1:0",
+                 .thread_count = 2,
+                 .credentials = key,
+                 .log = discard_log,
+                 .service_name = ServiceName::make_unnamed()});
   const auto accept_stream = [&handler_destroyed](ServerCall&) {
     const std::shared_ptr<std::promise<void>> token(&handler_destroyed,
                                                     [](auto* promise) { promise->set_value(); });
@@ -44,8 +52,9 @@ TEST(StreamIdleCheckTest, StuckThreadDoesNotKeepAnAbandonedStream) {
   });
   blocked.get_future().wait();
   Client client({.credentials = key});
-  EXPECT_TRUE(
-      send_stream_call(client.open_session(server.get_local_address()), StreamCallKind::kOpen).is_ok());
+  EXPECT_TRUE(send_stream_call(client.open_session(server.get_local_address(), kUnnamedSession),
+                               StreamCallKind::kOpen)
+                  .is_ok());
   EXPECT_EQ(handler_destroyed.get_future().wait_for(30s), std::future_status::ready);
   released.set_value();
   server.stop();
@@ -53,7 +62,10 @@ TEST(StreamIdleCheckTest, StuckThreadDoesNotKeepAnAbandonedStream) {
 
 TEST(StreamWorkerTest, StopDestroysTheHandlersOfStreamsThatWaitForAWorker) {
   const ClusterKey key = ClusterKey::generate();
-  Server server({.listen = "127.0.0.1:0", .credentials = key, .worker_thread_count = 1});
+  Server server({.listen = "127.0.0.1:0",
+                 .credentials = key,
+                 .worker_thread_count = 1,
+                 .service_name = ServiceName::make_unnamed()});
   const auto applied_count = std::make_shared<std::atomic<std::size_t>>();
   const auto accept_stream = [&applied_count](ServerCall&) {
     return [applied_count](StreamMessage&) {
@@ -66,8 +78,8 @@ TEST(StreamWorkerTest, StopDestroysTheHandlersOfStreamsThatWaitForAWorker) {
   Client client({.credentials = key});
   std::vector<StreamWriter> writers(3);
   for (StreamWriter& writer : writers) {
-    writer =
-        sync_wait(open_stream(client.open_session(server.get_local_address()), kStream, {.timeout = 60s}));
+    writer = sync_wait(open_stream(client.open_session(server.get_local_address(), kUnnamedSession), kStream,
+                                   {.timeout = 60s}));
     ASSERT_TRUE(writer.is_open());
   }
   for (int index = 0; index < 900; ++index) ASSERT_TRUE(writers[index % 3].try_write(make_message(0, 1000)));
@@ -78,8 +90,9 @@ TEST(StreamWorkerTest, StopDestroysTheHandlersOfStreamsThatWaitForAWorker) {
 
 TEST_P(StreamThreadsTest, SeveralThreadsShareOneWriter) {
   Client client({.credentials = key, .faults = {.loss = 0.02}});
-  const StreamWriter writer = sync_wait(open_stream(client.open_session(server.get_local_address()), kStream,
-                                                    {.window_bytes = 200'000, .timeout = 60s}));
+  const StreamWriter writer =
+      sync_wait(open_stream(client.open_session(server.get_local_address(), kUnnamedSession), kStream,
+                            {.window_bytes = 200'000, .timeout = 60s}));
   constexpr std::size_t kThreadCount = 3;
   constexpr std::size_t kMessagesPerThread = 500;
   std::vector<Buffer> expected_log(kThreadCount * kMessagesPerThread);
@@ -105,11 +118,11 @@ TEST_P(StreamThreadsTest, CallsOfOneStreamMayUseSeveralConnections) {
   constexpr std::size_t kConnectionCount = 4;
   constexpr std::size_t kMessageCount = 1000;
   Client client({.credentials = key});
-  const Session session = client.open_session(server.get_local_address());
+  const Session session = client.open_session(server.get_local_address(), kUnnamedSession);
   ASSERT_TRUE(send_stream_call(session, StreamCallKind::kOpen, 0, {}).is_ok());
   const auto send_messages = [&](StreamPosition first_position) {
     Endpoint endpoint({.credentials = key});
-    const Session own_session = endpoint.open_session(server.get_local_address());
+    const Session own_session = endpoint.open_session(server.get_local_address(), kUnnamedSession);
     for (StreamPosition position = first_position; position < kMessageCount; position += kConnectionCount) {
       const Buffer message = make_message(position, 100);
       EXPECT_TRUE(send_stream_call(own_session, StreamCallKind::kMessage, position, message).is_ok());
@@ -131,8 +144,8 @@ TEST_P(StreamThreadsTest, CallsOfOneStreamMayUseSeveralConnections) {
 
 TEST_P(StreamThreadsTest, WriterOutlivesItsClient) {
   std::optional<Client> client(std::in_place, ClientOptions{.credentials = key});
-  const StreamWriter writer =
-      sync_wait(open_stream(client->open_session(server.get_local_address()), kStream, {.timeout = 60s}));
+  const StreamWriter writer = sync_wait(open_stream(
+      client->open_session(server.get_local_address(), kUnnamedSession), kStream, {.timeout = 60s}));
   const std::jthread destroyer([&] {
     EXPECT_EQ(sync_wait(writer.wait_for_message(100)), Execution::kExecuted);
     client.reset();
@@ -147,7 +160,7 @@ TEST_P(StreamThreadsTest, WriterOutlivesItsClient) {
 
 TEST_P(StreamThreadsTest, EndpointsWriterIsDestroyedOnAnotherThread) {
   Endpoint endpoint({.credentials = key});
-  const Session session = endpoint.open_session(server.get_local_address());
+  const Session session = endpoint.open_session(server.get_local_address(), kUnnamedSession);
   StreamWriter writer = sync_wait(endpoint, open_stream(session, kStream, {.timeout = 60s}));
   ASSERT_TRUE(writer.try_write(as_bytes("a")));
   spawn_task([](Task<Execution> confirmation, Endpoint& owner) -> Task<> {

@@ -45,8 +45,9 @@ class ToolTest : public LoopbackTest {
 
   ToolResult run_on_server(const std::string& command, const std::string& arguments,
                            const std::string& flags = "--key-file cluster.key --timeout-ms 60000") const {
-    return run_tool(
-        fmt::format("{} {} {} {}", command, server->get_local_address().to_string(), flags, arguments));
+    const bool needs_opt_out = command == "call" && arguments.find(" --service") == std::string::npos;
+    return run_tool(fmt::format("{} {} {} {} {}", command, server->get_local_address().to_string(),
+                                needs_opt_out ? "--any-service" : "", flags, arguments));
   }
 
   const fs::path directory = fs::temp_directory_path() / fmt::format("crpc-tool-test-{}", getpid());
@@ -228,6 +229,9 @@ TEST_F(ToolTest, InvalidInputIsNamedAndSendsNoCall) {
       {run_on_server("call", "1", "--key-file missing.key"), "missing.key"},
       {run_on_server("call", "1", "--insecure --timeout-ms 0"), "--timeout-ms"},
       {run_on_server("call", "1 --insecure"), "excludes"},
+      {run_on_server("call", "1 --service a --any-service"), "excludes"},
+      {run_tool("call --key-file cluster.key " + server->get_local_address().to_string() + " 1"),
+       "--service NAME or --any-service"},
       {run_on_server("call", "65537"), "0 to 65535"},
       {run_on_server("call", "1 --hex abc"), "hexadecimal"},
       {run_on_server("call", "1 --hex 00 --text a"), "excludes"},
@@ -250,7 +254,9 @@ TEST_F(ToolTest, PingsServersAndBareEndpoints) {
   EXPECT_EQ(result.exit_code, 0);
   EXPECT_THAT(result.output, HasSubstr("sequence=3"));
 
-  Endpoint endpoint({.listen = "127.0.0.1:0", .credentials = Credentials::make_insecure()});
+  Endpoint endpoint({.listen = "127.0.0.1:0",
+                     .credentials = Credentials::make_insecure(),
+                     .service_name = ServiceName::make_unnamed()});
   const std::jthread thread([&] { endpoint.run(); });
   const ToolResult bare =
       run_tool("ping --insecure --json --timeout-ms 60000 " + endpoint.get_local_address().to_string());

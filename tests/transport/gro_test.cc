@@ -27,7 +27,10 @@ void call_through_gro() {
       unshare -m sh -ec 'mount -t sysfs sysfs /sys; echo 20000 >/sys/class/net/server/gro_flush_timeout')"))
     GTEST_SKIP() << "needs root, iproute2, ethtool and veth";
   const ClusterKey key = ClusterKey::generate();
-  Server server({.listen = "10.9.0.1:7400", .thread_count = 4, .credentials = key});
+  Server server({.listen = "10.9.0.1:7400",
+                 .thread_count = 4,
+                 .credentials = key,
+                 .service_name = ServiceName::make_unnamed()});
   server.register_method(1, [](ServerCall call) { call.respond(call.request()); });
   server.start();
 
@@ -39,8 +42,9 @@ void call_through_gro() {
                                          getpid(), server_host.get())));
   Endpoint client({.credentials = key});
   const Address address = server.get_local_address();
-  std::array sessions{client.open_session(address),
-                      client.open_session(ServerName({address, Address::resolve("10.9.0.1:7401")}))};
+  std::array sessions{
+      client.open_session(address, kUnnamedSession),
+      client.open_session(ServerName({address, Address::resolve("10.9.0.1:7401")}), kUnnamedSession)};
   std::uint64_t handshake_loss_count = 0;
   const auto count_lost_datagrams = [&] {
     const std::uint64_t sent_count = client.get_statistics().datagrams_sent - handshake_loss_count;

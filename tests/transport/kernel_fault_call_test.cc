@@ -20,9 +20,10 @@ class KernelFaultCall : public ::testing::Test {
  protected:
   std::unique_ptr<Endpoint> open_endpoint(const std::string& listen, SocketApi& api) {
     const EndpointOptions options{
-        .listen = listen, .credentials = key_, .log = [this](LogLevel, std::string_view message) {
-          log_.emplace_back(message);
-        }};
+        .listen = listen,
+        .credentials = key_,
+        .log = [this](LogLevel, std::string_view message) { log_.emplace_back(message); },
+        .service_name = ServiceName::make_unnamed()};
     return std::make_unique<Endpoint>(
         options, Environment{.transport = std::make_unique<UdpTransport>(options, statistics_, api)});
   }
@@ -34,7 +35,7 @@ class KernelFaultCall : public ::testing::Test {
       call.respond(call.request());
     });
     client_ = open_endpoint("", client_api_);
-    session_ = client_->open_session(server_->get_local_address());
+    session_ = client_->open_session(server_->get_local_address(), kUnnamedSession);
   }
 
   void poll_until(const std::function<bool()>& condition) {
@@ -126,7 +127,7 @@ TEST_F(KernelFaultCall, DeadPeerFailsOnlyItsOwnCalls) {
   TestSocket dead_peer;
   dead_peer.refuse_datagrams();
   std::vector<Execution> executions;
-  client_->open_session(dead_peer.get_address())
+  client_->open_session(dead_peer.get_address(), kUnnamedSession)
       .call(kEcho, as_bytes("a"), {.timeout = 300ms},
             [&](const CallResult& result) { executions.push_back(result.execution); });
   expect_calls_to_succeed();
@@ -137,7 +138,8 @@ TEST_F(KernelFaultCall, DeadPeerFailsOnlyItsOwnCalls) {
 
 TEST_F(KernelFaultCall, WildcardServerServesASecondaryAddress) {
   start_endpoints("0.0.0.0:0");
-  session_ = client_->open_session("127.0.0.2:" + std::to_string(server_->get_local_address().port));
+  session_ = client_->open_session("127.0.0.2:" + std::to_string(server_->get_local_address().port),
+                                   kUnnamedSession);
   expect_calls_to_succeed();
 }
 

@@ -20,11 +20,12 @@ struct ManualClock final : Clock {
 TEST(KernelRoute, ClosedPortStartsTheSearchAmongAddressesAtOnce) {
   const ClusterKey key = ClusterKey::generate();
   const auto clock = std::make_shared<ManualClock>();
-  Endpoint server({.listen = "127.0.0.1:0", .credentials = key});
+  Endpoint server({.listen = "127.0.0.1:0", .credentials = key, .service_name = ServiceName::make_unnamed()});
   Endpoint client({.credentials = key}, Environment{.clock = clock});
   const TestSocket closed_port;
   closed_port.refuse_datagrams();
-  Session session = client.open_session(ServerName({closed_port.get_address(), server.get_local_address()}));
+  Session session = client.open_session(ServerName({closed_port.get_address(), server.get_local_address()}),
+                                        kUnnamedSession);
   session.call(1, as_bytes("a"), {}, [](const CallResult& /*result*/) {});
   for (const TimePoint end_time = clock->time + 100ms; clock->time < end_time; clock->time += 100us) {
     client.poll();
@@ -35,12 +36,15 @@ TEST(KernelRoute, ClosedPortStartsTheSearchAmongAddressesAtOnce) {
 
 TEST(KernelRoute, DatagramThatIsCoalescedBehindOneForAnotherSocketIsServedWithoutAReset) {
   const ClusterKey key = ClusterKey::generate();
-  Server server({.listen = "127.0.0.1:0", .thread_count = 2, .credentials = key});
+  Server server({.listen = "127.0.0.1:0",
+                 .thread_count = 2,
+                 .credentials = key,
+                 .service_name = ServiceName::make_unnamed()});
   server.register_method(1, [](ServerCall call) { call.respond(call.request()); });
   server.start();
   Endpoint client({.credentials = key});
   TestSocket relay;
-  Session session = client.open_session(relay.get_address());
+  Session session = client.open_session(relay.get_address(), kUnnamedSession);
   std::optional<std::string> error;
   session.call(1, as_bytes("a"), {.timeout = 10s},
                [&](const CallResult& result) { error = result.get_error_message(); });

@@ -36,7 +36,10 @@ class ServerConnection {
                    .limits = {.max_message_bytes = kMaxMessageBytes},
                    // Results carry their own errors, and tuning advice does not apply to a few calls.
                    .log = [](crpc::LogLevel, std::string_view) {}}),
-        session_(endpoint_.open_session(arguments.server, {.service_name = arguments.service_name})),
+        session_(endpoint_.open_session(arguments.server,
+                                        arguments.service_name.empty()
+                                            ? crpc::kUnnamedSession
+                                            : crpc::SessionOptions{.service_name = arguments.service_name})),
         options_{.timeout = std::chrono::milliseconds(arguments.timeout_ms)} {}
 
   crpc::CallResult call_method(crpc::MethodSelector method, std::string_view request) {
@@ -207,6 +210,9 @@ ExitCode run_ping(const Arguments& arguments) {
 }
 
 ExitCode run_call(const Arguments& arguments) {
+  // Unlike the built-in methods of the other commands, a call can have an effect on the wrong server.
+  if (arguments.service_name.empty() && !arguments.accepts_any_service)
+    throw crpc::Error("either --service NAME or --any-service is required");
   const std::string request = read_request(arguments);
   ServerConnection connection(arguments);
   // An unwritable path is reported before the call has an effect. Appending keeps the old content.

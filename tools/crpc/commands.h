@@ -12,6 +12,7 @@ enum ExitCode : int { kSuccess = 0, kCallFailed = 1, kInvalidInput = 2, kOutcome
 struct Arguments {
   std::string server;
   std::string service_name;
+  bool accepts_any_service = false;
   std::string key_path;
   std::string key_name;
   bool is_insecure = false;

@@ -15,7 +15,7 @@ namespace {
 constexpr const char* kHelpFooter = R"(Examples:
   crpc keygen cluster.key
   crpc ping 127.0.0.1:7400 --key-file cluster.key --count 5
-  crpc call 127.0.0.1:7400 1 --key-file cluster.key --text hello
+  crpc call 127.0.0.1:7400 1 --service greeter --key-file cluster.key --text hello
   crpc stats 127.0.0.1:7400 --key-file cluster.key --connections
 
 Exit codes:
@@ -101,9 +101,14 @@ CLI::App* add_client_command(CLI::App& app, const std::string& name, const std::
                              Arguments& arguments) {
   CLI::App* command = add_command(app, name, description, arguments);
   command->add_option("server", arguments.server, "10.0.0.1:7400, [::1]:7400 or host:7400")->required();
-  command->add_option("--service", arguments.service_name, "The service name that the server must state")
-      ->check(check_not_empty)
-      ->type_name("NAME");
+  auto* service =
+      command->add_option("--service", arguments.service_name, "The service name that the server must state")
+          ->check(check_not_empty)
+          ->type_name("NAME");
+  command
+      ->add_flag("--any-service", arguments.accepts_any_service,
+                 "Accept any server; the default of ping and stats")
+      ->excludes(service);
   auto* key_file =
       command->add_option("-k,--key-file", arguments.key_path, "The cluster's key file")->type_name("FILE");
   command->add_flag("--insecure", arguments.is_insecure, "Call a server that has no key")->excludes(key_file);

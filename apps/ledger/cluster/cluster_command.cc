@@ -104,7 +104,8 @@ class Cluster {
     for (std::uint32_t index = 0; index < command_.server_count; ++index) {
       reservations.emplace_back(crpc::EndpointOptions{.listen = "127.0.0.1:0",
                                                       .credentials = crpc::Credentials::make_insecure(),
-                                                      .log = [](auto, auto) {}});
+                                                      .log = [](auto, auto) {},
+                                                      .service_name = crpc::ServiceName::make_unnamed()});
       addresses_.push_back(reservations.back().get_local_address().to_string());
       service_names_.push_back(fmt::format("ledger/{}", index));
     }

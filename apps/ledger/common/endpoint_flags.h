@@ -17,6 +17,11 @@ struct EndpointFlags {
   crpc::FaultOptions faults;
 };
 
+/// Without --service or --services, the ledger opts out of the check of service names.
+inline crpc::ServiceName make_service_name(const std::string& flag_value) {
+  return flag_value.empty() ? crpc::ServiceName::make_unnamed() : crpc::ServiceName(flag_value);
+}
+
 /// Loads the key file. Throws crpc::Error.
 inline crpc::EndpointOptions make_endpoint_options(const EndpointFlags& flags,
                                                    const ProcessOptions& process) {

@@ -59,6 +59,7 @@ void select_limits(LoadContext& context) {
   options.max_queued_calls = command.max_queued_calls > 0
                                  ? command.max_queued_calls
                                  : std::max(options.max_queued_calls, outstanding_count);
+  options.service_name = crpc::ServiceName::make_unnamed();  // --services replaces it for each server.
   validate_options(options);
 
   std::size_t& endpoint_limit = context.endpoint_options.limits.max_queued_calls;

@@ -69,7 +69,7 @@ std::vector<LoadThread::SessionEntry> LoadThread::open_sessions(std::uint32_t co
 
 void LoadThread::reopen_session(SessionEntry& entry) {
   crpc::SessionOptions options = context_.session_options;
-  options.service_name = command_.service_names[entry.server_index];
+  options.service_name = make_service_name(command_.service_names[entry.server_index]);
   options.connection_index = entry.endpoint_index;
   entry.session = get_endpoint(entry).open_session(context_.servers[entry.server_index], options);
 }

@@ -20,7 +20,8 @@ ChunkSender::ChunkSender(crpc::Endpoint& endpoint, std::span<const crpc::Address
       random_(seed),
       counters_(counters),
       outstanding_counts_(peers.size()) {
-  for (const crpc::Address& peer : peers) sessions_.push_back(endpoint.open_session(peer));
+  for (const crpc::Address& peer : peers)
+    sessions_.push_back(endpoint.open_session(peer, crpc::kUnnamedSession));
   ping_peer(0);
 }
 

@@ -28,15 +28,15 @@ LedgerServer::LedgerServer(const ServeCommand& command)
 }
 
 void LedgerServer::create_server(const std::string& listen) {
-  server_ =
-      std::make_unique<crpc::Server>(crpc::ServerOptions{.listen = listen,
-                                                         .thread_count = command_.process.thread_count,
-                                                         .credentials = endpoint_options_.credentials,
-                                                         .cpus = command_.process.cpus,
-                                                         .worker_thread_count = command_.worker_count,
-                                                         .tuning = endpoint_options_.tuning,
-                                                         .faults = endpoint_options_.faults,
-                                                         .service_name = command_.endpoint.service_name});
+  server_ = std::make_unique<crpc::Server>(
+      crpc::ServerOptions{.listen = listen,
+                          .thread_count = command_.process.thread_count,
+                          .credentials = endpoint_options_.credentials,
+                          .cpus = command_.process.cpus,
+                          .worker_thread_count = command_.worker_count,
+                          .tuning = endpoint_options_.tuning,
+                          .faults = endpoint_options_.faults,
+                          .service_name = make_service_name(command_.endpoint.service_name)});
   server_->register_method(kPingMethod, [](crpc::ServerCall call) { call.respond(crpc::ByteView()); });
   server_->register_method(
       kSlowAccountMethod, [this](crpc::ServerCall call) { handle_slow_call(call); },

@@ -49,21 +49,26 @@ static int print_result(const crpc_result* result) {
 
 int main(int argc, char** argv) {
   char* method_end = NULL;
-  const long method = argc == 5 ? strtol(argv[3], &method_end, 10) : -1;
-  if (method < 0 || method > UINT16_MAX || method_end == argv[3] || *method_end != '\0') {
-    fprintf(stderr, "usage: %s KEY_FILE HOST:PORT METHOD REQUEST\nMETHOD is from 0 to 65535\n", argv[0]);
+  const long method = argc == 6 ? strtol(argv[4], &method_end, 10) : -1;
+  if (method < 0 || method > UINT16_MAX || method_end == argv[4] || *method_end != '\0') {
+    fprintf(stderr, "usage: %s KEY_FILE HOST:PORT SERVICE METHOD REQUEST\nMETHOD is from 0 to 65535\n",
+            argv[0]);
     return EXIT_USAGE;
   }
 
   crpc_credentials* credentials;
   crpc_client* client;
+  crpc_session_options* session_options;
   crpc_session* session;
   exit_on_error(crpc_credentials_load_file(argv[1], &credentials), EXIT_FAILURE);
   exit_on_error(crpc_client_create(credentials, NULL, &client), EXIT_FAILURE);
   crpc_credentials_destroy(credentials);
-  exit_on_error(crpc_client_open_session(client, argv[2], NULL, &session), EXIT_FAILURE);
+  exit_on_error(crpc_session_options_create(&session_options), EXIT_FAILURE);
+  exit_on_error(crpc_session_options_set_service_name(session_options, argv[3]), EXIT_FAILURE);
+  exit_on_error(crpc_client_open_session(client, argv[2], session_options, &session), EXIT_FAILURE);
+  crpc_session_options_destroy(session_options);
 
-  crpc_result* result = call_and_resolve(session, (uint16_t)method, argv[4]);
+  crpc_result* result = call_and_resolve(session, (uint16_t)method, argv[5]);
   const int exit_status = print_result(result);
   crpc_result_destroy(result);
   crpc_session_destroy(session);

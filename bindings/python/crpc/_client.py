@@ -8,6 +8,8 @@ from collections.abc import Iterable
 
 from . import _native
 from ._process_local import ProcessLocal
+from ._enums import UNNAMED, Unnamed
+from ._errors import Error
 from ._session import Session
 
 # Exit handlers run in reverse order, so those registered after `import crpc` can still make calls.
@@ -78,15 +80,19 @@ class Client(ProcessLocal):
 
     def open_session(self, server: str | MutableServerName, *, slot_count: int | None = None,
                      credit_count: int | None = None, max_queued_calls: int | None = None,
-                     pin_incarnation: bool = False, service_name: str = "") -> Session:
+                     pin_incarnation: bool = False, service_name: str | Unnamed = "") -> Session:
         """`server` is "10.0.0.1:7400", "[::1]:7400", "host:7400" or a MutableServerName.
 
-        The first call connects. A server that does not state `service_name` gets no call. Without it, the
-        session keeps the first name that it meets. Raises Error.
+        The first call connects. `service_name` is required: a server that states another name gets no
+        call. crpc.UNNAMED accepts any server. Raises Error.
         """
+        if service_name is None or service_name == "":
+            raise Error("the session's service_name is missing: pass service_name= with the name of the "
+                        "server, or service_name=crpc.UNNAMED to accept any server")
         return Session(self._native_client.open_session(
             server._native_name if isinstance(server, MutableServerName) else server,
-            slot_count, credit_count, max_queued_calls, pin_incarnation, service_name))
+            slot_count, credit_count, max_queued_calls, pin_incarnation,
+            "" if service_name is UNNAMED else service_name))
 
     def set_credentials(self, credentials: Credentials) -> None:
         """Replaces the keys."""

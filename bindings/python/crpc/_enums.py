@@ -1,6 +1,7 @@
 """The enumerations of the C++ API."""
 
 import enum
+from typing import Final
 
 
 class _NamedEnum(str, enum.Enum):
@@ -56,3 +57,13 @@ class Priority(enum.IntEnum):
     LOW = 0
     NORMAL = 1
     HIGH = 2
+
+
+class Unnamed(enum.Enum):
+    """The type of UNNAMED."""
+
+    UNNAMED = enum.auto()
+
+
+# The service name of a session that calls whichever server answers at its address, even another shard.
+UNNAMED: Final = Unnamed.UNNAMED

@@ -48,6 +48,8 @@ SessionHandle open_session(const std::shared_ptr<ClientHandle>& client, py::hand
                            bool pin_incarnation, py::handle service_name) {
   SessionOptions options{.pin_incarnation = pin_incarnation,
                          .service_name = convert_text(service_name, "service_name")};
+  // The package has refused a missing name, and passes "" for crpc.UNNAMED.
+  if (options.service_name.is_missing()) options.service_name = ServiceName::make_unnamed();
   set_integer_option(options.slot_count, slot_count, "slot_count");
   set_integer_option(options.credit_count, credit_count, "credit_count");
   set_integer_option(options.max_queued_calls, max_queued_calls, "max_queued_calls");

@@ -16,7 +16,7 @@ template <class Answer>
 void send_hello_answer(CoreContext& context, const ReceivedHello& received, const Answer& answer) {
   const bool states_service = (received.hello.features & kServiceNameFeature) != 0;
   send_with_service(context, received.destination, received.source, answer,
-                    states_service ? ServiceField{context.options.service_name} : ServiceField{});
+                    states_service ? ServiceField{context.options.service_name.get_text()} : ServiceField{});
 }
 
 /// Successive packet numbers try each key that matches the hint. Without a match the connection's key is
@@ -73,7 +73,7 @@ void ConnectionTable::handle_hello(ByteView datagram, const ReceivedBatch& batch
   ReceivedHello received{*hello, batch.source, batch.destination};
   const bool has_feature = (hello->features & kServiceNameFeature) != 0;
   const auto expected_service = has_feature ? read_service_field<Hello>(datagram) : ServiceField{};
-  const std::string& service_name = context_.options.service_name;
+  const std::string_view service_name = context_.options.service_name.get_text();
   // No answer is larger than its HELLO.
   const bool needs_padding =
       has_feature && expected_service.value_or(ServiceField{}).length < service_name.size();

@@ -50,7 +50,7 @@ def test_request_is_copied_at_submission(session: crpc.Session) -> None:
 
 
 def test_host_name_is_resolved(client: crpc.Client, server: Server) -> None:
-    session = client.open_session(server.address.replace("127.0.0.1", "localhost"))
+    session = client.open_session(server.address.replace("127.0.0.1", "localhost"), service_name=crpc.UNNAMED)
     assert session.call_blocking(ECHO, b"a", timeout=LONG_TIMEOUT).response == b"a"
 
 
@@ -111,7 +111,7 @@ def test_error_code_reaches_the_caller(session: crpc.Session) -> None:
 
 
 def test_cancelled_call_reports_whether_it_was_transmitted(client: crpc.Client, server: Server) -> None:
-    session = client.open_session(server.address, slot_count=1)
+    session = client.open_session(server.address, slot_count=1, service_name=crpc.UNNAMED)
     transmitted_call = session.start_call(HOLD, b"", timeout=LONG_TIMEOUT)
     server.wait_for_held_calls(1)
     queued_call = session.start_call(HOLD, b"", timeout=LONG_TIMEOUT)
@@ -142,11 +142,11 @@ def test_option_beyond_its_integer_type_raises_error(client: crpc.Client, server
     with pytest.raises(crpc.Error, match=f"thread_count is {value}"):
         crpc.Client(crpc.Credentials.make_insecure(), thread_count=value)
     with pytest.raises(crpc.Error, match=f"slot_count is {value}"):
-        client.open_session(server.address, slot_count=value)
+        client.open_session(server.address, slot_count=value, service_name=crpc.UNNAMED)
 
 
 def test_invalid_call_arguments_are_named_and_submit_nothing(client: crpc.Client, server: Server) -> None:
-    session = client.open_session(server.address)
+    session = client.open_session(server.address, service_name=crpc.UNNAMED)
     cases: list[tuple[dict[str, Any], type[Exception], str]] = [
         ({"method": 65536}, ValueError, "method is 65536, but must be from 0 to 65535"),
         ({"method": -1}, ValueError, "method is -1"),
@@ -187,15 +187,16 @@ def test_setup_errors_name_their_cause(client: crpc.Client, server: Server, tmp_
     with pytest.raises(crpc.Error, match="dscp is 64"):
         crpc.Client(crpc.Credentials.make_insecure(), dscp=64)
     with pytest.raises(crpc.Error, match="127.0.0.1"):
-        client.open_session("127.0.0.1")
+        client.open_session("127.0.0.1", service_name=crpc.UNNAMED)
     for name in "slot_count", "credit_count", "max_queued_calls":
         options: dict[str, Any] = {name: 2**32 - 1}
         with pytest.raises(crpc.Error, match=f"{name} is 4294967295"):
-            client.open_session(server.address, **options)
+            client.open_session(server.address, service_name=crpc.UNNAMED, **options)
 
 
 def test_request_beyond_the_limit_is_refused(server: Server) -> None:
-    session = crpc.Client(server.credentials, max_message_bytes=2000).open_session(server.address)
+    client = crpc.Client(server.credentials, max_message_bytes=2000)
+    session = client.open_session(server.address, service_name=crpc.UNNAMED)
     result = session.call_blocking(ECHO, bytes(2001))
     assert (result.status, result.execution) == (Status.REQUEST_TOO_LARGE, Execution.NOT_EXECUTED)
 
@@ -203,7 +204,7 @@ def test_request_beyond_the_limit_is_refused(server: Server) -> None:
 def test_set_credentials_replaces_the_key(server: Server) -> None:
     client = crpc.Client(crpc.Credentials.parse_hex("f" * 64))
     client.set_credentials(server.credentials)
-    session = client.open_session(server.address)
+    session = client.open_session(server.address, service_name=crpc.UNNAMED)
     assert session.call_blocking(ECHO, b"a", timeout=LONG_TIMEOUT).response == b"a"
 
 

@@ -24,6 +24,6 @@ def client(server: Server) -> Iterator[crpc.Client]:
 @pytest.fixture
 def session(client: crpc.Client, server: Server) -> crpc.Session:
     """A session whose connection is established."""
-    session = client.open_session(server.address)
+    session = client.open_session(server.address, service_name=crpc.UNNAMED)
     assert session.call_blocking(ECHO, b"", timeout=LONG_TIMEOUT).response == b""
     return session

@@ -24,7 +24,7 @@ def test_results_match_the_execution_log(server: Server, has_retries: bool) -> N
     server.kill()
     server.start(FAULTS)
     client = crpc.Client(server.credentials, faults=CLIENT_FAULTS)
-    session = client.open_session(server.address)
+    session = client.open_session(server.address, service_name=crpc.UNNAMED)
     if has_retries:
         session = crpc.make_retrying_session(session, initial_backoff=0.0001, resolution_timeout=0.0001)
     call_indexes = itertools.count()
@@ -80,7 +80,7 @@ def test_results_match_the_execution_log(server: Server, has_retries: bool) -> N
 
 
 def test_call_in_flight_at_a_crash_stays_unknown(client: crpc.Client, server: Server) -> None:
-    session = client.open_session(server.address, pin_incarnation=True)
+    session = client.open_session(server.address, pin_incarnation=True, service_name=crpc.UNNAMED)
     call = session.start_call(HOLD, b"debit", timeout=LONG_TIMEOUT)
     server.wait_for_held_calls(1)
     server.kill()

@@ -22,7 +22,8 @@ from server import ECHO, HOLD, LONG_TIMEOUT, RELEASE, Server, wait_until
 def start_script(server: Server, script: str) -> Iterator["subprocess.Popen[str]"]:
     """Runs `script` in a new interpreter, with the variable `session`."""
     prologue = (f"import crpc\ncredentials = crpc.Credentials.load_file({str(server.key_file)!r})\n"
-                f"session = crpc.Client(credentials=credentials).open_session({server.address!r})\n")
+                f"session = crpc.Client(credentials=credentials).open_session({server.address!r}, "
+                "service_name=crpc.UNNAMED)\n")
     with subprocess.Popen([sys.executable, "-c", prologue + textwrap.dedent(script)], text=True,
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as process:
         try:
@@ -73,7 +74,7 @@ def test_ctrl_c_during_the_submission_cancels_a_call(server: Server, statement: 
 
         timeout = InterruptingTimeout()
         client = crpc.Client(credentials)
-        session = client.open_session({server.address!r}, slot_count=1)
+        session = client.open_session({server.address!r}, slot_count=1, service_name=crpc.UNNAMED)
         session.start_call({HOLD}, b'', timeout=1000)
         try:
             {statement}
@@ -106,7 +107,8 @@ def test_exit_closes_the_connection_while_daemon_threads_call(server: Server) ->
 
 
 def test_last_reference_closes_the_connection(server: Server) -> None:
-    call = crpc.Client(server.credentials).open_session(server.address).start_call(HOLD, b"a", timeout=1000)
+    call = crpc.Client(server.credentials).open_session(
+        server.address, service_name=crpc.UNNAMED).start_call(HOLD, b"a", timeout=1000)
     server.wait_for_held_calls(1)
     server.call_method(RELEASE)
     result = call.wait_for_result_blocking()
@@ -125,7 +127,7 @@ def test_close_completes_calls(client: crpc.Client, session: crpc.Session, serve
     result = session.call_blocking(ECHO, b"")
     assert (result.status, result.execution) == (Status.CLOSED, Execution.NOT_EXECUTED)
     with pytest.raises(crpc.Error, match="the Client is closed"):
-        client.open_session(server.address)
+        client.open_session(server.address, service_name=crpc.UNNAMED)
 
 
 def test_inherited_client_raises_in_the_child(client: crpc.Client, session: crpc.Session,
@@ -135,7 +137,7 @@ def test_inherited_client_raises_in_the_child(client: crpc.Client, session: crpc
     operations: list[Callable[[], object]] = [
         lambda: session.call_blocking(ECHO, b""),
         lambda: asyncio.run(session.call(ECHO, b"")),
-        lambda: client.open_session(server.address),
+        lambda: client.open_session(server.address, service_name=crpc.UNNAMED),
         client.get_statistics,
         call.wait_for_result_blocking,
         call.cancel,
@@ -180,7 +182,7 @@ def test_parent_and_child_use_the_inherited_event_loop(server: Server) -> None:
         is_child = os.fork() == 0
         channel = channels[is_child]
         if is_child:
-            session = crpc.Client(credentials).open_session({server.address!r})
+            session = crpc.Client(credentials).open_session({server.address!r}, service_name=crpc.UNNAMED)
         for is_waiting in is_child, not is_child:
             if is_waiting:  # The other process runs its loop while this one's results are ready.
                 calls = [session.start_call({ECHO}, b'a', timeout={LONG_TIMEOUT}) for _ in range(2)]

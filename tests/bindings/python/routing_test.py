@@ -2,6 +2,7 @@
 
 import pickle
 from collections.abc import Iterator
+from typing import Any
 
 import pytest
 
@@ -30,7 +31,7 @@ def test_other_service_gets_no_call(client: crpc.Client, server: Server) -> None
 
 def test_session_follows_its_mutable_name(client: crpc.Client, server: Server, standby: Server) -> None:
     name = crpc.MutableServerName([server.address])
-    session = client.open_session(name)
+    session = client.open_session(name, service_name=crpc.UNNAMED)
     assert session.call_blocking(LOG_REQUEST, b"first", timeout=LONG_TIMEOUT).status is Status.OK
     name.set_addresses([standby.address])
     assert session.call_blocking(LOG_REQUEST, b"second", timeout=LONG_TIMEOUT).status is Status.OK
@@ -50,3 +51,9 @@ def test_redirect_is_reported_and_followed(session: crpc.Session, standby: Serve
     assert (result.status, result.redirect_address) == (Status.REDIRECTED, standby.address)
     result = crpc.make_retrying_session(session).call_blocking(REDIRECT, request, timeout=LONG_TIMEOUT)
     assert (result.response, result.redirect_address) == (request, None)
+
+
+@pytest.mark.parametrize("options", [{}, {"service_name": ""}, {"service_name": None}])
+def test_session_needs_a_service_name_or_the_opt_out(client: crpc.Client, options: dict[str, Any]) -> None:
+    with pytest.raises(crpc.Error, match="service_name=crpc.UNNAMED"):
+        client.open_session("127.0.0.1:7400", **options)

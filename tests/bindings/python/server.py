@@ -69,7 +69,7 @@ class Server:
 
     def call_method(self, method: int) -> str:
         with crpc.Client(self.credentials) as client:
-            session = client.open_session(self.address)
+            session = client.open_session(self.address, service_name=crpc.UNNAMED)
             return session.call_blocking(method, b"", timeout=LONG_TIMEOUT).response.decode()
 
     def wait_for_held_calls(self, held_count: int, cancelled_count: int = 0) -> None:

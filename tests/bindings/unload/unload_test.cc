@@ -11,13 +11,17 @@ namespace {
 void open_session_to_host_name(void* library) {
   crpc_credentials* credentials = nullptr;
   crpc_client* client = nullptr;
+  crpc_session_options* options = nullptr;
   crpc_session* session = nullptr;
   ASSERT_EQ(CRPC_FIND_FUNCTION(library, crpc_credentials_make_insecure)(&credentials), nullptr);
   ASSERT_EQ(CRPC_FIND_FUNCTION(library, crpc_client_create)(credentials, nullptr, &client), nullptr);
+  ASSERT_EQ(CRPC_FIND_FUNCTION(library, crpc_session_options_create)(&options), nullptr);
+  CRPC_FIND_FUNCTION(library, crpc_session_options_set_unnamed)(options);
   ASSERT_EQ(
-      CRPC_FIND_FUNCTION(library, crpc_client_open_session)(client, "localhost:7400", nullptr, &session),
+      CRPC_FIND_FUNCTION(library, crpc_client_open_session)(client, "localhost:7400", options, &session),
       nullptr);
   CRPC_FIND_FUNCTION(library, crpc_session_destroy)(session);
+  CRPC_FIND_FUNCTION(library, crpc_session_options_destroy)(options);
   CRPC_FIND_FUNCTION(library, crpc_client_destroy)(client);
   CRPC_FIND_FUNCTION(library, crpc_credentials_destroy)(credentials);
 }

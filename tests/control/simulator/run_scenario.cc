@@ -71,9 +71,11 @@ class ScenarioRun {
       Endpoint& client = client_node.get_endpoint(thread_index);
       if (traced_client_ == nullptr) traced_client_ = &client;
       const Address server_address = (scenario_.is_fan_out ? peer : hub_).get_address();
+      SessionOptions session_options = group.session;
+      session_options.service_name = ServiceName::make_unnamed();
       for (int session_index = 0; session_index < group.sessions_per_peer; ++session_index) {
         CallStream& stream =
-            workload_.add_stream(client.open_session(server_address, group.session), group.shape);
+            workload_.add_stream(client.open_session(server_address, session_options), group.shape);
         stream.result_observer = [this, &calls, &client, &client_node, thread_index, index](
                                      TimePoint arrival_time, const CallResult& result) {
           calls.push_back({arrival_time - start_time_, client.get_time() - start_time_,

@@ -20,11 +20,11 @@ std::string call_echo(const crpc::Session& session, const std::string& request) 
 
 std::string call_over_loopback(const std::string& request) {
   const crpc::ClusterKey key = crpc::ClusterKey::generate();
-  crpc::Server server({.listen = "127.0.0.1:0", .credentials = key});
+  crpc::Server server({.listen = "127.0.0.1:0", .credentials = key, .service_name = "echo"});
   server.register_method(kEcho, handle_echo);
   server.start();
   crpc::Client client({.credentials = key});
-  return call_echo(client.open_session(server.get_local_address()), request);
+  return call_echo(client.open_session(server.get_local_address(), {.service_name = "echo"}), request);
 }
 
 std::string call_in_simulation(const std::string& request) {
