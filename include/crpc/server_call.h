@@ -178,8 +178,8 @@ class ServerCall {
   void respond(const Buffer& response) { send_reply({.payload = response.get_view(), .storage = &response}); }
   /// Copies `response`, and sends it at the next Endpoint::send_withheld_responses(`group_id`). Until then
   /// the call counts as deferred, at a fraction of the cost of moving it; this suits a group commit. Returns
-  /// false and changes nothing if the call was moved, is timed, has a reply observer, exceeds a datagram in
-  /// either direction, or meets a limit of the server. Move the call then, and respond later.
+  /// false and changes nothing if the call was moved, is timed, has a reply observer, or exceeds a datagram
+  /// in either direction. Move the call then, and respond later.
   [[nodiscard]] bool try_withhold_response(ResponseGroupId group_id, ByteView response) {
     if (!get_context().withhold_response(group_id, response)) return false;
     context_ = nullptr;

@@ -149,6 +149,19 @@ ThreadContext& EventLoop::get_thread_context() const {
   return *thread_context_;
 }
 
+std::vector<HeldCalls*> HeldCalls::list_sockets(Endpoint& endpoint) {
+  return EventLoop::get_loop(endpoint).list_held_calls();
+}
+
+std::vector<HeldCalls*> EventLoop::list_held_calls() const {
+  get_thread_context();
+  if (server_) return {&server_->get_held_calls()};
+  std::vector<HeldCalls*> sockets;
+  for (PooledSocket* socket : pool_thread_->get_home_sockets())
+    sockets.push_back(&socket->get_engine().get_held_calls());
+  return sockets;
+}
+
 void EventLoop::start_drain() {
   get_thread_context();
   if (server_) return server_->start_drain();

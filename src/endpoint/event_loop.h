@@ -94,6 +94,8 @@ class EventLoop {
   }
   /// Returns null unless the endpoint is a thread of a multi-threaded server.
   PoolThread* get_pool_thread() const { return pool_thread_.get(); }
+  /// See HeldCalls::list_sockets.
+  std::vector<HeldCalls*> list_held_calls() const;
 
  private:
   friend class crpc::Endpoint;

@@ -49,6 +49,7 @@ class PoolThread {
   /// Sends the answers that are ready. The thread runs no socket afterwards.
   void shut_down();
 
+  std::span<PooledSocket* const> get_home_sockets() const { return home_sockets_; }
   SocketPool& get_pool() const { return *pool_; }
   void close_inherited_descriptors();
 

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+
+#include "wire/datagram.h"
 #include "wire/frames.h"
 
 namespace crpc::detail {
@@ -42,8 +45,8 @@ bool decode_client_frames(ByteView bytes, Visitor visitor) {
 
 template <class Visitor>
 bool decode_server_frames(ByteView bytes, Visitor visitor) {
-  return decode_frames<AnswersFrame, DataFrame, OutcomesFrame, TimingFrame, MoreOutcomesFrame, MtuReplyFrame,
-                       PathChallengeFrame>(bytes, visitor);
+  return decode_frames<AnswersFrame, DataFrame, OutcomesFrame, HoldFrame, TimingFrame, MoreOutcomesFrame,
+                       CloseFrame, MtuReplyFrame, PathChallengeFrame>(bytes, visitor);
 }
 
 /// Passes each entry of the run `frame` to `visitor`. Returns false at the first one that is malformed.
@@ -110,13 +113,24 @@ bool validate_client_frames(ByteView bytes, Visitor visit_request) {
   return decode_client_frames(bytes, validate_run) && is_valid;
 }
 
-inline bool validate_server_frames(ByteView bytes) {
+/// What the frames of a server's datagram say about the datagram itself.
+struct ReplySummary {
+  Duration hold_duration{};
+  bool is_closed = false;
+};
+
+/// Returns nothing unless all frames and entries of `bytes` are well-formed.
+inline std::optional<ReplySummary> validate_server_frames(ByteView bytes) {
   bool is_valid = true;
-  const auto validate_run = [&]<class Frame>(const Frame& frame) {
+  ReplySummary summary;
+  const auto validate_frame = [&]<class Frame>(const Frame& frame) {
     if constexpr (requires { typename Frame::Entry; })
       is_valid &= decode_entries(frame, [](const AnswerEntry& /*entry*/) {});
+    if constexpr (Frame::kType == FrameType::kHold)
+      summary.hold_duration = kTick * std::int64_t{frame.hold_ticks};
+    summary.is_closed |= Frame::kType == FrameType::kClose;
   };
-  return decode_server_frames(bytes, validate_run) && is_valid;
+  return decode_server_frames(bytes, validate_frame) && is_valid ? std::optional(summary) : std::nullopt;
 }
 
 }  // namespace crpc::detail

@@ -23,7 +23,7 @@ enum class FrameType : std::uint8_t {
   kRelease = 5,
   kPoll = 6,
   kPing = 7,
-  kClose = 8,
+  kClose = 8,  ///< Also from the server.
   kMtuProbe = 9,
   kPathResponse = 10,
   kFingerprint = 11,
@@ -35,6 +35,7 @@ enum class FrameType : std::uint8_t {
   kMoreOutcomes = 20,
   kMtuReply = 21,
   kPathChallenge = 22,
+  kHold = 23,
 };
 
 /// A run: the payload is entries with consecutive sequences.
@@ -134,6 +135,12 @@ struct TimingFrame {
   WireInteger<6> sequence;
   WireInteger<4> queued_ticks;
   WireInteger<4> handler_ticks;
+};
+
+/// The ack of this datagram has waited this long for held calls. If it acknowledges nothing, it still waits.
+struct HoldFrame {
+  static constexpr FrameType kType = FrameType::kHold;
+  WireInteger<3> hold_ticks;
 };
 
 template <FrameType kFrameType>

@@ -29,29 +29,46 @@ void start_deferring_server(Star& star, Duration handler_time, const HardwareOpt
   star.server = &star.simulation.add_server(register_method, {.hardware = hardware});
 }
 
-/// The parameter is true if the handler withholds its response, and false if it moves the call.
-class KnownIssueDeferredCongestion : public ControlTest, public ::testing::WithParamInterface<bool> {};
+class DeferredCongestion : public ControlTest {
+ protected:
+  void run_spike(bool withholds_responses) {
+    start_deferring_server(*this, 1ms, kDeepQueue, withholds_responses);
+    add_open_loop_clients(40, 3000, kShape);
+    ASSERT_GT(measure_goodput(0s, 1s), 2700);
+    add_open_loop_clients(40, 3000, kShape);
+    simulation.run_for(1s);
+    for (std::size_t index = 40; index < 80; ++index) workload.streams[index].stop_calls();
+  }
+  void start_incast(bool withholds_responses) {
+    start_deferring_server(*this, 200us, kShallowQueue, withholds_responses);
+    add_open_loop_clients(300, 80'000, kShape);
+  }
+};
+using KnownIssueDeferredCongestion = DeferredCongestion;
 
-TEST_P(KnownIssueDeferredCongestion, CallsSucceedAgainAfterASpike) {
-  start_deferring_server(*this, 1ms, kDeepQueue, GetParam());
-  add_open_loop_clients(40, 3000, kShape);
-  ASSERT_GT(measure_goodput(0s, 1s), 2700);
-  add_open_loop_clients(40, 3000, kShape);
-  simulation.run_for(1s);
-  for (std::size_t index = 40; index < 80; ++index) workload.streams[index].stop_calls();
+TEST_F(DeferredCongestion, WithheldCallsSucceedAgainAfterASpike) {
+  run_spike(true);
+  EXPECT_GT(measure_goodput(200ms, 1s), 2700);
+  EXPECT_LT(count_failures(), 30);
+}
+
+TEST_F(DeferredCongestion, WithheldResponsesToManyClientsDoNotOverflowAShallowQueue) {
+  start_incast(true);
+  EXPECT_GT(measure_goodput(700ms, 300ms), 45'000);
+  EXPECT_LT(compute_unknown_ratio(), 0.01);
+}
+
+TEST_F(KnownIssueDeferredCongestion, CallsSucceedAgainAfterASpike) {
+  run_spike(false);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(measure_goodput(200ms, 1s), 2700), "goodput");
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(count_failures(), 30), "count_failures");
 }
 
-TEST_P(KnownIssueDeferredCongestion, ManyClientsDoNotOverflowAShallowQueue) {
-  start_deferring_server(*this, 200us, kShallowQueue, GetParam());
-  add_open_loop_clients(300, 80'000, kShape);
+TEST_F(KnownIssueDeferredCongestion, ManyClientsDoNotOverflowAShallowQueue) {
+  start_incast(false);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(measure_goodput(700ms, 300ms), 45'000), "goodput");
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(compute_unknown_ratio(), 0.01), "unknown_ratio");
 }
-
-INSTANTIATE_TEST_SUITE_P(, KnownIssueDeferredCongestion, ::testing::Bool(),
-                         [](const auto& instance) { return instance.param ? "Withheld" : "Moved"; });
 
 using LostOutcomes = ControlTest;
 

@@ -131,7 +131,7 @@ class FrameClient {
     } else if constexpr (Frame::kType == detail::FrameType::kData) {
       answers.push_back(
           fmt::format("data {}-{}", std::size_t{frame.offset}, frame.offset + frame.payload_bytes));
-    } else {
+    } else if constexpr (Frame::kType != detail::FrameType::kHold) {
       answers.emplace_back("other");
     }
   }

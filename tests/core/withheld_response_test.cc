@@ -80,8 +80,10 @@ TEST_F(WithheldResponse, NoFrameRevealsOrFreesItEarlyAndEachCallIsReleasedSepara
   const std::string release = make_frame<detail::ReleaseFrame>("", 1U, 1U);
   const std::string poll = make_frame<detail::PollFrame>("", 1000U);
   const std::string entries = make_entry(kCustom, "a") + make_entry(kCustom, "bb") + make_entry(kCustom, "c");
-  for (const std::string& frames : {make_run(0, entries), make_run(0, entries)})
-    EXPECT_THAT(peer.exchange_frames(frames), ElementsAre("pending", "pending", "pending"));
+  for (const std::string& frames : {make_run(0, entries), make_run(0, entries), pull + release + poll})
+    EXPECT_THAT(peer.exchange_frames(frames), IsEmpty());
+  simulation.run_for(10ms);
+  EXPECT_THAT(peer.exchange_frames(make_run(0, entries)), ElementsAre("pending", "pending", "pending"));
   EXPECT_THAT(peer.exchange_frames(pull + release + poll), IsEmpty());
   send_group(0);
   simulation.run_for(1ms);

@@ -26,6 +26,10 @@ MUTATIONS = [
     Mutation("reply-to-wrong-sequence", "own-response", "success.payload = answer.get_payload();",
              "if (success.payload.empty()) success.payload = answer.get_payload();"),
     Mutation("ack-before-answer", "ack", "connection_->side_table.unreported_entries.empty()", "true"),
+    Mutation("ack-before-held-answer", "ack", "return !empty() && entries_.front().call_count == 0;",
+             "return !empty();"),
+    Mutation("acknowledgement-at-pending", "acknowledgement", "next->was_held || next->request",
+             "next->request"),
     # Slots and credits.
     Mutation("leaked-credit", "leak", "if (call.transfer) transfers_.release_credits(call);", ""),
     Mutation("ignored-credit-limit", "credits",

@@ -5,7 +5,7 @@ target_include_directories(crpc_datagram_cipher PUBLIC ${PROJECT_SOURCE_DIR}/src
 target_link_libraries(crpc_datagram_cipher PUBLIC crpc::testing fmt::fmt)
 
 add_library(crpc_simulation STATIC
-  call_history.cc cluster.cc credit_checker.cc datagram_text.cc fault_injector.cc fleet.cc frame_checker.cc
+  call_history.cc cluster.cc credit_checker.cc datagram_text.cc delayed_holder.cc fault_injector.cc fleet.cc frame_checker.cc
   liveness_checker.cc queue_checker.cc routing_history.cc routing_scenario.cc run_seed.cc wire_checker.cc
   workload.cc)
 target_link_libraries(crpc_simulation PUBLIC crpc_datagram_cipher)

@@ -49,6 +49,7 @@ enum class Dispatch : std::uint8_t {
   kExternalTask,
   kNestedCall,
   kWithheld,
+  kHeld,
   kAfterCallChain
 };
 

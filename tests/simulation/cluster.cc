@@ -75,6 +75,7 @@ bool Machine::has_incoming_connections() const {
 
 Cluster::Cluster(std::uint64_t seed, std::FILE* trace_file)
     : random(seed),
+      holding_random(~seed),
       server_count(random.draw_value<std::size_t>({1, 1, 2, 3})),
       latency(random.draw_duration(5us, 2ms)),
       is_insecure(random.draw_event(0.5)),

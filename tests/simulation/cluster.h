@@ -125,6 +125,8 @@ class Cluster {
   }
 
   Random random;
+  /// For held calls, so that a seed without them keeps its other draws.
+  Random holding_random;
   SeedResult result;
   /// Servers come first. Every machine also makes calls.
   std::deque<Machine> machines;

@@ -27,6 +27,7 @@ std::string describe_type(FrameType type) {
                                                        {FrameType::kData, "DATA"},
                                                        {FrameType::kTiming, "TIMING"},
                                                        {FrameType::kMoreOutcomes, "MORE_OUTCOMES"},
+                                                       {FrameType::kHold, "HOLD"},
                                                        {FrameType::kMtuProbe, "MTU_PROBE"},
                                                        {FrameType::kMtuReply, "MTU_REPLY"},
                                                        {FrameType::kPathChallenge, "PATH_CHALLENGE"},

@@ -87,6 +87,7 @@ TEST(SimulationCoverageTest, SeedsReachEveryOutcome) {
       {"wire",
        {"allowance", "full_window", "outcome_after_many_windows", "repacked_request", "repacked_response",
         "unvalidated_address", "overload_refusal", "expired_response"}},
+      {"action", {"withhold_response", "hold_call", "abort_call"}},
       {"resolution", {"executed", "not_executed", "unknown"}},
       {"drop", {"link", "ingress_queue", "receive_queue"}},
       {"cluster", {"secure", "insecure", "completed_key_rotation"}}};

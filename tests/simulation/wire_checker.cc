@@ -24,7 +24,7 @@ bool is_well_formed(ByteView plaintext, bool is_from_client) {
   if (plaintext.size() < header_bytes) return false;
   const ByteView frames = plaintext.subspan(header_bytes);
   return is_from_client ? detail::validate_client_frames(frames, [](const detail::RequestEntry& /*entry*/) {})
-                        : detail::validate_server_frames(frames);
+                        : detail::validate_server_frames(frames).has_value();
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "core/client/peer.h"
+#include "simulation/delayed_holder.h"
 #include "simulation/queue_checker.h"
 #include "util/clock.h"
 #include "wire/entries.h"
@@ -22,6 +23,11 @@ Workload::Workload(Cluster& cluster, CallHistory& history)
 void Workload::start_endpoint(Machine& machine, Endpoint& endpoint) {
   Process& process = processes_.emplace_back(Process{&machine, machine.generation, &endpoint});
   if (!machine.is_server) return;
+  for (detail::HeldCalls* socket : detail::HeldCalls::list_sockets(endpoint)) {
+    socket->set_holder(std::make_shared<DelayedHolder>(
+        cluster_, *socket, abort_probability_,
+        [this](CallRecord& call, ServerCall& server_call) { answer_call(call, server_call); }));
+  }
   const Handler handler = [this, &process](ServerCall call) { handle_call(process, call); };
   endpoint.register_method(kMainMethod, handler);
   for (MethodId offset = 0; offset < kShortMethodCount; ++offset) {
@@ -195,10 +201,12 @@ CallPlan Workload::draw_plan(const SessionRecord& session) {
     if (random_.draw_event(0.2)) plan.method = kUnregisteredMethod;
   }
   const bool is_withheld = plan.answer == Answer::kRespond && random_.draw_event(withholding_probability_);
-  if (is_withheld || random_.draw_event(deferral_probability_)) {
+  const bool is_held = cluster_.holding_random.draw_event(holding_probability_);
+  if (is_withheld || is_held || random_.draw_event(deferral_probability_)) {
     plan.dispatch =
-        is_withheld
-            ? Dispatch::kWithheld
+        is_withheld ? Dispatch::kWithheld
+        : is_held
+            ? Dispatch::kHeld
             : random_.draw_value({Dispatch::kEndpointTask, Dispatch::kExternalTask, Dispatch::kNestedCall});
     plan.handler_delay = random_.draw_duration(100ns, random_.draw_event(0.01) ? 3s : cluster_.latency * 100);
   }
@@ -308,8 +316,12 @@ void Workload::handle_call(Process& server, ServerCall& server_call) {
     if (plan.answer == Answer::kThrow) throw std::runtime_error(CallHistory::get_error_text(*call));
     return;
   }
-  if (plan.dispatch == Dispatch::kWithheld && withhold_response(server, *call, server_call)) return;
   check_deferral(server, *call);
+  if (plan.dispatch == Dispatch::kWithheld && withhold_response(server, *call, server_call)) return;
+  if (plan.dispatch == Dispatch::kHeld) {
+    auto* const holder = static_cast<DelayedHolder*>(detail::HeldCalls::get_socket(server_call).get_holder());
+    return holder->hold_call(*call, server_call);
+  }
   const TimePoint deadline = server_call.get_deadline();
   auto answer = [this, call, deferred = std::make_shared<ServerCall>(std::move(server_call))] {
     history_.check_request(*call, deferred->request(), deferred->get_metadata().get_bytes());

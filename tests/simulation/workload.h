@@ -66,6 +66,8 @@ class Workload {
   double large_probability_ = random_.draw_value({0.0, 0.03, 0.1, 0.4});
   double deferral_probability_ = random_.draw_value({0.0, 0.2, 0.8});
   double withholding_probability_ = random_.draw_value({0.0, 0.0, 0.3, 0.95});
+  double holding_probability_ = cluster_.holding_random.draw_value({0.0, 0.0, 0.3, 0.95});
+  double abort_probability_ = cluster_.holding_random.draw_value({0.0, 0.0, 0.0, 0.01});
   double metadata_probability_ = random_.draw_value({0.0, 0.1, 0.7});
   double error_probability_ = random_.draw_value({0.0, 0.05, 0.3});
   double short_timeout_probability_ = random_.draw_value({0.0, 0.2, 0.8});

@@ -270,6 +270,8 @@ class CallExchange {
   void handle_frame(const TimingFrame& frame, TimePoint now);
   void handle_frame(const MoreOutcomesFrame& /*frame*/, TimePoint /*now*/) { poller_.record_more_outcomes(); }
   // ClientConnection handles these two.
+  void handle_frame(const HoldFrame& /*frame*/, TimePoint /*now*/) {}
+  void handle_frame(const CloseFrame& /*frame*/, TimePoint /*now*/) {}
   void handle_frame(const MtuReplyFrame& /*frame*/, TimePoint /*now*/) {}
   void handle_frame(const PathChallengeFrame& /*frame*/, TimePoint /*now*/) {}
   /// Returns true if `answer` was the outcome of its call.

@@ -210,7 +210,8 @@ void ClientConnection::handle_retirement_notice(TimePoint now) {
 
 void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, const Address& source,
                                    TimePoint arrival_time, Duration queue_delay, TimePoint now) {
-  if (!link_ || (link_->is_translated && !has_same_ip_and_port(source, link_->channel.address))) {
+  if (!link_ || state_ == State::kClosed ||
+      (link_->is_translated && !has_same_ip_and_port(source, link_->channel.address))) {
     ++context_.statistics.datagrams_stale;
     return;
   }
@@ -218,8 +219,11 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   const std::optional<ByteView> plaintext = context_.open_datagram(link_->channel, header, datagram, buffer);
   if (!plaintext || !context_.accept_packet(link_->channel, header.packet_number)) return;
   const auto* ack = read_layout<AckHeader>(*plaintext);
-  if (ack == nullptr || !link_->recovery.is_ack_valid(*ack) ||
-      !validate_server_frames(plaintext->subspan(sizeof(AckHeader)))) {
+  const std::optional<ReplySummary> summary =
+      ack != nullptr && link_->recovery.is_ack_valid(*ack)
+          ? validate_server_frames(plaintext->subspan(sizeof(AckHeader)))
+          : std::nullopt;
+  if (!summary) {
     ++context_.statistics.datagrams_malformed;
     return;
   }
@@ -236,8 +240,8 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   reset_error_ = nullptr;
   may_server_name_keys_ |= (ack->window_order & AckHeader::kNamedKeyFlag) != 0;
   const TimePoint previous_send_time = link_->recovery.get_acked_send_time();
-  link_->recovery.handle_ack(*ack, arrival_time, now);
-  link_->scheduler.handle_ack(*ack, arrival_time);
+  link_->recovery.handle_ack(*ack, arrival_time, now, summary->hold_duration);
+  link_->scheduler.handle_ack(*ack, arrival_time, summary->hold_duration);
   const TimePoint send_time = link_->recovery.get_acked_send_time();
   const bool has_ack_delay = (ack->flags & AckHeader::kDelayFlag) != 0;
   const Duration ack_delay = kTick * std::int64_t{ack->ack_delay_ticks};
@@ -260,9 +264,11 @@ void ClientConnection::handle_data(const DataHeader& header, ByteView datagram, 
   if (has_small_call && has_concurrent_calls && (ack->flags & AckHeader::kSaturationFlag) != 0) [[unlikely]]
     record_saturation(arrival_time);
   if (!peer_.parallel_connections.empty() && peer_.connection == this && has_ack_delay)
-    peer_.connection_count.record_ack_delay(ack_delay, arrival_time);
+    peer_.connection_count.record_ack_delay(ack_delay - std::min(ack_delay, summary->hold_duration),
+                                            arrival_time);
   detect_losses(arrival_time);
   delays.end_datagram();
+  if (summary->is_closed) return abort_connection(kConnectionForgotten, now);
   link_->scheduler.detect_idle_flows();
 
   if ((ack->flags & AckHeader::kRetireFlag) != 0) {

@@ -24,7 +24,7 @@ constexpr std::size_t kMaxUnsentBytes = std::size_t{256} << 10;
 
 }  // namespace
 
-void SendScheduler::handle_ack(const AckHeader& ack, TimePoint arrival_time) {
+void SendScheduler::handle_ack(const AckHeader& ack, TimePoint arrival_time, Duration hold_duration) {
   batch_delay_ =
       std::min(recovery_.get_batch_delay(TrafficClass::kSmall), context_.options.tuning.max_batch_delay);
   ack_arrival_time_ = arrival_time;
@@ -35,8 +35,9 @@ void SendScheduler::handle_ack(const AckHeader& ack, TimePoint arrival_time) {
     next_bulk_time_ = std::min(next_bulk_time_, arrival_time + 2 * get_bulk_interval(arrival_time));
   exchange_.get_backoff().record_ack(ack.largest_acked);
   if ((ack.flags & AckHeader::kDelayFlag) != 0) {
-    exchange_.get_backoff().record_server_delay(kTick * std::int64_t{ack.ack_delay_ticks},
-                                                std::int64_t{1} << (ack.flags >> AckHeader::kPeerOrderShift));
+    exchange_.get_backoff().record_server_delay(
+        std::max(kTick * std::int64_t{ack.ack_delay_ticks} - hold_duration, Duration::zero()),
+        std::int64_t{1} << (ack.flags >> AckHeader::kPeerOrderShift));
   }
   exchange_.set_max_unsent_bytes(
       std::clamp(get_small_pacer().limits.window_bytes, kFullBatchBytes, kMaxUnsentBytes));

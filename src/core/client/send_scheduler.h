@@ -24,7 +24,7 @@ class SendScheduler {
         recovery_(recovery),
         mtu_(mtu) {}
 
-  void handle_ack(const AckHeader& ack, TimePoint arrival_time);
+  void handle_ack(const AckHeader& ack, TimePoint arrival_time, Duration hold_duration);
   /// Follows loss detection. Shortens the ack gap if the next small call has spent half of its timeout.
   void expedite_late_call();
   /// Tells the flows that they have no calls, if that is so. Call it after the frames of an ack.

@@ -66,9 +66,16 @@ bool LossRecovery::record_probe(TimePoint now, Duration min_backoff) {
          (has_new_loss || (has_had_loss_ && get_batch_delay(TrafficClass::kSmall) > get_probe_timeout()));
 }
 
-void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, TimePoint now) {
+void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, TimePoint now,
+                              Duration hold_duration) {
   client_count_ = 1 << std::min(ack.flags >> AckHeader::kPeerOrderShift, kMaxPeerOrder);
   const std::uint64_t acked = ack.largest_acked;
+  if (acked == 0 && hold_duration > Duration::zero() && probe_time_ != TimePoint::max()) {
+    // The server is alive, and its ack follows the held calls.
+    probe_count_ = 0;
+    silence_duration_ = {};
+    probe_time_ = arrival_time + std::max(get_first_probe_interval(), hold_duration);
+  }
   if (acked < largest_acked_) {
     // A reordered ack can still cover packets that have left the mask of the later one.
     for (std::uint64_t number = first_packet_number_; number <= acked; ++number) {
@@ -113,21 +120,25 @@ void LossRecovery::handle_ack(const AckHeader& ack, TimePoint arrival_time, Time
     acked_class_ = packet.traffic_class;
     batch_delays_[static_cast<std::size_t>(acked_class_)] =
         std::chrono::microseconds(std::uint16_t{ack.batch_delay_us});
-    if ((ack.flags & AckHeader::kDelayFlag) != 0) record_rtt_sample(packet, ack, arrival_time, now);
+    if ((ack.flags & AckHeader::kDelayFlag) != 0)
+      record_rtt_sample(packet, ack, hold_duration, arrival_time, now);
   }
   const bool has_unacked_packets = acked < last_awaited_packet_number_;
   probe_time_ = has_unacked_packets ? arrival_time + get_first_probe_interval() : TimePoint::max();
 }
 
-void LossRecovery::record_rtt_sample(const SentPacket& packet, const AckHeader& ack, TimePoint arrival_time,
-                                     TimePoint now) {
+void LossRecovery::record_rtt_sample(const SentPacket& packet, const AckHeader& ack, Duration hold_duration,
+                                     TimePoint arrival_time, TimePoint now) {
   const Duration rtt = arrival_time - packet.send_time;
   Duration ack_delay = kTick * std::int64_t{ack.ack_delay_ticks};
   if (rtt < ack_delay) return;  // One of the clocks jumped.
   statistics_.round_trip_time.record_duration(rtt);
   const Duration network_rtt = std::min(rtt - ack_delay, kMaxDelaySample);
-  ack_delay = std::min(ack_delay, kMaxDelaySample);
-  const bool has_collapsed = rtt_.record_sample(network_rtt + ack_delay, network_rtt, arrival_time);
+  // The wait for held calls is no queue, but the PTO must cover all of it, even if the packet was a probe
+  // that arrived near its end.
+  ack_delay = std::clamp(ack_delay - hold_duration, Duration::zero(), kMaxDelaySample);
+  const bool has_collapsed = rtt_.record_sample(
+      network_rtt + std::min(ack_delay + hold_duration, kMaxDelaySample), network_rtt, arrival_time);
   pending_sample_ = AckSample({.now = arrival_time,
                                .network_rtt = network_rtt,
                                .base_rtt = rtt_.get_base_rtt(),

@@ -58,7 +58,8 @@ class LossRecovery {
   bool is_ack_valid(const AckHeader& ack) const {
     return ack.largest_acked < first_packet_number_ + packets_.size();
   }
-  void handle_ack(const AckHeader& ack, TimePoint arrival_time, TimePoint now);
+  /// `hold_duration` is that of the HoldFrame in the datagram of `ack`.
+  void handle_ack(const AckHeader& ack, TimePoint arrival_time, TimePoint now, Duration hold_duration = {});
   /// The server's packet `number` has arrived. `highest_number` is the highest one before it. Precedes the
   /// handle_ack of that packet.
   void record_reply(std::uint64_t number, std::uint64_t highest_number, TimePoint arrival_time);
@@ -162,8 +163,8 @@ class LossRecovery {
     if (!std::exchange(packet.is_received, true))
       flows_[packet.traffic_class].get_pacer().release_packet(packet.cost_bytes);
   }
-  void record_rtt_sample(const SentPacket& packet, const AckHeader& ack, TimePoint arrival_time,
-                         TimePoint now);
+  void record_rtt_sample(const SentPacket& packet, const AckHeader& ack, Duration hold_duration,
+                         TimePoint arrival_time, TimePoint now);
   void apply_sample();
   /// A packet has arrived `lag` after a later one. Widens the reordering window to cover that.
   void record_reordering(Duration lag);

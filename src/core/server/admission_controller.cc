@@ -65,7 +65,13 @@ RefusalReason AdmissionController::check_backlog(bool is_connection_slow, Transf
              : RefusalReason::kTransferBacklog;
 }
 
-RefusalReason AdmissionController::check_push(ServerConnection& connection, std::size_t message_bytes) {
+RefusalReason AdmissionController::check_push(ServerConnection& connection, MethodId method,
+                                              std::size_t message_bytes) {
+  if (is_control_method(method)) {
+    const std::size_t byte_count = SideTable::kCallReserveBytes + message_bytes;
+    return memory_.lease_free_bytes(byte_count, method) >= byte_count ? RefusalReason::kNone
+                                                                      : RefusalReason::kMemoryLimit;
+  }
   if (!has_memory_share(connection, SideTable::kCallReserveBytes + message_bytes)) {
     connection.transfers.is_slow = true;
     return RefusalReason::kMemoryLimit;

@@ -79,7 +79,7 @@ class AdmissionController {
 
   // Refusals. Each `time_remaining` counts from the arrival of the current packet.
 
-  /// Counts the calls whose handler has returned without answering, or whose response is withheld.
+  /// Counts the calls whose handler has returned without answering, which includes the held ones.
   Quota& get_deferred_calls() { return deferred_calls_; }
   const Quota& get_deferred_calls() const { return deferred_calls_; }
 
@@ -107,7 +107,7 @@ class AdmissionController {
   RefusalReason check_pull(ServerConnection& connection, RegisteredMethod& method, std::size_t request_bytes);
   /// True if a new call of `method` is expected to find memory for its large response.
   bool has_response_memory(const ServerConnection& connection, const RegisteredMethod& method) const;
-  RefusalReason check_push(ServerConnection& connection, std::size_t message_bytes);
+  RefusalReason check_push(ServerConnection& connection, MethodId method, std::size_t message_bytes);
 
   // Transfers.
 

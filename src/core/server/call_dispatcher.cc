@@ -92,18 +92,22 @@ std::size_t CallDispatcher::count_affordable_calls(MethodId method) const {
 
 inline bool CallDispatcher::is_at_deferral_limit(MethodId method) const {
   return !admission_.get_deferred_calls().has_room(1, get_connection().side_table.count_running_calls()) &&
-         call_.has_deferred(method);
+         call_.has_deferred(method) && !is_control_method(method);
 }
 
 inline RefusalReason CallDispatcher::check_admission(const CallParameters& parameters,
                                                      std::size_t request_bytes) {
   if (request_bytes > get_connection().channel.max_message_bytes) return RefusalReason::kRequestTooLarge;
-  if (connections_.is_draining() && !is_inspection_method(parameters.method)) return RefusalReason::kDraining;
+  if (connections_.is_draining() && !is_inspection_method(parameters.method) &&
+      !is_control_method(parameters.method))
+    return RefusalReason::kDraining;
   if (admission_.get_time() >= get_connection().key_expiry_time) return RefusalReason::kKeyRetired;
   RegisteredMethod* target = find_target(parameters.method);
   if (target == nullptr) return RefusalReason::kUnknownMethod;
   if (is_at_deferral_limit(parameters.method)) return RefusalReason::kDeferredCallLimit;
   if (count_affordable_calls(parameters.method) == 0) return RefusalReason::kMemoryLimit;
+  if (is_control_method(parameters.method)) [[unlikely]]
+    return RefusalReason::kNone;
   const RefusalReason reason =
       admission_.check_call(get_connection(), *target, request_bytes, parameters.get_remaining_time());
   const std::size_t response_bytes = target->estimate_response_bytes();
@@ -178,6 +182,7 @@ void CallDispatcher::handle_frame(const RequestsFrame& frame) {
     *state++ = SequenceState::kAdmitted;
     const std::uint64_t sequence = requests.get_sequence();
     requests.skip_entry();
+    ++statistics_.handlers_run;
     const bool has_responded = call_.run_handler(*target.handler, sequence, request);
     if (!has_responded) [[unlikely]]
       ++unanswered_count;
@@ -194,7 +199,8 @@ SideEntry* CallDispatcher::admit_transfer(SequenceState& state, const PushFrame&
   replies_.end_run();
   RefusalReason reason = check_admission(frame.parameters, frame.request_bytes);
   const std::size_t message_bytes = std::size_t{frame.request_bytes} + frame.metadata_bytes;
-  if (reason == RefusalReason::kNone) reason = admission_.check_push(get_connection(), message_bytes);
+  if (reason == RefusalReason::kNone)
+    reason = admission_.check_push(get_connection(), frame.parameters.method, message_bytes);
   std::unique_ptr<Reassembly> request;
   try {
     if (reason == RefusalReason::kNone)
@@ -281,6 +287,7 @@ void CallDispatcher::execute_transfer(SideEntry& entry, const CallParameters& pa
   const TimePoint sample_time = begin_run(*target);
   call_.set_parameters(parameters, admission_.get_arrival_time(), message.metadata.get_view());
   call_.set_entry(entry, &message.body);
+  ++statistics_.handlers_run;
   end_run(*target, 1, call_.run_handler(*target->handler, entry.sequence, message.body.get_view()) ? 1 : 0,
           sample_time);
 }
@@ -295,8 +302,8 @@ std::uint32_t CallDispatcher::take_pull_budget(std::uint32_t byte_count) {
 void CallDispatcher::handle_frame(const PullFrame& frame) {
   if (frame.byte_count == 0) return replies_.repeat_answer(frame.sequence);
   SideEntry* entry = get_connection().side_table.find_entry(frame.sequence);
-  const AnswerEntry* answer = entry != nullptr ? entry->find_answer(frame.sequence)
-                                               : get_connection().window.find_answer(frame.sequence);
+  const AnswerEntry* answer =
+      entry != nullptr ? entry->answer : get_connection().window.find_answer(frame.sequence);
   ByteView response = entry != nullptr ? entry->response.get_view() : ByteView();
   if (answer != nullptr && answer->get_kind() == AnswerKind::kResponse) response = answer->get_payload();
   // The response may have expired since the client learned its size.
@@ -304,7 +311,7 @@ void CallDispatcher::handle_frame(const PullFrame& frame) {
     return replies_.repeat_answer(frame.sequence);
   if (response.empty()) return;
   // The client knows of the outcome, so a POLL need not repeat it.
-  if (entry != nullptr && entry->run == nullptr) unlink_element<SideEntry>(*entry);
+  if (entry != nullptr) unlink_element<SideEntry>(*entry);
   const std::uint64_t offset = frame.offset;
   const Range range{offset, offset + take_pull_budget(frame.byte_count)};
   record_transfer_bytes(range.size());

@@ -4,8 +4,7 @@
 #include <vector>
 
 #include "core/server/admission_controller.h"
-#include "core/server/inline_call.h"
-#include "core/server/method_set.h"
+#include "core/server/held_call_queue.h"
 #include "wire/frame_decoder.h"
 
 namespace crpc::detail {
@@ -15,8 +14,8 @@ namespace crpc::detail {
 class CallDispatcher {
  public:
   CallDispatcher(CoreContext& context, ServerMemory& memory, ConnectionTable& connections,
-                 ReplyWriter& replies, WithheldResponses& withheld_responses, AdmissionController& admission,
-                 const std::shared_ptr<ReplyMailbox>& mailbox)
+                 ReplyWriter& replies, AdmissionController& admission,
+                 const std::shared_ptr<ReplyMailbox>& mailbox, std::function<void()> wake_socket)
       : context_(context),
         statistics_(context.statistics),
         memory_(memory),
@@ -25,8 +24,12 @@ class CallDispatcher {
         mailbox_(mailbox),
         admission_(admission),
         outcomes_(context, memory, replies, admission),
-        call_(context, memory, admission.get_deferred_calls(), replies, outcomes_, withheld_responses,
-              mailbox) {}
+        call_(context, memory, admission.get_deferred_calls(), replies, outcomes_, mailbox),
+        held_calls_(context, memory, connections, replies, admission, methods_, call_,
+                    std::move(wake_socket)) {}
+
+  HeldCallQueue& get_held_calls() { return held_calls_; }
+  const HeldCallQueue& get_held_calls() const { return held_calls_; }
 
   /// Handles well-formed `frames` of the connection whose reply is open. Returns false if they close it.
   bool handle_frames(ByteView frames, TimePoint arrival_time, TimePoint now);
@@ -106,6 +109,7 @@ class CallDispatcher {
   SequenceState* admitted_end_ = nullptr;
 
   MethodSet methods_{context_.thread};
+  HeldCallQueue held_calls_;
 };
 
 }  // namespace crpc::detail

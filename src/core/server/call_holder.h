@@ -2,7 +2,6 @@
 
 // The hooks with which a layer above the core, such as replication, holds calls until a commit.
 
-#include <array>
 #include <atomic>
 #include <cstdint>
 #include <functional>
@@ -17,11 +16,16 @@ class Endpoint;
 
 namespace crpc::detail {
 
-/// With the server's incarnation, it identifies a call among those of all servers.
-struct CallId {
+/// Identifies a call among those of one server.
+struct ServerCallId {
   std::uint64_t connection_id;
   std::uint64_t sequence;
 };
+
+/// Reserved methods from here on keep a replicated service alive. Neither an overload, the limit of deferred
+/// calls nor a drain refuses their calls, and they may use the memory that is kept for inspection.
+inline constexpr MethodId kFirstControlMethod = 0xFF10;
+constexpr bool is_control_method(MethodId method) { return method >= kFirstControlMethod; }
 
 /// Identifies a held call among those of one socket.
 using HeldCallId = std::uint64_t;
@@ -75,25 +79,22 @@ class HeldCalls {
   void set_holder(std::shared_ptr<CallHolder> holder) { holder_ = std::move(holder); }
   CallHolder* get_holder() const { return holder_.get(); }
   const std::shared_ptr<AnswerSignal>& get_signal() const { return signal_; }
-  /// The same for all sockets of a server.
-  virtual std::uint64_t get_incarnation() const = 0;
 
   // For the inline handler of a call.
 
-  virtual CallId get_call_id() const = 0;
+  virtual ServerCallId get_call_id() const = 0;
   /// Returns a sequence of the call's connection below which no further call is held, and the client has the
   /// outcome of every held call or will never ask for it. It never decreases.
   virtual std::uint64_t get_acknowledged_sequence() = 0;
-  /// Returns the secret that only the two ends of the call's connection know. It computes a hash.
-  virtual std::array<std::byte, 16> get_resolution_secret() const = 0;
   /// Empties `call`, which must not have been moved, and so invalidates its request. Pass the result once to
   /// answer_call or abort_call. Large, timed and observed calls take the slower path of a deferred call.
   virtual HeldCallId hold_call(ServerCall& call) = 0;
 
   // For CallHolder::send_answers. Any order is correct; the order of hold_call takes the fewest datagrams.
 
-  /// Runs `respond` as the call's handler, unless its connection has ended. The ServerCall has the method,
-  /// deadline and peer, but may lack the request and metadata. Reuse `respond`: its construction allocates.
+  /// Runs `respond` as the call's handler, which it may omit if the connection has ended. The ServerCall has
+  /// the method, deadline and peer, but may lack the request and metadata. Reuse `respond`: its construction
+  /// allocates.
   virtual void answer_call(HeldCallId id, const Handler& respond) = 0;
   /// Ends the call's connection without an answer, so that the client's calls on it have an unknown outcome
   /// until another server resolves them.

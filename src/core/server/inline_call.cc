@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "core/server/thread_context.h"
+#include "core/server/held_call_queue.h"
 
 namespace crpc::detail {
 
@@ -39,9 +39,7 @@ CallContext* InlineCall::defer_call() {
   // A worker can check the call before this poll ends.
   if (target_->estimate_response_bytes() > 0 || request_storage != nullptr)
     memory_.publish_usage(mailbox_->get_published_memory());
-  deferred_calls_.charge_amount(1);
-  ++target_->deferred_call_count;
-  deferring_methods_->add_method(method);
+  count_deferral();
   progress_ = Progress::kDeferred;
   replies_.write_deferral(*entry_, is_new_call);
   return &call;
@@ -60,18 +58,9 @@ void InlineCall::record_sample(RegisteredMethod& target, TimePoint sample_time) 
 }
 
 bool InlineCall::withhold_response(ResponseGroupId group_id, ByteView response) {
-  using Result = WithheldResponses::Result;
   CRPC_ASSERT(progress_ == Progress::kRunning);
   if (response.size() >= window_response_limit_) return false;
-  const Result result =
-      withheld_responses_.store_response(context_.thread->response_groups, group_id, sequence_, response);
-  if (result == Result::kRejected) return false;
-  progress_ = Progress::kRespondedInWindow;
-  if (result == Result::kStartedRun) {
-    // A run takes more memory than the admission reserved, so the next call is checked again.
-    progress_ = Progress::kAnswered;
-    target_->statistics->count_calls(Status::kOk);
-  }
+  static_cast<HeldCallQueue*>(held_calls)->withhold_response(group_id, response);
   return true;
 }
 

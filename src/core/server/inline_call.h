@@ -3,7 +3,6 @@
 #include "core/server/deferring_methods.h"
 #include "core/server/outcome_recorder.h"
 #include "core/server/registered_method.h"
-#include "core/server/withheld_responses.h"
 
 namespace crpc::detail {
 
@@ -11,15 +10,12 @@ namespace crpc::detail {
 class InlineCall final : public CallContext {
  public:
   InlineCall(CoreContext& context, ServerMemory& memory, Quota& deferred_calls, ReplyWriter& replies,
-             OutcomeRecorder& outcomes, WithheldResponses& withheld_responses,
-             std::shared_ptr<ReplyMailbox> mailbox)
+             OutcomeRecorder& outcomes, std::shared_ptr<ReplyMailbox> mailbox)
       : replies_(replies),
-        statistics_(context.statistics),
         context_(context),
         memory_(memory),
         deferred_calls_(deferred_calls),
         outcomes_(outcomes),
-        withheld_responses_(withheld_responses),
         mailbox_(std::move(mailbox)) {}
 
   /// Applies to the following calls. The reply to `connection` is open.
@@ -40,6 +36,12 @@ class InlineCall final : public CallContext {
     has_discard_flag_ = parameters.has_discard_flag();
     entry_ = nullptr;
     window_response_limit_ = small_message_limit_ + 1;
+  }
+  /// As set_parameters, for the answer to a held call.
+  void set_held_call(MethodId call_method, const CallLifetime& lifetime) {
+    set_parameters({.method = call_method, .budget = 0}, lifetime.arrival_time, {});
+    deadline = lifetime.deadline;
+    has_discard_flag_ = lifetime.is_response_discardable;
   }
   /// Applies to the following calls. The caller counts those for which run_handler returns true.
   void set_target(RegisteredMethod& target) { target_ = &target; }
@@ -63,7 +65,6 @@ class InlineCall final : public CallContext {
     response_space.used_bytes = ResponseSpace::kUnused;
     sequence_ = sequence;
     progress_ = Progress::kRunning;
-    ++statistics_.handlers_run;
     context_.fork_detector.exit_if_inherited();
     try {
       const ForkGuard fork_guard;
@@ -80,9 +81,21 @@ class InlineCall final : public CallContext {
     return true;
   }
 
-  /// Returns true if the latest call was deferred, and the next can then run without set_parameters.
+  std::uint64_t get_sequence() const { return sequence_; }
+  /// Returns null unless the side table has the running call.
+  SideEntry* get_entry() const { return entry_; }
+  CallLifetime get_lifetime() const {
+    return {arrival_time_, deadline, has_discard_flag_ && replies_.get_connection()->has_discard_feature};
+  }
+  /// The running call has moved to the HeldCallQueue.
+  void mark_held() {
+    count_deferral();
+    progress_ = Progress::kHeld;
+  }
+
+  /// Returns true if the latest call was deferred or held, and the next can then run without set_parameters.
   bool continue_after_deferral() {
-    if (progress_ != Progress::kDeferred || window_response_limit_ == 0) return false;
+    if (progress_ < Progress::kDeferred || window_response_limit_ == 0) return false;
     entry_ = nullptr;
     return true;
   }
@@ -102,10 +115,12 @@ class InlineCall final : public CallContext {
   TimePoint get_time() const override { return context_.clock->get_time(); }
 
  private:
-  enum class Progress : std::uint8_t { kRunning, kRespondedInWindow, kAnswered, kDeferred };
+  enum class Progress : std::uint8_t { kRunning, kRespondedInWindow, kAnswered, kDeferred, kHeld };
 
-  CallLifetime get_lifetime() const {
-    return {arrival_time_, deadline, has_discard_flag_ && replies_.get_connection()->has_discard_feature};
+  void count_deferral() {
+    deferred_calls_.charge_amount(1);
+    ++target_->deferred_call_count;
+    deferring_methods_->add_method(method);
   }
   void handle_exception();
 
@@ -117,7 +132,6 @@ class InlineCall final : public CallContext {
   std::size_t window_response_limit_ = 0;
   SideEntry* entry_ = nullptr;
   ReplyWriter& replies_;
-  Statistics& statistics_;
   RegisteredMethod* target_ = nullptr;
   TimePoint arrival_time_;
   /// TimePoint{} unless the client asked for timing.
@@ -126,7 +140,6 @@ class InlineCall final : public CallContext {
   ServerMemory& memory_;
   Quota& deferred_calls_;
   OutcomeRecorder& outcomes_;
-  WithheldResponses& withheld_responses_;
   std::shared_ptr<ReplyMailbox> mailbox_;
   DeferringMethods* deferring_methods_ = &own_deferring_methods_;
   DeferringMethods own_deferring_methods_;

@@ -25,7 +25,9 @@ void ReplyWriter::begin_reply(ServerConnection& connection) {
 
 void ReplyWriter::end_reply() {
   if (connection_ == nullptr) return;
-  if (!has_deferral_ || must_send_ || writer_.get_used_bytes() > sizeof(AckHeader)) return send_reply();
+  if (!has_deferral_ || must_send_ || writer_.get_used_bytes() > sizeof(AckHeader) ||
+      connection_->find_ack_queue() != nullptr)
+    return send_reply();
   const Duration duration = std::clamp(batch_delay_.get_delay(), kMinHoldDuration, kMaxHoldDuration);
   held_replies_.push_back(
       {connection_->id, connection_->channel.next_packet_number, context_.clock->get_time() + duration});
@@ -37,24 +39,54 @@ void ReplyWriter::send_reply() {
   for (auto& entries = connection_->side_table.unreported_entries; !entries.empty(); entries.pop_front()) {
     SideEntry& entry = entries.front();
     const AnswerKind kind = entry.request ? AnswerKind::kReceiving : AnswerKind::kPending;
-    for (std::uint64_t sequence = entry.sequence; sequence < entry.get_end_sequence(); ++sequence)
-      write_entry(RunType::kRepeatedAnswers, sequence, kind, {});
+    write_entry(RunType::kRepeatedAnswers, entry.sequence, kind, {});
     entry.allowance_bytes = 0;  // The client takes it back with this ack.
   }
   end_run();
   const TimePoint now = context_.clock->get_time();
   link_load_ = context_.server_link.update_load(now);
-  if (const TimePoint arrival_time = std::exchange(connection_->arrival_time, {});
-      arrival_time != TimePoint{}) {
-    context_.thread->statistics.server_delay.record_duration(now - arrival_time);
-    write_ack_header(AckHeader::kDelayFlag, now - arrival_time);
+  PacketAck ack = make_current_ack();
+  ack.arrival_time = std::exchange(connection_->arrival_time, {});
+  AckQueue* const acks = connection_->find_ack_queue();
+  if (acks == nullptr) write_ack_header(ack, now);
+  if (acks == nullptr || write_queued_acks(*acks, ack, now)) {
+    writer_.end_batch(now);
+    connection_->last_reply_time = now;
   } else {
-    write_ack_header(0, {});
+    writer_.discard_batch();
   }
-  writer_.end_batch(now);
-  connection_->last_reply_time = now;
   connection_->unacked_packet_count = 0;
   connection_ = nullptr;
+}
+
+bool ReplyWriter::write_queued_acks(AckQueue& acks, const PacketAck& current_ack, TimePoint now) {
+  const bool has_new_call = acks.needs_ack();
+  if (has_new_call || connection_->unacked_packet_count > 0) acks.add_ack(current_ack);
+  const auto write_hold_frame = [&](TimePoint hold_time) {
+    writer_.append_frame<HoldFrame>(encode_ticks<3>(std::max(now - hold_time, kTick)));
+  };
+  if (!acks.has_ready_ack()) {
+    if (has_new_call && writer_.get_datagram_count() == 1 && writer_.get_used_bytes() == sizeof(AckHeader))
+      return false;
+    reserve_bytes(kFrameBytes<HoldFrame>);
+    write_hold_frame(acks.get_hold_time());
+    write_intermediate_ack();
+    return true;
+  }
+  for (;; open_next_datagram()) {
+    reserve_bytes(kFrameBytes<HoldFrame>);
+    const PacketAck ack = acks.take_ready_ack();
+    if (ack.hold_time != TimePoint::max()) write_hold_frame(ack.hold_time);
+    write_ack_header(ack, now);
+    if (!acks.has_ready_ack()) return true;
+  }
+}
+
+void ReplyWriter::send_close(ServerConnection& connection) {
+  if (connection_ != &connection) begin_reply(connection);
+  reserve_bytes(kFrameBytes<CloseFrame>);
+  writer_.append_frame<CloseFrame>();
+  send_reply();
 }
 
 void ReplyWriter::release_held_replies(TimePoint now) {
@@ -79,8 +111,12 @@ void ReplyWriter::reserve_bytes(std::size_t byte_count) {
 }
 
 void ReplyWriter::begin_datagram() {
+  write_intermediate_ack();
+  open_next_datagram();
+}
+
+void ReplyWriter::open_next_datagram() {
   must_send_ = true;
-  write_ack_header(0, {});
   if (writer_.has_datagram_capacity()) {
     writer_.begin_datagram();
     writer_.append_bytes(sizeof(AckHeader));
@@ -90,38 +126,53 @@ void ReplyWriter::begin_datagram() {
   }
 }
 
-Duration ReplyWriter::get_next_interval() const {
-  if (!connection_->is_highest_packet_bulk) return batch_delay_.get_next_interval();
+Duration ReplyWriter::get_next_interval(bool is_bulk) const {
+  if (!is_bulk) return batch_delay_.get_next_interval();
   if (connection_->transfers.is_yielding) return kYieldInterval;
   const Duration interval = context_.server_bulk_delay.get_next_interval(
       std::min(batch_delay_.get_delay(), kMaxBulkTimePerByte * std::int64_t{kMaxBatchBytes}));
   return std::min(interval, kYieldInterval - std::chrono::microseconds(1));
 }
 
+PacketAck ReplyWriter::make_current_ack() const {
+  const PacketWindow& packets = connection_->channel.received_packets;
+  return {packets.get_highest(),
+          packets.get_recent_mask(),
+          {},
+          TimePoint::max(),
+          connection_->is_highest_packet_bulk};
+}
+
+void ReplyWriter::write_intermediate_ack() {
+  const bool is_complete =
+      connection_->side_table.unreported_entries.empty() && connection_->find_ack_queue() == nullptr;
+  write_ack_header(is_complete ? make_current_ack() : PacketAck{}, {});
+}
+
 // The header is written when its datagram is complete, so it acknowledges only packets whose answers are in
 // this datagram or an earlier one. The client's loss detection depends on that.
-void ReplyWriter::write_ack_header(std::uint8_t flags, Duration ack_delay) {
+void ReplyWriter::write_ack_header(const PacketAck& ack, TimePoint now) {
+  std::uint8_t flags = 0;
+  Duration ack_delay{};
+  if (ack.arrival_time != TimePoint{}) {
+    flags = AckHeader::kDelayFlag;
+    ack_delay = now - ack.arrival_time;
+    context_.thread->statistics.server_delay.record_duration(ack_delay);
+  }
   if (connections_.is_retiring(*connection_)) flags |= AckHeader::kRetireFlag;
   if (saturation_.is_saturating(connection_->id)) flags |= AckHeader::kSaturationFlag;
   context_.server_link.record_packet(LoadReport::kSent, writer_.get_used_bytes() + kPacketHeaderBytes,
                                      connection_->backlogged_rate);
   flags |= std::bit_width(static_cast<std::uint32_t>(batch_delay_.count_other_clients()))
            << AckHeader::kPeerOrderShift;
-  const PacketWindow packets = connection_->side_table.unreported_entries.empty()
-                                   ? connection_->channel.received_packets
-                                   : PacketWindow();
   const auto batch_delay_us =
-      std::min<std::uint64_t>(get_next_interval() / std::chrono::microseconds(1), UINT16_MAX);
+      std::min<std::uint64_t>(get_next_interval(ack.is_bulk) / std::chrono::microseconds(1), UINT16_MAX);
   auto window_order = static_cast<std::uint8_t>(connection_->window.get_order());
   if (connection_->has_named_key_feature && context_.key_ring.has_named_key())
     window_order |= AckHeader::kNamedKeyFlag;
-  new (writer_.get_datagram_start()) AckHeader{flags,
-                                               packets.get_highest(),
-                                               packets.get_recent_mask(),
-                                               encode_ticks<3>(ack_delay),
-                                               batch_delay_us,
-                                               window_order,
-                                               link_load_};
+  new (writer_.get_datagram_start())
+      AckHeader{flags,          ack.largest_number, ack.mask,  encode_ticks<3>(ack_delay),
+                batch_delay_us, window_order,       link_load_};
 }
 
 void ReplyWriter::begin_run(RunType type, std::uint64_t sequence, std::size_t entry_bytes) {
@@ -154,12 +205,7 @@ void ReplyWriter::write_side_entry(SideEntry& entry, bool is_polled) {
     if (!is_linked<SideEntry>(entry)) table.unreported_entries.push_back(entry);
     return;
   }
-  if (entry.run == nullptr) {
-    write_outcome(entry, is_polled);
-  } else {
-    for (std::uint64_t sequence = entry.sequence; sequence < entry.get_end_sequence(); ++sequence)
-      write_run_outcome(entry, sequence);
-  }
+  write_outcome(entry, is_polled);
   entry.packet_number = writer_.get_packet_number();
   unlink_element<SideEntry>(entry);
   table.sent_outcomes.push_back(entry);
@@ -188,15 +234,6 @@ void ReplyWriter::write_outcome(SideEntry& entry, bool is_polled) {
   }
 }
 
-void ReplyWriter::write_run_outcome(const SideEntry& entry, std::uint64_t sequence) {
-  const AnswerEntry* answer = entry.find_answer(sequence);
-  if (answer == nullptr) return;
-  const Channel& channel = connection_->channel;
-  if (answer->get_payload().size() <= channel.get_small_message_limit()) [[likely]]
-    return write_entry(RunType::kOutcomes, sequence, AnswerKind::kResponse, answer->get_payload());
-  write_range(sequence, answer->get_payload(), {0, channel.get_fragment_bytes()}, false);
-}
-
 void ReplyWriter::repeat_answer(std::uint64_t sequence) {
   // A request that is sent twice covers the loss of its answer only if the two answers take two datagrams.
   if (run_ != nullptr && run_type_ == RunType::kNewAnswers && sequence >= run_->first_sequence &&
@@ -204,9 +241,7 @@ void ReplyWriter::repeat_answer(std::uint64_t sequence) {
     end_run();
     begin_datagram();
   }
-  if (SideEntry* entry = connection_->side_table.find_entry(sequence))
-    return entry->run != nullptr && entry->is_finished() ? write_run_outcome(*entry, sequence)
-                                                         : write_side_entry(*entry);
+  if (SideEntry* entry = connection_->side_table.find_entry(sequence)) return write_side_entry(*entry);
   const SequenceState* state = connection_->window.find_state(sequence);
   if (state == nullptr || *state == SequenceState::kUnseen) return;
   if (*state != SequenceState::kAdmitted) {
@@ -215,7 +250,7 @@ void ReplyWriter::repeat_answer(std::uint64_t sequence) {
   }
   if (run_type_ == RunType::kNewAnswers) end_run();
   const AnswerEntry* answer = connection_->window.find_answer(sequence);
-  if (answer == nullptr || answer->get_kind() == AnswerKind::kPending) return;  // The client has released it.
+  if (answer == nullptr || answer->get_kind() == AnswerKind::kPending) return;  // It is held or released.
   const Channel& channel = connection_->channel;
   if (answer->get_kind() == AnswerKind::kResponse &&
       answer->get_payload().size() > channel.get_small_message_limit()) {

@@ -25,8 +25,10 @@ class ReplyWriter {
   /// Sends the open reply. If that would only say PENDING, it first waits briefly for the handlers, so that
   /// one datagram replaces two.
   void end_reply();
-  /// As end_reply, without the wait.
+  /// As end_reply, without the wait. The ack stays behind if it waits for held calls.
   void send_reply();
+  /// Tells the client that `connection` has ended. No reply is open afterwards.
+  void send_close(ServerConnection& connection);
   /// Charges the time since `start_time` to the connection of the open reply, if there is one.
   void record_work(TimePoint start_time) {
     if (connection_ != nullptr && connection_->has_thread_pool_feature)
@@ -108,8 +110,6 @@ class ReplyWriter {
   }
 
   void write_outcome(SideEntry& entry, bool is_polled);
-  /// Writes the outcome of one call of `entry.run`, unless the client has released it.
-  void write_run_outcome(const SideEntry& entry, std::uint64_t sequence);
   void begin_run(RunType type, std::uint64_t sequence, std::size_t entry_bytes);
   void begin_batch();
   /// Requires that no run is open.
@@ -117,8 +117,17 @@ class ReplyWriter {
   /// Ends the open run, and makes room for `byte_count` bytes, if need be in a new datagram.
   void reserve_bytes(std::size_t byte_count);
   /// Returns the batch delay for the class of the packet that the ack header names.
-  Duration get_next_interval() const;
-  void write_ack_header(std::uint8_t flags, Duration ack_delay);
+  Duration get_next_interval(bool is_bulk) const;
+  /// Returns the ack of all received packets, without their delay.
+  PacketAck make_current_ack() const;
+  /// Ends the reply with those of `acks` that are ready, after it has added `current_ack`. Returns false if
+  /// there is nothing to send.
+  bool write_queued_acks(AckQueue& acks, const PacketAck& current_ack, TimePoint now);
+  /// Completes a datagram that is not the last of its reply.
+  void write_intermediate_ack();
+  void write_ack_header(const PacketAck& ack, TimePoint now);
+  /// Starts the next datagram of the reply, after write_ack_header.
+  void open_next_datagram();
 
   CoreContext& context_;
   BatchWriter& writer_;

@@ -10,7 +10,7 @@ void ReplyWriter::send_mtu_reply(const MtuProbeFrame& probe) {
   if (writer_.get_datagram_count() == 1 && writer_.get_used_bytes() == sizeof(AckHeader)) {
     writer_.discard_batch();
   } else {
-    write_ack_header(0, {});
+    write_intermediate_ack();
     writer_.end_batch(now);
   }
   {
@@ -22,7 +22,7 @@ void ReplyWriter::send_mtu_reply(const MtuProbeFrame& probe) {
       writer_.append_frame<MtuReplyFrame>(probe.datagram_bytes, probe.datagram_count);
       writer_.pad_datagram();
     }
-    write_ack_header(0, {});
+    write_intermediate_ack();
     writer_.end_batch(now);
   }
   begin_batch();
@@ -35,7 +35,7 @@ void ReplyWriter::send_path_challenge(ServerConnection& connection, const Receiv
   const LocalAddress local_address = std::exchange(channel.local_address, batch.destination);
   begin_reply(connection);
   writer_.append_frame<PathChallengeFrame>(token);
-  write_ack_header(0, {});
+  write_intermediate_ack();
   writer_.end_batch(context_.clock->get_time());
   connection_ = nullptr;
   channel.address = address;

@@ -31,6 +31,7 @@ class SequenceWindow {
   SequenceWindow& operator=(const SequenceWindow&) = delete;
   ~SequenceWindow() { replace_states(nullptr); }
 
+  std::uint64_t get_watermark() const { return watermark_; }
   unsigned get_order() const { return static_cast<unsigned>(std::countr_one(mask_)); }
   /// True if the watermark has passed every call that arrived. It reads the whole window.
   bool is_empty() const {

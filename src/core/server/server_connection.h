@@ -4,6 +4,8 @@
 #include "core/admission/time_share.h"
 #include "core/channel.h"
 #include "core/path/path_validator.h"
+#include "core/server/ack_queue.h"
+#include "core/server/call_holder.h"
 #include "core/server/sequence_window.h"
 #include "core/server/side_table.h"
 #include "crpc/statistics.h"
@@ -13,12 +15,35 @@ namespace crpc::detail {
 
 struct ExpiryTag;
 
+/// The state of a connection that has had a held call. Its destruction tells `holder` that the connection has
+/// ended.
+struct HeldCallState {
+  explicit HeldCallState(std::uint64_t id) : connection_id(id) {}
+  HeldCallState(const HeldCallState&) = delete;
+  HeldCallState& operator=(const HeldCallState&) = delete;
+  ~HeldCallState() {
+    if (holder != nullptr) holder->handle_connection_end(connection_id);
+  }
+
+  AckQueue acks;
+  /// The latest result of HeldCalls::get_acknowledged_sequence.
+  std::uint64_t acknowledged_sequence = 0;
+  /// Null while the connection has had only withheld responses.
+  CallHolder* holder = nullptr;
+  std::uint64_t connection_id;
+};
+
 /// All that the server knows about one client. It has no state per session.
 struct ServerConnection : ListHook<ExpiryTag> {
   explicit ServerConnection(std::uint64_t connection_id) : id(connection_id) {}
   std::uint64_t get_id() const { return id; }
   /// True if the client may still need the outcome of a call. It reads the whole window.
   bool has_unacknowledged_calls() const { return !side_table.empty() || !window.is_empty(); }
+
+  /// Returns null unless acks wait for held calls.
+  AckQueue* find_ack_queue() const {
+    return held_calls && !held_calls->acks.empty() ? &held_calls->acks : nullptr;
+  }
 
   std::uint64_t id;
   /// The next members start in its tail padding.
@@ -45,6 +70,7 @@ struct ServerConnection : ListHook<ExpiryTag> {
   StatisticsTable<KeyStatistics>::Row* key = nullptr;
   SequenceWindow window;
   SideTable side_table;
+  std::unique_ptr<HeldCallState> held_calls;
   TimeShare time_share;
   ConnectionTransfers transfers;
   PostponedQueue::Serial postponed_serial = 0;

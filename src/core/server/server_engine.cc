@@ -5,8 +5,6 @@
 namespace crpc::detail {
 namespace {
 
-/// Below the 64 packets that an ack header covers, so that every packet appears in one.
-constexpr std::size_t kMaxDatagramsPerReply = 48;
 constexpr Duration kFirstNoticeInterval = std::chrono::milliseconds(5);
 constexpr Duration kMaxNoticeInterval = std::chrono::milliseconds(250);
 /// A notice is not acknowledged, so it is repeated.
@@ -31,9 +29,7 @@ ServerEngine::ServerEngine(CoreContext& context, const std::shared_ptr<ServerGro
       batch_delay_(context.options.tuning.max_batch_delay),
       replies_(context, memory_, connections_, batch_delay_),
       admission_(context, memory_, connections_, batch_delay_, group.get()),
-      withheld_responses_(admission_.get_deferred_calls(), memory_, connections_, replies_,
-                          group ? wake_endpoint : nullptr),
-      dispatcher_(context, memory_, connections_, replies_, withheld_responses_, admission_, mailbox_) {
+      dispatcher_(context, memory_, connections_, replies_, admission_, mailbox_, wake_endpoint) {
   memory_.publish_usage(mailbox_->get_published_memory());
   if (!group) return;
   context.server_link = LinkMeterPort({group, &group->get_link_meter()});
@@ -46,6 +42,7 @@ ServerEngine::ServerEngine(CoreContext& context, const std::shared_ptr<ServerGro
 }
 
 ServerEngine::~ServerEngine() {
+  dispatcher_.get_held_calls().shut_down();
   // In this order: side tables refer to deferred calls, which any thread may free once the mailbox is closed.
   connections_.remove_all_connections();
   mailbox_->close_mailbox();
@@ -124,6 +121,7 @@ void ServerEngine::handle_staged_packets(const ReceivedBatch& batch, Duration qu
 
 void ServerEngine::finish_batch(const ReceivedBatch& batch, Duration queue_delay, TimePoint now) {
   handle_staged_packets(batch, queue_delay, now);
+  dispatcher_.get_held_calls().finish_batch();
   admission_.end_batch(replies_.get_connection(), now);
   if (group_) replies_.record_work(now);
 }
@@ -196,7 +194,7 @@ inline void ServerEngine::prepare_reply(ServerConnection& connection, const Clie
   const bool has_new_limit = header.datagram_limit != channel.reply_datagram_limit &&
                              packet_number > channel.received_packets.get_highest();
   if (replies_.get_connection() == &connection &&
-      (has_new_limit || connection.unacked_packet_count >= kMaxDatagramsPerReply)) {
+      (has_new_limit || connection.unacked_packet_count >= AckQueue::kMaxAckedPackets)) {
     replies_.send_reply();
   }
   if (has_new_limit) [[unlikely]] {
@@ -219,9 +217,9 @@ inline void ServerEngine::prepare_reply(ServerConnection& connection, const Clie
 }
 
 bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
-  const bool has_replies = mailbox_->has_calls() || withheld_responses_.has_queued_runs();
-  if (has_replies) {
-    withheld_responses_.send_queued_runs();
+  bool has_replies = dispatcher_.get_held_calls().run_pending_work(receive_horizon);
+  if (mailbox_->has_calls()) {
+    has_replies = true;
     dispatcher_.send_deferred_replies(receive_horizon);
   }
   if (receive_horizon >= admission_.get_transfer_expiry_time()) dispatcher_.expire_transfers(receive_horizon);
@@ -242,12 +240,12 @@ bool ServerEngine::run_pending_work(TimePoint receive_horizon) {
 }
 
 TimePoint ServerEngine::get_next_deadline() const {
-  return mailbox_->has_calls() || withheld_responses_.has_queued_runs() || has_forwarded_datagrams() ||
-                 admission_.has_postponed_batches()
+  return mailbox_->has_calls() || has_forwarded_datagrams() || admission_.has_postponed_batches()
              ? TimePoint{}
              : std::min({notice_time_, named_key_notice_time_, drain_monitor_.get_check_time(),
                          replies_.get_release_time(), connections_.get_next_expiry_time(),
-                         admission_.get_transfer_expiry_time()});
+                         admission_.get_transfer_expiry_time(),
+                         dispatcher_.get_held_calls().get_next_deadline()});
 }
 
 void ServerEngine::start_drain() {

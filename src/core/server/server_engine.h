@@ -61,6 +61,7 @@ class ServerEngine {
   bool run_pending_work(TimePoint receive_horizon);
   TimePoint get_next_deadline() const;
 
+  HeldCalls& get_held_calls() { return dispatcher_.get_held_calls(); }
   ReplyMailbox& get_mailbox() { return *mailbox_; }
   std::size_t get_memory_bytes() const { return memory_.get_used_bytes(); }
   Duration get_batch_delay() const { return batch_delay_.get_delay(); }
@@ -117,7 +118,6 @@ class ServerEngine {
   TimePoint named_key_notice_time_ = TimePoint::max();
   /// The connections that the current round has not reached.
   std::vector<std::uint64_t> named_key_notice_ids_;
-  WithheldResponses withheld_responses_;
   DrainMonitor drain_monitor_;
   CallDispatcher dispatcher_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/admission/quota.h"
+#include "core/server/call_holder.h"
 #include "core/server/published_memory.h"
 #include "crpc/builtin_methods.h"
 #include "util/assert.h"
@@ -36,8 +37,9 @@ class ServerMemory {
   /// Returns how much calls of `method` may allocate: `byte_count` or more, if that is free. The last part of
   /// the limit is for the inspection methods, with which an operator finds what holds the rest.
   std::size_t lease_free_bytes(std::size_t byte_count, MethodId method) const {
-    return call_bytes_.lease_free_amount(byte_count,
-                                         is_inspection_method(method) ? 0 : inspection_reserve_bytes_);
+    return call_bytes_.lease_free_amount(byte_count, is_inspection_method(method) || is_control_method(method)
+                                                         ? 0
+                                                         : inspection_reserve_bytes_);
   }
   /// What calls hold, in the sockets that share the limit too.
   std::size_t get_used_bytes() const {

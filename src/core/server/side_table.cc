@@ -30,9 +30,16 @@ void SideTable::charge_entry(SideEntry& entry, std::size_t byte_count, ServerMem
 
 SideTable::EntrySet::iterator SideTable::find_first_from(std::uint64_t sequence) {
   // Calls tend to be released in order, which then needs no rotation.
-  if (entries_.empty() || entries_.begin()->get_end_sequence() > sequence) return entries_.begin();
-  const auto next = entries_.upper_bound(sequence);
-  return next != entries_.begin() && std::prev(next)->get_end_sequence() > sequence ? std::prev(next) : next;
+  if (entries_.empty() || entries_.begin()->sequence >= sequence) return entries_.begin();
+  return entries_.lower_bound(sequence);
+}
+
+std::uint64_t SideTable::find_first_holdable(Range sequences) {
+  for (auto next = find_first_from(sequences.begin); next != entries_.end() && next->sequence < sequences.end;
+       ++next) {
+    if (next->was_held || next->request) return next->sequence;
+  }
+  return sequences.end;
 }
 
 SideEntry& SideTable::create_entry(std::uint64_t sequence, ServerMemory& memory) {
@@ -59,10 +66,7 @@ void SideTable::release_entries(Range sequences, ServerMemory& memory) {
   for (auto next = find_first_from(sequences.begin);
        next != entries_.end() && next->sequence < sequences.end;) {
     const auto position = next++;
-    if (!position->is_finished()) continue;
-    const std::uint64_t first = position->sequence;
-    if (position->run == nullptr ||
-        position->run->release_answers(std::max(sequences.begin, first) - first, sequences.end - first))
+    if (position->is_finished())
       entries_.erase_and_dispose(position, [&](SideEntry* entry) { destroy_entry(entry, memory); });
   }
 }
@@ -78,7 +82,6 @@ void SideTable::clear_entry(SideEntry& entry, ServerMemory& memory) {
   memory.refund_bytes(std::exchange(entry.charged_bytes, 0));
   if (AnswerEntry* answer = std::exchange(entry.answer, nullptr))
     memory.free_block(answer, answer->get_entry_bytes());
-  if (ResponseRun* run = std::exchange(entry.run, nullptr)) memory.free_block(run, sizeof(ResponseRun));
   entry.request.reset();
   entry.transfer.reset();
   if (std::exchange(entry.running_call, nullptr) != nullptr) --running_call_count_;
@@ -89,11 +92,6 @@ void SideTable::start_request(SideEntry& entry, std::unique_ptr<Reassembly> requ
   clear_entry(entry, memory);
   entry.request = std::move(request);
   charge_entry(entry, entry.request->get_message().size() + kCallReserveBytes - sizeof(SideEntry), memory);
-}
-
-void SideTable::start_run(SideEntry& entry, std::uint64_t group_number, ServerMemory& memory) {
-  clear_entry(entry, memory);
-  entry.run = new (memory.allocate_block(sizeof(ResponseRun))) ResponseRun(group_number);
 }
 
 // This is room for the small answer that will replace the call. CallDispatcher accounts for the call itself,

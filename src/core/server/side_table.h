@@ -5,26 +5,18 @@
 
 #include "core/admission/tracked_transfer.h"
 #include "core/server/deferred_call.h"
-#include "core/server/response_run.h"
 #include "core/server/server_memory.h"
 #include "core/transfer/reassembly.h"
 #include "util/intrusive_list.h"
 
 namespace crpc::detail {
 
-/// A call that outlives its datagram, or with `run` several calls from `sequence` on. Exactly one of
-/// `request`, `running_call`, `answer`, `response` and `run` is set, except while its handler runs inline.
+/// A call that outlives its datagram. Exactly one of `request`, `running_call`, `answer` and `response` is
+/// set, except while its handler runs inline.
 struct SideEntry : boost::intrusive::bs_set_base_hook<>, ListHook<SideEntry> {
   explicit SideEntry(std::uint64_t call_sequence) : sequence(call_sequence) {}
 
-  bool is_finished() const {
-    return answer != nullptr || !response.empty() || (run != nullptr && !run->is_withheld());
-  }
-  std::uint64_t get_end_sequence() const { return sequence + (run != nullptr ? run->get_call_count() : 1); }
-  /// Returns the small final answer to `call_sequence`, or null.
-  const AnswerEntry* find_answer(std::uint64_t call_sequence) const {
-    return run != nullptr && !run->is_withheld() ? run->find_answer(call_sequence - sequence) : answer;
-  }
+  bool is_finished() const { return answer != nullptr || !response.empty(); }
 
   std::uint64_t sequence;
   std::unique_ptr<Reassembly> request;
@@ -33,7 +25,6 @@ struct SideEntry : boost::intrusive::bs_set_base_hook<>, ListHook<SideEntry> {
   AnswerEntry* answer = nullptr;
   /// A large response.
   Buffer response;
-  ResponseRun* run = nullptr;
   /// Set with `request` or `response`.
   std::unique_ptr<TrackedTransfer> transfer;
   /// The server packet that last carried the outcome.
@@ -44,6 +35,7 @@ struct SideEntry : boost::intrusive::bs_set_base_hook<>, ListHook<SideEntry> {
   /// Both are zero unless the client asked for timing.
   std::uint32_t queued_ticks = 0;
   std::uint32_t handler_ticks = 0;
+  bool was_held = false;
 };
 
 /// The calls of one connection that neither its watermark nor its window waits for.
@@ -56,20 +48,16 @@ class SideTable {
       sizeof(SideEntry) + sizeof(DeferredCall) + kMaxSmallMessageBytes + sizeof(AnswerEntry);
 
   bool empty() const { return entries_.empty(); }
-  /// Includes the calls whose responses are withheld.
+  /// Includes the held calls, which have no entry.
   std::size_t count_running_calls() const { return running_call_count_; }
   /// Returns the sum of SideEntry::charged_bytes, each rounded down to KiB.
   std::size_t get_charged_bytes() const { return std::size_t{charged_kib_} << 10; }
   SideEntry* find_entry(std::uint64_t sequence) {
     const auto position = find_first_from(sequence);
-    return position != entries_.end() && position->sequence <= sequence ? &*position : nullptr;
+    return position != entries_.end() && position->sequence == sequence ? &*position : nullptr;
   }
-  /// Returns the last entry if it holds a run that ends directly before `sequence`, or else null.
-  SideEntry* find_run_before(std::uint64_t sequence) {
-    SideEntry* entry = find_last_entry();
-    return entry != nullptr && entry->run != nullptr && entry->get_end_sequence() == sequence ? entry
-                                                                                              : nullptr;
-  }
+  /// Returns the first of `sequences` whose call was held or has yet to run, or else their end.
+  std::uint64_t find_first_holdable(Range sequences);
   /// Returns the record in `destination` that follows get_charged_bytes from now until free_memory.
   PublishedMemory::ConnectionUsage& publish_usage(PublishedMemory& destination);
   SideEntry& create_entry(std::uint64_t sequence, ServerMemory& memory);
@@ -81,20 +69,12 @@ class SideTable {
   // Each of these replaces what `entry` holds.
   void clear_entry(SideEntry& entry, ServerMemory& memory);
   void start_request(SideEntry& entry, std::unique_ptr<Reassembly> request, ServerMemory& memory);
-  void start_run(SideEntry& entry, std::uint64_t group_number, ServerMemory& memory);
   void store_running_call(SideEntry& entry, DeferredCall& call, ServerMemory& memory);
   void store_answer(SideEntry& entry, AnswerKind kind, ByteView payload, ServerMemory& memory);
   void store_response(SideEntry& entry, Buffer response, ServerMemory& memory);
 
-  /// These two require the withheld run of one of this table's entries.
-  void withhold_response(ResponseRun& run, ByteView response) {
-    run.append_response(response);
-    ++running_call_count_;
-  }
-  void finish_run(ResponseRun& run) {
-    run.mark_sent();
-    running_call_count_ -= static_cast<std::uint32_t>(run.get_call_count());
-  }
+  void add_held_call() { ++running_call_count_; }
+  void remove_held_call() { --running_call_count_; }
 
   /// Unfinished calls whose state the next ack must follow.
   EntryList unreported_entries;

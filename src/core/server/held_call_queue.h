@@ -1,0 +1,110 @@
+#pragma once
+
+#include <mutex>
+#include <unordered_map>
+#include <vector>
+
+#include "core/server/call_holder.h"
+#include "core/server/inline_call.h"
+#include "core/server/method_set.h"
+
+namespace crpc::detail {
+
+/// The held calls of one socket, in order of arrival. To answer one, it resumes the call in the InlineCall,
+/// so the answer takes the path of an inline one. A call that is late becomes a deferred call.
+class HeldCallQueue final : public HeldCalls {
+ public:
+  /// A longer wait would delay the acks of the connection's other calls, and its client would suspect the
+  /// server. It exceeds a commit across zones, or with a sync of a solid-state disk.
+  static constexpr Duration kMaxHoldDuration = std::chrono::milliseconds(5);
+
+  HeldCallQueue(CoreContext& context, ServerMemory& memory, ConnectionTable& connections,
+                ReplyWriter& replies, AdmissionController& admission, MethodSet& methods, InlineCall& call,
+                std::function<void()> wake_socket);
+
+  /// Precedes the removal of the connections at the socket's destruction.
+  void shut_down();
+
+  ServerCallId get_call_id() const override { return {replies_.get_connection()->id, call_.get_sequence()}; }
+  std::uint64_t get_acknowledged_sequence() override;
+  HeldCallId hold_call(ServerCall& call) override;
+  void answer_call(HeldCallId id, const Handler& respond) override;
+  void abort_call(HeldCallId id) override;
+
+  /// Holds the running inline call until ResponseGroups passes `response` to queue_responses.
+  void withhold_response(ResponseGroupId group_id, ByteView response);
+  /// Thread-safe.
+  void queue_responses(WithheldResponses responses);
+
+  /// Follows the handlers of a received batch.
+  void finish_batch() {
+    if (std::exchange(has_new_calls_, false)) get_holder()->finish_batch();
+  }
+  /// Answers the calls that are ready, and defers those that were late at `receive_horizon`. Returns whether
+  /// there was work.
+  bool run_pending_work(TimePoint receive_horizon) {
+    if (receive_horizon < get_next_deadline()) [[likely]]
+      return false;
+    if (get_signal()->clear_signal()) send_answers();
+    defer_late_calls(receive_horizon);
+    return true;
+  }
+  TimePoint get_next_deadline() const {
+    if (get_signal()->is_raised()) return TimePoint{};
+    return calls_.empty() ? TimePoint::max() : calls_.front().hold_time + kMaxHoldDuration;
+  }
+
+ private:
+  struct Call {
+    std::uint64_t connection_id = 0;
+    std::uint64_t sequence = 0;
+    TimePoint hold_time;
+    CallLifetime lifetime;
+    AckQueue::Serial ack_serial = 0;
+    MethodId method = 0;
+    /// False once the call is answered, aborted or in `deferred_calls_`.
+    bool is_held = false;
+  };
+  struct Deferred {
+    std::uint64_t connection_id;
+    ServerCall call;
+  };
+
+  /// Returns the state of the connection whose reply is open.
+  HeldCallState& get_state() const;
+  HeldCallId hold_inline_call();
+  /// Returns null if `id` is in `deferred_calls_`.
+  Call* find_call(HeldCallId id) const {
+    return id - first_id_ < calls_.size() && calls_[id - first_id_].is_held ? &calls_[id - first_id_]
+                                                                            : nullptr;
+  }
+  /// Removes `call` from the queue, and returns a copy.
+  Call take_call(Call& call);
+  void remove_finished_calls();
+  /// Runs `handler` with a call from take_call, unless its connection has ended.
+  void resume_call(const Call& call, const Handler& handler);
+  void send_answers();
+  void defer_late_calls(TimePoint receive_horizon);
+
+  CoreContext& context_;
+  ServerMemory& memory_;
+  ConnectionTable& connections_;
+  ReplyWriter& replies_;
+  AdmissionController& admission_;
+  MethodSet& methods_;
+  InlineCall& call_;
+
+  /// The first one is held, and has `first_id_`.
+  RingQueue<Call> calls_;
+  HeldCallId first_id_ = 0;
+  std::unordered_map<HeldCallId, Deferred> deferred_calls_;
+  bool has_new_calls_ = false;
+  /// The start of the current send_answers.
+  TimePoint answer_time_;
+
+  std::mutex response_mutex_;
+  std::vector<WithheldResponses> queued_responses_;
+  std::atomic<bool> has_queued_responses_{false};
+};
+
+}  // namespace crpc::detail
