@@ -30,6 +30,10 @@ constexpr std::uint32_t compute_shard_index(std::string_view key, std::uint32_t 
 std::string make_shard_service_name(std::string_view service, std::uint32_t shard_index,
                                     std::uint32_t shard_count);
 
+/// Parses a comma-separated list of what Address::resolve_all accepts, and blocks likewise. A single host
+/// name is resolved again whenever its addresses do not answer; those of a list only here. Throws Error.
+ServerName resolve_seeds(std::string_view text);
+
 struct ShardedSessionOptions {
   /// Applies to the session of each shard, except for `service_name`. `pin_incarnation` must be false.
   SessionOptions session{};
@@ -54,11 +58,11 @@ class ShardedSession {
                  const ShardedSessionOptions& options = {});
   ShardedSession(Endpoint& endpoint, const ServerName& seeds, std::string_view service,
                  const ShardedSessionOptions& options = {});
-  /// As above, with seeds such as "10.0.0.1:7400,10.0.0.2:7400".
+  /// As above, with the text of resolve_seeds, such as "10.0.0.1:7400,10.0.0.2:7400".
   template <class Owner>
   ShardedSession(Owner& owner, std::string_view seeds, std::string_view service,
                  const ShardedSessionOptions& options = {})
-      : ShardedSession(owner, ServerName::resolve(seeds), service, options) {}
+      : ShardedSession(owner, resolve_seeds(seeds), service, options) {}
 
   std::uint32_t get_shard_count() const { return static_cast<std::uint32_t>(shards_.size()); }
   /// Throws Error unless `shard_index` is below get_shard_count().

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "crpc/replication/sharded_session.h"
+#include "replication/wire/client_methods.h"
+
+namespace crpc::replication::detail {
+
+/// What a ShardedSession knows when it is opened. Constant, so its threads share it.
+struct ShardDirectory {
+  std::string make_service_name(std::uint32_t shard_index) const {
+    return make_shard_service_name(service, shard_index, map.shard_count);
+  }
+
+  std::string service;
+  ServerName seeds;
+  /// It has no shards if the application has stated the count.
+  ShardMap map;
+};
+
+}  // namespace crpc::replication::detail

@@ -1,0 +1,144 @@
+#include "replication/client/shard_locator.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "endpoint/event_loop.h"
+
+namespace crpc::replication::detail {
+namespace {
+
+/// A replica without a higher epoch answers after this long, which brings its reason for refusing calls.
+constexpr std::chrono::milliseconds kWatchDuration{200};
+constexpr Duration kFailedWatchBackoff = std::chrono::milliseconds(20);
+/// The shard's replicas may all have moved if none has answered for this long.
+constexpr Duration kSearchDelay = 2 * kWatchDuration;
+constexpr Duration kSearchInterval = std::chrono::milliseconds(50);
+constexpr std::size_t kSeedsPerSearch = 3;
+
+}  // namespace
+
+ShardLocator::ShardLocator(crpc::detail::EventLoop& loop, std::shared_ptr<const ShardDirectory> directory,
+                           std::uint32_t shard_index, Listener listener)
+    : loop_(loop),
+      directory_(std::move(directory)),
+      shard_index_(shard_index),
+      listener_(std::move(listener)),
+      cluster_id_(directory_->map.cluster_id) {
+  const std::vector<ShardLocation>& shards = directory_->map.shards;
+  const auto shard = std::ranges::find(shards, shard_index, &ShardLocation::shard_index);
+  if (shard != shards.end()) location_ = *shard;
+}
+
+Session ShardLocator::open_session(const Address& address, const ServiceName& service_name) const {
+  return Session(loop_.open_session(address, {.service_name = service_name}, false));
+}
+
+ShardLocator::Replica& ShardLocator::get_replica(const Address& address) {
+  Replica& replica = replicas_[address];
+  if (!replica.session) replica.session = open_session(address, directory_->make_service_name(shard_index_));
+  return replica;
+}
+
+void ShardLocator::watch_shard(bool is_primary_silent, TimePoint stall_time, TimePoint now) {
+  if (now >= search_time_ && (!location_ || now >= std::max(stall_time, answer_time_) + kSearchDelay)) {
+    search_time_ = now + kSearchInterval;
+    ask_other_replicas();
+  }
+  if (!location_) return;
+  std::vector<Address> addresses = location_->replicas;
+  addresses.push_back(location_->primary);
+  std::erase_if(replicas_,
+                [&](const auto& entry) { return std::ranges::count(addresses, entry.first) == 0; });
+  for (const Address& address : addresses) {
+    Replica& replica = get_replica(address);
+    if (now < replica.request_time) continue;
+    replica.request_time = TimePoint::max();
+    send_request(replica.session, address,
+                 {.service = directory_->service,
+                  .shard_index = shard_index_,
+                  .known_epoch = location_->epoch,
+                  .max_wait_ms = kWatchDuration.count(),
+                  .is_primary_silent = is_primary_silent});
+  }
+}
+
+// Each search takes the next seeds, and a replica of the next shard.
+void ShardLocator::ask_other_replicas() {
+  if (search_count_ > 0) directory_->seeds.start_refresh();
+  const std::vector<Address> seeds = directory_->seeds.get_addresses();
+  std::vector<Address> addresses;
+  for (std::size_t offset = 0; offset < std::min(kSeedsPerSearch, seeds.size()); ++offset)
+    addresses.push_back(seeds[(search_count_ * kSeedsPerSearch + offset) % seeds.size()]);
+  if (const std::vector<ShardLocation>& shards = directory_->map.shards; !shards.empty())
+    addresses.push_back(shards[(shard_index_ + 1 + search_count_) % shards.size()].primary);
+  ++search_count_;
+  for (const Address& address : addresses) {
+    try {
+      send_request(open_session(address, ServiceName::make_unnamed()), address,
+                   {.service = directory_->service, .shard_index = shard_index_});
+    } catch (const Error& error) {  // A host name can have addresses of a family that this host lacks.
+      if (!location_) listener_.on_refusal(Status::kUnavailable, error.what());
+    }
+  }
+}
+
+void ShardLocator::send_request(const Session& session, const Address& address,
+                                const ShardMapRequest& request) {
+  const auto handle_result = [weak_self = weak_from_this(), address, send_time = loop_.get_time(),
+                              is_watch = request.max_wait_ms > 0,
+                              known_epoch = request.known_epoch](const CallResult& result) {
+    const auto self = weak_self.lock();
+    if (!self) return;
+    self->handle_response(address, result, is_watch);
+    const auto replica = self->replicas_.find(address);
+    if (!is_watch || replica == self->replicas_.end()) return;
+    const Duration interval = result.is_ok() ? Duration(kWatchDuration) : kFailedWatchBackoff;
+    replica->second.request_time = self->location_->epoch != known_epoch ? send_time : send_time + interval;
+  };
+  session.call(kGetShardMapMethod, encode_client_message(request), {.priority = Priority::kHigh},
+               handle_result);
+}
+
+void ShardLocator::handle_response(const Address& address, const CallResult& result, bool is_from_shard) {
+  const auto report_failure = [&](Status status, std::string_view cause) {
+    if (location_) return;
+    listener_.on_refusal(
+        status, fmt::format("no seed has stated the replicas of {}; {}: {}",
+                            directory_->make_service_name(shard_index_), address.to_string(), cause));
+  };
+  if (!result.is_ok()) {
+    const bool is_misconfigured =
+        result.status == Status::kWrongService || result.status == Status::kAuthenticationFailed;
+    return report_failure(is_misconfigured ? result.status : Status::kUnavailable,
+                          result.get_error_message());
+  }
+  const std::optional<ShardMap> map = decode_client_message<ShardMap>(result.response());
+  if (!map) return report_failure(Status::kUnavailable, "its shard map is malformed");
+  if (map->shard_count != directory_->map.shard_count) {
+    return listener_.on_refusal(
+        Status::kWrongService,
+        fmt::format("service {} has {} shards, but the session was opened for {}", directory_->service,
+                    map->shard_count, directory_->map.shard_count));
+  }
+  apply_map(*map);
+  report_failure(Status::kUnavailable, "it has no record of that shard");
+  if (!is_from_shard) return;
+  answer_time_ = loop_.get_time();
+  if (!map->refusal_reason.empty() || address == location_->primary)
+    listener_.on_refusal(Status::kUnavailable, map->refusal_reason);
+}
+
+void ShardLocator::apply_map(const ShardMap& map) {
+  const auto shard = std::ranges::find(map.shards, shard_index_, &ShardLocation::shard_index);
+  if (shard == map.shards.end()) return;
+  const bool is_new_cluster = !location_ || map.cluster_id != cluster_id_;
+  if (!is_new_cluster && !shard->is_newer_than(*location_)) return;
+  const bool has_new_primary = is_new_cluster || shard->epoch != location_->epoch;
+  cluster_id_ = map.cluster_id;
+  location_ = *shard;
+  if (has_new_primary) listener_.on_new_primary();
+}
+
+}  // namespace crpc::replication::detail

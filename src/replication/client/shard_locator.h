@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "replication/client/shard_directory.h"
+
+namespace crpc::detail {
+class EventLoop;
+}  // namespace crpc::detail
+
+namespace crpc::replication::detail {
+
+/// Learns one shard's primary and replicas by asking them, and other replicas of the service if they are
+/// unknown or do not answer.
+class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
+ public:
+  /// These run inside a callback of the endpoint.
+  struct Listener {
+    /// The shard has a higher epoch, or belongs to a cluster that was created anew.
+    std::function<void()> on_new_primary;
+    /// Why the shard takes no calls. An empty text means that its primary knows no such reason.
+    std::function<void(Status, std::string)> on_refusal;
+  };
+
+  ShardLocator(crpc::detail::EventLoop& loop, std::shared_ptr<const ShardDirectory> directory,
+               std::uint32_t shard_index, Listener listener);
+
+  const std::optional<ShardLocation>& get_location() const { return location_; }
+  /// Returns a session to the primary, whose connection carries no call of the application. Requires a
+  /// location.
+  const Session& get_primary_session() { return get_replica(location_->primary).session; }
+
+  /// Keeps one request outstanding at each replica, which that answers once it knows a higher epoch. Call it
+  /// repeatedly for as long as calls have waited, since `stall_time`. Not for use inside a callback.
+  void watch_shard(bool is_primary_silent, TimePoint stall_time, TimePoint now);
+
+ private:
+  struct Replica {
+    Session session;
+    /// Of the next request, or TimePoint::max() while one is outstanding.
+    TimePoint request_time;
+  };
+
+  Session open_session(const Address& address, const ServiceName& service_name) const;
+  Replica& get_replica(const Address& address);
+  void ask_other_replicas();
+  void send_request(const Session& session, const Address& address, const ShardMapRequest& request);
+  void handle_response(const Address& address, const CallResult& result, bool is_from_shard);
+  void apply_map(const ShardMap& map);
+
+  crpc::detail::EventLoop& loop_;
+  const std::shared_ptr<const ShardDirectory> directory_;
+  const std::uint32_t shard_index_;
+  const Listener listener_;
+  std::uint64_t cluster_id_ = 0;
+  std::optional<ShardLocation> location_;
+  std::map<Address, Replica> replicas_;
+  /// When one of `replicas_` last answered.
+  TimePoint answer_time_;
+  TimePoint search_time_;
+  std::size_t search_count_ = 0;
+};
+
+}  // namespace crpc::replication::detail

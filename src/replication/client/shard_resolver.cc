@@ -1,0 +1,401 @@
+#include "replication/client/shard_resolver.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace crpc::replication::detail {
+namespace {
+
+/// A call that has waited for this long at a tick makes the client watch for a takeover. That is early enough
+/// to have connections to the backups before an election ends.
+constexpr Duration kTickInterval = std::chrono::milliseconds(10);
+constexpr Duration kMinAttemptBackoff = std::chrono::microseconds(500);
+constexpr Duration kMaxAttemptBackoff = std::chrono::milliseconds(50);
+/// A backoff adds at most the stall so far, divided by this, to a gap.
+constexpr int kAttemptBackoffDivisor = 16;
+/// A client with calls learns of replaced replicas this often, while it still knows one that answers.
+constexpr Duration kRefreshInterval = std::chrono::seconds(5);
+/// It covers the transfer of a large result. A new primary gets a new request at once.
+constexpr Duration kResolveTimeout = std::chrono::seconds(30);
+/// After this long the release of a connection is left to its expiry.
+constexpr Duration kReleaseTimeout = std::chrono::seconds(2);
+constexpr std::size_t kMaxDelayedCalls = 16384;
+
+constexpr CallError kPrimaryDeposed{Status::kSessionReset, {"its server is no longer the shard's primary"}};
+
+}  // namespace
+
+ServerName ShardResolver::make_shard_name(const std::shared_ptr<const ShardDirectory>& directory,
+                                          std::uint32_t shard_index) {
+  using crpc::detail::NameState;
+  const auto state = std::make_shared<NameState>(
+      fmt::format("{}@{}", directory->make_service_name(shard_index), directory->seeds.to_string()),
+      directory->seeds.get_addresses(), nullptr);
+  state->resolver_factory = [directory, shard_index, name = state.get()](
+                                crpc::detail::EventLoop& loop, const crpc::detail::ClientSession& session) {
+    return std::make_shared<ShardResolver>(loop, session, NameState::make_name(name->shared_from_this()),
+                                           directory, shard_index);
+  };
+  return NameState::make_name(state);
+}
+
+ShardResolver::ShardResolver(crpc::detail::EventLoop& loop, const crpc::detail::ClientSession& session,
+                             ServerName name, const std::shared_ptr<const ShardDirectory>& directory,
+                             std::uint32_t shard_index)
+    : loop_(loop),
+      peer_(*session.peer),
+      name_(std::move(name)),
+      connection_index_(session.options.connection_index),
+      service_name_(directory->make_service_name(shard_index)),
+      locator_(std::make_shared<ShardLocator>(
+          loop, directory, shard_index,
+          ShardLocator::Listener{
+              .on_new_primary =
+                  [this] {
+                    has_new_primary_ = true;
+                    schedule_step(TimePoint{});
+                  },
+              .on_refusal = [this](Status status,
+                                   std::string reason) { set_refusal_reason(status, std::move(reason)); }})),
+      retained_calls_(loop.get_client().get_queues()),
+      refresh_time_(loop.get_time() + kRefreshInterval) {
+  if (const auto& location = locator_->get_location()) {
+    peer_.routes.set_only_address(location->primary);
+    connect_time_ = TimePoint{};
+  } else {
+    refusal_reason_ = fmt::format("no seed of {} has answered", name_.to_string());
+  }
+  peer_.statistics = loop.get_context().statistics.peers.share_row(
+      peer_.routes.get_route().address.to_string(), service_name_);
+}
+
+// The core's notifications.
+
+bool ShardResolver::handle_queue_change(TimePoint now) {
+  start_ticks(now);
+  return now >= connect_time_;
+}
+
+void ShardResolver::handle_connection_change(ClientConnection& connection, TimePoint now) {
+  start_ticks(now);
+  crpc::detail::CallExchange* const exchange = connection.find_exchange();
+  if (exchange == nullptr) return;
+  if (!exchange->has_resolver()) {
+    exchange->attach_resolver(*this, connection.get_id());
+    exchange->set_admission_paused(true);
+    connections_[connection.get_id()].core = &connection;
+    schedule_step(TimePoint{});
+  }
+  if (connection.get_state() != ClientConnection::State::kClosed) return;
+  Connection& ended = connections_.at(connection.get_id());
+  ended = {.state = ConnectionState::kEnded,
+           .proof = ended.proof,
+           .epoch = ended.epoch,
+           .request_number = ended.request_number + 1,
+           .end_time = now};
+  if (retained_calls_.has_unresolved_calls(connection.get_id())) record_failure(now);
+  schedule_step(TimePoint{});
+}
+
+// The other errors concern the client's own configuration, so waiting would only delay their report.
+bool ShardResolver::handle_connect_error(const CallError& error) {
+  if (error.status != Status::kServerDraining && error.status != Status::kWrongService &&
+      error.status != Status::kServerOverloaded)
+    return false;
+  connect_time_ = record_failure(loop_.get_time());
+  set_refusal_reason(Status::kUnavailable,
+                     fmt::format("the primary of {} refused the connection: {}", service_name_,
+                                 error.message != nullptr ? *error.message : error.text.format_message()));
+  return true;
+}
+
+std::optional<CallError> ShardResolver::explain_queue_timeout() const {
+  if (refusal_reason_.empty()) return std::nullopt;
+  return CallError{refusal_status_, {}, &refusal_reason_};
+}
+
+ShardResolver::Verdict ShardResolver::judge_answer(std::uint64_t connection_id, const Call& call,
+                                                   const Completion& answer, TimePoint now) {
+  const bool is_refused = answer.execution == Execution::kNotExecuted;
+  const bool is_unresolved =
+      answer.execution == Execution::kUnknown && answer.error_code == kUnresolvedErrorCode;
+  if (is_unresolved || (is_refused && (answer.error_code == kNotServingErrorCode ||
+                                       answer.status == Status::kServerDraining))) {
+    Connection& connection = connections_.at(connection_id);
+    connection.state =
+        std::max(connection.state, is_unresolved ? ConnectionState::kDeposed : ConnectionState::kRefusing);
+    connection.core->find_exchange()->set_admission_paused(true);
+    connect_time_ = record_failure(now);
+    if (is_unresolved) return Verdict::kDropAnswer;
+    set_refusal_reason(Status::kUnavailable, CallResult(answer).get_error_message());
+    return call.is_completed ? Verdict::kReport : Verdict::kTakeCall;
+  }
+  // Each delay doubles the call's age, so an overloaded shard gets few repetitions, and none that is late.
+  const bool is_repeated = is_refused && answer.status == Status::kServerOverloaded && !call.is_completed &&
+                           call.deadline - now > 3 * std::max(now - call.submit_time, kTickInterval) &&
+                           retained_calls_.get_delayed_count() < kMaxDelayedCalls;
+  return is_repeated ? Verdict::kTakeCall : Verdict::kReport;
+}
+
+void ShardResolver::take_refused_call(DetachedCall& call, const Completion& refusal, TimePoint now) {
+  if (refusal.status != Status::kServerOverloaded) return retained_calls_.add_repeated_call(call);
+  retained_calls_.add_delayed_call(call, now + (now - call.submit_time));
+  schedule_step(call.deadline);
+}
+
+void ShardResolver::take_unresolved_call(std::uint64_t connection_id, DetachedCall& call) {
+  retained_calls_.add_unresolved_call(connection_id, call);
+}
+
+void ShardResolver::abandon_calls(const CallSelector& select_call, TimePoint now) {
+  retained_calls_.abandon_calls(select_call, now);
+}
+
+void ShardResolver::fail_calls(const CallError& error, TimePoint now) {
+  is_shut_down_ = true;
+  retained_calls_.fail_calls(error, now);
+}
+
+// Steps.
+
+void ShardResolver::schedule_step(TimePoint time) {
+  if (time == TimePoint::max() || (timer_ && timer_->first <= time)) return;
+  if (timer_) loop_.cancel_timer(*timer_);
+  timer_ = loop_.start_timer(time, [weak_self = weak_from_this()] {
+    if (const auto self = weak_self.lock()) self->run_step();
+  });
+}
+
+void ShardResolver::start_ticks(TimePoint now) {
+  if (tick_time_ != TimePoint::max()) [[likely]]
+    return;
+  tick_time_ = locator_->get_location() ? now + kTickInterval : now;
+  schedule_step(tick_time_);
+}
+
+TimePoint ShardResolver::record_failure(TimePoint now) {
+  stall_time_ = std::min(stall_time_, now);
+  schedule_step(TimePoint{});
+  return now +
+         std::clamp((now - stall_time_) / kAttemptBackoffDivisor, kMinAttemptBackoff, kMaxAttemptBackoff);
+}
+
+void ShardResolver::set_refusal_reason(Status status, std::string reason) {
+  // A seed's timeout must not hide the error in the configuration that another has reported.
+  if (!locator_->get_location() && status == Status::kUnavailable && refusal_status_ != status) return;
+  refusal_status_ = status;
+  refusal_reason_ = std::move(reason);
+}
+
+void ShardResolver::run_step() {
+  if (timer_) loop_.cancel_timer(*std::exchange(timer_, std::nullopt));
+  if (is_shut_down_) return;
+  // Without sessions the peer has no call, and the end of its last connection destroys it.
+  if (peer_.get_session_count() == 0) {
+    tick_time_ = TimePoint::max();
+    return;
+  }
+  const TimePoint now = loop_.get_time();
+  if (std::exchange(has_new_primary_, false)) follow_new_primary(now);
+  end_connections(now);
+  retained_calls_.expire_calls(refusal_reason_, now);
+  if (now >= tick_time_) run_tick(now);
+  if (stall_time_ <= now) {
+    const bool is_silent = std::ranges::none_of(peer_.connections, &ClientConnection::is_server_answering);
+    locator_->watch_shard(is_silent, stall_time_, now);
+  }
+  retained_calls_.queue_repeated_calls();
+  if (peer_.queued_count > 0) get_pool().schedule_peer(peer_, now);
+  send_requests(now);
+  schedule_step(std::min({tick_time_, retained_calls_.get_min_deadline(),
+                          connect_time_ > now ? connect_time_ : TimePoint::max()}));
+}
+
+void ShardResolver::run_tick(TimePoint now) {
+  retained_calls_.release_delayed_calls(now);
+  if (has_stalled_call(now)) {
+    stall_time_ = std::min(stall_time_, now);
+  } else {
+    stall_time_ = TimePoint::max();
+    if (locator_->get_location()) refusal_reason_.clear();
+  }
+  if (now >= refresh_time_ && locator_->get_location()) {
+    refresh_time_ = now + kRefreshInterval;
+    locator_->watch_shard(false, now, now);
+  }
+  const bool has_calls = stall_time_ <= now || peer_.queued_count + retained_calls_.get_delayed_count() > 0 ||
+                         std::ranges::any_of(connections_, [](const auto& entry) {
+                           ClientConnection* const core = entry.second.core;
+                           return core != nullptr && core->find_exchange()->get_call_count() > 0;
+                         });
+  tick_time_ = has_calls ? now + kTickInterval : TimePoint::max();
+}
+
+bool ShardResolver::has_stalled_call(TimePoint now) const {
+  bool has_open_connection = false;
+  for (const auto& [id, connection] : connections_) {
+    if (connection.core == nullptr) continue;
+    if (connection.core->find_exchange()->get_oldest_submit_time() <= now - kTickInterval) return true;
+    has_open_connection |= connection.state == ConnectionState::kOpen &&
+                           connection.core->get_state() == ClientConnection::State::kEstablished;
+  }
+  return retained_calls_.has_unresolved_calls() || (peer_.queued_count > 0 && !has_open_connection);
+}
+
+void ShardResolver::follow_new_primary(TimePoint now) {
+  const ShardLocation& location = *locator_->get_location();
+  const bool has_same_address = peer_.routes.get_route().address == location.primary;
+  if (!has_same_address || connect_time_ == TimePoint::max()) peer_.routes.set_only_address(location.primary);
+  connect_time_ = now;
+  refusal_status_ = Status::kUnavailable;
+  refusal_reason_.clear();
+  if (stall_time_ <= now) stall_time_ = now;
+  for (auto& [id, connection] : connections_) {
+    if (connection.state == ConnectionState::kEnded) {
+      connection.request_time = now;
+      ++connection.request_number;
+    } else if (!has_same_address || connection.epoch != location.epoch) {
+      connection.state = ConnectionState::kDeposed;
+    }
+  }
+  for (ClientConnection* connection : std::vector(peer_.connections)) {
+    if (connection->find_exchange() != nullptr) continue;
+    connection->start_retirement();
+    get_pool().update_connection(*connection, now);
+  }
+}
+
+void ShardResolver::end_connections(TimePoint now) {
+  for (auto& [id, connection] : connections_) {
+    ClientConnection* const core = connection.core;
+    if (connection.state == ConnectionState::kDeposed) {
+      core->abort_connection(kPrimaryDeposed, now);
+    } else if (connection.state == ConnectionState::kRefusing &&
+               core->get_state() == ClientConnection::State::kEstablished) {
+      core->start_retirement();
+    } else {
+      continue;
+    }
+    get_pool().update_connection(*core, now);
+  }
+}
+
+// The resolver's own calls.
+
+void ShardResolver::send_requests(TimePoint now) {
+  std::erase_if(connections_, [&](const auto& entry) {
+    const Connection& connection = entry.second;
+    return connection.state == ConnectionState::kEnded &&
+           !retained_calls_.has_unresolved_calls(entry.first) &&
+           (connection.epoch == 0 || now >= connection.end_time + kReleaseTimeout);
+  });
+  for (auto& [id, connection] : connections_) {
+    if (connection.state != ConnectionState::kUnopened && connection.state != ConnectionState::kEnded)
+      continue;
+    if (now < connection.request_time) {
+      schedule_step(connection.request_time);
+    } else if (connection.state == ConnectionState::kUnopened) {
+      open_connection(id, connection, now);
+    } else if (retained_calls_.has_unresolved_calls(id)) {
+      resolve_calls(id, connection);
+    } else {
+      release_connection(id, connection);
+    }
+  }
+}
+
+template <class Handler>
+CallCallback ShardResolver::make_callback(std::uint64_t connection_id, Connection& connection,
+                                          Handler handler) {
+  connection.request_time = TimePoint::max();
+  return [weak_self = weak_from_this(), connection_id, request_number = ++connection.request_number,
+          handler = std::move(handler)](const CallResult& result) {
+    const auto self = weak_self.lock();
+    if (!self || self->is_shut_down_) return;
+    const auto entry = self->connections_.find(connection_id);
+    if (entry == self->connections_.end() || entry->second.request_number != request_number) return;
+    self->schedule_step(TimePoint{});
+    handler(entry->second, result);
+  };
+}
+
+// The call takes the connection's next sequence although admission is paused. If the connection returns it
+// untransmitted, the pin of its session keeps it off every other connection.
+void ShardResolver::open_connection(std::uint64_t connection_id, Connection& connection, TimePoint now) {
+  if (connection.core->get_state() != ClientConnection::State::kEstablished ||
+      (connection.request_number > 0 && peer_.queued_count == 0))
+    return;
+  const auto handle = loop_.open_session(
+      name_, {.pin_incarnation = true, .service_name = service_name_, .connection_index = connection_index_},
+      false);
+  auto& session = static_cast<crpc::detail::ClientSession&>(*handle);
+  session.pinned_incarnation = crpc::detail::kLostIncarnation;
+  connection.proof.secret = crpc::detail::draw_random<ConnectionSecret>(loop_.get_context().entropy);
+  const Buffer request = encode_client_message(OpenRequest{connection.proof.secret});
+  CallCallback callback = make_callback(
+      connection_id, connection,
+      [this](Connection& opened, const CallResult& result) { handle_open_result(opened, result); });
+  ++loop_.get_context().statistics.calls_submitted;
+  connection.core->find_exchange()->admit_new_call(
+      {session,
+       1,
+       now,
+       {.method = kOpenConnectionMethod, .request = request.get_view()},
+       {.deadline = TimePoint::max(), .priority = Priority::kHigh},
+       callback});
+  get_pool().update_connection(*connection.core, now);
+}
+
+void ShardResolver::handle_open_result(Connection& connection, const CallResult& result) {
+  if (connection.state != ConnectionState::kUnopened) return;
+  if (const auto response = decode_client_message<OpenResponse>(result.response())) {
+    connection.state = ConnectionState::kOpen;
+    connection.proof.handle = response->handle;
+    connection.epoch = response->epoch;
+    connection.core->find_exchange()->set_admission_paused(false);
+    refusal_reason_.clear();
+    return;
+  }
+  connection.request_time = record_failure(loop_.get_time());
+  if (result.execution != Execution::kNotExecuted) {
+    connection.state = ConnectionState::kDeposed;
+    connect_time_ = connection.request_time;
+  } else if (result.status != Status::kServerRestarted) {
+    set_refusal_reason(result.status == Status::kPermissionDenied ? result.status : Status::kUnavailable,
+                       result.get_error_message());
+  }
+}
+
+void ShardResolver::resolve_calls(std::uint64_t connection_id, Connection& connection) {
+  ResolveRequest request{connection.proof, retained_calls_.list_unresolved_calls(connection_id)};
+  const Buffer bytes = encode_client_message(request);
+  auto apply_outcomes = [this, connection_id, calls = std::move(request.calls)](Connection& ended,
+                                                                                const CallResult& result) {
+    const TimePoint now = loop_.get_time();
+    const auto response = decode_client_message<ResolveResponse>(result.response());
+    if (!response || response->outcomes.size() > calls.size()) {
+      ended.request_time = record_failure(now);
+      if (result.get_error_code() == kNotServingErrorCode)
+        set_refusal_reason(Status::kUnavailable, result.get_error_message());
+      return;
+    }
+    ended.request_time = ended.end_time = now;
+    for (std::size_t index = 0; index < response->outcomes.size(); ++index)
+      retained_calls_.resolve_call(connection_id, calls[index].sequence, response->outcomes[index], now);
+  };
+  locator_->get_primary_session().call(kResolveCallsMethod, bytes,
+                                       {.timeout = kResolveTimeout, .priority = Priority::kHigh},
+                                       make_callback(connection_id, connection, std::move(apply_outcomes)));
+}
+
+void ShardResolver::release_connection(std::uint64_t connection_id, Connection& connection) {
+  const auto handle_result = [this](Connection& ended, const CallResult& result) {
+    if (result.is_ok()) ended.epoch = 0;
+    ended.request_time = loop_.get_time() + kMaxAttemptBackoff;
+  };
+  locator_->get_primary_session().call(kReleaseConnectionMethod, encode_client_message(connection.proof), {},
+                                       make_callback(connection_id, connection, handle_result));
+}
+
+}  // namespace crpc::replication::detail

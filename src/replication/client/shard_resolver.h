@@ -1,0 +1,112 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "endpoint/event_loop.h"
+#include "replication/client/retained_calls.h"
+#include "replication/client/shard_locator.h"
+
+namespace crpc::replication::detail {
+
+using crpc::detail::ClientConnection;
+
+/// Takes the calls of one endpoint to one shard across takeovers. It directs their peer to the primary, opens
+/// each connection in the shard's log, and resolves the calls of a connection that has ended.
+///
+/// The core's notifications and the callbacks of its own calls only record facts. run_step acts on them, from
+/// a timer that runs only while the shard has calls.
+class ShardResolver final : public crpc::detail::CallResolver,
+                            public std::enable_shared_from_this<ShardResolver> {
+ public:
+  /// Returns the name with which a session reaches the primary of a shard through a resolver.
+  static ServerName make_shard_name(const std::shared_ptr<const ShardDirectory>& directory,
+                                    std::uint32_t shard_index);
+
+  ShardResolver(crpc::detail::EventLoop& loop, const crpc::detail::ClientSession& session, ServerName name,
+                const std::shared_ptr<const ShardDirectory>& directory, std::uint32_t shard_index);
+
+  bool handle_queue_change(TimePoint now) override;
+  void handle_connection_change(ClientConnection& connection, TimePoint now) override;
+  bool handle_connect_error(const CallError& error) override;
+  std::optional<CallError> explain_queue_timeout() const override;
+  Verdict judge_answer(std::uint64_t connection_id, const Call& call, const Completion& answer,
+                       TimePoint now) override;
+  void take_refused_call(DetachedCall& call, const Completion& refusal, TimePoint now) override;
+  void take_unresolved_call(std::uint64_t connection_id, DetachedCall& call) override;
+  void abandon_calls(const CallSelector& select_call, TimePoint now) override;
+  void fail_calls(const CallError& error, TimePoint now) override;
+
+ private:
+  enum class ConnectionState : std::uint8_t {
+    kUnopened,  ///< It takes no call until kOpenConnectionMethod has succeeded.
+    kOpen,
+    kRefusing,  ///< It is to be retired, and its calls still get their answers.
+    kDeposed,   ///< It is to be aborted.
+    kEnded,     ///< Its calls are being resolved, and then it is released.
+  };
+
+  struct Connection {
+    /// Null in kEnded.
+    ClientConnection* core = nullptr;
+    ConnectionState state = ConnectionState::kUnopened;
+    ConnectionProof proof;
+    /// Zero unless the log has opened the connection.
+    std::uint64_t epoch = 0;
+    /// Of the next call that opens, resolves or releases it, or TimePoint::max() while one is outstanding.
+    TimePoint request_time;
+    /// The result of an earlier request does not change `request_time`.
+    std::uint64_t request_number = 0;
+    TimePoint end_time;
+  };
+
+  crpc::detail::ConnectionPool& get_pool() const { return loop_.get_client().get_connections(); }
+  void schedule_step(TimePoint time);
+  void start_ticks(TimePoint now);
+  void run_step();
+  void run_tick(TimePoint now);
+  bool has_stalled_call(TimePoint now) const;
+  void follow_new_primary(TimePoint now);
+  /// Ends the connections in kRefusing and kDeposed.
+  void end_connections(TimePoint now);
+  void send_requests(TimePoint now);
+  void open_connection(std::uint64_t connection_id, Connection& connection, TimePoint now);
+  void handle_open_result(Connection& connection, const CallResult& result);
+  void resolve_calls(std::uint64_t connection_id, Connection& connection);
+  void release_connection(std::uint64_t connection_id, Connection& connection);
+  /// Returns a callback that passes the result to `handler` if the resolver still has the connection.
+  template <class Handler>
+  CallCallback make_callback(std::uint64_t connection_id, Connection& connection, Handler handler);
+
+  /// Starts or continues a stall. Returns the time of the next attempt, which backs off as the stall lasts.
+  TimePoint record_failure(TimePoint now);
+  void set_refusal_reason(Status status, std::string reason);
+
+  crpc::detail::EventLoop& loop_;
+  /// It owns this object, and lives while run_step runs.
+  crpc::detail::Peer& peer_;
+  const ServerName name_;
+  const std::uint32_t connection_index_;
+  const std::string service_name_;
+  const std::shared_ptr<ShardLocator> locator_;
+  RetainedCalls retained_calls_;
+  /// By ClientConnection::get_id.
+  std::map<std::uint64_t, Connection> connections_;
+
+  std::optional<crpc::detail::TimerId> timer_;
+  /// TimePoint::max() while the shard has no call.
+  TimePoint tick_time_ = TimePoint::max();
+  /// Since when calls have been refused or unanswered, or TimePoint::max().
+  TimePoint stall_time_ = TimePoint::max();
+  /// The peer opens no connection before this time.
+  TimePoint connect_time_ = TimePoint::max();
+  TimePoint refresh_time_;
+  bool has_new_primary_ = false;
+  bool is_shut_down_ = false;
+  Status refusal_status_ = Status::kUnavailable;
+  /// Why the shard takes no calls, or empty.
+  std::string refusal_reason_;
+};
+
+}  // namespace crpc::replication::detail
