@@ -11,6 +11,7 @@
 
 #include "crpc/client.h"
 #include "crpc/crpc_c.h"
+#include "crpc/replication/sharded_session.h"
 #include "crpc/retry.h"
 
 // NOLINTBEGIN(readability-identifier-naming): crpc_c.h declares these names.
@@ -37,6 +38,7 @@ struct crpc_mutable_server_name {
 
 struct crpc_session_options {
   crpc::SessionOptions value;
+  crpc::replication::ShardedSessionOptions sharded{};  ///< Its `session` is unused.
 };
 
 struct crpc_session {

@@ -4,7 +4,7 @@ find_package(pybind11 2.10 CONFIG REQUIRED)
 pybind11_add_module(crpc_python NO_EXTRAS native/arguments.cc native/handles.cc native/module.cc
                     native/pending_result.cc)
 target_include_directories(crpc_python PRIVATE ${PROJECT_SOURCE_DIR}/src)
-target_link_libraries(crpc_python PRIVATE crpc::crpc fmt::fmt)
+target_link_libraries(crpc_python PRIVATE crpc::replication fmt::fmt)
 target_compile_definitions(crpc_python PRIVATE CRPC_VERSION="${PROJECT_VERSION}")
 # Hides the library's symbols, which could otherwise bind to another copy of crpc in the process.
 target_link_options(crpc_python PRIVATE LINKER:--exclude-libs,ALL)

@@ -35,6 +35,7 @@ typedef struct crpc_client crpc_client;
 typedef struct crpc_mutable_server_name crpc_mutable_server_name;
 typedef struct crpc_session_options crpc_session_options;
 typedef struct crpc_session crpc_session;
+typedef struct crpc_sharded_session crpc_sharded_session;
 typedef struct crpc_retry_options crpc_retry_options;
 typedef struct crpc_call_options crpc_call_options;
 typedef struct crpc_result crpc_result;
@@ -176,6 +177,30 @@ CRPC_NODISCARD crpc_error* crpc_client_open_session_to_name(crpc_client* client,
                                                             const crpc_mutable_server_name* name,
                                                             const crpc_session_options* options,
                                                             crpc_session** session);
+
+/* A sharded session has one session for each shard of a replicated service. Each follows its shard's primary,
+ * and repeats what a takeover left unexecuted. It is thread-safe. */
+
+/* With 0, the default, opening asks the seeds for the count. With a count it does not wait. */
+void crpc_session_options_set_shard_count(crpc_session_options* options, uint32_t shard_count);
+/* How long opening waits for a seed's answer. The default is 10 s. */
+void crpc_session_options_set_open_timeout_ns(crpc_session_options* options, int64_t open_timeout_ns);
+/* `seeds` has addresses of any replicas of `service`, such as "10.0.0.1:7400,10.0.0.2:7400". `options` may be
+ * NULL, and needs no service name. Without a shard count it blocks, so it fails inside a callback. */
+CRPC_NODISCARD crpc_error* crpc_client_open_sharded_session(crpc_client* client, const char* seeds,
+                                                            const char* service,
+                                                            const crpc_session_options* options,
+                                                            crpc_sharded_session** sharded_session);
+uint32_t crpc_sharded_session_get_shard_count(const crpc_sharded_session* sharded_session);
+/* The next three return a session that `sharded_session` owns: do not destroy it. The first returns NULL
+ * unless `shard_index` is below the count. A key selects the same shard as in C++ and Python. */
+crpc_session* crpc_sharded_session_get_shard(crpc_sharded_session* sharded_session, uint32_t shard_index);
+crpc_session* crpc_sharded_session_get_shard_for_key(crpc_sharded_session* sharded_session, const void* key,
+                                                     size_t key_size);
+crpc_session* crpc_sharded_session_get_shard_for_integer_key(crpc_sharded_session* sharded_session,
+                                                             uint64_t key);
+/* Frees the handle and its sessions. Calls in progress continue. */
+void crpc_sharded_session_destroy(crpc_sharded_session* sharded_session);
 
 /* Retries */
 

@@ -13,11 +13,12 @@ from ._errors import Error, ExecutedError, NotExecutedError, UnknownOutcomeError
 from ._native import derive_method_id
 from ._result import CallResult, CallTiming
 from ._session import BoundMethod, Session, make_retrying_session
+from ._sharded_session import ShardedSession
 
 __version__ = _native.VERSION
 
 __all__ = [
     "BoundMethod", "Call", "CallResult", "CallTiming", "Client", "Credentials", "Error", "ExecutedError",
-    "Execution", "MutableServerName", "NotExecutedError", "Priority", "Session", "Status", "UNNAMED",
-    "UnknownOutcomeError", "derive_method_id", "make_retrying_session",
+    "Execution", "MutableServerName", "NotExecutedError", "Priority", "Session", "ShardedSession", "Status",
+    "UNNAMED", "UnknownOutcomeError", "derive_method_id", "make_retrying_session",
 ]

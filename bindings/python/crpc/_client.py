@@ -11,6 +11,7 @@ from ._process_local import ProcessLocal
 from ._enums import UNNAMED, Unnamed
 from ._errors import Error
 from ._session import Session
+from ._sharded_session import ShardedSession
 
 # Exit handlers run in reverse order, so those registered after `import crpc` can still make calls.
 atexit.register(_native.close_all_clients)
@@ -93,6 +94,21 @@ class Client(ProcessLocal):
             server._native_name if isinstance(server, MutableServerName) else server,
             slot_count, credit_count, max_queued_calls, pin_incarnation,
             "" if service_name is UNNAMED else service_name))
+
+    def open_sharded_session(self, seeds: str | Iterable[str] | MutableServerName, service: str, *,
+                             shard_count: int | None = None, open_timeout: float | None = None,
+                             slot_count: int | None = None, credit_count: int | None = None,
+                             max_queued_calls: int | None = None) -> ShardedSession:
+        """`seeds` has addresses of any replicas of `service`: a list, or one text with commas.
+
+        Without `shard_count` it blocks until a seed has answered, for at most `open_timeout`, by default
+        10 s. The other options apply to each shard. Raises Error.
+        """
+        if not isinstance(seeds, (str, MutableServerName)):
+            seeds = ",".join(_list_addresses(seeds))
+        return ShardedSession(map(Session, self._native_client.open_shard_sessions(
+            seeds._native_name if isinstance(seeds, MutableServerName) else seeds,
+            service, shard_count, open_timeout, slot_count, credit_count, max_queued_calls)))
 
     def set_credentials(self, credentials: Credentials) -> None:
         """Replaces the keys."""

@@ -12,6 +12,8 @@ namespace {
 /// Bounds the reaction time to Ctrl-C. EINTR would not do: a signal can be delivered to another thread, or
 /// just before the wait begins.
 constexpr Duration kSignalCheckInterval = std::chrono::milliseconds(20);
+/// The same while a sharded session is opened. An attempt must have time to pass over seeds that are down.
+constexpr Duration kMaxOpenAttemptDuration = std::chrono::seconds(1);
 
 /// Releases the GIL for its lifetime.
 class GilRelease {
@@ -36,6 +38,12 @@ class GilRelease {
 std::vector<std::weak_ptr<ClientHandle>> open_clients;
 
 }  // namespace
+
+ServerName resolve_seeds(py::handle text) {
+  const std::string seeds = convert_text(text, "seeds");
+  const GilRelease gil_release;
+  return replication::resolve_seeds(seeds);
+}
 
 ServerName resolve_server_name(py::handle text) {
   const std::string name = convert_text(text, "server");
@@ -93,6 +101,24 @@ std::shared_ptr<Client> ClientHandle::share_client() const {
 
 Session ClientHandle::open_session(const ServerName& server, const SessionOptions& options) const {
   return share_client()->open_session(server, options);
+}
+
+replication::ShardedSession ClientHandle::open_sharded_session(
+    const ServerName& seeds, const std::string& service, replication::ShardedSessionOptions options) const {
+  for (Duration remaining_time = options.open_timeout;;) {
+    options.open_timeout = std::min(remaining_time, kMaxOpenAttemptDuration);
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    try {
+      std::shared_ptr<Client> client = share_client();
+      const GilRelease gil_release;
+      return {*std::exchange(client, nullptr), seeds, service, options};
+    } catch (const Error&) {
+      const Duration elapsed = std::chrono::steady_clock::now() - start_time;
+      if (elapsed < options.open_timeout || elapsed >= remaining_time) throw;
+      remaining_time -= elapsed;
+    }
+    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+  }
 }
 
 void ClientHandle::set_credentials(const Credentials& credentials) const {

@@ -7,11 +7,13 @@
 
 #include "arguments.h"
 #include "crpc/client.h"
+#include "crpc/replication/sharded_session.h"
 #include "pending_result.h"
 
 namespace crpc::python {
 
-/// These two resolve host names without the GIL.
+/// These three resolve host names without the GIL.
+ServerName resolve_seeds(py::handle text);
 ServerName resolve_server_name(py::handle text);
 std::vector<Address> resolve_addresses(const py::list& texts);
 
@@ -27,6 +29,9 @@ class ClientHandle {
   /// Throws Error in a child process that inherited the client.
   void check_process() const;
   Session open_session(const ServerName& server, const SessionOptions& options) const;
+  /// Waits without the GIL, and runs Python's signal handlers, whose exceptions it propagates.
+  replication::ShardedSession open_sharded_session(const ServerName& seeds, const std::string& service,
+                                                   replication::ShardedSessionOptions options) const;
   void set_credentials(const Credentials& credentials) const;
   Statistics get_statistics() const { return share_client()->get_statistics(); }
   /// Returns once the client is destroyed, so it waits for a set_credentials or close of another thread.

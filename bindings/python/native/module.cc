@@ -43,6 +43,13 @@ std::shared_ptr<ClientHandle> create_client(const Credentials& credentials, py::
   return ClientHandle::create_client(options);
 }
 
+void set_session_limits(SessionOptions& options, py::handle slot_count, py::handle credit_count,
+                        py::handle max_queued_calls) {
+  set_integer_option(options.slot_count, slot_count, "slot_count");
+  set_integer_option(options.credit_count, credit_count, "credit_count");
+  set_integer_option(options.max_queued_calls, max_queued_calls, "max_queued_calls");
+}
+
 SessionHandle open_session(const std::shared_ptr<ClientHandle>& client, py::handle server,
                            py::handle slot_count, py::handle credit_count, py::handle max_queued_calls,
                            bool pin_incarnation, py::handle service_name) {
@@ -50,12 +57,39 @@ SessionHandle open_session(const std::shared_ptr<ClientHandle>& client, py::hand
                          .service_name = convert_text(service_name, "service_name")};
   // The package has refused a missing name, and passes "" for crpc.UNNAMED.
   if (options.service_name.is_missing()) options.service_name = ServiceName::make_unnamed();
-  set_integer_option(options.slot_count, slot_count, "slot_count");
-  set_integer_option(options.credit_count, credit_count, "credit_count");
-  set_integer_option(options.max_queued_calls, max_queued_calls, "max_queued_calls");
+  set_session_limits(options, slot_count, credit_count, max_queued_calls);
   if (py::isinstance<MutableServerName>(server))
     return {client, client->open_session(server.cast<const MutableServerName&>(), options)};
   return {client, client->open_session(resolve_server_name(server), options)};
+}
+
+std::vector<SessionHandle> open_shard_sessions(const std::shared_ptr<ClientHandle>& client, py::handle seeds,
+                                               py::handle service, py::handle shard_count,
+                                               py::handle open_timeout, py::handle slot_count,
+                                               py::handle credit_count, py::handle max_queued_calls) {
+  replication::ShardedSessionOptions options;
+  set_integer_option(options.shard_count, shard_count, "shard_count");
+  set_duration_option(options.open_timeout, open_timeout, "open_timeout");
+  set_session_limits(options.session, slot_count, credit_count, max_queued_calls);
+  const ServerName seed_name = py::isinstance<MutableServerName>(seeds)
+                                   ? ServerName(seeds.cast<const MutableServerName&>())
+                                   : resolve_seeds(seeds);
+  const replication::ShardedSession session =
+      client->open_sharded_session(seed_name, convert_text(service, "service"), options);
+  std::vector<SessionHandle> shards;
+  for (std::uint32_t index = 0; index < session.get_shard_count(); ++index)
+    shards.push_back({client, session.get_shard(index)});
+  return shards;
+}
+
+std::uint32_t compute_shard_index(py::handle key, std::uint32_t shard_count) {
+  if (shard_count == 0) throw py::value_error("shard_count is 0, but must be at least 1");
+  if (PyUnicode_Check(key.ptr()))
+    return replication::compute_shard_index(convert_text(key, "key"), shard_count);
+  // A NumPy integer also has the buffer protocol.
+  if (!PyIndex_Check(key.ptr()) && PyObject_CheckBuffer(key.ptr()))
+    return replication::compute_shard_index(as_text(BytesArgument(key, "key").get_view()), shard_count);
+  return replication::compute_shard_index(convert_integer(key, "key", UINT64_MAX), shard_count);
 }
 
 void define_server_name(py::module_& module) {
@@ -79,6 +113,7 @@ void define_client(py::module_& module) {
   py::class_<ClientHandle, std::shared_ptr<ClientHandle>>(module, "Client")
       .def(py::init(&create_client))
       .def("open_session", &open_session)
+      .def("open_shard_sessions", &open_shard_sessions)
       .def("set_credentials", &ClientHandle::set_credentials)
       .def("get_statistics", &get_statistics)
       .def("format_prometheus",
@@ -184,6 +219,7 @@ PYBIND11_MODULE(_native, module) {
       "derive_method_id",
       [](py::handle full_name) { return derive_method_id(convert_text(full_name, "full_name")); },
       "Returns the id that generated stubs use for a name such as 'bank.Shard/Debit'.");
+  module.def("compute_shard_index", &compute_shard_index);
   module.def("copy_request", [](py::handle request) {
     if (PyBytes_CheckExact(request.ptr())) return py::reinterpret_borrow<py::bytes>(request);
     return py::bytes(as_text(BytesArgument(request, "request").get_view()));
