@@ -112,7 +112,7 @@ std::shared_ptr<RetryBudget> EndpointSession::share_retry_budget(double ratio, s
 std::shared_ptr<SessionBackend> EndpointSession::follow_redirect(const Address& address,
                                                                  const AttemptStart& attempt_start) {
   EventLoop* const loop = get_loop();
-  if (loop == nullptr || is_pinned || is_closed) return nullptr;
+  if (loop == nullptr || is_pinned || is_closed || peer->resolver) return nullptr;
   if (!redirected_session_) {
     SessionOptions redirected_options = options;
     const std::string& service_name = peer->verifier.get_service_name();

@@ -14,6 +14,7 @@ OPTION_HEADERS = {
     "CallOptions": "call_options.h",
     "MethodOptions": "method_options.h",
     "RetryOptions": "retry.h",
+    "ShardedSessionOptions": "replication/sharded_session.h",
     "StreamOptions": "stream_writer.h",
     "StreamLimits": "stream_handler.h",
     "FaultOptions": "fault_options.h",

@@ -3,6 +3,7 @@
 // The names that the samples of docs/ use without declaring them.
 
 #include <crpc/crpc.h>
+#include <crpc/replication/sharded_session.h>
 #include <crpc/testing.h>
 
 #include <algorithm>
