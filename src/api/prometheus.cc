@@ -1,8 +1,8 @@
+#include "api/prometheus.h"
+
 #include <fmt/format.h>
 
 #include <vector>
-
-#include "crpc/statistics.h"
 
 namespace crpc {
 namespace {
@@ -53,6 +53,20 @@ class PrometheusWriter {
     return std::move(output_);
   }
 
+  std::string format_number(const std::string& name, std::string_view type, std::string_view description,
+                            std::uint64_t value) && {
+    declare_metric(type == "counter" ? name + "_total" : name, type, description);
+    write_sample("", value);
+    return std::move(output_);
+  }
+
+  std::string format_histogram(const std::string& name, std::string_view description,
+                               const LatencyHistogram& histogram) && {
+    declare_metric(name + "_seconds", "histogram", description);
+    write_buckets("", histogram);
+    return std::move(output_);
+  }
+
  private:
   struct Component {
     std::string labels;
@@ -96,12 +110,16 @@ class PrometheusWriter {
             });
   }
 
+  void declare_metric(std::string name, std::string_view type, std::string_view description) {
+    metric_name_ = std::move(name);
+    output_ += fmt::format("# HELP crpc_{0} {1}.\n# TYPE crpc_{0} {2}\n", metric_name_, description, type);
+  }
+
   /// Declares a metric, and calls `write_row(labels, values)` for each row of each component.
   template <class Values>
   void write_metric(std::string name, std::string_view type, std::string_view description,
                     RowSource<Values> visit_rows, const std::type_identity_t<RowVisitor<Values>>& write_row) {
-    metric_name_ = std::move(name);
-    output_ += fmt::format("# HELP crpc_{0} {1}.\n# TYPE crpc_{0} {2}\n", metric_name_, description, type);
+    declare_metric(std::move(name), type, description);
     for (const Component& component : components_) visit_rows(component, write_row);
   }
 
@@ -204,6 +222,16 @@ class PrometheusWriter {
 };
 
 }  // namespace
+
+std::string detail::format_prometheus_number(const std::string& name, std::string_view type,
+                                             std::string_view description, std::uint64_t value) {
+  return PrometheusWriter().format_number(name, type, description, value);
+}
+
+std::string detail::format_prometheus_histogram(const std::string& name, std::string_view description,
+                                                const LatencyHistogram& histogram) {
+  return PrometheusWriter().format_histogram(name, description, histogram);
+}
 
 std::string format_prometheus(const Statistics& statistics) {
   PrometheusWriter writer;

@@ -27,7 +27,10 @@ struct ReplicaOptions {
   /// A backup takes over after this much silence of the primary: 5 ms to 1 minute.
   Duration election_timeout = std::chrono::milliseconds(50);
   /// The outcomes of a disconnected client's calls are kept while a primary serves for this long.
-  Duration resolution_timeout = std::chrono::seconds(60);
+  Duration resolution_timeout = std::chrono::minutes(5);
+  /// The log that is kept in memory: at least 64 KiB. A backup that lags further needs a snapshot. With a
+  /// `data_directory`, a checkpoint is due once the log there exceeds half of this and the last checkpoint.
+  std::uint64_t max_log_bytes = std::uint64_t{512} << 20;
   /// The key names that may call the replicas' and operators' methods, beside the name of the first key in
   /// `server.credentials`, with which the replicas call each other.
   std::vector<std::string> operator_identities{};
@@ -57,11 +60,10 @@ class Replica {
 
   /// Each of these two makes every request to `method` the input of a command, or of a query. Like
   /// Server::register_method, they throw Error after start.
-  void register_command(MethodSelector method, const ReplicatedMethodOptions& options = {});
-  void register_query(MethodSelector method, const ReplicatedMethodOptions& options = {});
+  void register_command(MethodId method, const ReplicatedMethodOptions& options = {});
+  void register_query(MethodId method, const ReplicatedMethodOptions& options = {});
   /// `prepare` makes a command or a query of each call.
-  void register_method(MethodSelector method, PrepareCallback prepare,
-                       const ReplicatedMethodOptions& options = {});
+  void register_method(MethodId method, PrepareCallback prepare, const ReplicatedMethodOptions& options = {});
 
   /// These three refuse a request that does not parse with Status::kInvalidMessage. `prepare` is
   /// `void(Request, ServerCall&, Proposal&)`.
@@ -89,7 +91,7 @@ class Replica {
       call.refuse(crpc::detail::format_parse_error("request", call.get_method(), call.request()),
                   Status::kInvalidMessage);
     };
-    register_method(detail::get_selector(method), decode_and_prepare, options);
+    register_method(method.id, decode_and_prepare, options);
   }
 
   /// Starts the threads and returns. The replica then joins its shard. Throws Error.
@@ -108,7 +110,7 @@ class Replica {
   /// with the result of apply_command; with Execution::kNotExecuted unless this replica is the serving
   /// primary; or with Execution::kUnknown if it stops being that first. After stop it runs on the calling
   /// thread.
-  void submit_command(MethodSelector method, ByteView input, OnceCallback<const CallResult&> callback);
+  void submit_command(MethodId method, ByteView input, OnceCallback<const CallResult&> callback);
   /// Runs `task` on the log thread after `delay`, when no other code uses the state machine. It may read the
   /// state, which on any replica can lag behind the shard's. stop discards tasks that have not run.
   void schedule_task(SaturatingDuration delay, OnceCallback<> task);

@@ -70,16 +70,23 @@ struct ReplicaStatus {
   X(epoch, gauge, "The highest epoch that the replica knows")                                      \
   X(is_primary, gauge, "1 while the replica is the primary and accepts calls")                     \
   X(is_ready, gauge, "1 while the replica is a current member")                                    \
+  X(is_healthy, gauge, "1 while the replica is a primary with two current backups")                \
+  X(member_changes, counter, "Changes of members that the replica has made")                       \
+  X(store_errors, counter, "Requests to the configuration store that failed")                      \
   X(takeovers, counter, "Times that the replica became the primary")                               \
   X(commit_index, gauge, "The last entry that the replica knows to be committed")                  \
   X(applied_index, gauge, "The last entry that the replica has applied")                           \
   X(lag_entries, gauge, "On a primary: committed entries that the slowest replica lacks")          \
+  X(log_bytes, gauge, "Entries that are kept in memory")                                           \
+  X(entry_retransmissions, counter, "Entries that were sent to a backup again")                    \
   X(commands_applied, counter, "Commands given to apply_command")                                  \
   X(queries_run, counter, "Queries given to run_query")                                            \
   X(operations_aborted, counter, "Commands and queries that threw an exception")                   \
   X(calls_resolved, counter, "Calls whose outcome the replica has reported to a resolving client") \
   X(connections, gauge, "Client connections that are open in the log")                             \
   X(completion_record_bytes, gauge, "Commands and results that clients have not acknowledged")     \
+  X(checkpoints_written, counter, "Checkpoints written to the data directory")                     \
+  X(copies_abandoned, counter, "Snapshot copies that were abandoned")                              \
   X(snapshot_bytes_written, counter, "Bytes of snapshots written, for copies and checkpoints")     \
   X(snapshot_bytes_read, counter, "Bytes of snapshots read, from other replicas and from the disk")
 

@@ -20,11 +20,6 @@ class OperationRunner;
 
 enum class ResultKind : std::uint8_t { kSuccess, kDecline, kAbort, kRejection };
 
-template <class Request, class Response>
-constexpr MethodSelector get_selector(const Method<Request, Response>& method) {
-  return method.id;
-}
-
 }  // namespace detail
 
 /// One command or query, and its result. The result is empty until it is set, and the last one set counts.
@@ -34,7 +29,7 @@ class Operation {
   Operation& operator=(const Operation&) = delete;
   ~Operation() = default;
 
-  MethodSelector get_method() const { return method_; }
+  MethodId get_method() const { return method_; }
   /// Returns what Prepare has produced; by default the request. The bytes are not aligned.
   ByteView get_input() const { return input_; }
   /// Throws Error if the input does not parse.
@@ -63,7 +58,7 @@ class Operation {
   /// `Response(Request)`, or `void(Request, Operation&)`, which sets the result or declines.
   template <class Request, class Response, class Function>
   bool dispatch_method(const Method<Request, Response>& method, Function&& handler) {
-    if (method_ != detail::get_selector(method)) return false;
+    if (method_ != method.id) return false;
     if constexpr (std::invocable<Function&, Request>) {
       encode_result<Response>(handler(decode_input<Request>()));
     } else {
@@ -77,7 +72,7 @@ class Operation {
 
   Operation() = default;
 
-  MethodSelector method_;
+  MethodId method_ = 0;
   ByteView input_;
   LogTime time_;
   crpc::detail::ByteBuffer* output_ = nullptr;
@@ -110,7 +105,7 @@ class StateMachine {
 
   /// Sees a command or query shortly before it may run, to prefetch the memory that it will read. It must
   /// have no other effect.
-  virtual void prefetch_operation(MethodSelector /*method*/, ByteView /*input*/) const {}
+  virtual void prefetch_operation(MethodId /*method*/, ByteView /*input*/) const {}
 };
 
 }  // namespace crpc::replication

@@ -1,0 +1,60 @@
+#include "api/prometheus.h"
+#include "crpc/replication/administration.h"
+#include "replication/wire/message_codec.h"
+
+namespace crpc::replication {
+namespace detail {
+
+static auto tie_fields(FieldOrder, BackupStatus& value) {
+  return std::tie(value.address, value.is_member, value.is_responding, value.lag_entries, value.copied_bytes);
+}
+
+static auto tie_fields(FieldOrder, ReplicaStatus& value) {
+  return std::tie(value.address, value.shard_index, value.role, value.epoch, value.primary, value.is_ready,
+                  value.is_serving, value.is_healthy, value.reason, value.store_error, value.last_epoch,
+                  value.last_index, value.commit_index, value.applied_index, value.has_state,
+                  value.result_checksum, value.backups);
+}
+
+}  // namespace detail
+
+std::string_view to_string(ReplicaRole role) {
+  constexpr std::array<std::string_view, 5> kNames{"joiner", "backup", "candidate", "primary", "failed"};
+  const auto index = static_cast<std::size_t>(role);
+  return index < kNames.size() ? kNames[index] : "unrecognized";
+}
+
+std::string format_prometheus(const ReplicaStatistics& statistics) {
+  std::string text;
+#define CRPC_WRITE_METRIC(name, type, description) \
+  text += crpc::detail::format_prometheus_number("replica_" #name, #type, description, statistics.name);
+  CRPC_FOR_EACH_REPLICA_METRIC(CRPC_WRITE_METRIC)
+#undef CRPC_WRITE_METRIC
+  return text + crpc::detail::format_prometheus_histogram("replica_commit_latency",
+                                                          "Creation of an entry to its commit",
+                                                          statistics.commit_latency);
+}
+
+}  // namespace crpc::replication
+
+namespace crpc {
+
+std::size_t Codec<replication::ReplicaStatus>::get_encoded_size(const replication::ReplicaStatus& status) {
+  replication::detail::MessageWriter counter(nullptr);
+  counter.write_field(status);
+  return counter.get_size();
+}
+
+void Codec<replication::ReplicaStatus>::encode_message(const replication::ReplicaStatus& status,
+                                                       std::span<std::byte> output) {
+  replication::detail::MessageWriter(output.data()).write_field(status);
+}
+
+bool Codec<replication::ReplicaStatus>::decode_message(ByteView input, replication::ReplicaStatus& status) {
+  replication::detail::MessageReader reader(input);
+  status = {};
+  reader.read_field(status);
+  return !reader.is_truncated();
+}
+
+}  // namespace crpc
