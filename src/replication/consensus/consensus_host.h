@@ -27,25 +27,25 @@ using RequestToken = std::uint64_t;
 using StoreRequestId = std::uint64_t;
 
 struct SnapshotChunk {
-  /// At most kMaxSnapshotChunkBytes, and possibly empty. A reader may get other boundaries than the writer's.
+  /// At most kMaxSnapshotChunkBytes, and possibly empty. A sink may get other boundaries than the source's.
   SharedBytes data;
   bool is_last = false;
 };
 
 /// Serializes the state, usually on another thread. Destroying it early aborts that. No entry is applied
 /// while it exists.
-class SnapshotWriter {
+class SnapshotSource {
  public:
-  virtual ~SnapshotWriter() = default;
+  virtual ~SnapshotSource() = default;
   /// Returns nothing until the next chunk is ready; then poll. It should buffer only a few chunks.
   virtual std::optional<SnapshotChunk> take_chunk() = 0;
 };
 
 /// Replaces the state, usually on another thread. Destroying it early aborts that, and may leave any state:
-/// no entry is applied until a later reader has finished.
-class SnapshotReader {
+/// no entry is applied until a later sink has finished.
+class SnapshotSink {
  public:
-  virtual ~SnapshotReader() = default;
+  virtual ~SnapshotSink() = default;
   /// Returns false while its buffer of a few chunks is full; poll when it has room.
   virtual bool offer_chunk(const SnapshotChunk& chunk) = 0;
   /// Returns true once the state is that of the whole snapshot; poll then.
@@ -71,10 +71,10 @@ class ConsensusHost {
   virtual void swap_record(StoreRequestId id, const ShardRecord& expected,
                            const ShardRecord& replacement) = 0;
 
-  /// At most one writer or reader exists at a time. A writer's snapshot includes exactly the entries that
+  /// At most one source or sink exists at a time. A source's snapshot includes exactly the entries that
   /// take_committed_entry has returned, so those must be applied before each call of Consensus::poll.
-  virtual std::unique_ptr<SnapshotWriter> create_snapshot_writer() = 0;
-  virtual std::unique_ptr<SnapshotReader> create_snapshot_reader() = 0;
+  virtual std::unique_ptr<SnapshotSource> create_snapshot_source() = 0;
+  virtual std::unique_ptr<SnapshotSink> create_snapshot_sink() = 0;
 };
 
 }  // namespace crpc::replication::detail

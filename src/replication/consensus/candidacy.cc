@@ -1,0 +1,103 @@
+#include "replication/consensus/candidacy.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace crpc::replication::detail::agreement {
+
+Candidacy::Candidacy(ProcessState& process, const ShardRecord& record)
+    : process_(process), record_(record), quorum_time_(process.now) {
+  send_seals();
+}
+
+std::vector<Member> Candidacy::list_responders(Duration max_age) const {
+  std::vector<Member> responders;
+  for (const Seal& seal : seals_)
+    if (process_.now - seal.time <= max_age) responders.push_back(seal.process);
+  return responders;
+}
+
+void Candidacy::send_seals() {
+  for (const Address& address : list_addresses(record_))
+    process_.send_request(address, Lane::kControl, SealRequest{process_.get_quorum_age_us(quorum_time_)});
+}
+
+void Candidacy::handle_tick() {
+  const Duration timeout = process_.options.election_timeout;
+  if (is_takeover_quorum(record_, list_responders(timeout / 2))) quorum_time_ = process_.now;
+  send_seals();
+  if (phase_ != Phase::kFetching) return;
+  if (!contains_member(list_responders(2 * timeout), fetch_.source.id)) {
+    phase_ = Phase::kAbandoned;
+  } else if (process_.now - fetch_.send_time >= timeout) {
+    request_entries();
+  }
+}
+
+void Candidacy::handle_seal(const MessageHeader& header, SealResponse response) {
+  if (!may_take_over(record_, header.sender)) return;
+  // The process has restarted in this epoch, or a restored store has given the epoch to two candidates.
+  if (header.primary_id != process_.self.id) {
+    if (phase_ == Phase::kSealing) phase_ = Phase::kAbandoned;
+    return;
+  }
+  const auto seal = std::ranges::find_if(
+      seals_, [&](const Seal& candidate) { return candidate.process.address == header.sender.address; });
+  if (seal == seals_.end()) {
+    seals_.push_back({header.sender, std::move(response), process_.now});
+  } else if (seal->process.id == header.sender.id && seal->response.is_epoch_durable) {
+    seal->time = process_.now;
+  } else {
+    *seal = {header.sender, std::move(response), process_.now};
+  }
+  if (phase_ == Phase::kSealing) choose_log();
+}
+
+void Candidacy::handle_fetch(const Member& sender, const FetchResponse& response) {
+  const EntryBatch& batch = response.batch;
+  if (phase_ != Phase::kFetching || sender.id != fetch_.source.id ||
+      batch.previous.index != fetch_.common_index)
+    return;
+  if (batch.entries.empty() || !process_.log.merge_batch(batch)) {
+    phase_ = Phase::kAbandoned;
+    return;
+  }
+  fetch_.common_index += batch.entries.size();
+  if (fetch_.common_index >= fetch_.last_position.index) {
+    phase_ = Phase::kAdopted;
+  } else {
+    request_entries();
+  }
+}
+
+void Candidacy::choose_log() {
+  std::vector<Member> sealed;
+  const Seal* best = nullptr;
+  LogPosition best_position = process_.log.get_last_position();
+  for (const Seal& seal : seals_) {
+    if (!seal.response.is_epoch_durable) continue;
+    sealed.push_back(seal.process);
+    const LogPosition position = seal.response.log.get_last_position();
+    if (position > best_position) {
+      best = &seal;
+      best_position = position;
+    }
+  }
+  if (!is_takeover_quorum(record_, sealed)) return;
+  if (best == nullptr) {
+    phase_ = Phase::kAdopted;
+  } else if (const std::optional<LogIndex> index = process_.log.find_fetch_index(best->response.log)) {
+    phase_ = Phase::kFetching;
+    fetch_ = {best->process, best_position, *index, {}};
+    request_entries();
+  } else {
+    phase_ = Phase::kAbandoned;  // It would need a snapshot. The holder of the best log takes over instead.
+  }
+}
+
+void Candidacy::request_entries() {
+  fetch_.send_time = process_.now;
+  process_.send_request(fetch_.source.address, Lane::kEntries, FetchRequest{fetch_.common_index});
+}
+
+}  // namespace crpc::replication::detail::agreement

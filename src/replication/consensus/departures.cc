@@ -1,0 +1,75 @@
+#include "replication/consensus/departures.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace crpc::replication::detail::agreement {
+
+bool Departures::may_leave(const PeerReplicator& peer) const {
+  const MemberId id = peer.get_process().id;
+  return peer.get_report().leave_state != LeaveState::kStaying &&
+         (id == leaver_id_ || !membership_.is_possible_member(id));
+}
+
+std::string Departures::request_handover(const std::optional<Address>& target) {
+  if (target == process_.self.address) return fmt::format("{} is the primary already", target->to_string());
+  const PeerReplicator* successor = nullptr;
+  if (target) {
+    successor = peers_.find_by_address(*target);
+    const char* obstacle =
+        successor != nullptr ? find_handover_obstacle(*successor) : "is no replica of this shard";
+    if (obstacle != nullptr) return fmt::format("{} {}", target->to_string(), obstacle);
+  } else {
+    for (const PeerReplicator& peer : peers_) {
+      if (find_handover_obstacle(peer) != nullptr) continue;
+      if (successor == nullptr || peer.get_report().applied_index > successor->get_report().applied_index)
+        successor = &peer;
+    }
+    if (successor == nullptr) return "no other member is current and staying";
+  }
+  successor_id_ = successor->get_process().id;
+  handover_deadline_ = process_.now + 10 * process_.options.election_timeout;
+  return {};
+}
+
+void Departures::handle_tick() {
+  const PeerReplicator* successor = peers_.find_by_id(successor_id_);
+  if (successor == nullptr || !successor->is_responding() || process_.now >= handover_deadline_)
+    successor_id_ = 0;
+  const bool is_removed = !membership_.is_member(process_.self.id) &&
+                          std::ranges::count(membership_.get_record().addresses, process_.self.address) == 0;
+  if (successor_id_ == 0 && (is_removed || process_.leave_state != LeaveState::kStaying))
+    request_handover({});
+  if (!membership_.is_member(leaver_id_)) choose_leaver();
+}
+
+const char* Departures::find_handover_obstacle(const PeerReplicator& peer) const {
+  const BackupReport& report = peer.get_report();
+  if (!peer.is_responding()) return "does not respond";
+  if (!membership_.is_member(peer.get_process().id)) return "is not a member yet";
+  if (report.leave_state != LeaveState::kStaying) return "is stopping";
+  if (std::ranges::count(membership_.get_record().addresses, peer.get_process().address) == 0)
+    return "is being replaced";
+  if (!peer.is_current() || report.unapplied_bytes > process_.get_max_lag_bytes()) return "has not caught up";
+  return nullptr;
+}
+
+void Departures::choose_leaver() {
+  leaver_id_ = 0;
+  if (membership_.is_changing()) return;
+  const MemberSet& members = membership_.get_record().members;
+  for (const Member& candidate : members) {
+    const PeerReplicator* peer = peers_.find_by_id(candidate.id);
+    if (peer == nullptr || peer->get_report().leave_state == LeaveState::kStaying) continue;
+    const bool can_spare = std::ranges::all_of(members, [&](const Member& other) {
+      return other.id == candidate.id || membership_.is_member_current(other);
+    });
+    if (can_spare) {
+      leaver_id_ = candidate.id;
+      return;
+    }
+  }
+}
+
+}  // namespace crpc::replication::detail::agreement

@@ -1,0 +1,153 @@
+#include "replication/consensus/election.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace crpc::replication::detail::agreement {
+namespace {
+
+/// A candidate that lacks more entries first leaves the takeover to the voter that has them.
+constexpr LogIndex kMaxPreferredFetchCount = 64;
+/// An outdated store has forgotten epochs that an unreachable process may have used.
+constexpr Epoch kOutdatedStoreEpochGap = 1000;
+
+}  // namespace
+
+VoteResponse Election::create_vote(const VoteRequest& request, bool is_backup, bool is_applying) const {
+  // Two backups notice the same silence up to two ticks apart.
+  const bool is_silent =
+      get_silence() >= process_.options.election_timeout - 2 * process_.get_tick_interval();
+  const bool agrees =
+      process_.get_epoch() == 0 ? process_.leave_state == LeaveState::kStaying : is_backup && is_silent;
+  return {request.send_time_ns, agrees, is_standby(is_applying), process_.log.get_summary()};
+}
+
+std::vector<Member> Election::list_responders() const {
+  std::vector<Member> responders{process_.self};
+  for (const Vote& vote : votes_)
+    if (vote.voter.address != process_.self.address && is_recent(vote)) responders.push_back(vote.voter);
+  return responders;
+}
+
+void Election::start_epoch() {
+  votes_.clear();
+  recovery_.reset();
+}
+
+void Election::handle_tick() {
+  const ShardRecord* record = records_.get_record();
+  const Duration timeout = process_.options.election_timeout;
+  if (record == nullptr || (process_.get_epoch() > 0 && process_.hears_primary())) return;
+  if (process_.now < next_request_time_) return;
+  // Even a process that cannot lead asks, to learn of a newer record and to report who is missing.
+  for (const Address& address : list_addresses(*record))
+    process_.send_request(address, Lane::kControl,
+                          VoteRequest{static_cast<std::uint64_t>(process_.now.count())});
+  if (get_silence() >= 3 * timeout) next_request_time_ = process_.now + timeout * (50 + random_() % 50) / 100;
+}
+
+void Election::handle_vote(const Member& voter, VoteResponse response, bool is_applying) {
+  std::erase_if(votes_,
+                [&](const Vote& vote) { return vote.voter.address == voter.address || !is_recent(vote); });
+  votes_.push_back({voter, std::move(response)});
+  const ShardRecord* record = records_.get_current_record();
+  if (record != nullptr && record->epoch == 0) {
+    try_creation(*record);
+  } else if (const ShardRecord* eligible_record = find_eligible_record();
+             eligible_record && !process_.hears_primary()) {
+    try_takeover(*eligible_record, is_applying);
+  }
+}
+
+void Election::handle_handover() {
+  if (const ShardRecord* record = find_eligible_record()) claim_next_epoch(*record, record->members);
+}
+
+std::string Election::start_recovery() {
+  const ShardRecord* stored = records_.get_stored_record();
+  if (stored == nullptr) {
+    return records_.is_store_outdated()
+               ? records_.get_error() + "; create the cluster with the same addresses first"
+               : "the store has not answered yet";
+  }
+  if (process_.state != StateCondition::kPresent) return "this replica has not finished reading a snapshot";
+  if (stored->shard_index != process_.shard.shard_index ||
+      (stored->cluster_id != process_.shard.cluster_id && stored->epoch > 0))
+    return records_.get_error();
+  const auto slot = std::ranges::find(stored->addresses, process_.self.address);
+  if (slot == stored->addresses.end())
+    return fmt::format("{} is not one of the shard's addresses", process_.self.address.to_string());
+  ShardRecord replacement = *stored;
+  replacement.cluster_id = process_.shard.cluster_id;
+  replacement.epoch = std::max(stored->epoch, process_.get_epoch()) +
+                      (records_.is_store_outdated() ? kOutdatedStoreEpochGap : 1);
+  replacement.primary = process_.self;
+  replacement.members = {};
+  replacement.members[slot - stored->addresses.begin()] = process_.self;
+  recovery_ = {*stored, replacement, process_.now + 20 * process_.options.election_timeout};
+  repeat_recovery();
+  return {};
+}
+
+void Election::repeat_recovery() {
+  if (recovery_ && process_.now >= recovery_->deadline) recovery_.reset();
+  if (recovery_) records_.request_swap(recovery_->expected, recovery_->replacement);
+}
+
+bool Election::is_standby(bool is_applying) const {
+  return is_applying && find_eligible_record() != nullptr &&
+         process_.count_unapplied_bytes() <= process_.get_max_lag_bytes();
+}
+
+bool Election::is_recent(const Vote& vote) const {
+  const std::uint64_t age_ns = static_cast<std::uint64_t>(process_.now.count()) - vote.response.send_time_ns;
+  return age_ns <= static_cast<std::uint64_t>((2 * process_.options.election_timeout).count());
+}
+
+const ShardRecord* Election::find_eligible_record() const {
+  const ShardRecord* record = records_.get_current_record();
+  const bool is_eligible = record != nullptr && !recovery_ && may_take_over(*record, process_.self) &&
+                           process_.state == StateCondition::kPresent &&
+                           process_.leave_state != LeaveState::kPermitted;
+  return is_eligible ? record : nullptr;
+}
+
+void Election::try_creation(const ShardRecord& record) {
+  // A voter that holds an epoch has raised this process's, and the record is then not current.
+  if (record.addresses[0] != process_.self.address) return;
+  MemberSet members;
+  for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
+    const auto vote = std::ranges::find_if(
+        votes_, [&](const Vote& candidate) { return candidate.voter.address == record.addresses[slot]; });
+    if (vote == votes_.end() || !vote->response.agrees) return;
+    members[slot] = vote->voter;
+  }
+  claim_next_epoch(record, members);
+}
+
+void Election::try_takeover(const ShardRecord& record, bool is_applying) {
+  const LogPosition own_last = process_.log.get_last_position();
+  const bool may_defer = get_silence() < 2 * process_.options.election_timeout;
+  std::vector<Member> supporters;
+  for (const auto& [voter, response] : votes_) {
+    if (!response.agrees || !may_take_over(record, voter)) continue;
+    const LogPosition last = response.log.get_last_position();
+    if (last > own_last && !process_.log.find_fetch_index(response.log)) return;
+    const bool is_ahead = last > own_last && last.index > own_last.index + kMaxPreferredFetchCount;
+    if (may_defer && response.is_standby && (is_ahead || !is_standby(is_applying))) return;
+    supporters.push_back(voter);
+  }
+  if (is_takeover_quorum(record, supporters)) claim_next_epoch(record, record.members);
+}
+
+void Election::claim_next_epoch(const ShardRecord& record, const MemberSet& members) {
+  ShardRecord replacement = record;
+  ++replacement.epoch;
+  replacement.primary = process_.self;
+  replacement.members = members;
+  records_.request_swap(record, replacement);
+}
+
+}  // namespace crpc::replication::detail::agreement

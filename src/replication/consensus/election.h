@@ -1,0 +1,65 @@
+#pragma once
+
+#include <optional>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "replication/consensus/member_set.h"
+#include "replication/consensus/process_state.h"
+#include "replication/consensus/record_client.h"
+
+namespace crpc::replication::detail::agreement {
+
+/// Decides when a process names itself as the primary of a new epoch: to create the shard, after a pre-vote,
+/// at the primary's request, or at the operator's. Apart from the last, no decision here affects safety.
+class Election {
+ public:
+  Election(ProcessState& process, RecordClient& records)
+      : process_(process), records_(records), random_(static_cast<std::uint32_t>(process.self.id)) {}
+
+  /// `is_backup`: it is neither a candidate nor the primary. `is_applying`: it writes no snapshot.
+  VoteResponse create_vote(const VoteRequest& request, bool is_backup, bool is_applying) const;
+  /// Returns the processes that have recently answered a pre-vote, this one included.
+  std::vector<Member> list_responders() const;
+
+  void start_epoch();
+  /// For a backup.
+  void handle_tick();
+  void handle_vote(const Member& voter, VoteResponse response, bool is_applying);
+  /// The primary has asked this process to take over.
+  void handle_handover();
+  /// Returns why a recovery is impossible, or an empty string.
+  std::string start_recovery();
+  void repeat_recovery();
+
+ private:
+  struct Vote {
+    Member voter;
+    VoteResponse response;
+  };
+  struct Recovery {
+    ShardRecord expected;
+    ShardRecord replacement;
+    RunTime deadline{};
+  };
+
+  Duration get_silence() const { return process_.now - process_.primary_heard_time; }
+  bool is_standby(bool is_applying) const;
+  bool is_recent(const Vote& vote) const;
+  /// Returns the current record if this process may lead its next epoch, and otherwise null.
+  const ShardRecord* find_eligible_record() const;
+  void try_creation(const ShardRecord& record);
+  void try_takeover(const ShardRecord& record, bool is_applying);
+  void claim_next_epoch(const ShardRecord& record, const MemberSet& members);
+
+  ProcessState& process_;
+  RecordClient& records_;
+  std::minstd_rand random_;
+  /// The latest of each address.
+  std::vector<Vote> votes_;
+  RunTime next_request_time_{};
+  std::optional<Recovery> recovery_;
+};
+
+}  // namespace crpc::replication::detail::agreement

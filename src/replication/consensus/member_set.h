@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <span>
+#include <vector>
+
+#include "crpc/replication/configuration_store.h"
+
+namespace crpc::replication::detail::agreement {
+
+/// After an operator's recovery, a slot has the id zero until a process has joined there.
+using MemberSet = std::array<Member, kReplicaCount>;
+
+inline constexpr std::size_t kMajority = kReplicaCount / 2 + 1;
+
+inline bool contains_member(std::span<const Member> members, MemberId id) {
+  return id != 0 && std::ranges::any_of(members, [&](const Member& member) { return member.id == id; });
+}
+
+/// Returns the greatest value that a majority of `members` has reached.
+template <class GetValue>
+auto get_majority_value(const MemberSet& members, const GetValue& get_value) {
+  static_assert(kReplicaCount == 3);
+  const auto first = get_value(members[0]);
+  const auto second = get_value(members[1]);
+  return std::max(std::min(first, second), std::min(std::max(first, second), get_value(members[2])));
+}
+
+/// Returns each address at which a replica runs or should run, once.
+std::vector<Address> list_addresses(const ShardRecord& record);
+
+/// Whether `processes`, which have distinct addresses, include a majority of the members.
+bool has_member_majority(const ShardRecord& record, std::span<const Member> processes);
+/// Whether they hold the data directories of all members. That tolerates one outdated directory.
+bool has_all_directories(const ShardRecord& record, std::span<const Member> processes);
+/// Whether the best log among `processes` has every committed entry, and no earlier epoch commits without
+/// them.
+inline bool is_takeover_quorum(const ShardRecord& record, std::span<const Member> processes) {
+  return has_member_majority(record, processes) || has_all_directories(record, processes);
+}
+/// Whether `process` is a member, or holds a member's data directory.
+bool may_take_over(const ShardRecord& record, const Member& process);
+
+}  // namespace crpc::replication::detail::agreement

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <algorithm>
+
+#include "replication/consensus/member_set.h"
+#include "replication/consensus/peer_table.h"
+#include "replication/consensus/record_client.h"
+
+namespace crpc::replication::detail::agreement {
+
+/// The primary's quorums, and the changes that make the members the processes at the record's addresses.
+class Membership {
+ public:
+  enum class Phase {
+    kStable,
+    kJoint,     ///< Both sets are needed. The change can be abandoned.
+    kSwapSent,  ///< Both sets are needed until a newer record tells the outcome.
+  };
+
+  /// `adopted_index` ends the log with which the primary has started.
+  Membership(ProcessState& process, RecordClient& records, const PeerTable& peers, const ShardRecord& record,
+             LogIndex adopted_index)
+      : process_(process), records_(records), peers_(peers), record_(record), adopted_index_(adopted_index) {}
+
+  const ShardRecord& get_record() const { return record_; }
+  bool is_changing() const { return phase_ != Phase::kStable; }
+  bool is_member(MemberId id) const { return contains_member(record_.members, id); }
+  /// Whether it is a member now, or may already be one in the store.
+  bool is_possible_member(MemberId id) const {
+    return is_member(id) || (is_changing() && contains_member(new_members_, id));
+  }
+  /// Whether the member is this process, or a current backup that has no permission to leave.
+  bool is_member_current(const Member& member) const;
+
+  /// Returns the greatest value that a majority of each needed set has reached. `own_value` is that of the
+  /// primary, and `get_value` returns that of a PeerReplicator.
+  template <class Value, class GetValue>
+  Value get_quorum_value(Value own_value, const GetValue& get_value) const {
+    const Value value = get_set_value(record_.members, own_value, get_value);
+    return is_changing() ? std::min(value, get_set_value(new_members_, own_value, get_value)) : value;
+  }
+  /// Returns the last index that a majority of each needed set has stored.
+  LogIndex get_quorum_index() const {
+    return get_quorum_value(process_.get_countable_index(), get_match_index);
+  }
+
+  /// For a newer record of the same epoch.
+  void update_record(const ShardRecord& record);
+  void handle_tick();
+
+ private:
+  static LogIndex get_match_index(const PeerReplicator& peer) { return peer.get_report().match_index; }
+
+  template <class Value, class GetValue>
+  Value get_set_value(const MemberSet& members, Value own_value, const GetValue& get_value) const {
+    return get_majority_value(members, [&](const Member& member) -> Value {
+      if (member.id == process_.self.id) return own_value;
+      const PeerReplicator* peer = peers_.find_by_id(member.id);
+      return peer != nullptr ? get_value(*peer) : Value{};
+    });
+  }
+  /// Returns the process at `address` if it can become a member now, and otherwise null.
+  const Member* find_joiner(const Address& address) const;
+  MemberSet choose_members() const;
+  bool has_current_majority(const MemberSet& members) const;
+
+  ProcessState& process_;
+  RecordClient& records_;
+  const PeerTable& peers_;
+  ShardRecord record_;
+  const LogIndex adopted_index_;
+  Phase phase_ = Phase::kStable;
+  MemberSet new_members_;
+};
+
+}  // namespace crpc::replication::detail::agreement

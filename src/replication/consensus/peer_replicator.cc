@@ -1,0 +1,136 @@
+#include "replication/consensus/peer_replicator.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace crpc::replication::detail::agreement {
+namespace {
+
+constexpr int kMaxUnansweredHeartbeats = 8;
+constexpr int kMaxBackoffExponent = 4;
+
+}  // namespace
+
+bool PeerReplicator::needs_snapshot() const {
+  // A process without state first matches its log, so that the snapshot drops none of its entries.
+  return peer_.id != 0 &&
+         (!can_receive_entries() || (report_.is_matched && report_.state == StateCondition::kMissing));
+}
+
+bool PeerReplicator::is_current() const {
+  const ReplicatedLog& log = process_->log;
+  return is_responding() && report_.is_matched && can_receive_entries() &&
+         report_.state == StateCondition::kPresent && report_.match_index >= log.get_base().index &&
+         log.get_offset(report_.match_index) + process_->get_max_lag_bytes() >=
+             log.get_offset(log.get_commit_index());
+}
+
+LogIndex PeerReplicator::get_retention_index() const {
+  const ReplicatedLog& log = process_->log;
+  if (peer_.id != 0 && !can_receive_entries()) return log.get_last_index();
+  const LogIndex index = report_.is_matched ? report_.match_index : common_index_.value_or(0);
+  return log.count_bytes_after(index) <= process_->options.max_log_bytes ? index : log.get_last_index();
+}
+
+bool PeerReplicator::handle_report(const Member& sender, BackupReport report) {
+  const ReplicatedLog& log = process_->log;
+  if (report.received_index > log.get_last_index() ||
+      (report.is_matched && report.commit_index > report.received_index))
+    return false;
+  if (sender.id != peer_.id) {
+    // A late report of an earlier life has an earlier round.
+    if (peer_.id != 0 && report.round <= report_.round) return false;
+    *this = PeerReplicator(*process_, peer_.address);
+    peer_ = sender;
+  } else if (report.sequence <= report_.sequence) {
+    return false;
+  }
+  if (report.received_index > report_.received_index || report.is_matched != report_.is_matched) {
+    progress_time_ = process_->now;
+    rewind_count_ = 0;
+  }
+  report_ = std::move(report);
+  response_time_ = process_->now;
+  unanswered_heartbeat_count_ = 0;
+  if (report_.is_matched) {
+    common_index_ = report_.received_index;
+  } else {
+    common_index_ = find_common_index(log.get_summary(), report_.log);
+    if (common_index_ < report_.commit_index) common_index_.reset();
+  }
+  for (; !sent_messages_.empty() && report_.is_matched &&
+         sent_messages_.front().last_index <= report_.match_index;
+       sent_messages_.pop_front())
+    sent_bytes_ -= sent_messages_.front().bytes;
+  if (sent_index_ && sent_index_ < common_index_) sent_index_ = common_index_;
+  return true;
+}
+
+void PeerReplicator::offer_last_entry(const Buffer& message) {
+  const LogIndex index = process_->log.get_last_index();
+  // A new primary does not wait for the first report: most backups have the log that it has adopted.
+  if (peer_.id == 0 ? sent_round_ != 0 : sent_index_ != index - 1 || !can_receive_entries() || !has_window())
+    return;
+  process_->host.send_request(peer_.address, Lane::kEntries, message);
+  record_sent_message(index);
+}
+
+void PeerReplicator::send_entries(const PrimaryProgress& progress) {
+  const ReplicatedLog& log = process_->log;
+  if (!can_receive_entries()) return;
+  // The first batch may be empty. It still tells the peer that its log matches.
+  while (sent_index_ < log.get_last_index() && has_window()) {
+    EntryBatch batch = log.read_batch(sent_index_.value_or(*common_index_), kBatchBytes);
+    const LogIndex last_index = batch.previous.index + batch.entries.size();
+    process_->send_request(peer_.address, Lane::kEntries, AppendRequest{progress, std::move(batch)});
+    record_sent_message(last_index);
+  }
+}
+
+void PeerReplicator::send_heartbeat(const HeartbeatRequest& heartbeat) {
+  process_->send_request(peer_.address, Lane::kControl, heartbeat);
+  sent_round_ = heartbeat.progress.round;
+  ++unanswered_heartbeat_count_;
+}
+
+bool PeerReplicator::needs_heartbeat(std::uint64_t round) const {
+  return sent_round_ < round && unanswered_heartbeat_count_ < kMaxUnansweredHeartbeats &&
+         can_receive_entries();
+}
+
+void PeerReplicator::handle_tick() {
+  const bool is_waiting = sent_index_ && (!report_.is_matched || report_.received_index < *sent_index_);
+  if (!is_waiting) progress_time_ = process_->now;
+  // The transport repairs packet loss, so a stall means a reset connection, or a peer that drops entries.
+  const Duration timeout =
+      process_->options.election_timeout * (1 << std::min(rewind_count_, kMaxBackoffExponent));
+  if (!is_responding() || process_->now - progress_time_ < timeout) return;
+  ++process_->counters.entry_retransmissions;
+  ++rewind_count_;
+  rewind_pipeline();
+}
+
+bool PeerReplicator::has_window() const {
+  return sent_messages_.size() < kMaxEntryMessagesInFlight && sent_bytes_ < kMaxEntryBytesInFlight;
+}
+
+void PeerReplicator::record_sent_message(LogIndex last_index) {
+  const ReplicatedLog& log = process_->log;
+  const std::uint64_t bytes =
+      log.get_offset(last_index) - log.get_offset(sent_index_.value_or(common_index_.value_or(0)));
+  sent_messages_.push_back({last_index, bytes});
+  sent_bytes_ += bytes;
+  sent_index_ = last_index;
+  sent_round_ = process_->round;
+}
+
+void PeerReplicator::rewind_pipeline() {
+  for (; !sent_messages_.empty() &&
+         (!report_.is_matched || sent_messages_.back().last_index > report_.received_index);
+       sent_messages_.pop_back())
+    sent_bytes_ -= sent_messages_.back().bytes;
+  sent_index_.reset();
+  progress_time_ = process_->now;
+}
+
+}  // namespace crpc::replication::detail::agreement

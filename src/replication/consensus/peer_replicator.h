@@ -1,0 +1,75 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+
+#include "replication/consensus/process_state.h"
+
+namespace crpc::replication::detail::agreement {
+
+/// The size at which a message with several entries ends.
+inline constexpr std::uint64_t kBatchBytes = std::uint64_t{256} << 10;
+
+/// The primary's view of the process at one address, and the pipeline of entries to it.
+class PeerReplicator {
+ public:
+  PeerReplicator(ProcessState& process, const Address& address) : process_(&process), peer_{address, 0, 0} {}
+
+  /// Its id is zero until the first report.
+  const Member& get_process() const { return peer_; }
+  const BackupReport& get_report() const { return report_; }
+  RunTime get_response_time() const { return response_time_; }
+  bool has_responded_within(Duration age) const {
+    return peer_.id != 0 && process_->now - response_time_ < age;
+  }
+  bool is_responding() const { return has_responded_within(process_->options.election_timeout); }
+  /// Whether the retained entries continue its log.
+  bool can_receive_entries() const {
+    return common_index_ && *common_index_ >= process_->log.get_base().index;
+  }
+  bool needs_snapshot() const;
+  /// Whether it responds, has its state, and lacks few committed entries.
+  bool is_current() const;
+  /// The entries after the result should be retained for it.
+  LogIndex get_retention_index() const;
+
+  /// Returns false if the report is outdated or impossible.
+  bool handle_report(const Member& sender, BackupReport report);
+  /// Sends `message`, which has the log's last entry, if that is the next one and the window has room.
+  void offer_last_entry(const Buffer& message);
+  void send_entries(const PrimaryProgress& progress);
+  void send_heartbeat(const HeartbeatRequest& heartbeat);
+  /// Whether a barrier of `round` needs a heartbeat, because no entry has carried it.
+  bool needs_heartbeat(std::uint64_t round) const;
+  /// Rewinds the pipeline if it has stalled.
+  void handle_tick();
+
+ private:
+  struct SentMessage {
+    LogIndex last_index = 0;
+    std::uint64_t bytes = 0;
+  };
+
+  bool has_window() const;
+  void record_sent_message(LogIndex last_index);
+  void rewind_pipeline();
+
+  ProcessState* process_;
+  Member peer_;
+  BackupReport report_;
+  RunTime response_time_{};
+  /// The last index at which the logs are equal. Empty if unknown, or if only a snapshot can make them equal.
+  std::optional<LogIndex> common_index_;
+  /// The last index that was sent. Empty until a message has left since the last rewind.
+  std::optional<LogIndex> sent_index_;
+  /// The messages whose entries are not durable there yet.
+  std::deque<SentMessage> sent_messages_;
+  std::uint64_t sent_bytes_ = 0;
+  RunTime progress_time_{};
+  int rewind_count_ = 0;
+  std::uint64_t sent_round_ = 0;
+  int unanswered_heartbeat_count_ = 0;
+};
+
+}  // namespace crpc::replication::detail::agreement

@@ -1,0 +1,99 @@
+#include "replication/consensus/primary.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace crpc::replication::detail::agreement {
+
+Primary::Primary(ProcessState& process, RecordClient& records, const ShardRecord& record)
+    : process_(process),
+      first_index_(process.log.get_last_index() + 1),
+      membership_(process, records, peers_, record, process.log.get_last_index()),
+      copies_(process, peers_),
+      departures_(process, peers_, membership_),
+      quorum_time_(process.now) {
+  ++process_.counters.takeovers;
+  ++process_.round;
+  process_.primary_address = process_.self.address;
+  peers_.set_addresses(process_, list_addresses(record));
+  append_entry(Buffer(kEntryHeaderBytes));
+}
+
+bool Primary::can_append() const {
+  const ReplicatedLog& log = process_.log;
+  const LogIndex settled_index = std::min(log.get_durable_index(), log.get_applied_index());
+  return log.count_bytes_after(log.get_commit_index()) < process_.options.max_uncommitted_bytes &&
+         log.count_bytes_after(settled_index) < process_.options.max_log_bytes && copies_.can_append();
+}
+
+LogIndex Primary::append_entry(Buffer buffer) {
+  ReplicatedLog& log = process_.log;
+  LogEntry entry{process_.get_epoch(), {buffer, buffer.get_view().subspan(kEntryHeaderBytes)}};
+  encode_in_place(process_.create_message(AppendRequest{get_progress(), {log.get_last_position(), {entry}}}),
+                  buffer);
+  log.append_entry(std::move(entry));
+  for (PeerReplicator& peer : peers_) peer.offer_last_entry(buffer);
+  return log.get_last_index();
+}
+
+void Primary::update_record(const ShardRecord& record) {
+  membership_.update_record(record);
+  peers_.set_addresses(process_, list_addresses(record));
+}
+
+void Primary::handle_report(const Member& sender, BackupReport report) {
+  PeerReplicator* peer = peers_.find_by_address(sender.address);
+  if (peer == nullptr || report.round > process_.round || !peer->handle_report(sender, std::move(report)))
+    return;
+  // A backup may have learned of commits from an earlier primary.
+  if (peer->get_report().is_matched) process_.log.raise_commit_index(peer->get_report().commit_index);
+}
+
+void Primary::handle_tick(const BackupReport& own_report) {
+  ++process_.round;
+  advance_quorum();
+  membership_.handle_tick();
+  copies_.handle_tick(own_report);
+  departures_.handle_tick();
+  for (PeerReplicator& peer : peers_) {
+    peer.handle_tick();
+    send_heartbeat(peer);
+  }
+}
+
+void Primary::poll() {
+  advance_quorum();
+  LogIndex retention_index = copies_.get_retention_index();
+  for (PeerReplicator& peer : peers_) {
+    peer.send_entries(get_progress());
+    if (peer.needs_heartbeat(barrier_round_) && membership_.is_possible_member(peer.get_process().id))
+      send_heartbeat(peer);
+    retention_index = std::min(retention_index, peer.get_retention_index());
+  }
+  process_.log.compact(retention_index);
+}
+
+PrimaryProgress Primary::get_progress() const {
+  return {process_.round, process_.log.get_commit_index(), process_.get_quorum_age_us(quorum_time_)};
+}
+
+void Primary::advance_quorum() {
+  // An entry of an earlier epoch can be on a majority and still be replaced. It commits with one of this
+  // epoch.
+  const LogIndex quorum_index = membership_.get_quorum_index();
+  if (quorum_index >= first_index_) process_.log.raise_commit_index(quorum_index);
+  const std::uint64_t quorum_round = membership_.get_quorum_value(
+      process_.round, [](const PeerReplicator& peer) { return peer.get_report().round; });
+  process_.confirmed_round = std::max(process_.confirmed_round, quorum_round);
+  const RunTime response_time = membership_.get_quorum_value(
+      process_.now, [](const PeerReplicator& peer) { return peer.get_response_time(); });
+  quorum_time_ = std::max(quorum_time_, response_time);
+}
+
+void Primary::send_heartbeat(PeerReplicator& peer) {
+  peer.send_heartbeat({get_progress(), process_.log.get_base().index, process_.copy_order,
+                       departures_.get_successor_id(),
+                       departures_.may_leave(peer) ? peer.get_process().id : 0});
+}
+
+}  // namespace crpc::replication::detail::agreement

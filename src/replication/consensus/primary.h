@@ -1,0 +1,53 @@
+#pragma once
+
+#include <string>
+
+#include "replication/consensus/copy_scheduler.h"
+#include "replication/consensus/departures.h"
+#include "replication/consensus/membership.h"
+#include "replication/consensus/peer_table.h"
+
+namespace crpc::replication::detail::agreement {
+
+/// One epoch of a process as the primary: it appends and commits entries, and confirms barriers.
+class Primary {
+ public:
+  /// The process has sealed a quorum of `record`, and adopted its best log.
+  Primary(ProcessState& process, RecordClient& records, const ShardRecord& record);
+  Primary(const Primary&) = delete;
+  Primary& operator=(const Primary&) = delete;
+
+  bool has_quorum() const { return process_.now - quorum_time_ < process_.options.election_timeout; }
+  bool is_serving() const { return has_quorum() && process_.log.get_applied_index() >= first_index_; }
+  bool can_append() const;
+  const PeerTable& get_peers() const { return peers_; }
+  const Membership& get_membership() const { return membership_; }
+  const CopyScheduler& get_copy_scheduler() const { return copies_; }
+  Departures& get_departures() { return departures_; }
+
+  LogIndex append_entry(Buffer buffer);
+  BarrierId start_barrier() { return barrier_round_ = ++process_.round; }
+  /// For a newer record of the same epoch.
+  void update_record(const ShardRecord& record);
+  void handle_report(const Member& sender, BackupReport report);
+  void handle_tick(const BackupReport& own_report);
+  void poll();
+
+ private:
+  PrimaryProgress get_progress() const;
+  void advance_quorum();
+  void send_heartbeat(PeerReplicator& peer);
+
+  ProcessState& process_;
+  /// Of the empty entry that starts the epoch.
+  const LogIndex first_index_;
+  PeerTable peers_;
+  Membership membership_;
+  CopyScheduler copies_;
+  Departures departures_;
+  /// When a majority had last responded.
+  RunTime quorum_time_;
+  std::uint64_t barrier_round_ = 0;
+};
+
+}  // namespace crpc::replication::detail::agreement

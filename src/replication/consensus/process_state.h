@@ -1,0 +1,86 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <deque>
+#include <limits>
+#include <optional>
+
+#include "replication/consensus/consensus.h"
+#include "replication/consensus/messages.h"
+#include "replication/consensus/replicated_log.h"
+
+namespace crpc::replication::detail::agreement {
+
+/// The time for which a process has run, without its pauses. Every timer of the protocol uses it.
+using RunTime = Duration;
+
+/// What the parts of one Consensus share: the process's identity, epoch and log, and the way to its peers.
+struct ProcessState {
+  /// The token of a request that a process sends to itself.
+  static constexpr RequestToken kLocalToken = std::numeric_limits<RequestToken>::max();
+
+  struct LocalMessage {
+    bool is_request = false;
+    Buffer buffer;
+  };
+
+  ProcessState(const ConsensusOptions& consensus_options, ConsensusHost& consensus_host,
+               LogStorage* log_storage, RecoveredLog recovered);
+
+  Epoch get_epoch() const { return version.epoch; }
+  Duration get_tick_interval() const { return options.election_timeout / 10; }
+  /// A backup that lacks no more than this is current.
+  std::uint64_t get_max_lag_bytes() const { return options.max_uncommitted_bytes / 16; }
+  bool is_epoch_durable() const { return durable_operation >= epoch_operation; }
+  StorageOperationId get_last_operation() const {
+    return std::max(epoch_operation, log.get_last_operation());
+  }
+  /// How much of the log a primary may count.
+  LogIndex get_countable_index() const { return is_epoch_durable() ? log.get_durable_index() : 0; }
+  std::uint64_t count_unapplied_bytes() const {
+    return log.get_offset(log.get_commit_index()) - log.get_offset(log.get_applied_index());
+  }
+  bool hears_primary() const { return now - primary_heard_time < options.election_timeout; }
+  /// Returns the quorum_age_us for a process that last heard from its majority at `quorum_time`.
+  std::uint32_t get_quorum_age_us(RunTime quorum_time) const;
+
+  /// Stores the epoch, and resets what belongs to the previous one.
+  void raise_epoch(const RecordVersion& new_version, MemberId new_primary_id);
+  void hear_primary(std::uint32_t quorum_age_us);
+  void accept_copy_order(const CopyOrder& order);
+
+  Message create_message(MessageBody body) const {
+    return {{shard, version, primary_id, self}, std::move(body)};
+  }
+  void send_request(const Address& peer, Lane lane, MessageBody body);
+  void send_response(RequestToken token, MessageBody body);
+
+  const ConsensusOptions options;
+  ConsensusHost& host;
+  LogStorage* const storage;
+  const Member self;
+  RunTime now{};
+
+  /// It follows the record while the epoch is zero, and is then fixed.
+  ShardIdentity shard;
+  RecordVersion version;
+  /// See MessageHeader::primary_id.
+  MemberId primary_id = 0;
+  std::optional<Address> primary_address;
+  RunTime primary_heard_time{};
+  StorageOperationId epoch_operation = 0;
+  StorageOperationId durable_operation = 0;
+
+  StateCondition state;
+  ReplicatedLog log;
+  CopyOrder copy_order;
+  LeaveState leave_state = LeaveState::kStaying;
+  /// These two outlast an epoch, because they are the ids of barriers.
+  std::uint64_t round = 0;
+  std::uint64_t confirmed_round = 0;
+  ConsensusCounters counters;
+  std::deque<LocalMessage> local_messages;
+};
+
+}  // namespace crpc::replication::detail::agreement

@@ -1,0 +1,100 @@
+#include "replication/consensus/record_client.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace crpc::replication::detail::agreement {
+namespace {
+
+constexpr std::size_t kMaxTrackedRequests = 64;
+constexpr Duration kMaxPollInterval = std::chrono::seconds(1);
+
+/// A store that has just lost its leader needs quick retries, and one that stays down must not be flooded.
+Duration get_retry_interval(const ConsensusOptions& options, int attempt_count) {
+  constexpr int kQuickAttemptCount = 10;
+  return std::min(kMaxPollInterval, options.election_timeout * (attempt_count < kQuickAttemptCount ? 1 : 5));
+}
+
+}  // namespace
+
+const ShardRecord* RecordClient::get_current_record() const {
+  return record_ && get_version(*record_) >= process_.version ? &*record_ : nullptr;
+}
+
+void RecordClient::request_swap(const ShardRecord& expected, const ShardRecord& replacement) {
+  if (!swap_ || swap_->replacement != replacement) {
+    swap_ = {replacement, {}, 0};
+  } else if (process_.now - swap_->send_time < get_retry_interval(process_.options, swap_->send_count)) {
+    return;
+  }
+  swap_->send_time = process_.now;
+  ++swap_->send_count;
+  process_.host.swap_record(register_request(), expected, replacement);
+}
+
+bool RecordClient::handle_reply(StoreRequestId id, const StoreReply& reply) {
+  if (!reply.error.empty()) {
+    ++process_.counters.store_errors;
+    if (!requests_.empty() && id >= requests_.front().id) request_error_ = reply.error;
+    return false;
+  }
+  const ShardRecord* record = reply.records.empty() ? nullptr : &reply.records.front();
+  while (!requests_.empty() && requests_.front().id < id) requests_.pop_front();
+  if (!requests_.empty() && requests_.front().id == id) {
+    stored_record_ = record != nullptr ? std::optional(*record) : std::nullopt;
+    outdated_reason_ = explain_outdated_store(requests_.front().known_version);
+    request_error_.clear();
+    requests_.pop_front();
+  }
+  if (record == nullptr || !is_own_shard(*record)) return false;
+  const bool is_same_cluster = record_ && record_->cluster_id == record->cluster_id;
+  if (is_same_cluster && get_version(*record) <= get_version(*record_)) return false;
+  record_ = *record;
+  return true;
+}
+
+void RecordClient::poll() {
+  const bool is_current = get_current_record() != nullptr;
+  if (is_current) urgent_read_count_ = 0;
+  Duration interval = std::min(kMaxPollInterval, 20 * process_.options.election_timeout);
+  if (!is_current)
+    interval =
+        urgent_read_count_ == 0 ? Duration(0) : get_retry_interval(process_.options, urgent_read_count_);
+  if (read_time_ && process_.now - *read_time_ < interval) return;
+  if (!is_current) ++urgent_read_count_;
+  read_time_ = process_.now;
+  process_.host.read_record(register_request());
+}
+
+StoreRequestId RecordClient::register_request() {
+  if (requests_.size() == kMaxTrackedRequests) requests_.pop_front();
+  requests_.push_back({++last_request_id_, process_.version});
+  return last_request_id_;
+}
+
+bool RecordClient::is_own_shard(const ShardRecord& record) const {
+  return process_.get_epoch() == 0 || process_.shard == ShardIdentity{record.cluster_id, record.shard_index};
+}
+
+std::string RecordClient::explain_outdated_store(const RecordVersion& known_version) const {
+  if (!stored_record_)
+    return fmt::format("the store has no record of shard {}", process_.options.shard_index);
+  if (!is_own_shard(*stored_record_)) {
+    return fmt::format(
+        "the store's record is of shard {} of cluster {:016x}, but this replica has the data of shard {} "
+        "of cluster {:016x}",
+        stored_record_->shard_index, stored_record_->cluster_id, process_.shard.shard_index,
+        process_.shard.cluster_id);
+  }
+  if (record_ && record_->epoch > 0 && get_version(*record_) == get_version(*stored_record_) &&
+      *record_ != *stored_record_)
+    return fmt::format("the store is outdated: it has written revision {} twice", record_->revision);
+  if (known_version.epoch == 0 || get_version(*stored_record_) >= known_version) return {};
+  return fmt::format(
+      "the store is outdated: its record has epoch {} and revision {}, but the replicas know epoch {}{}",
+      stored_record_->epoch, stored_record_->revision, known_version.epoch,
+      known_version.revision > 0 ? fmt::format(" and revision {}", known_version.revision) : "");
+}
+
+}  // namespace crpc::replication::detail::agreement

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+
+#include "replication/consensus/process_state.h"
+
+namespace crpc::replication::detail::agreement {
+
+inline RecordVersion get_version(const ShardRecord& record) { return {record.epoch, record.revision}; }
+
+/// Polls the shard's record, sends compare-and-swap requests, and notices a store that has lost data.
+class RecordClient {
+ public:
+  explicit RecordClient(ProcessState& process) : process_(process) {}
+
+  /// The newest record of this shard that any reply had, or null.
+  const ShardRecord* get_record() const { return record_ ? &*record_ : nullptr; }
+  /// As get_record, but null if a newer record is known to exist.
+  const ShardRecord* get_current_record() const;
+  /// What the store held at the last reply, even if that is outdated or of another cluster. Null if nothing.
+  const ShardRecord* get_stored_record() const { return stored_record_ ? &*stored_record_ : nullptr; }
+  bool is_store_outdated() const { return !outdated_reason_.empty(); }
+  /// Why the store cannot be used, or an empty string.
+  const std::string& get_error() const { return is_store_outdated() ? outdated_reason_ : request_error_; }
+
+  /// Call it for as long as the swap should land; it limits the rate of repetitions. No reply proves a
+  /// failure: the outcome is known once get_record() is newer than `expected`.
+  void request_swap(const ShardRecord& expected, const ShardRecord& replacement);
+  /// Returns true if get_record() has changed.
+  bool handle_reply(StoreRequestId id, const StoreReply& reply);
+  void poll();
+
+ private:
+  struct Request {
+    StoreRequestId id = 0;
+    /// A linearizable store returns nothing older.
+    RecordVersion known_version;
+  };
+  struct Swap {
+    ShardRecord replacement;
+    RunTime send_time{};
+    int send_count = 0;
+  };
+
+  StoreRequestId register_request();
+  bool is_own_shard(const ShardRecord& record) const;
+  std::string explain_outdated_store(const RecordVersion& known_version) const;
+
+  ProcessState& process_;
+  std::optional<ShardRecord> record_;
+  std::optional<ShardRecord> stored_record_;
+  std::string request_error_;
+  std::string outdated_reason_;
+  /// The latest requests, none of which is older than an answered one.
+  std::deque<Request> requests_;
+  StoreRequestId last_request_id_ = 0;
+  std::optional<RunTime> read_time_;
+  /// The reads since the record was last current.
+  int urgent_read_count_ = 0;
+  std::optional<Swap> swap_;
+};
+
+}  // namespace crpc::replication::detail::agreement

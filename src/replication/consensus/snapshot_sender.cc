@@ -1,0 +1,74 @@
+#include "replication/consensus/snapshot_sender.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "util/assert.h"
+
+namespace crpc::replication::detail::agreement {
+
+void SnapshotSender::handle_response(const Member& sender, const ChunkResponse& response) {
+  if (!transfer_ || response.copy_id != transfer_->order.id || sender.id != transfer_->order.recipient.id)
+    return;
+  Transfer& transfer = *transfer_;
+  for (; transfer.received_count < response.received_count && !transfer.chunks.empty();
+       ++transfer.received_count) {
+    transfer.chunks.pop_front();
+    transfer.progress_time = process_.now;
+    transfer.retransmission_count = 0;
+  }
+  transfer.consumed_count =
+      std::clamp(response.consumed_count, transfer.consumed_count, transfer.received_count);
+}
+
+void SnapshotSender::handle_tick() {
+  if (!transfer_) return;
+  Transfer& transfer = *transfer_;
+  if (transfer.chunks.empty()) {
+    transfer.progress_time = process_.now;
+    // The recipient tells of room in its window only in a response.
+    if (is_writing() && transfer.consumed_count < transfer.received_count) send_chunk(0, std::nullopt);
+    return;
+  }
+  const Duration timeout =
+      2 * process_.options.election_timeout * (1 << std::min(transfer.retransmission_count, 3));
+  if (process_.now - transfer.progress_time < timeout) return;
+  transfer.progress_time = process_.now;
+  ++transfer.retransmission_count;
+  for (std::size_t offset = 0; offset < transfer.chunks.size(); ++offset)
+    send_chunk(transfer.received_count + offset, transfer.chunks[offset]);
+}
+
+void SnapshotSender::poll() {
+  const CopyOrder& order = process_.copy_order;
+  if (transfer_ && transfer_->order.id != order.id) transfer_.reset();
+  if (!transfer_) {
+    const LogIndex applied_index = process_.log.get_applied_index();
+    if (order.source_id != process_.self.id || process_.state != StateCondition::kPresent ||
+        applied_index < order.min_index)
+      return;
+    transfer_ = Transfer{.order = order,
+                         .position = process_.log.get_position(applied_index),
+                         .source = process_.host.create_snapshot_source(),
+                         .progress_time = process_.now};
+    snapshot_bytes_ = 0;
+  }
+  Transfer& transfer = *transfer_;
+  while (is_writing() && transfer.get_sent_count() < transfer.consumed_count + kSnapshotWindowChunks) {
+    std::optional<SnapshotChunk> chunk = transfer.source->take_chunk();
+    if (!chunk) break;
+    CRPC_ASSERT(chunk->data.bytes.size() <= kMaxSnapshotChunkBytes);
+    if (chunk->is_last) transfer.source.reset();
+    snapshot_bytes_ += chunk->data.bytes.size();
+    process_.counters.snapshot_bytes_sent += chunk->data.bytes.size();
+    send_chunk(transfer.get_sent_count(), chunk);
+    transfer.chunks.push_back(std::move(*chunk));
+  }
+}
+
+void SnapshotSender::send_chunk(std::uint64_t chunk_index, std::optional<SnapshotChunk> chunk) {
+  process_.send_request(transfer_->order.recipient.address, Lane::kSnapshot,
+                        ChunkRequest{transfer_->order, transfer_->position, chunk_index, std::move(chunk)});
+}
+
+}  // namespace crpc::replication::detail::agreement

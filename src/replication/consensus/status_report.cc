@@ -1,0 +1,113 @@
+#include "replication/consensus/status_report.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace crpc::replication::detail::agreement {
+namespace {
+
+const Member* find_process(std::span<const Member> processes, const Address& address) {
+  const auto process = std::ranges::find(processes, address, &Member::address);
+  return process != processes.end() ? &*process : nullptr;
+}
+
+/// Says what has become of each member that is not among `responders`.
+std::string describe_missing_members(const ShardRecord& record, std::span<const Member> responders) {
+  std::vector<std::string> parts;
+  for (std::size_t slot = 0; slot < kReplicaCount; ++slot) {
+    const Member& member = record.members[slot];
+    if (contains_member(responders, member.id)) continue;
+    const Address& address = member.id != 0 ? member.address : record.addresses[slot];
+    const Member* process = find_process(responders, address);
+    const char* condition = "does not respond";
+    if (process != nullptr && member.id == 0) {
+      condition = "is joining";
+    } else if (process != nullptr) {
+      condition = may_take_over(record, *process) ? "has restarted" : "has restarted without its data";
+    }
+    parts.push_back(fmt::format("{} {}", address.to_string(), condition));
+  }
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+std::string explain_missing_quorum(const ShardRecord& record, std::span<const Member> responders) {
+  return fmt::format(
+      "the shard cannot prove that it has every confirmed update, because it has neither a majority of its "
+      "members nor "
+      "all of their data directories: {}. If they cannot return, run 'crpc shard recover'",
+      describe_missing_members(record, responders));
+}
+
+std::string explain_missing_creation(const ShardRecord& record, std::span<const Member> responders,
+                                     const std::optional<Address>& foreign_address) {
+  if (foreign_address) {
+    return fmt::format("the shard is not created, because {} has the data of another cluster",
+                       foreign_address->to_string());
+  }
+  for (const Address& address : record.addresses) {
+    if (find_process(responders, address) == nullptr)
+      return fmt::format("the shard starts once all three replicas are up, and {} does not respond",
+                         address.to_string());
+  }
+  return "the shard is being created";
+}
+
+}  // namespace
+
+void describe_primary(const ProcessState& process, const Primary& primary, ConsensusStatus& status) {
+  const Membership& membership = primary.get_membership();
+  const ShardRecord& record = membership.get_record();
+  std::vector<Member> responders{process.self};
+  for (const PeerReplicator& peer : primary.get_peers()) {
+    const BackupReport& report = peer.get_report();
+    status.peers.push_back({peer.get_process(), membership.is_member(peer.get_process().id),
+                            peer.is_responding(), report.match_index,
+                            process.log.count_bytes_after(report.match_index), report.applied_index});
+    if (peer.is_responding()) responders.push_back(peer.get_process());
+  }
+  status.copy = primary.get_copy_scheduler().get_status();
+  status.is_healthy = primary.is_serving() && std::ranges::all_of(record.members, [&](const Member& member) {
+                        return membership.is_member_current(member) &&
+                               std::ranges::count(record.addresses, member.address) > 0;
+                      });
+  if (primary.is_serving()) return;
+  if (primary.has_quorum() && has_member_majority(record, responders)) {
+    status.refusal_reason = "the primary is committing and applying the log that it has adopted";
+    return;
+  }
+  const std::string missing = describe_missing_members(record, responders);
+  status.refusal_reason = fmt::format("the primary has no majority of {}",
+                                      missing.empty() ? "the new members" : "the members: " + missing);
+  if (!status.store_error.empty())
+    status.refusal_reason += "; members cannot change, because " + status.store_error;
+}
+
+std::string explain_refusal(const ProcessState& process, const Candidacy& candidacy) {
+  const std::vector<Member> responders = candidacy.list_responders(2 * process.options.election_timeout);
+  if (!process.hears_primary() && !is_takeover_quorum(candidacy.get_record(), responders))
+    return explain_missing_quorum(candidacy.get_record(), responders);
+  return fmt::format("{} is taking over in epoch {}", process.self.address.to_string(), process.get_epoch());
+}
+
+std::string explain_refusal(const ProcessState& process, const RecordClient& records,
+                            const Election& election, const std::optional<Address>& foreign_address) {
+  if (process.primary_address && process.hears_primary()) return {};
+  const ShardRecord* record = records.get_current_record();
+  if (record == nullptr || records.is_store_outdated())
+    return records.get_error().empty() ? "the shard's record has not been read yet" : records.get_error();
+  const std::vector<Member> responders = election.list_responders();
+  if (record->epoch == 0) return explain_missing_creation(*record, responders, foreign_address);
+  if (process.hears_primary()) return fmt::format("waiting for the primary of epoch {}", process.get_epoch());
+  if (process.primary_address && find_process(responders, *process.primary_address) != nullptr &&
+      contains_member(responders, process.primary_id))
+    return fmt::format("the primary {} has no majority of the members: {}",
+                       process.primary_address->to_string(), describe_missing_members(*record, responders));
+  if (!is_takeover_quorum(*record, responders)) return explain_missing_quorum(*record, responders);
+  if (!records.get_error().empty())
+    return "the primary is silent, and a takeover needs the store: " + records.get_error();
+  return "the primary is silent, and a takeover is in progress";
+}
+
+}  // namespace crpc::replication::detail::agreement
