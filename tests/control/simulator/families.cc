@@ -31,23 +31,70 @@ void draw_stalls(Sampler& sampler, Duration max_duration, Scenario& scenario) {
   scenario.stalls = {sampler.draw_event(0.5), sampler.draw_duration(50 * duration, 500 * duration), duration};
 }
 
+IsolationShape draw_isolation_shape(Sampler& sampler) {
+  return {.direction = draw_direction(sampler),
+          .bits_per_second = sampler.draw_log_uniform(1e9, 10e9),
+          .queue_bytes = static_cast<std::size_t>(sampler.draw_log_uniform(65536, 4e6)),
+          .thread_count = sampler.draw_element({1, 1, 4, 12}),
+          .sender_count = sampler.draw_count(1, 32),
+          .shares_connection = sampler.draw_event(0.4)};
+}
+
+/// Draws the round trip, jitter and stalls of an isolation scenario.
+void draw_path(Sampler& sampler, Scenario& scenario) {
+  scenario.rtt = sampler.draw_duration(20us, 200us);
+  if (sampler.draw_event(0.3)) scenario.link.faults.jitter = sampler.draw_duration(2us, 30us);
+  draw_stalls(sampler, 200us, scenario);
+}
+
 Scenario draw_isolation(Sampler& sampler) {
-  IsolationShape shape{.direction = draw_direction(sampler),
-                       .bits_per_second = sampler.draw_log_uniform(1e9, 10e9),
-                       .queue_bytes = static_cast<std::size_t>(sampler.draw_log_uniform(65536, 4e6)),
-                       .thread_count = sampler.draw_element({1, 1, 4, 12}),
-                       .sender_count = sampler.draw_count(1, 32),
-                       .shares_connection = sampler.draw_event(0.4)};
+  IsolationShape shape = draw_isolation_shape(sampler);
   if (sampler.draw_event(0.35)) {
     // The background calls take at most half of the hub's time.
     const double max_fraction = 0.2 * kBitsPerSecondPerThread * shape.thread_count / shape.bits_per_second;
     shape.background_fraction = std::min(sampler.draw_log_uniform(0.05, 0.4), max_fraction);
   }
   Scenario scenario = make_isolation_scenario(shape);
-  scenario.rtt = sampler.draw_duration(20us, 200us);
-  if (sampler.draw_event(0.3)) scenario.link.faults.jitter = sampler.draw_duration(2us, 30us);
-  draw_stalls(sampler, 200us, scenario);
+  draw_path(sampler, scenario);
   return scenario;
+}
+
+IsolationShape draw_many_callers_shape(Sampler& sampler) {
+  IsolationShape shape = draw_isolation_shape(sampler);
+  shape.bystander_count = sampler.draw_element({4, 20, 40, 100, 100, 300, 600, 600});
+  return shape;
+}
+
+Scenario complete_many_callers(Sampler& sampler, const IsolationShape& shape) {
+  Scenario scenario = make_isolation_scenario(shape);
+  CallShape& small_call = scenario.groups[0].shape;
+  (shape.direction == Direction::kPush ? small_call.response_bytes : small_call.request_bytes) =
+      sampler.draw_element({32U, 272U, 512U});
+  scenario.link.faults.loss = sampler.draw_element({0.0, 0.01, 0.01});
+  draw_path(sampler, scenario);
+  return scenario;
+}
+
+/// The small calls are spread over many connections, and take at most 40% of the hub's time.
+Scenario draw_many_callers(Sampler& sampler) {
+  IsolationShape shape = draw_many_callers_shape(sampler);
+  shape.bystander_fraction =
+      std::min(sampler.draw_log_uniform(0.01, 0.3), 0.4 * compute_saturating_fraction(shape));
+  return complete_many_callers(sampler, shape);
+}
+
+/// As draw_many_callers, on a hub whose sends cost so much that transfers saturate it before its link.
+Scenario draw_slow_sends(Sampler& sampler) {
+  IsolationShape shape = draw_many_callers_shape(sampler);
+  shape.bits_per_second = sampler.draw_log_uniform(1e9, 4e9);
+  shape.thread_count = sampler.draw_element({1, 1, 1, 2});
+  if (sampler.draw_event(0.5)) {
+    shape.added_batch_cost = sampler.draw_duration(5us, 25us);
+  } else {
+    shape.added_datagram_cost = sampler.draw_duration(1500ns, 5us);
+  }
+  shape.bystander_fraction = sampler.draw_log_uniform(0.15, 0.6) * compute_saturating_fraction(shape);
+  return complete_many_callers(sampler, shape);
 }
 
 Scenario draw_incast(Sampler& sampler) {
@@ -153,14 +200,16 @@ struct Family {
   Scenario (*draw)(Sampler&);
 };
 
-constexpr std::array<Family, 8> kFamilies{{{"isolation", draw_isolation},
+constexpr std::array<Family, 10> kFamilies{{{"isolation", draw_isolation},
                                            {"capacity", draw_capacity},
                                            {"recovery", draw_recovery},
                                            {"incast", draw_incast},
                                            {"overload", draw_overload},
                                            {"coexistence", draw_coexistence},
                                            {"link", draw_link_scenario},
-                                           {"transfer-recovery", draw_transfer_recovery}}};
+                                           {"transfer-recovery", draw_transfer_recovery},
+{"many-callers", draw_many_callers},
+{"slow-sends", draw_slow_sends}}};
 
 }  // namespace
 

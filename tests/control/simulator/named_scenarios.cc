@@ -152,6 +152,13 @@ std::vector<Scenario> list_named_scenarios(std::uint64_t seed) {
                                                                         .bits_per_second = 2.5e9,
                                                                         .queue_bytes = 1'000'000,
                                                                         .background_fraction = 0.25}));
+  // 20,000 small calls/s take half of the server's time, and 250 MB/s of transfers all of it.
+  add_scenario("transfers-beside-many-callers", make_isolation_scenario({.direction = Direction::kPull,
+                                                                         .bits_per_second = 2e9,
+                                                                         .sender_count = 3,
+                                                                         .bystander_count = 100,
+                                                                         .bystander_fraction = 0.03,
+                                                                         .added_batch_cost = 20us}));
   add_scenario("longer-path-2ms", make_longer_path(2ms));
   add_scenario("longer-path-10ms", make_longer_path(10ms));
   add_scenario("late-tcp-flows", make_late_tcp_flows());

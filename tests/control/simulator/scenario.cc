@@ -69,6 +69,10 @@ std::string describe_scenario(const Scenario& scenario) {
   if (scenario.handler_time >= 1us) text += ", handler " + describe_duration(scenario.handler_time);
   if (scenario.callback_time >= 1us) text += ", callback " + describe_duration(scenario.callback_time);
   if (hardware.cpu_per_datagram >= 1us) text += ", datagram " + describe_duration(hardware.cpu_per_datagram);
+  if (hardware.cpu_per_sent_batch >= 5us || hardware.cpu_per_sent_datagram >= 1us) {
+    text += fmt::format(", send {} + {} per datagram", describe_duration(hardware.cpu_per_sent_batch),
+                        describe_duration(hardware.cpu_per_sent_datagram));
+  }
   if (scenario.tcp_flow_count > 0) text += fmt::format(", {} TCP", scenario.tcp_flow_count);
   if (scenario.stalls) {
     text += fmt::format(", {} stalls {} per {}", scenario.stalls->affects_hub ? "hub" : "peer",

@@ -41,6 +41,19 @@ CallShape make_call_shape(Direction direction, std::uint32_t message_bytes, Dura
   return shape;
 }
 
+/// Returns the bytes per second that transfers move in the time that the bystanders leave the hub. A full GSO
+/// batch would overrun the queue target of a link, so a batch has about that target's size.
+double compute_spare_cpu_rate(const IsolationShape& shape) {
+  constexpr int kBatchDatagramCount = 8;
+  constexpr double kFragmentBytes = 1400;
+  const int sent_count = shape.direction == Direction::kPull ? kBatchDatagramCount : 1;
+  const Duration batch_time = kExchangeTime + shape.added_batch_cost + sent_count * shape.added_datagram_cost +
+                              kBatchDatagramCount * kHostCosts.cpu_per_datagram;
+  const double spare_fraction = 1 - shape.bystander_fraction / compute_saturating_fraction(shape);
+  return spare_fraction * std::min(shape.thread_count, shape.sender_count) * kBatchDatagramCount *
+         kFragmentBytes / to_seconds(batch_time);
+}
+
 /// `timeout` is the longest of the scenario's calls.
 void add_incident(Incident incident, Duration timeout, Scenario& scenario) {
   incident.start_time = 800ms;
@@ -66,35 +79,45 @@ Scenario make_empty_scenario() {
           .link = {.faults = {.loss = 0.01}}};
 }
 
+double compute_saturating_fraction(const IsolationShape& shape) {
+  const Duration call_time = kExchangeTime + shape.added_batch_cost + shape.added_datagram_cost;
+  return 8 * kSingleCallBytes * shape.thread_count / to_seconds(call_time) / shape.bits_per_second;
+}
+
 Scenario make_isolation_scenario(const IsolationShape& shape) {
   constexpr double kMeasuredBytes = 200e6;
   constexpr int kBackgroundPeerCount = 75;
   Scenario scenario =
       make_link_scenario(shape.direction, shape.bits_per_second, shape.queue_bytes, shape.thread_count);
+  scenario.hub_hardware.cpu_per_sent_batch += shape.added_batch_cost;
+  scenario.hub_hardware.cpu_per_sent_datagram += shape.added_datagram_cost;
   const double link_rate = shape.bits_per_second / 8;
   scenario.duration = from_seconds(kMeasuredBytes / link_rate);
   scenario.warmup = scenario.duration / 2;
   // Each sender completes a few messages.
   const double message_bytes =
       std::min(4e6, kMeasuredBytes * (1 - shape.background_fraction) / 4 / shape.sender_count);
-  const double bystander_rate = shape.bits_per_second / 5e5;
+  const double bystander_rate = shape.bystander_fraction * link_rate / kSingleCallBytes;
   const CallShape small_call = make_call_shape(shape.direction, kSmallMessageBytes, 100ms);
   scenario.groups = {
       {.role = Role::kBystander,
        .first_peer = shape.shares_connection ? 0 : shape.sender_count,
+       .peer_count = shape.bystander_count,
        .shape = small_call,
        .call_rate = bystander_rate},
       {.peer_count = shape.sender_count,
        .shape = make_call_shape(shape.direction, static_cast<std::uint32_t>(message_bytes), 10s)}};
   if (shape.background_fraction > 0) {
     scenario.groups.push_back({.role = Role::kBackground,
-                               .first_peer = shape.sender_count + 1,
+                               .first_peer = shape.sender_count + shape.bystander_count,
                                .peer_count = kBackgroundPeerCount,
                                .shape = small_call,
                                .call_rate = shape.background_fraction * link_rate / kSingleCallBytes});
   }
   scenario.feasible_goodput =
       kPayloadFraction * (link_rate * (1 - shape.background_fraction) - bystander_rate * kSingleCallBytes);
+  if (shape.added_batch_cost + shape.added_datagram_cost > 0us)
+    scenario.feasible_goodput = std::min(scenario.feasible_goodput, compute_spare_cpu_rate(shape));
   scenario.targets = {.max_added_p99 = 500us, .is_below_capacity = true, .min_goodput_fraction = 0.7};
   return scenario;
 }

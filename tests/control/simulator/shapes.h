@@ -15,18 +15,27 @@ enum class Direction : std::uint8_t {
   kFanOut,  ///< One client gets the responses of many servers through its ingress port.
 };
 
-/// Back-to-back transfers and a light bystander on one link.
+/// Back-to-back transfers and the small calls of bystanders on one link.
 struct IsolationShape {
   Direction direction = Direction::kPush;
   double bits_per_second = 1e9;
   std::size_t queue_bytes = 4'000'000;
   int thread_count = 1;
   int sender_count = 1;
-  /// The bystander uses the connection of the first sender.
+  /// The first bystanders use the connections of the senders.
   bool shares_connection = false;
+  int bystander_count = 1;
+  /// The bystanders together take this fraction of the link.
+  double bystander_fraction = 0.005952;
+  /// Added to what the hub pays for a sent batch and for each of its datagrams. A virtual machine that arms a
+  /// timer in each send has the first, and a host without GSO the second.
+  Duration added_batch_cost{};
+  Duration added_datagram_cost{};
   /// Small calls of 75 further peers take this fraction of the link.
   double background_fraction = 0;
 };
+/// Returns the fraction of the link that single small calls take if they use all of the hub's time.
+double compute_saturating_fraction(const IsolationShape& shape);
 Scenario make_isolation_scenario(const IsolationShape& shape);
 
 /// Backlogged senders behind a queue of 64 KB.
