@@ -22,6 +22,34 @@ TEST(LinkScenario, TransfersUseTheSpareRateOfAServerThatAsksForBatching) {
   expect_goals_to_be_met("transfers-beside-small-calls");
 }
 
+TEST(LinkScenario, TransfersYieldToManyCallersOnAServerWithSlowSends) {
+  expect_goals_to_be_met("transfers-beside-many-callers");
+}
+
+TEST(LinkScenario, TransfersYieldToManyCalleesOnAClientWithSlowSends) {
+  IsolationShape shape{.direction = Direction::kFanOut,
+                       .bits_per_second = 2e9,
+                       .sender_count = 18,
+                       .bystander_count = 600,
+                       .added_batch_cost = 18us};
+  shape.bystander_fraction = 0.55 * compute_saturating_fraction(shape);
+  Scenario scenario = make_isolation_scenario(shape);
+  scenario.seed = get_test_seed();
+  EXPECT_LT(score_scenario(scenario).added_p99, 2ms);
+}
+
+TEST(LinkScenario, TransfersAddLittleLatencyTo600Connections) {
+  for (const Direction direction : {Direction::kPush, Direction::kPull, Direction::kFanOut}) {
+    SCOPED_TRACE(static_cast<int>(direction));
+    expect_goals_to_be_met(make_isolation_scenario({.direction = direction,
+                                                    .bits_per_second = 2e9,
+                                                    .sender_count = 3,
+                                                    .shares_connection = true,
+                                                    .bystander_count = 600,
+                                                    .bystander_fraction = 0.03}));
+  }
+}
+
 TEST(LinkScenario, TransferKeepsATenthOfAThreadThatSmallCallsSaturate) {
   expect_goals_to_be_met("transfers-beside-saturation");
 }

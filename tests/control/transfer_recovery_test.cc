@@ -69,10 +69,15 @@ TEST_F(HandlerOverload, LongResponsesKeepTheGoodput) {
 
 // No request is late in the socket, so no overload begins. The pulls are late.
 TEST(KnownIssue, LongResponsesKeepTheGoodputInAModerateOverload) {
-  Star star(/*isolated_endpoints=*/true, /*seed=*/1);
-  star.start_inline_server(1ms);
-  star.add_open_loop_clients(40, 1600, {32, 70'000, {.timeout = 100ms}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(star.measure_goodput(1s, 500ms), 850), "goodput");
+  double min_goodput = 1600;
+  // Over half of the seeds reach an overload by chance.
+  for (std::uint64_t seed = 1; seed <= 12 && min_goodput > 850; ++seed) {
+    Star star(/*isolated_endpoints=*/true, seed);
+    star.start_inline_server(1ms);
+    star.add_open_loop_clients(40, 1600, {32, 70'000, {.timeout = 100ms}});
+    min_goodput = std::min(min_goodput, star.measure_goodput(1s, 500ms));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(min_goodput, 850), "min_goodput");
 }
 
 // A pull passes the socket's queue again, behind further handlers.

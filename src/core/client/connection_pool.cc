@@ -455,7 +455,9 @@ bool ConnectionPool::run_connections(TimePoint receive_horizon, TimePoint now,
   }
   if (is_transmit_postponed) return true;
 
-  for (std::size_t count = 0; count < kMaxConnectionsPerPoll; ++count) {
+  // A pull costs the thread as much as a batch of small calls, which must not wait behind several.
+  const std::size_t max_pull_count = scheduler_.has_due_connection(now) ? 1 : kMaxConnectionsPerPoll;
+  for (std::size_t count = 0; count < max_pull_count; ++count) {
     ClientConnection* connection = scheduler_.take_pulling_connection();
     if (connection == nullptr) break;
     send_bulk_batch(*connection);

@@ -50,6 +50,7 @@ class ConnectionScheduler {
   /// `now`: of those without queued calls, and of those with them.
   ClientConnection* take_due_connection(TimePoint now) { return take_earliest(timers_, now); }
   ClientConnection* take_due_backlog(TimePoint now) { return take_earliest(backlogs_, now); }
+  bool has_due_connection(TimePoint now) const { return get_first_time(timers_) <= now; }
 
   /// Returns the ids of the connections that may have a call whose deadline is not after `now`. The caller
   /// schedules each of them again.

@@ -8,8 +8,10 @@
 
 namespace crpc::detail {
 
-/// Transfers yield to a host's queue down to 250 MB/s, about a tenth of a thread. A queue that outlasts that
+/// Transfers yield to a host's queue until they use one over this of its thread. A queue that outlasts that
 /// has another cause.
+inline constexpr std::int64_t kBulkShareDivisor = 10;
+/// That share is at most 250 MB/s, which it carries on a fast host with GSO and GRO.
 inline constexpr Duration kMaxBulkTimePerByte{4};
 /// With kYieldFeature, this is no interval: it asks the response that the client pulls to yield the link.
 inline constexpr Duration kYieldInterval = std::chrono::microseconds(UINT16_MAX);
@@ -24,6 +26,10 @@ class BulkDelayController {
  public:
   /// The socket's owner has handled `byte_count` bytes of a transfer.
   void record_bytes(std::size_t byte_count) { byte_count_ += byte_count; }
+  /// It has spent `duration` on a transfer.
+  void record_time(Duration duration) { time_ += duration; }
+  /// It has handled a batch of small calls.
+  void record_small_batch() { connection_id_ = 0; }
   /// Returns the bytes since the latest record_batch.
   std::size_t get_byte_count() const { return byte_count_; }
 
@@ -31,11 +37,10 @@ class BulkDelayController {
   void record_batch(std::uint64_t connection_id, Duration queue_delay, TimePoint now) {
     // A transfer that waits behind itself keeps both hosts busy.
     if (std::exchange(connection_id_, connection_id) == connection_id) queue_delay = {};
-    // Negative below the minimum rate, so an idle period also ends the delay. Without GRO, the minimum rate
-    // could saturate the thread, so short batches count as longer.
+    // Negative below the minimum share, so an idle period also ends the delay.
     const Duration lead =
-        std::max(kMaxBulkTimePerByte * static_cast<std::int64_t>(std::exchange(byte_count_, 0)),
-                 kTargetQueueDelay) -
+        std::max({kMaxBulkTimePerByte * static_cast<std::int64_t>(std::exchange(byte_count_, 0)),
+                  kBulkShareDivisor * std::exchange(time_, {}), kTargetQueueDelay}) -
         (now - std::exchange(batch_time_, now));
     const Duration error = std::min(queue_delay - kTargetQueueDelay, lead);
     // After half an interval without a batch, at most two transfers remain, and so few samples follow.
@@ -59,6 +64,8 @@ class BulkDelayController {
   static constexpr Duration kMinIdleDuration = std::chrono::milliseconds(2);
 
   std::size_t byte_count_ = 0;
+  Duration time_{};
+  /// Of the latest batch, or zero if that had no transfer.
   std::uint64_t connection_id_ = 0;
   TimePoint batch_time_;
   Duration delay_{};

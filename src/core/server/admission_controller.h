@@ -69,6 +69,8 @@ class AdmissionController {
   }
   /// The endpoint has worked for `duration`, handlers included.
   void record_busy_time(Duration duration) { batch_cost_.record_busy_time(duration); }
+  /// See BatchCostEstimator.
+  Duration get_batch_cost() const { return batch_cost_.get_cost(); }
   /// Returns true once per kMaxReplyDelay of a batch's handlers: its answers so far must then leave.
   bool take_due_reply() {
     if (now_ - reply_start_time_ < kMaxReplyDelay) [[likely]]

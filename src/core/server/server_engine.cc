@@ -124,6 +124,21 @@ void ServerEngine::finish_batch(const ReceivedBatch& batch, Duration queue_delay
   dispatcher_.get_held_calls().finish_batch();
   admission_.end_batch(replies_.get_connection(), now);
   if (group_) replies_.record_work(now);
+  if (const ServerConnection* connection = replies_.get_connection();
+      connection != nullptr && connection->is_highest_packet_bulk)
+    finish_transfer_batch(now);
+}
+
+// What a byte costs differs tenfold between hosts, so the share of transfers is measured in time.
+void ServerEngine::finish_transfer_batch(TimePoint start_time) {
+  Duration duration = admission_.get_batch_cost();
+  // Most of the time of a pull is in its send. A lone ack may still serve the next batch too.
+  if (context_.writer.get_datagram_count() > 1) {
+    replies_.end_reply();
+    context_.writer.flush_batches();
+    duration = std::max(duration, context_.clock->get_time() - start_time);
+  }
+  context_.server_bulk_delay.record_time(duration);
 }
 
 void ServerEngine::challenge_path(ServerConnection& connection, ByteView datagram,
@@ -174,6 +189,7 @@ inline void ServerEngine::handle_packet(const PacketStage::Packet& packet, TimeP
       context_.server_bulk_delay.record_batch(connection->id, queue_delay, now);
     } else {
       batch_delay_.record_batch(previous_time, queue_delay, now);
+      context_.server_bulk_delay.record_small_batch();
     }
     if (group_ && batch_delay_.is_merge_due(now)) group_->merge_batch_delay(batch_delay_, now);
   }

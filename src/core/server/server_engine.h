@@ -84,6 +84,8 @@ class ServerEngine {
   }
   std::size_t forward_run(const ReceivedBatch& batch, std::size_t offset, TimePoint now);
   void handle_staged_packets(const ReceivedBatch& batch, Duration queue_delay, TimePoint now);
+  /// Follows a batch that has pushed or pulled a byte range.
+  void finish_transfer_batch(TimePoint start_time);
   void handle_packet(const PacketStage::Packet& packet, TimePoint arrival_time, Duration queue_delay,
                      TimePoint now);
   /// Opens the reply to `connection`, whose packet `packet_number` has `header`.

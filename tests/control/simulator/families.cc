@@ -201,15 +201,15 @@ struct Family {
 };
 
 constexpr std::array<Family, 10> kFamilies{{{"isolation", draw_isolation},
-                                           {"capacity", draw_capacity},
-                                           {"recovery", draw_recovery},
-                                           {"incast", draw_incast},
-                                           {"overload", draw_overload},
-                                           {"coexistence", draw_coexistence},
-                                           {"link", draw_link_scenario},
-                                           {"transfer-recovery", draw_transfer_recovery},
-{"many-callers", draw_many_callers},
-{"slow-sends", draw_slow_sends}}};
+                                            {"capacity", draw_capacity},
+                                            {"recovery", draw_recovery},
+                                            {"incast", draw_incast},
+                                            {"overload", draw_overload},
+                                            {"coexistence", draw_coexistence},
+                                            {"link", draw_link_scenario},
+                                            {"transfer-recovery", draw_transfer_recovery},
+                                            {"many-callers", draw_many_callers},
+                                            {"slow-sends", draw_slow_sends}}};
 
 }  // namespace
 

@@ -47,7 +47,8 @@ double compute_spare_cpu_rate(const IsolationShape& shape) {
   constexpr int kBatchDatagramCount = 8;
   constexpr double kFragmentBytes = 1400;
   const int sent_count = shape.direction == Direction::kPull ? kBatchDatagramCount : 1;
-  const Duration batch_time = kExchangeTime + shape.added_batch_cost + sent_count * shape.added_datagram_cost +
+  const Duration batch_time = kExchangeTime + shape.added_batch_cost +
+                              sent_count * shape.added_datagram_cost +
                               kBatchDatagramCount * kHostCosts.cpu_per_datagram;
   const double spare_fraction = 1 - shape.bystander_fraction / compute_saturating_fraction(shape);
   return spare_fraction * std::min(shape.thread_count, shape.sender_count) * kBatchDatagramCount *
