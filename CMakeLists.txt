@@ -3,7 +3,8 @@ project(crpc VERSION 0.1.0 DESCRIPTION "At-most-once RPC over UDP for datacenter
 
 option(CRPC_BUILD_PROGRAMS "Build crpc-ledger, the crpc tool, examples and benchmarks" ${PROJECT_IS_TOP_LEVEL})
 option(CRPC_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
-option(CRPC_BUILD_ETCD "Build crpc::etcd, which needs libcurl and nlohmann_json" ${CRPC_BUILD_PROGRAMS})
+include(CMakeDependentOption)
+cmake_dependent_option(CRPC_BUILD_ETCD "Build crpc::etcd, which needs libcurl" OFF "NOT CRPC_BUILD_PROGRAMS" ON)
 option(CRPC_BUILD_PYTHON "Build the Python package; pip sets this" OFF)
 
 if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)

@@ -51,7 +51,7 @@ inline void check_register_semantics(ConfigurationStore& store) {
   EXPECT_THAT(replication::list_shards(store, "bank"), ::testing::IsEmpty());
   const std::vector<ShardRecord> records =
       replication::create_cluster(store, "bank", make_shard_addresses(12));
-  for (const char* service : {"bank2", "bank/shard-00000", "..", "ban", "b\xc3\xa4nk"}) {
+  for (const char* service : {"bank2", "bank/shard-00000", "..", "ban", "bank:eu"}) {
     const std::vector<ShardRecord> other =
         replication::create_cluster(store, service, make_shard_addresses(1));
     EXPECT_EQ(replication::list_shards(store, service), other);

@@ -92,7 +92,8 @@ TEST_F(DirectoryStoreTest, CreationResumesAfterAnInterruptionButFillsNoOtherGap)
 
 TEST_F(DirectoryStoreTest, InvalidClusterWritesNothing) {
   auto shards = make_shard_addresses(2);
-  EXPECT_THAT([&] { create_cluster(*store, "", shards); }, throws_error("1 to 56 bytes, not 0"));
+  EXPECT_THAT([&] { create_cluster(*store, "", shards); }, throws_error("1 to 51 bytes, not 0"));
+  EXPECT_THAT([&] { create_cluster(*store, "my bank", shards); }, throws_error("service_name"));
   EXPECT_THAT([&] { create_cluster(*store, "bank", {}); }, throws_error("1 to 4096 shards, not 0"));
   shards[1][2] = shards[0][0];
   EXPECT_THAT([&] { create_cluster(*store, "bank", shards); },
@@ -102,6 +103,26 @@ TEST_F(DirectoryStoreTest, InvalidClusterWritesNothing) {
     EXPECT_THAT([&] { create_cluster(*store, "bank", shards); }, throws_error(address));
   }
   EXPECT_FALSE(std::filesystem::exists(directory.get_path("store")));
+}
+
+TEST_F(DirectoryStoreTest, ReplacementChangesOneAddressAndCanBeRepeatedOrUndone) {
+  const auto shards = make_shard_addresses(2);
+  const ShardRecord created = create_cluster(*store, "bank", shards)[1];
+  ShardRecord expected = created;
+  expected.members[2] = {shards[1][2], 5};
+  wait_for_reply([&](auto callback) { store->compare_and_swap("bank", created, expected, callback); });
+  const Address spare = Address::resolve("127.0.0.1:8000");
+  const auto replace = [&](const Address& old_address, const Address& new_address) {
+    return replication::replace_replica(*store, "bank", old_address, new_address);
+  };
+  EXPECT_THAT([&] { replace(spare, shards[1][2]); }, throws_error("no replica address 127.0.0.1:8000"));
+  EXPECT_THAT([&] { replace(shards[1][2], shards[1][0]); }, throws_error("belongs to shard 1"));
+  expected.addresses[2] = spare;
+  expected.revision = 3;
+  EXPECT_EQ(replace(shards[1][2], spare), expected);
+  EXPECT_EQ(replace(shards[1][2], spare), expected);
+  EXPECT_THAT([&] { replace(shards[0][0], shards[1][2]); }, throws_error("belongs to shard 1"));
+  EXPECT_EQ(replace(spare, shards[1][2]).addresses, shards[1]);
 }
 
 TEST(OpenStore, MalformedLocationIsRefused) {

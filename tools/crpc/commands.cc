@@ -23,12 +23,6 @@ namespace {
 /// The largest value of Limits::max_message_bytes, so that the server's limit applies.
 constexpr std::size_t kMaxMessageBytes = std::size_t{1} << 30;
 
-crpc::Credentials load_credentials(const Arguments& arguments) {
-  if (arguments.is_insecure) return crpc::Credentials::make_insecure();
-  if (arguments.key_path.empty()) throw crpc::Error("either --key-file FILE or --insecure is required");
-  return crpc::Credentials::load_file(arguments.key_path);
-}
-
 class ServerConnection {
  public:
   explicit ServerConnection(const Arguments& arguments)
@@ -181,6 +175,12 @@ Json parse_connections(const std::string& text) {
 }
 
 }  // namespace
+
+crpc::Credentials load_credentials(const Arguments& arguments) {
+  if (arguments.is_insecure) return crpc::Credentials::make_insecure();
+  if (arguments.key_path.empty()) throw crpc::Error("either --key-file FILE or --insecure is required");
+  return crpc::Credentials::load_file(arguments.key_path);
+}
 
 ExitCode run_ping(const Arguments& arguments) {
   ServerConnection connection(arguments);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 
+#include "crpc/credentials.h"
 #include "crpc/method_id.h"
 
 namespace crpc_tool {
@@ -31,6 +32,9 @@ struct Arguments {
 
   bool lists_connections = false;
 };
+
+/// Throws crpc::Error unless `arguments` has a valid key file or the opt-out.
+crpc::Credentials load_credentials(const Arguments& arguments);
 
 // Each command throws crpc::Error for invalid input.
 ExitCode run_ping(const Arguments& arguments);

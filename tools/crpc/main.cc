@@ -5,6 +5,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "cluster_commands.h"
 #include "commands.h"
 #include "crpc/method_id.h"
 #include "output.h"
@@ -17,12 +18,14 @@ constexpr const char* kHelpFooter = R"(Examples:
   crpc ping 127.0.0.1:7400 --key-file cluster.key --count 5
   crpc call 127.0.0.1:7400 1 --service greeter --key-file cluster.key --text hello
   crpc stats 127.0.0.1:7400 --key-file cluster.key --connections
+  crpc cluster create --store file:store --service bank --shard 127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403
+  crpc cluster status --store file:store --service bank --key-file cluster.key
 
 Exit codes:
   0  success
-  1  a call failed, or its output could not be written
+  1  a call, the store or an operation failed, or the output could not be written
   2  invalid arguments, key, address or file; no call was sent
-  3  `call` failed with an unknown outcome: the handler may have run)";
+  3  the outcome is unknown: the handler may have run, or the shard may still change)";
 
 /// Unlike the conversion of CLI11, this reads "010" as 10, not as octal.
 crpc::MethodSelector parse_method_id(std::string_view text) {
@@ -55,6 +58,7 @@ const CLI::Option* find_option(const CLI::App& app, const std::string& argument)
   for (const CLI::App* command : app.get_subcommands({})) {
     if (const CLI::Option* option = command->get_option_no_throw(argument.substr(0, argument.find('='))))
       return option;
+    if (const CLI::Option* option = find_option(*command, argument)) return option;
   }
   return nullptr;
 }
@@ -97,6 +101,16 @@ CLI::App* add_command(CLI::App& app, const std::string& name, const std::string&
   return command;
 }
 
+void add_connection_options(CLI::App& command, Arguments& arguments) {
+  auto* key_file =
+      command.add_option("-k,--key-file", arguments.key_path, "The cluster's key file")->type_name("FILE");
+  command.add_flag("--insecure", arguments.is_insecure, "Call a server that has no key")->excludes(key_file);
+  command.add_option("--timeout-ms", arguments.timeout_ms, "Timeout of each call, connecting included")
+      ->transform(remove_leading_zeros)
+      ->check(CLI::Range(1, 3'600'000))
+      ->capture_default_str();
+}
+
 CLI::App* add_client_command(CLI::App& app, const std::string& name, const std::string& description,
                              Arguments& arguments) {
   CLI::App* command = add_command(app, name, description, arguments);
@@ -109,13 +123,7 @@ CLI::App* add_client_command(CLI::App& app, const std::string& name, const std::
       ->add_flag("--any-service", arguments.accepts_any_service,
                  "Accept any server; the default of ping and stats")
       ->excludes(service);
-  auto* key_file =
-      command->add_option("-k,--key-file", arguments.key_path, "The cluster's key file")->type_name("FILE");
-  command->add_flag("--insecure", arguments.is_insecure, "Call a server that has no key")->excludes(key_file);
-  command->add_option("--timeout-ms", arguments.timeout_ms, "Timeout of each call, connecting included")
-      ->transform(remove_leading_zeros)
-      ->check(CLI::Range(1, 3'600'000))
-      ->capture_default_str();
+  add_connection_options(*command, arguments);
   return command;
 }
 
@@ -156,8 +164,79 @@ void add_call_options(CLI::App& command, Arguments& arguments) {
       ->type_name("FILE");
 }
 
+CLI::App* add_store_command(CLI::App& group, const std::string& name, const std::string& description,
+                            Arguments& arguments, ClusterArguments& cluster) {
+  CLI::App* command = add_command(group, name, description, arguments);
+  const auto add_text = [command](const char* option, std::string& value, const char* type,
+                                  const char* help) {
+    return command->add_option(option, value, help)->check(check_not_empty)->type_name(type);
+  };
+  add_text("--store", cluster.store, "STORE", "file:DIRECTORY or etcd:HOST:PORT,...")->required();
+  add_text("--service", arguments.service_name, "NAME", "The replicated service")->required();
+  add_text("--etcd-ca-file", cluster.etcd.ca_file, "FILE",
+           "The authority of etcd's certificates; enables TLS");
+  add_text("--etcd-certificate-file", cluster.etcd.certificate_file, "FILE",
+           "The client certificate for etcd");
+  add_text("--etcd-key-file", cluster.etcd.key_file, "FILE", "Its private key");
+  return command;
+}
+
+void add_epoch_change_options(CLI::App& command, Arguments& arguments, ClusterArguments& cluster) {
+  add_connection_options(command, arguments);
+  command.add_option("--shard", cluster.shard_index, "The shard's index")
+      ->transform(remove_leading_zeros)
+      ->required();
+  command.add_option("--wait-seconds", cluster.wait_seconds, "How long to wait for the new primary")
+      ->transform(remove_leading_zeros)
+      ->capture_default_str();
+}
+
+using ClusterCommand = std::pair<CLI::App*, ExitCode (*)(const Arguments&, const ClusterArguments&)>;
+
+std::vector<ClusterCommand> add_cluster_commands(CLI::App& app, Arguments& arguments,
+                                                 ClusterArguments& cluster) {
+  CLI::App& service =
+      *app.add_subcommand("cluster", "Create or inspect a replicated service")->require_subcommand(1);
+  CLI::App* create =
+      add_store_command(service, "create", "Write the records of a new service", arguments, cluster);
+  create
+      ->add_option("--shard", cluster.shards,
+                   "The three addresses of a shard, the first primary's first; repeat it for each shard")
+      ->type_name("A,B,C")
+      ->required();
+  CLI::App* status =
+      add_store_command(service, "status", "Print each replica's role and lag", arguments, cluster);
+  add_connection_options(*status, arguments);
+
+  CLI::App& shard =
+      *app.add_subcommand("shard", "Change one shard of a replicated service")->require_subcommand(1);
+  CLI::App* transfer =
+      add_store_command(shard, "transfer", "Make another replica the primary", arguments, cluster);
+  add_epoch_change_options(*transfer, arguments, cluster);
+  transfer->add_option("--to", cluster.new_address, "The next primary; by default the most current backup")
+      ->check(check_not_empty)
+      ->type_name("ADDRESS");
+  CLI::App* replace =
+      add_store_command(shard, "replace", "Move a replica to another address", arguments, cluster);
+  replace->add_option("--from", cluster.old_address, "The present address")->type_name("ADDRESS")->required();
+  replace->add_option("--to", cluster.new_address, "The new address")->type_name("ADDRESS")->required();
+  CLI::App* recover = add_store_command(
+      shard, "recover", "Continue a shard that refuses calls from its best copy", arguments, cluster);
+  add_epoch_change_options(*recover, arguments, cluster);
+  recover
+      ->add_option("--accept-loss-after", cluster.accepted_position,
+                   "Confirms the recovery; without it, the command states what may be lost and this value")
+      ->type_name("EPOCH:INDEX");
+  return {{create, run_cluster_create},
+          {status, run_cluster_status},
+          {transfer, run_shard_transfer},
+          {replace, run_shard_replace},
+          {recover, run_shard_recover}};
+}
+
 int run_command(int argc, char** argv, Arguments& arguments) {
-  CLI::App app("Calls and inspects crpc servers, and creates cluster keys.", "crpc");
+  CLI::App app("Calls and inspects crpc servers, operates replicated services, and creates cluster keys.",
+               "crpc");
   app.footer(kHelpFooter)->require_subcommand(0, 1);
   app.set_version_flag("--version", "crpc " CRPC_VERSION);
   CLI::App* ping =
@@ -171,6 +250,8 @@ int run_command(int argc, char** argv, Arguments& arguments) {
   CLI::App* keygen = add_command(app, "keygen", "Create a key file with mode 0600", arguments);
   keygen->add_option("file", arguments.key_path, "The file to create; it must not exist")->required();
   keygen->add_option("--name", arguments.key_name, "The identity of the key's holders");
+  ClusterArguments cluster;
+  const std::vector<ClusterCommand> cluster_commands = add_cluster_commands(app, arguments, cluster);
 
   try {
     app.parse(list_arguments(app, argc, argv));
@@ -184,6 +265,9 @@ int run_command(int argc, char** argv, Arguments& arguments) {
   if (*call) return run_call(arguments);
   if (*stats) return run_stats(arguments);
   if (*keygen) return run_keygen(arguments);
+  for (const auto& [command, run_cluster_command] : cluster_commands) {
+    if (*command) return run_cluster_command(arguments, cluster);
+  }
   std::fputs(app.help().c_str(), stderr);
   return kInvalidInput;
 }
@@ -202,9 +286,12 @@ int main(int argc, char** argv) {
     crpc_tool::print_error(fmt::format("cannot write to standard output: {}", std::strerror(errno)));
     return exit_code == crpc_tool::kSuccess ? crpc_tool::kCallFailed : exit_code;
   } catch (const crpc::Error& error) {
-    if (arguments.prints_json) crpc_tool::print_json({{"status", "invalid_input"}, {"error", error.what()}});
+    const bool is_store_error = dynamic_cast<const crpc::replication::StoreError*>(&error) != nullptr;
+    if (arguments.prints_json)
+      crpc_tool::print_json(
+          {{"status", is_store_error ? "store_error" : "invalid_input"}, {"error", error.what()}});
     crpc_tool::print_error(crpc_tool::escape_line(error.what()));
-    return crpc_tool::kInvalidInput;
+    return is_store_error ? crpc_tool::kCallFailed : crpc_tool::kInvalidInput;
   } catch (const std::exception& error) {
     crpc_tool::print_error(crpc_tool::escape_line(error.what()));
     return crpc_tool::kCallFailed;

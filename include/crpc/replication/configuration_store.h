@@ -16,7 +16,7 @@ namespace crpc::replication {
 
 inline constexpr std::size_t kReplicaCount = 3;
 /// Leaves room for the index in the service name of a shard.
-inline constexpr std::size_t kMaxServiceBytes = 56;
+inline constexpr std::size_t kMaxServiceBytes = 51;
 
 /// Random ids. Zero means none.
 using ClusterId = std::uint64_t;
@@ -91,13 +91,24 @@ class ConfigurationStore {
 /// Error if `location` is malformed.
 std::shared_ptr<ConfigurationStore> open_store(std::string_view location);
 
-/// Returns the records of `service`. Blocks. Throws Error if the store does not answer.
+/// The blocking functions below throw this if the store fails. A write may then have taken effect.
+class StoreError : public Error {
+ public:
+  using Error::Error;
+};
+
+/// Returns the records of `service`. Blocks.
 std::vector<ShardRecord> list_shards(ConfigurationStore& store, std::string_view service);
 
 /// Writes the records of a new service, or those that an interrupted call with the same `shards` left out,
-/// and returns all of them. Blocks. Throws Error if the service exists, an address repeats or the store
-/// fails.
+/// and returns all of them. Blocks. Throws Error if the service exists, or its name or an address is invalid.
 std::vector<ShardRecord> create_cluster(ConfigurationStore& store, std::string_view service,
                                         const std::vector<ShardAddresses>& shards);
+
+/// Changes one of a shard's `addresses`, and returns its record. The primary then moves that replica.
+/// Repeating the call has no further effect. Blocks. Throws Error if `old_address` is unknown or
+/// `new_address` is in use.
+ShardRecord replace_replica(ConfigurationStore& store, std::string_view service, const Address& old_address,
+                            const Address& new_address);
 
 }  // namespace crpc::replication

@@ -20,11 +20,10 @@ using std::chrono::milliseconds;
 
 /// Above a usual write of etcd, and far below TCP's retransmission timeout of 200 ms.
 constexpr milliseconds kHedgeDelay{10};
-/// Once every server has a copy, further copies follow at this interval. An etcd member drops a request that
-/// it has forwarded to a dead leader, so only a new copy gets an answer after the election.
-constexpr milliseconds kRepeatInterval{50};
-/// A further copy replaces the oldest one that is not among the first of each server.
-constexpr std::size_t kMaxAttemptsPerServer = 3;
+/// Once every server has a copy, further copies follow after this time or a quarter of the request's age. An
+/// etcd member drops a request that it has forwarded to a dead leader, so only a new copy gets an answer
+/// after the election.
+constexpr milliseconds kMinRepeatInterval{50};
 constexpr milliseconds kKeepaliveInterval{5000};
 constexpr std::size_t kMaxResponseBytes = std::size_t{16} << 20;
 
@@ -104,7 +103,6 @@ class HedgedHttpClient::Loop {
     CURLM* multi;
     std::shared_ptr<Request> request;
     std::size_t server_index;
-    bool is_repetition;
     std::unique_ptr<CURL, CurlDeleter<curl_easy_cleanup>> handle{curl_easy_init()};
     std::string response{};
     std::array<char, CURL_ERROR_SIZE> error{};
@@ -143,8 +141,10 @@ class HedgedHttpClient::Loop {
       if (now >= request->next_attempt_time) {
         if (request->attempt_count == 0) request->first_server_index = preferred_server_index_;
         start_attempt(request, (request->first_server_index + request->attempt_count) % servers_.size());
-        request->next_attempt_time =
-            now + (request->attempt_count < servers_.size() ? kHedgeDelay : kRepeatInterval);
+        const Duration age = now - (request->deadline - options_.timeout);
+        request->next_attempt_time = now + (request->attempt_count < servers_.size()
+                                                ? kHedgeDelay
+                                                : std::max<Duration>(kMinRepeatInterval, age / 4));
       }
       wake_time = std::min({wake_time, request->next_attempt_time, request->deadline});
     }
@@ -164,20 +164,13 @@ class HedgedHttpClient::Loop {
   }
 
   void start_attempt(const std::shared_ptr<Request>& request, std::size_t server_index) {
-    const bool is_repetition = request->attempt_count++ >= servers_.size();
-    const auto is_earlier_repetition = [&](const Attempt& attempt) {
-      return attempt.is_repetition && attempt.request == request && attempt.server_index == server_index;
-    };
-    if (std::ranges::count_if(attempts_, is_earlier_repetition) + std::size_t{1} >= kMaxAttemptsPerServer) {
-      attempts_.erase(std::ranges::find_if(attempts_, is_earlier_repetition));
-    }
+    ++request->attempt_count;
     Server& server = servers_[server_index];
     server.keepalive_time = get_time() + kKeepaliveInterval;
     Attempt& attempt = attempts_.emplace_back();
     attempt.multi = multi_.get();
     attempt.request = request;
     attempt.server_index = server_index;
-    attempt.is_repetition = is_repetition;
     if (attempt.handle) set_attempt_options(attempt);
     if (curl_multi_add_handle(multi_.get(), attempt.handle.get()) != CURLM_OK) {
       server.error = "libcurl cannot start a request";

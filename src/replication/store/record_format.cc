@@ -63,14 +63,6 @@ Member decode_stored_member(const StoredMember& member) {
   return {decode_stored_address(member.address), member.id, member.directory_id};
 }
 
-void validate_replica_address(const Address& address) {
-  const auto host_bytes = std::span(address.ip).last(address.is_ipv4() ? 4 : 16);
-  if (address.port == 0 || std::ranges::count(host_bytes, 0) == std::ssize(host_bytes)) {
-    throw Error(fmt::format("the replica address {} needs a specific IP address and a nonzero port",
-                            address.to_string()));
-  }
-}
-
 }  // namespace
 
 std::string encode_record(const ShardRecord& record) {
@@ -128,6 +120,14 @@ std::string escape_service_name(std::string_view service) {
 }
 
 std::string format_record_name(std::uint32_t shard_index) { return fmt::format("shard-{:05}", shard_index); }
+
+void validate_replica_address(const Address& address) {
+  const auto host_bytes = std::span(address.ip).last(address.is_ipv4() ? 4 : 16);
+  if (address.port == 0 || std::ranges::count(host_bytes, 0) == std::ssize(host_bytes)) {
+    throw Error(fmt::format("the replica address {} needs a specific IP address and a nonzero port",
+                            address.to_string()));
+  }
+}
 
 std::vector<ShardRecord> make_initial_records(ClusterId cluster_id,
                                               const std::vector<ShardAddresses>& shards) {

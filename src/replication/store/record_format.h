@@ -20,6 +20,9 @@ std::string escape_service_name(std::string_view service);
 /// Returns the last component of a record's path or key. These sort by index.
 std::string format_record_name(std::uint32_t shard_index);
 
+/// Throws Error for a wildcard IP address or port.
+void validate_replica_address(const Address& address);
+
 /// Returns the records of a new cluster. Throws Error if `shards` is invalid.
 std::vector<ShardRecord> make_initial_records(ClusterId cluster_id,
                                               const std::vector<ShardAddresses>& shards);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <future>
 
+#include "crpc/call_options.h"
 #include "crpc/replication/configuration_store.h"
 #include "replication/store/record_format.h"
 #include "util/entropy.h"
@@ -10,20 +11,29 @@
 namespace crpc::replication {
 namespace {
 
-/// Passes a callback to `send_request`, and returns the records of its reply. Throws Error.
+/// Passes a callback to `send_request`, and returns the records of its reply. Throws StoreError.
 template <class SendRequest>
 std::vector<ShardRecord> wait_for_records(SendRequest send_request) {
   const auto promise = std::make_shared<std::promise<StoreReply>>();
   std::future<StoreReply> future = promise->get_future();
   send_request([promise](StoreReply reply) { promise->set_value(std::move(reply)); });
   StoreReply reply = future.get();
-  if (!reply.error.empty()) throw Error(reply.error);
+  if (!reply.error.empty()) throw StoreError(reply.error);
   return std::move(reply.records);
 }
 
 bool has_same_layout(const ShardRecord& first, const ShardRecord& second) {
   return first.cluster_id == second.cluster_id && first.shard_count == second.shard_count &&
          first.addresses == second.addresses;
+}
+
+bool has_address(const ShardRecord& record, const Address& address) {
+  return std::ranges::count(record.addresses, address) > 0;
+}
+
+bool has_member_at(const ShardRecord& record, const Address& address) {
+  return std::ranges::any_of(
+      record.members, [&](const Member& member) { return member.id != 0 && member.address == address; });
 }
 
 }  // namespace
@@ -38,6 +48,7 @@ std::vector<ShardRecord> create_cluster(ConfigurationStore& store, std::string_v
     throw Error(fmt::format("the name of a replicated service has 1 to {} bytes, not {}", kMaxServiceBytes,
                             service.size()));
   }
+  validate_options(SessionOptions{.service_name = service});
   std::vector<ShardRecord> records = detail::make_initial_records(
       crpc::detail::draw_random<ClusterId>(crpc::detail::fill_from_system_entropy) | 1, shards);
   const auto throw_conflict = [&](const ShardRecord& existing) {
@@ -56,13 +67,46 @@ std::vector<ShardRecord> create_cluster(ConfigurationStore& store, std::string_v
         index < existing_records.size()
             ? std::vector{existing_records[index]}
             : wait_for_records([&](auto callback) { store.create_record(service, record, callback); });
-    if (stored.empty()) throw Error(fmt::format("the record of shard {} was removed at its creation", index));
+    if (stored.empty())
+      throw StoreError(fmt::format("the record of shard {} was removed at its creation", index));
     if (stored.front().shard_index != index || !has_same_layout(stored.front(), record)) {
       throw_conflict(stored.front());
     }
     record = stored.front();
   }
   return records;
+}
+
+ShardRecord replace_replica(ConfigurationStore& store, std::string_view service, const Address& old_address,
+                            const Address& new_address) {
+  detail::validate_replica_address(new_address);
+  if (old_address == new_address)
+    throw Error("the old and the new address are both " + old_address.to_string());
+  // A write fails if a takeover has changed the record first.
+  while (true) {
+    const std::vector<ShardRecord> records = list_shards(store, service);
+    const auto record = std::ranges::find_if(records, [&](const ShardRecord& candidate) {
+      return has_address(candidate, old_address) || has_member_at(candidate, old_address);
+    });
+    if (record != records.end() && !has_address(*record, old_address) && has_address(*record, new_address))
+      return *record;
+    if (record == records.end() || !has_address(*record, old_address)) {
+      throw Error(
+          fmt::format("the service '{}' has no replica address {}", service, old_address.to_string()));
+    }
+    // A member of this shard may be at `new_address`: that undoes an unfinished replacement.
+    for (const ShardRecord& other : records) {
+      if (has_address(other, new_address) || (&other != &*record && has_member_at(other, new_address))) {
+        throw Error(
+            fmt::format("the address {} belongs to shard {}", new_address.to_string(), other.shard_index));
+      }
+    }
+    ShardRecord replacement = *record;
+    std::ranges::replace(replacement.addresses, old_address, new_address);
+    const std::vector<ShardRecord> stored = wait_for_records(
+        [&](auto callback) { store.compare_and_swap(service, *record, replacement, callback); });
+    if (!stored.empty() && has_address(stored.front(), new_address)) return stored.front();
+  }
 }
 
 }  // namespace crpc::replication

@@ -1,0 +1,210 @@
+#include "shard_report.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "crpc/replication/administration.h"
+#include "crpc/replication/sharded_session.h"
+
+namespace crpc_tool {
+namespace {
+
+using crpc::replication::BackupStatus;
+using crpc::replication::ReplicaRole;
+using crpc::replication::ReplicaStatus;
+
+std::vector<ReplicaReport> list_replicas(const crpc::replication::ShardRecord& record) {
+  std::vector<ReplicaReport> replicas;
+  for (const crpc::Address& address : record.addresses) replicas.push_back({address});
+  for (const crpc::replication::Member& member : record.members) {
+    if (member.id != 0 && std::ranges::count(replicas, member.address, &ReplicaReport::address) == 0)
+      replicas.push_back({member.address});
+  }
+  return replicas;
+}
+
+/// Returns what the primary knows of `replica`: no lag for itself, and nothing if there is no primary.
+std::optional<BackupStatus> find_progress(const ShardReport& report, const ReplicaReport& replica) {
+  const ReplicaReport* primary = report.find_primary();
+  if (primary == &replica) return BackupStatus{};
+  if (primary == nullptr || !primary->status) return std::nullopt;
+  const std::vector<BackupStatus>& backups = primary->status->backups;
+  const auto backup = std::ranges::find(backups, replica.address, &BackupStatus::address);
+  return backup != backups.end() ? std::optional(*backup) : std::nullopt;
+}
+
+std::string_view get_role_name(const ReplicaReport& replica) {
+  return replica.status ? to_string(replica.status->role) : "unreachable";
+}
+
+Json describe_replica(const ShardReport& report, const ReplicaReport& replica) {
+  Json description{{"address", replica.address.to_string()},
+                   {"role", get_role_name(replica)},
+                   {"is_ready", replica.status && replica.status->is_ready},
+                   {"lag_entries", nullptr}};
+  if (const std::optional<BackupStatus> progress = find_progress(report, replica))
+    description.update({{"lag_entries", progress->lag_entries}, {"copied_bytes", progress->copied_bytes}});
+  if (!replica.status) {
+    description["error"] = replica.error;
+    return description;
+  }
+  const ReplicaStatus& status = *replica.status;
+  description.update({{"epoch", status.epoch},
+                      {"last_epoch", status.last_epoch},
+                      {"last_index", status.last_index},
+                      {"commit_index", status.commit_index},
+                      {"applied_index", status.applied_index}});
+  if (!status.reason.empty()) description["reason"] = status.reason;
+  if (!status.store_error.empty()) description["store_error"] = status.store_error;
+  return description;
+}
+
+void print_shard_problems(const ShardReport& report) {
+  const std::uint32_t index = report.record.shard_index;
+  if (const std::string reason = report.get_refusal_reason(); !reason.empty())
+    print_line(fmt::format("shard {} refuses calls: {}", index, escape_line(reason)));
+  for (const ReplicaReport& replica : report.replicas) {
+    const auto print_problem = [&](std::string_view problem) {
+      if (!problem.empty())
+        print_line(fmt::format("shard {}, {}: {}", index, replica.address.to_string(), escape_line(problem)));
+    };
+    print_problem(replica.error);
+    if (std::ranges::count(report.record.addresses, replica.address) == 0) print_problem("is being replaced");
+    if (const auto progress = find_progress(report, replica); progress && progress->copied_bytes > 0)
+      print_problem(fmt::format("has received {} bytes of a snapshot", progress->copied_bytes));
+    if (!replica.status) continue;
+    if (replica.status->role == ReplicaRole::kFailed) print_problem(replica.status->reason);
+    print_problem(replica.status->store_error);
+  }
+}
+
+}  // namespace
+
+crpc::replication::Epoch ShardReport::get_epoch() const {
+  crpc::replication::Epoch epoch = record.epoch;
+  for (const ReplicaReport& replica : replicas) {
+    if (replica.status) epoch = std::max(epoch, replica.status->epoch);
+  }
+  return epoch;
+}
+
+const ReplicaReport* ShardReport::find_primary() const {
+  for (const ReplicaReport& replica : replicas) {
+    if (replica.status && replica.status->is_serving && replica.status->epoch == get_epoch()) return &replica;
+  }
+  return nullptr;
+}
+
+const ReplicaReport* ShardReport::find_best_copy() const {
+  if (const ReplicaReport* primary = find_primary()) return primary;
+  const ReplicaReport* best_copy = nullptr;
+  std::pair<crpc::replication::Epoch, std::uint64_t> best_position;
+  for (const ReplicaReport& replica : replicas) {
+    if (!replica.status || replica.status->role == ReplicaRole::kFailed || !replica.status->has_state)
+      continue;
+    const std::pair position(replica.status->last_epoch, replica.status->last_index);
+    if (best_copy != nullptr && position <= best_position) continue;
+    best_copy = &replica;
+    best_position = position;
+  }
+  return best_copy;
+}
+
+bool ShardReport::is_healthy() const {
+  const ReplicaReport* primary = find_primary();
+  return primary != nullptr && primary->status && primary->status->is_healthy &&
+         std::ranges::all_of(replicas, [](const ReplicaReport& replica) {
+           return replica.status && replica.status->is_ready;
+         });
+}
+
+std::string ShardReport::get_refusal_reason() const {
+  if (find_primary() != nullptr) return {};
+  const auto has_reason = [](const ReplicaReport* replica) {
+    return replica != nullptr && replica->status && !replica->status->reason.empty();
+  };
+  const ReplicaReport* source = find_best_copy();
+  for (const ReplicaReport& replica : replicas) {
+    if (!has_reason(source)) source = &replica;
+  }
+  if (has_reason(source) && source->status) return source->status->reason;
+  return find_best_copy() != nullptr ? "no primary answers" : "no replica answers";
+}
+
+ClusterConnection::ClusterConnection(const crpc::Credentials& credentials, std::string service,
+                                     crpc::Duration timeout)
+    : endpoint_({.credentials = credentials, .log = [](crpc::LogLevel, std::string_view) {}}),
+      service_(std::move(service)),
+      call_options_{.timeout = timeout} {}
+
+crpc::Session ClusterConnection::open_session(const crpc::replication::ShardRecord& record,
+                                              const crpc::Address& address) {
+  return endpoint_.open_session(address, {.service_name = crpc::replication::make_shard_service_name(
+                                              service_, record.shard_index, record.shard_count)});
+}
+
+std::vector<ShardReport> ClusterConnection::fetch_reports(
+    const std::vector<crpc::replication::ShardRecord>& records) {
+  std::vector<ShardReport> reports;
+  std::size_t pending_count = 0;
+  for (const crpc::replication::ShardRecord& record : records)
+    pending_count += reports.emplace_back(ShardReport{record, list_replicas(record)}).replicas.size();
+  for (ShardReport& report : reports) {
+    for (ReplicaReport& replica : report.replicas) {
+      const auto store_result = [&replica, &pending_count](const crpc::TypedResult<ReplicaStatus>& result) {
+        if (result.is_ok()) {
+          replica.status = result.get_response();
+        } else {
+          replica.error = fmt::format("{}: {}", to_string(result.status), result.error_message);
+        }
+        --pending_count;
+      };
+      crpc::replication::kGetStatus.call(open_session(report.record, replica.address), {}, call_options_,
+                                         store_result);
+    }
+  }
+  while (pending_count > 0) endpoint_.run_once();
+  return reports;
+}
+
+Json describe_shard(const ShardReport& report) {
+  const ReplicaReport* primary = report.find_primary();
+  Json description{{"index", report.record.shard_index},
+                   {"epoch", report.get_epoch()},
+                   {"primary", primary != nullptr ? Json(primary->address.to_string()) : Json()},
+                   {"is_healthy", report.is_healthy()},
+                   {"reason", primary == nullptr ? Json(report.get_refusal_reason()) : Json()}};
+  for (const ReplicaReport& replica : report.replicas)
+    description["replicas"].push_back(describe_replica(report, replica));
+  return description;
+}
+
+void print_shard_table(const std::vector<ShardReport>& reports) {
+  std::size_t address_width = 0;
+  for (const ShardReport& report : reports) {
+    for (const ReplicaReport& replica : report.replicas)
+      address_width = std::max(address_width, replica.address.to_string().size());
+  }
+  const auto print_row = [&](const auto& shard, const auto& epoch, std::string_view health,
+                             std::string_view address, std::string_view role, std::string_view ready,
+                             std::string_view index, std::string_view lag) {
+    print_line(fmt::format("{:>5}  {:>5}  {:<8}  {:<{}}  {:<11}  {:<5}  {:>12}  {:>8}", shard, epoch, health,
+                           address, address_width, role, ready, index, lag));
+  };
+  print_row("SHARD", "EPOCH", "STATE", "ADDRESS", "ROLE", "READY", "LAST INDEX", "LAG");
+  for (const ShardReport& report : reports) {
+    std::string_view health = report.is_healthy() ? "healthy" : "degraded";
+    if (report.find_primary() == nullptr) health = "down";
+    for (const ReplicaReport& replica : report.replicas) {
+      const std::optional<BackupStatus> progress = find_progress(report, replica);
+      print_row(report.record.shard_index, report.get_epoch(), health, replica.address.to_string(),
+                get_role_name(replica), replica.status && replica.status->is_ready ? "yes" : "no",
+                replica.status ? std::to_string(replica.status->last_index) : "-",
+                progress ? std::to_string(progress->lag_entries) : "-");
+    }
+  }
+  for (const ShardReport& report : reports) print_shard_problems(report);
+}
+
+}  // namespace crpc_tool
