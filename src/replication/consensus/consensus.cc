@@ -120,11 +120,12 @@ class Consensus::Implementation {
   bool can_leave() const {
     if (!failure_.empty()) return true;
     if (process_.leave_state == LeaveState::kStaying || get_role() != ConsensusRole::kBackup) return false;
-    // A process that a primary has counted may be a member of a record that it has not read yet.
-    const bool may_be_member =
-        is_member() || (log_receiver_.was_ever_matched() &&
-                        (hears_serving_primary() || records_.get_current_record() == nullptr));
-    return process_.leave_state == LeaveState::kPermitted || !may_be_member;
+    if (process_.leave_state == LeaveState::kPermitted || process_.get_epoch() == 0) return true;
+    const ShardRecord* record = records_.get_current_record();
+    if (record == nullptr || is_member()) return false;
+    // A process that a primary has counted may be a member of a record that it has not heard of.
+    return !log_receiver_.was_ever_matched() ||
+           std::ranges::count(list_addresses(*record), process_.self.address) == 0;
   }
 
   std::string request_recovery() {

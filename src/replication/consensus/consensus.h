@@ -69,8 +69,8 @@ class Consensus {
   /// The newest record that was read, or null.
   const ShardRecord* get_record() const;
 
-  /// True on a primary that has taken an entry of its own epoch, and hears from a majority. Otherwise refuse
-  /// new calls. A primary that loses its majority keeps its entries, and may serve again in the same epoch.
+  /// True on a primary that has taken an entry of its own epoch, hears from a majority, and writes no
+  /// snapshot. Otherwise refuse new calls. It keeps its entries then, and may serve again in the same epoch.
   bool is_serving() const;
   /// False on other roles than kPrimary, and while the log is at a limit of ConsensusOptions.
   bool can_append() const;

@@ -16,7 +16,7 @@ constexpr int kMaxSilentTimeouts = 10;
 
 bool CopyScheduler::can_append() const {
   if (!job_) return true;
-  if (job_->order.source_id == process_.self.id && process_.copy_order.source_id != 0) return false;
+
   const std::uint64_t growth = process_.log.get_offset(process_.log.get_last_index()) - job_->start_offset;
   return growth <= process_.options.max_log_bytes + (job_->snapshot_bytes + job_->entry_bytes) / 2;
 }

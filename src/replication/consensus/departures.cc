@@ -57,7 +57,8 @@ const char* Departures::find_handover_obstacle(const PeerReplicator& peer) const
 
 void Departures::choose_leaver() {
   leaver_id_ = 0;
-  if (membership_.is_changing()) return;
+  // The previous primary may have let this process go while its takeover was under way.
+  if (membership_.is_changing() || process_.leave_state == LeaveState::kPermitted) return;
   const MemberSet& members = membership_.get_record().members;
   for (const Member& candidate : members) {
     const PeerReplicator* peer = peers_.find_by_id(candidate.id);

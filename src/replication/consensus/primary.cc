@@ -23,7 +23,8 @@ bool Primary::can_append() const {
   const ReplicatedLog& log = process_.log;
   const LogIndex settled_index = std::min(log.get_durable_index(), log.get_applied_index());
   return log.count_bytes_after(log.get_commit_index()) < process_.options.max_uncommitted_bytes &&
-         log.count_bytes_after(settled_index) < process_.options.max_log_bytes && copies_.can_append();
+         log.count_bytes_after(settled_index) < process_.options.max_log_bytes && !is_snapshot_source() &&
+         copies_.can_append();
 }
 
 LogIndex Primary::append_entry(Buffer buffer) {

@@ -18,7 +18,11 @@ class Primary {
   Primary& operator=(const Primary&) = delete;
 
   bool has_quorum() const { return process_.now - quorum_time_ < process_.options.election_timeout; }
-  bool is_serving() const { return has_quorum() && process_.log.get_applied_index() >= first_index_; }
+  bool is_serving() const {
+    return has_quorum() && process_.log.get_applied_index() >= first_index_ && !is_snapshot_source();
+  }
+  /// It applies nothing meanwhile.
+  bool is_snapshot_source() const { return process_.copy_order.source_id == process_.self.id; }
   bool can_append() const;
   const PeerTable& get_peers() const { return peers_; }
   const Membership& get_membership() const { return membership_; }

@@ -74,7 +74,9 @@ void describe_primary(const ProcessState& process, const Primary& primary, Conse
                       });
   if (primary.is_serving()) return;
   if (primary.has_quorum() && has_member_majority(record, responders)) {
-    status.refusal_reason = "the primary is committing and applying the log that it has adopted";
+    status.refusal_reason = primary.is_snapshot_source()
+                                ? "the primary is writing a snapshot, which no backup could supply"
+                                : "the primary is committing and applying the log that it has adopted";
     return;
   }
   const std::string missing = describe_missing_members(record, responders);

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "replication/consensus/log_entry.h"
+
+namespace crpc::replication::detail::simulation {
+
+/// Its text is "CHECK: details".
+class Violation : public std::runtime_error {
+ public:
+  Violation(std::string_view check, const std::string& details)
+      : std::runtime_error(std::string(check) + ": " + details) {}
+};
+
+/// Compares what the processes apply and answer with one history. Each function throws Violation.
+class SafetyChecker {
+ public:
+  /// The highest index that any process has applied.
+  LogIndex get_commit_index() const { return history_.size(); }
+
+  /// A process in `process_epoch` has reached the state `hash` with the entry at `position`.
+  void check_applied_entry(Epoch process_epoch, const LogPosition& position, std::uint64_t hash);
+  /// `first_index` is that of the primary's first entry.
+  void check_new_primary(MemberId id, Epoch epoch, LogIndex first_index);
+  /// A query was answered from the state at `read_index`, and had arrived at the commit index
+  /// `required_index`.
+  void check_query(Epoch process_epoch, LogIndex read_index, LogIndex required_index) const;
+  /// An operator's recovery has started a new history with `epoch`.
+  void accept_loss(Epoch epoch);
+
+ private:
+  struct Commit {
+    std::uint64_t hash = 0;
+    /// The epoch of the first process that applied it. Zero if that was before a recovery.
+    Epoch epoch = 0;
+  };
+
+  std::vector<Commit> history_;
+  std::map<Epoch, MemberId> primaries_;
+  Epoch first_epoch_ = 0;
+};
+
+}  // namespace crpc::replication::detail::simulation
