@@ -188,6 +188,60 @@ Scenario draw_transfer_recovery(Sampler& sampler) {
   return make_transfer_recovery_scenario(shape, sampler.draw_log_uniform(0.2, 0.5), incident);
 }
 
+/// A quarter of the loads are below the capacity, and at most `max_feasible_load` of it.
+QueueLoadShape draw_queue_load(Sampler& sampler, int max_peer_count, double max_feasible_load,
+                               double max_load_factor) {
+  return {.peer_count = sampler.draw_count(1, max_peer_count),
+          .timeout = sampler.draw_duration(20ms, 1s),
+          .load_factor = sampler.draw_event(0.25) ? sampler.draw_log_uniform(0.3, max_feasible_load)
+                                                  : sampler.draw_log_uniform(1.1, max_load_factor)};
+}
+
+/// The backend finishes 100 to 1,000 calls per timeout, and one call takes at most a tenth of it.
+Backend draw_backend(Sampler& sampler, HandlerKind kind, Duration timeout) {
+  const double calls_per_timeout = sampler.draw_log_uniform(100, 1000);
+  const int concurrency = sampler.draw_count(1, 10);
+  return {kind, concurrency, from_seconds(to_seconds(timeout) * concurrency / calls_per_timeout)};
+}
+
+Scenario draw_deferred(Sampler& sampler) {
+  const QueueLoadShape shape = draw_queue_load(sampler, 400, 0.9, 10);
+  Backend backend = draw_backend(sampler, HandlerKind::kDeferred, shape.timeout);
+  backend.latency = sampler.draw_duration(shape.timeout / 500, shape.timeout / 5);
+  Scenario scenario = make_backend_scenario(shape, backend);
+  // The slots of few clients must not limit the rate.
+  scenario.groups[0].session.slot_count = std::max(32, 1024 / shape.peer_count);
+  return scenario;
+}
+
+Scenario draw_workers(Sampler& sampler) {
+  const QueueLoadShape shape = draw_queue_load(sampler, 40, 0.9, 10);
+  return make_backend_scenario(shape, draw_backend(sampler, HandlerKind::kWorker, shape.timeout));
+}
+
+Scenario draw_late_responses(Sampler& sampler) {
+  QueueLoadShape shape = draw_queue_load(sampler, 300, 0.8, 3);
+  shape.timeout = sampler.draw_duration(50ms, 200ms);
+  Scenario scenario = make_late_response_scenario(
+      shape, sampler.draw_duration(100us, shape.timeout / 4), sampler.draw_log_uniform(50e6, 250e6),
+      static_cast<std::size_t>(sampler.draw_log_uniform(65536, 1e6)));
+  scenario.groups[0].session.slot_count = std::max(32, 4096 / shape.peer_count);
+  return scenario;
+}
+
+/// The link carries 15 to 300 transfers per timeout.
+Scenario draw_transfer_load(Sampler& sampler) {
+  QueueLoadShape shape = draw_queue_load(sampler, 200, 0.6, 6);
+  const IsolationShape link{.direction = sampler.draw_element({Direction::kPush, Direction::kPull}),
+                            .bits_per_second = sampler.draw_log_uniform(100e6, 500e6),
+                            .queue_bytes = static_cast<std::size_t>(sampler.draw_log_uniform(65536, 1e6)),
+                            .shares_connection = sampler.draw_event(0.4)};
+  shape.timeout = sampler.draw_duration(200ms, 1s);
+  const double bytes_per_timeout = link.bits_per_second / 8 * to_seconds(shape.timeout);
+  const double message_bytes = std::clamp(bytes_per_timeout / sampler.draw_log_uniform(15, 300), 32e3, 4e6);
+  return make_transfer_load_scenario(shape, link, static_cast<std::uint32_t>(message_bytes));
+}
+
 Scenario draw_link_scenario(Sampler& sampler) {
   return make_shared_link_scenario(draw_shared_link(sampler, false));
 }
@@ -200,7 +254,7 @@ struct Family {
   Scenario (*draw)(Sampler&);
 };
 
-constexpr std::array<Family, 10> kFamilies{{{"isolation", draw_isolation},
+constexpr std::array<Family, 14> kFamilies{{{"isolation", draw_isolation},
                                             {"capacity", draw_capacity},
                                             {"recovery", draw_recovery},
                                             {"incast", draw_incast},
@@ -209,7 +263,11 @@ constexpr std::array<Family, 10> kFamilies{{{"isolation", draw_isolation},
                                             {"link", draw_link_scenario},
                                             {"transfer-recovery", draw_transfer_recovery},
                                             {"many-callers", draw_many_callers},
-                                            {"slow-sends", draw_slow_sends}}};
+                                            {"slow-sends", draw_slow_sends},
+                                            {"deferred", draw_deferred},
+                                            {"workers", draw_workers},
+                                            {"late-responses", draw_late_responses},
+                                            {"transfer-load", draw_transfer_load}}};
 
 }  // namespace
 

@@ -4,6 +4,8 @@
 #include <deque>
 
 #include "control/simulator/loss_based_flow.h"
+#include "crpc/sleep.h"
+#include "crpc/when_all.h"
 
 namespace crpc::testing {
 namespace {
@@ -92,20 +94,49 @@ class ScenarioRun {
 
   Node& add_node(bool is_server, const NodeOptions& options) {
     if (!is_server) return simulation_.add_client(options);
+    if (scenario_.backend.kind == HandlerKind::kWorker) return add_worker_server(options);
     // The first start precedes the return of add_server, but no handler does.
     Node*& node = servers_.emplace_back();
     const auto register_methods = [this, &node, thread_count = options.thread_count,
                                    start_count = std::size_t{0}](Endpoint& endpoint) mutable {
-      endpoint.register_method(kSizedMethod,
-                               [this, &node, thread_index = start_count++ % thread_count](ServerCall call) {
-                                 node->consume_cpu_time(scenario_.handler_time, thread_index);
-                                 respond_with_requested_size(call);
-                               });
+      endpoint.register_method(kSizedMethod, [this, &node, &endpoint,
+                                              thread_index = start_count++ % thread_count](ServerCall call) {
+        node->consume_cpu_time(scenario_.handler_time, thread_index);
+        if (scenario_.backend.kind == HandlerKind::kInline) return respond_with_requested_size(call);
+        respond_after(endpoint, reserve_backend_time(), std::move(call));
+      });
       endpoint.register_method(
           kHangingMethod, [&endpoint](ServerCall call) { respond_after(endpoint, 10s, std::move(call)); });
     };
     node = &simulation_.add_server(register_methods, options);
     return *node;
+  }
+
+  /// Returns the time until the backend answers a call that arrives now.
+  Duration reserve_backend_time() {
+    const Backend& backend = scenario_.backend;
+    const TimePoint now = simulation_.get_time();
+    backend_start_time_ = std::max(backend_start_time_ + backend.service_time / backend.concurrency, now);
+    return backend_start_time_ - now + backend.service_time + backend.latency;
+  }
+
+  Node& add_worker_server(const NodeOptions& options) {
+    const auto start_service = [service_time = scenario_.backend.service_time](Server& server,
+                                                                               Client& client) {
+      const auto handle_call =
+          [service_time,
+           session = client.open_session(server.get_local_address(), kUnnamedSession)](ServerCall call) {
+            sync_wait(when_all(sleep_for(session, service_time)));
+            respond_with_requested_size(call);
+          };
+      server.register_method(kSizedMethod, handle_call, Dispatch::kWorkerPool);
+      return nullptr;
+    };
+    ServerOptions server_options;
+    server_options.worker_thread_count = static_cast<std::size_t>(scenario_.backend.concurrency);
+    server_options.service_name = ServiceName::make_unnamed();
+    server_options.log = options.log;
+    return simulation_.add_service(start_service, server_options, {}, options.hardware);
   }
 
   static NodeOptions make_node_options(int thread_count, const HardwareOptions& hardware) {
@@ -231,9 +262,12 @@ class ScenarioRun {
   /// The closed loops of transfers, with their depths.
   std::vector<std::pair<CallStream*, std::uint32_t>> transfer_streams_;
   const Endpoint* traced_client_ = nullptr;
+  /// When the backend starts to serve the latest deferred call.
+  TimePoint backend_start_time_;
   /// Separate, so that a run and its reference have the same stalls.
   std::mt19937_64 stall_random_{~scenario_.seed};
-  Workload workload_{{.seed = scenario_.seed, .isolated_endpoints = true}};
+  Workload workload_{
+      {.seed = scenario_.seed, .isolated_endpoints = scenario_.backend.kind != HandlerKind::kWorker}};
   Simulation& simulation_ = workload_.simulation;
   const TimePoint start_time_ = simulation_.get_time();
   Node& hub_ =

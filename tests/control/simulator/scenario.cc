@@ -67,6 +67,11 @@ std::string describe_scenario(const Scenario& scenario) {
   text += describe_port("egress", hardware.egress_bits_per_second, hardware.egress_queue_bytes);
   text += ", rtt " + describe_duration(scenario.rtt) + describe_link(scenario.link);
   if (scenario.handler_time >= 1us) text += ", handler " + describe_duration(scenario.handler_time);
+  if (const Backend& backend = scenario.backend; backend.kind != HandlerKind::kInline) {
+    text += fmt::format(", {} {} x {} + {}", backend.kind == HandlerKind::kWorker ? "workers" : "deferred",
+                        backend.concurrency, describe_duration(backend.service_time),
+                        describe_duration(backend.latency));
+  }
   if (scenario.callback_time >= 1us) text += ", callback " + describe_duration(scenario.callback_time);
   if (hardware.cpu_per_datagram >= 1us) text += ", datagram " + describe_duration(hardware.cpu_per_datagram);
   if (hardware.cpu_per_sent_batch >= 5us || hardware.cpu_per_sent_datagram >= 1us) {

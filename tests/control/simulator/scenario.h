@@ -74,6 +74,22 @@ struct Stalls {
   Duration duration{};
 };
 
+enum class HandlerKind : std::uint8_t {
+  kInline,
+  kDeferred,  ///< Queues the call in the application, which ignores deadlines.
+  kWorker,    ///< Runs on the worker pool of a server with one thread.
+};
+
+/// Where the hub's calls wait after their handler has started.
+struct Backend {
+  HandlerKind kind = HandlerKind::kInline;
+  /// This many calls are served at a time, each for `service_time`.
+  int concurrency = 1;
+  Duration service_time{};
+  /// For kDeferred: follows the service, for any number of calls at a time.
+  Duration latency{};
+};
+
 /// A goal without a value is not judged.
 struct Targets {
   std::optional<Duration> max_added_p99{};
@@ -96,6 +112,7 @@ struct Scenario {
   /// The CPU time of each handler, and of each callback of a successful call.
   Duration handler_time{};
   Duration callback_time{};
+  Backend backend{};
   Duration rtt = std::chrono::microseconds(40);
   /// Of each direction of each path. `latency` is ignored.
   LinkOptions link{};

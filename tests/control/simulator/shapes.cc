@@ -55,6 +55,23 @@ double compute_spare_cpu_rate(const IsolationShape& shape) {
          kFragmentBytes / to_seconds(batch_time);
 }
 
+Targets select_load_targets(double load_factor) {
+  return load_factor <= 0.9 ? Targets{.is_below_capacity = true}
+                            : Targets{.min_goodput_fraction = 0.8, .max_unknown_fraction = 0.01};
+}
+
+/// Adds the load of `shape` to a scenario that can finish `capacity` of `call` per second.
+void add_queue_load(const QueueLoadShape& shape, CallShape call, double capacity, Scenario& scenario) {
+  call.options.timeout = shape.timeout;
+  const CallGroup& group = scenario.groups.emplace_back(
+      CallGroup{.peer_count = shape.peer_count, .shape = call, .call_rate = shape.load_factor * capacity});
+  // A slight overload needs several timeouts to build its queue.
+  scenario.warmup = std::max<Duration>(300ms, 8 * shape.timeout);
+  scenario.duration = std::max<Duration>(300ms, 6 * shape.timeout);
+  scenario.feasible_goodput = std::min(capacity, group.call_rate) * group.get_message_bytes();
+  scenario.targets = select_load_targets(shape.load_factor);
+}
+
 /// `timeout` is the longest of the scenario's calls.
 void add_incident(Incident incident, Duration timeout, Scenario& scenario) {
   incident.start_time = 800ms;
@@ -168,9 +185,7 @@ Scenario make_cpu_load_scenario(const CpuLoadShape& shape) {
                       .shape = {kSmallMessageBytes, 32, {.timeout = shape.timeout}},
                       .call_rate = call_rate}};
   scenario.feasible_goodput = std::min(capacity, call_rate) * kSmallMessageBytes;
-  scenario.targets = shape.load_factor <= 0.9
-                         ? Targets{.is_below_capacity = true}
-                         : Targets{.min_goodput_fraction = 0.8, .max_unknown_fraction = 0.01};
+  scenario.targets = select_load_targets(shape.load_factor);
   return scenario;
 }
 
@@ -189,6 +204,34 @@ Scenario make_recovery_scenario(const CpuLoadShape& shape, const Incident& incid
     scenario.groups[0].role = Role::kBystander;
     scenario.targets.max_added_p99 = 2 * incident.added_rtt;
   }
+  return scenario;
+}
+
+Scenario make_backend_scenario(const QueueLoadShape& shape, const Backend& backend) {
+  Scenario scenario = make_empty_scenario();
+  scenario.backend = backend;
+  add_queue_load(shape, {kSmallMessageBytes, 32}, backend.concurrency / to_seconds(backend.service_time),
+                 scenario);
+  return scenario;
+}
+
+Scenario make_late_response_scenario(const QueueLoadShape& shape, Duration latency, double bits_per_second,
+                                     std::size_t queue_bytes) {
+  // A response in a datagram of its own, and the ack of its request.
+  constexpr double kLateResponseBytes = 660;
+  Scenario scenario = make_link_scenario(Direction::kPull, bits_per_second, queue_bytes, 1);
+  scenario.backend = {.kind = HandlerKind::kDeferred, .latency = latency};
+  add_queue_load(shape, {32, 500}, bits_per_second / 8 / kLateResponseBytes, scenario);
+  return scenario;
+}
+
+Scenario make_transfer_load_scenario(const QueueLoadShape& shape, const IsolationShape& link,
+                                     std::uint32_t message_bytes) {
+  Scenario scenario = make_isolation_scenario(link);
+  scenario.groups.pop_back();
+  scenario.groups[0].first_peer = link.shares_connection ? 0 : shape.peer_count;
+  add_queue_load(shape, make_call_shape(link.direction, message_bytes, shape.timeout),
+                 scenario.feasible_goodput / message_bytes, scenario);
   return scenario;
 }
 

@@ -73,6 +73,22 @@ Scenario make_recovery_scenario(const CpuLoadShape& shape, const Incident& incid
 Scenario make_transfer_recovery_scenario(const IsolationShape& shape, double load_factor,
                                          const Incident& incident);
 
+/// Poisson arrivals of calls that wait for a backend, the link of their responses, or that of their
+/// transfers.
+struct QueueLoadShape {
+  int peer_count = 40;
+  Duration timeout = std::chrono::milliseconds(100);
+  /// A multiple of the capacity.
+  double load_factor = 2;
+};
+Scenario make_backend_scenario(const QueueLoadShape& shape, const Backend& backend);
+/// Deferred handlers answer with 500 bytes after `latency`, through a port of `bits_per_second`.
+Scenario make_late_response_scenario(const QueueLoadShape& shape, Duration latency, double bits_per_second,
+                                     std::size_t queue_bytes);
+/// A bystander makes small calls through the same link.
+Scenario make_transfer_load_scenario(const QueueLoadShape& shape, const IsolationShape& link,
+                                     std::uint32_t message_bytes);
+
 /// Returns a scenario with the common costs and loss, and without calls.
 Scenario make_empty_scenario();
 
