@@ -9,6 +9,7 @@ crpc_add_example(hello)
 crpc_add_example(coroutine)
 crpc_add_example(typed)
 crpc_add_example(transfer)
+crpc_add_example(replicated_counter crpc::replication)
 
 # The README's program, exactly as printed and with every warning of -Wall and -Wextra.
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/README.md)

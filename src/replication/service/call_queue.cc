@@ -1,0 +1,262 @@
+#include "replication/service/call_queue.h"
+
+#include <fmt/format.h>
+
+#include "replication/service/resolution.h"
+#include "util/exception_text.h"
+
+namespace crpc::replication::detail {
+namespace {
+
+/// A batch of this size takes no further call, and a free batch keeps no more storage.
+constexpr std::size_t kFullBatchBytes = std::size_t{32} << 10;
+constexpr std::size_t kMaxFreeBatches = 64;
+/// The rest of the ring is for the reserved methods, which overload must not shed.
+constexpr std::uint64_t kMaxOperationBatches = BatchRing::kCapacity / 2;
+
+constexpr std::size_t count_header_bytes(bool has_method) {
+  return sizeof(OperationHeader) + (has_method ? sizeof(std::uint64_t) : 0);
+}
+
+void write_operation_header(std::byte* input, std::size_t input_bytes, std::uint64_t sequence_offset,
+                            const ReplicatedMethod* new_method) {
+  const bool has_method = new_method != nullptr;
+  store_value(input - count_header_bytes(has_method),
+              OperationHeader{static_cast<std::uint32_t>(input_bytes),
+                              static_cast<std::uint16_t>(sequence_offset), has_method});
+  if (has_method) store_value(input - sizeof(std::uint64_t), std::uint64_t{new_method->id});
+}
+
+template <class Message>
+std::optional<Message> decode_or_refuse(ServerCall& call) {
+  std::optional<Message> message = decode_client_message<Message>(call.request());
+  if (!message) call.refuse("the request of a reserved method does not parse", Status::kInvalidMessage);
+  return message;
+}
+
+}  // namespace
+
+CallQueue::CallQueue(crpc::detail::HeldCalls& socket, const CallQueueContext& context)
+    : socket_(socket),
+      context_(context),
+      max_input_bytes_(compute_max_input_bytes(context.max_message_bytes)),
+      ring_(socket.get_signal()) {}
+
+inline bool CallQueue::admit_call(ServerCall& call, std::uint64_t max_batches) {
+  if (context_.serving.get_period() == kNotServing) [[unlikely]] {
+    context_.serving.refuse_call(call);
+    return false;
+  }
+  if (ring_.count_outstanding_batches() < max_batches) [[likely]]
+    return true;
+  call.refuse(fmt::format("{} batches of calls of one socket wait for the log thread, which is the limit",
+                          max_batches),
+              Status::kServerOverloaded);
+  return false;
+}
+
+inline const CallQueue::Binding& CallQueue::find_binding(std::uint64_t connection_id) {
+  if (cached_connection_id_ != connection_id) {
+    const auto position = bindings_.find(connection_id);
+    cached_binding_ = position != bindings_.end() ? position->second : Binding();
+    cached_connection_id_ = connection_id;
+  }
+  return cached_binding_;
+}
+
+inline CallQueue::SocketBatch& CallQueue::get_open_batch() {
+  if (open_batch_) return *open_batch_;
+  if (free_batches_.empty()) free_batches_.push_back(std::make_unique<SocketBatch>());
+  open_batch_ = std::move(free_batches_.back());
+  free_batches_.pop_back();
+  return *open_batch_;
+}
+
+inline bool CallQueue::run_prepare(ServerCall& call, const ReplicatedMethod& method,
+                                   Proposal& proposal) const {
+  try {
+    method.prepare(call, proposal);
+  } catch (...) {
+    if (call)
+      call.refuse("Prepare threw: " + crpc::detail::describe_current_exception(), Status::kHandlerError);
+  }
+  if (!call) return false;
+  if (proposal.selected_ == nullptr) [[unlikely]] {
+    call.refuse("Prepare neither set the proposal nor answered the call", Status::kHandlerError);
+    return false;
+  }
+  const std::size_t input_bytes = proposal.selected_->bytes->size() - proposal.selected_->input_offset;
+  if (input_bytes <= max_input_bytes_) [[likely]]
+    return true;
+  call.refuse(
+      fmt::format("the command or query has {} bytes, but the limit is {}", input_bytes, max_input_bytes_),
+      Status::kRequestTooLarge);
+  return false;
+}
+
+void CallQueue::submit_operation(ServerCall& call, const ReplicatedMethod& method) {
+  if (!admit_call(call, kMaxOperationBatches)) return;
+  const auto [connection_id, sequence] = socket_.get_call_id();
+  const Binding& binding = find_binding(connection_id);
+  if (binding.handle != kNoConnection && binding.period != context_.serving.get_period()) [[unlikely]] {
+    return call.refuse("the replica has stopped serving since the connection was opened",
+                       Status::kUnavailable, kNotServingErrorCode);
+  }
+
+  // Prepare writes the input in place, so both kinds of header are planned first.
+  SocketBatch& batch = get_open_batch();
+  const std::size_t record_bytes = batch.records.size();
+  const std::size_t query_bytes = batch.queries.size();
+  const bool starts_run = run_.method == nullptr || run_.connection_id != connection_id ||
+                          sequence < run_.last_sequence || sequence - run_.first_sequence > UINT16_MAX;
+  const bool changes_command_method = starts_run || run_.method != &method;
+  const bool changes_query_method = last_query_method_ != &method;
+  const std::size_t command_offset = record_bytes +
+                                     (starts_run ? sizeof(RecordHeader) + sizeof(RunHeader) : 0) +
+                                     count_header_bytes(changes_command_method);
+  Proposal proposal({&batch.records, command_offset},
+                    {&batch.queries, query_bytes + count_header_bytes(changes_query_method)});
+  const Proposal::Destination* destination =
+      run_prepare(call, method, proposal) ? proposal.selected_ : nullptr;
+  if (destination != &proposal.commands_) batch.records.truncate(record_bytes);
+  if (destination != &proposal.queries_) batch.queries.truncate(query_bytes);
+  if (destination == nullptr) return;
+
+  std::byte* const input = destination->bytes->data() + destination->input_offset;
+  const std::size_t input_bytes = destination->bytes->size() - destination->input_offset;
+  const bool is_query = destination == &proposal.queries_;
+  if (is_query) {
+    write_operation_header(input, input_bytes, 0, changes_query_method ? &method : nullptr);
+    last_query_method_ = &method;
+  } else {
+    if (starts_run) {
+      run_ = {.connection_id = connection_id, .first_sequence = sequence, .record_offset = record_bytes};
+      store_value(batch.records.data() + record_bytes + sizeof(RecordHeader),
+                  RunHeader{sequence, socket_.get_acknowledged_sequence()});
+    }
+    const std::size_t body_bytes = batch.records.size() - run_.record_offset - sizeof(RecordHeader);
+    store_value(batch.records.data() + run_.record_offset,
+                RecordHeader{RecordKind::kCalls, static_cast<std::uint32_t>(body_bytes), binding.handle});
+    write_operation_header(input, input_bytes, sequence - run_.first_sequence,
+                           changes_command_method ? &method : nullptr);
+    run_.last_sequence = sequence;
+    run_.method = &method;
+  }
+  hold_call(call, {.connection_id = connection_id,
+                   .method = &method,
+                   .input_offset = static_cast<std::uint32_t>(destination->input_offset),
+                   .input_bytes = static_cast<std::uint32_t>(input_bytes),
+                   .kind = is_query ? CallKind::kQuery : CallKind::kCommand});
+}
+
+void CallQueue::submit_open(ServerCall& call) {
+  if (const auto request = decode_or_refuse<OpenRequest>(call))
+    submit_record(call, CallKind::kOpen, RecordKind::kOpen, kNoConnection,
+                  compute_secret_digest(request->secret));
+}
+
+void CallQueue::submit_resolution(ServerCall& call) {
+  const auto request = decode_or_refuse<ResolveRequest>(call);
+  if (!request) return;
+  const ByteBuffer body = encode_resolution_record(*request);
+  submit_record(call, CallKind::kResolve, RecordKind::kResolve, request->connection.handle, body.get_view());
+}
+
+void CallQueue::submit_release(ServerCall& call) {
+  if (const auto proof = decode_or_refuse<ConnectionProof>(call))
+    submit_record(call, CallKind::kRelease, RecordKind::kRelease, proof->handle,
+                  compute_secret_digest(proof->secret));
+}
+
+void CallQueue::submit_record(ServerCall& call, CallKind kind, RecordKind record_kind,
+                              ConnectionHandle handle, ByteView body) {
+  if (!admit_call(call, BatchRing::kCapacity)) return;
+  ByteBuffer& records = get_open_batch().records;
+  append_record(records, record_kind, handle, body);
+  run_.method = nullptr;
+  hold_call(call, {.connection_id = socket_.get_call_id().connection_id,
+                   .input_offset = static_cast<std::uint32_t>(records.size() - body.size()),
+                   .input_bytes = static_cast<std::uint32_t>(body.size()),
+                   .kind = kind});
+}
+
+// The batch already has the operation, so an exception would pair the later calls with the wrong results.
+inline void CallQueue::hold_call(ServerCall& call, QueuedCall queued_call) noexcept {
+  queued_call.id = socket_.hold_call(call);
+  open_batch_->calls.push_back(queued_call);
+  if (open_batch_->records.size() + open_batch_->queries.size() >= kFullBatchBytes) [[unlikely]]
+    finish_batch();
+}
+
+void CallQueue::finish_batch() {
+  if (!open_batch_ || open_batch_->calls.empty()) return;
+  run_.method = last_query_method_ = nullptr;
+  ring_.submit_batch(*submitted_batches_.emplace_back(std::move(open_batch_)));
+  if (!context_.gather_signal.is_raised()) context_.gather_signal.raise_signal();
+}
+
+void CallQueue::send_answers() {
+  while (ring_.reclaim_batch() != nullptr) {
+    std::unique_ptr<SocketBatch> batch = std::move(submitted_batches_.front());
+    submitted_batches_.pop_front();
+    answer_batch(*batch);
+    if (free_batches_.size() == kMaxFreeBatches) continue;
+    for (ByteBuffer* bytes : {&batch->records, &batch->queries, &batch->results})
+      bytes->clear(2 * kFullBatchBytes);
+    batch->calls.clear();
+    free_batches_.push_back(std::move(batch));
+  }
+}
+
+void CallQueue::answer_batch(const SocketBatch& batch) {
+  current_batch_ = &batch;
+  FieldReader record_results(batch.results.get_view());
+  FieldReader query_results(batch.results.get_view().subspan(batch.query_offset));
+  for (const QueuedCall& call : batch.calls) {
+    current_call_ = &call;
+    if (batch.outcome == BatchOutcome::kApplied) [[likely]] {
+      current_result_ = read_result(call.kind == CallKind::kQuery ? query_results : record_results);
+    } else if (batch.outcome == BatchOutcome::kUndecided && call.kind == CallKind::kCommand) {
+      // The next primary may commit the command. Any other call has no effect that a repetition would double.
+      socket_.abort_call(call.id);
+      continue;
+    }
+    socket_.answer_call(call.id, answer_handler_);
+    if (call.kind == CallKind::kOpen && batch.outcome == BatchOutcome::kApplied) [[unlikely]] {
+      const auto handle = FieldReader(current_result_.payload).read_value<ConnectionHandle>();
+      if (find_binding(call.connection_id).handle != handle) context_.report_detached_handle(handle);
+    }
+  }
+}
+
+void CallQueue::answer_current_call(ServerCall& call) {
+  const SocketBatch& batch = *current_batch_;
+  const QueuedCall& queued_call = *current_call_;
+  if (batch.outcome != BatchOutcome::kApplied) [[unlikely]]
+    return context_.serving.refuse_call(call);
+  const ByteBuffer& inputs = queued_call.kind == CallKind::kQuery ? batch.queries : batch.records;
+  const ByteView input(inputs.data() + queued_call.input_offset, queued_call.input_bytes);
+  if (queued_call.method != nullptr) [[likely]]
+    return queued_call.method->answer_call(call, input, current_result_);
+  if (queued_call.kind == CallKind::kOpen) return bind_connection(call);
+  if (queued_call.kind == CallKind::kRelease) return call.respond(ByteView());
+  call.respond(build_resolve_response(input, current_result_.payload, context_.methods,
+                                      context_.max_message_bytes, context_.statistics.calls_resolved));
+}
+
+// A second handle would let a late command of the first one pass that one's fence.
+void CallQueue::bind_connection(ServerCall& call) {
+  const auto handle = FieldReader(current_result_.payload).read_value<ConnectionHandle>();
+  cached_connection_id_.reset();
+  if (!bindings_.try_emplace(current_call_->connection_id, Binding{handle, current_batch_->period}).second)
+    return call.refuse("the connection was opened before", Status::kUnavailable, kNotServingErrorCode);
+  call.respond(encode_client_message(OpenResponse{handle, current_batch_->epoch}));
+}
+
+void CallQueue::handle_connection_end(std::uint64_t connection_id) {
+  cached_connection_id_.reset();
+  if (const auto node = bindings_.extract(connection_id))
+    context_.report_detached_handle(node.mapped().handle);
+}
+
+}  // namespace crpc::replication::detail

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <unordered_map>
+#include <vector>
+
+#include "crpc/replication/replica_status.h"
+#include "replication/service/method_registry.h"
+#include "replication/service/serving_state.h"
+
+namespace crpc::replication::detail {
+
+/// What the sockets of a replica share.
+struct CallQueueContext {
+  const MethodRegistry& methods;
+  const ServingState& serving;
+  /// Tells the log thread that a ring has a new batch.
+  crpc::detail::AnswerSignal& gather_signal;
+  /// Tells the log thread that no connection of this server has the handle any more. Thread-safe.
+  std::function<void(ConnectionHandle)> report_detached_handle;
+  ReplicaStatistics& statistics;
+  std::size_t max_message_bytes;
+};
+
+/// One socket's end of the data path. It runs Prepare, writes the operations into batches for the log thread,
+/// holds their calls, and runs Respond when a batch returns. A call costs no allocation and no lock.
+class CallQueue final : public crpc::detail::CallHolder {
+ public:
+  CallQueue(crpc::detail::HeldCalls& socket, const CallQueueContext& context);
+
+  /// Returns the queue of the socket that received `call`, whose inline handler is running.
+  static CallQueue& get_queue(const ServerCall& call) {
+    return static_cast<CallQueue&>(*crpc::detail::HeldCalls::get_socket(call).get_holder());
+  }
+  BatchRing& get_ring() { return ring_; }
+
+  // The handlers of a replicated method and of three reserved ones.
+  void submit_operation(ServerCall& call, const ReplicatedMethod& method);
+  void submit_open(ServerCall& call);
+  void submit_resolution(ServerCall& call);
+  void submit_release(ServerCall& call);
+
+  void finish_batch() override;
+  void send_answers() override;
+  void handle_connection_end(std::uint64_t connection_id) override;
+
+ private:
+  enum class CallKind : std::uint8_t { kCommand, kQuery, kOpen, kResolve, kRelease };
+  struct QueuedCall {
+    crpc::detail::HeldCallId id = 0;
+    std::uint64_t connection_id = 0;
+    /// Null for a reserved method.
+    const ReplicatedMethod* method = nullptr;
+    /// The operation's input or the record's body, in CallBatch::queries or CallBatch::records.
+    std::uint32_t input_offset = 0;
+    std::uint32_t input_bytes = 0;
+    CallKind kind = CallKind::kCommand;
+  };
+  struct SocketBatch : CallBatch {
+    alignas(64) std::vector<QueuedCall> calls;
+  };
+  /// What a connection's open call has returned.
+  struct Binding {
+    ConnectionHandle handle = kNoConnection;
+    ServingPeriod period = kNotServing;
+  };
+  /// The kCalls record at the end of the open batch.
+  struct Run {
+    std::uint64_t connection_id = 0;
+    std::uint64_t first_sequence = 0;
+    std::uint64_t last_sequence = 0;
+    std::size_t record_offset = 0;
+    /// That of its last operation, or null if there is no such record.
+    const ReplicatedMethod* method = nullptr;
+  };
+
+  /// Refuses `call` and returns false unless the replica serves and fewer than `max_batches` are outstanding.
+  bool admit_call(ServerCall& call, std::uint64_t max_batches);
+  const Binding& find_binding(std::uint64_t connection_id);
+  SocketBatch& get_open_batch();
+  /// Returns false, with `call` answered, unless Prepare has made a valid proposal.
+  bool run_prepare(ServerCall& call, const ReplicatedMethod& method, Proposal& proposal) const;
+  void submit_record(ServerCall& call, CallKind kind, RecordKind record_kind, ConnectionHandle handle,
+                     ByteView body);
+  void hold_call(ServerCall& call, QueuedCall queued_call) noexcept;
+
+  void answer_batch(const SocketBatch& batch);
+  void answer_current_call(ServerCall& call);
+  void bind_connection(ServerCall& call);
+
+  crpc::detail::HeldCalls& socket_;
+  const CallQueueContext context_;
+  const std::size_t max_input_bytes_;
+  BatchRing ring_;
+  /// A reused batch is still in the cache, so `free_batches_` is a stack.
+  std::vector<std::unique_ptr<SocketBatch>> free_batches_;
+  std::unique_ptr<SocketBatch> open_batch_;
+  std::deque<std::unique_ptr<SocketBatch>> submitted_batches_;
+  Run run_;
+  const ReplicatedMethod* last_query_method_ = nullptr;
+
+  std::unordered_map<std::uint64_t, Binding> bindings_;
+  /// The result of the last find_binding.
+  std::optional<std::uint64_t> cached_connection_id_;
+  Binding cached_binding_;
+
+  /// The arguments of `answer_handler_`, which is built once.
+  const SocketBatch* current_batch_ = nullptr;
+  const QueuedCall* current_call_ = nullptr;
+  Result current_result_{};
+  const Handler answer_handler_{[this](ServerCall call) { answer_current_call(call); }};
+};
+
+}  // namespace crpc::replication::detail

@@ -1,0 +1,167 @@
+#include "replication/service/command_pipeline.h"
+
+#include "util/assert.h"
+
+namespace crpc::replication::detail {
+namespace {
+
+/// While entries are in flight, the next leaves this long after the last.
+constexpr Duration kGatherInterval = std::chrono::microseconds(60);
+/// An entry of this size takes no further batch.
+constexpr std::size_t kFullEntryBytes = std::size_t{64} << 10;
+/// Heartbeats wait for the end of a turn.
+constexpr std::size_t kMaxAppliedBytesPerTurn = std::size_t{256} << 10;
+
+}  // namespace
+
+void CommandPipeline::submit_records(ByteBuffer records, BatchCallback callback) {
+  LocalBatch& batch = local_batches_.emplace_back();
+  batch.records = std::move(records);
+  batch.callback = std::move(callback);
+}
+
+void CommandPipeline::end_outdated_period() {
+  if (is_serving() && (!consensus_.is_serving() || consensus_.get_epoch() != epoch_)) stop_serving();
+}
+
+bool CommandPipeline::begin_period() {
+  if (is_serving() || !consensus_.is_serving()) return false;
+  period_ = ++period_count_;
+  epoch_ = consensus_.get_epoch();
+  serving_.set_period(period_);
+  return true;
+}
+
+void CommandPipeline::stop_serving() {
+  period_ = kNotServing;
+  serving_.set_period(kNotServing);
+  groups_.clear();
+  while (!taken_batches_.empty()) finish_oldest_batch(BatchOutcome::kUndecided);
+}
+
+void CommandPipeline::refuse_batches() {
+  CRPC_ASSERT(taken_batches_.empty());
+  while (has_waiting_batches()) {
+    take_batches();
+    while (!taken_batches_.empty()) finish_oldest_batch(BatchOutcome::kRefused);
+  }
+}
+
+TimePoint CommandPipeline::get_gather_time() const {
+  if (!has_waiting_batches() || !consensus_.can_append()) return TimePoint::max();
+  return groups_.empty() ? TimePoint{} : groups_.back().gather_time + kGatherInterval;
+}
+
+std::size_t CommandPipeline::take_batches() {
+  gather_signal_.clear_signal();
+  for (const BatchRing* ring : rings_) ring->prefetch_count();
+  std::size_t record_bytes = 0;
+  for (; taken_local_count_ < local_batches_.size() && record_bytes < kFullEntryBytes; ++taken_local_count_) {
+    taken_batches_.push_back({&local_batches_[taken_local_count_], nullptr});
+    record_bytes += taken_batches_.back().batch->records.size();
+  }
+  for (std::size_t ring_count = 0; ring_count < rings_.size(); ++ring_count) {
+    BatchRing& ring = *rings_[next_ring_index_];
+    next_ring_index_ = (next_ring_index_ + 1) % rings_.size();
+    while (CallBatch* batch = ring.peek_batch()) {
+      if (record_bytes >= kFullEntryBytes) {
+        gather_signal_.raise_signal();
+        return record_bytes;
+      }
+      ring.take_batch();
+      taken_batches_.push_back({batch, &ring});
+      record_bytes += batch->records.size();
+      __builtin_prefetch(batch->records.data());
+      __builtin_prefetch(batch->queries.data());
+      __builtin_prefetch(&batch->results, 1);
+    }
+  }
+  return record_bytes;
+}
+
+bool CommandPipeline::gather_batches(TimePoint now, LogTime wall_time) {
+  if (now < get_gather_time()) return false;
+  const std::size_t first_index = taken_batches_.size();
+  const std::size_t record_bytes = take_batches();
+  const std::size_t batch_count = taken_batches_.size() - first_index;
+  if (batch_count == 0) return false;
+  const auto first_batch = taken_batches_.end() - static_cast<std::ptrdiff_t>(batch_count);
+  Group& group =
+      groups_.emplace_back(Group{.batch_count = batch_count, .gather_time = now, .wall_time = wall_time});
+  if (record_bytes == 0) {
+    group.barrier = consensus_.start_barrier();
+  } else {
+    Buffer entry(kEntryHeaderBytes + sizeof(EntryHeader) + record_bytes);
+    store_value(entry.data() + kEntryHeaderBytes,
+                EntryHeader{kEntryVersion, wall_time.time_since_epoch().count()});
+    std::byte* output = entry.data() + kEntryHeaderBytes + sizeof(EntryHeader);
+    for (auto taken = first_batch; taken != taken_batches_.end(); ++taken)
+      output = std::ranges::copy(taken->batch->records.get_view(), output).out;
+    group.index = consensus_.append_entry(std::move(entry));
+  }
+  for (auto taken = first_batch; taken != taken_batches_.end(); ++taken) {
+    __builtin_prefetch(taken->batch->results.data(), 1);
+    state_.prefetch_records(taken->batch->records.get_view());
+    state_.prefetch_queries(taken->batch->queries.get_view());
+  }
+  return true;
+}
+
+bool CommandPipeline::apply_entries(TimePoint now) {
+  for (std::size_t applied_bytes = 0; applied_bytes < kMaxAppliedBytesPerTurn;) {
+    while (!groups_.empty() && groups_.front().index == 0 &&
+           groups_.front().barrier <= consensus_.get_confirmed_barrier())
+      finish_group({});
+    const std::optional<CommittedEntry> committed = consensus_.take_committed_entry();
+    if (!committed) return false;
+    applied_bytes += committed->entry.payload.bytes.size();
+    if (!committed->entry.payload.bytes.empty()) apply_entry(*committed, now);
+  }
+  return true;
+}
+
+void CommandPipeline::apply_entry(const CommittedEntry& committed, TimePoint now) {
+  const LogTime previous_time = state_.get_time();
+  const ByteView records = state_.begin_entry(committed.entry.payload.bytes);
+  const auto group = std::ranges::find_if(groups_, [](const Group& other) { return other.index != 0; });
+  if (group != groups_.end() && group->index == committed.index && committed.entry.epoch == epoch_) {
+    statistics_.commit_latency.record_duration(now - group->gather_time);
+    // The commit of a later entry confirms a barrier too.
+    while (groups_.front().index == 0) finish_group({});
+    finish_group(records);
+  } else {
+    state_.prefetch_records(records);
+    state_.apply_records(records, discarded_results_);
+    discarded_results_.clear(4 * kFullEntryBytes);
+  }
+  checksums_.record_entry(committed.index, previous_time, state_);
+}
+
+void CommandPipeline::finish_group(ByteView records) {
+  const Group group = groups_.front();
+  groups_.pop_front();
+  FieldReader fields(records);
+  for (std::size_t count = 0; count < group.batch_count; ++count) {
+    CallBatch& batch = *taken_batches_.front().batch;
+    state_.apply_records(fields.read_bytes(batch.records.size()), batch.results);
+    batch.query_offset = batch.results.size();
+    state_.run_queries(batch.queries.get_view(), group.wall_time, batch.results);
+    finish_oldest_batch(BatchOutcome::kApplied);
+  }
+}
+
+void CommandPipeline::finish_oldest_batch(BatchOutcome outcome) {
+  const auto [batch, ring] = taken_batches_.front();
+  taken_batches_.pop_front();
+  batch->outcome = outcome;
+  batch->period = period_;
+  batch->epoch = epoch_;
+  if (outcome != BatchOutcome::kApplied) batch->query_offset = 0;
+  if (ring != nullptr) return ring->finish_batch();
+  const LocalBatch local_batch = std::move(local_batches_.front());
+  local_batches_.pop_front();
+  --taken_local_count_;
+  if (local_batch.callback) local_batch.callback(local_batch);
+}
+
+}  // namespace crpc::replication::detail

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "replication/consensus/consensus.h"
+#include "replication/service/checksum_history.h"
+#include "replication/service/replicated_state.h"
+#include "replication/service/serving_state.h"
+
+namespace crpc::replication::detail {
+
+/// The log thread's end of the data path. On a primary it gathers the batches of all sockets into entries,
+/// and returns each batch with its results after the commit. On every replica it applies the committed
+/// entries.
+class CommandPipeline {
+ public:
+  using BatchCallback = std::function<void(const CallBatch&)>;
+
+  /// The arguments outlive this object.
+  CommandPipeline(Consensus& consensus, ReplicatedState& state, ChecksumHistory& checksums,
+                  ServingState& serving, crpc::detail::AnswerSignal& gather_signal,
+                  ReplicaStatistics& statistics)
+      : consensus_(consensus),
+        state_(state),
+        checksums_(checksums),
+        serving_(serving),
+        gather_signal_(gather_signal),
+        statistics_(statistics) {}
+
+  void add_ring(BatchRing& ring) { rings_.push_back(&ring); }
+  /// Queues records of the replica itself. `callback` may be empty.
+  void submit_records(ByteBuffer records, BatchCallback callback);
+
+  /// These two follow the role of consensus. The second returns true if a serving period has begun.
+  void end_outdated_period();
+  bool begin_period();
+  /// Ends the serving period: every batch returns without results.
+  void stop_serving();
+  bool is_serving() const { return period_ != kNotServing; }
+
+  /// Applies committed entries and runs confirmed queries. Returns true if it stopped early, to keep the turn
+  /// short. Throws as ReplicatedState::apply_records.
+  bool apply_entries(TimePoint now);
+  /// Passes the waiting batches to consensus if they are due. Returns whether it did.
+  bool gather_batches(TimePoint now, LogTime wall_time);
+  /// Returns when gather_batches has work without a further event.
+  TimePoint get_gather_time() const;
+  /// Returns the waiting batches of a replica that does not serve.
+  void refuse_batches();
+
+ private:
+  struct TakenBatch {
+    CallBatch* batch;
+    /// Null for a LocalBatch.
+    BatchRing* ring;
+  };
+  struct LocalBatch : CallBatch {
+    BatchCallback callback;
+  };
+  /// The batches that were gathered together. They wait for an entry, or for a barrier if they have only
+  /// queries.
+  struct Group {
+    std::size_t batch_count = 0;
+    LogIndex index = 0;
+    BarrierId barrier = 0;
+    TimePoint gather_time;
+    LogTime wall_time;
+  };
+
+  bool has_waiting_batches() const {
+    return gather_signal_.is_raised() || local_batches_.size() > taken_local_count_;
+  }
+  /// Moves waiting batches to `taken_batches_` until they fill an entry, and returns the size of their
+  /// records.
+  std::size_t take_batches();
+  void apply_entry(const CommittedEntry& committed, TimePoint now);
+  /// `records` are those of the oldest group's entry.
+  void finish_group(ByteView records);
+  void finish_oldest_batch(BatchOutcome outcome);
+
+  Consensus& consensus_;
+  ReplicatedState& state_;
+  ChecksumHistory& checksums_;
+  ServingState& serving_;
+  crpc::detail::AnswerSignal& gather_signal_;
+  ReplicaStatistics& statistics_;
+
+  std::vector<BatchRing*> rings_;
+  /// The ring that the next entry starts with.
+  std::size_t next_ring_index_ = 0;
+  std::deque<LocalBatch> local_batches_;
+  std::size_t taken_local_count_ = 0;
+  std::deque<TakenBatch> taken_batches_;
+  std::deque<Group> groups_;
+  /// The results that no call waits for.
+  ByteBuffer discarded_results_;
+
+  ServingPeriod period_ = kNotServing;
+  ServingPeriod period_count_ = 0;
+  /// That of the serving period.
+  Epoch epoch_ = 0;
+};
+
+}  // namespace crpc::replication::detail

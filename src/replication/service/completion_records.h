@@ -1,0 +1,43 @@
+#pragma once
+
+#include <span>
+
+#include "replication/service/entry_format.h"
+
+namespace crpc::replication::detail {
+
+/// The commands and results of one connection that its client has not acknowledged. They are stored as the
+/// runs in which they were applied, so a call costs no more than its share of two copies.
+class CompletionRecords {
+ public:
+  std::size_t get_size() const { return bytes_.size() - begin_offset_; }
+
+  /// `sequence_count` is the number of sequences that `operations` span.
+  void store_run(std::uint64_t first_sequence, std::uint64_t sequence_count, ByteView operations,
+                 ByteView results);
+  /// Frees the runs below `sequence`. One that was applied after a run of higher sequences waits for that.
+  void acknowledge_calls(std::uint64_t sequence);
+  /// Appends a Finding for each of `requests`, which ascend, until `output` has grown by `max_bytes`.
+  void append_findings(std::span<const ResolutionRequest> requests, std::size_t max_bytes,
+                       ByteBuffer& output) const;
+
+  void write_snapshot(SnapshotWriter& writer) const;
+  void read_snapshot(SnapshotReader& reader);
+
+ private:
+  /// It is followed by the operations and the results.
+  struct StoredRun {
+    std::uint64_t first_sequence;
+    std::uint64_t end_sequence;
+    std::uint64_t operation_bytes;
+    std::uint64_t result_bytes;
+  };
+
+  ByteView get_runs() const { return bytes_.get_view().subspan(begin_offset_); }
+
+  ByteBuffer bytes_;
+  std::size_t begin_offset_ = 0;
+  std::uint64_t acknowledged_sequence_ = 0;
+};
+
+}  // namespace crpc::replication::detail

@@ -1,0 +1,261 @@
+#include "replication/service/log_thread.h"
+
+#include <fmt/format.h>
+
+#include "crpc/replication/sharded_session.h"
+#include "endpoint/default_log.h"
+#include "util/exception_text.h"
+
+namespace crpc::replication::detail {
+
+LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
+                     const ShardAssignment& assignment, ReplicaHost& host)
+    : options_(options),
+      service_(options.server.service_name),
+      shard_index_(assignment.record.shard_index),
+      host_(host),
+      endpoint_(host.get_log_endpoint()),
+      mailbox_(host.get_mailbox()),
+      state_(state_machine, statistics_),
+      snapshots_{state_, statistics_, host.has_threads(), make_wake_callback(),
+                 [this](const std::string& reason) {
+                   mailbox_->post_task([this, reason] { fail_replica(reason); });
+                 }},
+      peers_(endpoint_, make_shard_service_name(service_, shard_index_, assignment.record.shard_count),
+             [this](const std::string& message) { write_log(LogLevel::kWarning, message); }),
+      storage_(options.data_directory.empty()
+                   ? nullptr
+                   : host.open_storage(options.data_directory, make_wake_callback())),
+      consensus_(std::in_place,
+                 ConsensusOptions{.address = assignment.address,
+                                  .shard_index = shard_index_,
+                                  .member_id = std::max<MemberId>(host.draw_integer(), 1),
+                                  .election_timeout = options.election_timeout,
+                                  .max_log_bytes = options.max_log_bytes,
+                                  .checkpoint_log_bytes = options.max_log_bytes / 2},
+                 static_cast<ConsensusHost&>(*this), storage_.get(), endpoint_.get_time()),
+      pipeline_(*consensus_, state_, checksums_, serving_, gather_signal_, statistics_),
+      expiry_(options.resolution_timeout, options.election_timeout),
+      monitor_(assignment.address, *consensus_, checksums_, peers_),
+      shard_map_(service_, assignment.records, assignment.record, *consensus_, serving_, *options.store,
+                 endpoint_, mailbox_),
+      publisher_(assignment.address, shard_index_, *consensus_, serving_, statistics_) {}
+
+LogThread::~LogThread() = default;
+
+void LogThread::start() {
+  is_started_ = true;
+  request_turn();
+}
+
+void LogThread::shut_down() {
+  state_tasks_.clear();
+  if (!has_failed()) leave_shard("the replica was stopped");
+}
+
+void LogThread::leave_shard(const std::string& reason) {
+  failure_ = reason;
+  pipeline_.stop_serving();
+  publisher_.publish_status(nullptr, failure_, {});
+  pipeline_.refuse_batches();
+  shard_map_.stop_waiting();
+  for (auto& entry : std::exchange(peer_calls_, {})) entry.second.refuse(failure_);
+  consensus_.reset();
+  storage_.reset();
+  can_be_spared_ = true;
+}
+
+std::function<void()> LogThread::make_wake_callback() {
+  return [this, mailbox = mailbox_] { mailbox->post_task([this] { run_turn(); }); };
+}
+
+void LogThread::schedule_turn(TimePoint time) {
+  if (time >= turn_time_) return;
+  turn_time_ = time;
+  const Duration delay = time == TimePoint{} ? Duration::zero() : time - endpoint_.get_time();
+  endpoint_.schedule_task(delay, [this, time] {
+    if (turn_time_ != time) return;
+    turn_time_ = TimePoint::max();
+    run_turn();
+  });
+}
+
+void LogThread::run_turn() {
+  if (!is_started_) return;
+  const TimePoint now = endpoint_.get_time();
+  if (!has_failed()) {
+    try {
+      schedule_turn(advance_log(now));
+    } catch (...) {
+      fail_replica(crpc::detail::describe_current_exception());
+    }
+  }
+  if (!pipeline_.is_serving()) pipeline_.refuse_batches();
+  if (!has_failed()) {
+    if (publisher_.is_due(now)) publish_status(now);
+    shard_map_.poll();
+    can_be_spared_.store(consensus_->can_leave(), std::memory_order_relaxed);
+  }
+  while (!state_tasks_.empty() && !snapshots_.is_state_lent) {
+    const std::function<void()> task = std::move(state_tasks_.front());
+    state_tasks_.pop_front();
+    run_callback(task);
+  }
+}
+
+TimePoint LogThread::advance_log(TimePoint now) {
+  consensus_->poll(now);
+  if (consensus_->get_role() == ConsensusRole::kFailed) throw Error(consensus_->get_status().refusal_reason);
+  update_serving_period(now);
+  TimePoint next_time = TimePoint::max();
+  if (!snapshots_.is_state_lent) {
+    if (pipeline_.apply_entries(now)) next_time = TimePoint{};
+    update_serving_period(now);
+  }
+  if (!snapshots_.is_state_lent && pipeline_.is_serving()) {
+    if (ByteBuffer records = expiry_.take_due_records(state_, now); !records.empty())
+      pipeline_.submit_records(std::move(records), {});
+    pipeline_.gather_batches(now, host_.get_wall_time());
+    next_time = std::min(next_time, pipeline_.get_gather_time());
+  }
+  if (const std::string divergence = monitor_.poll(now); !divergence.empty()) throw Error(divergence);
+  // This poll sends what the steps above have made due. It may also change the role or return the state.
+  const bool was_state_lent = snapshots_.is_state_lent;
+  next_time = std::min(next_time, consensus_->poll(now));
+  update_serving_period(now);
+  return was_state_lent && !snapshots_.is_state_lent ? TimePoint{} : next_time;
+}
+
+void LogThread::update_serving_period(TimePoint now) {
+  pipeline_.end_outdated_period();
+  if (!snapshots_.is_state_lent && pipeline_.begin_period()) expiry_.begin_period(state_, now);
+}
+
+void LogThread::publish_status(TimePoint now) {
+  if (!publisher_.publish_status(snapshots_.is_state_lent ? nullptr : &state_, failure_, now)) return;
+  const ReplicaStatus status = publisher_.get_status();
+  write_log(LogLevel::kInfo, fmt::format("{} in epoch {}{}{}", to_string(status.role), status.epoch,
+                                         status.reason.empty() ? "" : ": ", status.reason));
+  if (options_.on_status_change) run_callback([&] { options_.on_status_change(status); });
+}
+
+ReplicaStatus LogThread::refresh_status() {
+  if (!has_failed()) publish_status(endpoint_.get_time());
+  return get_status();
+}
+
+void LogThread::fail_replica(const std::string& reason) {
+  if (has_failed()) return;
+  leave_shard("the replica has stopped after an error: " + reason);
+  write_log(LogLevel::kError, failure_);
+  if (options_.on_status_change) run_callback([&] { options_.on_status_change(get_status()); });
+  request_turn();
+}
+
+void LogThread::write_log(LogLevel level, std::string_view message) const {
+  const std::string line = fmt::format("shard {} of {}: {}", shard_index_, service_, message);
+  try {
+    options_.server.log ? options_.server.log(level, line) : crpc::detail::log_to_standard_error(level, line);
+  } catch (...) {  // NOLINT(bugprone-empty-catch): there is nowhere to report it.
+  }
+}
+
+void LogThread::run_callback(const std::function<void()>& callback) const {
+  try {
+    callback();
+  } catch (...) {
+    write_log(LogLevel::kError, "a callback or task threw: " + crpc::detail::describe_current_exception());
+  }
+}
+
+void LogThread::run_state_task(std::function<void()> task) {
+  if (state_tasks_.empty() && !snapshots_.is_state_lent) return run_callback(task);
+  state_tasks_.push_back(std::move(task));
+}
+
+void LogThread::submit_records(ByteBuffer records, CommandPipeline::BatchCallback callback) {
+  pipeline_.submit_records(std::move(records), std::move(callback));
+  pipeline_.is_serving() ? request_turn() : pipeline_.refuse_batches();
+}
+
+void LogThread::detach_handle(ConnectionHandle handle) {
+  if (pipeline_.is_serving()) expiry_.add_handle(handle);
+}
+
+std::string LogThread::request_handover(const std::optional<Address>& target) {
+  request_turn();
+  return has_failed() ? failure_ : consensus_->request_handover(target);
+}
+
+std::string LogThread::request_recovery(const LogPosition& expected_position) {
+  if (has_failed()) return failure_;
+  if (const LogPosition position = consensus_->get_status().last_position;
+      position.epoch != expected_position.epoch || position.index < expected_position.index) {
+    return fmt::format("the log now ends with entry {} of epoch {}, not with entry {} of epoch {}",
+                       position.index, position.epoch, expected_position.index, expected_position.epoch);
+  }
+  request_turn();
+  return consensus_->request_recovery();
+}
+
+void LogThread::request_leave() {
+  if (!has_failed()) consensus_->request_leave();
+  request_turn();
+}
+
+void LogThread::handle_consensus_request(ServerCall call) {
+  if (has_failed() || !is_started_) return call.refuse(serving_.get_refusal_reason());
+  const Buffer request = call.share_request();
+  peer_calls_.emplace(++last_token_, std::move(call));
+  consensus_->handle_request(last_token_, request);
+  request_turn();
+}
+
+void LogThread::handle_checksum_request(ServerCall call) const {
+  has_failed() ? call.refuse(failure_) : monitor_.answer_request(call);
+}
+
+void LogThread::handle_shard_map_request(ServerCall call) {
+  has_failed() ? call.refuse(failure_) : shard_map_.handle_request(std::move(call));
+}
+
+void LogThread::send_request(const Address& peer, Lane lane, const Buffer& request) {
+  peers_.send_request(peer, lane, kConsensusMethod, request, [this](const CallResult& result) {
+    if (has_failed()) return;
+    consensus_->handle_response(result.share_response());
+    request_turn();
+  });
+}
+
+void LogThread::send_response(RequestToken token, const Buffer& response) {
+  if (auto node = peer_calls_.extract(token)) node.mapped().respond(response);
+}
+
+void LogThread::read_record(StoreRequestId id) {
+  options_.store->read_record(service_, shard_index_, make_store_callback(id));
+}
+
+void LogThread::swap_record(StoreRequestId id, const ShardRecord& expected, const ShardRecord& replacement) {
+  options_.store->compare_and_swap(service_, expected, replacement, make_store_callback(id));
+}
+
+ConfigurationStore::ReplyCallback LogThread::make_store_callback(StoreRequestId id) {
+  return [this, id, mailbox = mailbox_](StoreReply reply) {
+    mailbox->post_task([this, id, reply = std::move(reply)] {
+      if (has_failed()) return;
+      consensus_->handle_store_reply(id, reply);
+      request_turn();
+    });
+  };
+}
+
+std::unique_ptr<SnapshotSource> LogThread::create_snapshot_source() {
+  return start_snapshot_source(snapshots_);
+}
+
+std::unique_ptr<SnapshotSink> LogThread::create_snapshot_sink() {
+  checksums_.clear();
+  return start_snapshot_sink(snapshots_);
+}
+
+}  // namespace crpc::replication::detail

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+
+#include "crpc/replication/replicated_method.h"
+#include "replication/service/entry_format.h"
+
+namespace crpc::replication::detail {
+
+struct ReplicatedMethod {
+  /// Answers `call` with the outcome of the operation that had `input`.
+  void answer_call(ServerCall& call, ByteView input, const Result& result) const {
+    if (result.kind != ResultKind::kSuccess) [[unlikely]]
+      return call.send_reply(make_reply(result));
+    if (!respond) return call.respond(result.payload);
+    Responder responder(call);
+    respond(input, result.payload, responder);
+  }
+
+  MethodId id = 0;
+  PrepareCallback prepare;
+  RespondCallback respond;
+};
+
+/// It is constant once the replica has started, and all threads read it.
+using MethodRegistry = std::map<MethodId, std::unique_ptr<ReplicatedMethod>>;
+
+}  // namespace crpc::replication::detail

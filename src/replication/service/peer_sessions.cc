@@ -1,0 +1,55 @@
+#include "replication/service/peer_sessions.h"
+
+#include <fmt/format.h>
+
+namespace crpc::replication::detail {
+
+const CallOptions& PeerSessions::get_call_options(Lane lane) {
+  static const CallOptions urgent_options{.priority = Priority::kHigh};
+  static const CallOptions snapshot_options{.timeout = std::chrono::seconds(5), .priority = Priority::kHigh};
+  return lane == Lane::kSnapshot ? snapshot_options : urgent_options;
+}
+
+const Session* PeerSessions::find_session(const Address& address, Peer& peer, Lane lane) {
+  constexpr std::uint32_t kControlSlotCount = 256;
+  Session& session = peer.sessions.at(static_cast<std::size_t>(lane));
+  if (session) return &session;
+  peer.address = address;
+  // A copy has a connection of its own, so that entries do not wait for its congestion window.
+  const SessionOptions options{
+      .slot_count = lane == Lane::kEntries ? std::uint32_t{kMaxEntryMessagesInFlight} : kControlSlotCount,
+      .credit_count = 8192,
+      .max_queued_calls = kControlSlotCount,
+      .service_name = service_name_,
+      .connection_index = lane == Lane::kSnapshot ? 1U : 0U};
+  try {
+    session = endpoint_.open_session(address, options);
+  } catch (const Error& error) {
+    report_problem(peer, error.what());
+    return nullptr;
+  }
+  return &session;
+}
+
+void PeerSessions::record_failure(Peer& peer, const CallResult& result) {
+  switch (result.status) {
+    case Status::kAuthenticationFailed:
+    case Status::kIncompatiblePeer:
+    case Status::kPermissionDenied:
+    case Status::kRequestTooLarge:
+    case Status::kUnknownMethod:
+    case Status::kWrongService:
+      if (!peer.warning.starts_with(to_string(result.status)))
+        report_problem(peer, fmt::format("{}: {}", to_string(result.status), result.get_error_message()));
+      return;
+    default:
+      return;
+  }
+}
+
+void PeerSessions::report_problem(Peer& peer, const std::string& problem) {
+  if (std::exchange(peer.warning, problem) != problem)
+    log_warning_(fmt::format("cannot call the replica at {}: {}", peer.address.to_string(), problem));
+}
+
+}  // namespace crpc::replication::detail

@@ -1,0 +1,166 @@
+#include "replication/service/replicated_state.h"
+
+#include <fmt/format.h>
+
+#include "replication/wire/client_methods.h"
+
+namespace crpc::replication::detail {
+namespace {
+
+/// A resolution reports no further call once its findings have this size.
+constexpr std::size_t kMaxFindingBytes = std::size_t{1} << 20;
+
+void reject_commands(ByteView operations, std::uint32_t error_code, std::string_view message,
+                     ByteBuffer& results) {
+  for (OperationReader reader(operations); reader.read_operation();)
+    append_failure(results, ResultKind::kRejection, error_code, message);
+}
+
+}  // namespace
+
+ByteView ReplicatedState::begin_entry(ByteView entry) {
+  FieldReader fields(entry);
+  const auto header = fields.read_value<EntryHeader>();
+  if (header.version != kEntryVersion) {
+    throw Error(fmt::format("a log entry has format version {}, but this release reads only version {}",
+                            header.version, kEntryVersion));
+  }
+  time_ = std::max(time_, LogTime(Duration(header.time_ns)));
+  return fields.get_remaining_bytes();
+}
+
+void ReplicatedState::apply_records(ByteView records, ByteBuffer& results) {
+  visit_records(records, [&](const RecordHeader& header, ByteView bytes) {
+    FieldReader body(bytes);
+    switch (header.kind) {
+      case RecordKind::kCalls:
+        return apply_calls(header.handle, body, results);
+      case RecordKind::kOpen:
+        return open_connection(body, results);
+      case RecordKind::kResolve:
+        return resolve_calls(header.handle, body, results);
+      case RecordKind::kRelease:
+        if (authenticate_connection(header.handle, body) != nullptr) remove_connection(header.handle);
+        return append_result(results, {ResultKind::kSuccess, {}});
+      case RecordKind::kExpire:
+        remove_connection(header.handle);
+        return append_result(results, {ResultKind::kSuccess, {}});
+    }
+    throw Error(fmt::format("a log entry has a record of the unknown kind {}",
+                            static_cast<std::uint32_t>(header.kind)));
+  });
+}
+
+void ReplicatedState::apply_calls(ConnectionHandle handle, FieldReader body, ByteBuffer& results) {
+  const auto run = body.read_value<RunHeader>();
+  const ByteView operations = body.get_remaining_bytes();
+  if (handle == kNoConnection) {
+    runner_.apply_commands(operations, time_, results, checksum_);
+    return;
+  }
+  Connection* connection = find_connection(handle);
+  if (connection == nullptr || connection->is_fenced) [[unlikely]]
+    return reject_commands(operations, kNotServingErrorCode, "the connection was resolved or has expired",
+                           results);
+  CompletionRecords& records = connection->records;
+  record_bytes_ -= records.get_size();
+  records.acknowledge_calls(run.acknowledged_sequence);
+  if (records.get_size() > kMinRecordBytes && record_bytes_ + records.get_size() > kSharedRecordBytes)
+      [[unlikely]] {
+    reject_commands(operations, 0,
+                    fmt::format("the connection has {} bytes of unacknowledged commands and results, and all "
+                                "connections together have over {}",
+                                records.get_size(), kSharedRecordBytes),
+                    results);
+  } else {
+    const std::size_t offset = results.size();
+    const std::uint64_t sequence_count = runner_.apply_commands(operations, time_, results, checksum_);
+    records.store_run(run.first_sequence, sequence_count, operations, results.get_view().subspan(offset));
+  }
+  record_bytes_ += records.get_size();
+}
+
+void ReplicatedState::open_connection(FieldReader body, ByteBuffer& results) {
+  connections_[++last_handle_].digest = body.read_value<SecretDigest>();
+  append_result(results, {ResultKind::kSuccess, std::as_bytes(std::span(&last_handle_, 1))});
+}
+
+void ReplicatedState::resolve_calls(ConnectionHandle handle, FieldReader body, ByteBuffer& results) {
+  Connection* connection = authenticate_connection(handle, body);
+  std::vector<ResolutionRequest> requests;
+  while (!body.is_finished()) requests.push_back(body.read_value<ResolutionRequest>());
+  ByteBuffer findings;
+  if (connection == nullptr) {
+    for (std::size_t index = 0; index < requests.size(); ++index) findings.append_value(Finding::kUnknown);
+  } else {
+    connection->is_fenced = true;
+    connection->records.append_findings(requests, kMaxFindingBytes, findings);
+  }
+  append_result(results, {ResultKind::kSuccess, findings.get_view()});
+}
+
+void ReplicatedState::remove_connection(ConnectionHandle handle) {
+  if (const auto node = connections_.extract(handle)) record_bytes_ -= node.mapped().records.get_size();
+}
+
+ReplicatedState::Connection* ReplicatedState::find_connection(ConnectionHandle handle) {
+  const auto position = connections_.find(handle);
+  return position != connections_.end() ? &position->second : nullptr;
+}
+
+ReplicatedState::Connection* ReplicatedState::authenticate_connection(ConnectionHandle handle,
+                                                                      FieldReader& body) {
+  const auto digest = body.read_value<SecretDigest>();
+  Connection* connection = find_connection(handle);
+  return connection != nullptr && connection->digest == digest ? connection : nullptr;
+}
+
+void ReplicatedState::prefetch_records(ByteView records) const {
+  visit_records(records, [this](const RecordHeader& header, ByteView bytes) {
+    if (header.kind != RecordKind::kCalls) return;
+    FieldReader body(bytes);
+    body.read_value<RunHeader>();
+    runner_.prefetch_operations(body.get_remaining_bytes());
+  });
+}
+
+std::vector<ConnectionHandle> ReplicatedState::list_connections() const {
+  std::vector<ConnectionHandle> handles;
+  handles.reserve(connections_.size());
+  for (const auto& entry : connections_) handles.push_back(entry.first);
+  std::sort(handles.begin(), handles.end());
+  return handles;
+}
+
+void ReplicatedState::write_snapshot(SnapshotWriter& writer) const {
+  writer.write_message(std::int64_t{time_.time_since_epoch().count()});
+  writer.write_message(checksum_);
+  writer.write_message(last_handle_);
+  writer.write_message(std::uint64_t{connections_.size()});
+  for (const ConnectionHandle handle : list_connections()) {
+    const Connection& connection = connections_.at(handle);
+    writer.write_message(handle);
+    writer.write_bytes(connection.digest);
+    writer.write_message(static_cast<std::uint8_t>(connection.is_fenced));
+    connection.records.write_snapshot(writer);
+  }
+  state_machine_.write_snapshot(writer);
+}
+
+void ReplicatedState::read_snapshot(SnapshotReader& reader) {
+  time_ = LogTime(Duration(reader.read_message<std::int64_t>()));
+  checksum_ = reader.read_message<std::uint64_t>();
+  last_handle_ = reader.read_message<ConnectionHandle>();
+  connections_.clear();
+  record_bytes_ = 0;
+  for (auto count = reader.read_message<std::uint64_t>(); count > 0; --count) {
+    Connection& connection = connections_[reader.read_message<ConnectionHandle>()];
+    reader.read_bytes(connection.digest);
+    connection.is_fenced = reader.read_message<std::uint8_t>() != 0;
+    connection.records.read_snapshot(reader);
+    record_bytes_ += connection.records.get_size();
+  }
+  state_machine_.read_snapshot(reader);
+}
+
+}  // namespace crpc::replication::detail

@@ -1,0 +1,98 @@
+#include "replication/service/reserved_methods.h"
+
+#include <fmt/format.h>
+
+#include "crpc/replication/administration.h"
+#include "replication/service/call_queue.h"
+
+namespace crpc::replication::detail {
+namespace {
+
+void answer_operator(TypedCall<EmptyMessage>& call, const std::string& problem) {
+  problem.empty() ? call.get_call().respond(ByteView()) : call.refuse(problem);
+}
+
+}  // namespace
+
+ReservedMethods::ReservedMethods(const ReplicaOptions& options, LogThread& log_thread,
+                                 std::shared_ptr<LogMailbox> mailbox)
+    : options_(options), log_thread_(log_thread), mailbox_(std::move(mailbox)) {
+  set_credentials(options.server.credentials);
+}
+
+void ReservedMethods::set_credentials(const Credentials& credentials) {
+  replica_identity_ = credentials.get_keys().empty() ? "" : credentials.get_keys().front().name;
+}
+
+bool ReservedMethods::authorize_call(ServerCall& call) const {
+  const std::string_view identity = call.get_identity();
+  if (identity == replica_identity_ || std::ranges::count(options_.operator_identities, identity) > 0)
+    return true;
+  call.refuse(fmt::format("{} is neither that of the replicas nor in operator_identities",
+                          identity.empty() ? "the identity of a key without a name"
+                                           : fmt::format("identity '{}'", identity)),
+              Status::kPermissionDenied);
+  return false;
+}
+
+void ReservedMethods::register_log_method(Endpoint& endpoint, MethodId method, const char* name,
+                                          Callers callers, std::function<void(ServerCall&)> handler) {
+  const auto forward_call = [this, callers, handler = std::move(handler)](ServerCall call) {
+    const auto deferred_call = std::make_shared<ServerCall>(std::move(call));
+    const bool is_posted = mailbox_->post_task([this, callers, handler, deferred_call] {
+      if (callers == Callers::kAny || authorize_call(*deferred_call)) handler(*deferred_call);
+    });
+    if (!is_posted) deferred_call->refuse("the replica is stopping");
+  };
+  endpoint.register_method(method, forward_call, {.name = name});
+}
+
+template <class Request, class Response, class Function>
+void ReservedMethods::register_operator_method(Endpoint& endpoint, const Method<Request, Response>& method,
+                                               const char* name, Function handler) {
+  register_log_method(endpoint, method.id, name, Callers::kAdministrators, [handler](ServerCall& call) {
+    Request request{};
+    if (!Codec<Request>::decode_message(call.request(), request))
+      return call.refuse("the request of an operator's method does not parse", Status::kInvalidMessage);
+    TypedCall<Response> typed_call(call);
+    handler(request, typed_call);
+  });
+}
+
+void ReservedMethods::register_methods(Endpoint& endpoint) {
+  endpoint.register_method(kOpenConnectionMethod,
+                           [](ServerCall call) { CallQueue::get_queue(call).submit_open(call); },
+                           {.name = "replication.OpenConnection"});
+  endpoint.register_method(kResolveCallsMethod,
+                           [](ServerCall call) { CallQueue::get_queue(call).submit_resolution(call); },
+                           {.name = "replication.ResolveCalls"});
+  endpoint.register_method(kReleaseConnectionMethod,
+                           [](ServerCall call) { CallQueue::get_queue(call).submit_release(call); },
+                           {.name = "replication.ReleaseConnection"});
+  register_log_method(endpoint, kGetShardMapMethod, "replication.GetShardMap", Callers::kAny,
+                      [this](ServerCall& call) { log_thread_.handle_shard_map_request(std::move(call)); });
+
+  register_log_method(endpoint, kConsensusMethod, "replication.Consensus", Callers::kAdministrators,
+                      [this](ServerCall& call) { log_thread_.handle_consensus_request(std::move(call)); });
+  register_log_method(endpoint, kGetChecksumsMethod, "replication.GetChecksums", Callers::kAdministrators,
+                      [this](ServerCall& call) { log_thread_.handle_checksum_request(std::move(call)); });
+
+  register_operator_method(endpoint, kGetStatus, "replication.GetStatus",
+                           [this](EmptyMessage, auto& call) { call.respond(log_thread_.refresh_status()); });
+  register_operator_method(endpoint, kGetMetrics, "replication.GetMetrics", [this](EmptyMessage, auto& call) {
+    call.respond(format_prometheus(log_thread_.get_statistics()));
+  });
+  register_operator_method(
+      endpoint, kTransferPrimary, "replication.TransferPrimary",
+      [this](const TransferRequest& request, auto& call) {
+        const bool has_target = request.target.port != 0;
+        answer_operator(
+            call, log_thread_.request_handover(has_target ? std::optional(request.target) : std::nullopt));
+      });
+  register_operator_method(
+      endpoint, kRecoverShard, "replication.RecoverShard", [this](const RecoverRequest& request, auto& call) {
+        answer_operator(call, log_thread_.request_recovery({request.last_epoch, request.last_index}));
+      });
+}
+
+}  // namespace crpc::replication::detail

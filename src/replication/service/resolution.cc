@@ -1,0 +1,91 @@
+#include "replication/service/resolution.h"
+
+#include <fmt/format.h>
+
+namespace crpc::replication::detail {
+namespace {
+
+/// Covers the fields of a ResolveResponse around one payload.
+constexpr std::size_t kOutcomeOverheadBytes = 64;
+
+/// Keeps the answer that Respond gives.
+class AnswerRecorder final : public crpc::detail::CallContext {
+ public:
+  void send_reply(const crpc::detail::Reply& reply) override {
+    storage = Buffer::copy_from(reply.payload);
+    outcome = {reply.status, reply.execution, reply.error_code, storage.get_view()};
+  }
+  void drop_call() noexcept override {
+    outcome = {Status::kHandlerAborted, Execution::kUnknown, 0, as_bytes("Respond threw or gave no answer")};
+  }
+  CallContext* defer_call() override { return this; }
+  bool is_cancelled() const override { return false; }
+  TimePoint get_time() const override { return {}; }
+
+  ResolvedOutcome outcome;
+  Buffer storage;
+};
+
+/// The payload of the result refers to `storage`, or is static.
+ResolvedOutcome read_outcome(FieldReader& findings, const ReplicatedMethod* method, Buffer& storage) {
+  const auto report_unknown = [](std::string_view reason) {
+    return ResolvedOutcome{Status::kOutcomeUnknown, Execution::kUnknown, 0, as_bytes(reason)};
+  };
+  const auto finding = findings.read_value<Finding>();
+  if (finding == Finding::kUnknown)
+    return report_unknown("the shard no longer has the outcomes of the connection");
+  const bool is_recorded = finding == Finding::kRecorded;
+  const ByteView input = is_recorded ? findings.read_bytes(findings.read_value<std::uint32_t>()) : ByteView();
+  const Result result = is_recorded ? read_result(findings) : Result{};
+  if (method == nullptr)
+    return report_unknown("the connection has ended, and the method is not a replicated one");
+  if (!is_recorded) {
+    return {Status::kUnavailable, Execution::kNotExecuted, kNotServingErrorCode,
+            as_bytes("the connection ended before the call was committed")};
+  }
+  AnswerRecorder recorder;
+  try {
+    ServerCall call(recorder);
+    method->answer_call(call, input, result);
+  } catch (...) {  // NOLINT(bugprone-empty-catch): the recorder has the answer, or has seen the call dropped.
+  }
+  storage = recorder.storage;
+  return recorder.outcome;
+}
+
+}  // namespace
+
+ByteBuffer encode_resolution_record(const ResolveRequest& request) {
+  ByteBuffer body;
+  body.append_value(compute_secret_digest(request.connection.secret));
+  for (const UnresolvedCall& call : request.calls)
+    body.append_value(ResolutionRequest{call.sequence, MethodId{call.method}});
+  return body;
+}
+
+Buffer build_resolve_response(ByteView body, ByteView findings, const MethodRegistry& methods,
+                              std::size_t max_message_bytes, Counter& resolved_count) {
+  FieldReader requests(body.subspan(sizeof(SecretDigest)));
+  ResolveResponse response;
+  std::vector<Buffer> payloads;
+  std::size_t response_bytes = 0;
+  for (FieldReader reader(findings); !reader.is_finished();) {
+    const auto method = methods.find(requests.read_value<ResolutionRequest>().method);
+    Buffer& payload = payloads.emplace_back();
+    ResolvedOutcome outcome =
+        read_outcome(reader, method != methods.end() ? method->second.get() : nullptr, payload);
+    response_bytes += outcome.payload.size() + kOutcomeOverheadBytes;
+    if (response_bytes > max_message_bytes) {
+      if (!response.outcomes.empty()) break;
+      payload = Buffer::copy_from(as_bytes(
+          fmt::format("the response has {} bytes, and with its resolution exceeds max_message_bytes of {}",
+                      outcome.payload.size(), max_message_bytes)));
+      outcome = {Status::kResponseTooLarge, Execution::kExecuted, 0, payload.get_view()};
+    }
+    response.outcomes.push_back(outcome);
+  }
+  resolved_count.add_atomically(static_cast<std::int64_t>(response.outcomes.size()));
+  return encode_client_message(response);
+}
+
+}  // namespace crpc::replication::detail

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <string>
+
+#include "replication/service/call_batch.h"
+#include "replication/wire/client_methods.h"
+
+namespace crpc::replication::detail {
+
+/// Whether the replica accepts calls, and why not. The log thread writes it, and the sockets read it.
+class ServingState {
+ public:
+  /// It is only a filter that saves work: the log thread checks each batch again.
+  ServingPeriod get_period() const { return period_.load(std::memory_order_relaxed); }
+  void set_period(ServingPeriod period) { period_.store(period, std::memory_order_relaxed); }
+
+  /// `shard_problem` is ReplicaStatus::reason, and `refusal_reason` is never empty.
+  void set_reasons(std::string shard_problem, std::string refusal_reason) {
+    const std::scoped_lock lock(mutex_);
+    shard_problem_ = std::move(shard_problem);
+    refusal_reason_ = std::move(refusal_reason);
+  }
+  std::string get_shard_problem() const {
+    const std::scoped_lock lock(mutex_);
+    return shard_problem_;
+  }
+  std::string get_refusal_reason() const {
+    const std::scoped_lock lock(mutex_);
+    return refusal_reason_;
+  }
+  void refuse_call(ServerCall& call) const {
+    call.refuse(get_refusal_reason(), Status::kUnavailable, kNotServingErrorCode);
+  }
+
+ private:
+  alignas(64) std::atomic<ServingPeriod> period_{kNotServing};
+  alignas(64) mutable std::mutex mutex_;
+  std::string shard_problem_;
+  std::string refusal_reason_ = "the replica is starting";
+};
+
+}  // namespace crpc::replication::detail

@@ -1,0 +1,122 @@
+#include "replication/service/shard_map_service.h"
+
+#include <fmt/format.h>
+
+namespace crpc::replication::detail {
+namespace {
+
+constexpr Duration kRecordRefreshInterval = std::chrono::seconds(2);
+constexpr Duration kMaxShardMapWait = std::chrono::seconds(60);
+
+ShardLocation make_location(const ShardRecord& record) {
+  ShardLocation location{
+      .shard_index = record.shard_index,
+      .epoch = record.epoch,
+      .revision = record.revision,
+      .primary = record.primary.id != 0 ? record.primary.address : record.addresses.front(),
+      .replicas = {record.addresses.begin(), record.addresses.end()}};
+  // A member that is being moved still counts.
+  for (const Member& member : record.members) {
+    if (member.id != 0 && std::ranges::count(location.replicas, member.address) == 0)
+      location.replicas.push_back(member.address);
+  }
+  return location;
+}
+
+}  // namespace
+
+ShardMapService::ShardMapService(std::string service, std::vector<ShardRecord> records,
+                                 const ShardRecord& own_record, const Consensus& consensus,
+                                 const ServingState& serving, ConfigurationStore& store, Endpoint& endpoint,
+                                 std::shared_ptr<LogMailbox> mailbox)
+    : service_(std::move(service)),
+      records_(std::move(records)),
+      initial_record_(own_record),
+      consensus_(consensus),
+      serving_(serving),
+      store_(store),
+      endpoint_(endpoint),
+      mailbox_(std::move(mailbox)) {}
+
+ShardLocation ShardMapService::get_own_location() const {
+  const ShardRecord* record = consensus_.get_record();
+  ShardLocation location = make_location(record != nullptr ? *record : initial_record_);
+  if (const std::optional<Address> primary = consensus_.get_primary();
+      primary && consensus_.get_epoch() > location.epoch) {
+    location.epoch = consensus_.get_epoch();
+    location.primary = *primary;
+  }
+  return location;
+}
+
+void ShardMapService::handle_request(ServerCall call) {
+  const std::optional<ShardMapRequest> request = decode_client_message<ShardMapRequest>(call.request());
+  if (!request) return call.refuse("the request for the shard map does not parse", Status::kInvalidMessage);
+  if (request->service != service_)
+    return call.refuse(fmt::format("this replica belongs to the service '{}'", service_),
+                       Status::kWrongService);
+  if (request->shard_index != initial_record_.shard_index || request->max_wait_ms == 0 || !may_wait_ ||
+      get_own_location().epoch > request->known_epoch)
+    return answer_request(call, request->shard_index);
+  const std::uint64_t id = ++request_count_;
+  waiting_requests_.emplace(id, WaitingRequest{std::move(call), request->known_epoch});
+  endpoint_.schedule_task(
+      std::min<Duration>(std::chrono::milliseconds(request->max_wait_ms), kMaxShardMapWait), [this, id] {
+        if (auto node = waiting_requests_.extract(id))
+          answer_request(node.mapped().call, initial_record_.shard_index);
+      });
+}
+
+void ShardMapService::poll() {
+  if (waiting_requests_.empty()) return;
+  const ShardRecord* record = consensus_.get_record();
+  const Epoch epoch =
+      std::max(record != nullptr ? record->epoch : 0, consensus_.get_primary() ? consensus_.get_epoch() : 0);
+  if (std::exchange(announced_epoch_, epoch) == epoch) return;
+  for (auto position = waiting_requests_.begin(); position != waiting_requests_.end();) {
+    WaitingRequest& request = position->second;
+    if (request.known_epoch < epoch) answer_request(request.call, initial_record_.shard_index);
+    position = request.call ? std::next(position) : waiting_requests_.erase(position);
+  }
+}
+
+void ShardMapService::stop_waiting() {
+  may_wait_ = false;
+  for (auto& entry : std::exchange(waiting_requests_, {}))
+    answer_request(entry.second.call, initial_record_.shard_index);
+}
+
+void ShardMapService::answer_request(ServerCall& call, std::uint32_t shard_index) {
+  const std::uint32_t own_index = initial_record_.shard_index;
+  ShardMap map;
+  map.cluster_id = initial_record_.cluster_id;
+  map.shard_count = initial_record_.shard_count;
+  for (const ShardRecord& record : records_) {
+    if (shard_index == kAllShards || shard_index == record.shard_index)
+      map.shards.push_back(record.shard_index == own_index ? get_own_location() : make_location(record));
+  }
+  if (shard_index == own_index) map.refusal_reason = serving_.get_shard_problem();
+  call.respond(encode_client_message(map));
+  if (shard_index != own_index && initial_record_.shard_count > 1) refresh_records();
+}
+
+void ShardMapService::refresh_records() {
+  if (endpoint_.get_time() < next_refresh_time_) return;
+  next_refresh_time_ = endpoint_.get_time() + kRecordRefreshInterval;
+  store_.list_records(service_, [this, mailbox = mailbox_](StoreReply reply) {
+    mailbox->post_task([this, records = std::move(reply.records)] {
+      // A store that has lost records must not make a shard unreachable.
+      for (const ShardRecord& record : records) {
+        if (record.cluster_id != initial_record_.cluster_id) continue;
+        const auto known = std::ranges::find(records_, record.shard_index, &ShardRecord::shard_index);
+        if (known == records_.end()) {
+          records_.push_back(record);
+        } else if (std::tie(record.epoch, record.revision) > std::tie(known->epoch, known->revision)) {
+          *known = record;
+        }
+      }
+    });
+  });
+}
+
+}  // namespace crpc::replication::detail

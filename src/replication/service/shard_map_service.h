@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+
+#include "crpc/replication/configuration_store.h"
+#include "replication/consensus/consensus.h"
+#include "replication/service/log_mailbox.h"
+#include "replication/service/serving_state.h"
+
+namespace crpc::replication::detail {
+
+/// Tells clients where the shards run, so that they need no access to the store. It runs on the log thread.
+class ShardMapService {
+ public:
+  /// `records` are those of all shards. The references outlive this object.
+  ShardMapService(std::string service, std::vector<ShardRecord> records, const ShardRecord& own_record,
+                  const Consensus& consensus, const ServingState& serving, ConfigurationStore& store,
+                  Endpoint& endpoint, std::shared_ptr<LogMailbox> mailbox);
+
+  /// The handler of kGetShardMapMethod.
+  void handle_request(ServerCall call);
+  /// Answers the requests that waited for a higher epoch. Call it on each turn.
+  void poll();
+  /// Answers all requests, now and later, without a wait.
+  void stop_waiting();
+
+ private:
+  ShardLocation get_own_location() const;
+  void answer_request(ServerCall& call, std::uint32_t shard_index);
+  /// Starts to read the records of the other shards, unless they are recent.
+  void refresh_records();
+
+  struct WaitingRequest {
+    ServerCall call;
+    Epoch known_epoch;
+  };
+
+  const std::string service_;
+  std::vector<ShardRecord> records_;
+  const ShardRecord initial_record_;
+  const Consensus& consensus_;
+  const ServingState& serving_;
+  ConfigurationStore& store_;
+  Endpoint& endpoint_;
+  const std::shared_ptr<LogMailbox> mailbox_;
+
+  TimePoint next_refresh_time_;
+  /// That of get_own_location at the last poll.
+  Epoch announced_epoch_ = 0;
+  std::map<std::uint64_t, WaitingRequest> waiting_requests_;
+  std::uint64_t request_count_ = 0;
+  bool may_wait_ = true;
+};
+
+}  // namespace crpc::replication::detail

@@ -1,0 +1,245 @@
+#include "replication/service/snapshot_job.h"
+
+#include <fmt/format.h>
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "replication/service/checksum.h"
+#include "util/exception_text.h"
+#include "util/start_thread.h"
+
+namespace crpc::replication {
+
+// The size is not trusted, so the buffer grows only with the bytes that arrive.
+ByteView SnapshotReader::read_sized_bytes() {
+  constexpr std::uint64_t kMaxStepBytes = std::uint64_t{1} << 20;
+  std::uint64_t size = 0;
+  read_bytes(std::as_writable_bytes(std::span(&size, 1)));
+  scratch_.truncate(0);
+  while (scratch_.size() < size) {
+    const std::size_t step = std::min(size - scratch_.size(), kMaxStepBytes);
+    read_bytes({scratch_.append_space(step), step});
+  }
+  return scratch_.get_view();
+}
+
+namespace detail {
+namespace {
+
+struct SnapshotHeader {
+  std::uint64_t magic = 0x70616e7363707263;  // "crpcsnap"
+  std::uint64_t version = 1;
+};
+
+/// Runs one function over the state, which exchanges chunks with the log thread through a short queue.
+class SnapshotJob {
+ public:
+  explicit SnapshotJob(SnapshotContext& context) : context_(context) { context.is_state_lent = true; }
+  SnapshotJob(const SnapshotJob&) = delete;
+  SnapshotJob& operator=(const SnapshotJob&) = delete;
+  ~SnapshotJob() {
+    {
+      const std::scoped_lock lock(mutex_);
+      is_cancelled_ = true;
+    }
+    changed_.notify_all();
+    if (thread_.joinable()) thread_.join();
+    context_.is_state_lent = false;
+  }
+
+  void start(std::string_view activity, std::function<void()> function) {
+    const auto run = [this, activity, function = std::move(function)] {
+      try {
+        function();
+        is_finished_ = true;
+        context_.wake();
+      } catch (...) {
+        if (!is_cancelled_) report_exception(activity);
+      }
+    };
+    if (!context_.has_thread) return run();
+    try {
+      thread_ = crpc::detail::start_thread("crpc-snapshot", run);
+    } catch (const Error&) {
+      report_exception(activity);
+    }
+  }
+  bool is_finished() const { return is_finished_; }
+
+  // For the log thread.
+  bool try_push_chunk(const SnapshotChunk& chunk) {
+    const std::scoped_lock lock(mutex_);
+    if (!has_room()) return false;
+    chunks_.push_back(chunk);
+    changed_.notify_all();
+    return true;
+  }
+  std::optional<SnapshotChunk> try_pop_chunk() {
+    const std::scoped_lock lock(mutex_);
+    if (chunks_.empty()) return std::nullopt;
+    changed_.notify_all();
+    return take_front();
+  }
+
+  // For the function. They throw Error once the job is cancelled.
+  void push_chunk(SnapshotChunk chunk) {
+    std::unique_lock lock = wait_until([this] { return has_room(); });
+    chunks_.push_back(std::move(chunk));
+    lock.unlock();
+    context_.wake();
+  }
+  SnapshotChunk pop_chunk() {
+    std::unique_lock lock = wait_until([this] { return !chunks_.empty(); });
+    SnapshotChunk chunk = take_front();
+    lock.unlock();
+    context_.wake();
+    return chunk;
+  }
+
+ private:
+  static constexpr std::size_t kMaxQueuedChunks = 8;
+
+  bool has_room() const { return chunks_.size() < kMaxQueuedChunks || !context_.has_thread; }
+  SnapshotChunk take_front() {
+    SnapshotChunk chunk = std::move(chunks_.front());
+    chunks_.pop_front();
+    return chunk;
+  }
+  std::unique_lock<std::mutex> wait_until(const std::function<bool()>& condition) {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [&] { return is_cancelled_ || condition(); });
+    if (is_cancelled_) throw Error("the snapshot is no longer needed");
+    return lock;
+  }
+  void report_exception(std::string_view activity) {
+    context_.report_failure(
+        fmt::format("{} a snapshot failed: {}", activity, crpc::detail::describe_current_exception()));
+  }
+
+  SnapshotContext& context_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::deque<SnapshotChunk> chunks_;
+  std::atomic<bool> is_cancelled_{false};
+  std::atomic<bool> is_finished_{false};
+  std::jthread thread_;
+};
+
+class StateSource final : public SnapshotSource, private SnapshotWriter {
+ public:
+  explicit StateSource(SnapshotContext& context) : context_(context), job_(context) {
+    job_.start("writing", [this] { write_snapshot(); });
+  }
+
+  std::optional<SnapshotChunk> take_chunk() override { return job_.try_pop_chunk(); }
+
+ private:
+  void write_snapshot() {
+    write_message(SnapshotHeader());
+    context_.state.write_snapshot(*this);
+    write_message(extend_checksum(checksum_, get_used_bytes()));
+    send_chunk(true);
+  }
+  void write_bytes(ByteView bytes) override {
+    while (!bytes.empty()) {
+      if (chunk_.empty()) chunk_ = Buffer(kMaxSnapshotChunkBytes);
+      const std::size_t size = std::min(bytes.size(), chunk_.size() - used_bytes_);
+      std::memcpy(chunk_.data() + used_bytes_, bytes.data(), size);
+      used_bytes_ += size;
+      bytes = bytes.subspan(size);
+      if (used_bytes_ == chunk_.size()) send_chunk(false);
+    }
+  }
+  ByteView get_used_bytes() const { return chunk_.get_view().first(used_bytes_); }
+  void send_chunk(bool is_last) {
+    const ByteView bytes = get_used_bytes();
+    checksum_ = extend_checksum(checksum_, bytes);
+    context_.statistics.snapshot_bytes_written += std::exchange(used_bytes_, 0);
+    job_.push_chunk({{std::exchange(chunk_, {}), bytes}, is_last});
+  }
+
+  SnapshotContext& context_;
+  Buffer chunk_;
+  std::size_t used_bytes_ = 0;
+  /// Of the earlier chunks.
+  std::uint64_t checksum_ = 0;
+  SnapshotJob job_;
+};
+
+class StateSink final : public SnapshotSink, private SnapshotReader {
+ public:
+  explicit StateSink(SnapshotContext& context) : context_(context), job_(context) {
+    if (context.has_thread) start_job();
+  }
+
+  bool offer_chunk(const SnapshotChunk& chunk) override {
+    if (!job_.try_push_chunk(chunk)) return false;
+    if (chunk.is_last && !context_.has_thread) start_job();
+    return true;
+  }
+  bool is_finished() override { return job_.is_finished(); }
+
+ private:
+  void start_job() {
+    job_.start("reading", [this] { read_snapshot(); });
+  }
+  void read_snapshot() {
+    const auto header = read_message<SnapshotHeader>();
+    if (header.magic != SnapshotHeader().magic) throw Error("it does not start with the magic number");
+    if (header.version != SnapshotHeader().version) {
+      throw Error(fmt::format("it has format version {}, but this release reads only version {}",
+                              header.version, SnapshotHeader().version));
+    }
+    context_.state.read_snapshot(*this);
+    const std::array<std::uint64_t, 2> expected_trailer{sizeof(checksum_),
+                                                        extend_checksum(checksum_, get_read_bytes())};
+    std::array<std::uint64_t, 2> trailer{};
+    read_bytes(std::as_writable_bytes(std::span(trailer)));
+    if (trailer != expected_trailer || find_unread_bytes())
+      throw Error("it is damaged, or read_snapshot did not read exactly what write_snapshot wrote");
+  }
+  void read_bytes(std::span<std::byte> output) override {
+    while (!output.empty()) {
+      if (!find_unread_bytes()) throw Error("read_snapshot reads more than write_snapshot wrote");
+      const std::size_t size = std::min(output.size(), chunk_.data.bytes.size() - read_offset_);
+      std::memcpy(output.data(), chunk_.data.bytes.data() + read_offset_, size);
+      read_offset_ += size;
+      output = output.subspan(size);
+    }
+  }
+  ByteView get_read_bytes() const { return chunk_.data.bytes.first(read_offset_); }
+  /// Advances to a chunk that has unread bytes. Returns false at the end of the snapshot.
+  bool find_unread_bytes() {
+    while (read_offset_ == chunk_.data.bytes.size()) {
+      if (chunk_.is_last) return false;
+      checksum_ = extend_checksum(checksum_, get_read_bytes());
+      chunk_ = job_.pop_chunk();
+      read_offset_ = 0;
+      context_.statistics.snapshot_bytes_read += chunk_.data.bytes.size();
+    }
+    return true;
+  }
+
+  SnapshotContext& context_;
+  SnapshotChunk chunk_;
+  std::size_t read_offset_ = 0;
+  /// Of the earlier chunks.
+  std::uint64_t checksum_ = 0;
+  SnapshotJob job_;
+};
+
+}  // namespace
+
+std::unique_ptr<SnapshotSource> start_snapshot_source(SnapshotContext& context) {
+  return std::make_unique<StateSource>(context);
+}
+
+std::unique_ptr<SnapshotSink> start_snapshot_sink(SnapshotContext& context) {
+  return std::make_unique<StateSink>(context);
+}
+
+}  // namespace detail
+}  // namespace crpc::replication

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "replication/consensus/consensus_host.h"
+#include "replication/service/replicated_state.h"
+
+namespace crpc::replication::detail {
+
+/// What a snapshot job uses of its replica. The callbacks are thread-safe.
+struct SnapshotContext {
+  ReplicatedState& state;
+  ReplicaStatistics& statistics;
+  /// Without it, the job runs on the log thread, and holds the whole snapshot in memory.
+  bool has_thread;
+  /// Requests a turn of the log thread.
+  std::function<void()> wake;
+  /// Stops the replica.
+  std::function<void(const std::string& reason)> report_failure;
+  /// True while a job may use `state`. Only the log thread uses it.
+  bool is_state_lent = false;
+};
+
+/// A snapshot is a magic number and a version, the ReplicatedState, and the CRC-64 of all that. These two
+/// stream it between the state and consensus, on a thread of their own, so that the log thread goes on
+/// storing and acknowledging entries. `context` outlives the result.
+std::unique_ptr<SnapshotSource> start_snapshot_source(SnapshotContext& context);
+std::unique_ptr<SnapshotSink> start_snapshot_sink(SnapshotContext& context);
+
+}  // namespace crpc::replication::detail
