@@ -9,7 +9,7 @@ target_link_libraries(ledger_workload PUBLIC crpc::crpc CLI11::CLI11 fmt::fmt nl
 file(GLOB command_sources CONFIGURE_DEPENDS cluster/*.cc common/*.cc load/*.cc serve/*.cc)
 add_library(ledger_commands STATIC ${command_sources})
 find_package(ZLIB REQUIRED)
-target_link_libraries(ledger_commands PUBLIC ledger_workload PRIVATE ZLIB::ZLIB)
+target_link_libraries(ledger_commands PUBLIC ledger_workload crpc::etcd PRIVATE ZLIB::ZLIB)
 
 add_executable(crpc-ledger main.cc)
 target_link_libraries(crpc-ledger PRIVATE ledger_commands)

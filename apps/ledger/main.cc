@@ -35,13 +35,46 @@ void add_endpoint_flags(CLI::App& app, EndpointFlags& flags) {
                   "Requested size of each socket buffer");
 }
 
+void add_replica_flags(CLI::App& app, ServeCommand& command, CLI::Option* service) {
+  auto* store =
+      app.add_option("--store", command.store,
+                     "Be the replica at --listen in this store: file:DIRECTORY or etcd:HOST:PORT,...")
+          ->type_name("STORE")
+          ->check([](const std::string& value) { return value.empty() ? "the value is empty" : ""; })
+          ->needs(service);
+  const auto add_path_flag = [&](const char* name, std::string& path, const char* description) {
+    app.add_option(name, path, description)
+        ->type_name("PATH")
+        ->check([](const std::string& value) { return value.empty() ? "the path is empty" : ""; })
+        ->needs(store);
+  };
+  add_path_flag("--data-directory", command.data_directory, "Keep the log and checkpoints on disk");
+  add_duration_flag<std::milli>(app, "--election-timeout-ms", command.election_timeout, 5, 60000,
+                                "A backup takes over after this silence of the primary")
+      ->needs(store);
+  app.add_option("--operators", command.operator_identities,
+                 "Names of further keys that may run `crpc shard`")
+      ->delimiter(',')
+      ->type_name("NAME")
+      ->needs(store);
+  add_path_flag("--etcd-ca-file", command.etcd.ca_file, "The authority that signed etcd's certificates");
+  add_path_flag("--etcd-certificate-file", command.etcd.certificate_file,
+                "This client's certificate for etcd");
+  add_path_flag("--etcd-key-file", command.etcd.key_file, "The private key of that certificate");
+}
+
 CLI::App* add_serve_command(CLI::App& parent, ServeCommand& command) {
-  CLI::App& app = *parent.add_subcommand("serve", "Serve one in-memory balance shard");
-  app.footer("SIGTERM and SIGINT drain and exit. SIGHUP reloads --key-file, SIGUSR1 prints statistics.");
+  CLI::App& app =
+      *parent.add_subcommand("serve", "Serve a balance shard, alone or as one of its three replicas");
+  app.footer(
+      "SIGTERM and SIGINT drain and exit; a replica first waits until its shard can spare it, which SIGQUIT "
+      "skips. SIGHUP reloads --key-file, SIGUSR1 prints statistics.");
   app.add_option("--listen", command.listen, "Address to serve; port 0 selects a free port")
       ->type_name("IP:PORT")
       ->required();
-  app.add_option("--service", command.endpoint.service_name, "The service name")->type_name("NAME");
+  auto* service =
+      app.add_option("--service", command.endpoint.service_name, "The service name")->type_name("NAME");
+  add_replica_flags(app, command, service);
   add_account_count_flag(app, command.account_count);
   add_duration_flag<std::micro>(app, "--handler-us", command.handler_time, 0, 6e7,
                                 "Time for which every small-call handler spins");
@@ -66,7 +99,17 @@ CLI::App* add_load_command(CLI::App& parent, LoadCommand& command) {
   CLI::App& app =
       *parent.add_subcommand("load", "Generate calls, verify every response and report rates and latency");
   add_load_flags(app, command);
+  auto* servers = app.get_option("--servers")->required(false);
+  auto* service = app.add_option("--service", command.endpoint.service_name, "The service of --cluster")
+                      ->type_name("NAME");
+  auto* cluster = app.add_option("--cluster", command.seeds,
+                                 "Call all shards of a replicated service, found through these replicas")
+                      ->type_name("HOST:PORT,...")
+                      ->excludes(servers)
+                      ->needs(service);
+  service->needs(cluster);
   app.add_option("--services", command.service_names, "The service name that each of --servers must state")
+      ->needs(servers)
       ->delimiter(',')
       ->type_name("NAME");
   add_number_flag(app, "--slots", command.slot_count, 1, 4096,
@@ -89,8 +132,9 @@ CLI::App* add_load_command(CLI::App& parent, LoadCommand& command) {
                "Give each thread one socket, on which each of its --endpoints has connections of its own");
   app.add_option("--history", command.history_path, "Write a CSV row per small-call completion")
       ->type_name("FILE");
-  app.add_flag("--history-details", command.write_history_details,
-               "Add the CSV columns server_index and response_crc");
+  app.add_flag(
+      "--history-details", command.write_history_details,
+      "Add the CSV columns server_index, response_crc, account, operation, amount, outcome and balance");
   app.add_flag("--resolve", command.resolve_unknown, "Ask for the resolution of every unknown outcome");
   app.add_option("--resolutions", command.resolutions_path,
                  "Write a CSV row per resolution; implies --resolve")
@@ -107,8 +151,7 @@ void add_cluster_command(CLI::App& parent, ClusterCommand& command) {
   app.footer(
       "Process counts and rates that are not given follow from the number of CPUs. Without --key-file or "
       "--insecure, a temporary key is used.");
-  add_number_flag(app, "--server-count,--servers", command.server_count, 1, 1000, "Server processes")
-      ->default_str("");
+  add_number_flag(app, "--server-count,--servers", command.server_count, 1, 1000, "Shards")->default_str("");
   add_number_flag(app, "--server-threads", command.server_thread_count, 1, 256, "Threads per server");
   add_number_flag(app, "--client-count,--clients", command.client_count, 1, 1000, "Client processes")
       ->default_str("");
@@ -122,6 +165,10 @@ void add_cluster_command(CLI::App& parent, ClusterCommand& command) {
                   "Client endpoints in total, at least one per client");
   add_number_flag(app, "--sessions", command.session_count, 1, 1 << 22, "Sessions per endpoint and server");
   app.add_option("--faults", command.faults, kFaultsDescription)->capture_default_str();
+  auto* replicated = app.add_flag("--replicated", command.is_replicated, "Give each shard three replicas");
+  app.add_flag("--kill-primary", command.kills_primary,
+               "Kill the first shard's primary under load, and restart it empty")
+      ->needs(replicated);
   add_parsed_flag(app, "--cpus", command.cpus, parse_cpu_list, "CPUs to use, such as 2-5,8");
   app.add_flag("--busy-poll", command.busy_poll, "Pin each process to a CPU of its own and never block");
   app.add_flag("--no-offload", command.disable_offload, "Do not use GSO and GRO");

@@ -16,7 +16,8 @@ from scenarios import SCENARIOS
 MILLISECOND = 1_000_000
 CLIENT_ID = 7
 BASE_ID = CLIENT_ID << 40
-HEADER = "call_id,status,execution,issued_ns,finished_ns,server_index,response_crc\n"
+HEADER = ("call_id,status,execution,issued_ns,finished_ns,server_index,response_crc,account,operation,amount,"
+          "outcome,balance\n")
 
 
 @dataclass
@@ -27,10 +28,15 @@ class Row:
     issued_ms: int = 0
     finished_ms: int = 0
     response_crc: int = 0
+    delta: int = 0
+    balance: int = 0
 
     def format_line(self) -> str:
+        operation = "debit" if self.delta < 0 else "credit" if self.delta else "lookup"
+        result = f"applied,{self.balance}" if self.status == "ok" else ","
         return (f"{BASE_ID + self.number},{self.status},{self.execution},{self.issued_ms * MILLISECOND},"
-                f"{self.finished_ms * MILLISECOND},0,{self.response_crc}\n")
+                f"{self.finished_ms * MILLISECOND},0,{self.response_crc},0,{operation},{abs(self.delta)},"
+                f"{result}\n")
 
 
 @dataclass
@@ -56,7 +62,7 @@ def run_checker(*arguments: str | Path) -> dict[str, Any]:
 
 
 class RecordTestCase(unittest.TestCase):
-    """One client with a 100 ms timeout updates one account of a primary that restarts at 500 ms."""
+    """One client with a 100 ms timeout updates one account of a server that restarts at 500 ms."""
 
     def setUp(self) -> None:
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
@@ -74,11 +80,11 @@ class RecordTestCase(unittest.TestCase):
         self.requests = [Event(1, delta=5), Event(2, delta=9), Event(3, delta=-2), Event(4, delta=9),
                          Event(5, delta=-40), Event(6, incarnation_index=1), Event(7, incarnation_index=1)]
         self.responses = {1: Event(1, 0, 111, 10_005, 0, 5, True), 3: Event(3, 0, 333, 10_003, 0, -2, True),
-                          6: Event(6, 0, 666, 10_003, 1, 0, True), 7: Event(7, 0, 777, 10_003, 1, 0, True)}
+                          6: Event(6, 0, 666, 10_000, 1, 0, True), 7: Event(7, 0, 777, 10_000, 1, 0, True)}
         self.execution_logs = [[1, 3, 5], [6, 7]]
         self.delays_ms = [(990, 1000, 0)]
         self.totals: dict[str, object] = {"issued": 7, "wrong_responses": 0, "bulk_issued": 3, "bulk_ok": 2,
-                                          "bulk_errors": {"timeout": 1}}
+                                          "bulk_errors": {"timeout": 1}, "balance_digest": 11}
         self.is_client_killed = False
         self.relay_violations: dict[str, int] = {}
 
@@ -88,7 +94,7 @@ class RecordTestCase(unittest.TestCase):
 
     def write_record(self) -> None:
         server = {
-            "events": "events", "is_replicated": True, "incarnation_first_seen_ns": [1, 505 * MILLISECOND],
+            "events": "events", "incarnation_first_seen_ns": [1, 505 * MILLISECOND],
             "incarnations": [{"execution_log": f"log{index}", "start_ns": index * 500 * MILLISECOND}
                              for index in range(2)],
             "findings": {"violations": self.relay_violations, "examples": {}, "counts": {}, "maxima": {}}}
@@ -254,7 +260,17 @@ class DeadlineTest(RecordTestCase):
         self.assert_violations()
 
 
-class BalanceTest(RecordTestCase):
+class OneIncarnationTestCase(RecordTestCase):
+    """The server does not restart, so calls 6 and 7 see the earlier updates."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.execution_logs = [[1, 3, 5, 6, 7], []]
+        for event in (*self.requests, *self.responses.values()):
+            event.incarnation_index = 0
+
+
+class BalanceTest(OneIncarnationTestCase):
     def set_later_balances(self, first_balance: int, second_balance: int) -> None:
         self.responses[6].balance, self.responses[7].balance = first_balance, second_balance
 
@@ -267,12 +283,8 @@ class BalanceTest(RecordTestCase):
             self.set_later_balances(balance, balance)
             self.assert_violations("wrong_balance")
 
-    def test_reports_late_update_of_earlier_primary(self) -> None:
-        self.set_later_balances(10_003, 9_963)
-        self.assert_violations("wrong_balance")
 
-
-class OverlapTest(RecordTestCase):
+class OverlapTest(OneIncarnationTestCase):
     """Calls 6 and 7 overlap, so only the linearizability check compares their balances."""
 
     def setUp(self) -> None:
@@ -304,6 +316,44 @@ class OverlapTest(RecordTestCase):
         self.assert_violations()
         self.set_results((1, 9_964), (2, 9_965))
         self.assert_violations("wrong_balance")
+
+
+class ShardTest(RecordTestCase):
+    """Call 3 is resolved as executed, and call 4 as not executed. Calls 6 and 7 are lookups."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.history[0].delta, self.history[0].balance = 5, 10_005
+        self.history[2].delta, self.history[3].delta = -2, 9
+        self.history[5].balance = self.history[6].balance = 10_003
+        self.resolutions = [Row(3, "ok", "executed", 0, 200, delta=-2, balance=10_003),
+                            Row(4, "cancelled", "not_executed"), Row(5, "cancelled", "not_executed")]
+        self.digests = [11, 11, 11]
+
+    def check_record(self) -> dict[str, Any]:
+        manifest = {"clients": ["."], "shards": [{"balance_digests": self.digests}]}
+        (self.directory / "manifest.json").write_text(json.dumps(manifest))
+        return run_checker("check-shards", self.directory)
+
+    def test_accepts_correct_record(self) -> None:
+        self.assert_violations()
+
+    def test_reports_lost_repeated_and_denied_update(self) -> None:
+        for balance in (10_005, 10_001, 10_012):
+            self.history[5].balance = self.history[6].balance = balance
+            self.assert_violations("wrong_balance")
+
+    def test_reports_stale_lookup(self) -> None:
+        self.history[6].balance = 10_005
+        self.assert_violations("wrong_balance")
+
+    def test_reports_different_replica(self) -> None:
+        self.digests[2] += 1
+        self.assert_violations("replicas_differ")
+
+    def test_reports_update_that_no_response_shows(self) -> None:
+        self.digests = [12, 12, 12]
+        self.assert_violations("wrong_digest")
 
 
 class FleetTest(RecordTestCase):

@@ -31,6 +31,7 @@ class Settings:
 class Cluster(ABC):
     CHECK_COMMAND: str
     LINK_COUNT: int
+    NEEDS_NAMESPACES = False
 
     def __init__(self, settings: Settings, record_directory: Path, options: frozenset[str]) -> None:
         """`options` are those of the scenario, which the subclass defines."""

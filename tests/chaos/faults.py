@@ -14,10 +14,12 @@ from typing import TextIO
 from api_cluster import SERVER_FLAGS, STUCK_MESSAGE, ApiCluster
 from cluster import Cluster
 from nodes import ClusterError, wait_until
+from shard_cluster import ShardCluster
 
 PARTITION_DIRECTIONS = {"partition": (True, True), "drop_to_server": (True, False),
                         "drop_to_client": (False, True)}
 STOP_SIGNALS = {"kill": signal.SIGKILL, "terminate": signal.SIGTERM, "interrupt": signal.SIGINT}
+DISK_FAULTS = ("empty_disk", "old_disk")
 
 
 @dataclass
@@ -82,7 +84,7 @@ class FaultInjector:
     def _apply_fault(self, fault: Fault) -> None:
         cluster = self._cluster
         kind = "partition" if fault.action in PARTITION_DIRECTIONS else \
-            "pause" if fault.action in STOP_SIGNALS else fault.action
+            "pause" if fault.action in (*STOP_SIGNALS, *DISK_FAULTS) else fault.action
         with self._target_locks.setdefault((kind, fault.target), threading.Lock()):
             self._log.write(f"{time.monotonic_ns() // 10**6} {fault}\n")
             if fault.action in PARTITION_DIRECTIONS:
@@ -96,6 +98,9 @@ class FaultInjector:
             elif fault.action == "pause":
                 with cluster.nodes[fault.target].pause_process():
                     time.sleep(fault.seconds)
+            elif fault.action in DISK_FAULTS:
+                assert isinstance(cluster, ShardCluster)
+                cluster.replace_disk(fault.target, fault.action == "old_disk", fault.seconds)
             else:
                 assert isinstance(cluster, ApiCluster)
                 apply_api_fault(cluster, fault)

@@ -140,7 +140,7 @@ class Server(Node):
     def collect_manifest_entry(self) -> dict[str, object]:
         """Ends the relay."""
         return {"name": self.name, "events": f"{self.name}.events", "incarnations": self.incarnations,
-                "is_replicated": False, **self.relay.collect_report()}
+                **self.relay.collect_report()}
 
 
 class LedgerClient(Node):

@@ -14,7 +14,7 @@ from delay_monitor import DelayMonitor
 def parse_settings(command: list[str]) -> dict[str, object]:
     parser = argparse.ArgumentParser(prog="the load command", allow_abbrev=False, add_help=False)
     parser.add_argument("--client-id", type=int, required=True)
-    parser.add_argument("--servers", required=True)
+    parser.add_argument("--servers", "--cluster", required=True)
     parser.add_argument("--timeout-ms", type=float, required=True)
     parser.add_argument("--threads", type=int, default=1)
     flags = parser.parse_known_args(command)[0]

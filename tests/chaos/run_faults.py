@@ -17,11 +17,13 @@ from pathlib import Path
 
 from cluster import Settings
 from faults import FaultInjector, generate_faults
+from host_network import find_skip_reason
 from nodes import ClusterError, ProgressTimeout
 from scenarios import SCENARIOS, Scenario
 
 # The cluster must recover after each phase.
 FAULTS_PER_PHASE = 12
+SKIP_EXIT_CODE = 77
 
 
 def parse_settings() -> Settings:
@@ -129,6 +131,10 @@ def run_scenario(settings: Settings, name: str) -> tuple[bool, dict[str, int]]:
 
 def main() -> int:
     settings = parse_settings()
+    needs_namespaces = any(SCENARIOS[name].cluster_class.NEEDS_NAMESPACES for name in settings.scenarios)
+    if needs_namespaces and (reason := find_skip_reason()):
+        print(f"SKIPPED: {reason}")
+        return SKIP_EXIT_CODE
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))

@@ -6,10 +6,12 @@ from dataclasses import dataclass
 
 import api_cluster
 import ledger_cluster
+import shard_cluster
 from api_cluster import ApiCluster
 from cluster import Cluster
 from faults import PARTITION_DIRECTIONS
 from ledger_cluster import LedgerCluster
+from shard_cluster import ETCD_MEMBERS, REPLICAS, ShardCluster
 
 
 @dataclass
@@ -45,6 +47,14 @@ LEDGER_COUNTS = """
     pending_frames fragmented_responses slot_limit_reached credit_limit_reached bulk_calls_ok clients_killed
     copies_after_cancel updates_verified"""
 
+SHARD_FAULTS = (combine(f"pause kill terminate {PARTITIONS}", REPLICAS)
+                + combine("pause terminate", shard_cluster.CLIENT_FLAGS))
+DISK_SHARD_FAULTS = (SHARD_FAULTS + combine("kill kill empty_disk old_disk", REPLICAS)
+                     + combine("pause kill", ETCD_MEMBERS))
+# A takeover has no status of its own: a caller sees only the consequences of the delay.
+SHARD_STATUSES = "timeout unavailable queue_full server_overloaded"
+SHARD_COUNTS = "takeovers outcomes_unknown resolved_executed updates_verified bulk_calls_ok"
+
 SERVERS = api_cluster.SERVER_FLAGS
 FIRST_SERVERS = ["first0", "first1"]
 PATH_FAULTS = combine("change_mtu rebind", SERVERS)
@@ -63,6 +73,11 @@ SCENARIOS = {
     "upgrade": Scenario(LedgerCluster, combine("terminate", LEDGER_NODES), "upgrade",
                         "server_draining unavailable queue_full", "updates_verified",
                         NO_UNKNOWN, concurrency=1),
+    "shards": Scenario(ShardCluster, SHARD_FAULTS, "", SHARD_STATUSES, SHARD_COUNTS, "resolved_unknown"),
+    "shards-on-disk": Scenario(ShardCluster, DISK_SHARD_FAULTS, "disks etcd", SHARD_STATUSES, SHARD_COUNTS,
+                               "resolved_unknown", concurrency=4),
+    "shard-restarts": Scenario(ShardCluster, 3 * combine("terminate", REPLICAS), "unordered long_timeouts",
+                               "", "takeovers updates_verified", "outcomes_unknown", concurrency=6),
     "api": Scenario(ApiCluster, API_FAULTS, "abandons_calls small_limits", ROUTING_STATUSES,
                     f"{ABANDON_COUNTS} partition_drops late_copies"),
     "long-timeouts": Scenario(ApiCluster, API_FAULTS, "", ROUTING_STATUSES, f"{API_COUNTS} outcomes_unknown"),

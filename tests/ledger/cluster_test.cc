@@ -28,20 +28,35 @@ class ClusterRun : public LedgerFixture {
   }
 };
 
+void expect_detected_discrepancies(const nlohmann::json& summary, std::size_t replica_count,
+                                   const std::vector<std::string>& pointers) {
+  for (const std::string& pointer : pointers) {
+    nlohmann::json altered = summary;
+    nlohmann::json& value = altered.at(nlohmann::json::json_pointer(pointer));
+    value = value.get<std::uint64_t>() + 1;
+    EXPECT_EQ(audit_cluster(altered["clients"], altered["servers"], replica_count).size(), 1) << pointer;
+  }
+}
+
 TEST_F(ClusterRun, AuditIsCleanUnderLossAndDetectsEachDiscrepancy) {
   ChildProcess cluster = start_cluster({"--seconds=1", "--server-threads=2"});
   const auto summary = cluster.read_json();
   ASSERT_EQ(cluster.wait_for_exit(), 0) << summary["audit_failures"];
   EXPECT_THAT(format_cluster_summary(summary), testing::HasSubstr("clean"));
+  expect_detected_discrepancies(
+      summary, 1,
+      {"/clients/0/wrong_responses", "/clients/1/issued", "/clients/0/balance_digest",
+       "/clients/0/resolutions/not_executed", "/servers/1/handler_runs", "/servers/0/invalid_requests"});
+}
 
-  for (const char* path :
-       {"/clients/0/wrong_responses", "/clients/1/issued", "/clients/0/balance_digest",
-        "/clients/0/resolutions/not_executed", "/servers/1/handler_runs", "/servers/0/invalid_requests"}) {
-    nlohmann::json altered = summary;
-    nlohmann::json& value = altered.at(nlohmann::json::json_pointer(path));
-    value = value.get<std::uint64_t>() + 1;
-    EXPECT_EQ(audit_cluster(altered["clients"], altered["servers"], altered["backups"]).size(), 1) << path;
-  }
+TEST_F(ClusterRun, AuditIsCleanAfterThePrimaryIsKilled) {
+  ChildProcess cluster = start_cluster({"--seconds=3", "--replicated", "--kill-primary"});
+  const auto summary = cluster.read_json();
+  ASSERT_EQ(cluster.wait_for_exit(), 0) << summary["audit_failures"];
+  EXPECT_GT(summary["servers"][0]["epoch"], 1);
+  expect_detected_discrepancies(summary, 3,
+                                {"/clients/0/balance_digest", "/clients/1/answered_updates",
+                                 "/servers/3/applied_commands", "/servers/2/balance_digest"});
 }
 
 TEST_F(ClusterRun, SigintStopsEveryProcessAndReports) {

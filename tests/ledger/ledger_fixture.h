@@ -9,7 +9,7 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
-#include "cluster/child_process.h"
+#include "cluster/serve_process.h"
 #include "common/clock.h"
 #include "crpc/endpoint.h"
 #include "workload/account_table.h"
@@ -21,55 +21,28 @@ using namespace std::chrono_literals;
 /// Long enough that only a defect reaches it, also under sanitizers on a loaded machine.
 inline constexpr crpc::Duration kTestTimeout = 60s;
 
-/// Returns an address that stays free while its server restarts: the IP address is of this process alone, and
-/// the port is below those that the kernel gives to other tests.
-inline std::string make_listen_address() {
-  static int port = 7400;
-  const pid_t pid = getpid();
-  return fmt::format("127.{}.{}.{}:{}", 128 + (pid >> 16), (pid >> 8) % 256, pid % 256, port++);
-}
-
-/// A `serve` process that keeps its address across restarts.
-class ServerProcess {
+/// A `serve` process of the program under test.
+class ServerProcess : public ServeProcess {
  public:
   ServerProcess(Arguments arguments, std::string address)
-      : arguments_(std::move(arguments)), address_(std::move(address)) {
-    start_process();
-  }
+      : ServeProcess(LEDGER_EXECUTABLE, std::move(arguments), std::move(address)) {}
 
-  void start_process() {
-    process_.emplace(LEDGER_EXECUTABLE, join_arguments({"serve", "--listen", address_}, arguments_));
-    address_ = process_->read_listen_address();
-  }
-  void kill_process() { process_.reset(); }
   void pause_process() {
-    process_->send_signal(SIGSTOP);
-    waitpid(process_->get_pid(), nullptr, WUNTRACED);
+    get_process().send_signal(SIGSTOP);
+    waitpid(get_process().get_pid(), nullptr, WUNTRACED);
   }
-  void resume_process() { process_->send_signal(SIGCONT); }
+  void resume_process() { get_process().send_signal(SIGCONT); }
   void restart_process() {
     kill_process();
     start_process();
   }
   /// Sends SIGTERM and returns the final statistics.
   nlohmann::json stop_process() {
-    process_->send_signal(SIGTERM);
-    nlohmann::json statistics = process_->read_json();
-    EXPECT_EQ(process_->wait_for_exit(), 0);
+    get_process().send_signal(SIGTERM);
+    nlohmann::json statistics = get_process().read_json();
+    EXPECT_EQ(get_process().wait_for_exit(), 0);
     return statistics;
   }
-  nlohmann::json query_statistics() {
-    process_->send_signal(SIGUSR1);
-    return process_->read_json();
-  }
-
-  ChildProcess& get_process() { return *process_; }
-  const std::string& get_address() const { return address_; }
-
- private:
-  Arguments arguments_;
-  std::string address_;
-  std::optional<ChildProcess> process_;
 };
 
 /// Provides a temporary directory, a key file in it and a client endpoint with that key.

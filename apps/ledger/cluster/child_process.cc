@@ -87,6 +87,12 @@ int ChildProcess::wait_for_exit() {
   return *exit_code_;
 }
 
+std::string make_listen_address() {
+  static int port = 7400;
+  const pid_t pid = getpid();
+  return fmt::format("127.{}.{}.{}:{}", 128 + (pid >> 16), (pid >> 8) % 256, pid % 256, port++);
+}
+
 Arguments join_arguments(Arguments first, const Arguments& second) {
   first.insert(first.end(), second.begin(), second.end());
   return first;

@@ -48,6 +48,10 @@ class ChildProcess {
   std::string buffer_;
 };
 
+/// Returns an address that stays free while its server restarts: the IP address is of this process alone, and
+/// the port is below those that the kernel selects. Not thread-safe.
+std::string make_listen_address();
+
 /// Returns `first` followed by `second`.
 Arguments join_arguments(Arguments first, const Arguments& second);
 

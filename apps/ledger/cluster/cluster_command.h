@@ -22,6 +22,8 @@ struct ClusterCommand {
   std::uint64_t seed = 1;
   std::string key_file;
   bool is_insecure = false;
+  bool is_replicated = false;
+  bool kills_primary = false;
   bool busy_poll = false;
   bool disable_offload = false;
   bool print_json = false;

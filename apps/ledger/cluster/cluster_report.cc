@@ -8,7 +8,7 @@
 namespace ledger {
 
 std::vector<std::string> audit_cluster(const Reports& clients, const Reports& servers,
-                                       const Reports& backups) {
+                                       std::size_t replica_count) {
   std::vector<std::string> failures;
   const auto expect_equal = [&](std::string_view subject, std::uint64_t actual, std::uint64_t expected) {
     if (actual != expected) failures.push_back(fmt::format("{}: {}, expected {}", subject, actual, expected));
@@ -24,19 +24,27 @@ std::vector<std::string> audit_cluster(const Reports& clients, const Reports& se
   expect_equal("resolved outcomes",
                sum_clients("/resolutions/executed") + sum_clients("/resolutions/not_executed"),
                sum_clients("/executions/unknown"));
-  expect_equal("handler runs", sum_reports(servers, "/handler_runs"),
-               sum_clients("/executions/executed") + sum_clients("/resolutions/executed"));
-  expect_equal("balance digest of the servers", sum_reports(servers, "/balance_digest"),
-               sum_clients("/balance_digest"));
-  for (std::size_t index = 0; index < backups.size(); ++index) {
-    expect_equal(fmt::format("balance digest of backup {}", index), backups[index]["balance_digest"],
-                 servers[index]["balance_digest"]);
+  Reports shards;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    if (index % replica_count == 0) shards.push_back(servers[index]);
+    expect_equal(
+        fmt::format("balance digest of replica {} of shard {}", index % replica_count, index / replica_count),
+        servers[index]["balance_digest"], shards.back()["balance_digest"]);
   }
+  if (replica_count == 1) {
+    expect_equal("handler runs", sum_reports(shards, "/handler_runs"),
+                 sum_clients("/executions/executed") + sum_clients("/resolutions/executed"));
+  } else {
+    expect_equal("applied commands", sum_reports(shards, "/applied_commands"),
+                 sum_clients("/answered_updates"));
+  }
+  expect_equal("balance digest of the shards", sum_reports(shards, "/balance_digest"),
+               sum_clients("/balance_digest"));
   return failures;
 }
 
-nlohmann::json summarize_cluster(const Reports& clients, const Reports& servers, const Reports& backups) {
-  const std::vector<std::string> failures = audit_cluster(clients, servers, backups);
+nlohmann::json summarize_cluster(const Reports& clients, const Reports& servers, std::size_t replica_count) {
+  const std::vector<std::string> failures = audit_cluster(clients, servers, replica_count);
   const std::uint64_t transmitted_count = sum_reports(clients, "/counters/calls_transmitted");
   nlohmann::json summary = {
       {"audit_clean", failures.empty()},
@@ -48,8 +56,7 @@ nlohmann::json summarize_cluster(const Reports& clients, const Reports& servers,
        compute_ratio(sum_reports(clients, "/counters/retransmissions"), transmitted_count)},
       {"error_examples", nlohmann::json::object()},
       {"clients", clients},
-      {"servers", servers},
-      {"backups", backups}};
+      {"servers", servers}};
   for (const std::string key : {"issued", "ok", "wrong_responses"})
     summary[key] = sum_reports(clients, "/" + key);
   for (const std::string key : {"handler_runs", "chunk_bytes_due", "chunk_bytes_received"})
@@ -60,6 +67,9 @@ nlohmann::json summarize_cluster(const Reports& clients, const Reports& servers,
     summary["error_examples"].update(client["error_examples"]);
     for (const char* key : {"p50_us", "p99_us", "p999_us", "max_us"})
       summary[key] = std::max(summary.value(key, 0.0), client[key].get<double>());
+    for (const nlohmann::json& shard : client["servers"])
+      summary["longest_gap_ms"] =
+          std::max(summary.value("longest_gap_ms", 0.0), shard["longest_gap_ms"].get<double>());
   }
   summary["errors"] = errors;
   return summary;
@@ -71,14 +81,15 @@ std::string format_cluster_summary(const nlohmann::json& summary) {
   return fmt::format(
       "calls       {:.0f} issued, {:.0f} ok, {:.0f} calls/s\n"
       "latency     {} (worst client)\n"
+      "gap         {:.1f} ms at most between a client's successes on one shard\n"
       "datagrams   {:.2f} calls each, {:.2f}% of calls retransmitted\n"
       "chunks      {:.0f} MB verified of {:.0f} MB due\n"
       "{}audit       {}",
       get_number("issued"), get_number("ok"), get_number("calls_per_second"), format_percentiles(summary),
-      get_number("calls_per_datagram"), 100 * get_number("retransmit_fraction"),
+      get_number("longest_gap_ms"), get_number("calls_per_datagram"), 100 * get_number("retransmit_fraction"),
       get_number("chunk_bytes_received") / 1e6, get_number("chunk_bytes_due") / 1e6,
       format_errors(summary, "errors"),
-      failures.empty() ? "clean: handler runs and balances equal the confirmed operations"
+      failures.empty() ? "clean: executions and balances equal the confirmed operations"
                        : fmt::format("FAILED: {}", fmt::join(failures, "; ")));
 }
 

@@ -18,12 +18,13 @@ Number sum_reports(const Reports& reports, const std::string& pointer) {
   return sum;
 }
 
-/// Compares what the clients saw with what the servers did. Returns one message per discrepancy.
+/// Compares what the clients saw with what the servers did. `servers` has `replica_count` reports for each
+/// shard in turn. Returns one message per discrepancy.
 std::vector<std::string> audit_cluster(const Reports& clients, const Reports& servers,
-                                       const Reports& backups);
+                                       std::size_t replica_count);
 
 /// Combines the final reports and audits them. Percentiles are those of the worst client process.
-nlohmann::json summarize_cluster(const Reports& clients, const Reports& servers, const Reports& backups);
+nlohmann::json summarize_cluster(const Reports& clients, const Reports& servers, std::size_t replica_count);
 std::string format_cluster_summary(const nlohmann::json& summary);
 
 }  // namespace ledger

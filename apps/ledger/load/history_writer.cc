@@ -14,7 +14,7 @@ HistoryFile::HistoryFile(const std::string& path, bool has_details)
       error_message_(fmt::format("cannot write '{}'", path)),
       file_(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666), error_message_) {
   append_rows("call_id,status,execution,issued_ns,finished_ns");
-  append_rows(has_details ? ",server_index,response_crc\n" : "\n");
+  append_rows(has_details ? ",server_index,response_crc,account,operation,amount,outcome,balance\n" : "\n");
   check_writes();
 }
 
@@ -35,15 +35,25 @@ void HistoryFile::check_writes() const {
 }
 
 void HistoryWriter::write_row(const HistoryRow& row) {
-  fmt::format_to(fmt::appender(buffer_), FMT_COMPILE("{},{},{},{},{}"), row.call_id, row.status,
+  fmt::format_to(fmt::appender(buffer_), FMT_COMPILE("{},{},{},{},{}"), row.request.call_id, row.status,
                  to_string(row.execution), row.issue_time.time_since_epoch().count(),
                  row.finish_time.time_since_epoch().count());
-  if (file_->has_details()) {
-    fmt::format_to(fmt::appender(buffer_), FMT_COMPILE(",{},{}"), row.server_index,
-                   crc32_z(0, reinterpret_cast<const Bytef*>(row.response.data()), row.response.size()));
-  }
+  if (file_->has_details()) write_details(row);
   buffer_.push_back('\n');
   if (buffer_.size() >= kFlushBytes) flush_rows();
+}
+
+void HistoryWriter::write_details(const HistoryRow& row) {
+  constexpr std::array<std::string_view, 3> kOperationNames{"debit", "lookup", "credit"};
+  constexpr std::array<std::string_view, 3> kOutcomeNames{"applied", "insufficient_funds", "unknown_account"};
+  fmt::format_to(fmt::appender(buffer_), FMT_COMPILE(",{},{},{},{},{},"), row.server_index,
+                 crc32_z(0, reinterpret_cast<const Bytef*>(row.response.data()), row.response.size()),
+                 row.request.account, kOperationNames[static_cast<std::size_t>(row.request.operation)],
+                 row.request.amount);
+  if (row.status != "ok") return buffer_.push_back(',');
+  const auto response = load_value<Response>(row.response);
+  fmt::format_to(fmt::appender(buffer_), FMT_COMPILE("{},{}"),
+                 kOutcomeNames[static_cast<std::size_t>(response.outcome)], response.balance);
 }
 
 void HistoryWriter::flush_rows() {

@@ -6,11 +6,12 @@
 #include "common/descriptor.h"
 #include "crpc/status.h"
 #include "crpc/types.h"
+#include "workload/message.h"
 
 namespace ledger {
 
 struct HistoryRow {
-  std::uint64_t call_id;
+  Request request;
   std::string_view status;
   crpc::Execution execution;
   crpc::TimePoint issue_time;
@@ -25,7 +26,7 @@ class HistoryFile {
   /// Creates or truncates the file and writes the header. Throws std::system_error.
   HistoryFile(const std::string& path, bool has_details);
 
-  /// Returns whether rows have the columns server_index and response_crc.
+  /// Returns whether rows have the columns of --history-details.
   bool has_details() const { return has_details_; }
 
   /// Does not throw, because it runs inside completion callbacks.
@@ -52,6 +53,8 @@ class HistoryWriter {
   void flush_rows();
 
  private:
+  void write_details(const HistoryRow& row);
+
   HistoryFile* file_;
   fmt::memory_buffer buffer_;
 };

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "common/console.h"
+#include "crpc/replication/sharded_session.h"
 #include "load/load_thread.h"
 #include "workload/process.h"
 
@@ -68,14 +69,23 @@ void select_limits(LoadContext& context) {
       std::max(endpoint_limit, (command.servers.size() + 1) * command.session_count * outstanding_count);
 }
 
-void prepare_context(LoadContext& context) {
+/// Asks the seeds for the number of shards.
+void discover_shards(LoadContext& context) {
   LoadCommand& command = context.command;
-  finalize_options(command);
-  command.resolve_unknown |= !command.resolutions_path.empty();
-  check_resources(command);
-  set_thread_affinity(command.process.cpus);
-  context.endpoint_options = make_endpoint_options(command.endpoint, command.process);
-  select_limits(context);
+  if (command.workload.slow_fraction > 0)
+    throw crpc::Error("--slow-fraction needs --servers, because a replica runs no call on the worker pool");
+  context.seeds = crpc::replication::resolve_seeds(command.seeds);
+  const std::string& service = command.endpoint.service_name;
+  crpc::Endpoint endpoint(context.endpoint_options);
+  const std::uint32_t count =
+      crpc::replication::ShardedSession(endpoint, *context.seeds, service).get_shard_count();
+  for (std::uint32_t index = 0; index < count; ++index)
+    command.servers.push_back(crpc::replication::make_shard_service_name(service, index, count));
+}
+
+void resolve_servers(LoadContext& context) {
+  LoadCommand& command = context.command;
+  if (command.servers.empty()) throw crpc::Error("give --servers, or --cluster with --service");
   if (command.service_names.empty()) command.service_names.resize(command.servers.size());
   if (command.service_names.size() != command.servers.size()) {
     throw crpc::Error(fmt::format("--services has {} names, but --servers has {} addresses",
@@ -83,6 +93,17 @@ void prepare_context(LoadContext& context) {
   }
   for (const std::string& server : command.servers)
     context.servers.push_back(crpc::ServerName::resolve(server));
+}
+
+void prepare_context(LoadContext& context) {
+  LoadCommand& command = context.command;
+  finalize_options(command);
+  command.resolve_unknown |= !command.resolutions_path.empty();
+  set_thread_affinity(command.process.cpus);
+  context.endpoint_options = make_endpoint_options(command.endpoint, command.process);
+  command.seeds.empty() ? resolve_servers(context) : discover_shards(context);
+  check_resources(command);
+  select_limits(context);
   context.bulk_requests = build_bulk_requests(command.bulk_request_bytes, command.bulk_response_bytes);
   const auto open_history = [&](const std::string& path) {
     return path.empty() ? nullptr : std::make_unique<HistoryFile>(path, command.write_history_details);

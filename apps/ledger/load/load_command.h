@@ -12,6 +12,8 @@ namespace ledger {
 /// The flags of `crpc-ledger load`. main.cc describes each one.
 struct LoadCommand : LoadOptions {
   EndpointFlags endpoint;
+  /// If not empty, `servers` gets the name of each shard.
+  std::string seeds;
   /// Empty, or one for each server.
   std::vector<std::string> service_names;
   std::uint32_t slot_count = 0;

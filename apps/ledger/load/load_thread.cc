@@ -59,15 +59,38 @@ LoadThread::~LoadThread() {
 std::vector<LoadThread::SessionEntry> LoadThread::open_sessions(std::uint32_t count_per_connection) {
   std::vector<SessionEntry> entries;
   for (std::uint32_t endpoint_index = 0; endpoint_index < endpoint_count_; ++endpoint_index) {
-    for (std::uint32_t server_index = 0; server_index < context_.servers.size(); ++server_index) {
+    for (std::uint32_t server_index = 0; server_index < command_.servers.size(); ++server_index) {
       entries.insert(entries.end(), count_per_connection, {{}, this, endpoint_index, server_index});
     }
   }
-  for (SessionEntry& entry : entries) reopen_session(entry);
+  // A sharded session supplies the entry with the same index at each shard.
+  std::vector<crpc::replication::ShardedSession> sharded_sessions(count_per_connection);
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    SessionEntry& entry = entries[index];
+    if (!context_.seeds) {
+      reopen_session(entry);
+      continue;
+    }
+    crpc::replication::ShardedSession& sharded_session = sharded_sessions[index % count_per_connection];
+    if (entry.server_index == 0) sharded_session = open_sharded_session(entry);
+    entry.session = sharded_session.get_shard(entry.server_index);
+  }
   return entries;
 }
 
+crpc::replication::ShardedSession LoadThread::open_sharded_session(const SessionEntry& entry) {
+  crpc::replication::ShardedSessionOptions options{
+      .session = context_.session_options,
+      .shard_count = static_cast<std::uint32_t>(command_.servers.size())};
+  options.session.connection_index = entry.endpoint_index;
+  return {get_endpoint(entry), *context_.seeds, command_.endpoint.service_name, options};
+}
+
 void LoadThread::reopen_session(SessionEntry& entry) {
+  if (context_.seeds) {
+    entry.session = open_sharded_session(entry).get_shard(entry.server_index);
+    return;
+  }
   crpc::SessionOptions options = context_.session_options;
   options.service_name = make_service_name(command_.service_names[entry.server_index]);
   options.connection_index = entry.endpoint_index;
@@ -78,8 +101,8 @@ LoadThread::SessionEntry& LoadThread::draw_session(std::vector<SessionEntry>& en
                                                    std::uint32_t endpoint_index) {
   const std::size_t per_endpoint = entries.size() / endpoint_count_;
   std::span candidates = std::span(entries).subspan(endpoint_index * per_endpoint, per_endpoint);
-  if (command_.hot_server_fraction > 0 && context_.servers.size() > 1) {
-    const std::size_t per_server = per_endpoint / context_.servers.size();
+  if (command_.hot_server_fraction > 0 && command_.servers.size() > 1) {
+    const std::size_t per_server = per_endpoint / command_.servers.size();
     const bool is_hot = random_.draw_fraction() < command_.hot_server_fraction;
     candidates = is_hot ? candidates.first(per_server) : candidates.subspan(per_server);
   }
@@ -106,7 +129,7 @@ void LoadThread::connect_sessions() {
     std::vector<bool> has_failed;
     std::size_t outstanding_count = 0;
   };
-  const auto progress = std::make_shared<Progress>(Progress{std::vector<bool>(context_.servers.size())});
+  const auto progress = std::make_shared<Progress>(Progress{std::vector<bool>(command_.servers.size())});
   for (const auto* entries : {&sessions_, &bulk_sessions_}) {
     for (const SessionEntry& entry : *entries) {
       while (progress->outstanding_count >= kMaxOutstandingPings) poll_idle();
@@ -323,7 +346,7 @@ void LoadThread::complete_call(const PendingCall& call, const crpc::CallResult& 
     status = "wrong_response";
   }
   if (history_.is_enabled()) {
-    history_.write_row({call.request.call_id, status, result.execution,
+    history_.write_row({call.request, status, result.execution,
                         call.arrival_time + IssueDelay(call.issue_delay), now, entry.server_index,
                         result.response()});
   }
@@ -336,11 +359,11 @@ void LoadThread::complete_call(const PendingCall& call, const crpc::CallResult& 
 void LoadThread::resolve_call(std::uint64_t call_id, const crpc::CallResult& result) {
   --unresolved_count_;
   ++results_.resolutions[static_cast<std::size_t>(result.execution)];
-  const bool is_wrong = result.is_ok() && !results_.recorder.audit_response(
-                                              generator_.generate_call(call_id).request, result.response());
+  const Request request = generator_.generate_call(call_id).request;
+  const bool is_wrong = result.is_ok() && !results_.recorder.audit_response(request, result.response());
   if (resolutions_.is_enabled()) {
     const std::string_view status = is_wrong ? "wrong_response" : to_string(result.status);
-    resolutions_.write_row({call_id, status, result.execution, {}, read_clock(), 0, result.response()});
+    resolutions_.write_row({request, status, result.execution, {}, read_clock(), 0, result.response()});
   }
 }
 

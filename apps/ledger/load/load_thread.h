@@ -4,6 +4,7 @@
 #include <deque>
 #include <vector>
 
+#include "crpc/replication/sharded_session.h"
 #include "load/deadline_queue.h"
 #include "load/endpoint_poller.h"
 #include "load/history_writer.h"
@@ -19,7 +20,9 @@ struct LoadContext {
   LoadCommand command;
   crpc::EndpointOptions endpoint_options;
   crpc::SessionOptions session_options;
+  /// Either the servers, or the seeds of a replicated service.
   std::vector<crpc::ServerName> servers;
+  std::optional<crpc::ServerName> seeds;
   std::vector<BulkRequest> bulk_requests;
   std::unique_ptr<HistoryFile> history;
   std::unique_ptr<HistoryFile> resolutions;
@@ -74,6 +77,7 @@ class LoadThread {
   crpc::Endpoint& get_endpoint(const SessionEntry& entry) {
     return poller_.get_endpoint(command_.shares_sockets ? 0 : entry.endpoint_index);
   }
+  crpc::replication::ShardedSession open_sharded_session(const SessionEntry& entry);
   void reopen_session(SessionEntry& entry);
   SessionEntry& draw_session(std::vector<SessionEntry>& entries, std::uint32_t endpoint_index);
   /// Returns the session of an open-loop call. It was drawn two calls earlier, so that it is in the cache.

@@ -23,7 +23,7 @@ void AccountHandler::attach_endpoint(crpc::Endpoint& endpoint) {
     endpoint.set_prefetch_callback(
         [this](crpc::MethodId method, crpc::ByteView request) { prefetch_account(method, request); });
   }
-  const crpc::MethodOptions options{.name = "ledger/Account"};
+  const crpc::MethodOptions options{.name = kAccountMethodName};
   if (log_writer_ || handler_time_ > crpc::Duration::zero())
     return endpoint.register_method(
         kAccountMethod, [this](crpc::ServerCall call) { handle_call(call); }, options);
@@ -61,6 +61,10 @@ void AccountHandler::handle_call(crpc::ServerCall& call) {
 
 void AccountHandler::reject_request(crpc::ServerCall& call) {
   ++invalid_request_count_;
+  refuse_invalid_request(call);
+}
+
+void refuse_invalid_request(crpc::ServerCall& call) {
   call.refuse(fmt::format("the request of {} bytes is not a valid ledger message", call.request().size()),
               crpc::Status::kInvalidMessage);
 }

@@ -8,7 +8,12 @@
 
 namespace ledger {
 
-/// Serves the debits, credits and lookups of one endpoint thread. Must outlive the endpoint.
+inline constexpr const char* kAccountMethodName = "ledger/Account";
+
+void refuse_invalid_request(crpc::ServerCall& call);
+
+/// Serves the debits, credits and lookups of one endpoint thread, without replication. Must outlive the
+/// endpoint.
 class AccountHandler {
  public:
   /// `execution_log` may be null. Every call spins for `handler_time`.

@@ -10,44 +10,54 @@
 #include "workload/process.h"
 
 namespace ledger {
+namespace {
+
+crpc::ServerOptions make_server_options(const ServeCommand& command) {
+  const crpc::EndpointOptions options = make_endpoint_options(command.endpoint, command.process);
+  return {.listen = command.listen,
+          .thread_count = command.process.thread_count,
+          .credentials = options.credentials,
+          .cpus = command.process.cpus,
+          .worker_thread_count = command.worker_count,
+          .tuning = options.tuning,
+          .faults = options.faults,
+          .service_name = make_service_name(command.endpoint.service_name)};
+}
+
+}  // namespace
 
 LedgerServer::LedgerServer(const ServeCommand& command)
     : command_(command),
-      endpoint_options_(make_endpoint_options(command.endpoint, command.process)),
-      accounts_(command.account_count, command.process.thread_count > 1),
-      threads_(command.process.thread_count) {
+      accounts_(command.account_count, command.store.empty() && command.process.thread_count > 1) {
+  const crpc::ServerOptions options = make_server_options(command);
   if (!command.execution_log_path.empty()) execution_log_.emplace(command.execution_log_path);
-  for (ThreadState& thread : threads_) {
-    thread.account_handler.emplace(accounts_, execution_log_ ? &*execution_log_ : nullptr,
-                                   command.handler_time);
-  }
-  create_server(command.listen);
+  ExecutionLog* const execution_log = execution_log_ ? &*execution_log_ : nullptr;
+  server_ = command.store.empty()
+                ? &unreplicated_server_.emplace(options)
+                : &replica_.emplace(command, options, accounts_, execution_log).get_replica().get_server();
+  threads_.resize(server_->get_thread_count());
+  for (ThreadState& thread : threads_)
+    thread.account_handler.emplace(accounts_, execution_log, command.handler_time);
+  register_methods();
   if (!command.chunk_peers.empty() && command.chunk_rate > 0) start_chunk_senders();
   start_time_ = read_clock();
-  server_->start();
+  replica_ ? get_replica()->start() : server_->start();
 }
 
-void LedgerServer::create_server(const std::string& listen) {
-  server_ = std::make_unique<crpc::Server>(
-      crpc::ServerOptions{.listen = listen,
-                          .thread_count = command_.process.thread_count,
-                          .credentials = endpoint_options_.credentials,
-                          .cpus = command_.process.cpus,
-                          .worker_thread_count = command_.worker_count,
-                          .tuning = endpoint_options_.tuning,
-                          .faults = endpoint_options_.faults,
-                          .service_name = make_service_name(command_.endpoint.service_name)});
+void LedgerServer::register_methods() {
   server_->register_method(kPingMethod, [](crpc::ServerCall call) { call.respond(crpc::ByteView()); });
-  server_->register_method(
-      kSlowAccountMethod, [this](crpc::ServerCall call) { handle_slow_call(call); },
-      crpc::Dispatch::kWorkerPool);
+  if (!replica_) {
+    server_->register_method(
+        kSlowAccountMethod, [this](crpc::ServerCall call) { handle_slow_call(call); },
+        crpc::Dispatch::kWorkerPool);
+  }
   server_->run_on_endpoints(
       [this](crpc::Endpoint& endpoint, std::size_t index) { set_up_thread(endpoint, index); });
 }
 
 void LedgerServer::set_up_thread(crpc::Endpoint& endpoint, std::size_t thread_index) {
   ThreadState& thread = threads_[thread_index];
-  thread.account_handler->attach_endpoint(endpoint);
+  if (!replica_) thread.account_handler->attach_endpoint(endpoint);
   endpoint.register_method(kBulkMethod, [this, &thread, &endpoint](crpc::ServerCall call) {
     handle_bulk_call(thread, endpoint, call);
   });
@@ -61,8 +71,8 @@ void LedgerServer::start_chunk_senders() {
   Random seeds(command_.process.seed, get_address().port);
   server_->run_on_endpoints([&](crpc::Endpoint& endpoint, std::size_t index) {
     threads_[index].chunk_sender = std::make_unique<ChunkSender>(
-        endpoint, peers, chunks_, command_.chunk_rate / command_.process.thread_count, seeds.draw_bits(),
-        threads_[index].chunk_counters);
+        endpoint, peers, chunks_, command_.chunk_rate / static_cast<double>(threads_.size()),
+        seeds.draw_bits(), threads_[index].chunk_counters);
   });
 }
 
@@ -94,15 +104,17 @@ void LedgerServer::send_bulk_response(crpc::Endpoint& endpoint, const std::share
 }
 
 void LedgerServer::set_credentials(const crpc::Credentials& credentials) {
-  server_->set_credentials(credentials);
+  replica_ ? get_replica()->set_credentials(credentials) : server_->set_credentials(credentials);
 }
 
 bool LedgerServer::drain_calls(crpc::Duration timeout) {
   server_->run_on_endpoints([this](crpc::Endpoint&, std::size_t index) {
     if (threads_[index].chunk_sender) threads_[index].chunk_sender->stop_sending();
   });
-  return server_->drain(timeout);
+  return replica_ ? get_replica()->drain(timeout) : server_->drain(timeout);
 }
+
+void LedgerServer::stop_server() { replica_ ? get_replica()->stop() : server_->stop(); }
 
 nlohmann::json LedgerServer::collect_statistics() const {
   CountsByName totals;
@@ -121,6 +133,9 @@ nlohmann::json LedgerServer::collect_statistics() const {
   result["uptime_seconds"] = to_seconds(read_clock() - start_time_);
   result["cpu_seconds"] = get_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID);
   result["counters"] = counters.to_json();
+  result["role"] = "unreplicated";
+  result["ready"] = true;
+  if (replica_) replica_->add_statistics(result);
   return result;
 }
 

@@ -7,11 +7,11 @@
 #include "crpc/server.h"
 #include "serve/account_handler.h"
 #include "serve/chunk_sender.h"
-#include "serve/serve_command.h"
+#include "serve/ledger_replica.h"
 
 namespace ledger {
 
-/// One balance shard on a crpc::Server.
+/// One process of a balance shard: an unreplicated server, or a replica.
 class LedgerServer {
  public:
   /// Starts serving. Throws on a set-up failure.
@@ -20,9 +20,11 @@ class LedgerServer {
   crpc::Address get_address() const { return server_->get_local_address(); }
   void set_credentials(const crpc::Credentials& credentials);
 
+  /// Null without --store.
+  crpc::replication::Replica* get_replica() { return replica_ ? &replica_->get_replica() : nullptr; }
   /// Returns false if the drain reached `timeout`.
   bool drain_calls(crpc::Duration timeout);
-  void stop_server() { server_->stop(); }
+  void stop_server();
 
   nlohmann::json collect_statistics() const;
   std::uint64_t compute_balance_digest() const { return accounts_.compute_digest(); }
@@ -36,7 +38,7 @@ class LedgerServer {
     crpc::Counter received_chunk_bytes;
   };
 
-  void create_server(const std::string& listen);
+  void register_methods();
   void set_up_thread(crpc::Endpoint& endpoint, std::size_t thread_index);
   void start_chunk_senders();
   void handle_slow_call(crpc::ServerCall& call);
@@ -45,15 +47,17 @@ class LedgerServer {
                           const BulkFields& fields);
 
   ServeCommand command_;
-  crpc::EndpointOptions endpoint_options_;
   AccountTable accounts_;
   std::optional<ExecutionLog> execution_log_;
   BulkResponseCache bulk_responses_;
   std::vector<BulkRequest> chunks_;
   std::deque<ThreadState> threads_;
   crpc::TimePoint start_time_;
-  /// Last, so that its threads end before the other members are destroyed.
-  std::unique_ptr<crpc::Server> server_;
+  /// One of these two exists. They are last, so that their threads end before the other members are
+  /// destroyed.
+  std::optional<crpc::Server> unreplicated_server_;
+  std::optional<LedgerReplica> replica_;
+  crpc::Server* server_ = nullptr;
 };
 
 }  // namespace ledger

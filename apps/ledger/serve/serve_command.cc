@@ -13,6 +13,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr crpc::Duration kExitCheckInterval = 5ms;
+constexpr crpc::Duration kExitLogInterval = 5s;
+
 void reload_key_file(const ServeCommand& command, LedgerServer& server) try {
   if (command.endpoint.is_insecure)
     return log_message("SIGHUP ignored: --insecure has no key file to reload");
@@ -28,24 +31,38 @@ void reload_key_file(const ServeCommand& command, LedgerServer& server) try {
 int handle_next_signal(const ServeCommand& command, LedgerServer& server, crpc::Duration timeout) {
   const int signal_number = wait_for_signal(timeout);
   if (signal_number == SIGHUP) reload_key_file(command, server);
-  if (signal_number == SIGUSR1) {
-    nlohmann::json statistics = server.collect_statistics();
-    statistics["ready"] = true;
-    post_line(statistics.dump());
-  }
+  if (signal_number == SIGUSR1) post_line(server.collect_statistics().dump());
   return signal_number;
 }
 
-/// Drains and stops `server`, and prints the final statistics.
-void shut_down_server(const ServeCommand& command, LedgerServer& server) {
-  const bool is_drained = server.drain_calls(command.drain_timeout);
+/// Keeps serving until the shard can spare this process. Returns false if SIGQUIT arrives first.
+bool wait_until_spared(const ServeCommand& command, LedgerServer& server) {
+  crpc::replication::Replica* const replica = server.get_replica();
+  if (replica == nullptr) return true;
+  replica->start_drain();
+  for (crpc::TimePoint log_time = read_clock() + 1s; !replica->can_be_spared();) {
+    if (read_clock() >= log_time) {
+      log_time = read_clock() + kExitLogInterval;
+      log_message(
+          "not exiting until the other two replicas can serve without this one; SIGQUIT exits at once");
+    }
+    if (handle_next_signal(command, server, kExitCheckInterval) == SIGQUIT) return false;
+  }
+  return true;
+}
+
+/// Stops `server`, prints the final statistics and returns the exit code.
+int shut_down_server(const ServeCommand& command, LedgerServer& server, int signal_number) {
+  const bool must_drain =
+      signal_number == SIGQUIT ? server.get_replica() == nullptr : wait_until_spared(command, server);
+  const bool is_drained = must_drain && server.drain_calls(command.drain_timeout);
   server.stop_server();
   nlohmann::json statistics = server.collect_statistics();
-  statistics["ready"] = true;
   statistics["drained"] = is_drained;
   statistics["balance_digest"] = server.compute_balance_digest();
   post_line(statistics.dump());
   if (!flush_lines()) log_message("exiting without the final statistics: standard output is full");
+  return statistics["role"] == "failed" ? 1 : 0;
 }
 
 }  // namespace
@@ -59,8 +76,7 @@ int run_serve(const ServeCommand& command) {
   int signal_number = 0;
   while (signal_number != SIGTERM && signal_number != SIGINT && signal_number != SIGQUIT)
     signal_number = handle_next_signal(command, server, 1h);
-  shut_down_server(command, server);
-  return 0;
+  return shut_down_server(command, server, signal_number);
 }
 
 }  // namespace ledger

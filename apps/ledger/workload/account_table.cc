@@ -22,9 +22,9 @@ HugePageArray::HugePageArray(std::size_t size, std::int64_t initial_value)
 
 HugePageArray::~HugePageArray() { munmap(values_, mapped_bytes_); }
 
-std::uint64_t AccountTable::compute_digest() const {
+std::uint64_t AccountTable::compute_digest(std::uint32_t first_account, std::uint32_t account_count) const {
   std::uint64_t digest = 0;
-  for (std::uint32_t account = 0; account < account_count_; ++account) {
+  for (std::uint32_t account = first_account; account < first_account + account_count; ++account) {
     digest += compute_update_digest(account, get_balance(account) - kInitialBalance);
   }
   return digest;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <span>
 
 #include "workload/message.h"
 
@@ -24,6 +25,7 @@ class HugePageArray {
     return std::atomic_ref<std::int64_t>(values_[index]);
   }
 
+  std::int64_t* data() const { return values_; }
   void prefetch_element(std::size_t index) const { __builtin_prefetch(&values_[index]); }
 
  private:
@@ -69,13 +71,13 @@ class AccountTable {
   std::int64_t get_balance(std::uint32_t account) const {
     return balances_[account].load(std::memory_order_relaxed);
   }
-  void set_balance(std::uint32_t account, std::int64_t balance) {
-    balances_[account].store(balance, std::memory_order_relaxed);
-  }
+  /// For snapshots. No other thread may use the table meanwhile.
+  std::span<std::int64_t> get_balances() { return {balances_.data(), account_count_}; }
 
   /// Returns the sum, modulo 2^64, of compute_update_digest over every update applied so far. Clients
   /// compute the same sum from their responses, so a lost, repeated or misdirected update shows.
-  std::uint64_t compute_digest() const;
+  std::uint64_t compute_digest() const { return compute_digest(0, account_count_); }
+  std::uint64_t compute_digest(std::uint32_t first_account, std::uint32_t account_count) const;
 
  private:
   HugePageArray balances_;

@@ -103,6 +103,7 @@ LoadRecorder& LoadRecorder::operator+=(const LoadRecorder& other) {
   ok_count_ += other.ok_count_;
   error_count_ += other.error_count_;
   wrong_response_count_ += other.wrong_response_count_;
+  answered_update_count_ += other.answered_update_count_;
   unknown_account_count_ += other.unknown_account_count_;
   missed_arrival_count_ += other.missed_arrival_count_;
   balance_digest_ += other.balance_digest_;
@@ -168,6 +169,7 @@ nlohmann::json LoadRecorder::to_json() const {
       {"ok", get_ok_count()},
       {"errors", errors_},
       {"wrong_responses", wrong_response_count_},
+      {"answered_updates", answered_update_count_},
       {"unknown_accounts", unknown_account_count_},
       {"missed_arrivals", missed_arrival_count_},
       {"balance_digest", balance_digest_},

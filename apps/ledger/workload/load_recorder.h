@@ -65,6 +65,7 @@ class LoadRecorder {
   /// Verifies `message` and adds its update to the balance digest. Also for the response in a resolution.
   bool audit_response(const Request& request, crpc::ByteView message) {
     const std::optional<Response> response = decode_response(request, message);
+    answered_update_count_ += response && request.operation != Operation::kLookup ? 1 : 0;
     if (!response) {
       ++wrong_response_count_;
     } else if (response->outcome == Outcome::kApplied) {
@@ -117,6 +118,7 @@ class LoadRecorder {
   crpc::Counter ok_count_;
   crpc::Counter error_count_;
   std::uint64_t wrong_response_count_ = 0;
+  std::uint64_t answered_update_count_ = 0;
   std::uint64_t unknown_account_count_ = 0;
   std::uint64_t missed_arrival_count_ = 0;
   std::uint64_t balance_digest_ = 0;

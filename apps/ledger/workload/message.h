@@ -141,7 +141,8 @@ inline bool verify_message(crpc::ByteView message) {
 inline std::optional<Response> decode_response(const Request& request, crpc::ByteView message) {
   if (message.size() != request.response_bytes || !verify_message(message)) return std::nullopt;
   const auto response = load_value<Response>(message);
-  if (response.call_id != request.call_id || response.account != request.account || response.balance < 0) {
+  if (response.call_id != request.call_id || response.account != request.account || response.balance < 0 ||
+      response.outcome > Outcome::kUnknownAccount) {
     return std::nullopt;
   }
   return response;

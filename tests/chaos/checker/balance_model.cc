@@ -46,17 +46,9 @@ void BalanceModel::confirm_call(const WireEvent& response) {
           account.unconfirmed_updates.size());
     }
     verified_count_ += account.unverified_update_count;
-    if (response.incarnation_index > account.last_incarnation_index) {
-      findings_.counts["updates_verified_after_restart"] += account.unverified_update_count;
-    }
-    // An update of an earlier primary that this balance does not include must never appear.
-    std::erase_if(account.unconfirmed_updates, [&](const WireEvent& update) {
-      return update.incarnation_index < response.incarnation_index;
-    });
     account.expected_balance = response.balance;
     account.unverified_update_count = 0;
   }
-  account.last_incarnation_index = response.incarnation_index;
   if (response.delta == 0) return;
   ++account.unverified_update_count;
   ++confirmed_count_;

@@ -25,7 +25,6 @@ class BalanceModel {
     std::int64_t expected_balance = kInitialBalance;
     std::uint32_t open_call_count = 0;
     std::uint32_t unverified_update_count = 0;
-    std::uint16_t last_incarnation_index = 0;
     bool has_overlap = false;
     std::vector<WireEvent> unconfirmed_updates;
   };

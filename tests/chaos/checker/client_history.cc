@@ -6,7 +6,9 @@ namespace chaos {
 namespace {
 
 constexpr std::string_view kHeader =
-    "call_id,status,execution,issued_ns,finished_ns,server_index,response_crc";
+    "call_id,status,execution,issued_ns,finished_ns,server_index,response_crc,account,operation,amount,"
+    "outcome,"
+    "balance";
 /// Covers the client's own work before a completion, and the 10 ms resolution of the kernel's steal time.
 constexpr std::int64_t kDeadlineToleranceNs = 20'000'000;
 /// Bounds the memory that one corrupt call id can allocate.
@@ -26,6 +28,17 @@ Execution read_execution(CsvReader& reader) {
   return Execution::kUnknown;
 }
 
+void read_operation(CsvReader& reader, CallRecord& call) {
+  call.account = reader.read_integer<std::uint32_t>();
+  const std::string_view operation = reader.read_field();
+  const auto amount = reader.read_integer<std::int8_t>();
+  const std::string_view outcome = reader.read_field();
+  const bool is_declined = call.has_response && outcome != "applied";
+  if (operation != "lookup" && !is_declined)
+    call.delta = static_cast<std::int8_t>(operation == "debit" ? -amount : amount);
+  if (call.has_response) call.balance = reader.read_integer<std::int32_t>();
+}
+
 Row read_checked_row(CsvReader& reader, ClientHistory& history, Findings& findings) {
   Row row{reader.read_integer<std::uint64_t>(), reader.read_field()};
   row.call.completion = read_execution(reader);
@@ -34,6 +47,8 @@ Row read_checked_row(CsvReader& reader, ClientHistory& history, Findings& findin
   row.call.server_index = reader.read_integer<std::uint16_t>();
   row.call.response_crc = reader.read_integer<std::uint32_t>();
   row.call.has_response = row.status == "ok";
+  row.call.response_ns = row.call.finished_ns;
+  read_operation(reader, row.call);
 
   const std::uint64_t index = get_call_index(row.call_id);
   if (get_client_id(row.call_id) != history.client_id || index > history.calls.size() + kMaxIndexGap) {
@@ -86,7 +101,10 @@ void read_resolutions(const Path& path, ClientHistory& history, Findings& findin
     }
     call.resolution = row.call.completion;
     call.has_response = row.call.has_response;
+    call.response_ns = row.call.response_ns;
     call.response_crc = row.call.response_crc;
+    call.balance = row.call.balance;
+    call.delta = row.call.delta;
     ++findings.counts[kCountNames[static_cast<std::size_t>(call.resolution)]];
   }
   for (std::size_t index = 0; history.issued_count && index < history.calls.size(); ++index) {
@@ -173,6 +191,7 @@ ClientHistory check_client_history(const Path& directory, Findings& findings) {
   const auto totals = nlohmann::json::parse(MappedFile(directory / "totals.json").get_text(), nullptr, false);
   if (totals.is_object()) {
     history.issued_count = totals.at("issued").get<std::uint64_t>();
+    history.balance_digest = totals.at("balance_digest");
     check_totals(totals, history.client_id, findings);
   }
   ++findings.counts[history.issued_count ? "clients_exited" : "clients_killed"];

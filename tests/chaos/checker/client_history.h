@@ -26,8 +26,14 @@ enum class Execution : std::uint8_t { kNoRow, kExecuted, kNotExecuted, kUnknown 
 struct CallRecord {
   std::int64_t issued_ns = 0;
   std::int64_t finished_ns = 0;
+  /// When the response arrived, in the completion or in the resolution.
+  std::int64_t response_ns = 0;
   std::uint32_t response_crc = 0;
+  std::uint32_t account = 0;
+  std::int32_t balance = 0;
   std::uint16_t server_index = 0;
+  /// The applied change of the balance, or without a response the requested one.
+  std::int8_t delta = 0;
   Execution completion : 2 = Execution::kNoRow;
   Execution resolution : 2 = Execution::kNoRow;
   bool has_response = false;
@@ -43,6 +49,8 @@ struct ClientHistory {
   std::vector<std::string> servers;
   /// Absent if the process was killed, which loses its last rows.
   std::optional<std::uint64_t> issued_count;
+  /// Of the updates that the client saw applied.
+  std::uint64_t balance_digest = 0;
   std::deque<CallRecord> calls;  ///< By call index.
 };
 

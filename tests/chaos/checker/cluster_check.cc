@@ -32,7 +32,7 @@ class ClusterChecker {
       const MappedFile events(directory_ / server.at("events").get<std::string>());
       read_events(events.get_records<WireEvent>(), server_index);
       check_execution_logs(server, server_index++);
-      check_balances(events.get_records<WireEvent>(), server.at("is_replicated"));
+      check_balances(events.get_records<WireEvent>());
     }
     for (const std::string name : manifest.at("clients"))
       check_client(check_client_history(directory_ / name, findings_));
@@ -105,12 +105,12 @@ class ClusterChecker {
     }
   }
 
-  // A server without a backup starts each incarnation with a new ledger.
-  void check_balances(std::span<const WireEvent> events, bool is_replicated) {
+  // An unreplicated server starts each incarnation with a new ledger.
+  void check_balances(std::span<const WireEvent> events) {
     std::unordered_map<int, BalanceModel> ledgers;
     std::unordered_map<int, LinearizabilityCheck> histories;
     for (const WireEvent& event : events) {
-      const int index = is_replicated ? 0 : event.incarnation_index;
+      const int index = event.incarnation_index;
       add_event(ledgers.try_emplace(index, findings_).first->second, event);
       add_event(histories[index], event);
     }

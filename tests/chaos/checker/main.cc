@@ -3,6 +3,7 @@
 #include "checker/api_check.h"
 #include "checker/cluster_check.h"
 #include "checker/fleet_check.h"
+#include "checker/shard_check.h"
 
 namespace chaos {
 namespace {
@@ -25,6 +26,10 @@ int run_command_line(int argc, char** argv) {
   CLI::App* command = app.add_subcommand("check", "Check the whole record of a ledger cluster");
   command->add_option("directory", directory, "The record")->check(CLI::ExistingDirectory);
   command->callback([&] { findings = check_cluster_record(directory); });
+
+  command = app.add_subcommand("check-shards", "Check the record of replicated shards");
+  command->add_option("directory", directory, "The record")->check(CLI::ExistingDirectory);
+  command->callback([&] { findings = check_shard_record(directory); });
 
   command = app.add_subcommand("check-api", "Check the record of an API cluster");
   command->add_option("directory", directory, "The record")->check(CLI::ExistingDirectory);
