@@ -86,6 +86,7 @@ class Benchmark:
                 variants += [
                     (Row(f"{label} @{build.name}", compared_label=label), replace(configuration, build=build))
                     for build in self.other_builds
+                    if not configuration.is_replicated or build.has_load_flag("--cluster")
                 ]
             for row, variant in variants:
                 rows[row.label] = row

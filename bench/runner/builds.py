@@ -14,11 +14,6 @@ class Build:
     bin_directory: Path
 
     @cached_property
-    def has_fixed_replica_roles(self) -> bool:
-        """Whether a pair starts with `serve --backup-of` and `initialize`, or with `serve --backup`."""
-        return "--backup-of" in self._read_output("serve", "--help")
-
-    @cached_property
     def has_periodic_loss(self) -> bool:
         # The error for an unknown fault option lists the known ones.
         return "loss-period-us" in self._read_output("serve", "--listen", "127.0.0.1:0", "--faults", "x=1")

@@ -33,7 +33,11 @@ class Configuration:
     server_threads: int = 1
     # If above 1, clients see one server under this many addresses, each with its own connection.
     alias_count: int = 1
-    has_backup: bool = False
+    # The server is the primary of a shard, and `server_threads` includes its log thread.
+    is_replicated: bool = False
+    # Enough for a backup that never takes over. The backups do not busy-poll.
+    backup_threads: int = 2
+    has_disks: bool = False
     max_client_threads: int = 6
     # The endpoints of a client thread share one socket, if the build's generator supports that.
     shares_sockets: bool = False

@@ -5,7 +5,7 @@ import ipaddress
 import json
 import logging
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -103,10 +103,12 @@ class Network:
         self._link = link
 
     @contextmanager
-    def partition_server(self, server_index: int) -> Iterator[None]:
-        """Drops all packets to and from one server inside the `with` block."""
+    def partition_server(
+        self, server_index: int, fields: Sequence[str] = ("saddr", "daddr")
+    ) -> Iterator[None]:
+        """Inside the `with` block, drops the packets that have one server's IP address in any of `fields`."""
         address = get_server_ip(server_index)
-        self._add_input_rules("partition", f"ip saddr {address} drop; ip daddr {address} drop")
+        self._add_input_rules("partition", "; ".join(f"ip {field} {address} drop" for field in fields))
         try:
             yield
         finally:

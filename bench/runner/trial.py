@@ -4,6 +4,8 @@ import json
 import logging
 import random
 import re
+import signal
+import tempfile
 import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
@@ -11,13 +13,15 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from .builds import Build
-from .configuration import Configuration, Flags, Program, format_flags
+from .configuration import Configuration, Flags, FlagValue, Program, format_flags
 from .metrics import LoadResult, extract_metrics
 from .network import Network, get_server_ip
 from .processes import START_TIMEOUT_SECONDS, BenchmarkError, Process, format_cpus
 from .report import Metrics, format_number
 
 SERVER_PORT = 7400
+REPLICATED_SERVICE = "ledger"
+REPLICA_COUNT = 3
 # Bounds the time that a load process takes to connect and to finish its outstanding calls.
 EXIT_TIMEOUT_SECONDS = 120
 # The time that a load process gets to connect when its measured interval must start at a given time.
@@ -55,6 +59,10 @@ def get_server_address(index: int) -> str:
     return f"{get_server_ip(index)}:{SERVER_PORT}"
 
 
+def format_replica_addresses() -> str:
+    return ",".join(map(get_server_address, range(REPLICA_COUNT)))
+
+
 def run_program(environment: Environment, configuration: Configuration, arguments: Sequence[str]) -> Metrics:
     """Runs a program that has both clients and servers, and that prints a line of NAME=VALUE items."""
     seconds = environment.get_seconds(configuration)
@@ -84,8 +92,11 @@ class Trial:
         self._neighbor = configuration.neighbor
         if self._neighbor and self._neighbor.program is Program.CRPC:
             self._neighbor = replace(self._neighbor, build=configuration.build)
-        process_count = configuration.server_count + configuration.has_backup
-        self._server_configurations = [configuration] * process_count
+        self._server_configurations = [configuration] * configuration.server_count
+        if configuration.is_replicated:
+            backup = replace(configuration, server_threads=configuration.backup_threads, busy_poll=False)
+            self._server_configurations += [backup] * (REPLICA_COUNT - 1)
+        self._shard_directory = Path()
         self._neighbor_server_index = 0
         if self._neighbor and configuration.neighbor_has_server:
             self._neighbor_server_index = len(self._server_configurations)
@@ -111,12 +122,16 @@ class Trial:
             self._start_servers()
             initial_peak_bytes = self.servers[0].read_memory_bytes("VmHWM")
             initial_counters = network.read_counters()
+            initial_cpu_seconds = self._read_backup_cpu_seconds()
             self.load_result, *neighbor_results = self._run_load_processes(on_start)
             counters = network.read_counter_increase(initial_counters)
             time.sleep(configuration.idle_seconds)
             for server in self.servers.values():
                 server.check_running()
             metrics = extract_metrics(self.load_result, counters)
+            if configuration.is_replicated:
+                cpu_seconds = self._read_backup_cpu_seconds() - initial_cpu_seconds
+                metrics["backup_cores"] = cpu_seconds / (self.seconds + configuration.warmup_seconds)
             metrics.update(
                 server_rss_growth_bytes=self.servers[0].read_memory_bytes("VmHWM") - initial_peak_bytes,
                 server_rss_retained_bytes=self.servers[0].read_memory_bytes("VmRSS") - initial_peak_bytes,
@@ -133,39 +148,54 @@ class Trial:
         logging.debug("  %s", " ".join(f"{name}={format_number(value)}" for name, value in metrics.items()))
         return metrics
 
-    def start_server(self, index: int, flags: Flags = {}) -> Process:
+    def start_server(self, index: int) -> Process:
         """Starts or replaces server `index`, without waiting until it listens."""
         configuration = self._server_configurations[index]
-        first_thread = index * self.configuration.server_threads
+        first_thread = sum(server.server_threads for server in self._server_configurations[:index])
         cpus = [
             self._server_cpus[(first_thread + offset) % len(self._server_cpus)]
             for offset in range(configuration.server_threads)
         ]
         address = f"0.0.0.0:{SERVER_PORT}" if configuration.alias_count > 1 else get_server_address(index)
         busy_poll = self.environment.uses_busy_poll(configuration) and not self._servers_share_cpus
-        self.servers[index] = self._start_program(
-            configuration, "serve", {"listen": address, "busy_poll": busy_poll, **flags}, cpus
-        )
+        flags: dict[str, FlagValue] = {"listen": address, "busy_poll": busy_poll}
+        if configuration.is_replicated:
+            flags |= self._get_store_flags()
+            if configuration.has_disks:
+                flags["data_directory"] = str(self._shard_directory / f"replica-{index}")
+        self.servers[index] = self._start_program(configuration, "serve", flags, cpus)
         return self.servers[index]
 
+    def wait_for_member(self, index: int) -> None:
+        """Returns once replica `index`, which listens, is a current member of its shard."""
+        server, deadline = self.servers[index], time.monotonic() + START_TIMEOUT_SECONDS
+        while '"ready":true' not in server.read_output():
+            if time.monotonic() > deadline:
+                raise server.make_error(f"was no member within {START_TIMEOUT_SECONDS} s")
+            server.check_running()
+            server.send_signal(signal.SIGUSR1)
+            time.sleep(0.01)
+
     def _start_servers(self) -> None:
-        if self.configuration.has_backup:
-            self._start_replicas()
-            return
+        if self.configuration.is_replicated:
+            self._create_shard()
         for server in [self.start_server(index) for index in range(len(self._server_configurations))]:
             server.wait_for_output("listening")
+        for index in range(REPLICA_COUNT if self.configuration.is_replicated else 0):
+            self.wait_for_member(index)
 
-    def _start_replicas(self) -> None:
-        has_fixed_roles = self._build.has_fixed_replica_roles
-        backup_flags: Flags = {"backup_of": get_server_address(0)} if has_fixed_roles else {"backup": True}
-        self.start_server(1, backup_flags).wait_for_output("listening")
-        self.start_server(0, {"replicate_to": get_server_address(1)}).wait_for_output("listening")
-        if has_fixed_roles:
-            program = str(self._build.bin_directory / Program.CRPC.value)
-            arguments = [program, "initialize", "--server", get_server_address(0)]
-            arguments += format_flags(self._get_credential_flags(self.configuration))
-            with Process(arguments, self._client_cpus) as process:
-                process.wait_for_success(START_TIMEOUT_SECONDS)
+    def _create_shard(self) -> None:
+        self._shard_directory = Path(self._processes.enter_context(tempfile.TemporaryDirectory()))
+        flags = format_flags({**self._get_store_flags(), "shard": format_replica_addresses()})
+        arguments = [str(self._build.bin_directory / "crpc"), "cluster", "create", *flags]
+        with Process(arguments, self._client_cpus) as process:
+            process.wait_for_success(START_TIMEOUT_SECONDS)
+
+    def _get_store_flags(self) -> Flags:
+        return {"store": f"file:{self._shard_directory / 'store'}", "service": REPLICATED_SERVICE}
+
+    def _read_backup_cpu_seconds(self) -> float:
+        return self.servers[REPLICA_COUNT - 1].read_cpu_seconds() if self.configuration.is_replicated else 0
 
     def _get_credential_flags(self, configuration: Configuration) -> Flags:
         is_encrypted = configuration.is_encrypted
@@ -211,8 +241,11 @@ class Trial:
         address_count = configuration.server_count * configuration.alias_count
         addresses = [get_server_address(first_server_index + offset) for offset in range(address_count)]
         shares_sockets = configuration.shares_sockets and configuration.program is Program.CRPC
+        target: Flags = {"servers": ",".join(addresses)}
+        if configuration.is_replicated:
+            target = {"cluster": format_replica_addresses(), "service": REPLICATED_SERVICE}
         flags = {
-            "servers": ",".join(addresses),
+            **target,
             "share_sockets": shares_sockets and self._build.has_load_flag("--share-sockets"),
             **configuration.load_flags,
             **flags,

@@ -20,12 +20,14 @@ from . import (
     loss,
     one_client,
     overload,
+    rebuild,
     recovery,
     replicated,
     server,
     sessions,
     sparse,
     stream,
+    takeover,
     uncongested,
 )
 
@@ -54,5 +56,7 @@ SCENARIOS: dict[str, Mapping[str, Callable[[Benchmark], Table]]] = {
         failover,
         recovery,
         replicated,
+        takeover,
+        rebuild,
     )
 }

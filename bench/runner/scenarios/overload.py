@@ -25,7 +25,10 @@ BASE = Configuration(
 INLINE = BASE.with_flags(handler_us=40, timeout_ms=100)
 HANDLERS = {
     "inline": ("a 40 us inline handler, 100 ms timeout", INLINE),
-    "deferred": ("a 40 us handler that awaits a backup, 100 ms timeout", replace(INLINE, has_backup=True)),
+    "replicated": (
+        "a 40 us handler that awaits its commit, 100 ms timeout",
+        replace(INLINE, is_replicated=True, server_threads=2),
+    ),
     "workers": (
         "a 10 ms handler on the worker pool, 1 s timeout",
         BASE.with_flags(slow_fraction=1, slow_handler_us=10_000),
