@@ -100,8 +100,8 @@ class Replica {
   void start_drain();
   /// True after start_drain once the other two replicas can serve without this one.
   bool can_be_spared() const;
-  /// Calls start_drain, waits for can_be_spared, and drains the Server. Returns false if `timeout` passes
-  /// first. Call stop next. Blocking.
+  /// Calls start_drain, waits for can_be_spared, and lets the calls of ordinary methods finish. Returns false
+  /// if `timeout` passes first. Call stop next. Blocking.
   bool drain(SaturatingDuration timeout);
   /// Ends the threads. To the other replicas this is a crash.
   void stop();
