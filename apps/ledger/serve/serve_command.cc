@@ -56,13 +56,18 @@ int shut_down_server(const ServeCommand& command, LedgerServer& server, int sign
   const bool must_drain =
       signal_number == SIGQUIT ? server.get_replica() == nullptr : wait_until_spared(command, server);
   const bool is_drained = must_drain && server.drain_calls(command.drain_timeout);
+  // A stopped replica reports the role "failed".
+  const nlohmann::json running_statistics = server.collect_statistics();
   server.stop_server();
   nlohmann::json statistics = server.collect_statistics();
+  for (const char* name : {"role", "ready", "reason"}) {
+    if (running_statistics.contains(name)) statistics[name] = running_statistics[name];
+  }
   statistics["drained"] = is_drained;
   statistics["balance_digest"] = server.compute_balance_digest();
   post_line(statistics.dump());
   if (!flush_lines()) log_message("exiting without the final statistics: standard output is full");
-  return statistics["role"] == "failed" ? 1 : 0;
+  return statistics["role"].get<std::string>() == "failed" ? 1 : 0;
 }
 
 }  // namespace
