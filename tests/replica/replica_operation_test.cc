@@ -122,6 +122,30 @@ TEST_F(ReplicaOperationTest, AShardWithDisksSurvivesThePowerLossOfAllMachines) {
   EXPECT_GT(get_replica(1).get_statistics().snapshot_bytes_read, 0);
 }
 
+class CutOffClientTest : public ShardFixture, public ::testing::WithParamInterface<std::size_t> {};
+
+TEST_P(CutOffClientTest, APrimaryHandsOverIfMostClientsCannotReachIt) {
+  constexpr std::size_t kClientCount = 5;
+  const std::size_t cut_off_count = GetParam();
+  start_shard();
+  std::vector<Session> sessions;
+  for (std::size_t index = 0; index < kClientCount; ++index) {
+    crpc::testing::Node& node = simulation.add_client();
+    sessions.push_back(ShardedSession(node.get_endpoint(), cluster->get_seeds(), "list").get_shard(0));
+    call_method(sessions.back(), kListMethod);
+    if (index < cut_off_count) simulation.partition_one_way(get_node(0), node);
+  }
+  for (int round = 0; round < 100; ++round) {
+    for (const Session& target : sessions) start_call(target, kListMethod, "");
+    simulation.run_for(50ms);
+  }
+  const bool expects_handover = 2 * cut_off_count > kClientCount;
+  EXPECT_EQ(get_replica(0).get_status().epoch, expects_handover ? 2 : 1);
+  EXPECT_EQ(call_method(sessions.front(), kAppendMethod, "a") == "1", expects_handover);
+}
+
+INSTANTIATE_TEST_SUITE_P(MinorityAndMajority, CutOffClientTest, ::testing::Values(2, 3, 5));
+
 class DivergenceTest : public ShardFixture, public ::testing::WithParamInterface<std::size_t> {};
 
 TEST_P(DivergenceTest, TheReplicaThatDiffersFromTheMajorityStops) {

@@ -58,6 +58,7 @@ inline bool CallQueue::admit_call(ServerCall& call, std::uint64_t max_batches) {
 inline const CallQueue::Binding& CallQueue::find_binding(std::uint64_t connection_id) {
   if (cached_connection_id_ != connection_id) {
     const auto position = bindings_.find(connection_id);
+    if (position != bindings_.end()) context_.serving.count_active_connection(position->second.counted_round);
     cached_binding_ = position != bindings_.end() ? position->second : Binding();
     cached_connection_id_ = connection_id;
   }
@@ -191,6 +192,7 @@ inline void CallQueue::hold_call(ServerCall& call, QueuedCall queued_call) noexc
 void CallQueue::finish_batch() {
   if (!open_batch_ || open_batch_->calls.empty()) return;
   run_.method = last_query_method_ = nullptr;
+  cached_connection_id_.reset();
   ring_.submit_batch(*submitted_batches_.emplace_back(std::move(open_batch_)));
   if (!context_.gather_signal.is_raised()) context_.gather_signal.raise_signal();
 }

@@ -14,7 +14,7 @@ namespace crpc::replication::detail {
 /// What the sockets of a replica share.
 struct CallQueueContext {
   const MethodRegistry& methods;
-  const ServingState& serving;
+  ServingState& serving;
   /// Tells the log thread that a ring has a new batch.
   crpc::detail::AnswerSignal& gather_signal;
   /// Tells the log thread that no connection of this server has the handle any more. Thread-safe.
@@ -64,6 +64,8 @@ class CallQueue final : public crpc::detail::CallHolder {
   struct Binding {
     ConnectionHandle handle = kNoConnection;
     ServingPeriod period = kNotServing;
+    /// See ServingState::count_active_connection.
+    std::uint64_t counted_round = 0;
   };
   /// The kCalls record at the end of the open batch.
   struct Run {
@@ -101,7 +103,7 @@ class CallQueue final : public crpc::detail::CallHolder {
   const ReplicatedMethod* last_query_method_ = nullptr;
 
   std::unordered_map<std::uint64_t, Binding> bindings_;
-  /// The result of the last find_binding.
+  /// The result of the last find_binding for the open batch.
   std::optional<std::uint64_t> cached_connection_id_;
   Binding cached_binding_;
 

@@ -34,7 +34,7 @@ class ChecksumHistory {
   void clear() { *this = {}; }
 
   /// By ascending index.
-  std::span<const ChecksumMark> get_marks() const { return marks_; }
+  const std::vector<ChecksumMark>& get_marks() const { return marks_; }
 
  private:
   std::vector<ChecksumMark> marks_;

@@ -22,7 +22,7 @@ LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
                    mailbox_->post_task([this, reason] { fail_replica(reason); });
                  }},
       peers_(endpoint_, make_shard_service_name(service_, shard_index_, assignment.record.shard_count),
-             [this](const std::string& message) { write_log(LogLevel::kWarning, message); }),
+             make_warning_callback()),
       storage_(options.data_directory.empty()
                    ? nullptr
                    : host.open_storage(options.data_directory, make_wake_callback())),
@@ -36,7 +36,7 @@ LogThread::LogThread(StateMachine& state_machine, const ReplicaOptions& options,
                  static_cast<ConsensusHost&>(*this), storage_.get(), endpoint_.get_time()),
       pipeline_(*consensus_, state_, checksums_, serving_, gather_signal_, statistics_),
       expiry_(options.resolution_timeout, options.election_timeout),
-      monitor_(assignment.address, *consensus_, checksums_, peers_),
+      monitor_(assignment.address, *consensus_, checksums_, serving_, peers_, make_warning_callback()),
       shard_map_(service_, assignment.records, assignment.record, *consensus_, serving_, *options.store,
                  endpoint_, mailbox_),
       publisher_(assignment.address, shard_index_, *consensus_, serving_, statistics_) {}
@@ -67,6 +67,10 @@ void LogThread::leave_shard(const std::string& reason) {
 
 std::function<void()> LogThread::make_wake_callback() {
   return [this, mailbox = mailbox_] { mailbox->post_task([this] { run_turn(); }); };
+}
+
+std::function<void(const std::string&)> LogThread::make_warning_callback() {
+  return [this](const std::string& message) { write_log(LogLevel::kWarning, message); };
 }
 
 void LogThread::schedule_turn(TimePoint time) {
@@ -118,7 +122,7 @@ TimePoint LogThread::advance_log(TimePoint now) {
     pipeline_.gather_batches(now, host_.get_wall_time());
     next_time = std::min(next_time, pipeline_.get_gather_time());
   }
-  if (const std::string divergence = monitor_.poll(now); !divergence.empty()) throw Error(divergence);
+  monitor_.poll(now);
   // This poll sends what the steps above have made due. It may also change the role or return the state.
   const bool was_state_lent = snapshots_.is_state_lent;
   next_time = std::min(next_time, consensus_->poll(now));
@@ -211,8 +215,8 @@ void LogThread::handle_consensus_request(ServerCall call) {
   request_turn();
 }
 
-void LogThread::handle_checksum_request(ServerCall call) const {
-  has_failed() ? call.refuse(failure_) : monitor_.answer_request(call);
+void LogThread::handle_report_request(ServerCall call) const {
+  has_failed() ? call.refuse(failure_) : monitor_.answer_request(call, shard_map_.count_cut_off_clients());
 }
 
 void LogThread::handle_shard_map_request(ServerCall call) {

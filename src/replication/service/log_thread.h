@@ -4,9 +4,9 @@
 #include <deque>
 #include <unordered_map>
 
-#include "replication/service/checksum_monitor.h"
 #include "replication/service/command_pipeline.h"
 #include "replication/service/connection_expiry.h"
+#include "replication/service/peer_monitor.h"
 #include "replication/service/replica_host.h"
 #include "replication/service/shard_map_service.h"
 #include "replication/service/snapshot_job.h"
@@ -37,7 +37,7 @@ class LogThread final : private ConsensusHost {
   void shut_down();
 
   // Thread-safe.
-  const ServingState& get_serving_state() const { return serving_; }
+  ServingState& get_serving_state() { return serving_; }
   crpc::detail::AnswerSignal& get_gather_signal() { return gather_signal_; }
   ReplicaStatistics& get_statistics() { return statistics_; }
   ReplicaStatus get_status() const { return publisher_.get_status(); }
@@ -48,7 +48,7 @@ class LogThread final : private ConsensusHost {
 
   // The handlers of reserved methods.
   void handle_consensus_request(ServerCall call);
-  void handle_checksum_request(ServerCall call) const;
+  void handle_report_request(ServerCall call) const;
   void handle_shard_map_request(ServerCall call);
 
   ReplicaStatus refresh_status();
@@ -76,6 +76,7 @@ class LogThread final : private ConsensusHost {
 
   /// The result is thread-safe, and may outlive this object.
   std::function<void()> make_wake_callback();
+  std::function<void(const std::string&)> make_warning_callback();
   void schedule_turn(TimePoint time);
   void request_turn() { schedule_turn(TimePoint{}); }
   void run_turn();
@@ -111,7 +112,7 @@ class LogThread final : private ConsensusHost {
 
   CommandPipeline pipeline_;
   ConnectionExpiry expiry_;
-  ChecksumMonitor monitor_;
+  PeerMonitor monitor_;
   ShardMapService shard_map_;
   StatusPublisher publisher_;
 

@@ -10,8 +10,8 @@ namespace crpc::replication::detail {
 
 /// Carries the requests of Consensus, and its responses.
 inline constexpr MethodId kConsensusMethod = 0xFF20;
-/// See ChecksumMonitor.
-inline constexpr MethodId kGetChecksumsMethod = 0xFF21;
+/// See PeerMonitor.
+inline constexpr MethodId kGetPeerReportMethod = 0xFF21;
 
 /// The log thread's sessions to the other replicas: one per address and lane.
 class PeerSessions {

@@ -74,8 +74,8 @@ void ReservedMethods::register_methods(Endpoint& endpoint) {
 
   register_log_method(endpoint, kConsensusMethod, "replication.Consensus", Callers::kAdministrators,
                       [this](ServerCall& call) { log_thread_.handle_consensus_request(std::move(call)); });
-  register_log_method(endpoint, kGetChecksumsMethod, "replication.GetChecksums", Callers::kAdministrators,
-                      [this](ServerCall& call) { log_thread_.handle_checksum_request(std::move(call)); });
+  register_log_method(endpoint, kGetPeerReportMethod, "replication.GetPeerReport", Callers::kAdministrators,
+                      [this](ServerCall& call) { log_thread_.handle_report_request(std::move(call)); });
 
   register_operator_method(endpoint, kGetStatus, "replication.GetStatus",
                            [this](EmptyMessage, auto& call) { call.respond(log_thread_.refresh_status()); });

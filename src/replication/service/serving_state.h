@@ -9,12 +9,25 @@
 
 namespace crpc::replication::detail {
 
-/// Whether the replica accepts calls, and why not. The log thread writes it, and the sockets read it.
+/// Whether the replica accepts calls, why not, and how many clients it serves. The log thread and the sockets
+/// share it.
 class ServingState {
  public:
   /// It is only a filter that saves work: the log thread checks each batch again.
   ServingPeriod get_period() const { return period_.load(std::memory_order_relaxed); }
   void set_period(ServingPeriod period) { period_.store(period, std::memory_order_relaxed); }
+
+  /// Counts a connection that has sent a call, unless its `counted_round` shows that it is included.
+  void count_active_connection(std::uint64_t& counted_round) {
+    const std::uint64_t round = round_.load(std::memory_order_relaxed);
+    if (std::exchange(counted_round, round) != round)
+      active_connection_count_.fetch_add(1, std::memory_order_relaxed);
+  }
+  /// Returns the count since the previous call.
+  std::uint64_t take_active_connection_count() {
+    round_.fetch_add(1, std::memory_order_relaxed);
+    return active_connection_count_.exchange(0, std::memory_order_relaxed);
+  }
 
   /// `shard_problem` is ReplicaStatus::reason, and `refusal_reason` is never empty.
   void set_reasons(std::string shard_problem, std::string refusal_reason) {
@@ -36,7 +49,9 @@ class ServingState {
 
  private:
   alignas(64) std::atomic<ServingPeriod> period_{kNotServing};
-  alignas(64) mutable std::mutex mutex_;
+  std::atomic<std::uint64_t> round_{1};
+  alignas(64) std::atomic<std::uint64_t> active_connection_count_{0};
+  mutable std::mutex mutex_;
   std::string shard_problem_;
   std::string refusal_reason_ = "the replica is starting";
 };

@@ -59,7 +59,8 @@ void ShardMapService::handle_request(ServerCall call) {
       get_own_location().epoch > request->known_epoch)
     return answer_request(call, request->shard_index);
   const std::uint64_t id = ++request_count_;
-  waiting_requests_.emplace(id, WaitingRequest{std::move(call), request->known_epoch});
+  waiting_requests_.emplace(
+      id, WaitingRequest{std::move(call), request->known_epoch, request->is_primary_silent});
   endpoint_.schedule_task(
       std::min<Duration>(std::chrono::milliseconds(request->max_wait_ms), kMaxShardMapWait), [this, id] {
         if (auto node = waiting_requests_.extract(id))
@@ -78,6 +79,11 @@ void ShardMapService::poll() {
     if (request.known_epoch < epoch) answer_request(request.call, initial_record_.shard_index);
     position = request.call ? std::next(position) : waiting_requests_.erase(position);
   }
+}
+
+std::uint64_t ShardMapService::count_cut_off_clients() const {
+  return std::ranges::count_if(waiting_requests_,
+                               [](const auto& entry) { return entry.second.is_primary_silent; });
 }
 
 void ShardMapService::stop_waiting() {

@@ -23,6 +23,8 @@ class ShardMapService {
   void poll();
   /// Answers all requests, now and later, without a wait.
   void stop_waiting();
+  /// Counts the waiting requests of clients to which the primary is silent.
+  std::uint64_t count_cut_off_clients() const;
 
  private:
   ShardLocation get_own_location() const;
@@ -33,6 +35,7 @@ class ShardMapService {
   struct WaitingRequest {
     ServerCall call;
     Epoch known_epoch;
+    bool is_primary_silent;
   };
 
   const std::string service_;

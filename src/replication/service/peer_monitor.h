@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+
+#include "replication/consensus/consensus.h"
+#include "replication/service/checksum_history.h"
+#include "replication/service/peer_sessions.h"
+#include "replication/service/serving_state.h"
+
+namespace crpc::replication::detail {
+
+struct PeerReport {
+  Epoch epoch = 0;
+  /// The clients that are asking this replica for a new primary, because the present one is silent to them.
+  std::uint64_t cut_off_client_count = 0;
+  std::vector<ChecksumMark> marks;
+};
+
+/// Finds the faults that a replica cannot see alone. Once a second, each member fetches a report from the
+/// other two.
+///
+/// A replica has diverged if its checksum differs from both of theirs; a primary only if those two agree. A
+/// primary hands over to a backup that twice in a row has more cut-off clients than the primary has active
+/// ones.
+class PeerMonitor {
+ public:
+  /// The arguments outlive this object.
+  PeerMonitor(const Address& address, Consensus& consensus, const ChecksumHistory& history,
+              ServingState& serving, PeerSessions& peers, std::function<void(const std::string&)> log_warning)
+      : address_(address),
+        consensus_(consensus),
+        history_(history),
+        serving_(serving),
+        peers_(peers),
+        log_warning_(std::move(log_warning)) {}
+
+  /// The handler of kGetPeerReportMethod.
+  void answer_request(ServerCall& call, std::uint64_t cut_off_client_count) const;
+  /// Call it on each turn. Throws Error if this replica has diverged.
+  void poll(TimePoint now);
+
+ private:
+  void request_reports();
+  void compare_checksums() const;
+  void compare_client_counts();
+
+  const Address address_;
+  Consensus& consensus_;
+  const ChecksumHistory& history_;
+  ServingState& serving_;
+  PeerSessions& peers_;
+  const std::function<void(const std::string&)> log_warning_;
+  TimePoint next_round_time_;
+  /// The responses in this round.
+  std::map<Address, PeerReport> reports_;
+  bool are_checksums_compared_ = false;
+  /// The backup that had more clients in the previous round.
+  std::optional<Address> better_primary_;
+};
+
+}  // namespace crpc::replication::detail
