@@ -4,7 +4,11 @@ target_link_libraries(bindings_test_service PUBLIC crpc::crpc)
 add_executable(bindings_test_server test_server.cc)
 target_link_libraries(bindings_test_server PRIVATE bindings_test_service)
 
-crpc_add_test(bindings_test crpc::c bindings_test_service)
+add_executable(bindings_test_replica test_replica.cc)
+target_link_libraries(bindings_test_replica PRIVATE crpc::replication)
+add_dependencies(bindings_test_server bindings_test_replica)  # The Python tests find it beside the server.
+
+crpc_add_test(bindings_test crpc::c crpc::replication bindings_test_service)
 
 # It loads the library itself, so it must not link it.
 add_executable(bindings_unload_test unload/unload_test.cc)

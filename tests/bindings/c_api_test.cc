@@ -1,13 +1,17 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <condition_variable>
 #include <deque>
+#include <filesystem>
 #include <future>
+#include <random>
 #include <set>
 #include <thread>
 
 #include "crpc/crpc_c.h"
+#include "replicated_counter.h"
 #include "test_service.h"
 
 namespace test_service {
@@ -445,6 +449,73 @@ TEST_F(CApiTest, ErrorsNameTheirCauseAndClearTheOutput) {
       HasSubstr("`on_result`"));
   EXPECT_EQ(id, 0);
   EXPECT_EQ(get_response(call_blocking(kCountHeld).get()), "0 0");
+}
+
+TEST_F(CApiTest, ShardedSessionGivesEachCallOneEffectAcrossTakeover) {
+  // No concurrent test has this loopback IP, so the ports are free.
+  std::random_device entropy;
+  const std::string ip =
+      fmt::format("127.{}.{}.{}", 1 + entropy() % 254, entropy() % 256, 1 + entropy() % 254);
+  const std::filesystem::path store_directory = testing::TempDir() + "crpc-c-store-" + ip;
+  const std::string store = "file:" + store_directory.string();
+  crpc::replication::ShardAddresses addresses;
+  for (std::size_t index = 0; index < addresses.size(); ++index)
+    addresses[index] = crpc::Address::resolve(fmt::format("{}:{}", ip, 27401 + index));
+  crpc::replication::create_cluster(*crpc::replication::open_store(store), kCounterService, {addresses});
+  std::deque<ReplicatedCounter> counters;
+  for (const crpc::Address& address : addresses)
+    counters.emplace_back(address.to_string(), crpc::ClusterKey::parse_hex(kKey), store);
+
+  const auto sharded_session =
+      create_owned(crpc_sharded_session_destroy, crpc_client_open_sharded_session, client.get(),
+                   addresses[1].to_string().c_str(), kCounterService, nullptr);
+  ASSERT_EQ(crpc_sharded_session_get_shard_count(sharded_session.get()), 1U);
+  constexpr std::size_t kCallCount = 2000;
+  std::vector<std::string> expected_results;
+  while (expected_results.size() < kCallCount) {
+    expected_results.push_back(fmt::format("ok/executed/0 {}", expected_results.size() + 1));
+    ASSERT_EQ(take_message(crpc_session_call(crpc_sharded_session_get_shard(sharded_session.get(), 0),
+                                             kIncrement, "", 0, options.get(), ResultLog::record_result,
+                                             nullptr, &log, nullptr)),
+              "");
+    if (expected_results.size() != kCallCount / 2) continue;
+    log.wait_for_results(1);
+    const auto is_serving = [](ReplicatedCounter& counter) {
+      return counter.get_replica().get_status().is_healthy;
+    };
+    auto primary = counters.end();
+    while ((primary = std::ranges::find_if(counters, is_serving)) == counters.end())
+      std::this_thread::yield();
+    primary->get_replica().stop();
+  }
+  std::vector<std::string> results = log.wait_for_results(kCallCount);
+  std::ranges::sort(results);
+  std::ranges::sort(expected_results);
+  EXPECT_EQ(results, expected_results);
+  counters.clear();
+  std::filesystem::remove_all(store_directory);
+}
+
+TEST_F(CApiTest, ShardedSessionSelectsTheSameShardsAsCpp) {
+  const auto session_options = create_owned(crpc_session_options_destroy, crpc_session_options_create);
+  crpc_session_options_set_shard_count(session_options.get(), 400);
+  const auto owner =
+      create_owned(crpc_sharded_session_destroy, crpc_client_open_sharded_session, client.get(),
+                   server.get_local_address().to_string().c_str(), "counter", session_options.get());
+  EXPECT_EQ(crpc_sharded_session_get_shard_for_integer_key(owner.get(), 12345),
+            crpc_sharded_session_get_shard(owner.get(), 273));
+  EXPECT_EQ(crpc_sharded_session_get_shard_for_key(owner.get(), "alice", 5),
+            crpc_sharded_session_get_shard(owner.get(), 172));
+  EXPECT_EQ(crpc_sharded_session_get_shard(owner.get(), 400), nullptr);
+}
+
+TEST_F(CApiTest, ShardedSessionReportsSeedThatIsNoReplica) {
+  crpc_sharded_session* sharded_session = nullptr;
+  EXPECT_THAT(take_message(crpc_client_open_sharded_session(client.get(),
+                                                            server.get_local_address().to_string().c_str(),
+                                                            "counter", nullptr, &sharded_session)),
+              HasSubstr("no seed has stated the shards of service counter"));
+  EXPECT_EQ(sharded_session, nullptr);
 }
 
 TEST(CApiNamesTest, UndefinedValuesAreUnrecognized) {
