@@ -84,6 +84,7 @@ void BankStateMachine::register_methods(Replica& replica) {
 void BankStateMachine::apply_command(Operation& command) {
   const BankRequest request = decode_bank_request(command.get_input());
   set_bank_result(command, request, model_.apply_command(request.operation));
+  if (on_command_) on_command_(get_commands());
 }
 
 void BankStateMachine::run_query(Operation& query) const {

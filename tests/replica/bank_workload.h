@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -28,6 +29,10 @@ std::optional<BankResult> decode_bank_response(const BankRequest& request, ByteV
 
 class BankStateMachine final : public StateMachine {
  public:
+  /// `on_command` runs after each command, with all commands so far.
+  explicit BankStateMachine(std::function<void(const std::vector<BankOperation>&)> on_command = {})
+      : on_command_(std::move(on_command)) {}
+
   static void register_methods(Replica& replica);
 
   const std::vector<BankOperation>& get_commands() const { return model_.get_commands(); }
@@ -38,6 +43,7 @@ class BankStateMachine final : public StateMachine {
   void read_snapshot(SnapshotReader& reader) override;
 
  private:
+  std::function<void(const std::vector<BankOperation>&)> on_command_;
   BankModel model_;
 };
 

@@ -11,7 +11,7 @@ add_library(crpc_simulation STATIC
 target_link_libraries(crpc_simulation PUBLIC crpc_datagram_cipher)
 
 add_executable(crpc-simulate simulate_main.cc)
-target_link_libraries(crpc-simulate PRIVATE crpc_simulation CLI11::CLI11)
+target_link_libraries(crpc-simulate PRIVATE crpc_simulation replica_test_support CLI11::CLI11)
 add_executable(crpc-simulate-fleet fleet_main.cc)
 target_link_libraries(crpc-simulate-fleet PRIVATE crpc_simulation CLI11::CLI11)
 

@@ -10,6 +10,7 @@
 #include <tuple>
 #include <vector>
 
+#include "replica/replication_seed.h"
 #include "simulation/run_seed.h"
 
 namespace crpc::simulation {
@@ -22,6 +23,7 @@ struct Arguments {
   std::uint64_t max_failures = 10;
   bool trace = false;
   bool is_routing = false;
+  bool is_replication = false;
 };
 
 thread_local std::uint64_t current_seed = 0;
@@ -41,11 +43,12 @@ int run_seeds(const Arguments& arguments) {
   EventCounts totals;
   std::uint64_t finished_count = 0;
   std::uint64_t failure_count = 0;
+  auto* run_scenario = arguments.is_routing ? run_routing_seed : run_seed;
+  if (arguments.is_replication) run_scenario = run_replication_seed;
   const auto run_job = [&] {
     for (std::uint64_t offset = next_offset++; offset < arguments.seed_count; offset = next_offset++) {
       current_seed = arguments.first_seed + offset;
-      const SeedResult result = (arguments.is_routing ? run_routing_seed : run_seed)(
-          current_seed, arguments.trace ? stdout : nullptr);
+      const SeedResult result = run_scenario(current_seed, arguments.trace ? stdout : nullptr);
       const std::lock_guard lock(mutex);
       ++finished_count;
       for (const auto& [key, count] : result.counts) totals[key] += count;
@@ -82,6 +85,8 @@ int main(int argc, char** argv) {
   app.add_option("--max-failures", arguments.max_failures, "Stop after this many failed seeds")
       ->check(CLI::PositiveNumber);
   app.add_flag("--routing", arguments.is_routing, "Simulate exchanged addresses, stale DNS and redirects");
+  app.add_flag("--replication", arguments.is_replication, "Simulate replicated shards and sharded sessions")
+      ->excludes("--routing");
   app.add_flag("--trace", arguments.trace, "Print every call, fault and decoded datagram")->excludes(jobs);
   CLI11_PARSE(app, argc, argv);
 

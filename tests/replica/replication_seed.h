@@ -1,0 +1,11 @@
+#pragma once
+
+#include "simulation/run_seed.h"
+
+namespace crpc::simulation {
+
+/// As run_seed, for replicated shards and their sharded sessions. The trace has the faults and the replicas'
+/// changes of status.
+SeedResult run_replication_seed(std::uint64_t seed, std::FILE* trace = nullptr);
+
+}  // namespace crpc::simulation
