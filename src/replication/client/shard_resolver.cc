@@ -246,11 +246,14 @@ bool ShardResolver::has_stalled_call(TimePoint now) const {
 void ShardResolver::follow_new_primary(TimePoint now) {
   const ShardLocation& location = *locator_->get_location();
   const bool has_same_address = peer_.routes.get_route().address == location.primary;
-  if (!has_same_address || connect_time_ == TimePoint::max()) peer_.routes.set_only_address(location.primary);
+  const bool is_first = connect_time_ == TimePoint::max();
+  if (!has_same_address || is_first) peer_.routes.set_only_address(location.primary);
   connect_time_ = now;
   refusal_status_ = Status::kUnavailable;
   refusal_reason_.clear();
-  if (stall_time_ <= now) stall_time_ = now;
+  // The new primary gets a tick to answer before the replicas are asked again.
+  stall_time_ = TimePoint::max();
+  tick_time_ = now + kTickInterval;
   for (auto& [id, connection] : connections_) {
     if (connection.state == ConnectionState::kEnded) {
       connection.request_time = now;

@@ -1,0 +1,1 @@
+crpc_add_test(sharded_test replica_test_support)

@@ -1,0 +1,94 @@
+// The gap that clients under load see when a replica fails.
+
+#include "sharded/sharded_fixture.h"
+
+namespace crpc::replication::test {
+namespace {
+
+enum class Failure : std::uint8_t {
+  kCrash,
+  kPause,
+  kOutgoingPartition,
+  kIncomingPartition,
+  kPartitionFromBackups,
+  kHandover,
+  kDrain,
+  kBackupCrash,
+};
+
+struct TakeoverCase {
+  const char* name;
+  Failure failure;
+  Duration max_gap;
+};
+
+void PrintTo(const TakeoverCase& takeover, std::ostream* output) {  // NOLINT(readability-identifier-naming)
+  *output << takeover.name;
+}
+
+class TakeoverTest : public ShardedTest, public ::testing::WithParamInterface<TakeoverCase> {
+ protected:
+  void inject_failure(const std::vector<Node*>& clients) {
+    const std::vector<Node*> replicas = list_replicas();
+    Node& primary = *replicas[0];
+    std::vector<Node*> peers{replicas[1], replicas[2]};
+    if (GetParam().failure != Failure::kPartitionFromBackups)
+      peers.insert(peers.end(), clients.begin(), clients.end());
+    switch (GetParam().failure) {
+      case Failure::kCrash:
+        return primary.crash();
+      case Failure::kPause:
+        return primary.pause();
+      case Failure::kHandover:
+        return cluster_->start_handover(0);
+      case Failure::kDrain:
+        return get_machines().find_primary()->find_replica()->start_drain();
+      case Failure::kBackupCrash:
+        return replicas[1]->crash();
+      default:
+        for (const Node* peer : peers) {
+          if (GetParam().failure != Failure::kIncomingPartition)
+            simulation_.partition_one_way(primary, *peer);
+          if (GetParam().failure != Failure::kOutgoingPartition)
+            simulation_.partition_one_way(*peer, primary);
+        }
+    }
+  }
+};
+
+TEST_P(TakeoverTest, EveryCallSucceedsOnceAfterShortGap) {
+  simulation_.set_default_link({.latency = 100us, .faults = {.loss = 0.01}});
+  start_cluster();
+  BankWorkload workload(simulation_, get_machines().get_seeds(), kBankService, 1,
+                        {.client_count = 8, .sessions_per_client = 20, .mean_burst_interval = 1ms});
+  simulation_.run_for(150ms);
+  const Node* const first_primary = &get_primary();
+  inject_failure(workload.get_clients());
+  simulation_.run_for(250ms);
+  workload.stop_submitting();
+  ASSERT_TRUE(simulation_.run_until([&] { return workload.is_settled(); }));
+
+  EXPECT_EQ(&get_primary() == first_primary, GetParam().failure == Failure::kBackupCrash);
+  EXPECT_THAT(check_history(workload.get_calls(), cluster_->get_commands()), IsEmpty());
+  EXPECT_GT(workload.get_calls().size(), 5000U);
+  for (const CallRecord& call : workload.get_calls())
+    ASSERT_EQ(call.completions.at(0).status, Status::kOk) << call.completions[0].error_message;
+  const Duration gap = find_longest_gap(workload.get_calls(), 0);
+  RecordProperty("gap_us", static_cast<int>(gap / 1us));
+  EXPECT_LE(gap / 1us, GetParam().max_gap / 1us);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Failures, TakeoverTest,
+    ::testing::Values(TakeoverCase{"Crash", Failure::kCrash, 100ms},
+                      TakeoverCase{"Pause", Failure::kPause, 100ms},
+                      TakeoverCase{"OutgoingPartition", Failure::kOutgoingPartition, 100ms},
+                      TakeoverCase{"IncomingPartition", Failure::kIncomingPartition, 100ms},
+                      TakeoverCase{"PartitionFromBackups", Failure::kPartitionFromBackups, 100ms},
+                      TakeoverCase{"Handover", Failure::kHandover, 20ms},
+                      TakeoverCase{"Drain", Failure::kDrain, 20ms},
+                      TakeoverCase{"BackupCrash", Failure::kBackupCrash, 10ms}),
+    ::testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace crpc::replication::test
