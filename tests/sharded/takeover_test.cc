@@ -90,5 +90,28 @@ INSTANTIATE_TEST_SUITE_P(
                       TakeoverCase{"BackupCrash", Failure::kBackupCrash, 10ms}),
     ::testing::PrintToStringParamName());
 
+// Refused attempts to open a connection must not teach its congestion control that the path is slow.
+TEST_F(ShardedTest, BacklogLeavesPromptlyAfterTheShardHasRefusedForLong) {
+  simulation_.set_default_link({.latency = 1ms, .faults = {.loss = 0.03}});
+  start_cluster();
+  std::vector<ShardedSession> sessions;
+  for (int count = 0; count < 40; ++count) {
+    sessions.emplace_back(simulation_.add_client().get_endpoint(), get_machines().get_seeds(), kBankService,
+                          ShardedSessionOptions{.shard_count = 1});
+  }
+  const std::vector<Node*> replicas = list_replicas();
+  for (Node* backup : {replicas[1], replicas[2]}) backup->pause();
+  simulation_.run_for(100ms);
+  for (const ShardedSession& session : sessions) {
+    for (int count = 0; count < 100; ++count) submit_command(session.get_shard(0), {.timeout = 20s}, 200);
+    simulation_.run_for(25ms);
+  }
+  simulation_.run_for(1s);
+  for (Node* backup : {replicas[1], replicas[2]}) backup->resume();
+  const TimePoint resume_time = simulation_.get_time();
+  for (const TrackedCall& call : calls_) expect_success(call);
+  EXPECT_LT((simulation_.get_time() - resume_time) / 1ms, 130);
+}
+
 }  // namespace
 }  // namespace crpc::replication::test
