@@ -1,5 +1,6 @@
 // How a sharded session finds its shards, and what it reports while it cannot.
 
+#include "core/allocation_hooks.h"
 #include "crpc/task.h"
 #include "sharded/sharded_fixture.h"
 
@@ -120,6 +121,7 @@ TEST_F(ShardedTest, CallerSeesWhyTheShardRefuses) {
 
 TEST_F(ShardedTest, ClientThatAloneCannotReachThePrimaryRecoversWithThePath) {
   start_cluster();
+  add_other_clients();
   const Session session = connect_shard();
   simulation_.partition_nodes(client_, get_primary());
   const TrackedCall& transmitted_call = submit_command(session, {.timeout = 300ms});
@@ -180,6 +182,40 @@ TEST_F(ShardedTest, SessionsShareOneConnectionAndSendNothingWhileIdle) {
   EXPECT_EQ(client_.get_endpoint().get_next_deadline(), TimePoint::max());
   simulation_.run_for(10s);
   EXPECT_EQ(client_.get_endpoint().get_statistics().datagrams_sent, datagram_count);
+}
+
+TEST_F(ShardedTest, CallAllocatesNoMoreThanOnPlainSession) {
+  constexpr std::size_t kCallCount = 20'000;
+  start_cluster();
+  const Buffer request = encode_bank_request({{1, 0, 0}});
+  const auto count_allocations = [&](const Session& session) {
+    const std::size_t first_count = crpc::test::allocation_count;
+    for (std::size_t success_count = 0; success_count < kCallCount;) {
+      const std::size_t expected_count = success_count + 32;
+      for (int count = 0; count < 32; ++count) {
+        session.call(kCompactBankMethod, request, {},
+                     [&](const CallResult& result) { success_count += result.is_ok() ? 1 : 0; });
+      }
+      if (!simulation_.run_until([&] { return success_count == expected_count; }))
+        throw Error("a call failed");
+    }
+    return crpc::test::allocation_count - first_count;
+  };
+  const std::size_t plain_count =
+      count_allocations(client_.get_endpoint().open_session(get_primary().get_address(), kUnnamedSession));
+  EXPECT_LT(count_allocations(connect_shard()), plain_count + kCallCount / 100);
+}
+
+TEST_F(ShardedTest, SlowPrimaryThatAnswersCausesNoWatch) {
+  simulation_.set_default_link({.latency = 8ms});
+  start_cluster({.replica = {.election_timeout = 500ms}});
+  BankWorkload workload(simulation_, get_machines().get_seeds(), kBankService, 1,
+                        {.client_count = 1, .mean_burst_interval = 500us, .session = {.slot_count = 1000}});
+  simulation_.run_for(1s);
+  const Statistics& statistics = workload.get_clients()[0]->get_endpoint().get_statistics();
+  const std::uint64_t other_count = statistics.calls_submitted - workload.get_calls().size();
+  simulation_.run_for(1s);
+  EXPECT_EQ(statistics.calls_submitted - workload.get_calls().size(), other_count);
 }
 
 TEST_F(ShardedTest, CallAfterTheServerHasForgottenTheIdleConnectionSucceeds) {

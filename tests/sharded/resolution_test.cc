@@ -161,6 +161,7 @@ TEST_F(ShardedResolutionTest, DestroyingTheEndpointEndsUnresolvedAndQueuedCalls)
 }
 
 TEST_F(ShardedResolutionTest, CallIsResolvedAtTheSamePrimaryAfterItsConnectionWasGivenUp) {
+  add_other_clients();
   const Node* const primary = &get_primary();
   const TrackedCall& call = submit_unanswered_command({.timeout = 60s});
   simulation_.run_for(Tuning().give_up_timeout + 2s);

@@ -25,6 +25,8 @@ struct TrackedCall {
 class ShardedTest : public ::testing::Test {
  protected:
   using Node = crpc::testing::Node;
+  /// Above the ids of a BankWorkload.
+  static constexpr std::uint64_t kFirstCallId = std::uint64_t{1} << 32;
 
   void start_cluster(const testing::ClusterOptions& options = {}) {
     cluster_.emplace(simulation_, options);
@@ -46,6 +48,10 @@ class ShardedTest : public ::testing::Test {
     return nodes;
   }
 
+  /// A primary that most of its clients cannot reach would hand over.
+  void add_other_clients() {
+    BankWorkload(simulation_, get_machines().get_seeds(), kBankService, 1, {.mean_burst_interval = 20ms});
+  }
   ShardedSession open_session(const ShardedSessionOptions& options = {}) {
     return {client_.get_endpoint(), get_machines().get_seeds(), kBankService, options};
   }
@@ -58,7 +64,8 @@ class ShardedTest : public ::testing::Test {
 
   TrackedCall& submit_command(const Session& session, CallOptions options = {}, std::size_t request_bytes = 0,
                               std::size_t response_bytes = 0) {
-    TrackedCall& call = calls_.emplace_back(TrackedCall{{{calls_.size() + 1, 0, 1}, response_bytes}});
+    TrackedCall& call =
+        calls_.emplace_back(TrackedCall{{{kFirstCallId + calls_.size(), 0, 1}, response_bytes}});
     options.on_resolution = [&call](const CallResult& result) { call.resolution = result; };
     call.id = session.call(kWholeBankMethod, encode_bank_request(call.request, request_bytes), options,
                            [&call](const CallResult& result) {

@@ -47,21 +47,41 @@ void ShardLocator::watch_shard(bool is_primary_silent, TimePoint stall_time, Tim
     ask_other_replicas();
   }
   if (!location_) return;
-  std::vector<Address> addresses = location_->replicas;
-  addresses.push_back(location_->primary);
-  std::erase_if(replicas_,
-                [&](const auto& entry) { return std::ranges::count(addresses, entry.first) == 0; });
-  for (const Address& address : addresses) {
-    Replica& replica = get_replica(address);
-    if (now < replica.request_time) continue;
-    replica.request_time = TimePoint::max();
-    send_request(replica.session, address,
-                 {.service = directory_->service,
-                  .shard_index = shard_index_,
-                  .known_epoch = location_->epoch,
-                  .max_wait_ms = kWatchDuration.count(),
-                  .is_primary_silent = is_primary_silent});
+  for (const Address& address : location_->replicas) {
+    if (address != location_->primary) ask_replica(address, kWatchDuration.count(), is_primary_silent);
   }
+  // The primary may be too busy for further connections. In a long stall only it may know the reason.
+  if (now >= stall_time + kWatchDuration) ask_replica(location_->primary, 0, is_primary_silent);
+}
+
+void ShardLocator::refresh_location() {
+  std::erase_if(replicas_, [&](const auto& entry) {
+    return entry.first != location_->primary && std::ranges::count(location_->replicas, entry.first) == 0;
+  });
+  for (const Address& address : location_->replicas) {
+    if (address == location_->primary) continue;
+    send_request(get_replica(address).session, {.service = directory_->service, .shard_index = shard_index_},
+                 [address](ShardLocator& self, const CallResult& result) {
+                   self.handle_response(address, result, false);
+                   if (!result.is_ok()) self.ask_replica(self.location_->primary, 0, false);
+                 });
+  }
+}
+
+void ShardLocator::ask_replica(const Address& address, std::uint32_t max_wait_ms, bool is_primary_silent) {
+  Replica& replica = get_replica(address);
+  const TimePoint now = loop_.get_time();
+  if (now < replica.request_time) return;
+  replica.request_time = TimePoint::max();
+  send_request(replica.session,
+               {directory_->service, shard_index_, location_->epoch, max_wait_ms, is_primary_silent},
+               [address, now, known_epoch = location_->epoch](ShardLocator& self, const CallResult& result) {
+                 self.handle_response(address, result, true);
+                 const auto entry = self.replicas_.find(address);
+                 if (entry == self.replicas_.end()) return;
+                 const Duration interval = result.is_ok() ? Duration(kWatchDuration) : kFailedWatchBackoff;
+                 entry->second.request_time = self.location_->epoch != known_epoch ? now : now + interval;
+               });
 }
 
 // Each search takes the next seeds, and a replica of the next shard.
@@ -76,32 +96,27 @@ void ShardLocator::ask_other_replicas() {
   ++search_count_;
   for (const Address& address : addresses) {
     try {
-      send_request(open_session(address, ServiceName::make_unnamed()), address,
-                   {.service = directory_->service, .shard_index = shard_index_});
+      send_request(open_session(address, ServiceName::make_unnamed()),
+                   {.service = directory_->service, .shard_index = shard_index_},
+                   [address](ShardLocator& self, const CallResult& result) {
+                     self.handle_response(address, result, false);
+                   });
     } catch (const Error& error) {  // A host name can have addresses of a family that this host lacks.
       if (!location_) listener_.on_refusal(Status::kUnavailable, error.what());
     }
   }
 }
 
-void ShardLocator::send_request(const Session& session, const Address& address,
-                                const ShardMapRequest& request) {
-  const auto handle_result = [weak_self = weak_from_this(), address, send_time = loop_.get_time(),
-                              is_watch = request.max_wait_ms > 0,
-                              known_epoch = request.known_epoch](const CallResult& result) {
-    const auto self = weak_self.lock();
-    if (!self) return;
-    self->handle_response(address, result, is_watch);
-    const auto replica = self->replicas_.find(address);
-    if (!is_watch || replica == self->replicas_.end()) return;
-    const Duration interval = result.is_ok() ? Duration(kWatchDuration) : kFailedWatchBackoff;
-    replica->second.request_time = self->location_->epoch != known_epoch ? send_time : send_time + interval;
-  };
+void ShardLocator::send_request(const Session& session, const ShardMapRequest& request,
+                                std::function<void(ShardLocator&, const CallResult&)> handler) {
   session.call(kGetShardMapMethod, encode_client_message(request), {.priority = Priority::kHigh},
-               handle_result);
+               [weak_self = weak_from_this(), handler = std::move(handler)](const CallResult& result) {
+                 const auto self = weak_self.lock();
+                 if (self && result.status != Status::kClosed) handler(*self, result);
+               });
 }
 
-void ShardLocator::handle_response(const Address& address, const CallResult& result, bool is_from_shard) {
+void ShardLocator::handle_response(const Address& address, const CallResult& result, bool is_watch) {
   const auto report_failure = [&](Status status, std::string_view cause) {
     if (location_) return;
     listener_.on_refusal(
@@ -124,7 +139,7 @@ void ShardLocator::handle_response(const Address& address, const CallResult& res
   }
   apply_map(*map);
   report_failure(Status::kUnavailable, "it has no record of that shard");
-  if (!is_from_shard) return;
+  if (!is_watch) return;
   answer_time_ = loop_.get_time();
   if (!map->refusal_reason.empty() || address == location_->primary)
     listener_.on_refusal(Status::kUnavailable, map->refusal_reason);

@@ -33,9 +33,11 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   /// location.
   const Session& get_primary_session() { return get_replica(location_->primary).session; }
 
-  /// Keeps one request outstanding at each replica, which that answers once it knows a higher epoch. Call it
-  /// repeatedly for as long as calls have waited, since `stall_time`. Not for use inside a callback.
+  /// Keeps one request outstanding at each backup, which that answers once it knows a higher epoch. Call it
+  /// repeatedly for as long as calls have been stalled, since `stall_time`.
   void watch_shard(bool is_primary_silent, TimePoint stall_time, TimePoint now);
+  /// Asks the backups once whether replicas have moved, and the primary if one fails. Requires a location.
+  void refresh_location();
 
  private:
   struct Replica {
@@ -47,8 +49,10 @@ class ShardLocator : public std::enable_shared_from_this<ShardLocator> {
   Session open_session(const Address& address, const ServiceName& service_name) const;
   Replica& get_replica(const Address& address);
   void ask_other_replicas();
-  void send_request(const Session& session, const Address& address, const ShardMapRequest& request);
-  void handle_response(const Address& address, const CallResult& result, bool is_from_shard);
+  void ask_replica(const Address& address, std::uint32_t max_wait_ms, bool is_primary_silent);
+  void send_request(const Session& session, const ShardMapRequest& request,
+                    std::function<void(ShardLocator&, const CallResult&)> handler);
+  void handle_response(const Address& address, const CallResult& result, bool is_watch);
   void apply_map(const ShardMap& map);
 
   crpc::detail::EventLoop& loop_;

@@ -7,8 +7,8 @@
 namespace crpc::replication::detail {
 namespace {
 
-/// A call that has waited for this long at a tick makes the client watch for a takeover. That is early enough
-/// to have connections to the backups before an election ends.
+/// A connection that finishes not even its oldest call between two ticks makes the client watch for a
+/// takeover. That is early enough to have connections to the backups before an election ends.
 constexpr Duration kTickInterval = std::chrono::milliseconds(10);
 constexpr Duration kMinAttemptBackoff = std::chrono::microseconds(500);
 constexpr Duration kMaxAttemptBackoff = std::chrono::milliseconds(50);
@@ -59,7 +59,7 @@ ShardResolver::ShardResolver(crpc::detail::EventLoop& loop, const crpc::detail::
               .on_refusal = [this](Status status,
                                    std::string reason) { set_refusal_reason(status, std::move(reason)); }})),
       retained_calls_(loop.get_client().get_queues()),
-      refresh_time_(loop.get_time() + kRefreshInterval) {
+      refresh_time_(draw_refresh_time(loop.get_time())) {
   if (const auto& location = locator_->get_location()) {
     peer_.routes.set_only_address(location->primary);
     connect_time_ = TimePoint{};
@@ -197,6 +197,15 @@ void ShardResolver::run_step() {
     return;
   }
   const TimePoint now = loop_.get_time();
+  try {
+    advance_calls(now);
+  } catch (const std::exception& error) {  // No memory, or a replica's address family is not available.
+    schedule_step(std::min(now + kTickInterval, retained_calls_.get_min_deadline()));
+    set_refusal_reason(Status::kUnavailable, error.what());
+  }
+}
+
+void ShardResolver::advance_calls(TimePoint now) {
   if (std::exchange(has_new_primary_, false)) follow_new_primary(now);
   end_connections(now);
   retained_calls_.expire_calls(refusal_reason_, now);
@@ -214,15 +223,15 @@ void ShardResolver::run_step() {
 
 void ShardResolver::run_tick(TimePoint now) {
   retained_calls_.release_delayed_calls(now);
-  if (has_stalled_call(now)) {
+  if (detect_stall(now)) {
     stall_time_ = std::min(stall_time_, now);
   } else {
     stall_time_ = TimePoint::max();
     if (locator_->get_location()) refusal_reason_.clear();
   }
   if (now >= refresh_time_ && locator_->get_location()) {
-    refresh_time_ = now + kRefreshInterval;
-    locator_->watch_shard(false, now, now);
+    refresh_time_ = draw_refresh_time(now);
+    locator_->refresh_location();
   }
   const bool has_calls = stall_time_ <= now || peer_.queued_count + retained_calls_.get_delayed_count() > 0 ||
                          std::ranges::any_of(connections_, [](const auto& entry) {
@@ -232,15 +241,27 @@ void ShardResolver::run_tick(TimePoint now) {
   tick_time_ = has_calls ? now + kTickInterval : TimePoint::max();
 }
 
-bool ShardResolver::has_stalled_call(TimePoint now) const {
+bool ShardResolver::detect_stall(TimePoint now) {
   bool has_open_connection = false;
-  for (const auto& [id, connection] : connections_) {
+  bool has_stalled_call = false;
+  for (auto& [id, connection] : connections_) {
     if (connection.core == nullptr) continue;
-    if (connection.core->find_exchange()->get_oldest_submit_time() <= now - kTickInterval) return true;
+    const TimePoint submit_time = connection.core->find_exchange()->get_oldest_submit_time();
+    // The calls of an overloaded primary are old too, but each tick finds another as the oldest.
+    const TimePoint previous_time = std::exchange(connection.oldest_submit_time, submit_time);
+    has_stalled_call |= submit_time <= now - kTickInterval &&
+                        (submit_time == previous_time || previous_time == TimePoint::max());
     has_open_connection |= connection.state == ConnectionState::kOpen &&
                            connection.core->get_state() == ClientConnection::State::kEstablished;
   }
-  return retained_calls_.has_unresolved_calls() || (peer_.queued_count > 0 && !has_open_connection);
+  return has_stalled_call || retained_calls_.has_unresolved_calls() ||
+         (peer_.queued_count > 0 && !has_open_connection);
+}
+
+// Clients that started together would otherwise all connect to the backups at once.
+TimePoint ShardResolver::draw_refresh_time(TimePoint now) const {
+  const auto jitter = crpc::detail::draw_random<std::uint16_t>(loop_.get_context().entropy);
+  return now + kRefreshInterval - kRefreshInterval / 2 * jitter / UINT16_MAX;
 }
 
 void ShardResolver::follow_new_primary(TimePoint now) {
@@ -340,13 +361,18 @@ void ShardResolver::open_connection(std::uint64_t connection_id, Connection& con
       connection_id, connection,
       [this](Connection& opened, const CallResult& result) { handle_open_result(opened, result); });
   ++loop_.get_context().statistics.calls_submitted;
-  connection.core->find_exchange()->admit_new_call(
-      {session,
-       1,
-       now,
-       {.method = kOpenConnectionMethod, .request = request.get_view()},
-       {.deadline = TimePoint::max(), .priority = Priority::kHigh},
-       callback});
+  try {
+    connection.core->find_exchange()->admit_new_call(
+        {session,
+         1,
+         now,
+         {.method = kOpenConnectionMethod, .request = request.get_view()},
+         {.deadline = TimePoint::max(), .priority = Priority::kHigh},
+         callback});
+  } catch (const std::bad_alloc&) {
+    connection.request_time = now;
+    throw;
+  }
   get_pool().update_connection(*connection.core, now);
 }
 

@@ -59,14 +59,18 @@ class ShardResolver final : public crpc::detail::CallResolver,
     /// The result of an earlier request does not change `request_time`.
     std::uint64_t request_number = 0;
     TimePoint end_time;
+    /// Of its oldest call at the latest tick, or TimePoint::max().
+    TimePoint oldest_submit_time = TimePoint::max();
   };
 
   crpc::detail::ConnectionPool& get_pool() const { return loop_.get_client().get_connections(); }
   void schedule_step(TimePoint time);
   void start_ticks(TimePoint now);
   void run_step();
+  void advance_calls(TimePoint now);
   void run_tick(TimePoint now);
-  bool has_stalled_call(TimePoint now) const;
+  bool detect_stall(TimePoint now);
+  TimePoint draw_refresh_time(TimePoint now) const;
   void follow_new_primary(TimePoint now);
   /// Ends the connections in kRefusing and kDeposed.
   void end_connections(TimePoint now);
