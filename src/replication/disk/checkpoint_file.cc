@@ -26,7 +26,8 @@ void CheckpointWriter::write_bytes(ByteView bytes) {
   while (!bytes.empty()) {
     const ByteView chunk = bytes.first(std::min(bytes.size(), kMaxStoredChunkBytes));
     bytes = bytes.subspan(chunk.size());
-    const RecordHeader header = make_record_header(identity_, size_, RecordType::kSnapshotChunk, {}, chunk);
+    const FileRecordHeader header =
+        make_record_header(identity_, size_, RecordType::kSnapshotChunk, {}, chunk);
     file_->write_bytes(size_, std::array{get_layout_bytes(header), chunk});
     size_ += sizeof(header) + chunk.size();
     if (size_ - synced_size_ >= kCheckpointSyncBytes) {
@@ -60,7 +61,7 @@ CheckpointReader::CheckpointReader(FileSystem& files, const FileIdentity& identi
 }
 
 Buffer CheckpointReader::read_chunk() {
-  RecordHeader header{};
+  FileRecordHeader header{};
   const std::uint64_t body_offset = offset_ + sizeof(header);
   if (body_offset <= file_size_) file_->read_bytes(offset_, std::as_writable_bytes(std::span(&header, 1)));
   const std::uint64_t size = header.body_bytes;

@@ -69,16 +69,16 @@ SyncMark make_sync_mark(const FileIdentity& identity, std::uint64_t synced_bytes
   return mark;
 }
 
-RecordHeader make_record_header(const FileIdentity& identity, std::uint64_t offset, RecordType type,
-                                ByteView prefix, ByteView payload) {
-  RecordHeader header{{}, static_cast<std::uint8_t>(type), prefix.size() + payload.size()};
+FileRecordHeader make_record_header(const FileIdentity& identity, std::uint64_t offset, RecordType type,
+                                    ByteView prefix, ByteView payload) {
+  FileRecordHeader header{{}, static_cast<std::uint8_t>(type), prefix.size() + payload.size()};
   const WireInteger<8> stored_offset = offset;
   header.checksum = compute_crc32c({get_layout_bytes(identity), get_layout_bytes(stored_offset),
                                     get_layout_bytes(header).subspan(sizeof(Checksum)), prefix, payload});
   return header;
 }
 
-bool is_record_valid(const FileIdentity& identity, std::uint64_t offset, const RecordHeader& header,
+bool is_record_valid(const FileIdentity& identity, std::uint64_t offset, const FileRecordHeader& header,
                      ByteView body) {
   const auto type = static_cast<RecordType>(std::uint16_t{header.type});
   return header.checksum == make_record_header(identity, offset, type, {}, body).checksum;

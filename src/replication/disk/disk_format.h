@@ -46,7 +46,7 @@ struct SyncMark {
 
 enum class RecordType : std::uint8_t { kState = 1, kEntry = 2, kSnapshotChunk = 3 };
 
-struct RecordHeader {
+struct FileRecordHeader {
   /// Covers the file's identity, the record's offset, and the rest of the record.
   Checksum checksum;
   WireInteger<1> type;
@@ -92,9 +92,9 @@ FileIdentity read_file_header(File& file, FileKind kind, std::uint64_t file_numb
 SyncMark make_sync_mark(const FileIdentity& identity, std::uint64_t synced_bytes, bool has_successor);
 
 /// The body is `prefix` and then `payload`.
-RecordHeader make_record_header(const FileIdentity& identity, std::uint64_t offset, RecordType type,
-                                ByteView prefix, ByteView payload);
-bool is_record_valid(const FileIdentity& identity, std::uint64_t offset, const RecordHeader& header,
+FileRecordHeader make_record_header(const FileIdentity& identity, std::uint64_t offset, RecordType type,
+                                    ByteView prefix, ByteView payload);
+bool is_record_valid(const FileIdentity& identity, std::uint64_t offset, const FileRecordHeader& header,
                      ByteView body);
 
 [[noreturn]] void throw_damage_error(const std::string& path, std::string_view cause);

@@ -70,16 +70,16 @@ class SegmentReplayer {
         mark->checksum == make_sync_mark(identity, mark->synced_bytes, mark->has_successor != 0).checksum;
     segments_.synced_bytes = is_valid
                                  ? std::uint64_t{mark->synced_bytes}
-                                 : kFirstSegmentRecordOffset + sizeof(RecordHeader) + sizeof(StoredState);
+                                 : kFirstSegmentRecordOffset + sizeof(FileRecordHeader) + sizeof(StoredState);
     has_successor_ = is_valid && mark->has_successor != 0;
   }
 
   /// Returns the offset at which the valid records end.
   std::uint64_t replay_records(const FileIdentity& identity, const Buffer& contents) {
     std::uint64_t offset = kFirstSegmentRecordOffset;
-    while (offset + sizeof(RecordHeader) <= contents.size()) {
+    while (offset + sizeof(FileRecordHeader) <= contents.size()) {
       const ByteView rest = contents.get_view().subspan(offset);
-      const RecordHeader& header = *read_layout<RecordHeader>(rest);
+      const FileRecordHeader& header = *read_layout<FileRecordHeader>(rest);
       if (header.body_bytes > rest.size() - sizeof(header)) break;
       const ByteView body = rest.subspan(sizeof(header), header.body_bytes);
       if (!is_record_valid(identity, offset, header, body)) break;

@@ -85,9 +85,9 @@ void SegmentWriter::add_record(RecordType type, ByteView prefix, ByteView payloa
   PendingRecord& record = pending_records_.emplace_back();
   record.header = make_record_header(get_identity(), segments_.valid_bytes, type, prefix, payload);
   std::ranges::copy(prefix, record.prefix.begin());
-  pending_parts_.push_back(get_layout_bytes(record).first(sizeof(RecordHeader) + prefix.size()));
+  pending_parts_.push_back(get_layout_bytes(record).first(sizeof(FileRecordHeader) + prefix.size()));
   pending_parts_.push_back(payload);
-  segments_.valid_bytes += sizeof(RecordHeader) + prefix.size() + payload.size();
+  segments_.valid_bytes += sizeof(FileRecordHeader) + prefix.size() + payload.size();
 }
 
 void SegmentWriter::write_records() {

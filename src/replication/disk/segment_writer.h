@@ -37,7 +37,7 @@ class SegmentWriter {
 
  private:
   struct PendingRecord {
-    RecordHeader header;
+    FileRecordHeader header;
     std::array<std::byte, sizeof(StoredState)> prefix;
   };
 
