@@ -35,11 +35,13 @@ FaultSchedule::FaultSchedule(SimulatedShard& shard)
     if (random_.draw_event(0.3)) kinds.push_back(&FaultSchedule::erase_disk);
   }
   if (random_.draw_event(0.15)) kinds.push_back(&FaultSchedule::damage_store);
+  const double kind_probability = random_.draw_event(0.5) ? 0.5 : 0.25;
   while (faults_.empty()) {
     for (const Fault kind : kinds)
-      if (random_.draw_event(0.5))
+      if (random_.draw_event(kind_probability))
         faults_.insert(faults_.end(), std::size_t{1} << random_.draw_integer(0, 2), kind);
   }
+  spares_majority_ = !shard.get_options().has_disks && random_.draw_event(0.7);
   mean_fault_gap_ = election_timeout_ * (1 << random_.draw_integer(0, 3)) / 3;
   max_fault_duration_ = election_timeout_ * (1 << random_.draw_integer(1, 3));
   for (double& probability : event_probabilities_) probability = draw_probability(random_, 1);
@@ -155,7 +157,18 @@ void FaultSchedule::stop_leavers() {
   }
 }
 
+bool FaultSchedule::is_last_majority(std::size_t node_index) {
+  int other_count = 0;
+  for (const Member& member : shard_.get_written_records().back().members) {
+    const std::size_t member_index = get_node_index(member.address);
+    other_count += member.id != 0 && member_index != node_index &&
+                   shard_.find_process(member_index, member.id) != nullptr;
+  }
+  return other_count < 2;
+}
+
 void FaultSchedule::crash_process(std::size_t node_index) {
+  if (spares_majority_ && is_last_majority(node_index)) return;
   if (has_store_lost_data_ && std::exchange(has_stopped_after_store_loss_, true)) return;
   if (shard_.get_options().has_disks && random_.draw_event(0.7)) {
     shard_.print_trace("{} loses power", get_node_name(node_index));
@@ -286,7 +299,13 @@ void FaultSchedule::request_leave(std::size_t node_index) {
 
 void FaultSchedule::replace_address(std::size_t) {
   if (has_store_lost_data_) return;
-  shard_.replace_address(random_.draw_integer(0, kReplicaCount - 1), random_.draw_integer(0, kNodeCount - 1));
+  ShardAddresses addresses = shard_.get_written_records().back().addresses;
+  for (std::uint64_t count = random_.draw_integer(1, 8); count > 0; --count) {
+    const Address address = get_node_address(random_.draw_integer(0, kNodeCount - 1));
+    if (std::ranges::count(addresses, address) == 0)
+      addresses[random_.draw_integer(0, kReplicaCount - 1)] = address;
+  }
+  shard_.set_addresses(addresses);
 }
 
 void FaultSchedule::slow_disk(std::size_t node_index) {

@@ -36,6 +36,7 @@ class FaultSchedule {
   void block_link(std::size_t sender_index, std::size_t receiver_index, unsigned lane_mask);
   void stop_process(std::size_t node_index);
   void stop_leavers();
+  bool is_last_majority(std::size_t node_index);
 
   void crash_process(std::size_t node_index);
   void crash_all_processes(std::size_t node_index);
@@ -65,6 +66,8 @@ class FaultSchedule {
   Duration mean_fault_gap_{};
   Duration max_fault_duration_{};
   std::array<double, 7> event_probabilities_{};
+  /// A shard without disks is otherwise soon lost, and the rest of its run finds nothing.
+  bool spares_majority_ = false;
   bool is_active_ = true;
   std::vector<std::function<void()>> undo_actions_;
   std::array<bool, kNodeCount> is_held_down_{};

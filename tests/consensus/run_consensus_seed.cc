@@ -34,15 +34,17 @@ class SeedRun {
         random_(shard_.get_random()),
         timeout_(options.consensus.election_timeout),
         mean_call_gap_(milliseconds(4 << random_.draw_integer(0, 3))),
-        faults_(shard_) {}
+        recovery_slot_(random_.draw_integer(0, kReplicaCount - 1)) {}
 
   SeedResult run_seed() {
     SeedResult result;
     try {
+      if (random_.draw_event(0.9)) create_shard();
+      faults_.emplace(shard_);
       schedule_call();
       schedule_supervision();
-      shard_.get_events().run_for(timeout_ * random_.draw_integer(6, 24));
-      faults_.end_faults();
+      shard_.get_events().run_for(timeout_ * random_.draw_integer(6, 36));
+      faults_->end_faults();
       check_liveness();
     } catch (const Violation& violation) {
       result.violation = violation.what();
@@ -55,13 +57,19 @@ class SeedRun {
   }
 
  private:
+  void create_shard() {
+    for (std::size_t node_index = 0; node_index < kReplicaCount; ++node_index)
+      shard_.start_process(node_index);
+    shard_.get_events().run_for(timeout_ / 2);
+  }
+
   void schedule_call() {
     shard_.get_events().schedule_task(random_.draw_duration({}, 2 * mean_call_gap_), [this] {
       for (std::size_t node_index = 0; node_index < kNodeCount; ++node_index) {
         SimulatedProcess* process = shard_.get_process(node_index);
         if (process == nullptr) continue;
         if (random_.draw_event(0.6)) process->submit_query();
-        // Some entries fill a message, so that a backup can have a part of what it lacked.
+
         while (random_.draw_event(0.45)) process->submit_command(8);
       }
       schedule_call();
@@ -69,7 +77,7 @@ class SeedRun {
   }
 
   void schedule_supervision() {
-    faults_.supervise_processes();
+    faults_->supervise_processes();
     shard_.get_events().schedule_task(random_.draw_duration({}, timeout_ / 2),
                                       [this] { schedule_supervision(); });
   }
@@ -121,7 +129,7 @@ class SeedRun {
       const std::optional<ShardRecord> record = shard_.get_stored_record();
       if (!record) {
         shard_.get_store().create_cluster(kService, {shard_.get_written_records().back().addresses});
-      } else if (faults_.has_store_lost_data() && !was_recovered_ && !is_store_current()) {
+      } else if (faults_->has_store_lost_data() && !was_recovered_ && !is_store_current()) {
         repair_store();
       } else if (!is_survivable(*record)) {
         recover_shard(*record);
@@ -162,7 +170,7 @@ class SeedRun {
       return;
     }
     SimulatedProcess* process =
-        shard_.get_process(get_node_index(record.addresses[random_.draw_integer(0, kReplicaCount - 1)]));
+        shard_.get_process(get_node_index(record.addresses[recovery_slot_++ % kReplicaCount]));
     if (process == nullptr) return;
     shard_.expect_lossy_recovery();
     request_recovery(process->get_consensus());
@@ -179,7 +187,9 @@ class SeedRun {
   FaultGenerator& random_;
   const Duration timeout_;
   const Duration mean_call_gap_;
-  FaultSchedule faults_;
+  std::size_t recovery_slot_;
+  std::optional<FaultSchedule> faults_;
+
   bool was_recovered_ = false;
   bool has_silent_refusal_ = false;
   int silent_refusal_count_ = 0;

@@ -7,7 +7,10 @@ namespace crpc::replication::detail::simulation {
 void SafetyChecker::check_applied_entry(Epoch process_epoch, const LogPosition& position,
                                         std::uint64_t hash) {
   if (position.epoch < first_epoch_) return;
-  if (position.index > history_.size()) history_.resize(position.index);
+  if (position.index > history_.size()) {
+    history_.resize(position.index);
+    commit_position_ = position;
+  }
   Commit& commit = history_[position.index - 1];
   if (commit.epoch == 0) commit = {hash, process_epoch};
   if (commit.hash != hash) {
@@ -31,16 +34,25 @@ void SafetyChecker::check_new_primary(MemberId id, Epoch epoch, LogIndex first_i
   }
 }
 
-void SafetyChecker::check_query(Epoch process_epoch, LogIndex read_index, LogIndex required_index) const {
-  if (process_epoch >= first_epoch_ && read_index < required_index) {
-    throw Violation("stale-query",
-                    fmt::format("the primary of epoch {} answered from index {}, after the commit of {}",
-                                process_epoch, read_index, required_index));
-  }
+void SafetyChecker::check_query(Epoch process_epoch, LogIndex read_index,
+                                const HistoryMoment& arrival) const {
+  if (process_epoch < first_epoch_ || (read_index >= arrival.commit_index && process_epoch >= arrival.epoch))
+    return;
+  throw Violation("stale-query", fmt::format("the primary of epoch {} answered from index {}, after epoch {} "
+                                             "had begun and index {} was committed",
+                                             process_epoch, read_index, arrival.epoch, arrival.commit_index));
+}
+
+void SafetyChecker::check_majority(const LogPosition& majority_position) const {
+  if (majority_position >= commit_position_) return;
+  throw Violation("minority",
+                  fmt::format("entry {} is committed, but a majority of the members has stored only {}",
+                              commit_position_.index, majority_position.index));
 }
 
 void SafetyChecker::accept_loss(Epoch epoch) {
   history_.clear();
+  commit_position_ = {};
   first_epoch_ = epoch;
 }
 

@@ -18,19 +18,30 @@ class Violation : public std::runtime_error {
       : std::runtime_error(std::string(check) + ": " + details) {}
 };
 
+/// How far the shard had got at some time.
+struct HistoryMoment {
+  /// The highest index that any process had applied.
+  LogIndex commit_index = 0;
+  /// The highest that had a primary.
+  Epoch epoch = 0;
+};
+
 /// Compares what the processes apply and answer with one history. Each function throws Violation.
 class SafetyChecker {
  public:
-  /// The highest index that any process has applied.
-  LogIndex get_commit_index() const { return history_.size(); }
+  HistoryMoment get_moment() const {
+    return {history_.size(), primaries_.empty() ? 0 : primaries_.rbegin()->first};
+  }
 
   /// A process in `process_epoch` has reached the state `hash` with the entry at `position`.
   void check_applied_entry(Epoch process_epoch, const LogPosition& position, std::uint64_t hash);
   /// `first_index` is that of the primary's first entry.
   void check_new_primary(MemberId id, Epoch epoch, LogIndex first_index);
-  /// A query was answered from the state at `read_index`, and had arrived at the commit index
-  /// `required_index`.
-  void check_query(Epoch process_epoch, LogIndex read_index, LogIndex required_index) const;
+  /// A query was answered from the state at `read_index`.
+  void check_query(Epoch process_epoch, LogIndex read_index, const HistoryMoment& arrival) const;
+  /// `majority_position` is the last entry that a majority of the record's members has stored. Whatever is
+  /// committed beyond it would be lost if the other member failed now.
+  void check_majority(const LogPosition& majority_position) const;
   /// An operator's recovery has started a new history with `epoch`.
   void accept_loss(Epoch epoch);
 
@@ -43,6 +54,7 @@ class SafetyChecker {
 
   std::vector<Commit> history_;
   std::map<Epoch, MemberId> primaries_;
+  LogPosition commit_position_;
   Epoch first_epoch_ = 0;
 };
 

@@ -27,12 +27,17 @@ SimulatedProcess::SimulatedProcess(SimulatedShard& shard, std::size_t node_index
   const auto wake = [this] {
     schedule_task({}, [](SimulatedProcess& process) { process.run_input([] {}); });
   };
-  if (shard.get_options().has_disks) storage_ = shard.get_disk(node_index).open_log_storage(wake);
+  if (shard.get_options().has_disks)
+    storage_ = std::make_unique<ObservedStorage>(shard.get_disk(node_index).open_log_storage(wake));
   ConsensusOptions options = shard.get_options().consensus;
   options.address = get_node_address(node_index);
   options.member_id = id;
   consensus_.emplace(options, *this, storage_.get(), read_clock());
   wake();
+}
+
+LogPosition SimulatedProcess::get_stored_position() {
+  return storage_ ? storage_->get_durable_position() : consensus_->get_last_position();
 }
 
 void SimulatedProcess::receive_request(std::size_t sender_index, MemberId sender_id, const Buffer& request) {
@@ -60,10 +65,10 @@ void SimulatedProcess::submit_command(std::size_t payload_bytes) {
 
 void SimulatedProcess::submit_query() {
   if (consensus_->get_role() != ConsensusRole::kPrimary) return;
-  run_input([this, required_index = shard_.get_checker().get_commit_index()] {
+  run_input([this, arrival = shard_.get_checker().get_moment()] {
     observe_role();
     if (consensus_->is_serving())
-      queries_.push_back({consensus_->start_barrier(), state_.get_index(), required_index});
+      queries_.push_back({consensus_->start_barrier(), state_.get_index(), arrival});
   });
 }
 
@@ -142,7 +147,7 @@ void SimulatedProcess::run_turn() {
   }
   for (; !queries_.empty() && queries_.front().barrier <= consensus_->get_confirmed_barrier();
        queries_.pop_front()) {
-    shard_.get_checker().check_query(epoch_, queries_.front().read_index, queries_.front().required_index);
+    shard_.get_checker().check_query(epoch_, queries_.front().read_index, queries_.front().arrival);
     ++shard_.get_counters().answered_queries;
   }
   if (std::exchange(has_timer_, true)) return;
@@ -158,14 +163,12 @@ void SimulatedProcess::observe_role() {
   role_ = consensus_->get_role();
   queries_.clear();
   constexpr const char* kRoleNames[] = {"backup", "candidate", "primary", "failed"};
-  const ConsensusStatus status =
-      shard_.is_tracing() || role_ == ConsensusRole::kPrimary ? consensus_->get_status() : ConsensusStatus{};
-  shard_.print_trace("{}{} is {} in epoch {}, last entry {}/{}, commit {}", get_node_name(node_index_), id_,
-                     kRoleNames[static_cast<int>(role_)], epoch_, status.last_position.epoch,
-                     status.last_position.index, status.commit_index);
+  const LogPosition last = consensus_->get_last_position();
+  shard_.print_trace("{}{} is {} in epoch {}, last entry {}/{}", get_node_name(node_index_), id_,
+                     kRoleNames[static_cast<int>(role_)], epoch_, last.epoch, last.index);
   if (role_ == ConsensusRole::kCandidate) shard_.report_event(ShardEvent::kCandidacy, node_index_);
   if (role_ != ConsensusRole::kPrimary) return;
-  shard_.get_checker().check_new_primary(id_, epoch_, status.last_position.index);
+  shard_.get_checker().check_new_primary(id_, epoch_, last.index);
   shard_.report_event(ShardEvent::kTakeover, node_index_);
 }
 

@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "consensus/model_state.h"
+#include "consensus/observed_storage.h"
+#include "consensus/safety_checker.h"
 #include "replication/consensus/consensus.h"
 
 namespace crpc::replication::detail::simulation {
@@ -24,6 +26,8 @@ class SimulatedProcess final : public ConsensusHost {
   Consensus& get_consensus() { return *consensus_; }
   const ModelState& get_state() const { return state_; }
   bool is_paused() const { return pause_count_ > 0; }
+  /// The last entry that it has on disk, or in memory if it has no disk.
+  LogPosition get_stored_position();
   /// The requests that have no response yet.
   std::size_t count_open_requests() const { return open_request_count_; }
 
@@ -57,7 +61,7 @@ class SimulatedProcess final : public ConsensusHost {
   struct Query {
     BarrierId barrier = 0;
     LogIndex read_index = 0;
-    LogIndex required_index = 0;
+    HistoryMoment arrival;
   };
 
   TimePoint read_clock() const;
@@ -75,7 +79,7 @@ class SimulatedProcess final : public ConsensusHost {
   int clock_rate_ = 1;
   ModelState state_;
   std::shared_ptr<ConfigurationStore> store_;
-  std::unique_ptr<LogStorage> storage_;
+  std::unique_ptr<ObservedStorage> storage_;
   std::optional<Consensus> consensus_;
 
   bool has_timer_ = false;

@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <utility>
 
+#include "replication/consensus/member_set.h"
 #include "replication/consensus/messages.h"
 
 namespace crpc::replication::detail::simulation {
@@ -115,7 +116,9 @@ void SimulatedShard::start_process(std::size_t node_index) {
 }
 
 void SimulatedShard::kill_process(std::size_t node_index) {
-  if (processes_[node_index]) print_trace("{} stops", get_node_name(node_index));
+  if (!processes_[node_index]) return;
+  print_trace("{} stops", get_node_name(node_index));
+  final_positions_[processes_[node_index]->get_id()] = processes_[node_index]->get_stored_position();
   processes_[node_index].reset();
 }
 
@@ -133,11 +136,11 @@ void SimulatedShard::block_node(std::size_t node_index, int change) {
   }
 }
 
-void SimulatedShard::replace_address(std::size_t slot, std::size_t node_index) {
+void SimulatedShard::set_addresses(const ShardAddresses& addresses) {
   const std::optional<ShardRecord> record = get_stored_record();
-  if (!record || std::ranges::count(record->addresses, get_node_address(node_index)) > 0) return;
+  if (!record) return;
   ShardRecord replacement = *record;
-  replacement.addresses[slot] = get_node_address(node_index);
+  replacement.addresses = addresses;
   operator_store_->compare_and_swap(kService, *record, replacement, [](const StoreReply&) {});
 }
 
@@ -154,10 +157,11 @@ void SimulatedShard::send_response(std::size_t sender_index, std::size_t receive
 
 void SimulatedShard::record_applied_entry(std::size_t node_index, Epoch epoch,
                                           const CommittedEntry& committed, std::uint64_t hash) {
-  const LogIndex previous_commit_index = checker_.get_commit_index();
+  const LogIndex previous_commit_index = checker_.get_moment().commit_index;
   checker_.check_applied_entry(epoch, {committed.entry.epoch, committed.index}, hash);
-  if (checker_.get_commit_index() == previous_commit_index) return;
+  if (checker_.get_moment().commit_index == previous_commit_index) return;
   print_trace("{} commits {}/{}", get_node_name(node_index), committed.entry.epoch, committed.index);
+  check_majority();
   if (!committed.entry.payload.bytes.empty()) ++counters_.committed_commands;
   report_event(ShardEvent::kCommit, node_index);
 }
@@ -176,6 +180,7 @@ void SimulatedShard::print_line(const std::string& text) const {
 void SimulatedShard::send_packet(const Packet& packet, Lane lane) {
   const NetworkFaults& faults = options_.network;
   if (block_counts_[packet.sender_index][packet.receiver_index][static_cast<std::size_t>(lane)] > 0) return;
+  if (packet.is_request && request_filter_ && !request_filter_(packet.message)) return;
   if (!random_.draw_event(faults.loss_probability))
     schedule_packet(packet, random_.draw_event(faults.late_probability));
   if (random_.draw_event(faults.duplicate_probability)) schedule_packet(packet, true);
@@ -213,14 +218,28 @@ void SimulatedShard::deliver_packet(const Packet& packet) {
   }
 }
 
+void SimulatedShard::check_majority() {
+  const agreement::MemberSet& members = written_records_.back().members;
+  // A recovery starts with one member.
+  if (std::ranges::count(members, MemberId{0}, &Member::id) > 1) return;
+  checker_.check_majority(agreement::get_majority_value(members, [&](const Member& member) {
+    SimulatedProcess* process =
+        member.id != 0 ? find_process(get_node_index(member.address), member.id) : nullptr;
+    return process != nullptr ? process->get_stored_position() : final_positions_[member.id];
+  }));
+}
+
 void SimulatedShard::observe_write(const ShardRecord& record) {
   print_trace("record {}: {}", record.revision, RecordText{record});
   const ShardRecord& previous = written_records_.back();
+  // A restored store accepts late copies of earlier swaps.
+  if (std::pair(record.epoch, record.revision) <= std::pair(previous.epoch, previous.revision)) return;
   const bool is_recovery =
       record.epoch > previous.epoch && record.members != previous.members && previous.epoch > 0;
   if (is_recovery && std::exchange(expects_loss_, false)) checker_.accept_loss(record.epoch);
   if (record.epoch == previous.epoch && record.members != previous.members) ++counters_.member_changes;
   written_records_.push_back(record);
+  check_majority();
   if (record.epoch > 0) report_event(ShardEvent::kRecordWrite, get_node_index(record.primary.address));
 }
 

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -84,7 +85,7 @@ class SimulatedShard {
   SimulatedDisk& get_disk(std::size_t node_index) { return disks_[node_index]; }
   SafetyChecker& get_checker() { return checker_; }
   ShardCounters& get_counters() { return counters_; }
-  /// Every record that the store has held, oldest first.
+  /// The shard's records, oldest first, even if the store has lost them.
   const std::vector<ShardRecord>& get_written_records() const { return written_records_; }
   std::optional<ShardRecord> get_stored_record() const;
 
@@ -105,8 +106,10 @@ class SimulatedShard {
   /// Both directions, to all other nodes.
   void block_node(std::size_t node_index, int change);
   void set_network_faults(const NetworkFaults& faults) { options_.network = faults; }
+  /// Requests for which `filter` returns false are lost.
+  void set_request_filter(std::function<bool(const Buffer&)> filter) { request_filter_ = std::move(filter); }
   /// As 'crpc shard replace'.
-  void replace_address(std::size_t slot, std::size_t node_index);
+  void set_addresses(const ShardAddresses& addresses);
   /// The checker accepts a loss when the next recovery's record is written.
   void expect_lossy_recovery() { expects_loss_ = true; }
   void set_event_observer(std::function<void(ShardEvent, std::size_t node_index)> observer) {
@@ -141,6 +144,7 @@ class SimulatedShard {
   void send_packet(const Packet& packet, Lane lane);
   void schedule_packet(const Packet& packet, bool is_late);
   void deliver_packet(const Packet& packet);
+  void check_majority();
   void observe_write(const ShardRecord& record);
 
   ShardOptions options_;
@@ -157,7 +161,10 @@ class SimulatedShard {
   std::vector<Packet> packets_;
   std::vector<std::size_t> free_packet_slots_;
   std::function<void(ShardEvent, std::size_t)> observer_;
+  std::function<bool(const Buffer&)> request_filter_;
   MemberId last_member_id_ = 0;
+  /// What each process had stored when it stopped.
+  std::map<MemberId, LogPosition> final_positions_;
   std::array<std::unique_ptr<SimulatedProcess>, kNodeCount> processes_;
 };
 

@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+TEST_PROGRAM = "consensus_test"
+
 
 @dataclass(frozen=True)
 class Mutation:
@@ -11,6 +13,8 @@ class Mutation:
     original: str
     replacement: str
     is_routing: bool = False
+    # A simulator, or TEST_PROGRAM, in which case expected_check is the name of a test.
+    program: str = "crpc-simulate"
 
 
 MUTATIONS = [

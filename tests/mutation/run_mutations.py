@@ -1,10 +1,11 @@
-"""Seeds bugs into a temporary copy of the sources and requires crpc-simulate to catch each.
+"""Seeds bugs into a temporary copy of the sources and requires a simulation to catch each.
 
 One build has all bugs, and an environment variable enables one at a time. It has no assertions, so that the
 simulation's own checks must find them.
 """
 
 import argparse
+import functools
 import os
 import re
 import shutil
@@ -13,33 +14,51 @@ import sys
 import tempfile
 from pathlib import Path
 
-from mutations import MUTATIONS, Mutation
+from consensus_mutations import CONSENSUS_MUTATIONS
+from mutations import MUTATIONS, TEST_PROGRAM, Mutation
 
 ROOT = Path(__file__).resolve().parents[2]
-SEEDS_PER_RUN = 250
-MAX_SEED_COUNT = 20_000
+SEEDS_PER_RUN = {"crpc-simulate": 250, "crpc-simulate-consensus": 2_500}
+MAX_RUN_COUNT = 80
 RUN_TIMEOUT_SECONDS = 30
 SELECTOR = "CRPC_SEEDED_BUG"
 
 
-def apply_mutation(directory: Path, mutation: Mutation) -> None:
-    """Makes the one occurrence of the original code conditional. White space and comments are ignored."""
+def find_original(sources: dict[Path, str], mutation: Mutation) -> tuple[Path, int, int]:
+    """Returns the file and range of the original code. White space and comments are ignored."""
     tokens = re.findall(r"\w+|\S", mutation.original)
     pattern = re.compile(r"(?<![\w.>*])" + r"(?:\s|//.*\n)*".join(map(re.escape, tokens)) + r"(?!\w)")
-    matches = [(path, match) for path in (directory / "src").rglob("*.[ch]*")
-               for match in pattern.finditer(path.read_text())]
+    matches = [(path, match.start(), match.end()) for path, text in sources.items()
+               for match in pattern.finditer(text)]
     if len(matches) != 1:
         sys.exit(f"error: {mutation.name}: src contains '{mutation.original}' {len(matches)} times; "
                  "expected once")
-    [(path, match)] = matches
+    return matches[0]
+
+
+def make_conditional(code: str, mutation: Mutation) -> str:
     is_enabled = (f'[] {{ static const bool is_enabled = std::strcmp(std::getenv("{SELECTOR}"), '
                   f'"{mutation.name}") == 0; return is_enabled; }}()')
     if mutation.original.endswith(";"):
-        code = f"if ({is_enabled}) {{ {mutation.replacement} }} else {{ {mutation.original} }}"
-    else:
-        code = f"({is_enabled} ? ({mutation.replacement}) : ({mutation.original}))"
-    path.write_text("#include <cstdlib>\n#include <cstring>\n" +
-                    match.string[:match.start()] + code + match.string[match.end():])
+        return f"if ({is_enabled}) {{ {mutation.replacement} }} else {{ {code} }}"
+    return f"({is_enabled} ? ({mutation.replacement}) : ({code}))"
+
+
+def apply_mutations(directory: Path, mutations: list[Mutation]) -> None:
+    """Several mutations may have the same original code, but no other overlap."""
+    sources = {path: path.read_text() for path in (directory / "src").rglob("*.[ch]*")}
+    groups: dict[tuple[Path, int, int], list[Mutation]] = {}
+    for mutation in mutations:
+        groups.setdefault(find_original(sources, mutation), []).append(mutation)
+    edited_starts: dict[Path, int] = {}
+    for (path, start, end), group in sorted(groups.items(), key=lambda item: item[0], reverse=True):
+        if end > edited_starts.get(path, end):
+            sys.exit(f"error: {group[0].name}: its original code overlaps that of another mutation")
+        text = sources[path]
+        sources[path] = text[:start] + functools.reduce(make_conditional, group, text[start:end]) + text[end:]
+        edited_starts[path] = start
+    for path in edited_starts:
+        path.write_text("#include <cstdlib>\n#include <cstring>\n" + sources[path])
 
 
 def run_build_step(directory: Path, *command: str) -> None:
@@ -49,14 +68,17 @@ def run_build_step(directory: Path, *command: str) -> None:
         sys.exit(f"{result.stdout}{result.stderr}error: '{' '.join(command)}' failed")
 
 
-def find_violation(directory: Path, mutation_name: str, check: str, seeds: range,
-                   is_routing: bool) -> re.Match[str] | None:
-    """Stops at the first violation of `check`, because a seeded bug may also crash or hang other seeds."""
-    command = ["timeout", str(RUN_TIMEOUT_SECONDS), str(directory / "build/bin/crpc-simulate"),
+def find_violation(directory: Path, mutation: Mutation, is_enabled: bool,
+                   seeds: range) -> re.Match[str] | None:
+    """Stops at the first expected violation, because a seeded bug may also crash or hang other seeds."""
+    check = mutation.expected_check if is_enabled else ".*"
+    command = ["timeout", str(RUN_TIMEOUT_SECONDS), str(directory / "build/bin" / mutation.program),
                f"--seed={seeds.start}", f"--seed-count={len(seeds)}", f"--max-failures={len(seeds)}",
-               f"--jobs={min(8, len(os.sched_getaffinity(0)))}"] + (["--routing"] if is_routing else [])
+               f"--jobs={min(8, len(os.sched_getaffinity(0)))}"]
+    if mutation.is_routing:
+        command.append("--routing")
     with subprocess.Popen(command, text=True, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL,
-                          env={**os.environ, SELECTOR: mutation_name}) as process:
+                          env={**os.environ, SELECTOR: mutation.name if is_enabled else ""}) as process:
         for line in process.stdout or []:
             if match := re.match(rf"seed (\d+): (?:{check}): .*", line):
                 process.terminate()
@@ -64,14 +86,32 @@ def find_violation(directory: Path, mutation_name: str, check: str, seeds: range
     return None
 
 
+def passes_test(directory: Path, mutation: Mutation, is_enabled: bool) -> bool:
+    result = subprocess.run([directory / "build/bin" / mutation.program,
+                             f"--gtest_filter=*.{mutation.expected_check}"], text=True, capture_output=True,
+                            timeout=RUN_TIMEOUT_SECONDS,
+                            env={**os.environ, SELECTOR: mutation.name if is_enabled else ""})
+    return "[  PASSED  ] 1 test." in result.stdout
+
+
+def check_test_mutation(directory: Path, mutation: Mutation) -> bool:
+    """Returns true if the expected test fails with the bug, and passes without it."""
+    if not passes_test(directory, mutation, False):
+        sys.exit(f"error: the test {mutation.expected_check} is missing, or fails without a seeded bug")
+    is_caught = not passes_test(directory, mutation, True)
+    print(f"{'caught' if is_caught else 'MISSED'}  {mutation.name:<28} {mutation.expected_check}", flush=True)
+    return is_caught
+
+
 def check_mutation(directory: Path, mutation: Mutation) -> bool:
     """Returns true if a seed violates the expected check with the bug, and no check without it."""
-    for first_seed in range(1, MAX_SEED_COUNT, SEEDS_PER_RUN):
-        seeds = range(first_seed, first_seed + SEEDS_PER_RUN)
-        if violation := find_violation(directory, mutation.name, mutation.expected_check, seeds,
-                                       mutation.is_routing):
+    if mutation.program == TEST_PROGRAM:
+        return check_test_mutation(directory, mutation)
+    seed_count = SEEDS_PER_RUN[mutation.program]
+    for first_seed in range(1, MAX_RUN_COUNT * seed_count, seed_count):
+        if violation := find_violation(directory, mutation, True, range(first_seed, first_seed + seed_count)):
             seed = int(violation[1])
-            if find_violation(directory, "", ".*", range(seed, seed + 1), mutation.is_routing):
+            if find_violation(directory, mutation, False, range(seed, seed + 1)):
                 sys.exit(f"error: seed {seed} fails without a seeded bug")
             print(f"caught  {mutation.name:<28} {violation[0]}", flush=True)
             return True
@@ -81,17 +121,22 @@ def check_mutation(directory: Path, mutation: Mutation) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="tests/mutation/run", description=__doc__)
-    parser.add_argument("--only", choices=[mutation.name for mutation in MUTATIONS], help="the bug to seed")
-    selected_name = parser.parse_args().only
-    mutations = [mutation for mutation in MUTATIONS if selected_name in (None, mutation.name)]
+    mutations = MUTATIONS + CONSENSUS_MUTATIONS
+    parser.add_argument("--only", choices=["consensus"] + [mutation.name for mutation in mutations],
+                        help="the bug to seed, or those of the agreement protocol")
+    selection = parser.parse_args().only
+    if selection == "consensus":
+        mutations = CONSENSUS_MUTATIONS
+    elif selection:
+        mutations = [mutation for mutation in mutations if mutation.name == selection]
     with tempfile.TemporaryDirectory(prefix="crpc-mutation-") as name:
         directory = Path(name)
         shutil.copytree(ROOT, directory, dirs_exist_ok=True, ignore=shutil.ignore_patterns("build", ".git"))
-        for mutation in mutations:
-            apply_mutation(directory, mutation)
+        apply_mutations(directory, mutations)
         run_build_step(directory, "cmake", "-B", "build", "-G", "Ninja", "-DCRPC_BUILD_PROGRAMS=OFF",
                        "-DCMAKE_UNITY_BUILD=ON", "-DCMAKE_BUILD_TYPE=None", "-DCMAKE_CXX_FLAGS=-O1 -DNDEBUG")
-        run_build_step(directory, "cmake", "--build", "build", "--target", "crpc-simulate")
+        run_build_step(directory, "cmake", "--build", "build", "--target",
+                       *{mutation.program for mutation in mutations})
         results = [check_mutation(directory, mutation) for mutation in mutations]
     return 0 if all(results) else 1
 

@@ -120,7 +120,8 @@ class Consensus::Implementation {
   bool can_leave() const {
     if (!failure_.empty()) return true;
     if (process_.leave_state == LeaveState::kStaying || get_role() != ConsensusRole::kBackup) return false;
-    if (process_.leave_state == LeaveState::kPermitted || process_.get_epoch() == 0) return true;
+    if (process_.get_epoch() == 0) return !election_.may_become_first_member();
+    if (process_.leave_state == LeaveState::kPermitted) return true;
     const ShardRecord* record = records_.get_current_record();
     if (record == nullptr || is_member()) return false;
     // A process that a primary has counted may be a member of a record that it has not heard of.
@@ -253,8 +254,8 @@ class Consensus::Implementation {
     const ReplicatedLog& log = process_.log;
     if (fetch.previous_index < log.get_base().index || fetch.previous_index > log.get_last_index())
       return process_.send_response(request.token, Rejection{});
-    process_.send_response(request.token,
-                           FetchResponse{log.read_batch(fetch.previous_index, 4 * kBatchBytes)});
+    process_.send_response(
+        request.token, FetchResponse{log.read_batch(fetch.previous_index, 4 * process_.get_batch_bytes())});
   }
   void answer_request(const ReceivedRequest& request, ChunkRequest chunk) {
     if (candidacy_ || (primary_ && !chunk.order.is_checkpoint))
@@ -439,6 +440,8 @@ ConsensusRole Consensus::get_role() const { return implementation_->get_role(); 
 Epoch Consensus::get_epoch() const { return implementation_->process_.get_epoch(); }
 
 std::optional<Address> Consensus::get_primary() const { return implementation_->process_.primary_address; }
+
+LogPosition Consensus::get_last_position() const { return implementation_->process_.log.get_last_position(); }
 
 const ShardRecord* Consensus::get_record() const { return implementation_->records_.get_record(); }
 

@@ -66,6 +66,7 @@ class Consensus {
   Epoch get_epoch() const;
   /// Where the primary of get_epoch() runs, once it has taken over and was heard.
   std::optional<Address> get_primary() const;
+  LogPosition get_last_position() const;
   /// The newest record that was read, or null.
   const ShardRecord* get_record() const;
 

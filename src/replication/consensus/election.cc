@@ -15,13 +15,19 @@ constexpr Epoch kOutdatedStoreEpochGap = 1000;
 
 }  // namespace
 
-VoteResponse Election::create_vote(const VoteRequest& request, bool is_backup, bool is_applying) const {
+VoteResponse Election::create_vote(const VoteRequest& request, bool is_backup, bool is_applying) {
   // Two backups notice the same silence up to two ticks apart.
   const bool is_silent =
       get_silence() >= process_.options.election_timeout - 2 * process_.get_tick_interval();
   const bool agrees =
       process_.get_epoch() == 0 ? process_.leave_state == LeaveState::kStaying : is_backup && is_silent;
+  if (agrees && process_.get_epoch() == 0) creation_vote_time_ = process_.now;
   return {request.send_time_ns, agrees, is_standby(is_applying), process_.log.get_summary()};
+}
+
+bool Election::may_become_first_member() const {
+  return creation_vote_time_ &&
+         records_.get_confirmation_time() < *creation_vote_time_ + 4 * process_.options.election_timeout;
 }
 
 std::vector<Member> Election::list_responders() const {
@@ -72,7 +78,8 @@ std::string Election::start_recovery() {
                ? records_.get_error() + "; create the cluster with the same addresses first"
                : "the store has not answered yet";
   }
-  if (process_.state != StateCondition::kPresent) return "this replica has not finished reading a snapshot";
+  if (process_.state != StateCondition::kPresent)
+    return "this replica has read only a part of a snapshot; recover from another one, or restart it";
   if (stored->shard_index != process_.shard.shard_index ||
       (stored->cluster_id != process_.shard.cluster_id && stored->epoch > 0))
     return records_.get_error();

@@ -19,7 +19,9 @@ class Election {
       : process_(process), records_(records), random_(static_cast<std::uint32_t>(process.self.id)) {}
 
   /// `is_backup`: it is neither a candidate nor the primary. `is_applying`: it writes no snapshot.
-  VoteResponse create_vote(const VoteRequest& request, bool is_backup, bool is_applying) const;
+  VoteResponse create_vote(const VoteRequest& request, bool is_backup, bool is_applying);
+  /// Whether a creation may still use its vote. Only an unusually late swap can land after that.
+  bool may_become_first_member() const;
   /// Returns the processes that have recently answered a pre-vote, this one included.
   std::vector<Member> list_responders() const;
 
@@ -59,6 +61,7 @@ class Election {
   /// The latest of each address.
   std::vector<Vote> votes_;
   RunTime next_request_time_{};
+  std::optional<RunTime> creation_vote_time_;
   std::optional<Recovery> recovery_;
 };
 

@@ -15,18 +15,23 @@ void Membership::update_record(const ShardRecord& record) {
 }
 
 void Membership::handle_tick() {
-  if (phase_ == Phase::kJoint && !has_current_majority(new_members_)) phase_ = Phase::kStable;
+  // The adopted log may have committed entries that this primary does not know as such.
+  const LogIndex required_index = std::max(process_.log.get_commit_index(), adopted_index_);
+  // Commits wait for the new set meanwhile.
+  if (phase_ == Phase::kJoint && process_.now >= joint_deadline_) {
+    phase_ = Phase::kStable;
+    abandoned_index_ = required_index;
+  }
   if (phase_ == Phase::kStable) {
     new_members_ = choose_members();
     if (new_members_ == record_.members || !has_current_majority(new_members_)) return;
     // A swap that cannot land would leave the shard dependent on both sets.
     if (records_.get_current_record() == nullptr || !records_.get_error().empty()) return;
+    if (get_new_members_index() < abandoned_index_) return;
     phase_ = Phase::kJoint;
+    joint_deadline_ = process_.now + process_.options.election_timeout / 2;
   }
-  // The adopted log may have committed entries that this primary does not know as such.
-  const LogIndex required_index = std::max(process_.log.get_commit_index(), adopted_index_);
-  if (get_set_value(new_members_, process_.get_countable_index(), get_match_index) >= required_index)
-    phase_ = Phase::kSwapSent;
+  if (get_new_members_index() >= required_index) phase_ = Phase::kSwapSent;
   if (phase_ != Phase::kSwapSent) return;
   ShardRecord replacement = record_;
   replacement.members = new_members_;

@@ -53,11 +53,14 @@ class Membership {
 
   template <class Value, class GetValue>
   Value get_set_value(const MemberSet& members, Value own_value, const GetValue& get_value) const {
-    return get_majority_value(members, [&](const Member& member) -> Value {
-      if (member.id == process_.self.id) return own_value;
-      const PeerReplicator* peer = peers_.find_by_id(member.id);
+    return get_majority_value(members, [&](const Member& counted) -> Value {
+      if (counted.id == process_.self.id) return own_value;
+      const PeerReplicator* peer = peers_.find_by_id(counted.id);
       return peer != nullptr ? get_value(*peer) : Value{};
     });
+  }
+  LogIndex get_new_members_index() const {
+    return get_set_value(new_members_, process_.get_countable_index(), get_match_index);
   }
   /// Returns the process at `address` if it can become a member now, and otherwise null.
   const Member* find_joiner(const Address& address) const;
@@ -71,6 +74,9 @@ class Membership {
   const LogIndex adopted_index_;
   Phase phase_ = Phase::kStable;
   MemberSet new_members_;
+  RunTime joint_deadline_{};
+  /// What the last abandoned change has waited for. The next starts only once the new set has that.
+  LogIndex abandoned_index_ = 0;
 };
 
 }  // namespace crpc::replication::detail::agreement

@@ -8,6 +8,7 @@ namespace {
 
 constexpr int kMaxUnansweredHeartbeats = 8;
 constexpr int kMaxBackoffExponent = 4;
+constexpr int kBackoffTimeouts = 100;
 
 }  // namespace
 
@@ -45,10 +46,8 @@ bool PeerReplicator::handle_report(const Member& sender, BackupReport report) {
   } else if (report.sequence <= report_.sequence) {
     return false;
   }
-  if (report.received_index > report_.received_index || report.is_matched != report_.is_matched) {
+  if (report.received_index > report_.received_index || report.is_matched != report_.is_matched)
     progress_time_ = process_->now;
-    rewind_count_ = 0;
-  }
   report_ = std::move(report);
   response_time_ = process_->now;
   unanswered_heartbeat_count_ = 0;
@@ -80,7 +79,7 @@ void PeerReplicator::send_entries(const PrimaryProgress& progress) {
   if (!can_receive_entries()) return;
   // The first batch may be empty. It still tells the peer that its log matches.
   while (sent_index_ < log.get_last_index() && has_window()) {
-    EntryBatch batch = log.read_batch(sent_index_.value_or(*common_index_), kBatchBytes);
+    EntryBatch batch = log.read_batch(sent_index_.value_or(*common_index_), process_->get_batch_bytes());
     const LogIndex last_index = batch.previous.index + batch.entries.size();
     process_->send_request(peer_.address, Lane::kEntries, AppendRequest{progress, std::move(batch)});
     record_sent_message(last_index);
@@ -101,12 +100,17 @@ bool PeerReplicator::needs_heartbeat(std::uint64_t round) const {
 void PeerReplicator::handle_tick() {
   const bool is_waiting = sent_index_ && (!report_.is_matched || report_.received_index < *sent_index_);
   if (!is_waiting) progress_time_ = process_->now;
+  // Progress alone does not reset the backoff: on a slow link, each message would cause the repetition of a
+  // window.
+  if (!is_waiting || process_->now - rewind_time_ > kBackoffTimeouts * process_->options.election_timeout)
+    rewind_count_ = 0;
   // The transport repairs packet loss, so a stall means a reset connection, or a peer that drops entries.
   const Duration timeout =
       process_->options.election_timeout * (1 << std::min(rewind_count_, kMaxBackoffExponent));
   if (!is_responding() || process_->now - progress_time_ < timeout) return;
   ++process_->counters.entry_retransmissions;
   ++rewind_count_;
+  rewind_time_ = process_->now;
   rewind_pipeline();
 }
 

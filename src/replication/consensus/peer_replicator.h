@@ -8,9 +8,6 @@
 
 namespace crpc::replication::detail::agreement {
 
-/// The size at which a message with several entries ends.
-inline constexpr std::uint64_t kBatchBytes = std::uint64_t{256} << 10;
-
 /// The primary's view of the process at one address, and the pipeline of entries to it.
 class PeerReplicator {
  public:
@@ -67,6 +64,7 @@ class PeerReplicator {
   std::deque<SentMessage> sent_messages_;
   std::uint64_t sent_bytes_ = 0;
   RunTime progress_time_{};
+  RunTime rewind_time_{};
   int rewind_count_ = 0;
   std::uint64_t sent_round_ = 0;
   int unanswered_heartbeat_count_ = 0;

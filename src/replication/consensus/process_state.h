@@ -32,6 +32,10 @@ struct ProcessState {
   Duration get_tick_interval() const { return options.election_timeout / 10; }
   /// A backup that lacks no more than this is current.
   std::uint64_t get_max_lag_bytes() const { return options.max_uncommitted_bytes / 16; }
+  /// The size at which a message with several entries ends.
+  std::uint64_t get_batch_bytes() const {
+    return std::clamp<std::uint64_t>(options.max_uncommitted_bytes / 256, 1, 256 << 10);
+  }
   bool is_epoch_durable() const { return durable_operation >= epoch_operation; }
   StorageOperationId get_last_operation() const {
     return std::max(epoch_operation, log.get_last_operation());

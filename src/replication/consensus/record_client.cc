@@ -45,6 +45,7 @@ bool RecordClient::handle_reply(StoreRequestId id, const StoreReply& reply) {
     stored_record_ = record != nullptr ? std::optional(*record) : std::nullopt;
     outdated_reason_ = explain_outdated_store(requests_.front().known_version);
     request_error_.clear();
+    confirmation_time_ = requests_.front().send_time;
     requests_.pop_front();
   }
   if (record == nullptr || !is_own_shard(*record)) return false;
@@ -58,6 +59,7 @@ void RecordClient::poll() {
   const bool is_current = get_current_record() != nullptr;
   if (is_current) urgent_read_count_ = 0;
   Duration interval = std::min(kMaxPollInterval, 20 * process_.options.election_timeout);
+  if (process_.get_epoch() == 0) interval = std::min(interval, 2 * process_.options.election_timeout);
   if (!is_current)
     interval =
         urgent_read_count_ == 0 ? Duration(0) : get_retry_interval(process_.options, urgent_read_count_);
@@ -69,7 +71,7 @@ void RecordClient::poll() {
 
 StoreRequestId RecordClient::register_request() {
   if (requests_.size() == kMaxTrackedRequests) requests_.pop_front();
-  requests_.push_back({++last_request_id_, process_.version});
+  requests_.push_back({++last_request_id_, process_.version, process_.now});
   return last_request_id_;
 }
 

@@ -21,6 +21,8 @@ class RecordClient {
   const ShardRecord* get_current_record() const;
   /// What the store held at the last reply, even if that is outdated or of another cluster. Null if nothing.
   const ShardRecord* get_stored_record() const { return stored_record_ ? &*stored_record_ : nullptr; }
+  /// When the last request that the store has answered was sent.
+  RunTime get_confirmation_time() const { return confirmation_time_; }
   bool is_store_outdated() const { return !outdated_reason_.empty(); }
   /// Why the store cannot be used, or an empty string.
   const std::string& get_error() const { return is_store_outdated() ? outdated_reason_ : request_error_; }
@@ -37,6 +39,7 @@ class RecordClient {
     StoreRequestId id = 0;
     /// A linearizable store returns nothing older.
     RecordVersion known_version;
+    RunTime send_time{};
   };
   struct Swap {
     ShardRecord replacement;
@@ -56,6 +59,7 @@ class RecordClient {
   /// The latest requests, none of which is older than an answered one.
   std::deque<Request> requests_;
   StoreRequestId last_request_id_ = 0;
+  RunTime confirmation_time_{};
   std::optional<RunTime> read_time_;
   /// The reads since the record was last current.
   int urgent_read_count_ = 0;

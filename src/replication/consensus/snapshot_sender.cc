@@ -15,7 +15,6 @@ void SnapshotSender::handle_response(const Member& sender, const ChunkResponse& 
        ++transfer.received_count) {
     transfer.chunks.pop_front();
     transfer.progress_time = process_.now;
-    transfer.retransmission_count = 0;
   }
   transfer.consumed_count =
       std::clamp(response.consumed_count, transfer.consumed_count, transfer.received_count);
@@ -30,8 +29,9 @@ void SnapshotSender::handle_tick() {
     if (is_writing() && transfer.consumed_count < transfer.received_count) send_chunk(0, std::nullopt);
     return;
   }
+  // Progress does not reset the backoff: on a slow link, each chunk would cause the repetition of a window.
   const Duration timeout =
-      2 * process_.options.election_timeout * (1 << std::min(transfer.retransmission_count, 3));
+      2 * process_.options.election_timeout * (1 << std::min(transfer.retransmission_count, 4));
   if (process_.now - transfer.progress_time < timeout) return;
   transfer.progress_time = process_.now;
   ++transfer.retransmission_count;

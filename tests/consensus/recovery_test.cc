@@ -1,0 +1,157 @@
+#include "consensus/shard_fixture.h"
+
+namespace crpc::replication::detail::simulation {
+namespace {
+
+class ShardRecoveryTest : public ShardFixture {
+ protected:
+  void start_all_processes() {
+    for (const std::size_t node_index : {kA, kB, kC}) shard->start_process(node_index);
+  }
+  void cut_all_power() {
+    for (const std::size_t node_index : {kA, kB, kC}) cut_power(node_index);
+  }
+};
+
+TEST_F(ShardRecoveryTest, ColdStartToleratesOneOutdatedDisk) {
+  options.has_disks = true;
+  start_shard();
+  const DiskImage image = shard->get_disk(kA).save_image();
+  shard->block_node(kB, 1);
+  commit_command();
+  cut_all_power();
+  shard->block_node(kB, -1);
+  shard->get_disk(kA).restore_image(image);
+  shard->start_process(kA);
+  shard->start_process(kB);
+  run_for(seconds(2));
+  EXPECT_EQ(shard->find_primary(), std::nullopt);
+  EXPECT_THAT(get_status(kA).refusal_reason,
+              HasSubstr("127.0.0.1:7401 has restarted, 127.0.0.1:7402 does not respond"));
+  shard->start_process(kC);
+  expect_convergence();
+}
+
+TEST_F(ShardRecoveryTest, SlowColdStartIsNotInterruptedByAnother) {
+  options.has_disks = true;
+  start_shard();
+  cut_all_power();
+  for (const std::size_t sender : {kA, kB, kC})
+    for (const std::size_t receiver : {kA, kB, kC}) shard->block_link(sender, receiver, kEntryLane, 1);
+  start_all_processes();
+  run_for(seconds(2));
+  EXPECT_EQ(shard->get_stored_record().value().epoch, 2);
+}
+
+TEST_F(ShardRecoveryTest, CopiesOfOneDirectoryAllowNoColdStart) {
+  options.has_disks = true;
+  start_shard();
+  cut_all_power();
+  for (const std::size_t node_index : {kB, kC})
+    shard->get_disk(node_index).restore_image(shard->get_disk(kA).save_image());
+  start_all_processes();
+  run_for(seconds(2));
+  EXPECT_EQ(shard->get_stored_record().value().epoch, 1);
+}
+
+TEST_F(ShardRecoveryTest, SealSurvivesAPowerLoss) {
+  options.has_disks = true;
+  start_shard();
+  shard->kill_process(kA);
+  shard->get_store().set_reachable(kC, false);
+  shard->block_link(kB, kC, kEntryLane, 1);
+  wait_until([&] { return shard->find_primary() == kB; });
+  cut_power(kC);
+  shard->start_process(kC);
+  EXPECT_EQ(get_consensus(kC).get_last_position().epoch, 1);
+  EXPECT_EQ(get_consensus(kC).get_epoch(), 2);
+}
+
+TEST_F(ShardRecoveryTest, PrimaryWithAFullDiskIsReplaced) {
+  options.has_disks = true;
+  start_shard();
+  shard->get_disk(kA).set_capacity(shard->get_disk(kA).get_file_system().get_used_bytes() + 500);
+  EXPECT_LT(run_load(milliseconds(300)), milliseconds(70));
+  EXPECT_EQ(get_consensus(kA).get_role(), ConsensusRole::kFailed);
+  EXPECT_THAT(get_status(kA).refusal_reason, HasSubstr("No space left"));
+  EXPECT_EQ(shard->get_process(kA)->count_open_requests(), 0);
+  shard->get_disk(kA).set_capacity(SimulatedFileSystem::kUnlimited);
+  restart_process(kA);
+  expect_convergence();
+}
+
+TEST_F(ShardRecoveryTest, LastBackupRefusesUntilTheOperatorRecovers) {
+  start_shard();
+  EXPECT_THAT(get_consensus(kA).request_recovery(), HasSubstr("is serving"));
+  EXPECT_THAT(get_consensus(kB).request_recovery(), HasSubstr("has the primary 127.0.0.1:7400"));
+  restart_process(kA);
+  restart_process(kC);
+  run_for(seconds(3));
+  EXPECT_EQ(shard->find_primary(), std::nullopt);
+  EXPECT_THAT(get_status(kB).refusal_reason, HasSubstr("127.0.0.1:7400 has restarted without its data"));
+  EXPECT_THAT(get_status(kC).refusal_reason, HasSubstr("crpc shard recover"));
+  EXPECT_EQ(get_consensus(kB).request_recovery(), "");
+  expect_convergence();
+}
+
+TEST_F(ShardRecoveryTest, ProcessThatReturnsAfterARecoveryDropsTheDiscardedUpdates) {
+  start_shard();
+  shard->block_link(kA, kB, kEntryLane, 1);
+  run_load(milliseconds(20));
+  shard->block_node(kC, 1);
+  shard->block_link(kA, kB, kEntryLane, -1);
+  restart_process(kA);
+  run_for(milliseconds(200));
+  shard->expect_lossy_recovery();
+  EXPECT_EQ(get_consensus(kB).request_recovery(), "");
+  commit_command();
+  shard->block_node(kC, -1);
+  expect_convergence();
+  EXPECT_EQ(get_status(kC).counters.snapshots_installed, 1);
+}
+
+TEST_F(ShardRecoveryTest, EmptiedStoreIsAnErrorThatRecoveryRepairs) {
+  start_shard();
+  const ShardRecord record = shard->get_stored_record().value();
+  shard->get_store().set_records(kService, {});
+  EXPECT_LT(run_load(milliseconds(1200), milliseconds(2)), milliseconds(5));
+  EXPECT_EQ(get_status(kB).store_error, "the store has no record of shard 0");
+  EXPECT_THAT(get_consensus(kA).request_recovery(), HasSubstr("create the cluster"));
+  shard->get_store().create_cluster(kService, {record.addresses});
+  run_for(milliseconds(1200));
+  EXPECT_EQ(get_consensus(kA).request_recovery(), "");
+  run_for(milliseconds(100));
+  expect_convergence();
+  EXPECT_EQ(shard->get_stored_record().value().cluster_id, record.cluster_id);
+  EXPECT_EQ(get_status(kA).store_error, "");
+}
+
+TEST_F(ShardRecoveryTest, NewRecordCreatesNoShardOverAnOldDirectory) {
+  options.has_disks = true;
+  start_shard();
+  cut_all_power();
+  shard->get_disk(kA).erase();
+  shard->get_disk(kB).erase();
+  shard->get_store().create_cluster(kService, {shard->get_stored_record().value().addresses});
+  start_all_processes();
+  run_for(seconds(3));
+  EXPECT_EQ(shard->get_stored_record().value().epoch, 0);
+  EXPECT_THAT(get_status(kA).refusal_reason, HasSubstr("127.0.0.1:7402 has the data of another cluster"));
+  EXPECT_EQ(get_consensus(kC).request_recovery(), "");
+  expect_convergence();
+}
+
+TEST_F(ShardRecoveryTest, StoreRestoredToItsFirstRecordCreatesNoShard) {
+  options.has_disks = true;
+  start_shard();
+  cut_all_power();
+  shard->get_disk(kA).erase();
+  shard->get_store().set_records(kService, {shard->get_written_records().front()});
+  start_all_processes();
+  run_for(seconds(3));
+  EXPECT_EQ(shard->get_stored_record().value().epoch, 0);
+  EXPECT_THAT(get_status(kA).refusal_reason, HasSubstr("the store is outdated: its record has epoch 0"));
+}
+
+}  // namespace
+}  // namespace crpc::replication::detail::simulation
