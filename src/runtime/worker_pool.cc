@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "core/server/call_holder.h"
 #include "core/server/deferred_call.h"
 #include "crpc/detail/fork_guard.h"
 #include "endpoint/event_loop.h"
@@ -47,6 +48,12 @@ constexpr Duration kIdleSpinDuration = std::chrono::microseconds(50);
 constexpr std::size_t kMaxBatchCalls = 64;
 /// Limits the time for which continuations go first after a long call.
 constexpr Duration kMaxContinuationCredit = std::chrono::seconds(1);
+/// While other connections wait, a worker leaves a batch after this long. Short handlers thus share a lock.
+constexpr Duration kTurnDuration = std::chrono::microseconds(100);
+/// The search for expired calls holds the mutex, so it waits this long for each batch that it has visited.
+constexpr Duration kExpiryIntervalPerBatch = std::chrono::microseconds(1);
+constexpr std::string_view kLateCallMessage =
+    "the call waited for a worker thread until it could not meet its deadline";
 
 thread_local WorkerPool* current_pool = nullptr;
 thread_local std::size_t current_worker_index = 0;
@@ -108,6 +115,9 @@ class WorkerContext final : public CallContext {
   bool is_on_heap_;
 };
 
+/// Leaves a quarter of the wait for the answer, as admission control does for a call that reaches a worker.
+Duration compute_max_wait(Duration time_remaining) { return time_remaining - time_remaining / 5; }
+
 void refuse_after_stop(ServerCall& call) { call.refuse("the server is stopping", Status::kServerDraining); }
 
 void run_handler(const Handler& handler, ResponseSizeEstimator& estimator, ServerCall call) {
@@ -136,20 +146,21 @@ void WorkerPool::start() {
 }
 
 void WorkerPool::stop() {
-  std::deque<std::shared_ptr<Batch>> batches;
+  std::deque<std::shared_ptr<Batch>> continuations;
+  std::vector<ServerCall> calls;
   {
     const std::lock_guard lock(mutex_);
     is_stopped_ = true;
-    batches.swap(queue_);
-    std::ranges::move(std::exchange(continuations_, {}), std::back_inserter(batches));
+    for (Batch& batch : queue_.get_batches()) {
+      while (QueuedCall* queued = claim_call(batch)) calls.push_back(std::move(queued->call));
+    }
+    continuations.swap(continuations_);
     has_continuations_.store(false, std::memory_order_relaxed);
     trim_queue();
   }
   condition_.notify_all();
-  for (const std::shared_ptr<Batch>& batch : batches) {
-    while (QueuedCall* queued = batch->claim_call())
-      batch->continuation ? batch->continuation(false) : refuse_after_stop(queued->call);
-  }
+  for (ServerCall& call : calls) refuse_after_stop(call);
+  for (const std::shared_ptr<Batch>& batch : continuations) batch->continuation(false);
   const ThreadJoiner joiner;
   for (std::jthread& thread : threads_) {
     if (thread.get_id() == std::this_thread::get_id()) {
@@ -183,33 +194,41 @@ bool WorkerPool::yield_worker(const ServerCall& call, Continuation continuation)
 
 void WorkerPool::collect_call(ServerCall& call, WorkerHandler* handlers) {
   thread_local std::vector<QueuedCall> calls;  // An endpoint thread belongs to one Server.
+  thread_local std::uint64_t connection_id = 0;
   // Unlike a posted task, a timer also runs when the endpoint is destroyed.
-  const bool is_scheduled =
-      !calls.empty() || EventLoop::get_current().start_timer(TimePoint{}, [this] { enqueue_calls(calls); });
+  const bool is_scheduled = !calls.empty() || EventLoop::get_current().start_timer(TimePoint{}, [this] {
+    enqueue_calls(connection_id, calls);
+  });
+  if (const std::uint64_t id = HeldCalls::get_socket(call).get_call_id().connection_id; id != connection_id)
+    enqueue_calls(std::exchange(connection_id, id), calls);
   calls.push_back({std::move(call), handlers});
   if (const ReplyMailbox* mailbox = ReplyMailbox::get_current()) {
     calls.back().memory = &mailbox->get_published_memory();
     calls.back().usage = mailbox->get_latest_usage();
   }
-  if (!is_scheduled || calls.size() >= kMaxBatchCalls) enqueue_calls(calls);
+  if (!is_scheduled || calls.size() >= kMaxBatchCalls) enqueue_calls(connection_id, calls);
 }
 
-void WorkerPool::enqueue_calls(std::vector<QueuedCall>& calls) {
+void WorkerPool::enqueue_calls(std::uint64_t connection_id, std::vector<QueuedCall>& calls) {
   if (calls.empty()) return;
   auto batch = std::make_shared<Batch>();
   batch->calls.reserve(calls.size());
+  batch->connection_id = connection_id;
   batch->enqueue_time = read_time(calls.front().call);
 
   std::unique_lock lock(mutex_);
   const bool is_stopped = is_stopped_;
-  trim_queue();
-  const std::size_t queued_count =
-      queue_.empty() ? 0 : batched_call_count_ - queue_.front()->count_claimed_calls();
   const std::size_t accepted_count =
-      is_stopped ? 0 : std::min(calls.size(), max_queued_calls_ - queued_count);
-  for (QueuedCall& queued : std::span(calls).first(accepted_count)) batch->calls.push_back(std::move(queued));
-  batched_call_count_ += accepted_count;
-  if (accepted_count > 0) queue_.push_back(std::move(batch));
+      is_stopped ? 0 : std::min(calls.size(), max_queued_calls_ - queued_call_count_.load());
+  for (QueuedCall& queued : std::span(calls).first(accepted_count)) {
+    queued.expiry_time =
+        batch->enqueue_time + compute_max_wait(queued.call.get_deadline() - batch->enqueue_time);
+    batch->expiry_time = std::min(batch->expiry_time, queued.expiry_time);
+    batch->calls.push_back(std::move(queued));
+  }
+  queued_call_count_ += accepted_count;
+  schedule_expiry(batch->expiry_time);
+  if (accepted_count > 0) queue_.push_batch(connection_id, std::move(batch));
   unlock_and_wake(lock);
 
   for (QueuedCall& queued : std::span(calls).subspan(accepted_count)) {
@@ -224,21 +243,74 @@ void WorkerPool::enqueue_calls(std::vector<QueuedCall>& calls) {
   calls.clear();
 }
 
-bool WorkerPool::trim_queue() {
-  if (!queue_.empty() && queue_.front()->count_claimed_calls() == queue_.front()->calls.size()) {
-    batched_call_count_ -= queue_.front()->calls.size();
-    queue_.pop_front();
+bool WorkerPool::take_call(QueuedCall& queued) {
+  if (std::atomic_ref(queued.is_taken).exchange(true, std::memory_order_relaxed)) return false;
+  queued_call_count_.fetch_sub(1, std::memory_order_relaxed);
+  return true;
+}
+
+WorkerPool::QueuedCall* WorkerPool::claim_call(Batch& batch) {
+  for (std::size_t index = 0;
+       (index = batch.next_index.fetch_add(1, std::memory_order_relaxed)) < batch.calls.size();) {
+    if (batch.continuation || take_call(batch.calls[index])) return &batch.calls[index];
   }
-  const bool has_work = !queue_.empty() || !continuations_.empty();
+  return nullptr;
+}
+
+void WorkerPool::schedule_expiry(TimePoint time) {
+  if (time < expiry_time_ &&
+      EventLoop::get_current().start_timer(time, [this, time] { refuse_expired_calls(time); }))
+    expiry_time_ = time;
+}
+
+void WorkerPool::refuse_expired_calls(TimePoint scheduled_time) {
+  const TimePoint now = EventLoop::get_current().get_time();
+  std::vector<ServerCall> calls;
+  {
+    const std::lock_guard lock(mutex_);
+    if (scheduled_time != expiry_time_) return;
+    TimePoint min_time = now + kMinQueueDelay;
+    TimePoint next_time = TimePoint::max();
+    for (Batch& batch : queue_.get_batches()) {
+      min_time += kExpiryIntervalPerBatch;
+      if (batch.expiry_time <= now) {
+        batch.expiry_time = TimePoint::max();
+        for (QueuedCall& queued : batch.calls) {
+          if (queued.expiry_time > now) {
+            batch.expiry_time = std::min(batch.expiry_time, queued.expiry_time);
+          } else if (take_call(queued)) {
+            calls.push_back(std::move(queued.call));
+          }
+        }
+        if (batch.expiry_time == TimePoint::max()) batch.next_index = batch.calls.size();
+      }
+      next_time = std::min(next_time, batch.expiry_time);
+    }
+    queue_.remove_exhausted_batches();
+    trim_queue();
+    expiry_time_ = TimePoint::max();
+    if (!queue_.empty()) schedule_expiry(std::max(min_time, next_time));
+  }
+  for (ServerCall& call : calls) call.refuse(kLateCallMessage, Status::kTimeout);
+}
+
+bool WorkerPool::trim_queue() {
+  queue_.trim_front();
+  if (const bool has_several = queue_.count_callers() > 1;
+      has_several != has_several_callers_.load(std::memory_order_relaxed))
+    has_several_callers_.store(has_several, std::memory_order_relaxed);
+  // The rest of a batch may have expired.
+  const bool has_work = (!queue_.empty() && queued_call_count_.load() > 0) || !continuations_.empty();
   has_queued_calls_.store(has_work, std::memory_order_relaxed);
   return has_work;
 }
 
 std::shared_ptr<WorkerPool::Batch> WorkerPool::select_batch(Worker& worker) {
   const WorkKind work = std::exchange(worker.uncharged_work, WorkKind::kNone);
+  if (!queue_.empty()) worker.oldest_enqueue_time = queue_.get_batches().front().enqueue_time;
   if (continuations_.empty()) {
     worker.call_credit = Duration::zero();
-    return queue_.front();
+    return queue_.take_turn();
   }
   const TimePoint now = read_time(*continuations_.front()->clock_call);
   const Duration run_time = now - worker.previous_start_time;
@@ -246,10 +318,10 @@ std::shared_ptr<WorkerPool::Batch> WorkerPool::select_batch(Worker& worker) {
     worker.call_credit = std::max(worker.call_credit - run_time, -kMaxContinuationCredit);
   } else if (work == WorkKind::kContinuation) {
     // Calls earn no credit for time in which none was queued.
-    const Duration call_wait = queue_.empty() ? Duration::zero() : now - queue_.front()->enqueue_time;
+    const Duration call_wait = queue_.empty() ? Duration::zero() : now - worker.oldest_enqueue_time;
     worker.call_credit = std::min(worker.call_credit + run_time, call_wait);
   }
-  if (!queue_.empty() && worker.call_credit > Duration::zero()) return queue_.front();
+  if (!queue_.empty() && worker.call_credit > Duration::zero()) return queue_.take_turn();
   std::shared_ptr<Batch> batch = std::move(continuations_.front());
   continuations_.pop_front();
   has_continuations_.store(!continuations_.empty(), std::memory_order_relaxed);
@@ -257,10 +329,14 @@ std::shared_ptr<WorkerPool::Batch> WorkerPool::select_batch(Worker& worker) {
 }
 
 WorkerPool::QueuedCall* WorkerPool::dequeue_call(Worker& worker, std::shared_ptr<Batch>& batch) {
-  const bool continues_batch = batch && !has_continuations_.load(std::memory_order_relaxed);
-  if (QueuedCall* queued = continues_batch ? batch->claim_call() : nullptr) return queued;
+  thread_local TimePoint turn_end_time;
+  const bool continues_batch = batch && !has_continuations_.load(std::memory_order_relaxed) &&
+                               (!has_several_callers_.load(std::memory_order_relaxed) ||
+                                std::chrono::steady_clock::now() < turn_end_time);
+  if (QueuedCall* queued = continues_batch ? claim_call(*batch) : nullptr) return queued;
   batch.reset();
   std::unique_lock lock(mutex_);
+  if (const auto id = std::exchange(worker.refused_connection_id, std::nullopt)) queue_.repeat_turn(*id);
   if (!trim_queue() && !is_wake_pending_) {
     thread_local AdaptiveSpinner spinner;
     worker.uncharged_work = WorkKind::kNone;
@@ -275,7 +351,7 @@ WorkerPool::QueuedCall* WorkerPool::dequeue_call(Worker& worker, std::shared_ptr
   while (queued == nullptr && !is_stopped_) {
     if (trim_queue()) {
       batch = select_batch(worker);
-      queued = batch->claim_call();
+      queued = claim_call(*batch);
     } else {
       worker.uncharged_work = WorkKind::kNone;
       ++idle_worker_count_;
@@ -285,6 +361,7 @@ WorkerPool::QueuedCall* WorkerPool::dequeue_call(Worker& worker, std::shared_ptr
     }
   }
   unlock_and_wake(lock);
+  turn_end_time = std::chrono::steady_clock::now() + kTurnDuration;
   return queued;
 }
 
@@ -313,14 +390,15 @@ void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, con
     previous->handler_time = smooth_handler_time(previous->handler_time, now - worker.previous_start_time);
 
   const Duration wait = now - enqueue_time;
-  const auto verdict =
-      worker.limiter.check_call({wait, call.get_deadline() - enqueue_time, target.handler_time}, wait, now);
+  const auto verdict = worker.limiter.check_call(
+      {wait, call.get_deadline() - enqueue_time, target.handler_time}, now - worker.oldest_enqueue_time, now);
   const std::size_t response_bytes = queued.memory != nullptr ? target.estimator->get_estimated_bytes() : 0;
+  worker.refused_connection_id = batch.connection_id;
   if (verdict == QueueDelayLimiter::Verdict::kOverloaded) {
     call.refuse("the server is overloaded: calls wait too long for a worker thread",
                 Status::kServerOverloaded);
   } else if (verdict == QueueDelayLimiter::Verdict::kLate) {
-    call.refuse("the call waited for a worker thread until it could not meet its deadline", Status::kTimeout);
+    call.refuse(kLateCallMessage, Status::kTimeout);
   } else if (call.is_cancelled()) {
     call.refuse("the call was cancelled while it waited for a worker thread", Status::kCancelled);
   } else if (response_bytes > 0 && !queued.memory->try_reserve_bytes(queued.usage, response_bytes)) {
@@ -330,6 +408,7 @@ void WorkerPool::dispatch_call(std::size_t worker_index, QueuedCall& queued, con
         Status::kServerOverloaded);
   } else {
     const auto memory = response_bytes > 0 ? queued.memory->shared_from_this() : nullptr;
+    worker.refused_connection_id.reset();
     worker.previous_handler = &target;
     worker.previous_start_time = now;
     worker.uncharged_work = WorkKind::kCall;

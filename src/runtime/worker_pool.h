@@ -6,19 +6,21 @@
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <thread>
 #include <vector>
 
 #include "core/admission/queue_delay_limiter.h"
 #include "core/server/published_memory.h"
 #include "crpc/server_call.h"
+#include "runtime/caller_queue.h"
 
 namespace crpc::detail {
 
 class ResponseSizeEstimator;
 
-/// Threads that run blocking handlers from one bounded FIFO queue. The owner serializes wrap_handler,
-/// start and stop.
+/// Threads that run blocking handlers from one bounded queue, in which connections take turns. The owner
+/// serializes wrap_handler, start and stop.
 class WorkerPool {
  public:
   WorkerPool(std::size_t thread_count, std::size_t max_queued_calls, std::size_t max_message_bytes)
@@ -75,45 +77,58 @@ class WorkerPool {
     WorkKind uncharged_work = WorkKind::kNone;
     /// The run time of continuations minus that of calls. A call runs next if it is positive.
     Duration call_credit{};
+    /// When the oldest batch was queued, as of the worker's latest turn.
+    TimePoint oldest_enqueue_time;
+    /// Set if the previous call was refused. That does not end the turn of its connection.
+    std::optional<std::uint64_t> refused_connection_id;
   };
 
   struct QueuedCall {
     ServerCall call;
     WorkerHandler* handlers = nullptr;  ///< One copy per worker.
+    /// From this time on, the call cannot finish.
+    TimePoint expiry_time{};
+    /// Set atomically by the thread that removes `call`.
+    bool is_taken = false;
     /// Valid until `call` is answered.
     PublishedMemory* memory = nullptr;
     PublishedMemory::CallUsage usage{};
   };
 
-  /// Consecutive calls of one endpoint thread. Workers claim them one by one, without the mutex.
-  struct Batch {
-    /// Returns null once every call is claimed.
-    QueuedCall* claim_call() {
-      const std::size_t index = next_index.fetch_add(1, std::memory_order_relaxed);
-      return index < calls.size() ? &calls[index] : nullptr;
-    }
-    std::size_t count_claimed_calls() const {
-      return std::min(next_index.load(std::memory_order_relaxed), calls.size());
-    }
+  /// Consecutive calls of one connection. Workers claim them one by one, without the mutex.
+  struct Batch : ListHook<Batch> {
+    bool is_exhausted() const { return next_index.load(std::memory_order_relaxed) >= calls.size(); }
 
     std::vector<QueuedCall> calls;
     /// If set, `calls` has one empty element, and the worker that claims it runs this instead.
     Continuation continuation;
     const ServerCall* clock_call = nullptr;
+    std::uint64_t connection_id = 0;
     TimePoint enqueue_time;
+    /// No call that is left expires earlier. Guarded by the mutex.
+    TimePoint expiry_time = TimePoint::max();
     std::atomic<std::size_t> next_index{0};
   };
 
-  /// Adds `call` to the calling endpoint's batch, which is queued when it is full or the poll ends.
+  /// Adds `call` to the calling endpoint's batch, which is queued when it is full, the connection changes or
+  /// the poll ends.
   void collect_call(ServerCall& call, WorkerHandler* handlers);
   /// Empties `calls`. Refuses those that exceed the queue's limit, or all after stop.
-  void enqueue_calls(std::vector<QueuedCall>& calls);
+  void enqueue_calls(std::uint64_t connection_id, std::vector<QueuedCall>& calls);
+  /// Returns null once every call of `batch` is taken.
+  QueuedCall* claim_call(Batch& batch);
+  /// Returns false if another thread has taken `queued`.
+  bool take_call(QueuedCall& queued);
+  /// Makes the calling endpoint run refuse_expired_calls at `time`, unless one does so earlier. Requires the
+  /// mutex.
+  void schedule_expiry(TimePoint time);
+  /// Refuses the calls that cannot finish, so that their clients need not wait for a worker to learn that.
+  void refuse_expired_calls(TimePoint scheduled_time);
   /// Blocks until it can claim a call, and sets `batch` to the call's owner. Returns null after stop.
   QueuedCall* dequeue_call(Worker& worker, std::shared_ptr<Batch>& batch);
-  /// Removes the oldest batch if all its calls are claimed, and returns whether a call or continuation is
-  /// queued. Requires the mutex.
+  /// Removes exhausted batches, and returns whether a call or continuation is queued. Requires the mutex.
   bool trim_queue();
-  /// Returns the oldest batch or continuation, whichever kind had less time on `worker`. Requires the mutex
+  /// Returns the next batch or continuation, whichever kind had less time on `worker`. Requires the mutex
   /// and a trim_queue that returned true.
   std::shared_ptr<Batch> select_batch(Worker& worker);
   /// Releases `lock`, and wakes a worker if a call is queued and no other worker is about to wake.
@@ -131,19 +146,21 @@ class WorkerPool {
 
   std::mutex mutex_;
   std::condition_variable condition_;
-  /// Only the first batch has claimed calls.
-  std::deque<std::shared_ptr<Batch>> queue_;
+  CallerQueue<Batch> queue_;
   std::deque<std::shared_ptr<Batch>> continuations_;
-  /// The calls of `queue_`, claimed ones included.
-  std::size_t batched_call_count_ = 0;
+  /// When refuse_expired_calls runs next.
+  TimePoint expiry_time_ = TimePoint::max();
   std::size_t idle_worker_count_ = 0;
   /// A worker is spinning or was notified, and will look at the queue.
   bool is_wake_pending_ = false;
   bool is_stopped_ = false;
   /// Lets the spinning worker poll without the mutex.
   alignas(64) std::atomic<bool> has_queued_calls_{false};
-  /// Every worker reads it before each call.
+  /// Every worker reads these two before each call.
   alignas(64) std::atomic<bool> has_continuations_{false};
+  std::atomic<bool> has_several_callers_{false};
+  /// The calls of `queue_` that are not taken.
+  alignas(64) std::atomic<std::size_t> queued_call_count_{0};
 };
 
 }  // namespace crpc::detail

@@ -79,7 +79,8 @@ TEST_F(SimulatedServiceTest, WorkerQueueRefusesExcessAndExpiredCalls) {
   EXPECT_THAT(run_call(kEcho, ""), match_refusal(Status::kServerOverloaded, "max_queued_worker_calls"));
   simulation.run_for(20ms);
   deferred_calls[0].respond(ByteView());
-  EXPECT_EQ(wait_for_resolution(queued_call).execution, Execution::kNotExecuted);
+  EXPECT_THAT(wait_for_completion(queued_call), match_refusal(Status::kTimeout, "waited for a worker"));
+  simulation.run_for(20ms);
   EXPECT_EQ(execution_count, 1U);
 }
 

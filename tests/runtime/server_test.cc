@@ -220,14 +220,17 @@ TEST_F(WorkerPoolTest, CancelledAndExpiredCallsAreNotExecuted) {
   block_worker();
   const CallId id = submit_text(kCustom, "cancelled",
                                 {.timeout = kTestTimeout, .on_resolution = resolutions.make_callback()});
-  submit_text(kCustom, "expired", {.timeout = 1s, .on_resolution = resolutions.make_callback()});
-  wait_for_deferred_calls(3);
+  wait_for_deferred_calls(2);
   session.cancel(id);
-  EXPECT_THAT(results.take_values(2), Each(::testing::Field(&CallResult::execution, Execution::kUnknown)));
-  ASSERT_TRUE(call_text(kEcho, "follows the cancellations").is_ok());
+  EXPECT_EQ(results.take_value().execution, Execution::kUnknown);
+  // On a loaded machine, the refusal can arrive after the deadline.
+  submit_text(kCustom, "expired", {.timeout = 1s, .on_resolution = resolutions.make_callback()});
+  const CallResult expired = results.take_value();
+  EXPECT_EQ((expired.execution == Execution::kUnknown ? resolutions.take_value() : expired).execution,
+            Execution::kNotExecuted);
+  ASSERT_TRUE(call_text(kEcho, "follows the cancellation").is_ok());
   blocker.release_thread();
-  EXPECT_THAT(resolutions.take_values(2),
-              Each(::testing::Field(&CallResult::execution, Execution::kNotExecuted)));
+  EXPECT_EQ(resolutions.take_value().execution, Execution::kNotExecuted);
   EXPECT_THAT(results.take_value(), HasResponse("running"));
 }
 
