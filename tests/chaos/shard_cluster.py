@@ -8,7 +8,8 @@ import signal
 import subprocess
 import threading
 import time
-from contextlib import nullcontext
+from collections import defaultdict
+from contextlib import ExitStack, nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -77,6 +78,7 @@ class ShardCluster(Cluster):
         self._store = f"file:{record_directory / 'store'}"
         # Held while a replica loses its state. A shard tolerates one such replica at a time.
         self._loss_locks = [threading.Lock() for _ in SHARDS]
+        self._restart_locks: defaultdict[str, threading.Lock] = defaultdict(threading.Lock)
 
     def start_processes(self) -> None:
         self._key_path.touch(0o600)
@@ -112,7 +114,8 @@ class ShardCluster(Cluster):
 
     def restart_node(self, name: str, signal_number: signal.Signals, seconds: float) -> None:
         must_be_healthy = name in REPLICAS and not self._options & {"disks", "unordered"}
-        with self._loss_locks[self._get_shard_index(name)] if must_be_healthy else nullcontext():
+        loss_lock = self._loss_locks[self._get_shard_index(name)] if must_be_healthy else nullcontext()
+        with loss_lock, self._restart_locks[name]:
             if must_be_healthy:
                 self._wait_for_health(self._get_shard_index(name))
             self.stop_node(name, signal_number)
@@ -120,11 +123,16 @@ class ShardCluster(Cluster):
             self.nodes[name].start_process()
 
     def replace_disk(self, name: str, keeps_old_copy: bool, seconds: float) -> None:
-        """Restarts a replica on an empty directory, or on a copy from `seconds` before."""
+        """Restarts a replica on an empty directory, or on a copy from `seconds` before.
+
+        A cold start needs all three directories. While one is missing, no other replica therefore restarts.
+        """
         shard_index = self._get_shard_index(name)
         directory = self._get_data_directory(name)
         old_copy = directory.with_suffix(".old")
-        with self._loss_locks[shard_index]:
+        with self._loss_locks[shard_index], ExitStack() as locks:
+            for locked_name in [] if keeps_old_copy else SHARDS[shard_index]:
+                locks.enter_context(self._restart_locks[locked_name])
             self._wait_for_health(shard_index)
             if keeps_old_copy:
                 self.stop_node(name, signal.SIGKILL)
@@ -137,6 +145,7 @@ class ShardCluster(Cluster):
             if keeps_old_copy:
                 old_copy.rename(directory)
             self.nodes[name].start_process()
+            self._wait_for_health(shard_index)
 
     def set_partition(self, name: str, link_index: int, drops_to_server: bool, drops_to_client: bool) -> None:
         peers = [peer for peer in SHARDS[self._get_shard_index(name)] if peer != name]
@@ -198,7 +207,7 @@ class ShardCluster(Cluster):
         """Returns no shards if the store is unreachable."""
         output = self._run_tool("status", "--key-file", str(self._key_path), "--json").stdout
         (self._record_directory / "last-status.json").write_text(output)
-        return list(json.loads(output)["shards"]) if output else []
+        return list(json.loads(output).get("shards", [])) if output else []
 
     def _wait_for_health(self, *shard_indexes: int) -> None:
         def are_healthy() -> bool:
