@@ -9,7 +9,7 @@ import subprocess
 import threading
 import time
 from collections import defaultdict
-from contextlib import ExitStack, nullcontext
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
@@ -114,7 +114,7 @@ class ShardCluster(Cluster):
 
     def restart_node(self, name: str, signal_number: signal.Signals, seconds: float) -> None:
         must_be_healthy = name in REPLICAS and not self._options & {"disks", "unordered"}
-        loss_lock = self._loss_locks[self._get_shard_index(name)] if must_be_healthy else nullcontext()
+        loss_lock = self._loss_locks[self._get_shard_index(name)] if must_be_healthy else threading.Lock()
         with loss_lock, self._restart_locks[name]:
             if must_be_healthy:
                 self._wait_for_health(self._get_shard_index(name))
